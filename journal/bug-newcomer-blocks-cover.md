@@ -9,9 +9,12 @@
 **Fix.** The catalogue tells a first start from a restart. A first start casts no doubt, and nor does a restart of a server that joined after the needed one went down.
 A server that has been down since before a trace was made does not count for that trace at all.
 
-**Test.** `custody::a_newcomer_casts_no_doubt_even_after_a_restart` in `crates/control`.
+`--partial` seals and uploads no longer wait for a needed server after an older one's restart, unless it is [thin](bug-power-loss-stalls-open-traces.md).
+
+**Tests.** `custody::a_newcomer_casts_no_doubt_even_after_a_restart` in `crates/control`, and `power_loss::an_import_goes_on_…` in `crates/store`.
 
 **Left.** If an older server restarts before the dead one is covered, that stays needed until it returns or is forgotten. The restarted disk could be an old copy that lacks
 what only the two had, and nothing on it can show otherwise: a mark that it has seen the other go down would survive the loss of a pack beside it.
+Results and manifests count as saved with two copies, so releasing it would need every run to wait for its slowest disk.
 
 **Expected failure.** `tests/known_issues/cluster/newcomer-blocks-cover.py`.

@@ -1,27 +1,32 @@
-# After a power loss, open traces wait for the last machine (open)
+# After a power loss, open traces wait for the last machine (partly open)
 
-It is a cost of the fix of [two-variants](bug-two-variants.md), which stays, since two acknowledged values are worse than a wait.
+It was a cost of the fix of [two-variants](bug-two-variants.md), which stays, since two acknowledged values are worse than a wait.
 
 **Found by** a tester (a model) that read that fix, and had not written it.
 
-**How it shows.** Five servers are killed during an import, and four return. Uploads to that trace get 503, even of chunks that were acknowledged, and the repeated
-import does not end. 0.3.0 ends it. Nothing is lost, and the 503 names the server and the cure. On a busy machine, an import under another name took 0.3 s meanwhile,
-and so did the repeated one after `cluster forget`. It also ends when the fifth returns.
+**How it showed.** Five servers are killed during an import, and four return. Uploads to that trace got 503, even of chunks that were acknowledged, and the repeated
+import did not end. 0.3.0 ends it.
 
 **Cause.** Any of the four may be on an old copy of its disk, and so may lack bytes that only it and the fifth acknowledged. That doubt ends only when every needed server answers.
 
-**Why new keys must wait.** Take a key that none of the four has. Either it is free, or the fifth and one of the four acknowledged it, and that one's disk went back to just before.
+**Why two copies are not enough.** Take a key that none of the four has. Either it is free, or the fifth and one of the four acknowledged it, and that one's disk went back to just before.
 Disks and catalogue are the same in both cases, and in the second, taking other bytes gives the key two values. An interrupted import nearly always has such keys.
 
 **What did not work.** Acknowledging bytes again if two live holders have them and no rival is seen. Repair also spreads what a failed upload left, so those
 bytes can be on every live holder while the acknowledged ones are away. With that shortcut,
 `variants::bytes_that_all_live_holders_have_…` in `crates/store` got a second value acknowledged. It stays as a guard.
 
-**Not tried.** Both need new evidence, written before the power fails:
+**Fix.** An upload waits for its third copy (`store/src/lapse.rs`). If that fails, or takes a second longer than the first two, the catalogue notes the two keepers as *thin*
+before the upload is acknowledged. All that a server which is not thin took was written on two other machines. At most one of those is on an old disk, so doubt no longer matters
+while only that server's machine is away. A seal needs the same for what it fixes. With under three machines repair makes do with two copies, so all servers are thin then.
 
-- If the catalogue noted the first new key that a trace takes after a change of membership, traces without that note could take their stored bytes again, and seal if whole.
-  That costs a commit in an upload, and new keys would still wait.
-- If an upload waited for its third *write*, or had the catalogue note the miss, two restarted holders could vouch that a key is free, as only one disk is old at a time.
-  Every upload would then wait for its slowest disk.
+**Tests.** `power_loss::*` in `crates/store`, where one of the four is really on an old disk, and `custody::servers_are_thin_…` in `crates/control`.
+
+**Cost.** An upload takes as long as its slowest holder, until its keepers are noted. A paused or hung holder costs each upload under way about a second, and a commit for each keeper.
+Batches of one 30 kB chunk to three local servers took a median of 11.8 to 12.8 ms, against 5.3 to 7.2 ms with 0.3.0, in three pairs of 300. That includes the cost of two-variants.
+The machine had three times as much work as cores, and the new binary was a test build, so it is an upper bound.
+
+**Left.** The wait remains if the machine that stays off is thin: an earlier fault in the same upload left it with one of only two copies, or an earlier release took the upload.
+The note is not withdrawn once repair has made the third copy. That would need a count which no upload can slip past.
 
 **Expected failure.** `tests/known_issues/cluster/power-loss-stalls-open-traces.py`.

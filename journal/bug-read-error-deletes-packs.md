@@ -1,4 +1,4 @@
-# A passing read error deleted sound packs (partly open)
+# A passing read error deleted sound packs
 
 **Found by** testers of the store, of faults and of disks (models) that had not written the code.
 
@@ -20,7 +20,20 @@ files and zeros. Both failed before. `blobs_of_any_size_come_back_…` expected 
 an error that names the pack then, and "lost" after a restart.
 
 **Cost.** A pack with a torn or damaged frame is not compacted, so up to 64 MiB stay until its trace or run is deleted. A read of a record that no
-disk gives is retried for 20 s before it fails, or for 2 s in a home. If packs are missing or cut short on *all* holders as they start, nothing tells that from lost disks,
-and their chunks are absent until the scrub finds them again.
+disk gives is retried for 20 s before it fails, or for 2 s in a home.
 
-**Expected failure.** `tests/known_issues/cluster/read-error-deletes-packs.py`. It shows the 404 while all packs are away.
+## Packs that are away at the start
+
+If a pack was missing, short or zeroed on all holders as they started, nothing said that it had ever had more, and its chunks were "absent" (404).
+
+**Fix.** The folder `roll/` has a file for each pack of a trace, made before the pack's first write is confirmed, with a byte for each confirmed record (`pack/roll.rs`).
+A pack with fewer records makes its server unable to say "absent", as an unreadable one does. That ends when the pack is back, or a complete count shows that
+other machines have everything. Packs of earlier releases are entered at the first start.
+
+**What did not work.** With a plain count, 2 of 60 seeds never finished. A frame that had rotted, and whose records had long been rewritten, made its pack look short at
+the next start, beside a second machine's real loss. The scrub now compares the count, and takes such a pack off the roll.
+
+**Tests.** `outages::holders_that_all_start_…`, `outages::packs_that_were_lost_…` and new seeds in `crates/store`, and `a_chunk_whose_pack_is_away_…` in `crates/server`.
+
+**Cost.** One more file, and one more sync of a folder, for each pack of a trace. The count is not synced, so just after a power loss a pack that is *short* may go unnoticed.
+An open trace whose packs are gone for good on two machines, or in a home, must be deleted before it is imported again.

@@ -21,7 +21,7 @@ now excuse neither a second value nor a read that needs a hash.
 **Cost.** One more round trip for each batch, with no disk access, and two after a change. Batches of one 30 kB chunk to three local servers took a median of 6.5 to 7.2 ms,
 against 4.9 to 5.6 ms with 0.3.0, in three pairs of 600. The machine was very busy, and the new binary was a test build, so that is an upper bound.
  A slow third holder costs 0.25 s and a commit, once for a trace. If two machines that may have held a group are away, or one while
-another has just restarted, and no untouched holder is left, its uploads and its seal get 503 until one returns or both are forgotten. That [includes a power loss](bug-power-loss-stalls-open-traces.md) after which one machine stays off. Packs have a new kind of record. A key whose upload failed may refuse other bytes.
+another has just restarted, and no untouched holder is left, its uploads and its seal get 503 until one returns or both are forgotten. That [can include a power loss](bug-power-loss-stalls-open-traces.md) after which one machine stays off. Packs have a new kind of record. A key whose upload failed may refuse other bytes.
 Traces in which an earlier release took two values keep both, and their declared hash chooses as before, among up to 13 chunks.
 
 **Expected failure.** None for the traces that already hold two values. That needs the stored folders of a cluster on which 0.3.0

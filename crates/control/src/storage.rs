@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ripplecast_net::Lane;
 use ripplecast_schedule::Backoff;
-use ripplecast_store::{Health, Store, StoreError};
+use ripplecast_store::{Health, Lapse, Store, StoreError};
 use tokio::time::sleep;
 
 use crate::{Catalogue, Command, Control, Founding};
@@ -21,14 +21,17 @@ impl Control {
     /// Keeps `store` told of the members, until this server stops.
     pub fn govern(&self, store: &Store) {
         let control = self.clone();
-        store.strike_with(move |server, owner| {
+        store.note_lapses_with(move |lapse, server, owner| {
             let control = control.clone();
             Box::pin(async move {
-                if !control.catalogue().struck(server).concerns(owner) {
-                    let struck = control.propose(Command::Strike { server }).await;
-                    struck.map_err(|error| StoreError::Unavailable(error.cause))?;
+                if !control.catalogue().last_lapse(lapse, server).concerns(owner) {
+                    let noted = control.propose(match lapse {
+                        Lapse::Struck => Command::Strike { server },
+                        Lapse::Thin => Command::NoteThin { server },
+                    });
+                    noted.await.map_err(|error| StoreError::Unavailable(error.cause))?;
                 }
-                Ok(control.catalogue().struck(server))
+                Ok(control.catalogue().last_lapse(lapse, server))
             })
         });
         self.0.net.spawn_vital(Lane::Fast, self.clone().follow_members(store.clone()));

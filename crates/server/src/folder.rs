@@ -23,6 +23,8 @@ const CONTROL: &str = "control";
 const STORE: &str = "store";
 const PACKS: &str = "store/packs";
 const CACHE: &str = "store/cache";
+/// Outside [`STORE`], which may be a volume of its own.
+const ROLL: &str = "roll";
 const WATCH_PERIOD: Duration = Duration::from_millis(500);
 
 pub struct Folder {
@@ -33,6 +35,7 @@ pub struct Folder {
     pub(crate) control: Arc<dyn Disk>,
     pub(crate) packs: Arc<dyn Disk>,
     pub(crate) cache: Arc<dyn Disk>,
+    pub(crate) roll: Option<Arc<dyn Disk>>,
 }
 
 fn unusable(path: &Path, error: &io::Error) -> ApiError {
@@ -84,11 +87,13 @@ impl Folder {
             let claim = reserve.lend(is_full, || Claim::take(path, &host_name()))?;
             let disk = |name| RealDisk::open(path.join(name)).map(|it| it.under(claim.clone()));
             let (mut packs, mut cache) = (disk(PACKS)?, disk(CACHE)?);
+            let mut roll = reserve.lend(is_full, || disk(ROLL))?;
             let control = disk(CONTROL)?.drawing_on(reserve.clone());
-            let control = Arc::new(control.ahead_of([&mut packs, &mut cache]));
+            let control = Arc::new(control.ahead_of([&mut packs, &mut cache, &mut roll]));
             [CONTROL, STORE].iter().try_for_each(|name| close(&path.join(name)))?;
             let (packs, cache, claim) = (Arc::new(packs), Arc::new(cache), Some(claim));
-            Ok((Self { path: path.to_owned(), claim, reserve, control, packs, cache }, lock))
+            let roll = Some(Arc::new(roll) as _);
+            Ok((Self { path: path.to_owned(), claim, reserve, control, packs, cache, roll }, lock))
         };
         open().map_err(|error| unusable(path, &error))
     }
@@ -96,7 +101,7 @@ impl Folder {
     /// A folder on other disks than the file system's: for the catalogue, the packs and the cache.
     pub fn on_disks(path: &Path, [control, packs, cache]: [Arc<dyn Disk>; 3]) -> Self {
         let reserve = Arc::new(Reserve::new(path.join("reserve")));
-        Self { path: path.to_owned(), claim: None, reserve, control, packs, cache }
+        Self { path: path.to_owned(), claim: None, reserve, control, packs, cache, roll: None }
     }
 
     /// Whether a data folder has been part of a cluster.

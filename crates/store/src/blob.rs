@@ -79,7 +79,7 @@ impl Store {
         };
         tokio::select! {
             biased;
-            saved = self.replicate(owner, batch.to_vec(), None) => saved.map(drop),
+            saved = self.replicate(owner, batch.to_vec(), None) => saved,
             Ok(_) = around, if layout.copysets(owner) > 0 => Ok(()),
         }
     }

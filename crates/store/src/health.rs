@@ -59,7 +59,8 @@ struct Survey;
 pub(crate) struct Findings {
     epoch: u64,
     doubt_age: Option<Duration>,
-    is_blind: bool,
+    /// The owners of which it cannot read a pack.
+    blind_to: Vec<Owner>,
     /// The records that a holder lacks. No holder stands for the copies that have no machine.
     missing: Vec<((Group, Option<ServerId>), u64)>,
     /// Empty unless a server is down.
@@ -112,6 +113,15 @@ impl Store {
         self.0.packs.log(owner).is_some_and(|log| log.is_blind())
             && self.0.doubt.lock().since_start.is_some()
             && !self.is_deleted(owner)
+            && !self.is_foreign(owner)
+    }
+
+    /// For how long it has been waiting for a complete count.
+    fn unsettled(&self) -> Option<Duration> {
+        self.doubt().or_else(|| {
+            let since = self.0.doubt.lock().since_start?;
+            self.is_blind().then(|| since.elapsed())
+        })
     }
 
     fn has_damage(&self) -> bool {
@@ -119,7 +129,11 @@ impl Store {
     }
 
     fn is_blind(&self) -> bool {
-        self.0.packs.logs().into_iter().any(|(owner, _)| self.is_blind_to(owner))
+        !self.blind_to().is_empty()
+    }
+
+    fn blind_to(&self) -> Vec<Owner> {
+        self.0.packs.logs().into_iter().map(|it| it.0).filter(|it| self.is_blind_to(*it)).collect()
     }
 
     pub(crate) fn serve_health(&self) {
@@ -127,15 +141,21 @@ impl Store {
         self.serve_proxy::<Settle>();
         self.handle(|store, Survey| async move { store.0.surveys.run(store.survey()).await });
         self.handle(|store, Settle { epoch, age }| async move {
-            if store.layout().epoch == epoch && store.doubt().is_some_and(|own| own >= age) {
-                *store.0.doubt.lock() = Doubt { since_start: None, damaged: Vec::new() };
+            if store.layout().epoch == epoch && store.unsettled().is_some_and(|own| own >= age) {
+                store.0.doubt.lock().damaged.clear();
+                for (owner, log) in store.0.packs.logs().into_iter().filter(|it| it.1.is_blind()) {
+                    if let Err(error) = store.offload(move || log.write_off()).await {
+                        tracing::warn!(%owner, %error, "a lost pack stays on the roll");
+                    }
+                }
+                store.0.doubt.lock().since_start = None;
             }
         });
     }
 
     async fn survey(&self) -> Findings {
         let layout = self.layout();
-        let is_blind = self.is_blind();
+        let blind_to = self.blind_to();
         let (mut held, mut missing) = (self.held(&layout), Vec::new());
         held.retain(Held::has_any);
         for held in &held {
@@ -168,7 +188,7 @@ impl Store {
         }
         let counted = if layout.down().is_empty() { &[] } else { &held[..] };
         let chunks = counted.iter().map(|it| (it.group, self.0.packs.chunks(it.group))).collect();
-        Findings { epoch: layout.epoch, doubt_age: self.doubt(), is_blind, missing, chunks }
+        Findings { epoch: layout.epoch, doubt_age: self.unsettled(), blind_to, missing, chunks }
     }
 
     /// Has every server compare its groups with their holders, and adds up what is missing.
@@ -195,13 +215,13 @@ impl Store {
         let took = begun.elapsed();
         let (mut missing, mut silent, mut doubters) = (BTreeMap::new(), Vec::new(), Vec::new());
         let (mut agreed, mut chunks) = (layout.epoch > 0, BTreeMap::new());
-        let mut blind = Vec::new();
+        let mut blind = BTreeMap::<Owner, Vec<ServerId>>::new();
         for (server, reply) in replies {
             let Ok(findings) = reply else {
                 silent.push(server);
                 continue;
             };
-            blind.extend(findings.is_blind.then_some(server));
+            findings.blind_to.iter().for_each(|it| blind.entry(*it).or_default().push(server));
             agreed &= findings.epoch == layout.epoch;
             doubters.extend(findings.doubt_age.map(|age| (server, age)));
             for (group, count) in findings.chunks {
@@ -214,8 +234,9 @@ impl Store {
             }
         }
         silent.sort_unstable();
-        let is_dark = !blind.is_empty()
-            && self.may_hide_data(&layout, None, &[blind, layout.down()].concat(), &[]);
+        let is_dark = blind.values().any(|servers| {
+            self.may_hide_data(&layout, None, &[&servers[..], &layout.down()].concat(), &[])
+        });
         let unknown = !agreed || !silent.is_empty() || is_dark;
         let complete = !unknown
             && missing.keys().all(|(_, holder)| holder.is_none())
@@ -224,7 +245,8 @@ impl Store {
         in_doubt.sort_unstable();
         let hidden = self.may_hide_data(&layout, None, &layout.down(), &in_doubt);
         // Nothing says which blobs have all their copies on servers that are down.
-        let under_replicated = missing.values().sum::<u64>().max((unknown || hidden).into());
+        let is_unsure = unknown || hidden || !blind.is_empty();
+        let under_replicated = missing.values().sum::<u64>().max(is_unsure.into());
         let reachable_chunks = hidden.then(|| {
             let mut owners = BTreeMap::new();
             chunks
@@ -266,7 +288,7 @@ impl Store {
             sleep(Duration::from_millis(pause_ms)).await;
             let layout = self.layout();
             let grown = layout.live().len() as u64 > servers;
-            if self.doubt().is_some() && layout.down().is_empty() && !grown {
+            if self.unsettled().is_some() && layout.down().is_empty() && !grown {
                 self.health().await;
             }
         }

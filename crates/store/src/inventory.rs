@@ -2,8 +2,8 @@
 //!
 //! Only an inventory may conclude that something is absent. It hears from every member, or from all
 //! but one machine if none of the others is in doubt about its own disk. Since two machines
-//! fsynced whatever was acknowledged, it then hears of all of it. A member that is down counts,
-//! for however long, until it is covered.
+//! fsynced whatever was acknowledged, it then hears of all of it. Doubt does not matter if that
+//! machine is not [thin](crate::lapse). A member that is down counts until it is covered.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -180,6 +180,9 @@ impl Store {
         silent: &[ServerId],
         doubters: &[ServerId],
     ) -> bool {
+        // Of the two others that wrote each upload, at most one is on an old disk.
+        let are_backed = owner.is_some_and(|it| !silent.iter().any(|&id| layout.is_thin(id, it)));
+        let doubters = if are_backed { &[] } else { doubters };
         silent.first().is_some_and(|&first| {
             layout.machines(silent.iter().chain(doubters).copied()) >= self.quorum()
                 || layout.has_lost_other_than(first, owner)
@@ -196,7 +199,13 @@ impl Store {
             return Ok(());
         }
         let away = silent.iter().min_by_key(|server| layout.is_live(**server));
-        let unreadable = || StoreError::Disk(format!("server {} cannot read a pack", blind[0]));
+        let unreadable = || {
+            StoreError::Disk(format!(
+                "server {} cannot read a pack, which its log names; \
+                 bring that back, or if it is gone for good delete the trace and import it again",
+                blind[0]
+            ))
+        };
         Err(away.map_or_else(unreadable, |&server| StoreError::Away(server)))
     }
 

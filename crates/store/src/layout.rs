@@ -49,6 +49,8 @@ pub struct Member {
     pub may_be_old: bool,
     /// When an upload last went on without its grant.
     pub struck: Moment,
+    /// When it last may have had something of an open trace with only one other machine.
+    pub thin: Moment,
 }
 
 /// When something happened to the membership. The catalogue stores it.
@@ -88,6 +90,7 @@ pub(crate) struct Layout {
     members: BTreeMap<ServerId, (usize, Standing)>,
     changes: BTreeMap<ServerId, Moment>,
     strikes: BTreeMap<ServerId, Moment>,
+    thin: BTreeMap<ServerId, Moment>,
     last_removal: Moment,
     trusted: Vec<ServerId>,
     lost_machines: Vec<(usize, Moment)>,
@@ -105,9 +108,11 @@ impl Layout {
         let Membership { epoch, ref eras, last_removal, .. } = *membership;
         let mut machines = BTreeMap::new();
         let mut layout = Self { epoch, eras: eras.clone(), last_removal, ..Self::default() };
-        for Member { id, machine, standing, changed, may_be_old, struck } in &membership.members {
+        for member in &membership.members {
+            let Member { id, machine, standing, changed, may_be_old, struck, thin } = member;
             layout.changes.insert(*id, *changed);
             layout.strikes.insert(*id, *struck);
+            layout.thin.insert(*id, *thin);
             layout.trusted.extend((!may_be_old).then_some(*id));
             let next = machines.len();
             let machine = *machines.entry(machine).or_insert(next);
@@ -196,6 +201,11 @@ impl Layout {
         let changes = self.witnesses(group).into_iter().map(|id| self.changes[&id]);
         let changes = changes.chain([self.last_removal]).filter(|it| it.concerns(group.owner));
         changes.map(|moment| moment.epoch).max().unwrap_or(0)
+    }
+
+    /// False if two other machines have written all that was acknowledged of `owner` with its copy.
+    pub fn is_thin(&self, server: ServerId, owner: Owner) -> bool {
+        self.thin.get(&server).is_none_or(|moment| moment.concerns(owner))
     }
 
     pub fn may_be_old(&self, server: ServerId) -> bool {
@@ -332,6 +342,7 @@ mod tests {
             changed: Moment::default(),
             may_be_old: false,
             struck: Moment::default(),
+            thin: Moment::default(),
         };
         let members = servers.map(member).collect();
         Layout::new(

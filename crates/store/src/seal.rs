@@ -13,18 +13,21 @@ use ripplecast_net::{Payload, Request};
 use ripplecast_trace::{RankDeclaration, RankId, ServerId};
 use serde::{Deserialize, Serialize};
 
-use crate::inventory::Sources;
+use crate::inventory::{Sightings, Sources};
+use crate::layout::Layout;
 use crate::manifest::{self, GroupSeal, Verdict};
 use crate::read::{Wanted, ask_in_turn};
 use crate::record::{GROUP_RANKS, Group, Id, Key, Record, batches};
 use crate::spread::MAX_DIRECT;
 use crate::store::BULK_TIMEOUT;
 use crate::write::Fence;
-use crate::{Owner, Seal, Store, StoreError};
+use crate::{COPIES, Owner, Seal, Store, StoreError};
 
 const GROUPS_AT_ONCE: usize = 128;
 /// In a large cluster, the steward hands the groups out in this many shares.
 const SHARES: usize = 32;
+/// What a third copy that is on its way is given to arrive.
+const IN_FLIGHT: Duration = Duration::from_millis(250);
 
 /// The outcome of an attempt to seal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -297,7 +300,6 @@ impl Store {
                 }
                 chosen => chosen?.0,
             };
-        let fence = if cut.is_some() { Fence::None } else { Fence::Terms(layout.epoch) };
 
         // A chunk may have been seen on one machine only: in flight, or since a disk was lost.
         let mut scarce: Vec<(Id, usize)> = Vec::new();
@@ -315,14 +317,54 @@ impl Store {
             self.replicate(owner, records, None).await?;
         }
 
+        if cut.is_none() && !self.0.settings.single_copy {
+            self.back_up(&layout, group, &ids, &sightings).await?;
+        }
+
         let kept: BTreeSet<_> = ids.iter().map(|id| id.key).collect();
         let is_left = |id: &Id| id.key.conflict().is_some() && !kept.contains(&id.key);
         let leftovers: Vec<_> = sightings.0.into_keys().filter(is_left).collect();
         let bytes = manifest::encode_group(&manifests, &leftovers);
         let record = Record::new(Key::Manifest { group: number }, bytes);
         let sealed = GroupSeal::of(record.id.hash, &manifests);
+        let has_votes = !records.is_empty();
         records.push(record);
-        self.replicate_under(&layout, owner, records, fence, None).await?;
+        if has_votes {
+            self.save_chosen(&layout, owner, records, None).await?;
+        } else {
+            let fence = if cut.is_some() { Fence::None } else { Fence::Terms(layout.epoch) };
+            self.replicate_under(&layout, owner, records, fence, None).await?;
+        }
         Ok(Sealing::Sealed(sealed))
+    }
+
+    /// A seal fixes `ids` as an acknowledgement would, so it too needs three copies or a note.
+    async fn back_up(
+        &self,
+        layout: &Layout,
+        group: Group,
+        ids: &[Id],
+        seen: &Sightings,
+    ) -> Result<(), StoreError> {
+        let holders = layout.holders(group);
+        let thin = |seen: &Sightings| {
+            let mut thin = BTreeSet::new();
+            for id in ids {
+                let keepers = seen.0.get(id).map_or(&[][..], |it| &it.servers);
+                match layout.machines(keepers.iter().copied()) {
+                    COPIES.. => {}
+                    2 => thin.extend(keepers),
+                    // Any of them may have just been given the second copy.
+                    _ => thin.extend(&holders),
+                }
+            }
+            thin
+        };
+        let mut servers = thin(seen);
+        if holders.len() == COPIES && !self.are_known_thin(&servers, group.owner) {
+            tokio::time::sleep(IN_FLIGHT).await;
+            servers = thin(&self.list_holders(group, None).await?);
+        }
+        self.note_thin(servers, layout, group.owner, &[group.number].into()).await
     }
 }

@@ -12,11 +12,11 @@ use ripplecast_schedule::Backoff;
 use ripplecast_trace::{RankId, ServerId};
 use tokio::sync::{Notify, Semaphore, watch};
 
-use crate::authority::Strikes;
 use crate::claims::Claims;
 use crate::disk::{Disk, offload};
 use crate::failing::Failures;
 use crate::health::{Doubt, Findings};
+use crate::lapse::Lapses;
 use crate::layout::{Layout, Membership};
 use crate::pack::Packs;
 use crate::record::{GROUP_RANKS, Group};
@@ -68,6 +68,7 @@ pub(crate) struct Shared {
     pub layout: watch::Sender<Arc<Layout>>,
     pub is_deleted: OnceLock<Box<dyn Fn(Owner) -> bool + Send + Sync>>,
     is_unlisted: OnceLock<Box<dyn Fn(Owner) -> bool + Send + Sync>>,
+    is_foreign: OnceLock<Box<dyn Fn(Owner) -> bool + Send + Sync>>,
     is_importing: OnceLock<Box<dyn Fn(Owner) -> bool + Send + Sync>>,
     /// Bytes of uploads from clients.
     pub uploads: Arc<Semaphore>,
@@ -84,7 +85,7 @@ pub(crate) struct Shared {
     /// One permit for each read that may be asking the whole cluster.
     pub wide_searches: Semaphore,
     pub claims: Mutex<Claims>,
-    pub strikes: Strikes,
+    pub lapses: Lapses,
     pub failures: Mutex<Failures>,
     pub doubt: Mutex<Doubt>,
     pub counts: Coalescer<Health>,
@@ -101,13 +102,25 @@ impl Store {
         net: Net,
         settings: Settings,
     ) -> io::Result<Self> {
+        Self::open_with_roll(disk, cache_disk, None, net, settings)
+    }
+
+    /// The same with a disk that lists the packs, so that one which is missing is known to be.
+    pub fn open_with_roll(
+        disk: Arc<dyn Disk>,
+        cache_disk: Arc<dyn Disk>,
+        roll_disk: Option<Arc<dyn Disk>>,
+        net: Net,
+        settings: Settings,
+    ) -> io::Result<Self> {
         let budget = || Arc::new(Semaphore::new(settings.admitted_bytes as usize));
         let store = Self(Arc::new(Shared {
-            packs: Packs::open(disk.clone())?,
+            packs: Packs::open(disk.clone(), roll_disk)?,
             cache: Cache::open(cache_disk)?,
             layout: watch::Sender::default(),
             is_deleted: OnceLock::new(),
             is_unlisted: OnceLock::new(),
+            is_foreign: OnceLock::new(),
             is_importing: OnceLock::new(),
             uploads: budget(),
             arrivals: budget(),
@@ -118,7 +131,7 @@ impl Store {
             repairs: Arc::new(Semaphore::new(crate::pull::IN_FLIGHT_BYTES)),
             wide_searches: Semaphore::new(crate::read::WIDE_SEARCHES),
             claims: Mutex::default(),
-            strikes: Strikes::default(),
+            lapses: Lapses::default(),
             failures: Mutex::default(),
             doubt: Mutex::new(Doubt::new()),
             counts: Coalescer::default(),
@@ -171,6 +184,15 @@ impl Store {
 
     pub(crate) fn is_unlisted(&self, owner: Owner) -> bool {
         self.is_deleted(owner) || self.0.is_unlisted.get().is_some_and(|it| it(owner))
+    }
+
+    /// Says, once, which owners the catalogue has never known. Their packs are not missed.
+    pub fn foreign_when(&self, is_foreign: impl Fn(Owner) -> bool + Send + Sync + 'static) {
+        self.0.is_foreign.get_or_init(|| Box::new(is_foreign));
+    }
+
+    pub(crate) fn is_foreign(&self, owner: Owner) -> bool {
+        self.0.is_foreign.get().is_some_and(|is_foreign| is_foreign(owner))
     }
 
     /// Says which owners may yet be refused, so that copies of their data evict nothing.

@@ -1,4 +1,4 @@
-//! Writing: send each record to its three holders, and acknowledge after two have fsynced.
+//! Writing: send each record to its three holders, and count it as saved once two have fsynced.
 //!
 //! Memory is bounded three times: by the uploads that a server admits, by the copies that it
 //! accepts, and by what it has on its way to any one server, so a stuck one cannot take it all.
@@ -14,6 +14,7 @@ use ripplecast_net::{Lane, Request};
 use ripplecast_trace::{Chunk, MAX_CHUNK_BYTES, RankDeclaration, RankId, ServerId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -90,6 +91,15 @@ pub(crate) struct Gate {
     heard: Mutex<Instant>,
 }
 
+/// A holder, the positions of its records, and whether it has stored them.
+type Reply = (ServerId, Vec<usize>, Result<(), StoreError>);
+
+/// Records that a quorum of their holders has stored.
+pub(crate) struct Copies {
+    pub keepers: BTreeSet<ServerId>,
+    pub pending: FuturesUnordered<JoinHandle<Reply>>,
+}
+
 #[derive(Clone, Copy, Default)]
 struct Tally {
     stored: usize,
@@ -152,10 +162,9 @@ impl Store {
             let layout = self.layout();
             let saved = async {
                 let (votes, grants) = self.choose(&layout, owner, &ids).await?;
-                let (all, fence) = ([&records[..], &votes].concat(), Fence::Terms(layout.epoch));
-                let keepers = self
-                    .replicate_under(&layout, owner, all, fence, Some(admission.clone()))
-                    .await?;
+                let all = [&records[..], &votes].concat();
+                let keepers =
+                    self.save_chosen(&layout, owner, all, Some(admission.clone())).await?;
                 self.tell_authorities(&layout, owner, &groups(ids.iter().copied()), grants).await?;
                 Ok(keepers)
             };
@@ -183,17 +192,17 @@ impl Store {
         for same_group in records.chunk_by(|one, other| one.id.group() == other.id.group()) {
             trace.check_known(same_group.iter().map(|record| record.id).collect()).await?;
         }
-        self.replicate(owner, records, Some(admission)).await.map(drop)
+        self.replicate(owner, records, Some(admission)).await
     }
 
-    /// Makes one attempt to get every record onto a quorum of its holders, and gives those.
+    /// Makes one attempt to get every record onto a quorum of its holders.
     pub(crate) async fn replicate(
         &self,
         owner: Owner,
         records: Vec<Record>,
         admission: Option<Admission>,
-    ) -> Result<BTreeSet<ServerId>, StoreError> {
-        self.replicate_under(&self.layout(), owner, records, Fence::None, admission).await
+    ) -> Result<(), StoreError> {
+        self.replicate_under(&self.layout(), owner, records, Fence::None, admission).await.map(drop)
     }
 
     pub(crate) async fn replicate_under(
@@ -203,7 +212,7 @@ impl Store {
         records: Vec<Record>,
         fence: Fence,
         admission: Option<Admission>,
-    ) -> Result<BTreeSet<ServerId>, StoreError> {
+    ) -> Result<Copies, StoreError> {
         let quorum = self.quorum();
         let shares = self.shares(layout, owner, records.iter().map(|record| record.id))?;
         let mut tallies = vec![Tally::default(); records.len()];
@@ -254,7 +263,10 @@ impl Store {
                 is_doomed |= tally.stored + tally.awaited < quorum;
             }
         }
-        if is_doomed { Err(failure.expect("a holder failed")) } else { Ok(keepers) }
+        if is_doomed {
+            return Err(failure.expect("a holder failed"));
+        }
+        Ok(Copies { keepers, pending: replies })
     }
 
     async fn send(

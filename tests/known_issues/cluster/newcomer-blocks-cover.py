@@ -1,6 +1,6 @@
 """One machine of six is lost, and another restarts before that is covered.
 
-A partial seal then gets 503 until the lost one is forgotten. The control restarts it later.
+The lost one then stays needed until it is forgotten. The control restarts it later.
 """
 
 import os
@@ -29,9 +29,7 @@ def check():
     cluster.start(4)
     assert cluster.ready(4)
     covered = kit.until(is_covered, 40)
-    seal = cluster.call("POST", f"/v1/uploads/{trace}/seal", {"cut": True}, patience=5)
-    got = f"needed: {cluster.member(5)['needed']}, and the seal gave {seal}"
-    return covered, "the lost server to be covered", got
+    return covered, "the lost server to be covered", f"needed: {cluster.member(5)['needed']}"
 
 
 kit.main(check)

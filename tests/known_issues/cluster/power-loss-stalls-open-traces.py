@@ -1,4 +1,7 @@
-"""Five servers are killed during an upload, and four return. In the control all five do."""
+"""One of five servers is paused during an upload. Later all are killed, and another stays off.
+
+In the control none is paused.
+"""
 
 import os
 
@@ -9,12 +12,15 @@ DEPENDS_ON_TIMING = True
 
 def check():
     cluster = kit.Cluster(5)
-    trace = cluster.open_trace("t", 256)
-    chunks = {rank: os.urandom(100) for rank in range(256)}
+    trace = cluster.open_trace("t", 1024)
+    chunks = {rank: os.urandom(100) for rank in range(1024)}
+    if not kit.CONTROL:
+        cluster.pause(3)
     cluster.upload(trace, chunks).must()
+    cluster.resume(3)
     assert cluster.healthy()
     cluster.kill(*range(5))
-    back = range(5 if kit.CONTROL else 4)
+    back = range(4)
     for i in back:
         cluster.start(i)
     assert all(map(cluster.ready, back))

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ripplecast_common::{ApiError, ErrorKind, Refusal, RunId, RunState, TraceId, TraceState};
+use ripplecast_store::Lapse;
 use ripplecast_trace::{ChunkHash, TraceHeader};
 
 use super::{
@@ -199,7 +200,8 @@ impl Catalogue {
                 by.may_upload(self.trace(trace)?)?;
                 self.trace_mut(trace).closed = true;
             }
-            Command::Strike { server } => self.strike(server),
+            Command::Strike { server } => self.note_lapse(Lapse::Struck, server),
+            Command::NoteThin { server } => self.note_lapse(Lapse::Thin, server),
             Command::Cover { members_version } => self.cover(members_version),
             Command::TakeOver { reign } => self.skip_lost_history(reign),
             Command::DeclareLost { by, server } => self.declare_lost(&by, server)?,

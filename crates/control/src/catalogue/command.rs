@@ -213,6 +213,10 @@ pub enum Command {
         fence: Fence,
         spec: String,
     },
+    /// An upload goes on with only this server's copy and one more.
+    NoteThin {
+        server: ServerId,
+    },
 }
 
 impl Command {
@@ -261,6 +265,7 @@ impl Command {
             | Self::Crashed { .. }
             | Self::Cover { .. }
             | Self::Strike { .. }
+            | Self::NoteThin { .. }
             | Self::TakeOver { .. }
             | Self::WithToken { .. }
             | Self::AsOf { .. } => None,

@@ -3,10 +3,10 @@
 //! Doubt is kept here so that it outlives the server that had it: one that restarted may have come
 //! back on an old disk, and one that was forgotten took its copies along.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ripplecast_store::{Membership, Moment, Standing};
+use ripplecast_store::{COPIES, Lapse, Membership, Moment, Standing};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,8 @@ struct Tenure {
     may_be_old: bool,
     /// When an upload last went on without its grant.
     struck: Moment,
+    /// When it last may have had something of an open trace with only one other machine.
+    thin: Moment,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +66,12 @@ impl Catalogue {
             // Earlier releases noted nothing, so their traces may have met anything.
             *last_removal = now;
         }
+        let staying = members.values().filter(|it| !(it.covered || it.draining));
+        let staying = staying.filter(|it| !held_back.contains(&it.id)).map(|it| &it.machine);
+        // Repair then makes do with two copies.
+        if BTreeSet::from_iter(staying).len() < COPIES {
+            tenures.values_mut().for_each(|tenure| tenure.thin = now);
+        }
         for (id, member) in members {
             let Member { starts, alive, draining, .. } = *member;
             let takes_no_data = draining || held_back.contains(&id);
@@ -89,6 +97,7 @@ impl Catalogue {
                             state,
                             may_be_old: !is_new,
                             struck: Moment::default(),
+                            thin: if is_new { Moment::default() } else { now },
                         },
                     );
                 }
@@ -108,16 +117,22 @@ impl Catalogue {
     }
 
     /// It begins no epoch: only later terms need to know.
-    pub(super) fn strike(&mut self, server: ServerId) {
+    pub(super) fn note_lapse(&mut self, lapse: Lapse, server: ServerId) {
         let now = Moment { epoch: self.members_version, ..self.now() };
         let tenure = self.custody_mut().and_then(|custody| custody.tenures.get_mut(&server));
-        tenure.into_iter().for_each(|tenure| tenure.struck = now);
+        tenure.into_iter().for_each(|tenure| match lapse {
+            Lapse::Struck => tenure.struck = now,
+            Lapse::Thin => tenure.thin = now,
+        });
     }
 
-    /// The last time that a server missed an upload. For one that is not known, it is any time.
-    pub fn struck(&self, server: ServerId) -> Moment {
+    /// For a server that is not known, it is any time.
+    pub fn last_lapse(&self, lapse: Lapse, server: ServerId) -> Moment {
         let unknown = Moment { epoch: self.members_version, ..self.now() };
-        self.custody.tenures.get(&server).map_or(unknown, |tenure| tenure.struck)
+        self.custody.tenures.get(&server).map_or(unknown, |tenure| match lapse {
+            Lapse::Struck => tenure.struck,
+            Lapse::Thin => tenure.thin,
+        })
     }
 
     /// Ends all doubt, after a complete count. Says whether any had been left behind.
@@ -198,7 +213,8 @@ impl Catalogue {
                 standing,
                 changed,
                 may_be_old,
-                struck: self.struck(member.id),
+                struck: self.last_lapse(Lapse::Struck, member.id),
+                thin: self.last_lapse(Lapse::Thin, member.id),
             }
         });
         Membership {

@@ -104,6 +104,7 @@ impl Catalogue {
             | Command::Forget { .. }
             | Command::Cover { .. }
             | Command::Strike { .. }
+            | Command::NoteThin { .. }
             | Command::TakeOver { .. }
             | Command::SetVoters(_)
             | Command::WithToken { .. }

@@ -2,7 +2,7 @@
 
 use ripplecast_common::ApiError;
 use ripplecast_control::*;
-use ripplecast_store::{Owner, Standing};
+use ripplecast_store::{Lapse, Owner, Standing};
 use ripplecast_trace::ServerId;
 
 use crate::world::create;
@@ -89,6 +89,27 @@ fn a_newcomer_casts_no_doubt_even_after_a_restart() {
     start(&mut catalogue, 6, 6, 6);
     assert!(catalogue.can_cover(&[ServerId(6)]));
     assert!(!catalogue.can_cover(&[A]));
+}
+
+#[test]
+fn servers_are_thin_once_noted_or_once_repair_makes_do_with_two_copies() {
+    let thin = |catalogue: &Catalogue| {
+        let trace = Owner::Trace(catalogue.trace_named("t").unwrap().id.0);
+        let mut members = catalogue.membership().members;
+        members.retain(|member| member.thin.concerns(trace));
+        Vec::from_iter(members.iter().map(|member| member.id.0))
+    };
+    for (servers, after_cover) in [(3, &[1, 2, 3][..]), (4, &[1])] {
+        let mut catalogue = cluster(servers);
+        assert_eq!(thin(&catalogue), [0; 0]);
+        apply(&mut catalogue, Command::NoteThin { server: A }).unwrap();
+        assert_eq!(thin(&catalogue), [1]);
+        let members_version = catalogue.members_version;
+        apply(&mut catalogue, Command::Cover { members_version }).unwrap();
+        assert_eq!(thin(&catalogue), after_cover);
+        let later = apply(&mut catalogue, create("later")).unwrap().trace();
+        assert!(!catalogue.last_lapse(Lapse::Thin, A).concerns(Owner::Trace(later.0)));
+    }
 }
 
 #[test]

@@ -33,7 +33,7 @@ pub(crate) fn open_store(config: &Config, folder: &Folder, net: Net) -> std::io:
     let watch = Arc::new(crate::stuck::Watch::default());
     let cache = watch.over(folder.cache.clone());
     net.fall_silent_while(move || watch.is_stuck());
-    Store::open(folder.packs.clone(), cache, net, settings)
+    Store::open_with_roll(folder.packs.clone(), cache, folder.roll.clone(), net, settings)
 }
 
 pub(crate) fn register(server: &Arc<Server>) {
@@ -43,6 +43,8 @@ pub(crate) fn register(server: &Arc<Server>) {
     server.store.evict_when(move |owner| {
  matches!(owner, Owner::Trace(id) if catalogue.borrow().trace_is_deleted(TraceId(id)))
 });
+    let catalogue = server.control.watch();
+    server.store.foreign_when(move |owner| !catalogue.borrow().has_issued(owner));
     server.control.govern(&server.store);
     server.spawn(retire_when_drained(server.clone()));
     server.spawn(seal::seal_whole_traces(server.clone()));

@@ -164,7 +164,7 @@ async fn a_build_that_failed_for_lost_chunks_is_tried_again_once_they_are_back()
     let (build_attempts, needs) = (built.build_attempts, Default::default());
     let rebuild = Command::Rebuild { trace: built.id, build_attempts, needs };
     server.control.propose(rebuild).await.unwrap();
-    assert!(ended(&server).await.error.as_ref().unwrap().cause.contains("lost"));
+    assert!(ended(&server).await.error.as_ref().unwrap().cause.contains("cannot read trace-1-"));
     server.stop().await;
 
     std::fs::remove_dir_all(&packs).unwrap();

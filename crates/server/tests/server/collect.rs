@@ -199,6 +199,25 @@ async fn an_embedded_server_resumes_and_cuts_a_killed_job() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_chunk_whose_pack_is_away_at_the_start_is_unavailable_until_that_is_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let (packs, aside) = (folder.path().join("store/packs"), folder.path().join("aside"));
+    let server = start(Config::embedded(folder.path())).await;
+    block_in_place(|| send(&begin(&client(std::slice::from_ref(&server)), true), 0..1));
+    server.stop().await;
+
+    std::fs::rename(&packs, &aside).unwrap();
+    let server = start(Config::embedded(folder.path())).await;
+    let client = client(std::slice::from_ref(&server));
+    let path = block_in_place(|| chunks_path(&client));
+    let hasty = client.clone().with_patience(Duration::from_millis(300));
+    let read = block_in_place(|| hasty.download(&format!("{path}/0/0"), &(), &mut Vec::new()));
+    assert_eq!(read.unwrap_err().kind, ErrorKind::Unavailable);
+    std::fs::rename(&aside, &packs).unwrap();
+    assert_eq!(block_in_place(|| read_back(&client, 0, 0)).unwrap(), chunk(0, 0).bytes);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_trace_on_copysets_names_its_holders_and_is_sealed_whole() {
     let folder = tempfile::tempdir().unwrap();
     let servers = cluster(folder.path(), 24).await;

@@ -38,12 +38,14 @@ pub struct Log {
     pub(super) queue: Mutex<Queue>,
     /// The packs that this process did not write.
     pub(super) readings: Mutex<BTreeMap<u32, Reading>>,
+    /// The packs that have lost frames, and would look short at the next start.
+    pub(super) shrunk: Mutex<BTreeSet<u32>>,
 }
 
 impl Log {
     pub(super) fn new(owner: Owner, folder: Arc<Folder>) -> Self {
-        let (index, tail, queue, readings) = Default::default();
-        Self { owner, folder, index, tail, queue, readings }
+        let (index, tail, queue, readings, shrunk) = Default::default();
+        Self { owner, folder, index, tail, queue, readings, shrunk }
     }
 
     pub(super) fn name(&self, pack: u32) -> String {
@@ -53,12 +55,10 @@ impl Log {
     /// The bytes of each record that is here and whole. It fails if the disk may have one that it
     /// does not give.
     pub fn read(&self, ids: &[Id]) -> io::Result<Vec<Option<Bytes>>> {
-        let (mut open, is_blind) = (None, self.is_blind());
-        let read = |&id| match self.read_one(id, &mut open)? {
-            None if is_blind => {
-                Err(io::Error::other(format!("a pack of {} cannot be read", self.owner)))
-            }
-            found => Ok(found),
+        let (mut open, hidden) = (None, self.hidden_pack());
+        let read = |&id| match (self.read_one(id, &mut open)?, hidden) {
+            (None, Some(pack)) => Err(io::Error::other(format!("cannot read {}", self.name(pack)))),
+            (found, _) => Ok(found),
         };
         ids.iter().map(read).collect()
     }
@@ -111,7 +111,10 @@ impl Log {
         // Reading the old copy keeps a damaged one from standing in for this one.
         let mut is_stored = |id| self.read_one(id, &mut open).is_ok() && self.index.read().has(id);
         records.retain(|record| taken.insert(record.id) && !is_stored(record.id));
-        self.append(&mut tail, &records)
+        self.append(&mut tail, &records)?;
+        // The sweep tries again.
+        self.strike_shrunk().ok();
+        Ok(())
     }
 
     /// Writes one frame, makes it durable, and only then indexes it.
@@ -141,7 +144,10 @@ impl Log {
         let head = frame_head(start, &entries);
         let mut parts = vec![&head[..]];
         parts.extend(records.iter().map(|record| &record.bytes()[..]));
-        let sync_name = || if start == 0 { disk.sync_names() } else { Ok(()) };
+        let sync_name = || match start {
+            0 => disk.sync_names().and_then(|()| self.folder.roll.enter(self.owner, pack)),
+            _ => Ok(()),
+        };
         if let Err(error) =
             file.append(&parts).and_then(|()| file.sync()).and_then(|()| sync_name())
         {
@@ -162,6 +168,7 @@ impl Log {
         }
         index.packs.entry(pack).or_default().size_bytes = offset;
         drop(index);
+        self.folder.roll.add(self.owner, pack, records.len());
         let marker = frame_head(offset, &[]);
         // It must fit in the room that a full disk has left, or it could never be compacted.
         let limit_bytes = || disk.space().map_or(0, |it| reserve_bytes(it) / 2).min(PACK_BYTES);

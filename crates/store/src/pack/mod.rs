@@ -7,6 +7,7 @@ mod format;
 mod index;
 mod log;
 mod recovery;
+mod roll;
 mod upkeep;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::oneshot;
 
 pub use self::log::Log;
+use self::roll::Roll;
 use crate::disk::{Disk, offload};
 use crate::record::{Digest, Entry, Group, Id, Key, Record};
 use crate::{Owner, StoreError};
@@ -26,6 +28,7 @@ const EXTENSION: &str = "pack";
 
 struct Folder {
     disk: Arc<dyn Disk>,
+    roll: Roll,
     next_pack: AtomicU32,
     /// Each pack that this process has written or found.
     known: Mutex<BTreeSet<(Owner, u32)>>,
@@ -47,11 +50,13 @@ pub struct Packs {
 
 impl Packs {
     /// Indexes what is on the disk. It reads the packs' directories, not their records.
-    pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+    pub fn open(disk: Arc<dyn Disk>, roll: Option<Arc<dyn Disk>>) -> io::Result<Self> {
         let (next_pack, known, damaged_records, newly_damaged) = Default::default();
-        let folder = Arc::new(Folder { disk, next_pack, known, damaged_records, newly_damaged });
-        let packs = Self { folder, logs: RwLock::default() };
+        let roll = Roll(roll);
+        let folder = Folder { disk, roll, next_pack, known, damaged_records, newly_damaged };
+        let packs = Self { folder: Arc::new(folder), logs: RwLock::default() };
         packs.discover()?;
+        packs.adopt(&packs.folder.roll.list()?, roll::EXTENSION)?;
         // What fails here is tried again by the sweep.
         packs.logs().into_iter().for_each(|(_, log)| _ = log.retry());
         Ok(packs)
@@ -60,9 +65,12 @@ impl Packs {
     /// Indexes the packs that have not been seen yet: all at the start, and later any that was
     /// missing then. It blocks.
     pub fn discover(&self) -> io::Result<()> {
-        let names = self.folder.disk.list()?;
+        self.adopt(&self.folder.disk.list()?, EXTENSION)
+    }
+
+    fn adopt(&self, names: &[String], extension: &str) -> io::Result<()> {
         let mut files: Vec<_> =
-            names.iter().filter_map(|name| Owner::of_file(name, EXTENSION)).collect();
+            names.iter().filter_map(|name| Owner::of_file(name, extension)).collect();
         files.sort_unstable();
         files.retain(|file| self.folder.known.lock().insert(*file));
         for (owner, pack) in files {

@@ -16,14 +16,52 @@ pub(super) enum Reading {
     Failed,
     /// The records at these offsets. The rest is torn or damaged, or only looked so.
     Partial(BTreeSet<u64>),
+    /// The same, and the roll shows that confirmed records are among the rest.
+    Short(BTreeSet<u64>),
     /// All of a file of this size.
     Whole(u64),
+}
+
+impl Reading {
+    fn hides(&self) -> bool {
+        matches!(self, Self::Failed | Self::Short(_))
+    }
 }
 
 impl Log {
     /// Whether a pack may hold records that the index does not even name.
     pub fn is_blind(&self) -> bool {
-        self.readings.lock().values().any(|reading| matches!(reading, Reading::Failed))
+        self.hidden_pack().is_some()
+    }
+
+    pub(super) fn hidden_pack(&self) -> Option<u32> {
+        self.readings.lock().iter().find(|it| it.1.hides()).map(|it| *it.0)
+    }
+
+    /// Stops missing the packs that are gone or short, once all that they had is known to be safe.
+    pub fn write_off(&self) -> io::Result<()> {
+        let _no_commit = self.tail.lock();
+        for pack in self.packs() {
+            let is_gone = || {
+                let opened = self.folder.disk.open(&self.name(pack));
+                opened.is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+            };
+            let has_failed = matches!(self.readings.lock().get(&pack), Some(Reading::Failed));
+            if has_failed && is_gone() {
+                self.folder.roll.strike(self.owner, pack)?;
+                self.readings.lock().remove(&pack);
+                self.index.write().packs.remove(&pack);
+                self.folder.known.lock().remove(&(self.owner, pack));
+            } else if let Some(reading) = self.readings.lock().get_mut(&pack)
+                && let Reading::Short(seen) = reading
+            {
+                *reading = Reading::Partial(std::mem::take(seen));
+            }
+            if matches!(self.readings.lock().get(&pack), Some(Reading::Partial(_))) {
+                self.folder.roll.strike(self.owner, pack)?;
+            }
+        }
+        self.folder.roll.sync()
     }
 
     /// Takes in a pack that this process did not write. It fails only for another release's format.
@@ -47,11 +85,15 @@ impl Log {
         let (mut seen, seen_below) = match &self.readings.lock()[&pack] {
             Reading::Whole(known_bytes) if size_bytes <= *known_bytes => return Ok(()),
             Reading::Whole(known_bytes) => (BTreeSet::new(), *known_bytes),
-            Reading::Partial(seen) => (seen.clone(), 0),
+            Reading::Partial(seen) | Reading::Short(seen) => (seen.clone(), 0),
             Reading::Failed => Default::default(),
         };
         let contents = scan(&*file, size_bytes.min(u32::MAX.into()))?;
         let confirmed = contents.records.len() - contents.unconfirmed;
+        let roll = &self.folder.roll;
+        let counted = roll.records(self.owner, pack)?;
+        // Then its last frame is not torn, and bytes that fail their hash are damage.
+        let is_all_counted = counted == Some(contents.records.len());
         let (mut found, mut has_gap) = (Vec::new(), contents.has_gap || size_bytes == 0);
         for (position, (Entry { id, bytes, voteless }, offset)) in
             contents.records.into_iter().enumerate()
@@ -60,7 +102,8 @@ impl Log {
             // Its fsync may have failed, after which the page cache shows bytes that the disk
             // lacks, and a further fsync succeeds without writing them.
             let is_synced = position < confirmed;
-            if is_new && !is_synced && !id.names(&file.read_at(offset, bytes as usize)?) {
+            let may_be_torn = !is_synced && !is_all_counted;
+            if is_new && may_be_torn && !id.names(&file.read_at(offset, bytes as usize)?) {
                 has_gap = true;
                 continue;
             }
@@ -68,6 +111,14 @@ impl Log {
             let (offset, state) = (offset as u32, State::Readable);
             let place = Place { pack, offset, bytes, voteless, is_synced, state };
             found.extend(is_new.then_some((id, place)));
+        }
+        // The next start tries again to enter a pack of an earlier release.
+        if counted.is_some() || !found.is_empty() && roll.enter(self.owner, pack).is_ok() {
+            roll.add(self.owner, pack, confirmed.saturating_sub(counted.unwrap_or(0)));
+        }
+        let is_short = seen_below == 0 && counted.is_some_and(|count| seen.len() < count);
+        if is_short && !matches!(self.readings.lock()[&pack], Reading::Short(_)) {
+            tracing::warn!(file = self.name(pack), "a pack lacks records that it has had");
         }
         let mut index = self.index.write();
         for (id, place) in found {
@@ -77,9 +128,20 @@ impl Log {
             }
         }
         index.packs.entry(pack).or_default().size_bytes = size_bytes;
-        let reading = if has_gap { Reading::Partial(seen) } else { Reading::Whole(size_bytes) };
+        let reading = if is_short {
+            Reading::Short(seen)
+        } else if has_gap {
+            Reading::Partial(seen)
+        } else {
+            Reading::Whole(size_bytes)
+        };
         self.readings.lock().insert(pack, reading);
         Ok(())
+    }
+
+    /// Whether a pack may have confirmed records that the index does not name.
+    pub(super) fn is_hidden(&self, pack: u32) -> bool {
+        self.readings.lock().get(&pack).is_some_and(Reading::hides)
     }
 
     /// Whether the index knows of all that a pack holds.

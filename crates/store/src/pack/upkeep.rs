@@ -25,9 +25,13 @@ impl Log {
     pub fn scrub(&self, pack: u32) -> io::Result<()> {
         let recovered = self.recover(pack);
         let usage = || self.index.read().packs.get(&pack).copied().unwrap_or_default();
+        // In this order, since a commit is counted on the roll last.
+        let counted = self.folder.roll.records(self.owner, pack).unwrap_or_default();
         let before = usage();
         let file = self.folder.disk.open(&self.name(pack)).inspect(|file| file.uncache());
         let listed = file.and_then(|file| scan(&*file, before.size_bytes)).unwrap_or_default();
+        let has_shrunk = counted > Some(listed.records.len()) && !self.is_hidden(pack);
+        self.shrunk.lock().extend(has_shrunk.then_some(pack));
         let (mut good_records, mut open) = (0, None);
         for (entry, offset) in listed.records {
             let is_here = |place: Place| place.pack == pack && u64::from(place.offset) == offset;
@@ -37,7 +41,7 @@ impl Log {
             }
         }
         // Records that only the index still knows would be gone after a restart.
-        if good_records < before.live_records.min(usage().live_records) {
+        if has_shrunk || good_records < before.live_records.min(usage().live_records) {
             tracing::warn!(file = self.name(pack), "a pack is damaged, and is being rewritten");
             self.evacuate(pack)?;
         }
@@ -60,7 +64,7 @@ impl Log {
     }
 
     pub fn may_compact(&self) -> bool {
-        !self.sparse_packs(DEAD_SHARE_WHEN_SHORT).is_empty()
+        !self.sparse_packs(DEAD_SHARE_WHEN_SHORT).is_empty() || !self.shrunk.lock().is_empty()
     }
 
     /// Rewrites the sparse packs for which there is room.
@@ -70,6 +74,7 @@ impl Log {
         // A pack that is taking its first frame looks empty until the commit ends.
         let packs = {
             let _no_commit = self.tail.lock();
+            self.strike_shrunk()?;
             self.sparse_packs(if is_short { DEAD_SHARE_WHEN_SHORT } else { DEAD_SHARE })
         };
         let compact = |(live_bytes, pack)| {
@@ -90,14 +95,30 @@ impl Log {
         self.rewrite(live)?;
         self.recover(pack)?;
         let _no_commit = self.tail.lock();
-        let usage = self.index.read().packs.get(&pack).copied().unwrap_or_default();
-        if usage.live_records + usage.unsound_records > 0 || !self.is_understood(pack) {
+        if !self.strike_if_spent(pack)? || !self.is_understood(pack) {
             return Ok(());
         }
         self.remove(pack)?;
         self.index.write().packs.remove(&pack);
         self.readings.lock().remove(&pack);
         self.folder.disk.sync_names()
+    }
+
+    /// Takes a pack off the roll if nothing in it is needed, and says so. No commit may be under way.
+    fn strike_if_spent(&self, pack: u32) -> io::Result<bool> {
+        let usage = self.index.read().packs.get(&pack).copied().unwrap_or_default();
+        if usage.live_records + usage.unsound_records > 0 || self.is_hidden(pack) {
+            return Ok(false);
+        }
+        self.folder.roll.strike(self.owner, pack)?;
+        self.folder.roll.sync()?;
+        self.shrunk.lock().remove(&pack);
+        Ok(true)
+    }
+
+    pub(super) fn strike_shrunk(&self) -> io::Result<()> {
+        let packs = self.shrunk.lock().clone();
+        packs.into_iter().try_for_each(|pack| self.strike_if_spent(pack).map(drop))
     }
 
     /// Makes new copies of those of these records that can be read.
@@ -123,7 +144,7 @@ impl Log {
         let remove = |pack| {
             // One that stays behind is found again by the next scrub.
             self.folder.known.lock().remove(&(self.owner, pack));
-            self.remove(pack)
+            self.folder.roll.strike(self.owner, pack).and(self.remove(pack))
         };
         index.packs.into_keys().map(remove).fold(Ok(()), Result::and)
     }

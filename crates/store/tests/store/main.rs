@@ -4,6 +4,7 @@ mod cache;
 mod cases;
 mod history;
 mod outages;
+mod power_loss;
 mod simulation;
 mod variants;
 mod world;

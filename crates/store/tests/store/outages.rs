@@ -61,6 +61,51 @@ fn a_server_that_starts_during_an_outage_finds_its_only_copies_afterwards() {
 }
 
 #[test]
+fn holders_that_all_start_during_an_outage_make_nothing_absent() {
+    for outage in READ_OUTAGES {
+        simulate(async {
+            let world = World::start_with(1, &[1, 2, 3], true).await;
+            upload_at(&world.store(1), 0).await.unwrap();
+            for id in 1..=3 {
+                world.crash(id, SimDisk::clone);
+                world.disk(id).set_outage(Some(outage));
+            }
+            (1..=3).for_each(|id| world.boot(id));
+            pause_ms(60_000).await;
+            let store = world.store(1);
+            let read = store.read_back(TRACE, RankId(1), 0, None).await;
+            assert!(read.as_ref().is_err_and(|error| error.is_transient()), "{outage:?}: {read:?}");
+            assert!(upload_at(&store, 1).await.unwrap_err().is_transient());
+            assert!(store.seal(TRACE, RANKS, true).await.unwrap_err().is_transient());
+            assert!(store.health().await.under_replicated > 0);
+
+            (1..=3).for_each(|id| world.disk(id).set_outage(None));
+            world.repaired().await;
+            let read = store.read_back(TRACE, RankId(1), 0, None).await;
+            assert_eq!(read, Ok(Some(chunk(TRACE, 1, 0, 0).bytes)), "{outage:?}");
+        });
+    }
+}
+
+#[test]
+fn packs_that_were_lost_and_replaced_are_missed_no_more() {
+    simulate(async {
+        let world = World::start_with(1, &[1, 2, 3], true).await;
+        upload_at(&world.store(1), 0).await.unwrap();
+        for id in 1..=3 {
+            world.crash(id, |_| SimDisk::new(0));
+            world.boot(id);
+            pause_ms(30_000).await;
+            world.repaired().await;
+        }
+        (1..=3).for_each(|id| world.crash(id, SimDisk::clone));
+        (1..=3).for_each(|id| world.boot(id));
+        world.repaired().await;
+        assert_eq!(world.store(1).read_back(TRACE, RankId(1), 1, None).await, Ok(None));
+    });
+}
+
+#[test]
 fn what_a_failed_sync_left_is_written_again_before_it_is_acknowledged() {
     for is_full in [false, true] {
         simulate(async {

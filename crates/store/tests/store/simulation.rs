@@ -166,10 +166,10 @@ async fn audit(clients: &Clients) {
     }
 }
 
-fn run(seed: u64, copysets: &[[u64; 3]]) -> Told {
+fn run(seed: u64, copysets: &[[u64; 3]], has_rolls: bool) -> Told {
     simulate(async {
         let machines = &[0, 1, 2, 3, 0, 4][..3 + seed as usize % 4];
-        let world = World::start(seed, machines).await;
+        let world = World::start_with(seed, machines, has_rolls).await;
         if !copysets.is_empty() {
             world.use_copysets(copysets);
         }
@@ -186,16 +186,21 @@ fn run(seed: u64, copysets: &[[u64; 3]]) -> Told {
 
 #[test]
 fn acknowledged_data_survives_and_work_finishes() {
-    run_seeds(200, &[]);
+    run_seeds(200, &[], false);
 }
 
 /// Some of their members join late or never, and some share a machine.
 #[test]
 fn the_same_holds_on_copysets() {
-    run_seeds(60, &[[1, 3, 5], [2, 4, 6]]);
+    run_seeds(60, &[[1, 3, 5], [2, 4, 6]], false);
 }
 
-fn run_seeds(count: u64, copysets: &[[u64; 3]]) {
+#[test]
+fn the_same_holds_where_servers_know_which_packs_they_miss() {
+    run_seeds(60, &[], true);
+}
+
+fn run_seeds(count: u64, copysets: &[[u64; 3]], has_rolls: bool) {
     let setting = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let (first, seeds) = (setting("RIPPLECAST_SEED", 0), setting("RIPPLECAST_SEEDS", count));
     let (next, retries, reads) = (AtomicU64::new(first), AtomicU64::new(0), AtomicU64::new(0));
@@ -206,7 +211,7 @@ fn run_seeds(count: u64, copysets: &[[u64; 3]]) {
                 while let seed = next.fetch_add(1, Relaxed)
                     && seed < first + seeds
                 {
-                    let Ok(told) = catch_unwind(|| run(seed, copysets)) else {
+                    let Ok(told) = catch_unwind(|| run(seed, copysets, has_rolls)) else {
                         failed.lock().insert(seed);
                         continue;
                     };
@@ -224,5 +229,5 @@ fn run_seeds(count: u64, copysets: &[[u64; 3]]) {
 
 #[test]
 fn a_seed_replays_exactly() {
-    assert_eq!(run(7, &[]), run(7, &[]));
+    assert_eq!(run(7, &[], false), run(7, &[], false));
 }

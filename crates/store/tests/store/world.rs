@@ -11,7 +11,7 @@ use ripplecast_net::memory::{Dice, MemoryNetwork};
 use ripplecast_net::{Lane, Net};
 use ripplecast_store::disk::{Disk, SimDisk};
 use ripplecast_store::{
-    Era, Member, Membership, Moment, Owner, Settings, Standing, Store, StoreError, Upload,
+    Era, Lapse, Member, Membership, Moment, Owner, Settings, Standing, Store, StoreError, Upload,
 };
 use ripplecast_trace::ServerId;
 use tokio::time::sleep;
@@ -19,11 +19,15 @@ use tokio::time::sleep;
 pub struct Slot {
     pub machine: u64,
     pub disk: SimDisk,
+    roll: Option<SimDisk>,
     pub running: Option<(Net, Store)>,
     pub standing: Standing,
     /// None until its latest change has been announced.
     changed: Option<Moment>,
 }
+
+/// The latest epoch, and what has been noted.
+type Lapses = (u64, BTreeSet<(Lapse, ServerId)>);
 
 pub struct World {
     pub dice: Dice,
@@ -31,13 +35,13 @@ pub struct World {
     pub slots: Mutex<BTreeMap<u64, Slot>>,
     pub deleted: Arc<Mutex<BTreeSet<Owner>>>,
     pub max_lag_ms: Mutex<u64>,
+    has_rolls: bool,
     eras: Mutex<Arc<[Era]>>,
     counters: Mutex<(u64, u64)>,
     /// Traces with higher ids have met no change of membership.
     last_trace: Mutex<u64>,
     last_removal: Mutex<Option<Moment>>,
-    /// The latest epoch, and the servers that have missed an upload.
-    strikes: Arc<Mutex<(u64, BTreeSet<ServerId>)>>,
+    lapses: Arc<Mutex<Lapses>>,
     lost_machines: Mutex<BTreeMap<String, Moment>>,
 }
 
@@ -53,16 +57,22 @@ pub async fn pause_ms(ms: u64) {
 impl World {
     /// Starts one server on each of `machines`.
     pub async fn start(seed: u64, machines: &[u64]) -> Arc<Self> {
+        Self::start_with(seed, machines, false).await
+    }
+
+    /// With `has_rolls`, each lists its packs on a second disk, which no fault touches.
+    pub async fn start_with(seed: u64, machines: &[u64], has_rolls: bool) -> Arc<Self> {
         let world = Arc::new(Self {
             dice: Dice::new(seed),
             network: MemoryNetwork::new(!seed),
             slots: Mutex::default(),
             deleted: Arc::default(),
             max_lag_ms: Mutex::new(0),
+            has_rolls,
             eras: Mutex::default(),
             counters: Mutex::default(),
             last_trace: Mutex::default(),
-            strikes: Arc::default(),
+            lapses: Arc::default(),
             lost_machines: Mutex::default(),
             last_removal: Mutex::new(Some(Moment::default())),
         });
@@ -79,10 +89,11 @@ impl World {
             *last_id += 1;
             *last_id
         };
-        let disk = SimDisk::new(self.dice.roll());
+        let (disk, roll) =
+            (SimDisk::new(self.dice.roll()), self.has_rolls.then(|| SimDisk::new(0)));
         self.slots.lock().insert(
             id,
-            Slot { machine, disk, running: None, standing: Standing::Up, changed: None },
+            Slot { machine, disk, roll, running: None, standing: Standing::Up, changed: None },
         );
         self.boot(id);
         id
@@ -97,13 +108,14 @@ impl World {
         (1..64).for_each(|peer: u64| net.set_address(ServerId(peer), &peer.to_string()));
         let settings = Settings { admitted_bytes: 64 << 10, ..Settings::default() };
         let (disk, cache) = (Arc::new(slot.disk.clone()), Arc::new(SimDisk::new(0)));
-        let store = Store::open(disk, cache, net.clone(), settings).unwrap();
+        let roll = slot.roll.clone().map(|roll| Arc::new(roll) as _);
+        let store = Store::open_with_roll(disk, cache, roll, net.clone(), settings).unwrap();
         let deleted = self.deleted.clone();
         store.free_when(move |owner| deleted.lock().contains(&owner));
-        let strikes = self.strikes.clone();
-        store.strike_with(move |server, _| {
-            let (epoch, struck) = &mut *strikes.lock();
-            struck.insert(server);
+        let lapses = self.lapses.clone();
+        store.note_lapses_with(move |lapse, server, _| {
+            let (epoch, noted) = &mut *lapses.lock();
+            noted.insert((lapse, server));
             Box::pin(std::future::ready(Ok(Moment { epoch: *epoch, last_trace: u64::MAX })))
         });
         net.open();
@@ -160,17 +172,18 @@ impl World {
         };
         let (mut slots, now) =
             (self.slots.lock(), Moment { epoch, last_trace: *self.last_trace.lock() });
-        self.strikes.lock().0 = epoch;
+        self.lapses.lock().0 = epoch;
+        let last = |lapse, id| match self.lapses.lock().1.contains(&(lapse, ServerId(id))) {
+            true => now,
+            false => Moment::default(),
+        };
         let member = |(&id, slot): (&u64, &mut Slot)| Member {
             id: ServerId(id),
             machine: slot.machine.to_string(),
             standing: slot.standing,
             changed: *slot.changed.get_or_insert(now),
-            struck: if self.strikes.lock().1.contains(&ServerId(id)) {
-                now
-            } else {
-                Moment::default()
-            },
+            struck: last(Lapse::Struck, id),
+            thin: last(Lapse::Thin, id),
             may_be_old: true,
         };
         let membership = Arc::new(Membership {
@@ -275,6 +288,7 @@ pub fn membership(epoch: u64, standings: impl IntoIterator<Item = (u64, Standing
         standing,
         changed,
         struck: changed,
+        thin: changed,
         may_be_old: true,
     };
     Membership {
