@@ -55,7 +55,7 @@ pub(super) struct Level {
 }
 
 impl Level {
-    fn of(shapes: &[&Shape]) -> Self {
+    pub fn of(shapes: &[&Shape]) -> Self {
         fn median<T: Ord + Copy>(shapes: &[&Shape], of: impl Fn(&Shape) -> T) -> T {
             let mut values: Vec<T> = shapes.iter().map(|shape| of(shape)).collect();
             *values.select_nth_unstable(shapes.len() / 2).1
@@ -206,6 +206,12 @@ impl Level {
             || lacks_collective
             || is_iteration
             || is_ragged && (ends_solve || other.has_message && longer.is_plain())
+    }
+
+    /// Whether its few rounds are too unlike to be steps, in a run that is made of two like halves.
+    pub fn is_piece_of_two(&self) -> bool {
+        u64::from(self.shape.count) <= 4 * PIECES
+            && !(self.is_steady() && self.shape.evenness >= EVEN)
     }
 
     /// Whether this level is the same loop as `best`, with the steps that longer marks miss: the

@@ -104,6 +104,8 @@ pub(super) struct RankPattern {
     pub periods: Vec<Period>,
     /// A hash of the regions that its main loop calls from. Ranks of one model mostly agree in it.
     pub program: u64,
+    /// If most of its calls are one round with a collective, and then just the same again.
+    pub twice: Option<Period>,
 }
 
 impl RankPattern {
@@ -172,7 +174,23 @@ pub(super) fn pattern(
     periods.truncate(3 * KEPT);
     let regions: BTreeSet<_> = calls.iter().copied().filter(is_main).map(|it| it.region).collect();
     let program = regions.into_iter().fold(0, |hash, region| mix(hash, region.0));
-    RankPattern { periods, program }
+    RankPattern { periods, program, twice: twice(&calls, end) }
+}
+
+/// Much comes twice by chance, so two rounds count only if every call in them comes as often in both.
+fn twice(calls: &[&Recurrences], end: Place) -> Option<Period> {
+    let reach = |it: &Recurrences| it.last.call - it.first.call;
+    let meetings = calls.iter().filter(|it| it.count == 2 && is_collective(it.op));
+    let length = meetings.map(|it| reach(it)).filter(|&it| 3 * it >= end.call).min()?;
+    let in_both = Vec::from_iter(calls.iter().copied().filter(|it| reach(it) >= length));
+    let first = in_both.iter().map(|it| it.first.call).min()?;
+    let last = in_both.iter().map(|it| it.last.call).max()?;
+    let is_paired = |it: &&Recurrences| it.count.is_multiple_of(2);
+    let is_exact = in_both.iter().all(is_paired)
+        && in_both.iter().map(|it| u64::from(it.count)).sum::<u64>() == 2 * length
+        && last - first + 1 == 2 * length;
+    let once_each = in_both.iter().copied().filter(|it| it.count == 2 && reach(it) == length);
+    period(once_each.collect(), calls, true, 0).filter(|_| is_exact)
 }
 
 /// The period of some marks that recur equally often. Unless `any` will do, it must be one in which

@@ -154,6 +154,13 @@ impl Rule {
             ),
             None => choose_level(patterns, &levels, ragged),
         };
+        if wanted.is_none()
+            && !ragged
+            && main.is_none_or(|main| main.is_piece_of_two())
+            && let Some(rule) = Self::by_two_rounds(patterns, &levels)
+        {
+            return Ok(rule);
+        }
         let whole = |reason: &str| Self {
             ways: vec![Some((Way::Whole, 1)); patterns.len()],
             description: format!("{reason}, so the trace is one step. {CURE}"),
@@ -191,6 +198,18 @@ impl Rule {
         Ok(Self {
             ways,
             description: describe(&main, each, &levels, wanted.is_none()),
+            ..Self::default()
+        })
+    }
+
+    /// If every rank makes the same calls twice.
+    fn by_two_rounds(patterns: &[&RankPattern], levels: &[Level]) -> Option<Self> {
+        let rounds = patterns.iter().map(|own| own.twice.as_ref()).collect::<Option<Vec<_>>>()?;
+        let level = Level::of(&Vec::from_iter(rounds.iter().map(|own| &own.shape)));
+        let way = |own: &&Period| Some((Way::Periods { cut: own.cut, skipped: 0, each: 1 }, 2));
+        Some(Self {
+            ways: rounds.iter().map(way).collect(),
+            description: describe(&level, 1, levels, true),
             ..Self::default()
         })
     }

@@ -189,7 +189,7 @@ fn what_comes_only_now_and_then_neither_adds_steps_nor_joins_them() {
 
 #[test]
 fn a_loop_that_only_posts_messages_is_no_step() {
-    for (rounds, sends, steps) in [(1, 30, 1), (2, 8, 1), (2, 20, 1), (5, 12, 5)] {
+    for (rounds, sends, steps) in [(1, 30, 1), (2, 8, 2), (2, 20, 2), (5, 12, 5)] {
         let mut job = Job::new(2);
         for _ in 0..rounds {
             for (rank, line) in [(0, 1), (1, 0)] {
@@ -522,4 +522,22 @@ fn a_rank_cut_off_early_in_a_found_step_leaves_only_whole_steps() {
     trace.begin(&TraceHeader { partial: true, ..trace.header() }).unwrap();
     let graph = build_with_steps(&trace, StepChoice::Pattern).unwrap();
     assert_eq!((groups(&graph), graph.report.unmatched), (vec![(3, 15)], 0));
+}
+
+#[test]
+fn two_rounds_are_two_steps_unless_they_hold_like_ones() {
+    // The exchanges of a round, how many of them follow work, and the steps.
+    for (exchanges, after_work, steps) in [(8, 1, 2), (1, 1, 2), (6, 6, 12), (40, 40, 80)] {
+        let mut job = Job::new(4);
+        for _ in 0..2 {
+            for exchange in 0..exchanges {
+                if exchange < after_work {
+                    job.work("", MS);
+                }
+                job.halo("");
+            }
+            job.sum("");
+        }
+        assert_eq!(job.found(), steps, "{exchanges} exchanges");
+    }
 }
