@@ -1,14 +1,20 @@
-# A clock that is ahead goes unnoticed where messages go one way
-
-**Open.**
+# A clock that is ahead goes unnoticed where messages go one way (partly open)
 
 **Found by** the project's own records: 1 of 64 jobs in [broken-input.md](broken-input.md).
 
-**How it shows.** Four ranks send to a fifth, whose clock is 1 s ahead, in a trace with no collectives and no clock comparisons. The run of 400 ms is said to take 1,400.
-The origin of a stall can be wrong too.
+**Showed as** 1,400 ms for a run of 400. Four ranks send to a fifth, whose clock is 1 s ahead, in a trace with no collectives and no clock comparisons.
 
-**Cause.** Such a clock breaks no causality. Only receives that waited place it (`crates/graph/src/clock/estimate.rs`), and a star's centre waits for few of its senders.
+**Cause.** Such a clock breaks no causality. It was noticed only by a receive that waited longer than the others without a longer flight, and a centre
+that waits equally long in every step has none.
 
-**Tried.** Nothing since that rule was made.
+**Fix.** A clock is also wrong if most receives of a pair last over 1 ms, and begin over 1 ms after the sender was done with the message. No library takes
+that long over a message that has arrived. Both bounds grow by 100 ns a byte. The sender must be done, since a transfer may wait for its next call.
 
-**Expected failure.** `tests/known_issues/answers/one-way-clocks.py`.
+**Left.** A receiver that never waits gives the same rows with a clock that is 1 s ahead as with a start that is 1 s late, so no rule can be right for both.
+Its times are kept, and `clocks_unchecked` gives both readings and the size of the doubt.
+
+**Tests.** `clocks::a_centre_that_always_waits_as_long_for_messages_of_long_before_is_ahead` and `clocks::a_centre_that_starts_late_and_never_waits_may_be_ahead`.
+
+**Cost.** A warning on a right trace with no collective, in which a receiver starts over 0.5 ms late and never waits.
+
+**Expected failure.** `tests/known_issues/answers/one-way-clocks.py`, whose centre never waits.

@@ -291,6 +291,7 @@ async fn settle_reading(
     if stale {
         survey = look(workers, &spec).await?;
     }
+    clock::report_unchecked(&survey, &mut findings);
     Ok((spec, survey, findings))
 }
 

@@ -349,6 +349,6 @@ impl Findings {
 }
 
 /// A sum over all ranks may pass what a time can hold.
-fn duration(ns: u128) -> String {
+pub(crate) fn duration(ns: u128) -> String {
     words::time(Nanos(ns.try_into().unwrap_or(i64::MAX)))
 }

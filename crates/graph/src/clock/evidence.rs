@@ -29,6 +29,8 @@ pub(super) struct Message {
     /// The length of the receiving call, and whether it closed nothing else.
     call_ns: i64,
     alone: bool,
+    /// When the sender was done with it.
+    released_ns: i64,
 }
 
 /// The sampled facts.
@@ -176,10 +178,6 @@ impl<'a> Evidence<'a> {
     /// Whether some receiver's clock must be ahead, though that breaks no bound: it waits for
     /// messages that were all sent long before. Collectives would have shown a wrong clock.
     pub fn has_implausible_flights(&self, lines: &[Line]) -> bool {
-        let is_slow = |it: &Message| {
-            let transfer_ns = (it.bytes as i64).saturating_mul(IMPLAUSIBLE_NS_PER_BYTE);
-            it.flight_ns(lines).saturating_sub(transfer_ns) > IMPLAUSIBLE_NS
-        };
         let is_implausible = |pair: &[Message]| {
             let least = |of: &dyn Fn(&Message) -> i64| pair.iter().map(of).min().unwrap_or(0);
             let (call_ns, flight_ns) = (least(&|it| it.call_ns), least(&|it| it.flight_ns(lines)));
@@ -190,11 +188,39 @@ impl<'a> Evidence<'a> {
                     && waited_ns > BLOCKED_NS
                     && it.flight_ns(lines) - flight_ns < waited_ns / 4
             };
-            pair.len() >= IMPLAUSIBLE_MESSAGES
-                && pair.iter().all(is_slow)
-                && pair.iter().any(was_due)
+            // Nor is it held up in most receives, long after their sender was done with them.
+            let is_held = |it: &&Message| {
+                let began_ns = at(lines, it.to, it.received_ns) - it.call_ns;
+                it.awaited
+                    && it.is_too_long(it.call_ns)
+                    && it.is_too_long(began_ns - at(lines, it.from, it.released_ns))
+            };
+            pair.iter().any(was_due) || 2 * pair.iter().filter(is_held).count() > pair.len()
         };
-        self.meetings.is_empty() && self.messages.chunk_by(same_pair).any(is_implausible)
+        self.slow_pairs(lines).any(is_implausible)
+    }
+
+    /// The messages of each pair of ranks whose receives all end long after their sends, if no
+    /// collective ties the clocks.
+    fn slow_pairs(&self, lines: &[Line]) -> impl Iterator<Item = &[Message]> {
+        self.messages.chunk_by(same_pair).filter(move |pair| {
+            self.meetings.is_empty()
+                && pair.len() >= IMPLAUSIBLE_MESSAGES
+                && pair.iter().all(|it| it.is_too_long(it.flight_ns(lines)))
+        })
+    }
+
+    /// Senders and receivers of which the receiver may be ahead, and by how much at most.
+    pub fn leeways(&self) -> impl Iterator<Item = (u32, u32, i64)> {
+        let least_ns = |pair: &[Message]| pair.iter().map(|it| it.flight_ns(&[])).min();
+        // A message in the other direction bounds the clock from its other side.
+        let is_one_way = |pair: &&[Message]| {
+            let back = (pair[0].from, pair[0].to);
+            self.messages.binary_search_by_key(&back, |it| (it.to, it.from)).is_err()
+        };
+        self.slow_pairs(&[])
+            .filter(is_one_way)
+            .filter_map(move |it| Some((it[0].from, it[0].to, least_ns(it)?)))
     }
 }
 
@@ -209,7 +235,14 @@ impl Message {
             bytes: send.bytes,
             call_ns: receive.end_ns - receive.start_ns,
             alone: receive.closes == 1,
+            released_ns: send.end_ns,
         }
+    }
+
+    /// Whether no network needs so long for it.
+    fn is_too_long(&self, ns: i64) -> bool {
+        let transfer_ns = (self.bytes as i64).saturating_mul(IMPLAUSIBLE_NS_PER_BYTE);
+        ns.saturating_sub(transfer_ns) > IMPLAUSIBLE_NS
     }
 
     fn flight_ns(&self, lines: &[Line]) -> i64 {

@@ -5,12 +5,14 @@
 mod estimate;
 mod evidence;
 mod nodes;
+mod unchecked;
 
 use ripplecast_trace::{ClockSample, Nanos};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::evidence::Evidence;
 pub(crate) use self::nodes::estimate;
+pub(crate) use self::unchecked::report_unchecked;
 
 const MAX_SAMPLES: usize = 64;
 /// Drift is in units of two to the minus this.

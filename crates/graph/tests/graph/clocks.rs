@@ -240,3 +240,40 @@ fn clocks_are_repaired_from_sparse_all_to_alls() {
         worst_error_ns(&as_recorded(&build(&skewed(&truth, false, misread), None)), &truth);
     assert!(error_ns < 10_000, "{error_ns} ns");
 }
+
+/// Four ranks on nodes of their own send to rank 0, which works for `work_ns` of their 10 ms.
+fn star(work_ns: i64) -> MemoryTrace {
+    let mut trace = TraceBuilder::new(5).ranks_per_node(1);
+    for step in 0..40 {
+        let sent_ns = i64::from(step + 1) * 10_000_000;
+        trace.rank(0).step(step).compute(work_ns);
+        for peer in 1..5 {
+            trace.rank(peer).step(step).compute_until(sent_ns).send(0, sent_ns + 500);
+            let end_ns = trace.rank(0).now_ns().max(sent_ns + 1500) + 500;
+            trace.rank(0).recv(peer, end_ns);
+        }
+    }
+    trace.finish()
+}
+
+fn centre_ahead(rank: u32, time_ns: i64) -> i64 {
+    time_ns - if rank == 0 { 0 } else { 1_000_000_000 }
+}
+
+#[test]
+fn a_centre_that_always_waits_as_long_for_messages_of_long_before_is_ahead() {
+    let truth = star(5_000_000);
+    assert_eq!(build(&truth, None).report.count("clock_repaired"), 0);
+    let graph = build(&skewed(&truth, false, centre_ahead), None);
+    let error_ns = worst_error_ns(&as_recorded(&graph), &truth);
+    assert!(error_ns < 10_000, "{error_ns} ns");
+    assert_eq!(graph.report.count("clocks_unchecked"), 0);
+}
+
+#[test]
+fn a_centre_that_starts_late_and_never_waits_may_be_ahead() {
+    let truth = star(12_000_000);
+    let unchecked = |trace| build(trace, None).report.count("clocks_unchecked");
+    let [unsampled, sampled] = [false, true].map(|it| skewed(&truth, it, centre_ahead));
+    assert_eq!([&truth, &unsampled, &sampled].map(unchecked), [0, 1, 0]);
+}
