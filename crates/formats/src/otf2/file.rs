@@ -106,13 +106,16 @@ pub(super) struct ChunkedFile {
     chunk_bytes: u64,
     chunk: Rc<Vec<u8>>,
     at: usize,
+    /// How many more events the chunk's header promises. Definitions count as none.
+    events_left: u64,
     /// Where the next chunk starts.
     pub read_bytes: u64,
 }
 
 impl ChunkedFile {
     pub fn new(path: PathBuf, chunk_bytes: u64) -> Self {
-        Self { path, chunk_bytes, chunk: Rc::new(vec![END_OF_CHUNK]), at: 0, read_bytes: 0 }
+        let chunk = Rc::new(vec![END_OF_CHUNK]);
+        Self { path, chunk_bytes, chunk, at: 0, events_left: 0, read_bytes: 0 }
     }
 
     /// Hands `decode` the next record's type and the bytes after it. `None` at the end mark.
@@ -129,6 +132,7 @@ impl ChunkedFile {
                     let mut fields = Fields(&self.chunk[self.at + 1..]);
                     let value = decode(kind, &mut fields)?;
                     self.at = self.chunk.len() - fields.len();
+                    self.events_left = self.events_left.saturating_sub(1);
                     return Ok(Some(value));
                 }
             }
@@ -146,6 +150,13 @@ impl ChunkedFile {
 
     #[cold]
     fn load(&mut self) -> Result<(), Damage> {
+        // Bytes that a disk has lost read as zeros, and so as the padding that ends a chunk.
+        let is_whole = self.chunk.len() as u64 == self.chunk_bytes;
+        let is_padding = self.chunk[self.at..].iter().all(|&byte| byte == END_OF_CHUNK);
+        if !is_padding || is_whole && self.events_left > 0 {
+            return Err(Damage::Invalid("it has zeros in place of some records"));
+        }
+        self.at = 0;
         let mut chunk = Rc::try_unwrap(std::mem::take(&mut self.chunk)).unwrap_or_default();
         chunk.clear();
         let mut read = || {
@@ -162,7 +173,39 @@ impl ChunkedFile {
         if !chunk.starts_with(&CHUNK_START) {
             return Err(Damage::Invalid("a chunk has no header"));
         }
+        let mut numbers = Fields(&chunk[CHUNK_START.len()..]);
+        let (first, last) = (numbers.fixed()?, numbers.fixed()?);
+        self.events_left = if last == 0 { 0 } else { last.saturating_add(1).saturating_sub(first) };
         (self.chunk, self.at) = (Rc::new(chunk), CHUNK_HEADER_BYTES);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Reads two chunks of ten records of one byte, of which some are `lost`.
+    fn read(lost: std::ops::Range<usize>) -> (usize, bool) {
+        let chunk = |first: u64, end: u8| {
+            let numbers = [first, first + 9].map(u64::to_le_bytes);
+            [&CHUNK_START, numbers.as_flattened(), &[12; 10], &[end, 0, 0, 0]].concat()
+        };
+        let mut bytes = [chunk(1, END_OF_CHUNK), chunk(11, END_OF_FILE)].concat();
+        bytes[CHUNK_HEADER_BYTES..][lost].fill(0);
+        let saved = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&saved, &bytes).unwrap();
+        let (mut file, mut count) = (ChunkedFile::new(saved.path().into(), 32), 0);
+        loop {
+            match file.next(|_, _| Ok(())) {
+                Ok(Some(())) => count += 1,
+                end => return (count, end.is_ok()),
+            }
+        }
+    }
+
+    #[test]
+    fn zeros_within_a_chunk_or_up_to_its_end_are_damage() {
+        assert_eq!([0..0, 3..5, 6..10].map(read), [(20, true), (3, false), (6, false)]);
     }
 }
