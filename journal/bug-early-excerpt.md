@@ -12,8 +12,14 @@ with `continued`. Import then lines the channels up as for later steps. A commen
 breaks programs that read exports, and so was marking every excerpt, whose rows are otherwise those of the whole table. A table cut by
 hand, or by an earlier release, needs the word added.
 
-**Test.** `exports::the_first_steps_import_with_their_own_times`.
+A second attempt added what a reply shows. If two receives end before their sends by more than a message in the other direction takes, no clock
+explains that, and the table is lined up without the word.
+
+**Left.** With no collective and no such reply, the rows are also those of a whole run whose receiver started that much later, on a clock that is behind.
+Equal first times prove nothing, since tables often count from each rank's own start. The import takes the clocks for wrong, and warns with the cure.
+
+**Tests.** `exports::the_first_steps_import_with_their_own_times` and `table::replies_tell_an_early_excerpt_from_a_wrong_clock_and_else_the_doubt_is_counted`.
 
 **Cost.** An export from step 0 or 1 simulates its first step once more. Earlier releases refuse a table that has the word.
 
-**Expected failure.** `tests/known_issues/cluster/early-excerpt.py`. It cuts a table by hand.
+**Expected failure.** `tests/known_issues/cluster/early-excerpt.py`. It cuts a table by hand, and its messages go one way.

@@ -13,6 +13,11 @@ use crate::side::Side;
 
 pub(super) const LEFT_OUT: &str =
     "defect: messages and collectives whose other side is not in the table";
+pub(super) const MAY_CONTINUE: &str = "defect: pairs of ranks whose messages arrive before they are \
+     sent, taken for wrong clocks (if the table is cut from a run, end its first row's `request` with \
+     `continued`)";
+/// No two clocks drift apart by as much as one part in this many.
+const DRIFT: i64 = 1000;
 /// How many parts of all ranks together have their times kept, and of one rank at least.
 const TIMED_PARTS: (usize, usize) = (1 << 22, 64);
 
@@ -159,6 +164,27 @@ fn is_a_turn_early(sends: &Posts, receives: &Posts, skew_ns: i64) -> bool {
     })
 }
 
+/// How long messages take from their send to the end of their receive, each with the time of that send.
+fn flights<'a>(sends: &'a Posts, receives: &'a Posts) -> impl Iterator<Item = (i64, i64)> + 'a {
+    sends.first.iter().zip(&receives.first).filter_map(|(send, receive)| {
+        Some((receive.end_ns?.saturating_sub(send.start_ns), send.start_ns))
+    })
+}
+
+/// Whether no wrong clock explains a channel on which all receives end before their sends, since it
+/// would make a message in the other direction arrive before it was sent.
+fn is_belied(early: (&Posts, &Posts), back: (&Posts, &Posts)) -> bool {
+    let Some((back_ns, at_ns)) = flights(back.0, back.1).take(TIMED_PARTS.1).min() else {
+        return false;
+    };
+    let is_too_early = |&(flight_ns, sent_ns): &(i64, i64)| {
+        let drift_ns = sent_ns.saturating_sub(at_ns).saturating_abs() / DRIFT;
+        flight_ns.saturating_add(back_ns).saturating_add(drift_ns) < 0
+    };
+    // One alone may be a bad timestamp.
+    flights(early.0, early.1).take(2).filter(is_too_early).count() == 2
+}
+
 /// For each member of a communicator, how many of its first collectives the others lack.
 fn lead(members: &[&Posts]) -> Vec<usize> {
     let is_even = members.iter().all(|posts| posts.count == members[0].count);
@@ -211,8 +237,15 @@ pub(super) struct Ends {
     pub last_step_is_whole: bool,
 }
 
-/// For each rank that has parts to leave out, which.
-pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> FxHashMap<RankId, Filter> {
+#[derive(Default)]
+pub(super) struct Plan {
+    /// For each rank that has parts to leave out, which.
+    pub filters: FxHashMap<RankId, Filter>,
+    /// The pairs of ranks whose messages a wrong clock explains as well as a late start of the table.
+    pub doubts: u64,
+}
+
+pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> Plan {
     let none = Posts::default();
     let posts = |rank, side| {
         let scan: &Scan = scans.get(&rank)?;
@@ -231,6 +264,8 @@ pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> FxHashMap<RankI
     // Each line has its sides, with how many of their first parts are left out.
     let mut lines = Vec::new();
     let (mut early, mut lacks_causes, mut has_one_clock) = (BTreeSet::new(), false, false);
+    // For each pair of ranks, the quickest channel whose receives end too early, and of the others.
+    let mut telling = BTreeMap::<_, (&Posts, &Posts)>::new();
     for (from, to, tag, comm) in channels {
         let sides = [(from, Side::Sends(to, tag, comm)), (to, Side::Receives(from, tag, comm))];
         let [Some(sends), Some(receives)] = sides.map(|(rank, side)| posts(rank, side)) else {
@@ -238,6 +273,11 @@ pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> FxHashMap<RankI
         };
         let offset = offset(sends, receives, scans[&to].unopened);
         early.extend((offset < 0).then_some((from, to)));
+        let first_flight = |(sends, receives)| flights(sends, receives).next().map(|it| it.0);
+        if let Some(flight_ns) = first_flight((sends, receives)) {
+            let best = telling.entry((from, to, offset < 0)).or_insert((sends, receives));
+            *best = if Some(flight_ns) < first_flight(*best) { (sends, receives) } else { *best };
+        }
         // Ranks that begin a run begin it together, so their first rows show how far clocks differ.
         let skew_ns = scans[&from].start_ns.saturating_sub(scans[&to].start_ns).max(0);
         has_one_clock |= offset < 0
@@ -248,6 +288,10 @@ pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> FxHashMap<RankI
             own.map(|((side, posts), skip)| (side, posts, skip.max(0) as usize)),
         ));
     }
+    has_one_clock |= early.iter().any(|&(from, to)| {
+        let both = telling.get(&(from, to, true)).zip(telling.get(&(to, from, false)));
+        both.is_some_and(|(&early, &back)| is_belied(early, back))
+    });
     for (comm, members) in comms {
         let leads = lead(&Vec::from_iter(members.iter().map(|member| member.1)));
         lacks_causes |= members.iter().any(|member| member.1.count != members[0].1.count);
@@ -261,6 +305,7 @@ pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> FxHashMap<RankI
                 .collect(),
         );
     }
+    let early_pairs = early.len() as u64;
     // In a table that may start with its run, a call that ends too early may have a wrong clock.
     let starts_late = ends.is_continued
         || scans.values().any(|scan| scan.unopened > 0)
@@ -284,7 +329,8 @@ pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> FxHashMap<RankI
     for (rank, scan) in scans {
         filters.entry(rank).and_modify(|filter| filter.cancelled = scan.cancelled);
     }
-    filters
+    let doubts = if starts_late || ends.first_step.is_none() { 0 } else { early_pairs };
+    Plan { filters, doubts }
 }
 
 /// Takes the parts that [`plan`] leaves out from one rank's rows.

@@ -16,6 +16,7 @@ mod row;
 mod sizes;
 mod spill;
 mod unit;
+mod visits;
 
 use std::fs::File;
 use std::io::Read;

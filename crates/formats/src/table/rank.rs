@@ -11,12 +11,13 @@ use ripplecast_trace::{Event, Nanos, Part, PartKind, RankId, RankWriter, RegionK
 use rustc_hash::{FxHashMap, FxHasher};
 
 use super::cells::Column;
-use super::excerpt::{self, Ends, Filter, LEFT_OUT, Scan};
+use super::excerpt::{self, Ends, LEFT_OUT, MAY_CONTINUE, Plan, Scan};
 use super::mentions::Mentions;
 use super::probes::Probes;
 use super::row::Row;
 use super::sizes::Sizes;
 use super::spill::BINS;
+use super::visits::{self, Place, Visits};
 use super::{Fault, Table};
 use crate::import::{Job, MISSING_RANKS, RANKS_CUT_OFF, TRY_PARTIAL, ranks_have, refuse};
 use crate::{ImportError, Imported};
@@ -26,6 +27,8 @@ const MAX_OPEN_REQUESTS: usize = 1 << 20;
 const MAX_MISSING_RANKS: usize = 1 << 16;
 const JOINED_STEPS: &str =
     "steps of the table that share a visit to the step region with the one before";
+const JOINED_VISITS: &str =
+    "gaps after which a visit to the step region begins again, taken to lie within that visit";
 const WRONG_UNIT: &str = "defect: rows under 10 ns long, as if times were not in nanoseconds";
 
 /// What one rank's rows have shown so far.
@@ -49,12 +52,7 @@ struct Checker {
     sizes: Sizes,
     unopened: u64,
     highest_peer: u32,
-    /// Visits to the step region, and whether the previous row was in it.
-    visits: u32,
-    in_visit: bool,
-    /// The `step` of the previous row, and how often a visit may have hidden the start of another.
-    own_step: Option<Step>,
-    hidden_visits: u64,
+    visits: Visits,
     /// Of all that its rows mean.
     content: FxHasher,
 }
@@ -63,9 +61,9 @@ struct Checker {
 struct Context<'a> {
     table: &'a Table<'a>,
     job: &'a Job<'a>,
-    names: Vec<String>,
-    /// With `--step-region`, whether each name is a path through it.
-    in_step_region: Option<Vec<bool>>,
+    names: &'a [String],
+    /// With `--step-region`, where each name lies.
+    places: Option<Vec<Place<'a>>>,
 }
 
 impl Checker {
@@ -77,7 +75,7 @@ impl Checker {
                  ends at {end_ns} ns. A rank's rows must be in order and must not overlap"
             ));
         }
-        let before = self.last.replace((line, start_ns + row.length_ns as i64));
+        self.last = Some((line, start_ns + row.length_ns as i64));
         if row.node != self.node && row.node != 0 {
             if self.node != 0 {
                 let [now, before] = [row.node, self.node].map(|n| &context.names[n as usize]);
@@ -85,17 +83,8 @@ impl Checker {
             }
             self.node = row.node;
         }
-        match &context.in_step_region {
-            Some(inside) => {
-                let inside = inside[row.region as usize];
-                self.visits += u32::from(inside && !self.in_visit);
-                let is_apart = match self.own_step.replace(row.step) {
-                    Some(step) if step != Step::NONE => step != row.step,
-                    _ => before.is_some_and(|(_, end_ns)| end_ns < start_ns),
-                };
-                self.hidden_visits += u64::from(inside && self.in_visit && is_apart);
-                self.in_visit = inside;
-            }
+        match &context.places {
+            Some(places) => self.visits.push(row, places),
             None => self.check_step(row)?,
         }
         let is_open = |request| self.open.contains_key(&request) || self.probes.is_open(request);
@@ -202,10 +191,7 @@ impl Context<'_> {
     }
 
     /// For a partial table, what to leave out of each rank because its other side is not there.
-    fn line_up(
-        &self,
-        wholes: &BTreeMap<RankId, Checker>,
-    ) -> Result<FxHashMap<RankId, Filter>, ImportError> {
+    fn line_up(&self, wholes: &BTreeMap<RankId, Checker>) -> Result<Plan, ImportError> {
         let steps = || wholes.values().filter_map(|whole| whole.steps);
         let (first, last) = (steps().map(|own| own.0).min(), steps().map(|own| own.1).max());
         // A rank that has rows after its last step went on to the end of its run.
@@ -243,17 +229,17 @@ impl Context<'_> {
         Ok(excerpt::plan(scans?.into_iter().flatten().collect(), ends))
     }
 
-    fn writer(&self, rank: RankId, whole: Option<&Checker>) -> RankWriter {
+    fn writer(&self, rank: RankId, whole: Option<&Checker>, gaps_divide: bool) -> RankWriter {
         let host = whole.map_or("", |whole| &self.names[whole.node as usize]);
         let mut writer = RankWriter::new(rank, if host.is_empty() { "0" } else { host });
         let counters = [
             (MISSING_RANKS, u64::from(whole.is_none())),
             ("ranks with no node, put on node 0", u64::from(whole.is_some() && host.is_empty())),
             ("defect: waits for requests that no row starts", whole.map_or(0, |w| w.unopened)),
-            (
-                JOINED_STEPS,
-                whole.filter(|w| w.own_step != Some(Step::NONE)).map_or(0, |w| w.hidden_visits),
-            ),
+            match whole.map(|whole| &whole.visits).filter(|_| !gaps_divide) {
+                Some(visits) if visits.has_own_steps => (JOINED_STEPS, visits.hidden),
+                visits => (JOINED_VISITS, visits.map_or(0, |visits| visits.seams.into())),
+            },
             (WRONG_UNIT, if rank.0 == 0 { self.table.lengths.doubtful() } else { 0 }),
             (RANKS_CUT_OFF, u64::from(rank.0 == 0 && self.table.cut_off)),
         ];
@@ -267,11 +253,9 @@ impl Context<'_> {
 
 pub(super) fn convert(table: &Table<'_>, job: &Job<'_>) -> Result<Imported, ImportError> {
     let (names, options) = (table.names.all(), job.options);
-    let in_step_region = options.step_region.as_ref().map(|wanted| {
-        let wanted = format!("/{wanted}/");
-        names.iter().map(|path| format!("/{path}/").contains(&wanted)).collect()
-    });
-    let context = Context { table, job, names, in_step_region };
+    let places = (options.step_region.as_ref())
+        .map(|wanted| names.iter().map(|path| Place::of(path, wanted)).collect());
+    let context = Context { table, job, names: &names, places };
     let check = |bin| context.check_bin(bin, |_| true, |_, _, _| Ok(()));
     let mut wholes = BTreeMap::new();
     for checkers in (0..BINS).into_par_iter().with_max_len(1).map(check).collect::<Vec<_>>() {
@@ -298,7 +282,7 @@ pub(super) fn convert(table: &Table<'_>, job: &Job<'_>) -> Result<Imported, Impo
         );
     }
     if let Some(wanted) = &options.step_region
-        && wholes.values().all(|whole| whole.visits == 0)
+        && wholes.values().all(|whole| whole.visits.count == 0)
     {
         let hosts: BTreeSet<usize> = wholes.values().map(|whole| whole.node as usize).collect();
         let paths = context.names.iter().enumerate().filter(|(index, _)| !hosts.contains(index));
@@ -308,8 +292,8 @@ pub(super) fn convert(table: &Table<'_>, job: &Job<'_>) -> Result<Imported, Impo
         refuse!("the table has no region {wanted:?}; the nearest names are {near}");
     }
     if let Some(wanted) = &options.step_region
-        && wholes.values().all(|whole| whole.visits <= 1)
-        && wholes.values().any(|whole| whole.hidden_visits > 0)
+        && wholes.values().all(|whole| whole.visits.count <= 1)
+        && wholes.values().any(|whole| whole.visits.hidden > 0)
     {
         refuse!(
             "no row outside the region {wanted:?} lies between two inside it, so its visits cannot \
@@ -318,13 +302,16 @@ pub(super) fn convert(table: &Table<'_>, job: &Job<'_>) -> Result<Imported, Impo
         );
     }
     let lowest = wholes.values().filter_map(|whole| Some(whole.steps?.0.0)).min().unwrap_or(0);
-    let step = |row: &Row, so_far: &Checker, whole: &Checker| match context.in_step_region {
-        None if row.step == Step::NONE => Step::NONE,
-        None => Step(row.step.0 - lowest + options.first_step.unwrap_or(lowest)),
-        Some(_) if !so_far.in_visit && [0, whole.visits].contains(&so_far.visits) => Step::NONE,
-        // What lies between two steps belongs to the later one.
-        Some(_) => {
-            Step(options.first_step.unwrap_or(1) + so_far.visits - u32::from(so_far.in_visit))
+    let gaps_divide = visits::gaps_divide(wholes.values().map(|whole| &whole.visits));
+    let step = |row: &Row, so_far: &Checker, whole: &Checker| {
+        let [visits, all] = [so_far, whole].map(|it| it.visits.total(gaps_divide));
+        let is_inside = so_far.visits.is_inside;
+        match context.places {
+            None if row.step == Step::NONE => Step::NONE,
+            None => Step(row.step.0 - lowest + options.first_step.unwrap_or(lowest)),
+            Some(_) if !is_inside && [0, all].contains(&visits) => Step::NONE,
+            // What lies between two steps belongs to the later one.
+            Some(_) => Step(options.first_step.unwrap_or(1) + visits - u32::from(is_inside)),
         }
     };
 
@@ -333,14 +320,19 @@ pub(super) fn convert(table: &Table<'_>, job: &Job<'_>) -> Result<Imported, Impo
     };
     job.begin(ranks, "event table", wholes.iter().map(of_rank).collect::<Vec<_>>())?;
     let sizes = wholes.values().fold(Sizes::default(), |all, whole| all.with(whole.sizes));
-    let filters = if options.partial { context.line_up(&wholes)? } else { FxHashMap::default() };
+    let Plan { filters, doubts } =
+        if options.partial { context.line_up(&wholes)? } else { Plan::default() };
     let part = job.options.part.ranks(ranks);
     let write = |bin: usize| -> Result<u64, ImportError> {
         let own = (bin as u32..ranks).step_by(BINS).map(RankId);
         let open = |rank: RankId| {
             let whole = wholes.get(&rank);
             let regions = FxHashMap::<u32, RegionKey>::default();
-            (context.writer(rank, whole), whole, regions, filters.get(&rank).cloned())
+            let mut writer = context.writer(rank, whole, gaps_divide);
+            if rank.0 == 0 && doubts > 0 {
+                writer.count(MAY_CONTINUE, doubts);
+            }
+            (writer, whole, regions, filters.get(&rank).cloned())
         };
         let mut writers: Vec<_> = own.map(|r| part.contains(&r.0).then(|| open(r))).collect();
         let mut events = 0;

@@ -1,5 +1,6 @@
 //! Event tables, clean, as people save them, and wrong.
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
 
 use proptest::prelude::*;
@@ -417,4 +418,61 @@ fn a_comment_may_name_columns() {
     }
     let header = CLEAN.lines().next().unwrap().replace("rank,node", "node,task");
     assert_always_refused(&format!("{CLEAN}# {header}\n"), &["line 14", "same header"]);
+}
+
+/// Twelve visits to `step`, each of two rows in these regions. A row divides every second from the
+/// one before, and a gap the others. Gives the number of steps, and of doubtful gaps.
+fn visits_with_gaps([work, sum]: [&str; 2], inner_gap_ns: i64) -> (usize, u64) {
+    let mut text = "rank,op,region,start_ns,end_ns\n".to_owned();
+    for (rank, visit) in (0..2).flat_map(|rank| (0..12).map(move |visit| (rank, visit))) {
+        let at = visit * 1000;
+        if visit % 2 == 0 {
+            writeln!(text, "{rank},compute,output,{at},{}", at + 50).unwrap();
+        }
+        writeln!(text, "{rank},compute,{work},{},{}", at + 50, at + 900 - inner_gap_ns).unwrap();
+        writeln!(text, "{rank},barrier,{sum},{},{}", at + 900, at + 1000).unwrap();
+    }
+    let trace = table_with(text, &steps_at("step")).unwrap();
+    let steps = BTreeSet::from_iter(trace.all().flat_map(|(_, body)| body.step));
+    let doubts = trace.counters().into_iter().filter(|(name, _)| name.contains("begins again"));
+    (steps.len() - 1, doubts.map(|(_, count)| count).sum())
+}
+
+#[test]
+fn gaps_divide_visits_where_rows_cover_the_rest_of_them() {
+    assert_eq!(visits_with_gaps(["step/work", "step/sum"], 0), (12, 0));
+    assert_eq!(visits_with_gaps(["main/step", "main/step"], 0), (12, 0));
+    assert_eq!(visits_with_gaps(["step/work", "step/sum"], 10), (6, 12));
+    assert_eq!(visits_with_gaps(["step/solve/work", "step/solve/sum"], 0), (6, 12));
+}
+
+/// Steps 1 to 4, in which rank 1's receives end 98 us before rank 0's sends, and any replies come
+/// after `reply_ns`. Gives the messages that are left out, and the pairs of ranks in doubt.
+fn cut_at_the_first_step(reply_ns: Option<i64>) -> [u64; 2] {
+    let mut text = "rank,step,op,start_ns,end_ns,peer,tag\n".to_owned();
+    for step in 1..5 {
+        let mut row = |rank: u32, op: &str, start_ns: i64, end_ns: i64| {
+            let [start_ns, end_ns] = [start_ns, end_ns].map(|ns| step * 1_000_000 + ns);
+            let rest = if op == "compute" { ",".into() } else { format!("{},7", 1 - rank) };
+            writeln!(text, "{rank},{step},{op},{start_ns},{end_ns},{rest}").unwrap();
+        };
+        row(0, "compute", 0, 100_000);
+        row(0, "send", 100_000, 101_000);
+        row(1, "recv", 0, 2000);
+        if let Some(reply_ns) = reply_ns {
+            row(1, "send", 500_000, 501_000);
+            row(0, "recv", 101_000, 500_000 + reply_ns);
+        }
+    }
+    let counters = table_with(text, &partial()).unwrap().counters();
+    ["not in the table", "`continued`"].map(|words| {
+        counters.iter().filter(|(name, _)| name.contains(words)).map(|(_, count)| count).sum()
+    })
+}
+
+#[test]
+fn replies_tell_an_early_excerpt_from_a_wrong_clock_and_else_the_doubt_is_counted() {
+    assert_eq!(cut_at_the_first_step(Some(2000)), [2, 0]);
+    assert_eq!(cut_at_the_first_step(Some(102_000)), [0, 1]);
+    assert_eq!(cut_at_the_first_step(None), [0, 1]);
 }
