@@ -1,18 +1,23 @@
-# A rank that was cut off with nothing open passed as whole (partly open)
+# A trace that was cut off with nothing open passed as whole
 
 **Found by** the project's own records.
 
-**Showed as** a clean health report for a table in which one rank stops two steps before the others.
+**Showed as** a clean health report for a table in which one rank stops two steps before the others, or all stop in the middle of a step.
 
 **Cause.** Only unmatched messages, missing collectives or the writer's word counted as signs of a cut.
 
-**Fix.** A rank that ends within a step, and as long before the others as the steps that it lacks would take, is reported as
-`stops_early`, which bears on the answers. It is not refused: the same rows are a valid trace of a job whose rank had no more to do,
-and nothing waits for it in the later steps. What is left cannot be seen in the data: ranks that all stop in the same step with nothing
-open. A rank of an unmarked trace that stops between its last receives and sends still shows only as unmatched messages.
+**Fix.** Three more signs are reported, and bear on the answers:
 
-**Test.** `matching::a_rank_that_stops_early_with_nothing_open_is_not_taken_for_whole`, with a coupled job as its control.
+| Finding | Sign |
+|---|---|
+| `stops_early` | A rank ends within a step, and as long before the others as the steps that it lacks would take |
+| `last_step_is_short` | Nothing follows the last marked step on any rank, and on each it has fewer calls than any step before |
+| `stops_before_sending` | A partner posts one more receive a turn after the rank's last send, and outlives it. A record that was lost earlier leaves the last receive its send |
 
-**Cost.** None.
+None is refused or trimmed unasked, and no more is possible: the same rows are the whole trace of a job whose rank had no more to do, whose last step is
+shorter, or whose tracer lost its last record. A trace that all ranks end at a step's end is a whole trace of fewer steps.
 
-**Expected failure.** `tests/known_issues/cluster/quiet-cut.py`. It cuts all ranks in one step. The unmarked trace has none.
+**Tests.** In `matching`, each with a control: `a_rank_that_stops_early_with_nothing_open_is_not_taken_for_whole`,
+`a_step_in_which_all_ranks_stop_with_nothing_open_is_not_taken_for_whole` and `an_unmarked_rank_that_stops_before_its_last_send_is_told_from_one_that_lost_a_record`.
+
+**Cost.** A whole table whose last step is shorter on every rank, with no row after it, gets a warning. None of 13 real traces gets a new one.

@@ -3,7 +3,7 @@
 //! A message that was received was sent, so its sender's trace must have it. One that was sent may
 //! never have been read, so that alone only raises a doubt.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ripplecast_trace::{RankId, Step, words};
 
@@ -12,6 +12,8 @@ use crate::survey::RankSurvey;
 use crate::{BuildError, Input, Survey};
 
 const NAMED_RANKS: usize = 6;
+/// Fewer steps do not show how many calls a step has.
+const USUAL_AFTER_STEPS: usize = 3;
 
 pub(crate) struct Defect {
     /// The last step that every rank finished, if anything must be left out.
@@ -116,6 +118,32 @@ fn stop_quietly(survey: &Survey, last_step: Option<Step>) -> Vec<&RankSurvey> {
     survey.ranks.iter().filter(stops).collect()
 }
 
+/// The ranks whose last sends on a channel are missing: their partner posts a receive for one more
+/// after they have ended. A record that was lost earlier leaves the last receive its send.
+fn stop_before_sending(
+    survey: &Survey,
+    may_stop: impl Fn(&RankSurvey) -> bool,
+) -> Vec<&RankSurvey> {
+    let lacking = survey.counts.channels.values().filter(|it| it.sends < it.receives);
+    let ranks = lacking.filter_map(|channel| {
+        let sender = &survey.ranks[channel.from as usize];
+        let [Some(sent_ns), Some(asked_ns)] = channel.last_post_ns else { return None };
+        let turn_ns = (sent_ns - sender.start_ns) / i64::from(channel.sends.max(1));
+        let is_outlived = survey.ranks[channel.to as usize].end_ns > sender.end_ns;
+        (may_stop(sender) && is_outlived && asked_ns - sent_ns > turn_ns / 2).then_some(sender.rank)
+    });
+    BTreeSet::from_iter(ranks).into_iter().map(|rank| &survey.ranks[rank as usize]).collect()
+}
+
+/// Whether nothing follows the last step on any rank, and that has fewer calls than all before it.
+fn all_stop_within_a_step(survey: &Survey) -> bool {
+    let steps: usize = survey.steps.iter().map(|run| run.len()).sum();
+    let stepping = || survey.ranks.iter().filter(|rank| rank.last_step.is_some());
+    steps >= USUAL_AFTER_STEPS
+        && stepping()
+            .all(|rank| !rank.left_last_step && Some(rank.last_step_calls) < rank.fewest_step_calls)
+}
+
 /// `survey` lists its channels if any is uneven. Steps that were `found` are whole by their nature,
 /// and what follows the last may be a piece of another.
 pub(crate) fn find(
@@ -183,6 +211,20 @@ pub(crate) fn find(
             name(&stopped)
         );
         findings.add("stops_early", stopped.len() as u64, true, text);
+        let silenced = stop_before_sending(survey, may_stop);
+        let text = format!(
+            "When {} done, partners receive messages that the trace does not send. Unless records \
+             were lost, the trace is cut off: import it with --partial.",
+            name(&silenced)
+        );
+        findings.add("stops_before_sending", silenced.len() as u64, true, text);
+        if let Some(step) = last_step.filter(|_| !found_steps && all_stop_within_a_step(survey)) {
+            let text = format!(
+                "Every rank ends within step {step}, after fewer calls than in any step before. \
+                 Unless the job ended so, the trace is cut off, and that step is not whole."
+            );
+            findings.add("last_step_is_short", 1, true, text);
+        }
         return Ok(None);
     }
 

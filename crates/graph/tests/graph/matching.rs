@@ -418,3 +418,34 @@ fn a_rank_that_stops_early_with_nothing_open_is_not_taken_for_whole() {
         assert_eq!(build(&trace.finish(), None).report.count("stops_early"), stopped);
     }
 }
+
+#[test]
+fn a_step_in_which_all_ranks_stop_with_nothing_open_is_not_taken_for_whole() {
+    for is_cut in [true, false] {
+        let mut trace = TraceBuilder::new(3);
+        for (step, rank) in (0..6).flat_map(|step| (0..3).map(move |rank| (step, rank))) {
+            let own = trace.rank(rank).step(step).compute(1000);
+            if step < 5 || !is_cut {
+                own.allreduce(i64::from(step + 1) * 2000);
+            }
+        }
+        let report = build(&trace.finish(), None).report;
+        assert_eq!(report.count("last_step_is_short"), u64::from(is_cut));
+    }
+}
+
+#[test]
+fn an_unmarked_rank_that_stops_before_its_last_send_is_told_from_one_that_lost_a_record() {
+    for (lost, stopped) in [(11, 1), (5, 0)] {
+        let mut trace = TraceBuilder::new(2);
+        for round in 0..12 {
+            let at = round * 1_000_000;
+            trace.rank(0).compute_until(at + 800_000).recv(1, at + 905_000);
+            let own = trace.rank(1).compute_until(at + 900_000);
+            if round != lost {
+                own.send(0, at + 901_000);
+            }
+        }
+        assert_eq!(build(&trace.finish(), None).report.count("stops_before_sending"), stopped);
+    }
+}
