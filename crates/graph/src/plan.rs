@@ -1,8 +1,8 @@
 //! Turns the last survey into a recipe: nodes, regions, communicators, shards and windows.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use ripplecast_tile::{Blocks, GraphPlan, Network, NodeInfo, RegionId, RegionInfo};
+use ripplecast_tile::{Blocks, GraphPlan, Network, NodeInfo, OddSteps, RegionId, RegionInfo};
 use ripplecast_trace::{Nanos, NodeId, RegionKey};
 
 use crate::fit::Sampling;
@@ -79,9 +79,11 @@ pub(crate) fn recipe(mut spec: SurveySpec, survey: &Survey, window_calls: u64) -
 /// Those that ranks have, and for each rank an index into them.
 fn blocks(survey: &Survey, region_keys: &[RegionKey]) -> (Vec<Blocks>, Vec<u32>) {
     let id = |key| RegionId(region_keys.partition_point(|&known| known < key) as u32);
+    let ids = |keys: &[RegionKey]| keys.iter().copied().map(id).collect();
+    let odd = |own: &OddSteps<_>| OddSteps { regions: ids(&own.regions), steps: own.steps.clone() };
     let of = |own: &Blocks<RegionKey>| Blocks {
-        regions: own.regions.iter().copied().map(id).collect(),
-        bare_steps: own.bare_steps.clone(),
+        regions: ids(&own.regions),
+        odd: own.odd.iter().map(odd).collect(),
     };
     let keys = Vec::from_iter(survey.blocks.keys().copied());
     let index = |rank: &RankSurvey| keys.partition_point(|&key| key < rank.blocks) as u32;
@@ -99,11 +101,17 @@ fn nodes(ranks: &[RankSurvey]) -> (Vec<NodeInfo>, Vec<u32>) {
             host.unwrap_or("0")
         })
         .collect();
-    let numbers: BTreeSet<u32> = hosts.iter().filter_map(|host| host.parse().ok()).collect();
-    let (mut free, mut given) = ((0..).filter(|id| !numbers.contains(id)), BTreeMap::new());
+    // Of hosts such as `01` and `1`, the one that is spelt shortest keeps the number.
+    let mut numbers = BTreeMap::<u32, &str>::new();
+    for (number, host) in hosts.iter().filter_map(|&host| Some((host.parse().ok()?, host))) {
+        let owner = numbers.entry(number).or_insert(host);
+        *owner = std::cmp::min_by_key(*owner, host, |it| it.len());
+    }
+    let (mut free, mut given) = ((0..).filter(|id| !numbers.contains_key(id)), BTreeMap::new());
     let id_of = |&host: &&str| {
         let next = || free.next().expect("there are fewer hosts than numbers");
-        host.parse().unwrap_or_else(|_| *given.entry(host.to_owned()).or_insert_with(next))
+        let number = host.parse().ok().filter(|number| numbers[number] == host);
+        number.unwrap_or_else(|| *given.entry(host.to_owned()).or_insert_with(next))
     };
     let ids: Vec<u32> = hosts.iter().map(id_of).collect();
     let named: BTreeMap<u32, &str> = ids.iter().copied().zip(hosts).collect();

@@ -38,8 +38,8 @@ pub use evidence::{Evidence, Parameter};
 pub use inputs::Inputs;
 pub use loggps::{LogGps, Network};
 pub use plan::{
-    Blocks, GraphPlan, NodeInfo, Phase, RegionId, RegionInfo, Shard, ShardId, StepGroup, Window,
-    WindowId,
+    Blocks, GraphPlan, NodeInfo, OddSteps, Phase, RegionId, RegionInfo, Shard, ShardId, StepGroup,
+    Window, WindowId,
 };
 pub use program::Program;
 pub use range::{End, Rival};

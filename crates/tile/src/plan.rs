@@ -111,8 +111,16 @@ pub struct RegionInfo {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Blocks<R = RegionId> {
     pub regions: Vec<R>,
-    /// Runs of steps in which it has none, ascending.
-    pub bare_steps: Vec<RangeInclusive<Step>>,
+    pub odd: Vec<OddSteps<R>>,
+}
+
+/// Steps in which a rank makes calls where it has compute blocks only in other steps.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct OddSteps<R = RegionId> {
+    /// Where it has blocks in these steps.
+    pub regions: Vec<R>,
+    /// Ascending.
+    pub steps: Vec<RangeInclusive<Step>>,
 }
 
 /// Ranks that are always simulated together. Shards follow nodes where that costs little.
@@ -202,12 +210,14 @@ impl GraphPlan {
         &self.nodes[self.rank_node[rank.index()] as usize]
     }
 
-    /// Whether a rank has compute blocks in a step, and whether it ever has any in the `wanted` regions.
+    /// Whether a rank has compute blocks in the `wanted` regions, in a step in which it has any events there.
     pub fn has_blocks(&self, rank: RankId, step: Step, wanted: impl Fn(RegionId) -> bool) -> bool {
-        let Blocks { regions, bare_steps } = &self.blocks[self.rank_blocks[rank.index()] as usize];
-        let next = bare_steps.partition_point(|run| *run.end() < step);
-        bare_steps.get(next).is_none_or(|run| *run.start() > step)
-            && regions.iter().copied().any(wanted)
+        let Blocks { regions, odd } = &self.blocks[self.rank_blocks[rank.index()] as usize];
+        let has_step = |own: &&OddSteps| {
+            let next = own.steps.partition_point(|run| *run.end() < step);
+            own.steps.get(next).is_some_and(|run| run.contains(&step))
+        };
+        odd.iter().find(has_step).map_or(regions, |own| &own.regions).iter().copied().any(wanted)
     }
 
     pub fn main_group(&self) -> &StepGroup {

@@ -141,8 +141,8 @@ impl<'a> Surveyor<'a> {
     }
 
     pub fn read_chunk(&mut self, body: &mut ChunkBody) {
-        self.read_notes(body);
         self.blocks.read_chunk(body);
+        self.read_notes(body);
         for shape in &body.shapes {
             *self.shared.regions.entry(shape.region).or_default() |= shape.op == Op::Compute;
         }

@@ -179,6 +179,10 @@ fn select_nodes(text: &str, plan: &GraphPlan) -> Result<Vec<bool>, ScenarioError
         // A host's name may be all digits, and then counts where no node has that number.
         let mut numbers = units::ranges(name).unwrap_or_default();
         numbers.retain(|range| plan.nodes.iter().any(|node| range.contains(&node.id.0)));
+        // Padded, it is that host, whichever node has its number.
+        if name.starts_with('0') && plan.nodes.iter().any(|node| node.host == name) {
+            numbers.clear();
+        }
         let mut found = false;
         for (selected, node) in nodes.iter_mut().zip(&plan.nodes) {
             // An address has no domain to leave out.

@@ -337,3 +337,26 @@ fn a_delay_goes_into_a_gap_on_a_rank_or_in_a_step_that_has_no_compute_block() {
         }
     }
 }
+
+#[test]
+fn a_delay_goes_before_a_call_in_a_step_whose_blocks_all_lie_in_other_regions() {
+    let mut trace = TraceBuilder::new(2);
+    for (step, rank) in (0..8).flat_map(|step| (0..2).map(move |rank| (step, rank))) {
+        let block = match (rank, step) {
+            (1, 2 | 3) => "work",
+            (1, 5) => "step/work",
+            (1, 6) => "step/sum",
+            _ => "step/sum/pack",
+        };
+        let own = trace.rank(rank).step(step).region(block).compute(1_000_000);
+        own.region("step/sum").allreduce(i64::from(step + 1) * 1_100_000);
+    }
+    for window_events in [None, Some(2)] {
+        let graph = laid_out(&trace.finish(), window_events, 1);
+        for place in ["region=sum", "region=step", "region=step/sum", "only=step/sum"] {
+            let total_ns =
+                total_ns(&graph, &scenario(&format!("--delay rank=1,{place},for=300ms")));
+            assert_eq!(total_ns, Ok(8_800_000 + 8 * 300_000_000), "{place}");
+        }
+    }
+}

@@ -2,6 +2,9 @@
 
 use ripplecast_sim::{Clause, Model, Protocol, Scenario, Sweep};
 use ripplecast_synth::Pattern;
+use ripplecast_trace::{
+    ChunkSink, Event, MemoryTrace, Nanos, Op, RankId, RankWriter, Step, TraceBuilder,
+};
 
 use crate::support::{generated, graph, scenario};
 
@@ -230,4 +233,25 @@ fn variants_share_what_is_equal_and_count_the_rest() {
     assert_eq!(copies("--jitter rank=0 --seeds 64"), 1);
     assert_eq!(copies("--jitter rank=0 --seeds 8 --sweep jitter.rank=0,1,2,3"), 1);
     assert_eq!(copies("--jitter rank=0 --seeds 8 --sweep jitter.period=1s,2s,3s"), 3);
+}
+
+#[test]
+fn hosts_that_differ_only_in_leading_zeros_are_other_nodes() {
+    let trace = MemoryTrace::default();
+    trace.begin(&TraceBuilder::new(4).finish().header()).unwrap();
+    for (rank, host) in (0..).zip(["01", "1", "002", "003"]) {
+        let mut writer = RankWriter::new(RankId(rank), host);
+        let (region, end) = (writer.region("work"), Nanos(1000 - i64::from(rank)));
+        let block =
+            Event { op: Op::Compute, region, parts: &[], step: Step(1), start: Nanos(0), end };
+        writer.push(block, &trace).unwrap();
+        writer.finish(&trace).unwrap();
+    }
+    let graph = graph(&trace);
+    assert_eq!(Vec::from_iter(graph.plan.nodes.iter().map(|node| node.id.0)), [0, 1, 2, 3]);
+    let total_ns = |node| {
+        let scenario = scenario(&format!("--delay node={node},for=1us"));
+        graph.run(&scenario, 1, Protocol::Ahead).unwrap().outlines[0].total().0
+    };
+    assert_eq!(["01", "1", "2", "003"].map(total_ns), [2000, 1999, 1998, 1997]);
 }
