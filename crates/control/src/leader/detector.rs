@@ -307,7 +307,12 @@ impl Prober<'_> {
             Command::SetAlive { server, boot, alive: true }
         } else {
             let down_for = history.down_since.get_or_insert_with(Instant::now).elapsed();
-            let is_spare = || self.node.replica.get().machines_up() >= ripplecast_store::COPIES;
+            let is_spare = || {
+                // One that is draining counts, since it keeps its copies for as long as this is listed.
+                let catalogue = self.node.replica.get();
+                let up = catalogue.members.values().filter(|it| it.alive).map(|it| &it.machine);
+                BTreeSet::from_iter(up).len() >= ripplecast_store::COPIES
+            };
             if down_for < FORGET_AFTER || !member.covered || !is_spare() {
                 return;
             }

@@ -157,6 +157,24 @@ fn machines_that_are_lost_one_at_a_time_need_no_operator() {
 }
 
 #[test]
+fn a_drain_beside_a_lost_machine_ends_without_an_operator() {
+    on_virtual_clock(2, async {
+        let cluster = Loaded::new(2, 4, 64).await;
+        let world = &cluster.world;
+        world.kill(3, SimDisk::restart);
+        sleep(ms(30_000)).await;
+        let (by, server) = (Caller::admin(), world.get(2).unwrap().id());
+        world.get(0).unwrap().propose(Command::Drain { by, server, draining: true }).await.unwrap();
+        sleep(ms(12 * 60_000)).await;
+        assert_eq!(world.newest().members.values().filter(|it| !it.alive).count(), 0);
+        assert_eq!(
+            [0, 1, 2].map(|it| world.store(it).map_or(0, |it| it.usage().records)),
+            [64, 64, 0]
+        );
+    });
+}
+
+#[test]
 fn three_hundred_servers_outlast_their_leader_and_a_cut_through_the_middle() {
     on_virtual_clock(3, async {
         let cluster = Loaded::new(3, 300, 300).await;
