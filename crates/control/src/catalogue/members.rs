@@ -114,15 +114,18 @@ impl Catalogue {
         if draining && self.workers().all(|member| member.id == server) {
             return Err(ApiError::conflict("no other server could take over").cure("add one first"));
         }
-        let machines = |without| {
-            let staying = self.members.values().filter(|it| !it.draining && Some(it.id) != without);
-            staying.map(|member| &member.machine).collect::<BTreeSet<_>>().len()
-        };
+        let machines = |without| self.machines_staying(|it| Some(it.id) != without);
         let is_counted = self.is_alive(server) || self.rules >= super::Rules::V4;
         let is_leaving = draining && self.upgraded() && is_counted;
         if is_leaving && machines(None) == 2 && machines(Some(server)) == 1 {
             let cause = "that would leave one machine, which can save no uploads and no runs";
             return Err(ApiError::conflict(cause).cure("add a server on another machine first"));
+        }
+        let up = |without| self.machines_staying(|it| it.alive && Some(it.id) != without);
+        if is_leaving && self.rules >= super::Rules::V4 && up(None) == 2 && up(Some(server)) == 1 {
+            let cause = "that would leave one machine up, which can save no uploads and no runs";
+            return Err(ApiError::conflict(cause)
+                .cure("start the servers that are down first, or add one on another machine"));
         }
         self.member_mut(server)?.draining = draining;
         if draining && self.rules < super::Rules::V3 {
@@ -130,6 +133,11 @@ impl Catalogue {
         }
         self.members_changed();
         Ok(())
+    }
+
+    fn machines_staying(&self, counts: impl Fn(&Member) -> bool) -> usize {
+        let staying = self.members.values().filter(|it| !it.draining && counts(it));
+        staying.map(|member| &member.machine).collect::<BTreeSet<_>>().len()
     }
 
     pub(super) fn retire(&mut self, server: ServerId) -> Result<(), ApiError> {
@@ -177,6 +185,11 @@ impl Catalogue {
         }
         self.note_leaving(server, false);
         if self.members.remove(&server).is_some() {
+            if self.rules >= super::Rules::V4 && self.machines_staying(|_| true) < 2 {
+                // Those drains could never end, and would keep the cluster from saving anything.
+                let drained = self.members.values_mut().filter(|it| it.draining && it.alive);
+                drained.for_each(|member| Arc::make_mut(member).draining = false);
+            }
             self.members_changed();
         }
         Ok(())

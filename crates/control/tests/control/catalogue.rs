@@ -65,6 +65,31 @@ fn a_build_is_led_by_a_server_with_the_memory_for_its_ranks_however_new_that_is(
 }
 
 #[test]
+fn no_drain_and_no_forget_leaves_a_cluster_that_can_save_nothing() {
+    let three = || {
+        let mut catalogue = Catalogue::default();
+        for id in 1..=3u64 {
+            let (machine, address) = (id.to_string(), id.to_string());
+            let profile = Profile { id: ServerId(id), machine, address, ..Profile::default() };
+            apply(&mut catalogue, Command::Join { profile, free_disk_bytes: 0 }).unwrap();
+        }
+        catalogue
+    };
+    let dies = Command::SetAlive { server: ServerId(3), boot: 0, alive: false };
+    let drain = Command::Drain { by: Caller::admin(), server: ServerId(2), draining: true };
+    let mut catalogue = three();
+    apply(&mut catalogue, dies.clone()).unwrap();
+    assert!(apply(&mut catalogue, drain.clone()).unwrap_err().cause.contains("one machine up"));
+
+    let mut catalogue = three();
+    for command in [drain, dies, Command::DeclareLost { by: Caller::admin(), server: ServerId(3) }]
+    {
+        apply(&mut catalogue, command).unwrap();
+    }
+    assert_eq!(catalogue.workers().count(), 2);
+}
+
+#[test]
 fn users_take_turns_and_a_small_run_does_not_wait() {
     let mut catalogue = catalogue();
     for name in ["ana", "ana", "ana", "ana", "ana", "bo", "bo", "cy"] {

@@ -115,7 +115,9 @@ fn servers_are_thin_once_noted_or_once_repair_makes_do_with_two_copies() {
 #[test]
 fn a_drain_that_leaves_one_machine_is_refused_also_for_a_server_that_is_down() {
     let mut catalogue = cluster(3);
+    set_alive(&mut catalogue, B, true);
     drain(&mut catalogue, A).unwrap();
+    set_alive(&mut catalogue, B, false);
     assert!(drain(&mut catalogue, B).unwrap_err().cause.contains("one machine"));
 }
 
