@@ -1,14 +1,26 @@
 # `diagnose` has no finding for a costly fault
 
-**Open.**
+**Partly open.**
 
 **Found by** the project's own records: 8 of 664 faults that cost over 2%, in seeds 40000..40599 of `diagnosed`.
 
-**How it shows.** Two ranks that are 10% slower (40519) and a stall in step 0 (40468) have no finding. A coupled job's delays are called ordinary
-work (40587). In 40211, 40439 and 40540 all the ranks are named, but one fault's are split between two findings.
+**How it showed,** with each seed's cause and fix:
 
-**Cause.** Not traced for each seed. The rules are in `excess/roles.rs`, `excess/owners.rs` and `diagnose/losses.rs` of `crates/blame`.
+| Seed | Showed as | Cause | Fix |
+|---|---|---|---|
+| 40587 | A coupled job's delays were ordinary work | One of two peers stalled in most steps, so most neighbouring steps differed by a stall. That passed for scatter, and the stalls for its load | A load's scatter is bounded by that of its calmest quarter of neighbours |
+| 40439 | One fault in two findings | Its ranks lay in two step groups | What groups with the same marks lose alike in the same steps is one loss |
 
-**Tried.** Nothing that was aimed at these seeds. The other fixes to `blame` mended one, 40507, which now runs with those that must pass.
+**Scores.** On fresh seeds 7100000..7101499, the same 10 faults are missed and the same 82 mispriced before and after, and none is invented.
+
+**Tests.** Those seeds, and 40507, run in `diagnosed::costly_faults_are_found_and_priced_and_none_is_invented`.
+
+**Cost.** Speed was not measured.
+
+**Left.**
+
+- In 40211 and 40540, one rank has two faults at once, and so has a finding apart from the ranks that have one. The trace shows only their sum.
+- In 40519 and 40468, `stalls` names the ranks. But the jobs poll, and a replay keeps their pauses as recorded, so it gives back nothing of 0.7 ms, and 0.14 of 0.9 ms.
+  A finding's gain must be what its flags give in a replay, so this needs a model of the pauses.
 
 **Expected failure.** `known_issues::diagnose_misses`, in `crates/blame`.

@@ -157,6 +157,7 @@ impl Run {
             (books.notable_ns(lengths.usual_ns), Vec::new(), Vec::new());
         let longest = |step: usize| summary.outline.phases[group.phase_at(step).index()].longest;
         let usual_wait_ns = median_ns((0..group.steps.len()).map(|step| longest(step).length.0));
+        let mut absorbed = Vec::new();
         for step in steps.clone() {
             let phase = group.phase_at(step);
             let lost_ns = |phase| replay.as_ref().map_or(0, |own| own.lost_ns(self, phase));
@@ -173,7 +174,9 @@ impl Run {
             let recurs = owner.is_some_and(|rank| books.stands_out(rank))
                 && own_ns >= least_ns(lengths.usual_ns);
             let is_network = worst.is_some_and(|(_, own)| {
-                2 * size_ns >= own_ns && books.is_network(self, phase, owner, own)
+                // Slow calls add up along a chain of ranks, to more than any one of those lost.
+                (2 * size_ns >= own_ns || all.values().all(Incident::is_in_calls))
+                    && books.is_network(self, phase, owner, own)
             });
             let stall_ns = all.values().map(|own| own.outside_calls_ns().min(own.size_ns())).max();
             let shows = stall_ns.filter(|&ns| has_steps && books.shows_in(ns, step, summary));
@@ -202,15 +205,28 @@ impl Run {
                     excess_ns: size_ns.min(waited_ns),
                     ..Entry::default()
                 });
+            } else if has_steps && summary.plan.clocks_are_estimated {
+                let own = books.overruns_in(phase).filter(|own| !own.is_ordinary);
+                let own = own.filter(|own| own.activity == Activity::Compute);
+                let most_ns = own.map(|own| own.excess_ns as i64).max();
+                absorbed.extend(most_ns.filter(|&ns| ns >= notable_ns).map(|ns| (ns, step)));
+            }
+        }
+        // The slack that seems to absorb a stall is an estimate too, where the clocks are.
+        absorbed.sort_by_key(|own| Reverse(own.0));
+        for (_, step) in absorbed.into_iter().take(JUDGED_SORTS) {
+            let entry = Entry { is_last: true, ..summary.long_step(step) };
+            if listing.explain(self, &entry)?.verdict == Verdict::Undecided {
+                listing.entries.push(entry);
             }
         }
         listing.drop_outweighed(self, books)?;
-        // Slow calls are judged by a step that they made longer than usual, if there is one.
-        let (middle, is_longer) =
-            (network.len() / 2, |at: &usize| lengths.excess_ns(network[*at]) > 0);
-        match (0..network.len()).filter(is_longer).min_by_key(|at| at.abs_diff(middle)) {
-            Some(at) => network.swap(at, middle),
-            None => network.clear(),
+        // Slow calls are judged by the middle one of the steps that they made longer than usual. The
+        // longest may have more work too.
+        network.sort_by_key(|&step| Reverse(lengths.excess_ns(step)));
+        match (network.partition_point(|&step| lengths.excess_ns(step) > 0), network.len()) {
+            (0, _) => network.clear(),
+            (longer, all) => network.swap(longer / 2, all / 2),
         }
         long.sort_by_key(|&step| Reverse(lengths.excess_ns(step)));
         let is_alike = |&a: &usize, &b: &usize| {

@@ -141,6 +141,7 @@ pub(super) fn gather<'a>(
     let network = [&mut lasting, &mut brief].map(|all| all.extract_if(.., |own| own.is_network()));
     let network = slow_networks(network.into_iter().flatten().collect(), &mut brief);
     let mut all = with_hits(lasting, noisy_together(brief), &is_notable);
+    all = across_twins(&run.summary, all);
     all.extend(noisy);
     let mut networks = Vec::new();
     for mut own in network {
@@ -383,6 +384,32 @@ fn slow_networks<'a>(mut parts: Vec<Loss<'a>>, others: &mut Vec<Loss<'a>>) -> Ve
         }
     }
     found
+}
+
+/// Groups that mark the same steps are one model, so what they lose alike in the same steps is one loss.
+fn across_twins<'a>(summary: &Summary, parts: Vec<Loss<'a>>) -> Vec<Loss<'a>> {
+    let groups = &summary.plan.groups;
+    if groups.len() == 1 {
+        return parts;
+    }
+    let group = |own: &Loss| summary.plan.group_at(Phase(own.span().start));
+    let steps = |own: &Loss| {
+        let first = groups[group(own)].start_up.0;
+        Vec::from_iter(own.phases.iter().map(|it| (it.start - first, it.end - first)))
+    };
+    let fits = |all: &[Loss], own: &Loss| {
+        all.iter().all(|it| group(it) != group(own) && !it.owners.is_empty())
+            && !own.owners.is_empty()
+            && groups[group(own)].steps.len() >= FEWEST
+            && groups[group(&all[0])].steps == groups[group(own)].steps
+    };
+    let alike =
+        split_by(parts, steps).flat_map(|own| chains(own, (|it| it.excess_ns, CLOSE), fits));
+    let whole = |mut all: Vec<Loss<'a>>| match all.len() {
+        1 => all.remove(0),
+        _ => Loss::of(all.into_iter().flat_map(|own| own.spells).collect()),
+    };
+    alike.map(whole).collect()
 }
 
 /// Step groups share one network, so its losses in several of them at one time are one loss.

@@ -6,6 +6,7 @@
 //! say whose each entry is. Nothing here simulates.
 
 mod crowded;
+mod deals;
 mod epoch;
 mod farm;
 mod network;
@@ -144,6 +145,8 @@ struct Load {
     /// What is expected of those steps or tasks.
     usual_ns: f32,
     busy_ns: f64,
+    /// Whether its role's loads are dealt out anew.
+    moves: bool,
     /// The regions in which it has work that its peers lack, with its time there.
     own_work: Vec<(RegionId, f32)>,
 }

@@ -54,7 +54,7 @@ impl Noise {
         let few = if is_plain { 1. + 0.5 / (members.len() - 1) as f32 } else { 1. };
         let flutter = median(all.iter().map(|own| flutter(&own.0)));
         let (mut uppers, mut wanders, mut pooled) = (Vec::new(), Vec::new(), Vec::new());
-        let mut regions = FxHashMap::<RegionId, Vec<f32>>::default();
+        let mut regions = FxHashMap::<RegionId, Vec<[f32; 2]>>::default();
         let mut calls = FxHashMap::<RegionId, Vec<[f32; 2]>>::default();
         for (mut paces, series) in all {
             series.usual_calls().for_each(|(region, ns)| calls.entry(region).or_default().push(ns));
@@ -68,19 +68,25 @@ impl Noise {
             pooled.extend(paces);
             for (region, mut paces) in series.region_paces(&spells) {
                 if is_plain && paces.len() >= USUAL_PARTS * FEWEST {
-                    regions.entry(region).or_default().push(upper(&mut paces));
+                    let flutter = super::spells::flutter(&paces);
+                    regions.entry(region).or_default().push([upper(&mut paces), flutter]);
                 }
             }
         }
         let (below, above) = (deviations(&mut pooled).1[0], median(uppers));
         let doubt = 1. + FEW_ROWS / pooled.len().max(FEWEST) as f32;
         let middle = |all: Vec<[f32; 2]>| [0, 1].map(|at| median(all.iter().map(|own| own[at])));
+        // One of very few may be the middle one in nearly all rows, so the others must show it.
+        let of_region = |all: Vec<[f32; 2]>| {
+            let flutters = all.iter().map(|own| own[1]).filter(|_| members.len() <= FEWEST);
+            few * flutters.fold(median(all.iter().map(|own| own[0])), f32::max)
+        };
         Self {
             calls_ns: calls.into_iter().map(|(region, all)| (region, middle(all))).collect(),
             flutter: few * flutter,
             scatter: few * if is_plain { doubt * below.max(above) } else { below },
             wander: if is_plain { quantile(&mut wanders, 1. / 3.) } else { 0. },
-            regions: regions.into_iter().map(|(region, own)| (region, few * median(own))).collect(),
+            regions: regions.into_iter().map(|(region, own)| (region, of_region(own))).collect(),
         }
     }
 

@@ -11,7 +11,7 @@ use ripplecast_sim::Activity;
 use ripplecast_tile::{GraphPlan, Phase, RegionId};
 use ripplecast_trace::{Op, RankId};
 
-use super::{Epoch, Excess, Load, Overrun, Slowdown};
+use super::{Epoch, Excess, Overrun, Slowdown};
 use crate::stats::deviations;
 use crate::thresholds::{
     ALIKE, DEVIATIONS, FEW_RANKS, OTHER_KIND, UNEVEN_RANK, UNEVEN_STEPS, USUAL_PARTS,
@@ -147,19 +147,6 @@ impl Excess {
         });
         for own in self.overruns.iter_mut().filter(|own| own.activity == Activity::Calls) {
             own.owner.take_if(|rank| is_slow(&own.phase) && losses.contains_key(rank));
-        }
-    }
-
-    /// In one rank's table: compute that grew by less than the `share` by which most ranks' loads move.
-    pub(super) fn mark_moved(&mut self, load: &Load, share: f32) {
-        let most_ns = share * load.usual_ns / load.repeats.max(1) as f32;
-        for row in self.overruns.chunk_by_mut(|a, b| (&a.row, a.activity) == (&b.row, b.activity)) {
-            let is_moved = row[0].activity == Activity::Compute
-                && row.iter().map(|own| own.excess_ns).sum::<f32>() < most_ns;
-            row.iter_mut().for_each(|own| own.is_ordinary = is_moved);
-        }
-        for own in self.slowdowns.iter_mut().filter(|own| own.activity == Activity::Compute) {
-            own.is_ordinary = !own.is_throughout && own.overall_pace < 1. + share;
         }
     }
 

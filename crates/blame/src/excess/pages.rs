@@ -11,6 +11,7 @@ use ripplecast_trace::RankId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::deals::Soundings;
 use super::network::Traffic;
 use super::{Epoch, Excess, Slowdown};
 use crate::Run;
@@ -73,14 +74,21 @@ pub(crate) struct Pages {
     stretches: Vec<Stretch>,
     /// By step group.
     traffic: BTreeMap<usize, Traffic>,
+    soundings: Soundings,
 }
 
 impl Pages {
-    pub(super) fn new(epoch: &Epoch, mut table: Excess, traffic: Traffic) -> Self {
+    pub(super) fn new(
+        epoch: &Epoch,
+        mut table: Excess,
+        traffic: Traffic,
+        soundings: Soundings,
+    ) -> Self {
         let stretch =
             |slow: Slowdown| Stretch { last_pace: slow.overall_pace, sums_ns: None, slow };
         let stretches = table.slowdowns.drain(..).map(stretch).collect();
-        let mut own = Self { table, stretches, traffic: [(epoch.group, traffic)].into() };
+        let mut own =
+            Self { table, stretches, traffic: [(epoch.group, traffic)].into(), soundings };
         own.thin();
         own
     }
@@ -101,6 +109,7 @@ impl Pages {
             }
         }
         self.table.append(later.table);
+        self.soundings.merge(later.soundings);
         for (group, own) in later.traffic {
             self.traffic.entry(group).or_default().append(own);
         }
@@ -119,7 +128,7 @@ impl Pages {
 
     /// The table of all `epochs`, with each entry's owner and the network's own entries.
     pub fn bind(self, run: &Run, epochs: &[Epoch]) -> Excess {
-        let Self { mut table, stretches, traffic } = self;
+        let Self { mut table, stretches, traffic, soundings } = self;
         let groups = Vec::from_iter(epochs.chunk_by(|a, b| a.group == b.group));
         let mut parts = vec![Excess::default(); groups.len()];
         let place =
@@ -133,6 +142,7 @@ impl Pages {
         for (mut part, epochs) in parts.into_iter().zip(groups) {
             let whole = Epoch::joined(epochs);
             part.mend_seams(epochs);
+            part.settle_moved(&whole, &soundings);
             part.settle(&run.summary.plan, &whole);
             if whole.has_rows() {
                 part.add_network(run, &whole, &traffic[&whole.group]);

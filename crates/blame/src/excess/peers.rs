@@ -14,9 +14,9 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::Heavier;
-use super::epoch::{Epoch, Track};
+use super::epoch::{Cell, Epoch, Track};
 use super::noise::Noise;
-use super::spells::flutter;
+use super::spells::calm_flutter;
 use crate::stats::{ByRegion, median, quantile, spread, usual};
 use crate::thresholds::{
     DEVIATIONS, FEW_PEERS, FEWEST, SAME_ROLE, SHARED_WORK, SLOW_SHARE, USUAL_PARTS,
@@ -263,7 +263,7 @@ fn offsets(rows: &[Vec<(usize, f32)>], members: usize) -> (Vec<f32>, Vec<Vec<f32
                 row.iter().for_each(|&(member, ns)| shares[member].push(ns / level));
             }
             let low = |mut own: Vec<f32>| {
-                let reach = 1. + DEVIATIONS * flutter(&own);
+                let reach = 1. + DEVIATIONS * calm_flutter(&own);
                 let most = reach * quantile(&mut own, 1. / USUAL_PARTS as f32);
                 median(own.into_iter().filter(|&share| share <= most))
             };
@@ -298,9 +298,17 @@ impl Role {
     /// it is far from the others. So a fault moves no level, even if it is on many ranks.
     fn add_levels(&mut self, epoch: &Epoch, members: &[&Track]) {
         let mut rows = vec![Vec::new(); epoch.step_rows().end as usize + 1];
+        let mut holders = ByRegion::<usize>::default();
+        for own in members.iter().flat_map(|track| Signature::of(track, epoch).regions) {
+            *holders.entry(own.0) += 1;
+        }
+        // Work that only some have would make their load, and so the level of all the rest, another.
+        let mut is_shared = |cell: &&Cell| 2 * *holders.entry(cell.region) > members.len();
         for (member, track) in members.iter().enumerate() {
             for cells in track.rows(Activity::Compute) {
-                let total_ns: f32 = cells.iter().map(|cell| cell.ns).sum();
+                let shared = cells.iter().filter(&mut is_shared).map(|cell| cell.ns);
+                let all = || cells.iter().map(|cell| cell.ns).sum();
+                let total_ns = shared.reduce(|a, b| a + b).unwrap_or_else(all);
                 rows[cells[0].row as usize].push((member, total_ns, cells));
             }
         }

@@ -9,6 +9,7 @@ use ripplecast_sim::{Activity, Shortening};
 use ripplecast_tile::ShardId;
 use ripplecast_trace::RankId;
 
+use super::deals::Soundings;
 use super::epoch::{Epoch, Track};
 use super::network::Traffic;
 use super::norms::{Norm, Norms, Survey};
@@ -17,7 +18,7 @@ use super::peers::{Peers, Profile, Role};
 use super::series::Series;
 use super::uneven::Uneven;
 use super::{Excess, Load, Overrun, pieces, roles, screen};
-use crate::thresholds::DEVIATIONS;
+use crate::thresholds::{DEVIATIONS, SLOW_GAP};
 use crate::{Result, Run};
 
 /// Tracks are kept from one pass over the shards to the next up to so many bytes, and else read again.
@@ -118,15 +119,18 @@ impl<'a> Reading<'a> {
         let of_shard = |tracks: &[Track]| {
             let (found, loads) = examine(tracks, None);
             let uneven = Uneven::of(epoch, tracks.iter().zip(loads.iter().map(|own| own.role)));
-            (found, loads, Traffic::of(epoch, tracks, norms), uneven)
+            let moving = tracks.iter().zip(&loads).filter(|own| own.1.moves).map(|own| own.0);
+            let soundings = Soundings::of(plan, epoch, moving);
+            (found, loads, Traffic::of(epoch, tracks, norms), uneven, soundings)
         };
-        let (mut found, mut loads, mut traffic, mut uneven) =
-            <(Excess, Vec<Load>, Traffic, Uneven)>::default();
+        let (mut found, mut loads, mut traffic, mut uneven, mut soundings) =
+            <(Excess, Vec<Load>, Traffic, Uneven, Soundings)>::default();
         for own in self.pass(None, of_shard)? {
             found.append(own.0);
             loads.extend(own.1);
             traffic.merge(own.2);
             uneven.merge(own.3);
+            soundings.merge(own.4);
         }
         loads.sort_by_key(|own| own.rank);
         if norms.is_none() {
@@ -144,7 +148,7 @@ impl<'a> Reading<'a> {
         }
         found.divide_rows(self.run, epoch)?;
         found.add_causes(self.run)?;
-        Ok(Pages::new(epoch, found, traffic))
+        Ok(Pages::new(epoch, found, traffic, soundings))
     }
 }
 
@@ -184,9 +188,11 @@ fn of_rank(
         load
     };
     let noise = &role.noise[Activity::Compute as usize];
-    if let Some(share) = norm.and_then(|own| own.moves) {
-        // An epoch has one level in the survey, but loads may move within it too.
-        found.mark_moved(&load, share.hypot(DEVIATIONS * noise.wander));
+    // An epoch has one level in the survey, but loads may move within it too.
+    let (between, within) = (norm.and_then(|own| own.moves), DEVIATIONS * noise.wander);
+    let moves = between.is_some() || within > SLOW_GAP / 2.;
+    if moves {
+        found.mark_moved((epoch, track, role), &load, within.hypot(between.unwrap_or(0.)));
     }
     // No time away is expected.
     for cell in track.of(Activity::Away).iter().filter(|cell| cell.ns > epoch.least_ns) {
@@ -195,5 +201,5 @@ fn of_rank(
         found.overruns.push(Overrun::new(epoch, (track.rank, Activity::Away), cell, by, cell.ns));
     }
     let least = noise.least_share(Activity::Compute);
-    (found, Load { role: number, least, ..load })
+    (found, Load { role: number, least, moves, ..load })
 }

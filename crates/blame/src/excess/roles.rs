@@ -39,11 +39,16 @@ fn add_slow(plan: &GraphPlan, (role, least): (Vec<&Load>, f32), paces: &mut BTre
         },
     ));
     let node_error = error.max(median(nodes.values().map(|own| own.1 / own.2.sqrt())));
-    let within = SLOW_SHARE + SLOW_DEVIATIONS * error.max(median(nodes.values().map(|own| own.1)));
+    let within = SLOW_DEVIATIONS * error.max(median(nodes.values().map(|own| own.1)));
     let slow_nodes = outliers(nodes.values().map(|own| own.0).collect(), [node_error, least]);
+    // A slow node's rank is spared if it lies far below the node's others, or is as quick as its peers.
+    let is_with = |own: &Load, share: f32, middle: f32| {
+        own.share * (1. + within + SLOW_SHARE) > share
+            && (own.share > share.midpoint(middle) || own.share * (1. + within / 2.) > share)
+    };
     let of_node = |own: &Load| match (nodes.get(&node(own)), slow_nodes) {
         (Some(&(share, ..)), Some((bar, middle)))
-            if share >= bar && own.share * (1. + within) > share =>
+            if share >= bar && is_with(own, share, middle) =>
         {
             share / middle
         }

@@ -145,14 +145,7 @@ impl Run {
     fn stall_meanwhile(&self, books: &Books, target: &Target) -> Result<Option<Finding>> {
         let (summary, span_ns) = (&*self.summary, &target.span_ns);
         let (windows, group) = (summary.windows_during(span_ns), summary.group());
-        // Ranks that mark the same steps are one model, even if they fell out of time with the others.
-        let is_twin = |own: &Overrun| {
-            let other = summary.plan.group_of(own.rank);
-            !std::ptr::eq(other, group)
-                && other.steps == group.steps
-                && other.step_index(own.phase) == Some(target.step)
-                && own.excess_ns as i64 >= books.notable_ns(summary.lengths.usual_ns)
-        };
+        let is_twin = |own: &Overrun| self.twin_step(books, own) == Some(target.step);
         // Without steps of the program's own, a step's length is no measure of what is notable.
         let is_even =
             |own: &Overrun| group.steps.len() < FEWEST || books.excess.farm_of(own.rank).is_some();
@@ -186,6 +179,16 @@ impl Run {
             }
         }
         self.stall_just_before(books, target)
+    }
+
+    /// The step of a notable overrun in another group that marks the same steps. Such ranks are one
+    /// model with the group's, even if they fell out of time with them.
+    fn twin_step(&self, books: &Books, own: &Overrun) -> Option<usize> {
+        let (group, other) = (self.summary.group(), self.summary.plan.group_of(own.rank));
+        let is_twin = !std::ptr::eq(other, group)
+            && own.excess_ns as i64 >= books.notable_ns(self.summary.lengths.usual_ns)
+            && other.steps == group.steps;
+        other.step_index(own.phase).filter(|_| is_twin)
     }
 
     /// A stall from before the step's span that a rank was still waiting for within it.
@@ -243,8 +246,9 @@ impl Run {
         };
         let during = summary.outline.phases_of(group)[1..=last]
             .partition_point(|phase| phase.end.0 < piece.end_ns);
-        let target =
-            Target::step(self, group.phase_at(group.step_index(piece.phase).unwrap_or(during)));
+        let twin = self.twin_step(books, own);
+        let step = group.step_index(piece.phase).or(twin).unwrap_or(during);
+        let target = Target::step(self, group.phase_at(step));
         let explain = |finding: Finding| {
             let (duration_ns, excess_ns) =
                 (Nanos(piece.length_ns().max(finding.excess_ns)), Nanos(finding.excess_ns));
@@ -258,7 +262,7 @@ impl Run {
             self.name(&mut why, &finding, books)?;
             Ok(Why { answer: words::overrun(&why), ..why })
         };
-        self.weigh_alone(books, own, (&target, false))?.map(explain).transpose()
+        self.weigh_alone(books, own, (&target, twin.is_some()))?.map(explain).transpose()
     }
 
     /// Gives the finding as the answer's origin, or its ranks as the candidates.

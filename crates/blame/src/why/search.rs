@@ -16,7 +16,7 @@ use crate::answer::{Cause, OriginKind};
 use crate::books::Books;
 use crate::excess::Overrun;
 use crate::path::{Leg, Path, Piece};
-use crate::rhythm::least_ns;
+use crate::rhythm::{least_ns, notable_ns};
 use crate::stats::quantile;
 use crate::thresholds::{FEWEST, ONE_REGION};
 use crate::{Result, Run};
@@ -115,11 +115,12 @@ impl<'a> Search<'a> {
         let known_ns = search
             .shares
             .iter()
-            .filter(|own| match own.0 {
-                Heading::Incident(..) | Heading::Overslept => false,
-                // A rank may wait for others' ordinary work only because that began late.
-                Heading::Bottleneck(_) => target.wait.is_none(),
-                _ => true,
+            .filter(|own| {
+                // Others' ordinary work may be waited for only because it began late.
+                !matches!(
+                    own.0,
+                    Heading::Incident(..) | Heading::Overslept | Heading::Bottleneck(_)
+                )
             })
             .map(|own| own.1.ns);
         if target.excess_ns() >= search.notable_ns()
@@ -270,12 +271,23 @@ impl<'a> Search<'a> {
         Some(ranks)
     }
 
+    /// How far back an echo may have begun: before the first of the long steps that lead up to this one.
+    fn unsettled_steps(&self) -> u32 {
+        let (lengths, mut steps) = (&self.run.summary.lengths, EARLIER_STEPS);
+        for (back, step) in (1..EARLIER_STEPS * EARLIER_STEPS).zip((0..self.target.step).rev()) {
+            if back <= steps && lengths.excess_ns(step) >= self.notable_ns() {
+                steps = back + EARLIER_STEPS;
+            }
+        }
+        steps
+    }
+
     /// Polling loops that overslept, if they are most of the loss and some ranks had stalled before.
     /// A back-off turns a longer wait into a longer pause, which lengthens the next wait in turn.
     pub fn echo(&self) -> Option<Finding> {
         let share = self.shares.get(&Heading::Overslept)?;
         let ranks = self.stalled_before(
-            EARLIER_STEPS,
+            self.unsettled_steps(),
             least_ns(self.run.summary.lengths.usual_ns).max(share.ns / ECHO),
         );
         let is_most = share.ns >= self.notable_ns().max(self.target.excess_ns() / 4);
@@ -351,7 +363,10 @@ impl<'a> Search<'a> {
                     && own.activity == activity
                     && own.region.is_none_or(|it| it == piece.region)
                 {
-                    let lost_ns = ns - own.amendment().left_ns(ns);
+                    // The graph may keep a transfer's time in the edge that the piece begins with.
+                    let edge_ns = piece.length_ns() - work_ns(piece);
+                    let all_ns = ns + if own.has_transfers() { edge_ns } else { 0 };
+                    let lost_ns = all_ns - own.amendment().left_ns(all_ns);
                     add(
                         match (own.is_throughout, own.is_ordinary) {
                             _ if piece.may_have_overslept() => Heading::Overslept,
@@ -361,7 +376,7 @@ impl<'a> Search<'a> {
                         },
                         lost_ns,
                     );
-                    ns -= lost_ns;
+                    ns = own.amendment().left_ns(ns);
                 }
             }
             let is_asked = usize::from(plan.rank_group[rank.index()]) == run.summary.group_index;
@@ -483,7 +498,8 @@ pub(super) fn weigh(
 
 impl Books {
     /// Whether an incident is slow calls, and so are those of the steps around. A rank is not frozen
-    /// in one call after another, and in the first step connections are made.
+    /// in one call after another, and in the first step connections are made. An estimate of the
+    /// clocks leaves its errors in calls, so a slight excess there is then no rank's either.
     pub(crate) fn is_network(
         &self,
         run: &Run,
@@ -501,8 +517,10 @@ impl Books {
             ..=(phase.0 + 2).min(group.shut_down().0);
         let is_first =
             owner.is_none() && group.step_index(phase) == Some(0) && group.steps.len() >= FEWEST;
+        let is_slight = size_ns < notable_ns(run.summary.lengths.usual_ns);
         incident.is_in_calls()
             && (is_first
+                || is_slight && run.summary.plan.clocks_are_estimated
                 || !incident.slowdowns.is_empty()
                 || around.filter(is_like).count() >= FEWEST)
     }

@@ -33,51 +33,27 @@ fn assert_misjudged(seeds: &[Judged]) {
 
 #[test]
 fn judge_wrong_rank() {
-    let echoed =
-        "CannotTell stalls, WrongRank why 18, WrongRank why 33, FalseHealthy why 21 --rank 45";
-    let ordinary = "CannotTell stalls, WrongRank why 35";
-    let slow = "WrongRank stalls, WrongRank why 23, WrongRank why 42, WrongRank why 58";
-    assert_misjudged(&[
-        (2008457, "WrongRank stalls", "WrongRank stalls", "because rank 0 on node 0 computed"),
-        (2014080, echoed, echoed, "went to slow transfers in halo"),
-        (2015234, "", "WrongRank stalls", "because rank 11 on node 2 lost"),
-        (
-            2100357,
-            "",
-            "CannotTell stalls, WrongRank why 49, WrongRank why 55, FalseHealthy why 63",
-            "the ordinary work of rank 35",
-        ),
-        (
-            2100799,
-            "FalseHealthy stalls",
-            "WrongRank stalls, WrongRank why 6, WrongRank why 22, WrongRank why 35",
-            "slow ranks [17, 15, 16, 14, 13]",
-        ),
-        (2200042, ordinary, ordinary, "the ordinary work of rank 3 "),
-        (2200487, slow, slow, "slow ranks [4, 5, 7, 6]"),
-    ]);
+    assert_misjudged(&[(
+        2100799,
+        "FalseHealthy stalls",
+        "WrongRank stalls, WrongRank why 6, WrongRank why 22, WrongRank why 35",
+        "slow ranks [17, 15, 16, 14, 13]",
+    )]);
 }
 
 #[test]
 fn judge_false_healthy() {
-    let (unlisted, healthy) = ("stalls: none", "and is healthy");
+    let (healthy, usual) = ("and is healthy", "nothing that it waited for ran unusually long");
     let wait = "CannotTell why 30, FalseHealthy why 18 --rank 11";
+    let echoed = "CannotTell why 18, CannotTell why 33, FalseHealthy why 21 --rank 45";
     assert_misjudged(&[
         (2013288, "FalseHealthy why 3", "FalseHealthy why 3", healthy),
-        (2013581, "", "FalseHealthy stalls", unlisted),
         (2014042, "", "FalseHealthy why 7 --rank 16", "waited for nobody"),
-        (2014136, "", "FalseHealthy stalls", unlisted),
+        (2014080, echoed, echoed, usual),
         (2100117, "", "FalseHealthy why 36", healthy),
-        (
-            2100440,
-            "FalseHealthy why 21, FalseHealthy why 31, FalseHealthy why 42",
-            "FalseHealthy stalls, FalseHealthy why 21, FalseHealthy why 31, FalseHealthy why 42",
-            healthy,
-        ),
-        (2101249, "", "FalseHealthy stalls, CannotTell why 12", unlisted),
+        (2100357, "", "FalseHealthy why 63", healthy),
         (2101925, "", "FalseHealthy stalls, FalseHealthy why 12", healthy),
-        (2200246, "FalseHealthy stalls", "FalseHealthy stalls", unlisted),
-        (2200553, wait, wait, "nothing that it waited for ran unusually long"),
+        (2200553, wait, wait, usual),
     ]);
 }
 
@@ -104,11 +80,9 @@ fn diagnose_misses() {
         Missed,
         &[
             (40211, &["--slow-compute rank=6,24,by=10%"]),
-            (40439, &["--delay rank=32,33,34,35,"]),
             (40468, &["--delay rank=61,step=0,"]),
             (40519, &["--slow-compute rank=1,2,by=10%"]),
             (40540, &["--delay rank=8,9,10,11,12,13,14,15,"]),
-            (40587, &["--delay rank=8,step=3,", "--delay rank=8,step=1,"]),
         ],
     );
 }

@@ -140,7 +140,7 @@ fn more_work_on_all_ranks_and_stalls_that_recur_are_told_alike_in_any_epochs() {
 }
 
 #[test]
-fn loads_that_are_dealt_out_anew_are_no_fault_in_several_epochs() {
+fn loads_that_are_dealt_out_anew_are_no_fault_in_any_epochs() {
     let mut wrong = Vec::new();
     for deals in [2, 3, 4, 5, 6, 12] {
         let work = |rank: u32, step: u32| {
@@ -149,7 +149,7 @@ fn loads_that_are_dealt_out_anew_are_no_fault_in_several_epochs() {
             ("physics", ns + scatter_ns([5, rank, step], 100 * US))
         };
         let built = Built::windowed(&job([12, 4, 600], work, |_, _| 5 * US), Some(200));
-        for epochs in [2, 3, 4, 6, 12] {
+        for epochs in [1, 2, 3, 4, 6, 12] {
             let run = Run::alone_in_epochs(built.local.replayer.clone(), epochs);
             let found = faults(&run.diagnose().unwrap());
             let stalls = run.stalls(&StallsQuery::default()).unwrap().found;
@@ -173,6 +173,35 @@ fn a_slow_stretch_stands_out_from_loads_that_are_dealt_out_anew() {
         let found = Run::alone_in_epochs(built.local.replayer.clone(), epochs).diagnose().unwrap();
         assert_eq!(faults(&found), [(FindingKind::Slow, vec![3], [200, 399])], "in {epochs}");
     }
+}
+
+#[test]
+fn one_rebalancing_hides_no_later_fault_that_is_smaller() {
+    let cases: [(&[u32], _); 5] = [
+        (&[5], [400, 499]),
+        (&[0], [330, 599]),
+        (&[4, 5, 6, 7], [400, 499]),
+        (&[7], [443, 452]),
+        (&[2], [470, 470]),
+    ];
+    let mut wrong = Vec::new();
+    for (ranks, [first, last]) in cases {
+        let work = |rank: u32, step: u32| {
+            let load_ns = when(step < 200, i64::from(rank * 5 % 12) * 900 * US - 4_950 * US);
+            let lost_ns = when(ranks.contains(&rank) && (first..=last).contains(&step), 4 * MS);
+            ("physics", 10 * MS + load_ns + lost_ns + scatter_ns([6, rank, step], 100 * US))
+        };
+        let built = Built::windowed(&job([12, 4, 600], work, |_, _| 5 * US), Some(200));
+        for epochs in [1, 2, 3, 6] {
+            let run = Run::alone_in_epochs(built.local.replayer.clone(), epochs);
+            let stalls = run.stalls(&StallsQuery::default()).unwrap().found;
+            let named = place(&run.why(Step(last), None).unwrap());
+            if stalls != last - first + 1 || named.is_none_or(|own| !ranks.contains(&own.0)) {
+                wrong.push((ranks, epochs, stalls, named));
+            }
+        }
+    }
+    assert_eq!(wrong, []);
 }
 
 const MANY: u32 = 2_048;
