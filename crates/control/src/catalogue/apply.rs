@@ -16,6 +16,8 @@ const MAX_TOKENS: u64 = 20_000;
 /// Jobs wait for room as long as it takes, but for a build that replaces a graph: the runs of that one
 /// answer again once it has failed.
 const MAX_BUILDS_WITHOUT_ROOM: u32 = 12;
+/// After so many, a job that fails twice alike lets others have its slot.
+const ATTEMPTS_IN_ONE_TURN: u32 = 8;
 /// What a trace or a run is taken to cost beside its opaque values.
 const ENTRY_BYTES: usize = 1024;
 /// What is kept free for the result of a job that has not ended. That of 256 variants fits.
@@ -450,8 +452,11 @@ impl Catalogue {
         if let Err(error) = &ending
             && (error.is_transient() || error.waits_for_room() && may_wait)
         {
+            let is_stuck =
+                fence.attempt >= ATTEMPTS_IN_ONE_TURN && job.setback.as_ref() == Some(&error.cause);
             (job.leader, job.setback) = (None, Some(error.cause.clone()));
-            if self.rules >= super::Rules::V4 && error.waits_for_room() {
+            let is_in_the_way = is_stuck && self.jobs.values().any(|job| !job.admitted);
+            if self.rules >= super::Rules::V4 && (error.waits_for_room() || is_in_the_way) {
                 self.send_back(fence.job);
             }
             return Ok(());

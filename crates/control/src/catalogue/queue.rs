@@ -165,7 +165,8 @@ impl Catalogue {
             if let Some(reason) = reason {
                 let position = last.map_or(1, |(_, position)| position + 1);
                 // Room that may never come is not kept free for it.
-                if !(is_back(job) && matches!(reason, Reason::Disk { .. })) {
+                let is_too_large = job.needs.memory_bytes > limit.memory_bytes;
+                if !(is_back(job) && (is_too_large || matches!(reason, Reason::Disk { .. }))) {
                     *last = Some((job.id, position));
                 }
                 waiting.push(Waiting { job: job.clone(), position, reason });

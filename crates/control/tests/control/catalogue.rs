@@ -192,6 +192,22 @@ fn a_run_that_found_no_room_gets_its_turn_in_a_queue_that_never_empties() {
 }
 
 #[test]
+fn runs_that_keep_failing_for_one_cause_give_up_their_slots() {
+    let mut catalogue = catalogue();
+    let [stuck @ .., sound] =
+        [(); 9].map(|()| submit(&mut catalogue, "ana", fresh(Needs::default())).unwrap());
+    for attempt in 1..=8 {
+        assert_eq!(catalogue.runs[&sound].state, RunState::Queued, "after {attempt}");
+        let fence = catalogue.jobs[&JobId::Run(stuck[0])].fence();
+        let ending = Err(ApiError::unavailable("no server with enough memory is up"));
+        apply(&mut catalogue, Command::End { fence, ending }).unwrap();
+    }
+    assert_eq!(catalogue.runs[&sound].state, RunState::Running);
+    finish(&mut catalogue, JobId::Run(sound));
+    assert_eq!(catalogue.runs[&stuck[0]].state, RunState::Running);
+}
+
+#[test]
 fn memory_is_reserved_and_refusals_give_their_numbers() {
     let mut catalogue = catalogue();
     let needs = Needs { memory_bytes: 600, ..Needs::default() };
