@@ -1,6 +1,6 @@
 //! The agent's end of the ring, and when it may take from it.
 //!
-//! With an idle core it takes all that there is. Without, it leaves any real work until the rank
+//! With an idle core it takes all that there is. Without, it leaves all work until the rank
 //! hands its core over, so that the trace shows whose time that was.
 #![allow(unsafe_code, reason = "shared memory")]
 
@@ -9,11 +9,12 @@ use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::{Duration, Instant};
 
-use crate::wire::{HANDOVER_WORDS, RING_WORDS, Ring};
+use crate::wire::{RING_WORDS, Ring};
 
 /// A stop that is shorter than this may be taken for a sleep.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
-/// How long work waits for a rank that hands nothing over: one that polls, or calls on other threads.
+/// How long work waits for a rank that hands nothing over: one that polls, makes few calls, or
+/// makes them on other threads.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// What is taken at once, so that it is still in the cache when it is used.
 const PIECE_WORDS: u64 = 1 << 12;
@@ -71,9 +72,8 @@ impl Source {
         let served = std::mem::replace(&mut self.handovers, ring.handovers.load(Acquire));
         let written = ring.written.load(Acquire);
         self.is_silent = std::mem::replace(&mut self.written, written) == written;
-        let is_slight = written.wrapping_sub(self.limit) < HANDOVER_WORDS;
         let lent = (served != self.handovers).then(|| ring.core.load(Relaxed) as usize);
-        let is_free = has_core || is_slight || called || lent.is_some() || !self.open;
+        let is_free = has_core || called || lent.is_some() || !self.open;
         if is_free || self.emptied.elapsed() > PATIENCE {
             (self.limit, self.emptied) = (written, Instant::now());
         }

@@ -34,6 +34,8 @@ struct Session {
     sites: HashMap<(usize, usize), u32, BuildHasherDefault<AddressHasher>>,
     /// A run of polls that may yet grow.
     polls: Option<[u64; 5]>,
+    /// Whether the main thread's last call was a poll that found nothing.
+    is_polling: bool,
 }
 
 #[derive(Default)]
@@ -113,6 +115,9 @@ impl Session {
     fn call(&mut self, site: u32, words: &mut [u64], idle: bool) -> bool {
         words[0] |= u64::from(site) << 32;
         let (start, end) = (words[2], words[3]);
+        if words[1] >> 32 == u64::from(self.main_thread) {
+            self.is_polling = idle;
+        }
         let written = match &mut self.polls {
             Some(polls)
                 if idle
@@ -169,8 +174,9 @@ fn first_call(entry: &Entry, key: (usize, usize), words: &mut [u64], idle: bool)
 pub fn offer_core(thread: u32, now_ns: u64) -> Option<impl FnOnce() + use<>> {
     SESSION.with(|session| {
         session.as_mut()?.link.relay();
-        let session =
-            session.as_ref().filter(|it| it.main_thread == thread && it.polls.is_none())?;
+        let session = session
+            .as_ref()
+            .filter(|it| it.main_thread == thread && it.polls.is_none() && !it.is_polling)?;
         handover::postpone(now_ns);
         session.link.offer_core()
     })
@@ -237,7 +243,14 @@ unsafe fn begin(link: Link) -> Result<(), String> {
         return Err("some of its calls would be missed".to_owned());
     }
     let main_thread = sys::thread_id();
-    let session = Session { link, rank, main_thread, sites: HashMap::default(), polls: None };
+    let session = Session {
+        link,
+        rank,
+        main_thread,
+        sites: HashMap::default(),
+        polls: None,
+        is_polling: false,
+    };
     SESSION.with(|slot| *slot = Some(session));
     RECORDING.store(true, Relaxed);
     let (process, thread) = (std::process::id().into(), main_thread.into());

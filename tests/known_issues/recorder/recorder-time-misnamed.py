@@ -1,7 +1,7 @@
-"""A rank shares one core with its agent, and makes 300 calls in each 16 ms.
+"""A rank shares one core with its agent, and only polls, 1,000 times in each 16 ms.
 
 The time that the agent takes is in no `flush`, so it counts as the rank's. The control makes
-2,000, which is enough for the rank to hand its core over.
+barriers, after which the rank hands its core over.
 """
 
 import csv
@@ -19,10 +19,12 @@ SOURCE = r"""
 #include <stdlib.h>
 int main(int argc, char **argv) {
     MPI_Init(0, 0);
-    double pause = 0.016 / atoi(argv[1]);
+    double pause = 16e-6;
+    int found, polls = atoi(argv[1]);
     for (double end = MPI_Wtime() + 15; MPI_Wtime() < end;) {
         for (double next = MPI_Wtime() + pause; MPI_Wtime() < next;) {}
-        MPI_Barrier(MPI_COMM_WORLD);
+        if (polls) MPI_Iprobe(0, 0, MPI_COMM_WORLD, &found, MPI_STATUS_IGNORE);
+        else MPI_Barrier(MPI_COMM_WORLD);
     }
     return MPI_Finalize();
 }
@@ -42,7 +44,7 @@ def agent_ms():
 
 def check():
     core = max(os.sched_getaffinity(0))
-    job = ["taskset", "-c", core, *kit.job("mpich", 1, SOURCE), 2000 if kit.CONTROL else 300]
+    job = ["taskset", "-c", core, *kit.job("mpich", 1, SOURCE), int(not kit.CONTROL)]
     taken = 0
     with ThreadPoolExecutor() as pool:
         recording = pool.submit(kit.must, "record", "--name", "t", "--", *job)

@@ -88,3 +88,14 @@ fn an_agent_without_a_core_of_its_own_works_in_the_tracers_time() {
         assert!(rank.counters["microseconds for which ranks waited for the recorder's agents"] > 0);
     }
 }
+
+#[test]
+fn so_it_does_for_a_rank_that_makes_few_calls() {
+    let site = Site::embedded();
+    if build(&site, "mpich", "paced") {
+        let core = rustix::thread::sched_getcpu();
+        record(&site, "t", &format!("taskset -c {core} mpirun.mpich -n 1 ./paced"));
+        let flushes = Recorded::new(&site, "t", 0).flushes;
+        assert!(flushes >= 20, "{flushes} for 60 batches");
+    }
+}
