@@ -22,9 +22,16 @@ MPI has checked them could change how a faulty call fails.
 Neither rank knows enough to choose both. So in a trace whose calls overlapped, the graph takes such a send like a large one: if it ends before
 the post that it is paired with, the edge is dropped and counted. Jobs of 24,000 messages lost 0 to 11 edges.
 
-**Left.** A race in which a thread is held up for longer than the agent holds events: a second, or 32,768 events.
+**A race that is settled late.** Two threads may race to post, and get their messages after the agent has saved that moment: a second or 32,768 events on.
+A blocking receive that ends after a later rival now leaves its reserved chunk, and is posted among the events that are still held.
 
-**Test.** `meaning::a_synchronous_send_that_threads_raced_for_closes_no_cycle` in `crates/graph`; the synchronous sends, the pools and the lasting call of `record::threads`; `races`, which holds threads up at random, and
+**Left.** That does not work for an `MPI_Irecv`, whose post is saved before its end is known, nor for a thread that stands still for that long
+between reading the clock and writing that it began. A saved post could be cancelled and made again at its wait. But it would then pass receives
+that never raced with it, each of which would have to move as well, and one thread that waits in another order than it posts looks the same. That was not built.
+
+**Test.** `record::tools::a_receive_that_was_overtaken_seconds_ago_makes_no_cycle`; `meaning::a_synchronous_send_that_threads_raced_for_closes_no_cycle` in `crates/graph`; the synchronous sends, the pools and the lasting call of `record::threads`; `races`, which holds threads up at random, and
  `a_reserved_chunk_leaves_no_gap_if_its_agent_dies` in `crates/agent`.
 
 **Cost.** Two more words in the ring for each call that posts, in such jobs. The spool's version is 2, which earlier releases do not read.
+
+**Expected failure.** `tests/known_issues/recorder/threads-order.py`.

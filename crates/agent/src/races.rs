@@ -29,10 +29,14 @@ struct Thread {
 fn first_of_three(trace: &MemoryTrace) -> Rank<'_> {
     let (rank, start, mpi) = (RankId(0), Nanos(0), String::new());
     let hello = Hello { rank, ranks: 3, start, world: 0, own: 1, process: 0, main_thread: 0, mpi };
-    Rank::new(&hello, "host", trace)
+    let mut rank = Rank::new(&hello, "host", trace);
+    let words = &[0, u64::from_le_bytes(*b"MPI_X\n\0\0")];
+    rank.take(&Record { kind: record::SITE, aux: 0, words }).unwrap();
+    rank
 }
 
-fn race(seed: u64, ways: [Way; 3], sources: i32) -> MemoryTrace {
+/// With `saves`, the agent now and then writes all but its last events, and knows each start at once.
+fn race(seed: u64, ways: [Way; 3], sources: i32, saves: bool) -> MemoryTrace {
     let trace = MemoryTrace::default();
     let mut bytes = blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof();
     let mut below = |limit: usize| {
@@ -41,12 +45,14 @@ fn race(seed: u64, ways: [Way; 3], sources: i32) -> MemoryTrace {
         u32::from_le_bytes(word) as usize % limit
     };
     let mut rank = first_of_three(&trace);
-    let mut take = |kind, words: &[u64]| rank.take(&Record { kind, aux: 0, words }).unwrap();
-    take(record::SITE, &[0, u64::from_le_bytes(*b"MPI_X\n\0\0")]);
     let (mut threads, mut posted) = (<[Thread; 3]>::default(), VecDeque::<usize>::new());
     let mut unsent = Vec::from_iter(1..=sources);
     let asked = if sources == 1 { 1 } else { ANY };
     for now in (10..30_000).step_by(10) {
+        if saves && below(100) == 0 {
+            rank.timeline.save(Nanos(now as i64 - 300)).unwrap();
+        }
+        let mut take = |kind, words: &[u64]| rank.take(&Record { kind, aux: 0, words }).unwrap();
         let id = below(3);
         let mut message = || (!unsent.is_empty()).then(|| unsent.swap_remove(below(unsent.len())));
         if let Some(&first) = posted.front()
@@ -67,7 +73,10 @@ fn race(seed: u64, ways: [Way; 3], sources: i32) -> MemoryTrace {
         match (ways[id], thread.stage) {
             (_, 0) | (Way::Request, 5) | (Way::Probe, 7) => thread.times[0] = now,
             (Way::Probe, 1 | 2) => {}
-            (_, 1) => take(record::BEGUN, &times[..1]),
+            (_, 1) => {
+                thread.times[0] = if saves { now } else { times[0] };
+                take(record::BEGUN, &thread.times[..1]);
+            }
             (_, 2) => posted.push_back(id),
             (Way::Probe, 3) => thread.source = message(),
             (Way::Request, 3 | 8) | (Way::Blocking | Way::Probe, 5) => thread.times[1] = now,
@@ -111,6 +120,7 @@ fn endings(trace: &MemoryTrace) -> BTreeMap<RankId, Vec<usize>> {
                     assert!(open.insert(number, (part.peer, None)).is_none());
                     continue;
                 }
+                (PartKind::Matched, Some(number)) => (part.peer, open.remove(&number).unwrap().1),
                 (PartKind::Complete, Some(number)) => open.remove(&number).unwrap(),
                 _ => panic!("{part:?}"),
             };
@@ -125,14 +135,24 @@ fn receives_that_race_end_in_the_order_of_their_posts() {
     use Way::*;
     let mixed =
         [[Blocking, Request, Blocking], [Request, Blocking, Request], [Blocking, Probe, Request]];
-    for ways in [[Blocking; 3], [Request; 3], [Probe; 3]].into_iter().chain(mixed) {
+    assert_in_order([[Blocking; 3], [Request; 3], [Probe; 3]].into_iter().chain(mixed), false);
+}
+
+fn assert_in_order(all: impl IntoIterator<Item = [Way; 3]>, saves: bool) {
+    for ways in all {
         for (seed, sources) in (0..300).flat_map(|seed| [(seed, 1), (seed, 2)]) {
-            let endings = endings(&race(seed, ways, sources));
+            let endings = endings(&race(seed, ways, sources, saves));
             assert!(endings.values().map(Vec::len).sum::<usize>() > 10);
             let in_order = endings.values().all(|places| places.is_sorted());
             assert!(in_order, "{ways:?} from {sources} sources, with seed {seed}");
         }
     }
+}
+
+#[test]
+fn so_do_blocking_receives_whose_starts_had_to_be_saved_first() {
+    use Way::*;
+    assert_in_order([[Blocking; 3], [Blocking, Probe, Blocking]], true);
 }
 
 /// Before any calls have overlapped, a thread is held up between its wait's return and its record.
@@ -141,7 +161,6 @@ fn a_receive_that_is_given_a_sends_handle_keeps_its_own_status() {
     let trace = MemoryTrace::default();
     let mut rank = first_of_three(&trace);
     let mut take = |kind, words: &[u64]| rank.take(&Record { kind, aux: 0, words }).unwrap();
-    take(record::SITE, &[0, u64::from_le_bytes(*b"MPI_X\n\0\0")]);
     for (thread, verb, mode, [start, end], kind, peer, of) in [
         (0u64, verb::SEND, mode::IMMEDIATE, [10, 20], part::SYNC_SEND, 1, 0),
         (1, verb::RECV, mode::IMMEDIATE, [40, 50], part::RECV, ANY, 0),

@@ -137,7 +137,12 @@ impl Requests {
     /// Nothing shows which of two calls that overlapped posted its receive first. The first to end
     /// takes the earlier place, so that it cannot wait for a reply to itself. It stays behind those
     /// that have ended with the same source and tag.
-    fn leave_place(&mut self, timeline: &Timeline, open: &mut Open, end: RawPart) -> Option<()> {
+    fn leave_place(
+        &mut self,
+        timeline: &mut Timeline,
+        open: &mut Open,
+        end: RawPart,
+    ) -> Option<()> {
         let asks = open.purpose.asks?;
         let places = self.places.get_mut(&asks)?;
         let mut at = places.iter().position(|place| Some(place.number) == open.number)?;
@@ -156,7 +161,9 @@ impl Requests {
             std::mem::swap(&mut open.posted, &mut other.posted);
             (places[at], at) = (Place { handle, call, ..own }, first);
         }
-        places.remove(at);
+        if let Some(place) = places.remove(at).filter(|_| end.kind == part::DONE) {
+            timeline.note_received(Pattern { peer, tag: Some(end.tag), ..asks }, place.posted);
+        }
         if places.is_empty() {
             self.places.remove(&asks);
         }

@@ -10,9 +10,13 @@ use ripplecast_trace::setup::OVERLAPPING_CALLS;
 use ripplecast_trace::{
     Event, Nanos, Op, Part, PartKind, RankId, RankWriter, RegionKey, Reserved, WriteError,
 };
+use rustc_hash::FxHashMap;
 
 use super::{FRESH_REQUESTS, Pattern, Store, Timeline};
 use crate::sites::Site;
+
+/// A program may use each tag only once.
+const MAX_PATTERNS: usize = 1 << 16;
 
 /// What goes before the first event that ends after its time.
 pub(super) enum Early {
@@ -31,6 +35,8 @@ pub(super) struct Overlaps {
     reserved: Vec<(Nanos, Reserved)>,
     own: Option<(Reserved, Vec<Part>)>,
     fresh_requests: u64,
+    /// The latest post of a receive that has ended beside an open call, by what covers its message.
+    received: FxHashMap<Pattern, Nanos>,
 }
 
 impl Overlaps {
@@ -100,6 +106,44 @@ impl Timeline<'_> {
         self.overlaps.insert(start, Early::Unknown);
     }
 
+    /// Notes the end of a receive that was `posted` at that time.
+    pub fn note_received(&mut self, message: Pattern, posted: Nanos) {
+        let Overlaps { early, reserved, received, .. } = &mut self.overlaps;
+        if early.is_empty() && reserved.is_empty() {
+            return;
+        }
+        if received.len() >= MAX_PATTERNS {
+            received.clear();
+        }
+        for pattern in [message, Pattern { peer: None, tag: None, ..message }] {
+            let latest = received.entry(pattern).or_insert(posted);
+            *latest = posted.max(*latest);
+        }
+    }
+
+    /// The same for the blocking receives and matched probes of the call at hand.
+    pub(super) fn note_receives(&mut self, start: Nanos, end: Nanos) {
+        for number in self.held_parts_end()..self.parts_end() {
+            match self.held_part(number).map(|part| (part.kind, part.request, Pattern::of(part))) {
+                Some((PartKind::Recv, None, message)) => self.note_received(message, start),
+                Some((PartKind::MatchedProbe, _, message)) => {
+                    self.note_received(message, end.max(self.now))
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Whether the reserved chunk of the call that began at `start` lies ahead of a receive that has
+    /// ended, and may have had the message that `post` would get there.
+    fn is_overtaken(&self, post: &Part, start: Nanos) -> bool {
+        let any = Pattern { comm: post.comm, peer: None, tag: None };
+        let asks = if post.peer == RankId::NONE { any } else { Pattern::of(post) };
+        post.kind == PartKind::Recv
+            && self.overlaps.own.is_some()
+            && self.overlaps.received.get(&asks).is_some_and(|&posted| posted > start)
+    }
+
     /// Runs `add`, which adds the call that began at `start`.
     #[inline]
     pub fn during_call(
@@ -146,11 +190,25 @@ impl Timeline<'_> {
         for post in all {
             // Receives with a request have taken their place already.
             let blocks = !parts.contains(&post);
-            posts.extend(match post.kind {
-                PartKind::Recv if blocks => self.queue_up(post, Pattern::of(&post), start).0,
-                PartKind::SyncSend => self.queue_up(post, Pattern::of(&post), start).0,
-                _ => Some(post),
-            });
+            // That rival may have been written, so this goes among the events that are still held.
+            let is_overtaken = self.is_overtaken(&post, start);
+            let time = if is_overtaken { self.written_until().max(start) } else { start };
+            let (first, own_time) = match post.kind {
+                PartKind::Recv if blocks => self.queue_up(post, Pattern::of(&post), time),
+                PartKind::SyncSend => self.queue_up(post, Pattern::of(&post), time),
+                _ => (Some(post), time),
+            };
+            if post.kind == PartKind::Recv && blocks {
+                let is_reserved = self.overlaps.own.is_some() && !is_overtaken;
+                let earliest = if is_reserved { start } else { self.written_until() };
+                self.note_received(Pattern::of(&post), own_time.max(earliest));
+            }
+            match first {
+                Some(first) if is_overtaken => {
+                    self.overlaps.insert(time, Early::Posts(region, vec![first]))
+                }
+                first => posts.extend(first),
+            }
         }
         match &mut self.overlaps.own {
             Some((_, own)) => *own = posts,

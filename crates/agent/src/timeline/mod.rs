@@ -151,6 +151,9 @@ impl<'a> Timeline<'a> {
         end: Nanos,
     ) -> Result<(), WriteError> {
         let op = if self.overlaps(start) { self.post_early(op, site, start) } else { op };
+        if self.is_concurrent() {
+            self.note_receives(start, end);
+        }
         self.compute(start, site.before);
         self.hold(op, site.region, end, self.parts_end());
         self.release_old()
@@ -231,6 +234,11 @@ impl<'a> Timeline<'a> {
     /// A number that is free at any time in the past as well.
     pub fn fresh_request(&mut self) -> u64 {
         self.overlaps.fresh_request()
+    }
+
+    /// Just before the first event that is still held.
+    pub fn written_until(&self) -> Nanos {
+        self.held.first().map_or(self.now, |held| held.start) - Nanos(1)
     }
 
     fn held_parts_end(&self) -> u64 {

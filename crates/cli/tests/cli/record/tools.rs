@@ -58,3 +58,14 @@ fn a_report_at_the_end_of_a_fortran_job_is_not_recorded() {
         }
     }
 }
+
+#[test]
+fn a_receive_that_was_overtaken_seconds_ago_makes_no_cycle() {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if put_in_front(&site, mpi, "overtaken", &["-DTOOL"], "overtaken") {
+            build(&site, mpi, "overtaken");
+            assert_eq!(record(&site, "t", &format!("{} ./rank", launcher(mpi, 2))), 4, "{mpi}");
+        }
+    }
+}
