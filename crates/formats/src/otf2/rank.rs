@@ -57,14 +57,7 @@ pub(super) fn convert(
         step_depth: 0,
     };
     let mut main = Thread::open(archive, rank, process.main)?;
-    // Score-P always writes this file, and its events mean something else without it.
-    if !main.records.has_definitions && archive.anchor.creator.starts_with("Score-P") {
-        let path = archive.file(process.main.id, "def");
-        refuse!(
-            "{}, rank {rank}'s definitions, is missing. Copy the whole archive",
-            path.display()
-        );
-    }
+    check_definitions(archive, rank, &main)?;
     let mut records = 0;
     let mut close = |thread: Thread<'_>, counters: &mut Counters| {
         records += thread.records.count;
@@ -80,6 +73,9 @@ pub(super) fn convert(
             continue;
         }
         let mut worker = Thread::open(archive, rank, location)?;
+        if location.stated_records > 0 {
+            check_definitions(archive, rank, &worker)?;
+        }
         match next_call(&mut worker, &mut line.stream.counters) {
             true => workers.push(worker),
             false => close(worker, &mut line.stream.counters)?,
@@ -145,6 +141,22 @@ fn next_call(worker: &mut Thread<'_>, counters: &mut Counters) -> bool {
             _ => {}
         }
     }
+}
+
+/// Score-P always writes a thread's own definitions, and its events mean something else without them.
+fn check_definitions(
+    archive: &Archive,
+    rank: RankId,
+    thread: &Thread<'_>,
+) -> Result<(), ImportError> {
+    if !thread.records.has_definitions && archive.anchor.creator.starts_with("Score-P") {
+        let path = archive.file(thread.location.id, "def");
+        refuse!(
+            "{}, rank {rank}'s definitions, is missing. Copy the whole archive",
+            path.display()
+        );
+    }
+    Ok(())
 }
 
 fn check_end(

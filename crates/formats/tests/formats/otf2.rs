@@ -193,3 +193,18 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_score_p_archive_needs_the_definitions_of_every_thread() {
+    const CREATOR_AT: usize = 47;
+    let dir = copy_of_odd();
+    edit(&dir.path().join("job.otf2"), |bytes| {
+        _ = bytes.splice(CREATOR_AT..CREATOR_AT, *b"Score-P")
+    });
+    for name in (0..5).map(|id| format!("job/{id}.def")) {
+        assert!(read(dir.path(), &steps_at("step")).is_ok());
+        fs::remove_file(dir.path().join(&name)).unwrap();
+        assert_refused(read(dir.path(), &partial()), &[&name, "missing"]);
+        fs::copy(own("data/odd").join(&name), dir.path().join(&name)).unwrap();
+    }
+}
