@@ -391,7 +391,7 @@ fn loggp(reader: &mut Reader<'_>) -> Read<Vec<PathChange>> {
         reader.maybe("o", time)?.map(PathChange::Overhead),
         reader.maybe("g", time)?.map(PathChange::Gap),
         reader.maybe("G", per_byte)?.map(|ns| PathChange::PerByteFs(ns * 1e6)),
-        reader.maybe("S", whole)?.map(PathChange::EagerBytes),
+        reader.maybe("S", |text| whole(unsigned(text)?))?.map(PathChange::EagerBytes),
     ];
     Ok(changes.into_iter().flatten().collect())
 }

@@ -45,6 +45,7 @@ fn mistakes_are_named() {
         ("--loggp L=1us", "needs --costs model"),
         ("--network bandwidth=+1GB/s", "without a sign"),
         ("--costs model --loggp L=+1us", "without a sign"),
+        ("--costs model --loggp S=+4096", "without a sign"),
         ("--seeds 8", "add --jitter"),
         ("--jitter share=1% --seeds 100000", "1 to 256"),
         ("--sweep share=1%,2%", "name a setting"),
