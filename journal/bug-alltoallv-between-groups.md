@@ -7,13 +7,16 @@
 **Cause.** The recorder read no counts on an inter-communicator, so the call became a wait for all members.
 
 **Fix.** `MPI_Alltoallv` and `MPI_Alltoallw` between groups are recorded as a message for each count above 0, as neighbourhood collectives are.
+Both sides must agree on that, so it goes by the groups' sizes. If one has over 256 ranks, the call is a sparse all-to-all, in which each member decides alone
+whether to name its peers. Its tag keeps it from Open MPI's habit of holding for empty members, which the library does not have between groups.
 
-**Not taken.** As a sparse all-to-all, the call would fall under Open MPI's habit of holding for empty members, which it does not have between groups.
+**Not taken.** Messages at every size: a dense call between two groups of 32,768 ranks would be two billion of them.
 
-**Left.** If a group has over 256 ranks, the call still waits for all.
+**Left.** A member that has over 512 counts above 0, in both directions together, waits for all members.
 
-**Test.** `record::calls::an_uneven_alltoall_between_groups_is_its_messages`.
+**Tests.** `record::calls::an_uneven_alltoall_between_groups_is_its_messages` and `habits::between_groups_no_library_holds_for_an_empty_member`.
+The recorder's side for large groups was checked once, with 259 ranks under Open MPI. That took a minute on four busy cores, so it is not in the suite.
 
-**Cost.** Such a call shows as `sendrecv`, or `start` if it does not block, and its blocks count as messages. Earlier recordings stay as they are.
+**Cost.** Between small groups, such a call shows as `sendrecv`, or `start` if it does not block, and its blocks count as messages. Earlier recordings stay as they are.
 
 **Expected failure.** None, since it takes a recorded job of over 256 processes.

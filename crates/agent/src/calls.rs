@@ -13,7 +13,7 @@ use crate::rank::{Call, Hello, RawPart};
 use crate::requests::{Purpose, Requests, UNKNOWN_SENDERS};
 use crate::sites::Site;
 use crate::timeline::{Pattern, Timeline};
-use crate::wire::{ANY, CALLER, MAX_SPARSE_PEERS, OWN_OPERATION, mode, part, verb};
+use crate::wire::{ANY, CALLER, MAX_SPARSE_PEERS, OWN_OPERATION, UNEVEN, mode, part, verb};
 
 pub struct Calls {
     pub communicators: Communicators,
@@ -347,7 +347,8 @@ impl Calls {
         use Collective::{Bcast, Gather, Reduce, Scan, Scatter, Sync};
         let part = |kind| Part { comm: id, bytes: raw.bytes, ..Part::new(kind) };
         if raw.kind == part::SPARSE_ALLTOALL {
-            return Some(part(PartKind::SparseAlltoall));
+            let tag = if comm.members.inter { Part::BETWEEN_GROUPS_TAG } else { 0 };
+            return Some(Part { tag, ..part(PartKind::SparseAlltoall) });
         }
         let kind = collective(raw.kind)?;
         let peer = match (kind, raw.peer) {
@@ -357,7 +358,7 @@ impl Calls {
         };
         // Between two groups, a rank hears only from the other one.
         let kind = match kind {
-            _ if !comm.members.inter => kind,
+            _ if !comm.members.inter || raw.tag == UNEVEN => kind,
             Bcast | Scatter => Scatter,
             Reduce | Gather => Gather,
             _ => Sync,

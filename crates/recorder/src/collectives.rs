@@ -4,7 +4,7 @@
 
 use crate::entry::{Binding, Call};
 use crate::mpi::{Handle, Mpi, out};
-use crate::wire::{ANY, CALLER, MAX_SPARSE_PEERS, OWN_OPERATION, part, verb};
+use crate::wire::{ANY, CALLER, MAX_SPARSE_PEERS, OWN_OPERATION, UNEVEN, part, verb};
 use crate::world::place_in;
 
 /// The positions of the arguments that give the size of a block.
@@ -121,6 +121,38 @@ unsafe fn exchange_between_groups(call: &mut Call, layout: &Layout, comm: Handle
     true
 }
 
+/// The same between larger groups, where messages could be too many. Each rank names its peers, or if
+/// they are too many waits for all.
+unsafe fn alltoall_between_groups(call: &mut Call, layout: &Layout, comm: Handle) -> bool {
+    let Some((sent, remote_size)) = layout.sent.zip(call.mpi.comm_remote_size) else {
+        return false;
+    };
+    unsafe {
+        let peers = remote_size.number(comm).max(1);
+        let sides = [(part::FROM, layout.block), (part::TO, sent)];
+        let all = || sides.into_iter().flat_map(|side| (0..peers).map(move |peer| (side, peer)));
+        let (mut total, mut listed) = (0u64, 0);
+        for ((kind, block), peer) in all() {
+            let bytes = block_bytes(call, block, peer as usize);
+            total = total.saturating_add(if kind == part::FROM { bytes } else { 0 });
+            listed += usize::from(bytes > 0);
+        }
+        let mean = total.div_ceil(peers as u64);
+        if listed > MAX_SPARSE_PEERS {
+            call.part(part::ALLTOALL, comm, ANY, UNEVEN, mean.max(1));
+            return true;
+        }
+        call.part(part::SPARSE_ALLTOALL, comm, ANY, 0, mean);
+        for ((kind, block), peer) in all() {
+            let bytes = block_bytes(call, block, peer as usize);
+            if bytes > 0 {
+                call.part(kind, comm, peer, 0, bytes);
+            }
+        }
+    }
+    true
+}
+
 /// Any other collective on an inter-communicator, whose arrays of counts are not read.
 unsafe fn between_groups(call: &mut Call, layout: &Layout, comm: Handle, root: Option<i32>) {
     let (peer, block) = match root {
@@ -143,7 +175,9 @@ pub unsafe fn collective(call: &mut Call, layout: &Layout) {
                 if exchange_between_groups(call, layout, comm) {
                     return call.emit_with_request(verb::SENDRECV, layout.comm + 1);
                 }
-                between_groups(call, layout, comm, rooted.then_some(root));
+                if !alltoall_between_groups(call, layout, comm) {
+                    between_groups(call, layout, comm, rooted.then_some(root));
+                }
             } else if let Some(sent) = layout.sent {
                 uneven_alltoall(call, layout.block, sent, comm);
             } else {

@@ -224,6 +224,8 @@ pub const ANY: i32 = -1;
 pub const CALLER: i32 = -2;
 /// The tag of a reduce whose operation is known to be the program's own.
 pub const OWN_OPERATION: i32 = 1;
+/// The tag of an all-to-all between two groups, in which other members may name their peers.
+pub const UNEVEN: i32 = 2;
 
 /// Levels of `MPI_Pcontrol`, as in include/ripplecast.h. They are far from those of other tools,
 /// because some read a second argument.

@@ -175,6 +175,8 @@ impl Part {
 
     /// The tag of a collective's part whose share is known to be nothing.
     pub const EMPTY_TAG: i32 = i32::MIN;
+    /// The tag of a sparse all-to-all between two groups, in which a member waits for its peers alone.
+    pub const BETWEEN_GROUPS_TAG: i32 = i32::MIN + 1;
 
     /// The same part with a size that its source is sure of, even if it is 0.
     pub fn with_size(self, bytes: u64) -> Self {

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ripplecast_trace::Collective;
+use ripplecast_trace::{Collective, Part};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -167,7 +167,7 @@ impl Follower {
             let named = peers.fold(0, |named, it| named | 1 << (it.peer % 64));
             (is_empty, spared) = (named == 0, !(named | 1 << (rank % 64)));
         }
-        if is_empty || peer == SPARSE {
+        if (is_empty || peer == SPARSE) && tag != Part::BETWEEN_GROUPS_TAG {
             all.uneven.insert(series);
         }
         all.most = (INSTANCES.1 / ranks as usize).clamp(64, INSTANCES.0);

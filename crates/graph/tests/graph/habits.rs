@@ -204,6 +204,26 @@ fn a_known_library_holds_for_an_empty_member_as_it_was_measured_to() {
     assert_eq!(held, [vec![0, 2, 3], vec![0], vec![0]]);
 }
 
+/// Of the even ranks and the odd ones, rank 3 has too many peers to name.
+#[test]
+fn between_groups_no_library_holds_for_an_empty_member() {
+    let mut trace = TraceBuilder::new(5);
+    for rank in 0..5 {
+        let peer = |kind| Part { peer: RankId(rank ^ 1), bytes: 4, ..Part::new(kind) };
+        let own = Part { tag: Part::BETWEEN_GROUPS_TAG, ..Part::new(PartKind::SparseAlltoall) };
+        let parts = match rank {
+            3 => vec![part(Collective::Alltoall, None, 4)],
+            4 => vec![own],
+            _ => vec![own.with_size(4), peer(PartKind::From), peer(PartKind::To)],
+        };
+        let entered = trace.rank(rank).compute_until(if rank == 1 { 10 } else { 100 } * US);
+        entered.call(Op::Collective(Collective::Alltoall), &parts, 103 * US);
+    }
+    for library in [OPEN_MPI, MPICH, UNKNOWN] {
+        assert_eq!(held(library, &trace, (1, 0), 1), [0, 3], "{library}");
+    }
+}
+
 /// The root of a small scatter is slow for once, and a leaf enters just before it is done.
 #[test]
 fn one_coincidence_makes_no_edge_and_a_long_wait_does() {
