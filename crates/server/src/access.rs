@@ -27,6 +27,7 @@ const KEY_FILE: &str = "server.key";
 const HOSTS_FILE: &str = "hosts";
 /// Earlier hosts are kept up to this size of the list. A handshake has room for twice as much.
 const HOSTS_BYTES: usize = 32 << 10;
+const MAX_HOSTS_BYTES: usize = 60 << 10;
 pub const SECRET_FILE: &str = "cluster.secret";
 /// Held while the other files are written, and while a server reads them.
 const LOCK_FILE: &str = "setup.lock";
@@ -151,6 +152,11 @@ pub fn set_up(folder: &Path, hosts: &[String]) -> Result<String, ApiError> {
         ))
         .cure("list the hosts one by one"));
     }
+    let size_bytes = listed_bytes(hosts);
+    if size_bytes > MAX_HOSTS_BYTES {
+        let cause = format!("the hosts take {size_bytes} bytes; the limit is {MAX_HOSTS_BYTES}");
+        return Err(ApiError::invalid(cause).cure("cover them with a wildcard, such as *.lab.org"));
+    }
     let make = || -> Result<String, Box<dyn std::error::Error>> {
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
         let mut options = File::options();
@@ -171,6 +177,11 @@ pub fn set_up(folder: &Path, hosts: &[String]) -> Result<String, ApiError> {
         .map_err(|error| ApiError::invalid(format!("cannot set up {}: {error}", folder.display())))
 }
 
+/// About what they take in a certificate.
+fn listed_bytes(hosts: &[String]) -> usize {
+    hosts.iter().map(|host| host.len() + 2).sum()
+}
+
 /// Notes these hosts, and gives them with the earlier ones.
 fn add_hosts(folder: &Path, hosts: &[String]) -> io::Result<Vec<String>> {
     let earlier = match read(folder, HOSTS_FILE) {
@@ -179,7 +190,7 @@ fn add_hosts(folder: &Path, hosts: &[String]) -> io::Result<Vec<String>> {
     };
     let earlier = earlier.split_whitespace().filter(|old| hosts.iter().all(|new| new != old));
     let mut all = hosts.to_vec();
-    let mut size_bytes = hosts.iter().map(|host| host.len() + 2).sum::<usize>();
+    let mut size_bytes = listed_bytes(hosts);
     let fits = |host: &&str| {
         size_bytes += host.len() + 2;
         size_bytes <= HOSTS_BYTES

@@ -168,6 +168,14 @@ fn a_survivor_shows_its_log_and_takes_over_without_using_a_lost_runs_name() {
 
     let mut survivor = serve("--take-over");
     eventually("it takes over", || client.traces().is_ok());
+    let mut metrics = Vec::new();
+    client.download("/metrics", &(), &mut metrics).unwrap();
+    let metrics = String::from_utf8(metrics).unwrap();
+    for line in metrics.lines().filter(|line| line.starts_with("ripplecast_raft_")) {
+        let value: f64 = line.rsplit(' ').next().unwrap().parse().unwrap();
+        assert!(value + 1. > value, "Prometheus would not see it rise: {line}");
+    }
+    assert!(!metrics.contains("ripplecast_raft_log_take_over 0\n"));
     survivor.kill().and_then(|()| survivor.wait()).unwrap();
     site.up(3);
     assert_eq!(site.json("run kept --jitter share=1%")["run"], "run-1000001");

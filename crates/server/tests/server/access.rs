@@ -159,6 +159,8 @@ async fn later_setups_keep_the_latest_hosts_that_a_handshake_has_room_for() {
     (0..8).for_each(|job| drop(set_up_job(job)));
     access::set_up(&keys, &["127.0.0.2".into()]).unwrap();
     let token = set_up_job(8);
+    let too_many = Vec::from_iter((0..4096).map(|node| format!("node-{node}.rack-9.lab.org")));
+    assert!(access::set_up(&keys, &too_many).unwrap_err().cause.contains("the limit is"));
     let (access, listen) = (Some(keys.clone()), "127.0.0.2:0".into());
     let server = start(Config { access, listen, ..member(folder.path(), 0, None) }).await;
     server.declare_new();
