@@ -7,8 +7,10 @@
 **Cause.** Jobs that were sent back came after all others, however late those arrived. Among themselves they went by their owners' turns, so each
 new job of the owner put the hopeless build first again.
 
-**Fix.** A job that was sent back comes after those that were waiting then, and before all later ones. If the disks have no room for it beside the
+**Fix.** A job that was sent back takes its turn like a new one of its user's. If the disks have no room for it beside the
 running jobs, it keeps nobody behind it waiting.
+
+**Failed attempt.** Putting it after all that were waiting and before all later ones [ended the users' turns](bug-sent-back-job-ends-turns.md).
 
 **Test.** `a_run_that_found_no_room_gets_its_turn_in_a_queue_that_never_empties` in `crates/control`. The tester's script now gets the result after one later run.
 

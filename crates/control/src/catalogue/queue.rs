@@ -122,11 +122,19 @@ impl Catalogue {
         let is_small = |job: &Job| job.needs.events <= limit.events;
 
         // A user's nth job of a size comes after everyone else's (n-1)th, running ones included.
-        // One that was sent back comes after all that were waiting then, and before all later ones.
-        let is_back = |job: &Job| self.rules >= Rules::V4 && job.setback.is_some();
         queued.sort_by_key(|job| job.ticket);
-        let backs = Vec::from_iter(queued.iter().filter(|job| is_back(job)).map(|job| job.ticket));
-        let batch = |job: &Job| (backs.partition_point(|&back| back < job.ticket), is_back(job));
+        // A run is compared with the as-recorded one, and may simulate only what differs from it.
+        let awaited = |job: &Job| {
+            let first = match self.rules {
+                Rules::V1 | Rules::V2 => Some(JobId::Build(job.trace)),
+                Rules::V3 | Rules::V4 => self.pending_job(&self.traces[&job.trace]),
+            };
+            first.filter(|first| job.id != *first && self.jobs.contains_key(first))
+        };
+        // Suspects go in the order of their tickets, so that one that is held back can make way.
+        let next_suspect =
+            queued.iter().find(|job| job.crashes.is_suspect() && awaited(job).is_none());
+        let next_suspect = next_suspect.map(|job| job.id).filter(|_| self.rules >= Rules::V4);
         let mut counts: BTreeMap<(&str, bool), u32> = BTreeMap::new();
         let mut rounds = BTreeMap::new();
         for job in running.iter().chain(&queued) {
@@ -134,20 +142,16 @@ impl Catalogue {
             *count += 1;
             rounds.insert(job.id, *count);
         }
-        queued.sort_by_key(|job| (batch(job), rounds[&job.id], self.turns.get(&job.owner)));
+        queued.sort_by_key(|job| (rounds[&job.id], self.turns.get(&job.owner)));
 
         let mut held: Vec<&Arc<Job>> = running;
         let (mut starting, mut waiting) = (Vec::new(), Vec::new());
         let mut last_blocked: [Option<(JobId, u32)>; 2] = [None; 2];
         for job in queued {
-            // A run is compared with the as-recorded one, and may simulate only what differs from it.
-            let first = match self.rules {
-                Rules::V1 | Rules::V2 => Some(JobId::Build(job.trace)),
-                Rules::V3 | Rules::V4 => self.pending_job(&self.traces[&job.trace]),
-            };
-            let first = first.filter(|first| job.id != *first && self.jobs.contains_key(first));
-            let rival = held.iter().find(|it| it.crashes.is_suspect() && job.crashes.is_suspect());
-            if let Some(ahead) = first.or(rival.map(|rival| rival.id)) {
+            let rival = held.iter().find(|it| it.crashes.is_suspect()).map(|it| it.id);
+            let rival =
+                rival.or(next_suspect).filter(|&it| it != job.id && job.crashes.is_suspect());
+            if let Some(ahead) = awaited(job).or(rival) {
                 waiting.push(Waiting {
                     job: job.clone(),
                     position: 1,
@@ -166,7 +170,8 @@ impl Catalogue {
                 let position = last.map_or(1, |(_, position)| position + 1);
                 // Room that may never come is not kept free for it.
                 let is_too_large = job.needs.memory_bytes > limit.memory_bytes;
-                if !(is_back(job) && (is_too_large || matches!(reason, Reason::Disk { .. }))) {
+                let is_back = self.rules >= Rules::V4 && job.setback.is_some();
+                if !(is_back && (is_too_large || matches!(reason, Reason::Disk { .. }))) {
                     *last = Some((job.id, position));
                 }
                 waiting.push(Waiting { job: job.clone(), position, reason });

@@ -192,6 +192,18 @@ fn a_run_that_found_no_room_gets_its_turn_in_a_queue_that_never_empties() {
 }
 
 #[test]
+fn users_still_take_turns_after_a_job_was_sent_back() {
+    let mut catalogue = catalogue();
+    let unlucky = submit(&mut catalogue, "cy", fresh(LARGE)).unwrap();
+    (0..20).for_each(|_| _ = submit(&mut catalogue, "ana", fresh(LARGE)).unwrap());
+    let fence = catalogue.jobs[&JobId::Run(unlucky)].fence();
+    let ending = Err(ApiError::new(ErrorKind::Full, "full"));
+    apply(&mut catalogue, Command::End { fence, ending }).unwrap();
+    let late = submit(&mut catalogue, "bo", fresh(LARGE)).unwrap();
+    assert_eq!(catalogue.queue()[0].job.id, JobId::Run(late));
+}
+
+#[test]
 fn runs_that_keep_failing_for_one_cause_give_up_their_slots() {
     let mut catalogue = catalogue();
     let [stuck @ .., sound] =
