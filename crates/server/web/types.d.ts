@@ -110,5 +110,5 @@ type Child = Node | string | false | null | undefined | Child[];
 type Settings = Record<string, string | number | boolean | null | undefined>;
 /** One showing of a view. The signal aborts when the user leaves it. */
 interface Visit { query: URLSearchParams; signal: AbortSignal }
-/** `group` is null for the main step group. The steps in `trace` are those of that group, which has `groupRanks` ranks. */
-interface RunVisit extends Visit { run: Run; trace: Trace; group: number | null; groupRanks: number }
+/** `group` is null for the main step group. The steps in `trace` are those of that group. */
+interface RunVisit extends Visit { run: Run; trace: Trace; group: number | null }

@@ -2,6 +2,7 @@
 
 import assert from 'node:assert/strict';
 import { execFileSync } from 'node:child_process';
+import { writeFileSync } from 'node:fs';
 import { resolve } from 'node:path';
 import { test } from 'node:test';
 import { command, settled, startUi } from './browser.mjs';
@@ -41,6 +42,20 @@ test('the share of waiting in some steps is that of their group', async () => {
   ]);
   await open('/runs/pair/waits?group=1&steps=2..8');
   assert.match(await text(region('By kind')), /waited for 41\.7%/);
+});
+
+test('the share of waiting counts the time of ranks that enter the steps early', async () => {
+  // Rank 0 waits in step 1 for 89 ms, nearly all while rank 1 is still in step 0.
+  const rows = [
+    '0,0,0,compute,work,0,10000000,,,', '0,0,1,compute,work,10000000,11000000,,,', '0,0,1,barrier,sync,11000000,100001000,0,0,',
+    '1,1,0,compute,work,0,90000000,,,', '1,1,1,compute,work,90000000,100000000,,,', '1,1,1,barrier,sync,100000000,100001000,0,0,',
+  ];
+  writeFileSync('early.csv', ['rank,node,step,op,region,start_ns,end_ns,comm,bytes,request', ...rows].join('\n'));
+  await command('import early.csv --name early');
+  await open('/runs/early/waits?steps=1');
+  assert.match(await text(region('By kind')), /waited for 89\.0%/);
+  await open('/runs/early/waits');
+  assert.match(await text(region('By kind')), /waited for 44\.5%/);
 });
 
 test('a range of steps is named wherever it holds, and can be cleared', async () => {

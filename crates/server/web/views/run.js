@@ -21,7 +21,7 @@ export async function runView(visit, name, tab = '') {
   const run = await get(visit, `runs/${name}`);
   /** @type {Trace} */
   const trace = await get(visit, `traces/${encodeURIComponent(run.trace)}`);
-  const [own, groups] = await inGroup({ ...visit, run, trace, groupRanks: trace.ranks, group: range(visit.query.get('group'))?.[0] || null });
+  const [own, groups] = await inGroup({ ...visit, run, trace, group: range(visit.query.get('group'))?.[0] || null });
   if (visit.signal.aborted) return null;
   rewrite(runAddress(run.run, tab, Object.fromEntries(visit.query)));
   const size = `${counted(trace.ranks, 'rank')} on ${counted(trace.nodes ?? 0, 'node')}, ${counted(own.trace.steps ?? 0, 'step')}`;
@@ -63,9 +63,9 @@ function shownVariant({ scenario, variants = [] }, tab) {
 async function inGroup(visit) {
   if (visit.run.state !== 'published' || !visit.trace.steps) return [visit, []];
   const { columns: [all], groups } = await ask(visit, 'step-chart', { columns: 1 });
-  const { steps, ranks } = groups[visit.group ?? 0];
+  const { steps } = groups[visit.group ?? 0];
   const trace = { ...visit.trace, steps, first_step: all.first, last_step: all.last };
-  return [{ ...visit, trace, groupRanks: ranks }, groups];
+  return [{ ...visit, trace }, groups];
 }
 
 /** @param {RunVisit} visit @param {GroupSteps[]} groups @param {string} tab */

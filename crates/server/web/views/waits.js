@@ -22,14 +22,18 @@ export function waitsView(visit) {
     form({ class: 'row' }, apply, h('label', {}, 'Steps', steps), h('button', { id: 'show' }, 'Show'),
       !settings.steps && faint('All ranks over the whole run, with start-up and shut-down.'), h('label', { class: 'end' }, 'List those that', order)),
     later(visit, 'Adding up the waits', async () => [
-      totalCards(await ask(visit, 'top-waits', { ...settings, no_path: true }), settings.steps ? visit.groupRanks : trace.ranks, by),
+      totalCards(await ask(visit, 'top-waits', { ...settings, no_path: true }), settings.steps ? null : trace.ranks, by),
       later(visit, 'Following the critical path', async () => pathCard(await ask(visit, 'top-waits', { ...settings, whole_path: query.get('whole_path') }))),
     ], 'stack'),
   ];
 }
 
-/** @param {Waits} waits @param {number} ranks @param {keyof Waited} by */
-function totalCards({ total, elapsed_ns, ...lists }, ranks, by) {
+/** @param {Waits} waits @param {number | null} ranks Null for a range of steps. @param {keyof Waited} by */
+function totalCards({ total, elapsed_ns, compute_ns, ...lists }, ranks, by) {
+  // Each rank spends a time of its own in a range of steps, which is not the time that they took.
+  const headline = ranks === null
+    ? `Ranks waited for ${share(total.waiting_ns, compute_ns + total.waiting_ns)} of the time that they computed or waited in these steps, which took ${time(elapsed_ns)}.`
+    : `Ranks waited for ${share(total.waiting_ns, elapsed_ns * ranks)} of these ${time(elapsed_ns)}.`;
   /** @type {[string, number][]} */
   const kinds = [
     ['Late sender', total.late_sender_ns], ['Late receiver', total.late_receiver_ns],
@@ -44,7 +48,7 @@ function totalCards({ total, elapsed_ns, ...lists }, ranks, by) {
   };
   return h('div', { class: 'halves' },
     card('By kind', null,
-      h('p', { class: 'answer' }, `Ranks waited for ${share(total.waiting_ns, elapsed_ns * ranks)} of these ${time(elapsed_ns)}.`),
+      h('p', { class: 'answer' }, headline),
       table(['Kind', '>All ranks', '>Share', ''], kinds.map(([kind, ns]) => [kind, time(ns), share(ns, total.waiting_ns), meter(ns, total.waiting_ns)]))),
     top('Region', lists.regions, ({ region }) => region || faint(OUTSIDE)),
     top('Node', lists.nodes, (named) => [`${named.node} `, faint(hostName(named))]),
