@@ -117,11 +117,13 @@ impl Cache {
         let shelf = shelf.unwrap_or_else(|| self.shelves.write().entry(label).or_default().clone());
         let entries = self.entries(label, &shelf);
         let idle = shelf.idle_tails.lock().pop();
-        let (tail, handle) = match idle {
-            Some(tail) => {
-                let handle = self.disk.open(&file_name(label, tail.file))?;
-                (tail, handle)
-            }
+        // One that was removed or cut short meanwhile is given up.
+        let reopened = idle.and_then(|tail| {
+            let handle = self.disk.open(&file_name(label, tail.file)).ok()?;
+            (handle.size_bytes().ok()? == tail.size_bytes).then_some((tail, handle))
+        });
+        let (tail, handle) = match reopened {
+            Some(reopened) => reopened,
             None => {
                 let file = self.next_file.fetch_add(1, Relaxed) as u32;
                 shelf.files.lock().push(file);
@@ -191,6 +193,11 @@ impl Cache {
     pub fn contains(&self, owner: Owner, key: CacheKey) -> bool {
         let label = (owner, key.kind);
         self.shelf(label).is_some_and(|shelf| self.entries(label, &shelf).read().contains_key(&key))
+    }
+
+    /// Whether there is an entry that reads back whole, so that it need not be put again.
+    pub fn has_whole(&self, owner: Owner, key: CacheKey) -> bool {
+        self.get(owner, key).is_some()
     }
 
     /// Whether a third of the disk is free, so that copies which are only a precaution do no harm.

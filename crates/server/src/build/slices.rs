@@ -244,7 +244,7 @@ async fn ensure(
     };
     let keep = move |block, bytes: &[u8]| {
         let (cache, key) = (holder.store.cache(), basis.block_key(&keyed_by, block, group));
-        if cache.contains(basis.owner(), key) {
+        if cache.has_whole(basis.owner(), key) {
             return Ok(());
         }
         let Err(error) = cache.put(basis.owner(), key, bytes) else { return Ok(()) };

@@ -121,7 +121,9 @@ pub(super) async fn keep(
                 // A holder may be given only the first parts.
                 let own = part.own(tile).unwrap_or_default();
                 let key = CacheKey { kind, ..shelf.key(*shard) };
-                list.extend((!own.is_empty() && !cache.contains(owner, key)).then_some((key, own)));
+                list.extend(
+                    (!own.is_empty() && !cache.has_whole(owner, key)).then_some((key, own)),
+                );
             }
         }
         let kept = parts.iter().rev().try_for_each(|list| cache.put_many(owner, list));

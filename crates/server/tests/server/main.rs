@@ -2,6 +2,7 @@
 
 mod access;
 mod build;
+mod cleaned;
 mod collect;
 mod common;
 mod door;

@@ -84,3 +84,16 @@ fn a_start_on_a_full_disk_drops_only_what_an_earlier_release_cached() {
     assert!(open(&disk).get(OWNER, key(1)).is_some());
     assert_eq!(disk.used_bytes(), used_bytes);
 }
+
+#[test]
+fn what_is_put_after_a_file_was_removed_or_cut_short_is_kept() {
+    for is_removed in [true, false] {
+        let disk = SimDisk::new(0);
+        let cache = open(&disk);
+        cache.put(OWNER, key(9), &value(9)).unwrap();
+        let name = &disk.list().unwrap()[0];
+        if is_removed { disk.remove(name) } else { disk.open(name).unwrap().truncate(20) }.unwrap();
+        cache.put(OWNER, key(5), &value(5)).unwrap();
+        assert_eq!(cache.get(OWNER, key(5)).unwrap(), value(5));
+    }
+}
