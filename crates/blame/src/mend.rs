@@ -14,6 +14,9 @@ use crate::excess::{Overrun, Slowdown};
 use crate::stats::quantile;
 use crate::thresholds::SLIGHT_PARTS;
 
+/// Trims of several regions are told apart by the share that they keep, in so many bands.
+const KEPT_BANDS: f32 = 8.;
+
 /// The settings of one flag.
 #[derive(Default)]
 pub(crate) struct Settings(pub Clause);
@@ -55,6 +58,15 @@ impl Settings {
         self.set(if is_plain { "region" } else { "only" }, path)
     }
 
+    /// Takes one region or more.
+    fn regions(self, summary: &Summary, regions: &BTreeSet<RegionId>) -> Self {
+        if regions.len() == 1 {
+            return self.region(summary, regions.first().copied());
+        }
+        let paths = regions.iter().map(|&own| summary.region_path(own).to_owned());
+        self.set("only", Clause::list(&Vec::from_iter(paths)))
+    }
+
     fn by(self, kept: f64) -> Self {
         self.set("by", format!("-{}%", (1e6 * (1. - kept.clamp(0., 1.))).round() / 1e4))
     }
@@ -78,8 +90,8 @@ fn ranges(all: Vec<(u32, u32)>) -> String {
     Vec::from_iter(all.chunk_by(|a, b| a.0 + 1 == b.0).map(range)).join(",")
 }
 
-/// Sorts items by a key that takes a coarseness, the finest that leaves at most `most` sets. If none
-/// does, the sets with the least `size` are left out, as are those that hardly add to it.
+/// Sorts items by a key that takes a coarseness: the finest that leaves at most `most` sets, or else
+/// the coarsest. The sets with the most `size` come first, and those that hardly add to it are left out.
 fn sets<T: Copy, K: Ord>(
     items: &[T],
     most: usize,
@@ -105,7 +117,6 @@ fn sets<T: Copy, K: Ord>(
         })
         .is_some()
     {}
-    all.truncate(most);
     all
 }
 
@@ -133,7 +144,8 @@ pub(crate) fn scenario(
             (pace.ln() / coarseness) as i32,
         )
     };
-    let slow = sets(&Vec::from_iter(slowdowns), most / 2, key, |own| own.excess_ns);
+    let mut slow = sets(&Vec::from_iter(slowdowns), most / 2, key, |own| own.excess_ns);
+    slow.truncate(most / 2);
     for set in &slow {
         let region = set[0].region.filter(|_| set.iter().all(|own| own.region == set[0].region));
         let paces = set
@@ -167,23 +179,34 @@ pub(crate) fn scenario(
             }
         };
         let place = (summary.plan.group_at(own.phase), summary.plan.step_of(own.phase).is_some());
-        (
-            own.activity,
-            own.is_tracer(),
-            (own.activity != Activity::Away).then_some(own.region),
-            place,
-            is_trim,
-            size as i32,
-        )
+        (own.activity, own.is_tracer(), place, is_trim, size as i32)
     };
-    for set in sets(overruns, most - slow.len(), key, |own| own.excess_ns) {
+    let region = |own: &Overrun| (own.activity != Activity::Away).then_some(own.region);
+    let (most, size) = (most - slow.len(), |own: &Overrun| own.excess_ns);
+    let apart = |own: &Overrun, coarseness| {
+        let (activity, is_tracer, place, is_trim, size) = key(own, coarseness);
+        (activity, is_tracer, region(own), place, is_trim, size)
+    };
+    let mut long = sets(overruns, most, apart, size);
+    if long.len() > most {
+        // Regions share a trim only if about the same share of their pieces is to stay.
+        let kept = |own: &Overrun| match own.by {
+            Shortening::Trim { to_ns, .. } => (KEPT_BANDS * to_ns / (to_ns + own.excess_ns)) as i32,
+            _ => 0,
+        };
+        long = sets(overruns, most, |own, coarseness| (key(own, coarseness), kept(own)), size);
+    }
+    for set in long.into_iter().take(most) {
         let phases = BTreeSet::from_iter(
             set.iter().flat_map(|own| own.phases.start().0..=own.phases.end().0),
         );
         let settings = Settings::default()
             .ranks(summary, BTreeSet::from_iter(set.iter().map(|own| own.rank)))
-            .steps(summary, phases.into_iter().map(Phase))
-            .region(summary, (set[0].activity != Activity::Away).then_some(set[0].region));
+            .steps(summary, phases.into_iter().map(Phase));
+        let settings = match set.iter().map(|own| region(own)).collect() {
+            Some(regions) => settings.regions(summary, &regions),
+            None => settings,
+        };
         let has_steps = settings.0.0.contains_key("step");
         let of = |value: &dyn Fn(&Overrun, [f32; 2]) -> f32, share: f32| {
             let values = set.iter().map(|own| match own.by {

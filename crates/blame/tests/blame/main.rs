@@ -10,6 +10,7 @@ mod judged;
 mod known_issues;
 mod layout;
 mod real;
+mod regions;
 mod seeded;
 mod shapes;
 mod sizes;

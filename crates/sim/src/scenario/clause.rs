@@ -14,6 +14,13 @@ use super::{ScenarioError, refuse};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
 pub struct Clause(pub BTreeMap<String, String>);
 
+impl Clause {
+    /// The value of a setting that lists these texts.
+    pub fn list(texts: &[String]) -> String {
+        write_values(texts)
+    }
+}
+
 impl FromStr for Clause {
     type Err = ScenarioError;
 

@@ -1,5 +1,6 @@
 //! Which ranks, steps and regions of a trace a clause is about. Selecting nothing is an error.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
 
@@ -8,7 +9,7 @@ use ripplecast_trace::words::near_names;
 use ripplecast_trace::{RankId, Step};
 use serde::Serialize;
 
-use super::clause::Reader;
+use super::clause::{Reader, read_values};
 use super::{ScenarioError, refuse, units};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -17,7 +18,7 @@ pub(crate) struct Selector {
     nodes: Option<String>,
     steps: Option<Vec<RangeInclusive<u32>>>,
     region: Option<String>,
-    /// A whole path, without the regions inside it.
+    /// A whole path, or a list of them, without the regions inside.
     only: Option<String>,
 }
 
@@ -222,15 +223,25 @@ fn select_phases(
     }
 }
 
+/// A text that is no path may be a list of them.
 fn select_path(path: &str, plan: &GraphPlan) -> Result<Vec<bool>, ScenarioError> {
-    let is_exact = plan.regions.iter().any(|region| region.path == path);
-    let paths = || plan.regions.iter().map(|it| if is_exact { &it.path } else { it.path.trim() });
+    let exact = || plan.regions.iter().map(|region| region.path.as_str());
+    let is_exact = exact().any(|own| own == path);
+    let paths = || exact().map(|own| if is_exact { own } else { own.trim() });
     match Vec::from_iter(paths().map(|own| own == path)) {
         regions if regions.contains(&true) => Ok(regions),
-        _ => refuse(format!(
-            "no region has the whole path {path:?}; the nearest are {}",
-            near_names(path, paths())
-        )),
+        _ => {
+            let (listed, known) = (read_values(path), BTreeSet::from_iter(exact()));
+            let listed = BTreeSet::from_iter(listed.iter().map(String::as_str));
+            match listed.difference(&known).next() {
+                None => Ok(exact().map(|own| listed.contains(own)).collect()),
+                Some(&unknown) => {
+                    let path = if listed.is_disjoint(&known) { path } else { unknown };
+                    let near = near_names(path, paths());
+                    refuse(format!("no region has the whole path {path:?}; the nearest are {near}"))
+                }
+            }
+        }
     }
 }
 
