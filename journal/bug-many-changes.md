@@ -6,11 +6,12 @@
 
 **Cause.** Questions add clauses to the run's scenario, and went through the users' limits on clauses and balances.
 
-**Fix.** Those limits are checked only when a scenario is submitted.
+**Fix.** Those limits are checked only when a scenario is submitted. The flags that `diagnose` prints hold the run's own changes too, so `run`
+refused them. Clauses that take time out now have room beyond the 256, up to 1,024 in all.
 
-**Left.** The flags that `diagnose` prints for such a run hold its own changes too, so `run` refuses them for that limit.
+**Left.** `run` can still refuse the flags for a run that has over 768 clauses, or 8 of `--balance`. Closing that takes a way to name a run as the base of another.
 
-**Test.** `a_run_with_the_most_changes_answers_questions` in `crates/cli`.
+**Tests.** `a_run_with_the_most_changes_answers_questions` and `the_mends_of_a_run_with_the_most_changes_can_be_run` in `crates/cli`.
 
 **Cost.** None.
 

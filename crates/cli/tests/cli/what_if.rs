@@ -164,6 +164,25 @@ fn a_run_with_the_most_changes_answers_questions() {
 }
 
 #[test]
+fn the_mends_of_a_run_with_the_most_changes_can_be_run() {
+    let site = Site::embedded();
+    site.json("generate ocean --name t --ranks 64 --steps 8 --stall rank=7,step=3,for=300ms");
+    for flag in ["--delay rank=1,for=1us ", "--trim rank=1,to=1s "] {
+        let run = site.json(&format!("run t {}", flag.repeat(256)));
+        let found = site.json(&format!("diagnose {}", run["run"].as_str().unwrap()));
+        let findings = found["findings"].as_array().unwrap();
+        assert!(findings.len() > 1);
+        for own in findings.iter().chain([&found]) {
+            let words = own["scenario"].as_array().unwrap().iter().map(|it| it.as_str().unwrap());
+            let mended = site.json(&format!("run t {}", Vec::from_iter(words).join(" ")));
+            assert_eq!(int(&run["total_ns"]) - int(&mended["total_ns"]), int(&own["gain_ns"]));
+        }
+    }
+    let flags = "--trim rank=1,to=1s ".repeat(1025);
+    assert!(site.error(&format!("run t {flags}")).contains("the limit is 1024"));
+}
+
+#[test]
 fn a_region_whose_name_looks_like_settings_is_blamed_and_mended() {
     let (site, mut now_ns) = (Site::embedded(), 0);
     let mut table = "rank,node,step,op,region,start_ns,end_ns,comm,bytes\n".to_owned();

@@ -3,11 +3,13 @@
 //! A scenario may be a megabyte of text, so no more than one value's copy of it is made at a time.
 
 use super::changes::{Changes, MAX_BALANCES};
-use super::{Scenario, ScenarioError, Sweep, refuse};
+use super::{Clause, Scenario, ScenarioError, Sweep, refuse};
 
 /// The most seeds times sweep values in one run.
 const MAX_VARIANTS: usize = 256;
-const MAX_CLAUSES: usize = 256;
+/// Mends have room beyond the other clauses, since `diagnose` adds up to 256 to those of a run.
+const MAX_CHANGES: usize = 256;
+const MAX_CLAUSES: usize = 1024;
 
 type Read<T> = Result<T, ScenarioError>;
 
@@ -45,6 +47,12 @@ impl Scenario {
         let clauses = self.clauses().count();
         if clauses > MAX_CLAUSES {
             return refuse(format!("it has {clauses} clauses; the limit is {MAX_CLAUSES}"));
+        }
+        let changes = self.clauses().filter(|&(flag, clause)| !is_mend(flag, clause)).count();
+        if changes > MAX_CHANGES {
+            return refuse(format!(
+                "it has {changes} clauses besides those that take time out; the limit is {MAX_CHANGES}"
+            ));
         }
         if self.variant_count() * self.balance.len() > MAX_BALANCES {
             return refuse(format!(
@@ -101,6 +109,14 @@ impl Scenario {
         clause.0.insert(key.to_owned(), value.to_owned());
         clauses.push(clause);
         Ok(())
+    }
+}
+
+/// Whether it takes time out, as those of `diagnose` do.
+fn is_mend(flag: &str, clause: &Clause) -> bool {
+    match flag {
+        "slow-compute" | "slow-comm" => clause.0.get("by").is_some_and(|by| by.starts_with('-')),
+        _ => Scenario::MENDS.contains(&flag),
     }
 }
 
