@@ -13,14 +13,18 @@ was stopped in order, or the folder is the same inode. A folder that has missed 
 leader checks again before it commits a join. A refused server ends, and names the cure. `cluster up` asks `/readyz` for its
 child's pid.
 
-**Left.** A clone of a whole device has the same inodes, so beside a paused twin it looks like a disk that was moved after a
-crash, and is let in. A copy whose twin has ended and not run since is a move.
+A clone of a whole device has the same inodes, so a folder's mark also takes in the serial that Linux shows for its disk or volume.
+
+**Left, and why no server can close it.** A clone with the same serial or none, such as a virtual machine's image may be, beside a
+paused twin, reads the same bytes and meets the same silence as a disk that was moved after a crash. That has to be let in, so
+the clone is too. A copy whose twin has ended and not run since is a move.
 
 **Test.** `histories::a_copy_does_not_displace_a_twin_...` and `a_server_moves_once_...` in `crates/control`, which fail with
-the check turned off; `restores::a_backup_is_refused_...` in `crates/cli`; and `ripplecast-seeded histories`.
+the check turned off; `restores::a_backup_is_refused_...` in `crates/cli`; `ripplecast-seeded histories`; and `device::tests` in `crates/server`.
+A clone needs root, so the control of the expected failure is what tries one.
 
 **Cost.** Two small synced writes at a server's start and one at its stop, and none for the embedded server. A folder that is
 copied off a crashed machine which stays silent, or an old backup on another machine, needs `cluster forget` first. The
 greeting between peers has changed.
 
-**Expected failure.** `tests/known_issues/cluster/copy-joins-original.py`. It clones a loop device.
+**Expected failure.** `tests/known_issues/cluster/copy-joins-original.py`. It clones a loop device, with its serial.

@@ -18,8 +18,9 @@ use tokio::time::timeout;
 
 use crate::control::Node;
 use crate::identity::Contact;
+use crate::raft::{Provenance, logged_catalogue};
 use crate::records::{self, RecordFile};
-use crate::{Control, Ended, Founding};
+use crate::{Catalogue, Control, Ended, Founding};
 
 const FILE: &str = "starts";
 /// How many of a server's starts a peer's catalogue may lag behind.
@@ -63,6 +64,8 @@ pub(crate) struct Card {
     folder_mark: u64,
     /// As the process found them.
     starts: Starts,
+    /// The log that it has brought along, until it has joined.
+    pub log: Option<Provenance>,
 }
 
 impl Card {
@@ -70,6 +73,16 @@ impl Card {
     fn is_copy(&self) -> Option<bool> {
         self.starts.was.map(|(mark, _)| mark != self.folder_mark)
     }
+
+    /// Whether it is in another place than its server's last start, and was copied before that.
+    fn is_old(&self, last: &Contact, last_boot: Option<u64>) -> bool {
+        last.place != self.contact.place && last_boot.is_some_and(|boot| self.starts.lacks(boot))
+    }
+}
+
+/// Without one of two voters, no operator could have the cluster forget it.
+fn is_one_of_two(catalogue: &Catalogue, server: ServerId) -> bool {
+    catalogue.voters.len() == 2 && catalogue.voters.contains(&server)
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -102,6 +115,7 @@ impl Node {
             member_of: self.cluster().filter(|_| is_member),
             folder_mark: self.settings.folder_mark,
             starts: self.starts.clone(),
+            log: self.provenance(),
         }
     }
 
@@ -109,8 +123,11 @@ impl Node {
     pub async fn check_start(&self, card: &Card, is_current: bool) -> Result<(), NetError> {
         let (id, boot) = (card.contact.id, card.boot);
         if id == self.contact.id && boot != self.settings.profile.boot {
-            return Err(NetError::Twin(self.contact.address.clone()));
+            // Until it has joined, this one may be the copy.
+            let twin = NetError::Twin(self.contact.address.clone());
+            return Err(if self.replica.is_current() { twin } else { NetError::NotReady });
         }
+        self.check_provenance(card).await?;
         let member = self.replica.get().members.get(&id).cloned();
         let last_boot = member.as_ref().filter(|_| is_current).map(|member| member.boot);
         let voter = {
@@ -123,6 +140,9 @@ impl Node {
             known.identity.voters.iter().find(|voter| voter.id == id && !is_current).cloned()
         };
         let Some(last) = voter.or(member.map(|member| member.contact())) else { return Ok(()) };
+        if !is_current && last.place != card.contact.place && !self.is_moving() {
+            self.check_against_log(card).await?;
+        }
         if last != card.contact && !self.follows(card, &last, last_boot).await {
             return Err(NetError::Twin(last.address));
         }
@@ -130,14 +150,25 @@ impl Node {
         Ok(())
     }
 
+    /// Until a server has caught up, only its log knows of the starts that a copy has missed.
+    async fn check_against_log(&self, card: &Card) -> Result<(), NetError> {
+        let catalogue = logged_catalogue(&self.log).await;
+        let Some(last) = catalogue.members.get(&card.contact.id) else { return Ok(()) };
+        if !card.is_old(&last.contact(), Some(last.boot)) || is_one_of_two(&catalogue, last.id) {
+            Ok(())
+        } else if card.starts.joined.len() < REMEMBERED {
+            Err(NetError::Twin(last.address.clone()))
+        } else {
+            // The log may be older than all that the folder remembers.
+            Err(NetError::NotReady)
+        }
+    }
+
     /// Whether a start in another place, or at another address, is a move.
     async fn follows(&self, card: &Card, last: &Contact, last_boot: Option<u64>) -> bool {
         let is_elsewhere = last.place != card.contact.place;
-        let is_old = is_elsewhere && last_boot.is_some_and(|boot| card.starts.lacks(boot));
-        // Without one of two voters, no operator could have the cluster forget it.
-        let catalogue = self.replica.get();
-        let is_needed = catalogue.voters.len() == 2 && catalogue.voters.contains(&last.id);
-        if is_old && !is_needed {
+        let (is_old, catalogue) = (card.is_old(last, last_boot), self.replica.get());
+        if is_old && !is_one_of_two(&catalogue, last.id) {
             return false;
         }
         match timeout(KNOCK_TIMEOUT, self.net.knock(last.id, &last.address)).await {
@@ -148,8 +179,17 @@ impl Node {
                 let stopped = card.starts.stopped;
                 let was_stopped =
                     stopped.is_some() && last_boot.is_none_or(|it| stopped == Some(it));
+                // Earlier releases noted no stop, and a server that still runs one is out anyway.
+                let is_upgraded = card.starts.was.is_none()
+                    && match last_boot {
+                        Some(_) => catalogue.predates_upgrade(last.id),
+                        None => self.starts.was.is_none(),
+                    };
                 // A folder has one server at a time. And a whole cluster may be restored elsewhere.
-                was_stopped || !card.is_copy().unwrap_or(is_elsewhere) || self.is_moving()
+                was_stopped
+                    || is_upgraded
+                    || !card.is_copy().unwrap_or(is_elsewhere)
+                    || self.is_moving()
             }
         }
     }
@@ -166,8 +206,11 @@ impl Node {
         has_moved && !self.replica.is_current()
     }
 
-    /// Ends this server, if that is what a peer's refusal comes to.
+    /// Ends this server or drops its log, if that is what a peer's refusal comes to.
     pub fn note_refusal(&self, error: &NetError) {
+        if *error == NetError::Outdated && self.provenance().is_some() {
+            self.give_up_later_log();
+        }
         let NetError::Twin(address) = error else { return };
         let id = self.contact.id;
         let error = ApiError::conflict(format!(

@@ -89,6 +89,8 @@ pub enum NetError {
     Down(ServerId),
     #[error("the cluster knows this server at {0}, and does not let a copy of it in")]
     Twin(String),
+    #[error("the cluster was restored from before this server joined, so its log is void")]
+    Outdated,
 }
 
 impl NetError {

@@ -139,7 +139,7 @@ impl Folder {
         Ok(identity)
     }
 
-    /// A copy gets another inode and another time of birth, unless it is of the whole device.
+    /// A copy gets another inode and another time of birth, or is on another device.
     fn mark(&self) -> io::Result<u64> {
         if self.claim.is_none() {
             // Disks that were given to it have only the path to tell them apart.
@@ -147,7 +147,8 @@ impl Folder {
         }
         let found = fs::metadata(self.path.join(CONTROL))?;
         let born = found.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        Ok(found.ino().rotate_left(32) ^ born.unwrap_or_default().as_nanos() as u64)
+        let born = born.unwrap_or_default().as_nanos() as u64;
+        Ok(found.ino().rotate_left(32) ^ born ^ crate::device::mark(found.dev()))
     }
 
     /// Refuses a catalogue that is older than the packs. Only one without peers can stay so.

@@ -10,6 +10,7 @@ mod calls;
 pub mod collect;
 mod config;
 mod context;
+mod device;
 mod dispatch;
 mod folder;
 mod hot;

@@ -1,9 +1,10 @@
 """A server is paused, and a clone of its whole disk is started on another machine.
 
-The clone takes its place. The control copies the files, and not the device.
+A loop device's serial is its file's name, and the clone gets the same. It takes its twin's place.
+The control gives it another.
 """
 
-import shutil
+import os
 
 import kit
 
@@ -19,12 +20,11 @@ def check():
     cluster.form(3)
     cluster.open_trace("t")
     cluster.pause(TWIN)
-    if kit.CONTROL:
-        shutil.copytree(cluster.data(TWIN), cluster.data(CLONE))
-    else:
-        kit.shell(f"sync -f {cluster.disk(TWIN)}")
-        kit.shell("cp --sparse=always twin.img clone.img")
-        kit.mount("-o loop clone.img", cluster.disk(CLONE))
+    kit.shell(f"sync -f {cluster.disk(TWIN)}")
+    os.rename("twin.img", "paused.img")
+    clone = "clone.img" if kit.CONTROL else "twin.img"
+    kit.shell(f"cp --sparse=always paused.img {clone}")
+    kit.mount(f"-o loop {clone}", cluster.disk(CLONE))
     cluster.start(CLONE, join=[0, 1])
     kit.until(lambda: cluster.member(CLONE) or CLONE not in cluster.running(), 40)
     is_let_in = cluster.member(CLONE) and not cluster.member(TWIN)

@@ -31,6 +31,8 @@ struct Tenure {
     state: State,
     /// It has restarted since the last complete count.
     may_be_old: bool,
+    /// Its last start was under an earlier release.
+    predates_upgrade: bool,
     /// When an upload last went on without its grant.
     struck: Moment,
     /// When it last may have had something of an open trace with only one other machine.
@@ -80,6 +82,7 @@ impl Catalogue {
                 Some(tenure) if tenure.state == state => {}
                 Some(tenure) => {
                     tenure.may_be_old |= tenure.state.starts != starts;
+                    tenure.predates_upgrade &= tenure.state.starts == starts;
                     // One that takes no data before or after can have none of a newer trace.
                     if [&tenure.state, &state].iter().any(|it| it.alive && !it.takes_no_data) {
                         tenure.changed = now;
@@ -96,6 +99,7 @@ impl Catalogue {
                             changed: now,
                             state,
                             may_be_old: !is_new,
+                            predates_upgrade: !is_new,
                             struck: Moment::default(),
                             thin: if is_new { Moment::default() } else { now },
                         },
@@ -133,6 +137,11 @@ impl Catalogue {
             Lapse::Struck => tenure.struck,
             Lapse::Thin => tenure.thin,
         })
+    }
+
+    /// Whether a member's last start was under an earlier release, which cannot talk to this one.
+    pub(crate) fn predates_upgrade(&self, server: ServerId) -> bool {
+        self.custody.tenures.get(&server).is_none_or(|tenure| tenure.predates_upgrade)
     }
 
     /// Ends all doubt, after a complete count. Says whether any had been left behind.

@@ -17,6 +17,7 @@ use ripplecast_net::NetError;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::log::Edit;
+use super::recovery::is_enough;
 use super::{Entry, LogId, Proposal, Standing, Vote, logged_catalogue};
 use crate::control::Node;
 use crate::discovery::{CLAIM_WAIT, View};
@@ -24,7 +25,9 @@ use crate::identity::Contact;
 use crate::twins::{Card, KNOCK_TIMEOUT};
 use crate::{Change, Command, Member};
 
-const REIGN_TERMS: u64 = 1 << 32;
+pub(super) const REIGN_TERMS: u64 = 1 << 32;
+/// How long a take-over gives a bare majority to show that it works.
+const STUCK_WAIT: Duration = Duration::from_secs(6);
 const RETRY: Duration = Duration::from_millis(100);
 const COMPARISON_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -34,7 +37,7 @@ pub(super) fn reign(vote: Option<Vote>) -> u64 {
 
 /// Makes this server the only voter, on an operator's word that the others are gone for good.
 ///
-/// Says false if the cluster turns out to have a majority, whoever its voters are by now.
+/// Says false if the cluster turns out to have a majority that works, whoever its voters are by now.
 pub(super) async fn take_over(node: &Node, own: &Standing) -> Result<bool, ApiError> {
     let (me, begun) = (node.contact.id, Instant::now());
     let Some(last) = own.last else { return Ok(false) };
@@ -46,13 +49,17 @@ pub(super) async fn take_over(node: &Node, own: &Standing) -> Result<bool, ApiEr
         let standings = views.iter().filter_map(|view| view.standing.as_ref()).chain([own]);
         let newest = standings.map(|it| &it.membership).max_by_key(|it| *it.log_id());
         let answered = BTreeSet::from_iter(views.iter().map(|view| view.contact.id).chain([me]));
-        let configs = newest.unwrap_or(&own.membership).membership().get_joint_config();
-        if configs.iter().all(|voters| 2 * voters.intersection(&answered).count() > voters.len()) {
+        let newest = newest.unwrap_or(&own.membership);
+        let configs = newest.membership().get_joint_config();
+        let is_majority =
+            configs.iter().all(|it| 2 * it.intersection(&answered).count() > it.len());
+        // A voter that has restarted may need to hear from more than a majority.
+        if is_majority && (is_enough(newest, me, &views) || node.replica.is_current()) {
             tracing::warn!("not taking over, since a majority of the voters answers");
             return Ok(false);
         }
         // The others may be starting too.
-        if begun.elapsed() > CLAIM_WAIT {
+        if begun.elapsed() > if is_majority { STUCK_WAIT } else { CLAIM_WAIT } {
             break views;
         }
         sleep(RETRY).await;

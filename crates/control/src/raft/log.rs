@@ -252,7 +252,7 @@ impl Log {
         nodes.next().filter(|_| nodes.next().is_none() && !self.damaged)
     }
 
-    fn standing_in_memory(&self) -> Standing {
+    pub(super) fn standing_in_memory(&self) -> Standing {
         let image = &self.state.lock().image;
         let meta = image.snapshot.as_ref().map(|(meta, _)| meta.clone()).unwrap_or_default();
         let later = image.entries.values().rev().filter(|e| Some(e.log_id()) > meta.last_log_id);

@@ -10,6 +10,7 @@ mod machine;
 mod network;
 mod ousting;
 mod recovery;
+mod restores;
 
 use std::fmt;
 
@@ -23,6 +24,7 @@ pub(crate) use self::machine::logged_catalogue;
 pub(crate) use self::network::register;
 pub(crate) use self::ousting::Echo;
 pub(crate) use self::recovery::run;
+pub(crate) use self::restores::Provenance;
 use crate::Outcome;
 use crate::identity::Contact;
 

@@ -159,7 +159,8 @@ async fn recover(node: &Arc<Node>, own: &Standing, founds: bool) -> Result<Membe
         node.log.edit(Edit::Clear);
         adopted.into_iter().for_each(|vote| node.log.edit(Edit::Vote(vote)));
     }
-    if let Some(vote) = best.vote.filter(|&vote| Some(vote) >= node.log.vote()) {
+    let skipped = node.vote_after_restore(best.vote).filter(|_| !alone(&best));
+    if let Some(vote) = skipped.or(best.vote).filter(|&vote| Some(vote) >= node.log.vote()) {
         node.log.edit(Edit::Vote(vote));
     }
     node.log.flushed().await;
@@ -200,7 +201,7 @@ async fn ask_peers(
         let is_in_doubt = (awaits_joins || awaits_rest)
             && !node.settings.take_over
             && best.membership.voter_ids().eq([me]);
-        if is_enough(&best, me, &views) && !is_in_doubt {
+        if is_enough(&best.membership, me, &views) && !is_in_doubt {
             deadline.get_or_insert_with(|| Instant::now() + STRAGGLER_WAIT);
         } else {
             deadline = None;
@@ -243,14 +244,14 @@ async fn ask_peers(
 }
 
 /// Whether every majority of the voters has, beside `me`, a member that answered.
-fn is_enough(standing: &Standing, me: ServerId, views: &[View]) -> bool {
+pub(super) fn is_enough(voters: &Membership, me: ServerId, views: &[View]) -> bool {
     // This server may now be at another voter's address, and so have asked itself.
-    let others = standing.membership.nodes().filter(|(id, _)| **id != me);
+    let others = voters.nodes().filter(|(id, _)| **id != me);
     let answered: BTreeSet<_> = others
         .filter(|(_, voter)| views.iter().any(|view| view.answers_for(voter)))
         .map(|(id, _)| *id)
         .collect();
-    standing.membership.membership().get_joint_config().iter().all(|voters| {
+    voters.membership().get_joint_config().iter().all(|voters| {
         let others = voters.iter().filter(|&&id| id != me).count();
         voters.intersection(&answered).count() >= voters.len().div_ceil(2).min(others)
     })

@@ -3,6 +3,7 @@
 mod histories;
 mod leftovers;
 mod reach;
+mod restores;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

@@ -99,6 +99,8 @@ pub struct World {
     pub all_join: AtomicBool,
     /// Whether servers are started with `--new-cluster`.
     pub new_cluster: AtomicBool,
+    /// What the clock shows as a server starts.
+    pub unix_ms: AtomicU64,
     /// Addresses that some servers are given to join instead.
     joins: Mutex<BTreeMap<usize, Option<usize>>>,
     slots: Mutex<Vec<Slot>>,
@@ -140,6 +142,7 @@ impl World {
             disk_delay_ms: Arc::default(),
             all_join: false.into(),
             new_cluster: false.into(),
+            unix_ms: 0.into(),
             joins: Mutex::default(),
             versions: Mutex::default(),
             violations: Mutex::default(),
@@ -234,7 +237,7 @@ impl World {
             },
             take_over,
             snapshot_every: self.snapshot_every,
-            unix_ms: 0,
+            unix_ms: self.unix_ms.load(Relaxed),
         };
         let net = self.network.attach(identity.id, &address(index));
         let control = Control::start(
@@ -270,6 +273,12 @@ impl World {
         if let Some((control, _)) = slot.running.take() {
             tokio::spawn(async move { control.stop().await });
         }
+    }
+
+    /// Stops a server, and puts a copy of a backup in the place of its folder.
+    pub fn restore(&self, index: usize, backup: &SimDisk) {
+        self.kill(index, |_| backup.snapshot());
+        self.slots.lock()[index].mark = self.dice.roll();
     }
 
     /// Stops a server, and empties both of its disks.

@@ -1,0 +1,122 @@
+//! The operator's ways back: a restore of every folder, and a take-over.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use ripplecast_store::disk::{Disk, SimDisk};
+use tokio::time::{sleep, timeout};
+
+use super::histories::{commit, ready};
+use super::{has, on_each_seed};
+use crate::world::ms;
+
+#[test]
+fn voters_that_came_after_a_backup_join_the_restored_cluster_without_their_logs() {
+    for (is_in_place, all_restart) in [(false, false), (false, true), (true, false)] {
+        on_each_seed(&[0, 1, 2], async |world| {
+            let stop = |count| (0..count).for_each(|index| world.kill(index, SimDisk::restart));
+            commit(world, 0, "kept").await;
+            stop(3);
+            let backups = [0, 1, 2].map(|index| world.disk(index).snapshot());
+            for _ in 0..2 {
+                world.add_copy(SimDisk::new(0));
+            }
+            for round in 0..3 {
+                world.start_all();
+                world.settle().await;
+                for number in 0..20 {
+                    commit(world, 0, &format!("later-{round}-{number}")).await;
+                }
+                stop(5);
+            }
+            world.unix_ms.store(1_800_000_000_000, Relaxed);
+            for (index, backup) in backups.iter().enumerate() {
+                match is_in_place {
+                    true => world.kill(index, |_| backup.snapshot()),
+                    false => world.restore(index, backup),
+                }
+                world.start(index, false);
+            }
+            commit(world, 0, "new").await;
+            if all_restart {
+                stop(3);
+            }
+            world.start_all();
+            sleep(ms(20_000)).await;
+            world.forget_history();
+            world.settle().await;
+            for index in 0..5 {
+                assert!(has(world, index, "kept").await && has(world, index, "new").await);
+                assert!(!has(world, index, "later-0-0").await);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_take_over_frees_a_majority_that_waits_for_a_lost_voter() {
+    for both_restart in [true, false] {
+        on_each_seed(&[0, 1, 2], async |world| {
+            world.kill(2, SimDisk::restart);
+            commit(world, 0, "kept").await;
+            sleep(ms(5000)).await;
+            let heir = world.leader().unwrap();
+            world.kill(heir, SimDisk::restart);
+            if both_restart {
+                world.kill(1 - heir, SimDisk::restart);
+                world.start(1 - heir, false);
+            }
+            world.start(heir, true);
+            ready(world, heir).await;
+            sleep(ms(20_000)).await;
+            assert!(has(world, 0, "kept").await && has(world, 1, "kept").await);
+            world.forget_history();
+        });
+    }
+}
+
+#[test]
+fn an_old_copy_is_kept_out_while_its_cluster_starts() {
+    for restarts in [0, 10] {
+        on_each_seed(&[0, 1, 2], async |world| {
+            let stop = || (0..3).for_each(|index| world.kill(index, SimDisk::restart));
+            let restart = async || {
+                stop();
+                (0..3).for_each(|index| world.start(index, false));
+                world.settle().await;
+            };
+            for _ in 0..restarts {
+                restart().await;
+            }
+            let copy = world.add_copy(world.disk(2).snapshot());
+            restart().await;
+            sleep(ms(1000)).await;
+            stop();
+            [0, 1, copy].into_iter().for_each(|index| world.start(index, false));
+            sleep(ms(15_000)).await;
+            assert!(!world.get(copy).unwrap().is_ready());
+            world.start(2, false);
+            ready(world, 2).await;
+            timeout(ms(30_000), world.get(copy).unwrap().ended()).await.expect("the copy ends");
+        });
+    }
+}
+
+#[test]
+fn a_folder_that_noted_no_stop_moves_in_an_upgrade_and_not_after_it() {
+    on_each_seed(&[0, 1, 2], async |world| {
+        for index in 0..3 {
+            world.kill(index, SimDisk::restart);
+            world.disk(index).remove("starts").unwrap();
+        }
+        let [moved, late] = [(); 2].map(|()| world.add_copy(world.disk(2).snapshot()));
+        world.isolate(2);
+        for index in [0, 1, moved] {
+            world.join_at(index, Some(if index == 1 { moved } else { 1 }));
+            world.start(index, false);
+        }
+        world.settle().await;
+        world.isolate(moved);
+        world.start(late, false);
+        timeout(ms(30_000), world.get(late).unwrap().ended()).await.expect("the copy ends");
+    });
+}
