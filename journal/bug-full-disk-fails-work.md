@@ -8,15 +8,16 @@
 
 **Fix.** A trace's first build waits for room as a run does.
 
-**Left.** A question whose lost tiles fit neither the disks nor a sixteenth of `--memory` is still refused. After an upgrade on full disks,
-a question by a trace's name still waits for the rebuild to fail.
+After an upgrade on full disks, each question by a trace's name began the rebuild anew, and waited 36 s for it to fail. It now does so only if there may be room,
+and otherwise answers from the last as-recorded run at once. Questions during the first rebuild still wait for it.
 
-**Test.** `a_run_and_a_build_wait_for_disk_space` in `crates/control`, which demanded the failure before.
+**Left.** A question whose lost tiles fit neither the disks nor a sixteenth of `--memory` is refused with the cause, as the promise allows. Answering would need each of its
+reads to build the trace again from its start. And a program that keeps writing takes the reserve in the moment between its release and the log's write. Only a log that is written in place,
+in space that it never gives back, would stop that. That is another format, and was not tried.
+
+**Test.** `a_run_and_a_build_wait_for_disk_space` in `crates/control`, which demanded the failure before, and `a_rebuild_is_hopeless_…` in `crates/server`.
 
 **Cost.** A build that can never fit tries until its trace is deleted, and says why in its progress. At first it also
 [held up other jobs](bug-oversize-build-stops-queue.md).
 
-**Expected failure.** `tests/known_issues/cluster/full-disk-fails-work.question.py`,
-`tests/known_issues/cluster/full-disk-fails-work.upgrade.py`, `tests/known_issues/cluster/full-disk-fails-work.reserve.py`. The
-last shows that another program which keeps writing takes an embedded home's reserve, after which `delete` fails. No fix for that
-was tried.
+**Expected failure.** `tests/known_issues/cluster/full-disk-fails-work.question.py`, `tests/known_issues/cluster/full-disk-fails-work.reserve.py`.

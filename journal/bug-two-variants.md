@@ -22,7 +22,10 @@ now excuse neither a second value nor a read that needs a hash.
 against 4.9 to 5.6 ms with 0.3.0, in three pairs of 600. The machine was very busy, and the new binary was a test build, so that is an upper bound.
  A slow third holder costs 0.25 s and a commit, once for a trace. If two machines that may have held a group are away, or one while
 another has just restarted, and no untouched holder is left, its uploads and its seal get 503 until one returns or both are forgotten. That [can include a power loss](bug-power-loss-stalls-open-traces.md) after which one machine stays off. Packs have a new kind of record. A key whose upload failed may refuse other bytes.
-Traces in which an earlier release took two values keep both, and their declared hash chooses as before, among up to 13 chunks.
 
-**Expected failure.** None for the traces that already hold two values. That needs the stored folders of a cluster on which 0.3.0
-took both, and none were made. No fix can tell which of two acknowledged values was meant.
+**Left.** An open trace in which an earlier release took two values keeps both, and its declared hash chooses as before, among up to 13 chunks. No fix is possible:
+both got 200, so refusing either breaks the promise that an acknowledged chunk is taken again, and the disks do not say which came first or was meant.
+What could be mended is the guess of a `--partial` seal, which might join two jobs' events. It now ends the rank before such a chunk
+(`a_rank_is_cut_before_a_chunk_…` in `manifest.rs`). Both values can still be read by their hashes.
+
+**Expected failure.** `tests/known_issues/cluster/two-variants.py`, on folders that 0.3.0 wrote.

@@ -1,4 +1,4 @@
-//! Noticing that this server's disk has failed or turned read-only, while its process lives on.
+//! Noticing that this server's disk has failed, turned read-only or gives nothing back, while its process lives on.
 
 use std::io;
 use std::time::Duration;
@@ -42,7 +42,11 @@ fn probe(disk: &dyn Disk, writes: bool) -> io::Result<()> {
     remove()?;
     if writes {
         let file = disk.create(PROBE_FILE)?;
-        let written = file.append(&[&[0]]).and_then(|()| file.sync());
+        let read = |()| {
+            file.uncache();
+            file.read_at(0, 1).map(drop)
+        };
+        let written = file.append(&[&[0]]).and_then(|()| file.sync()).and_then(read);
         drop(file);
         written.and(remove())?;
     }
@@ -50,6 +54,15 @@ fn probe(disk: &dyn Disk, writes: bool) -> io::Result<()> {
 }
 
 impl Store {
+    /// Whether a probe is worth a write.
+    fn is_suspect(&self) -> bool {
+        let has_streak = {
+            let Failures { writes, probes } = &*self.0.failures.lock();
+            writes.is_some() || probes.is_some()
+        };
+        has_streak || self.0.packs.take_read_failure()
+    }
+
     pub(crate) fn note_write(&self, outcome: &Result<(), StoreError>) {
         let cause = outcome.as_ref().err().filter(|error| matches!(error, StoreError::Disk(_)));
         note(&mut self.0.failures.lock().writes, cause.map(ToString::to_string));
@@ -58,7 +71,8 @@ impl Store {
     /// Probes the disk, and gives the cause if it has kept failing. A full one has not failed.
     pub async fn disk_failure(&self) -> Option<String> {
         let (disk, has_failed) = (self.0.disk.clone(), self.0.failures.lock().writes.is_some());
-        let outcome = self.offload(move || probe(&*disk, has_failed)).await;
+        let is_suspect = self.is_suspect();
+        let outcome = self.offload(move || probe(&*disk, is_suspect)).await;
         let Failures { writes, probes } = &mut *self.0.failures.lock();
         // The probes met the same fault as the writes, so they can tell that it is over.
         if has_failed && probes.is_some() && outcome.is_ok() {

@@ -234,8 +234,12 @@ impl Store {
             }
         }
         silent.sort_unstable();
-        let is_dark = blind.values().any(|servers| {
-            self.may_hide_data(&layout, None, &[&servers[..], &layout.down()].concat(), &[])
+        let is_dark = blind.iter().any(|(&owner, servers)| {
+            // As for an inventory. What a seal lists can never be taken for absent.
+            let counts = |id: &ServerId| self.is_importing(owner) && layout.has_changed(*id, owner);
+            let doubters = Vec::from_iter(doubters.iter().map(|it| it.0).filter(counts));
+            let unheard = [&servers[..], &layout.down()].concat();
+            self.may_hide_data(&layout, Some(owner), &unheard, &doubters)
         });
         let unknown = !agreed || !silent.is_empty() || is_dark;
         let complete = !unknown

@@ -79,9 +79,12 @@ impl Store {
         // Results may use half of the reserve, so that runs still finish when uploads are refused.
         let has_chunks = entries.iter().any(|entry| matches!(entry.id.key, Key::Chunk { .. }));
         let cache_reserve_bytes = reserve_bytes(space);
+        // A repeated upload adds only its votes, and is never to be refused.
+        let is_repeat = entries.iter().all(|entry| matches!(entry.id.key, Key::Vote { .. }));
         let reserve_bytes = match (purpose, has_chunks) {
             (Purpose::Repair, _) => 2 * cache_reserve_bytes,
             (Purpose::Write, true) => cache_reserve_bytes,
+            (Purpose::Write, false) if is_repeat => 0,
             (Purpose::Write, false) => cache_reserve_bytes / 2,
         };
         let needed_bytes = reserve_bytes + request_bytes;

@@ -117,7 +117,12 @@ pub fn check_rank(rank: RankId, declarations: &[RankDeclaration], seen: &Sightin
         }
         reason = format!("the chunks of rank {rank} do not match the hash that it declared");
     }
-    let chunks = variants.iter().map(|all| all[0]).collect();
+    // A guess between two values that an earlier release took could join two jobs' events.
+    let is_clear = |&(number, _): &(u32, _)| match &seen.variants(Key::Chunk { rank, number })[..] {
+        [first, second, ..] => second.1.votes < first.1.votes.min(2),
+        _ => true,
+    };
+    let chunks = (0..).zip(&variants).take_while(is_clear).map(|(_, all)| all[0]).collect();
     Verdict::Short { prefix: RankManifest { rank, declared: false, events: 0, chunks }, reason }
 }
 
@@ -139,6 +144,7 @@ fn choose(variants: &[Vec<ChunkInfo>], hash: ChunkHash) -> Option<Vec<ChunkInfo>
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::inventory::Sighting;
 
     fn chunk(byte: u8) -> ChunkInfo {
         ChunkInfo { hash: ChunkHash::of(&[byte]), bytes: 1 }
@@ -150,6 +156,20 @@ mod tests {
         let wanted = vec![chunk(1), chunk(3), chunk(5)];
         assert_eq!(choose(&variants, fold(wanted.iter())), Some(wanted));
         assert_eq!(choose(&variants, fold([chunk(1), chunk(3), chunk(6)].iter())), None);
+    }
+
+    #[test]
+    fn a_rank_is_cut_before_a_chunk_whose_two_values_may_both_have_been_acknowledged() {
+        for (votes, kept) in [([2, 1], 3), ([1, 0], 3), ([1, 1], 1), ([3, 2], 1)] {
+            let (rank, mut seen) = (RankId(0), Sightings::default());
+            for (number, byte, votes) in [(0, 0, 3), (1, 1, votes[0]), (1, 2, votes[1]), (2, 3, 3)]
+            {
+                let id = Id { key: Key::Chunk { rank, number }, hash: chunk(byte).hash };
+                seen.0.insert(id, Sighting { votes, bytes: 1, ..Sighting::default() });
+            }
+            let Verdict::Short { prefix, .. } = check_rank(rank, &[], &seen) else { panic!() };
+            assert_eq!(prefix.chunks, [0, 1, 3].map(chunk)[..kept]);
+        }
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Reading a sealed trace. Every chunk is reached from the seal through hashes, so all readers
 //! get the same bytes, whatever else has been uploaded and wherever the copies are.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -168,31 +168,51 @@ impl SealedTrace {
 
     /// Fails unless each of these chunks and declarations, of one group, had arrived before the seal.
     pub(crate) async fn check_known(&self, ids: Vec<Id>) -> Result<(), StoreError> {
-        let mut leftovers = None::<BTreeMap<Key, ChunkHash>>;
+        let (owner, mut unlisted) = (self.seal.root.owner, Vec::new());
+        let mut leftovers = None::<BTreeSet<Id>>;
         for id in ids {
             let Some(StoreError::Conflict { rank, number }) = id.key.conflict() else { continue };
             let manifest = self.rank(rank).await?;
-            let mut known = match number {
+            let kept = match number {
                 Some(number) => manifest.chunks.get(number as usize).map(|chunk| chunk.hash),
                 None => {
                     manifest::ids(&manifest).last().filter(|it| it.key == id.key).map(|it| it.hash)
                 }
             };
-            if known.is_none() && leftovers.is_none() {
+            match kept {
+                Some(hash) if hash == id.hash => continue,
+                Some(_) => return Err(StoreError::Conflict { rank, number }),
+                None => {}
+            }
+            if leftovers.is_none() {
                 let (key, hash) =
                     (Key::Manifest { group: id.group() }, self.groups[id.group() as usize]);
-                let bytes = self.store.read_one(self.seal.root.owner, Id { key, hash }, 0).await?;
-                leftovers =
-                    Some(manifest::leftovers(&bytes).iter().map(|it| (it.key, it.hash)).collect());
+                let bytes = self.store.read_one(owner, Id { key, hash }, 0).await?;
+                leftovers = Some(manifest::leftovers(&bytes).into_iter().collect());
             }
-            known = known.or_else(|| leftovers.as_ref()?.get(&id.key).copied());
-            match known {
-                Some(hash) if hash == id.hash => {}
-                Some(_) => return Err(StoreError::Conflict { rank, number }),
-                None => return Err(StoreError::Sealed { rank, number }),
+            // Earlier releases listed none. The gap itself had certainly not been acknowledged.
+            let is_gap = number == Some(manifest.chunks.len() as u32) && !manifest.declared;
+            match leftovers.as_ref().filter(|it| is_gap || owner.is_tagged() || !it.is_empty()) {
+                Some(leftovers) => check_among(id, leftovers)?,
+                None => unlisted.push(id),
             }
         }
-        Ok(())
+        let keys = unlisted.iter().map(|id| id.key).collect();
+        let seen = self.store.ask_witnesses(&self.store.layout(), owner, keys, &unlisted).await?;
+        let stored = seen.0.into_keys().collect();
+        unlisted.into_iter().try_for_each(|id| check_among(id, &stored))
+    }
+}
+
+fn check_among(id: Id, arrived: &BTreeSet<Id>) -> Result<(), StoreError> {
+    match id.key.conflict() {
+        _ if arrived.contains(&id) => Ok(()),
+        Some(StoreError::Conflict { rank, number })
+            if arrived.range(Id::variants(id.key)).next().is_none() =>
+        {
+            Err(StoreError::Sealed { rank, number })
+        }
+        conflict => conflict.map_or(Ok(()), Err),
     }
 }
 

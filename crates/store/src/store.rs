@@ -249,6 +249,11 @@ impl Store {
         usage
     }
 
+    /// How much of a disk like this server's the cache must leave free.
+    pub fn reserve_bytes(&self) -> u64 {
+        crate::cache::reserve_bytes(self.0.disk.space().unwrap_or_default())
+    }
+
     pub(crate) fn id(&self) -> ServerId {
         self.0.net.id()
     }

@@ -1,80 +1,125 @@
 //! Lets an import be given again after an upgrade, though the same events are now encoded otherwise.
 //!
-//! A chunk that an earlier release stored stands in for a new one with the same contents.
+//! A chunk that an earlier release stored stands in for a new one with the same contents. Where its
+//! fingerprint of the input is missing or differs, the chunks tell whether the input is the same.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use ripplecast_api::{ApiError, Client, ErrorKind, TraceInfo};
+use ripplecast_api::{ApiError, Client, ErrorKind, TraceInfo, TraceState};
 use ripplecast_server::build::is_of_earlier_release;
 use ripplecast_trace::{
     Chunk, ChunkBody, ChunkHash, ChunkSink, RankDeclaration, RankHasher, RankId, SinkError,
-    TraceHeader,
+    TraceHeader, TracePart,
 };
 
-pub struct Reimport<'a> {
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pass {
+    /// Sends, unless the fingerprint is in doubt.
+    First,
+    /// Sends nothing.
+    Compare,
+    /// Sends under the stored fingerprint.
+    Adopt,
+}
+
+struct Reimport<'a> {
     sink: &'a dyn ChunkSink,
     client: &'a Client,
-    trace: TraceInfo,
-    /// Whether every chunk of the input passes through here.
-    is_whole: bool,
+    trace: &'a TraceInfo,
+    pass: Pass,
+    /// False for a part of an unfinished trace with a fingerprint, which its other parts rely on.
+    may_adopt: bool,
+    is_in_doubt: &'a AtomicBool,
     hashers: Mutex<BTreeMap<RankId, RankHasher>>,
 }
 
-impl<'a> Reimport<'a> {
-    /// `None` unless an earlier release made the trace of this name.
-    pub fn of(
-        client: &'a Client,
-        name: &str,
-        is_whole: bool,
-        sink: &'a dyn ChunkSink,
-    ) -> Result<Option<Self>, ApiError> {
-        let trace = if_readable(client.trace(name))?.filter(|it| is_of_earlier_release(it.id));
-        Ok(trace.map(|trace| Self { sink, client, trace, is_whole, hashers: Mutex::default() }))
-    }
-
-    fn stored(&self, &Chunk { rank, number, .. }: &Chunk) -> Result<Option<Vec<u8>>, ApiError> {
-        let (path, mut bytes) =
-            (format!("/v1/uploads/{}/chunks/{rank}/{number}", self.trace.id), Vec::new());
-        Ok(if_readable(self.client.download(&path, &(), &mut bytes))?.map(|_| bytes))
+/// Has `produce` write `part` of the trace of this name to `sink`. It may be asked more than once.
+pub fn produce_for(
+    (client, name): (&Client, &str),
+    (sink, part): (&dyn ChunkSink, TracePart),
+    mut produce: impl FnMut(&dyn ChunkSink, TracePart) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let found = unless_absent(client.trace(name))?;
+    let Some(trace) = &found.filter(|it| is_of_earlier_release(it.id)) else {
+        return produce(sink, part);
+    };
+    let is_in_doubt = &AtomicBool::new(false);
+    let may_adopt = part.is_whole()
+        || trace.state != TraceState::Uploading
+        || format(&trace.source) == Some(&trace.source);
+    let mut run = |pass, part| {
+        let hashers = Mutex::default();
+        produce(&Reimport { sink, client, trace, pass, may_adopt, is_in_doubt, hashers }, part)
+    };
+    match run(Pass::First, part) {
+        // All ranks are compared first, so that another input adds none to an unfinished trace.
+        Err(_) if is_in_doubt.load(Relaxed) => {
+            run(Pass::Compare, TracePart::default()).and_then(|()| run(Pass::Adopt, part))
+        }
+        outcome => outcome,
     }
 }
 
-/// A token that may only upload leaves the comparison to the server.
-fn if_readable<T>(reply: Result<T, ApiError>) -> Result<Option<T>, ApiError> {
+/// What a token may not see, the upload itself refuses.
+fn unless_absent<T>(reply: Result<T, ApiError>) -> Result<Option<T>, ApiError> {
     match reply {
         Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::Forbidden) => Ok(None),
         reply => reply.map(Some),
     }
 }
 
+fn format(source: &str) -> Option<&str> {
+    source.split(", fingerprint ").next()
+}
+
+impl Reimport<'_> {
+    /// The stored chunk in this one's place, which must have the same contents.
+    fn stored(&self, Chunk { rank, number, bytes }: &Chunk) -> Result<Option<Vec<u8>>, SinkError> {
+        let body = ChunkBody::decode(bytes).map_err(|error| SinkError(error.to_string()))?;
+        let contents = format!("{:032x}", u128::from_be_bytes(body.contents_hash().0));
+        let (path, mut stored) =
+            (format!("/v1/uploads/{}/chunks/{rank}/{number}", self.trace.id), Vec::new());
+        match unless_absent(self.client.download(&path, &[("contents", contents)], &mut stored)) {
+            Ok(found) => Ok(found.map(|_| stored)),
+            Err(error) if error.kind == ErrorKind::Conflict => Err(SinkError(format!(
+                "rank {rank} differs from what an earlier release imported as {:?}, which may have \
+                 read the same input otherwise; pick another name",
+                self.trace.trace
+            ))),
+            Err(error) => Err(SinkError(error.to_string())),
+        }
+    }
+}
+
 impl ChunkSink for Reimport<'_> {
-    /// Release 0.1.0 kept no fingerprint of the input. The chunks tell as well, if all are compared.
     fn begin(&self, header: &TraceHeader) -> Result<(), SinkError> {
-        let format = header.source.split(", fingerprint ").next();
-        let is_same = self.is_whole && format == Some(&self.trace.source);
-        let source = if is_same { &self.trace.source } else { &header.source }.clone();
-        self.sink.begin(&TraceHeader { source, ..header.clone() })
+        let source = self.trace.source.clone();
+        let may_be_same =
+            format(&header.source) == format(&source) && header.ranks == self.trace.ranks;
+        match self.pass {
+            Pass::First if self.may_adopt && may_be_same && header.source != source => {
+                self.is_in_doubt.store(true, Relaxed);
+                Err(SinkError("the input must be compared first".into()))
+            }
+            Pass::First => self.sink.begin(header),
+            Pass::Compare => Ok(()),
+            Pass::Adopt => self.sink.begin(&TraceHeader { source, ..header.clone() }),
+        }
     }
 
     fn chunk(&self, mut chunk: Chunk) -> Result<(), SinkError> {
-        let stored = self.stored(&chunk).map_err(|error| SinkError(error.to_string()))?;
-        if let Some(stored) = stored.filter(|stored| *stored != chunk.bytes) {
-            if ChunkBody::decode(&stored).ok() != ChunkBody::decode(&chunk.bytes).ok() {
-                return Err(SinkError(format!(
-                    "rank {} differs from what an earlier release imported as {:?}, which may have \
-                     read the same input otherwise; pick another name",
-                    chunk.rank, self.trace.trace
-                )));
-            }
+        if let Some(stored) = self.stored(&chunk)? {
             chunk.bytes = stored.into();
         }
         self.hashers.lock().entry(chunk.rank).or_default().push(ChunkHash::of(&chunk.bytes));
-        self.sink.chunk(chunk)
+        if self.pass == Pass::Compare { Ok(()) } else { self.sink.chunk(chunk) }
     }
 
     fn declare(&self, declaration: RankDeclaration) -> Result<(), SinkError> {
         let hash = self.hashers.lock().remove(&declaration.rank).unwrap_or_default().hash();
-        self.sink.declare(RankDeclaration { hash, ..declaration })
+        let declaration = RankDeclaration { hash, ..declaration };
+        if self.pass == Pass::Compare { Ok(()) } else { self.sink.declare(declaration) }
     }
 }

@@ -16,7 +16,7 @@ use ripplecast_synth::{Mode, Pattern, Spec, Stall};
 use ripplecast_trace::{ChunkSink, Nanos, RankId, Step, StepChoice, TracePart};
 
 use super::record::import_spool;
-use super::reimport::Reimport;
+use super::reimport::produce_for;
 use super::restep::StepFlags;
 use crate::output::progress::Meter;
 use crate::output::{Output, units};
@@ -69,7 +69,8 @@ impl Import {
         let uploader = Uploader::new(session.client.clone(), &name).with_steps(count);
         // Another part's choice stands.
         let uploader = if part.is_whole() { uploader.forgetting_steps() } else { uploader };
-        let trace = send(&session.client, &name, part, uploader, |sink, meter| {
+        let trace = send(&session.client, &name, part, uploader, |sink, meter, part| {
+            let options = ImportOptions { part, ..options.clone() };
             ripplecast_formats::import(&path, &options, sink, &|read| {
                 meter.set(
                     &format!("reading {}", path.display()),
@@ -147,8 +148,8 @@ impl Generate {
 }
 
 pub fn generate(client: &Client, name: &str, spec: &Spec) -> anyhow::Result<TraceInfo> {
-    upload(client, name, spec.part, None, |sink, meter| {
-        ripplecast_synth::generate(spec, sink, &|made| {
+    upload(client, name, spec.part, None, |sink, meter, part| {
+        ripplecast_synth::generate(&Spec { part, ..spec.clone() }, sink, &|made| {
             meter.set(
                 &format!("generated {}", units::counted(made.events, "event")),
                 made.done,
@@ -168,7 +169,7 @@ pub fn upload(
     name: &str,
     part: TracePart,
     steps: Option<StepChoice>,
-    produce: impl FnOnce(&dyn ChunkSink, &Meter) -> anyhow::Result<()>,
+    produce: impl FnMut(&dyn ChunkSink, &Meter, TracePart) -> anyhow::Result<()>,
 ) -> anyhow::Result<TraceInfo> {
     send(client, name, part, Uploader::new(client.clone(), name).with_steps(steps), produce)
 }
@@ -178,15 +179,13 @@ fn send(
     name: &str,
     part: TracePart,
     uploader: Uploader,
-    produce: impl FnOnce(&dyn ChunkSink, &Meter) -> anyhow::Result<()>,
+    mut produce: impl FnMut(&dyn ChunkSink, &Meter, TracePart) -> anyhow::Result<()>,
 ) -> anyhow::Result<TraceInfo> {
     check_trace_name(name)?;
     let whole = part.is_whole();
     let (uploader, meter) = (if whole { uploader.discardable() } else { uploader }, Meter::new());
-    let produced = match Reimport::of(client, name, whole, &uploader)? {
-        Some(again) => produce(&again, &meter),
-        None => produce(&uploader, &meter),
-    };
+    let produced =
+        produce_for((client, name), (&uploader, part), |sink, part| produce(sink, &meter, part));
     // The reason for the refusal matters more than a failure to tidy up.
     let remove_refused = || drop(uploader.discard());
     if let Some(error) = uploader.error() {

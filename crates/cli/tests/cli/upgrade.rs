@@ -5,9 +5,10 @@
 use std::process::{Command, Output, Stdio};
 use std::time::Duration;
 
+use ripplecast_api::{Client, ClientConfig, ErrorKind};
 use serde_json::{Value, json};
 
-use crate::support::{Site, eventually, int};
+use crate::support::{Site, eventually, int, succeeded};
 
 const RELEASES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
 
@@ -261,10 +262,43 @@ fn an_import_of_an_earlier_release_can_be_given_again_or_finished() {
 
     let (site, _) = stored("uneven", "home");
     std::fs::rename(site.path("accepted"), site.path("home")).unwrap();
-    site.json("import ring.csv --name ring");
+    for flags in ["", "--part 1/2"] {
+        site.json(&format!("import ring.csv --name ring {flags}"));
+    }
     let other = std::fs::read_to_string(site.path("ring.csv")).unwrap().replace(",8\n", ",9\n");
     std::fs::write(site.path("other.csv"), other).unwrap();
     assert!(site.error("import other.csv --name ring").contains("pick another name"));
+}
+
+#[test]
+fn an_earlier_import_is_compared_whole_before_another_fingerprint_adds_to_it() {
+    let (site, _) = stored("changed", "home");
+    let table = std::fs::read_to_string(site.path("irregular.csv")).unwrap();
+    let other = table.replacen(",0,551\n", ",0,552\n", 2);
+    std::fs::write(site.path("other.csv"), other).unwrap();
+    assert!(site.error("import other.csv --name begun").contains("rank 0 differs"));
+    site.json("import irregular.csv --name begun");
+}
+
+#[test]
+fn an_upload_token_finishes_an_earlier_import_and_reads_no_events_that_it_lacks() {
+    let (mut site, _) = stored("changed", "home");
+    std::fs::create_dir(site.path("cluster")).unwrap();
+    std::fs::rename(site.path("home/data"), site.path("cluster/server-0")).unwrap();
+    let url = site.up(2)["url"].take();
+    let token = site.json("access token --upload begun")["token"].take();
+    let line = "import irregular.csv --name begun";
+    succeeded(line, site.command(line).env("RIPPLECAST_TOKEN", text(&token)).output().unwrap());
+
+    let client = Client::new(&ClientConfig::new(text(&url), Some(text(&token).into()))).unwrap();
+    let refusal = |name: &str, query: &[(&str, &str)]| {
+        let path = format!("/v1/uploads/{}/chunks/0/0", site.json(&format!("traces {name}"))["id"]);
+        client.download(&path, &query, &mut Vec::new()).unwrap_err().kind
+    };
+    let guess = [("contents", "00000000000000000000000000000000")];
+    assert_eq!(refusal("begun", &[]), ErrorKind::Forbidden);
+    assert_eq!(refusal("begun", &guess), ErrorKind::Conflict);
+    assert_eq!(refusal("irregular", &guess), ErrorKind::Forbidden);
 }
 
 #[test]

@@ -48,27 +48,34 @@ impl Request for Ask {
 }
 
 pub(crate) fn register(node: &Arc<Node>) {
-    node.handle(|node, ask: Ask| async move {
-        let raft = node.raft().filter(|_| ask.cluster == node.cluster())?;
-        if let Some(card) = &ask.card {
-            // Its connection may date from before this server knew enough to refuse it.
-            if !node.replica.is_current() && !confirm(&node, &raft).await {
-                return None;
+    let recent = Arc::new(room::Recent::default());
+    node.handle(move |node, ask: Ask| {
+        let recent = recent.clone();
+        async move {
+            let raft = node.raft().filter(|_| ask.cluster == node.cluster())?;
+            if let Some(card) = &ask.card {
+                // Its connection may date from before this server knew enough to refuse it.
+                if !node.replica.is_current() && !confirm(&node, &raft).await {
+                    return None;
+                }
+                if let Err(refusal) = node.check_start(card, true).await {
+                    return Some(Err(refusal));
+                }
             }
-            if let Err(refusal) = node.check_start(card, true).await {
-                return Some(Err(refusal));
-            }
+            // Each of these gets the whole catalogue, and a rush of them would delay heartbeats.
+            let _turn = match ask.have {
+                0 => Some(node.newcomers.acquire().await),
+                _ => None,
+            };
+            let outcome = match ask.command {
+                Some(command) => match room::check(&node, &recent, &command).await {
+                    Ok(()) => commit(&node, &raft, ask.id, command).await?,
+                    Err(refusal) => Err(refusal),
+                },
+                None => confirm(&node, &raft).await.then_some(Ok(Outcome::Done))?,
+            };
+            Some(Ok((outcome, node.replica.since(ask.have))))
         }
-        // Each of these gets the whole catalogue, and a rush of them would delay heartbeats.
-        let _turn = match ask.have {
-            0 => Some(node.newcomers.acquire().await),
-            _ => None,
-        };
-        let outcome = match ask.command {
-            Some(command) => commit(&node, &raft, ask.id, command).await?,
-            None => confirm(&node, &raft).await.then_some(Ok(Outcome::Done))?,
-        };
-        Some(Ok((outcome, node.replica.since(ask.have))))
     });
     detector::register(node);
 }
@@ -86,9 +93,6 @@ async fn commit(
     id: u64,
     command: Command,
 ) -> Option<Result<Outcome, ApiError>> {
-    if let Err(refusal) = room::check(node, &command).await {
-        return Some(Err(refusal));
-    }
     if let Command::Join { profile, .. } | Command::JoinOn { profile, .. } = &command {
         node.net.set_address(profile.id, &profile.address);
     }

@@ -3,8 +3,13 @@
 //! A restart and a snapshot each write the log's file anew, beside the old one. The room for that,
 //! and for the entries that delete things, must never go to new traces and runs.
 
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use parking_lot::Mutex;
 use ripplecast_common::{ApiError, Refusal};
 use ripplecast_store::disk::offload;
+use tokio::time::Instant;
 
 use crate::control::Node;
 use crate::raft::Room;
@@ -14,6 +19,14 @@ use crate::{Command, records};
 const MARGIN_BYTES: u64 = 512 << 10;
 /// An entry is written twice, and a new file needs as much again.
 const COPIES_OF_ENTRY: u64 = 4;
+
+/// Over two periods of the servers' reports.
+const REPORT_LAG: Duration = Duration::from_secs(25);
+const RETRY_MS: u64 = 1000;
+
+/// What has been let in so lately that the other voters' reports of their room may not show it.
+#[derive(Default)]
+pub(super) struct Recent(Mutex<(VecDeque<(Instant, u64)>, u64)>);
 
 fn grows(command: &Command) -> bool {
     match command {
@@ -26,7 +39,7 @@ fn grows(command: &Command) -> bool {
     }
 }
 
-pub(super) async fn check(node: &Node, command: &Command) -> Result<(), ApiError> {
+pub(super) async fn check(node: &Node, recent: &Recent, command: &Command) -> Result<(), ApiError> {
     if !grows(command) {
         return Ok(());
     }
@@ -35,16 +48,26 @@ pub(super) async fn check(node: &Node, command: &Command) -> Result<(), ApiError
         let catalogue = node.replica.get();
         let voters = catalogue.voters.iter().filter_map(|id| catalogue.members.get(id));
         let others = voters.filter(|voter| voter.alive && voter.id != node.contact.id);
-        let mut others: Vec<_> = others.map(|voter| voter.free_disk_bytes).collect();
+        // A voter reports its room once that has changed by a quarter.
+        let mut others: Vec<_> = others.map(|voter| voter.free_disk_bytes / 4 * 3).collect();
         others.sort_unstable_by(|one, other| other.cmp(one));
         // The fullest disk of the emptiest majority that has this server in it.
         let majority = others.into_iter().take(catalogue.voters.len() / 2);
-        let (usage, limit) = (file_bytes + MARGIN_BYTES, majority.fold(free_bytes, u64::min));
-        if usage + request <= limit {
+        let theirs = majority.min().unwrap_or(u64::MAX);
+        let (usage, limit) = (file_bytes + MARGIN_BYTES, free_bytes.min(theirs));
+        let (entries, recent_bytes) = &mut *recent.0.lock();
+        while let Some((_, bytes)) = entries.pop_front_if(|it| it.0.elapsed() > REPORT_LAG) {
+            *recent_bytes -= bytes;
+        }
+        if usage + request <= free_bytes.min(theirs.saturating_sub(*recent_bytes)) {
+            entries.push_back((Instant::now(), request / 2));
+            *recent_bytes += request / 2;
             return Ok(());
         }
+        let retry_after_ms = (usage + request <= limit).then_some(RETRY_MS);
+        let usage = usage + if retry_after_ms.is_some() { *recent_bytes } else { 0 };
         let resource = "bytes of disk for the catalogue".into();
-        Err(ApiError::full(Refusal { resource, usage, limit, request, retry_after_ms: None })
+        Err(ApiError::full(Refusal { resource, usage, limit, request, retry_after_ms })
             .cure("delete traces or runs, or make room on the voters' disks"))
     };
     if check(node.log.room()).is_ok() {

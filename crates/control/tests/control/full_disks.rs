@@ -50,6 +50,35 @@ fn growth_is_refused_while_snapshots_restarts_and_deletes_still_fit() {
 }
 
 #[test]
+fn a_burst_is_refused_before_it_outgrows_followers_whose_leader_has_room() {
+    for seed in 0..4 {
+        on_virtual_clock(seed, async {
+            let world = World::new(seed, &[0, 1, 2]).await;
+            let propose = async |command| world.get(0).unwrap().propose(command).await;
+            let (leader, _) = world.get(0).unwrap().leader().unwrap();
+            for index in (0..3).filter(|&index| world.get(index).unwrap().id() != leader) {
+                world.disk(index).set_capacity(4 << 20);
+            }
+            tokio::time::sleep(ms(15_000)).await;
+            let mut traces = Vec::new();
+            let refusal = loop {
+                match propose(create_large(traces.len() as u32)).await {
+                    Ok(outcome) => traces.push(outcome.trace()),
+                    Err(error) => break error,
+                }
+            };
+            assert_eq!(refusal.kind, ErrorKind::Full, "{refusal}");
+            (0..3).for_each(|index| world.kill(index, SimDisk::power_loss));
+            world.start_all();
+            world.settle().await;
+            for trace in traces {
+                propose(Command::DeleteTrace { by: Caller::admin(), trace }).await.unwrap();
+            }
+        });
+    }
+}
+
+#[test]
 fn an_entry_whose_sync_failed_is_written_again_after_a_restart() {
     on_virtual_clock(0, async {
         let world = World::new(0, &[0]).await;

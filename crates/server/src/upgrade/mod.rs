@@ -112,12 +112,29 @@ async fn rebuild_all(server: &Server) {
     }
 }
 
+fn found_no_room(trace: &Trace) -> bool {
+    trace.state == TraceState::Failed
+        && trace.generation() > 0
+        && trace.error.as_ref().is_some_and(ApiError::waits_for_room)
+}
+
+/// Whether the disks plainly have no room for its tiles, given this server's figures.
+fn is_hopeless(
+    catalogue: &Catalogue,
+    trace: &Trace,
+    (free_bytes, reserve_bytes): (u64, u64),
+) -> bool {
+    // Tiles take about as much as the chunks, and have two copies.
+    let workers = catalogue.workers().count().max(1) as u64;
+    let least_bytes = reserve_bytes + trace.stored_bytes * workers.min(2) / workers;
+    // The others' figures may be some seconds old.
+    free_bytes <= least_bytes
+        && catalogue.workers().filter(|it| it.free_disk_bytes > least_bytes).count() < 2
+}
+
 /// Queues the trace's rebuild if it needs one, or if the last one found the disk full.
 pub(crate) async fn start(server: &Server, trace: &Trace) -> Result<(), ApiError> {
-    let retry = trace.state == TraceState::Failed
-        && trace.generation() > 0
-        && trace.error.as_ref().is_some_and(ApiError::waits_for_room);
-    if retry || is_outdated(&server.control.catalogue(), trace) {
+    if found_no_room(trace) || is_outdated(&server.control.catalogue(), trace) {
         let (needs, build_attempts) =
             (collect::build_needs(server, &collect::seal_of(trace)?), trace.build_attempts);
         server.control.propose(Command::Rebuild { trace: trace.id, build_attempts, needs }).await?;
@@ -129,7 +146,10 @@ pub(crate) async fn start(server: &Server, trace: &Trace) -> Result<(), ApiError
 pub(crate) async fn catalogue_for(server: &Server, name: &str) -> Result<Arc<Catalogue>, ApiError> {
     let catalogue = server.control.read().await?;
     let Some(trace) = catalogue.trace_named(name) else { return Ok(catalogue) };
-    start(server, trace).await?;
+    let own_room = || (server.store.usage().free_bytes, server.store.reserve_bytes());
+    if !(found_no_room(trace) && is_hopeless(&catalogue, trace, own_room())) {
+        start(server, trace).await?;
+    }
     let settled = server.settled(|now| pending(now, now.traces.get(&trace.id)?));
     tokio::time::timeout(LONGEST_WAIT, settled).await.map_err(|_| being_rebuilt(name))??;
     Ok(server.control.catalogue())
@@ -144,8 +164,32 @@ pub(crate) fn being_rebuilt(name: &str) -> ApiError {
 mod tests {
     use ripplecast_api::TraceId;
     use ripplecast_control::{Caller, Change, Finished, Profile, Submission};
+    use ripplecast_trace::ServerId;
 
     use super::*;
+
+    #[test]
+    fn a_rebuild_is_hopeless_until_this_server_or_two_others_have_room() {
+        for (own, others, expected) in
+            [(5, [5, 5], true), (5, [50, 5], true), (5, [50, 50], false), (50, [5, 5], false)]
+        {
+            let (by, header) = (Caller::admin(), Default::default());
+            let mut commands = vec![Command::CreateTrace { by, name: "t".into(), header }];
+            for (id, free_disk_bytes) in (1..).zip(others) {
+                let (address, machine) = (id.to_string(), id.to_string());
+                let profile = Profile { id: ServerId(id), address, machine, ..Profile::default() };
+                commands.push(Command::Join { profile, free_disk_bytes });
+            }
+            let mut catalogue = Catalogue::default();
+            for command in commands {
+                catalogue.apply(&Change { unix_ms: 0, command }).unwrap();
+            }
+            assert_eq!(
+                is_hopeless(&catalogue, &catalogue.traces[&TraceId(1)], (own, 10)),
+                expected
+            );
+        }
+    }
 
     #[test]
     fn a_refused_rebuild_keeps_the_last_run_and_is_tried_once_by_each_release() {

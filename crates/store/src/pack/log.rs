@@ -82,6 +82,7 @@ impl Log {
                 Ok(bytes) if id.names(&bytes) => (State::Readable, Ok(Some(bytes.into()))),
                 Ok(_) => (State::Garbled, Ok(None)),
                 Err(error) => {
+                    self.folder.note_read_error(&error);
                     let cause = format!("cannot read {}: {error}", self.name(place.pack));
                     (State::Unreadable, Err(io::Error::new(error.kind(), cause)))
                 }

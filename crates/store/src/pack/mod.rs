@@ -13,7 +13,7 @@ mod upkeep;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::oneshot;
@@ -33,7 +33,16 @@ struct Folder {
     /// Each pack that this process has written or found.
     known: Mutex<BTreeSet<(Owner, u32)>>,
     damaged_records: AtomicU64,
+    has_read_failed: AtomicBool,
     newly_damaged: Mutex<Vec<(Owner, Id)>>,
+}
+
+impl Folder {
+    fn note_read_error(&self, error: &io::Error) {
+        let is_of_file =
+            matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof);
+        self.has_read_failed.fetch_or(!is_of_file, Relaxed);
+    }
 }
 
 #[derive(Default)]
@@ -52,8 +61,16 @@ impl Packs {
     /// Indexes what is on the disk. It reads the packs' directories, not their records.
     pub fn open(disk: Arc<dyn Disk>, roll: Option<Arc<dyn Disk>>) -> io::Result<Self> {
         let (next_pack, known, damaged_records, newly_damaged) = Default::default();
-        let roll = Roll(roll);
-        let folder = Folder { disk, roll, next_pack, known, damaged_records, newly_damaged };
+        let (roll, has_read_failed) = (Roll(roll), false.into());
+        let folder = Folder {
+            disk,
+            roll,
+            next_pack,
+            known,
+            damaged_records,
+            has_read_failed,
+            newly_damaged,
+        };
         let packs = Self { folder: Arc::new(folder), logs: RwLock::default() };
         packs.discover()?;
         packs.adopt(&packs.folder.roll.list()?, roll::EXTENSION)?;
@@ -138,6 +155,11 @@ impl Packs {
     /// How many damaged copies have been found since the start.
     pub fn damaged_records(&self) -> u64 {
         self.folder.damaged_records.load(Relaxed)
+    }
+
+    /// Whether the disk has refused a read of a file that it has, since the last call.
+    pub fn take_read_failure(&self) -> bool {
+        self.folder.has_read_failed.swap(false, Relaxed)
     }
 
     /// The records whose copies have been found damaged since the last call.

@@ -9,15 +9,15 @@ use std::io;
 use super::format::scan;
 use super::index::{Place, State};
 use super::log::Log;
-use crate::record::Entry;
+use crate::record::{Entry, Id};
 
 /// How much of a pack from before this start has been indexed.
 pub(super) enum Reading {
     Failed,
-    /// The records at these offsets. The rest is torn or damaged, or only looked so.
-    Partial(BTreeSet<u64>),
+    /// These records, with their offsets. The rest is torn or damaged, or only looked so.
+    Partial(BTreeSet<(u64, Id)>),
     /// The same, and the roll shows that confirmed records are among the rest.
-    Short(BTreeSet<u64>),
+    Short(BTreeSet<(u64, Id)>),
     /// All of a file of this size.
     Whole(u64),
 }
@@ -98,7 +98,7 @@ impl Log {
         for (position, (Entry { id, bytes, voteless }, offset)) in
             contents.records.into_iter().enumerate()
         {
-            let is_new = offset >= seen_below && !seen.contains(&offset);
+            let is_new = offset >= seen_below && !seen.contains(&(offset, id));
             // Its fsync may have failed, after which the page cache shows bytes that the disk
             // lacks, and a further fsync succeeds without writing them.
             let is_synced = position < confirmed;
@@ -107,7 +107,7 @@ impl Log {
                 has_gap = true;
                 continue;
             }
-            seen.insert(offset);
+            seen.insert((offset, id));
             let (offset, state) = (offset as u32, State::Readable);
             let place = Place { pack, offset, bytes, voteless, is_synced, state };
             found.extend(is_new.then_some((id, place)));
@@ -165,7 +165,7 @@ impl Log {
         }
         let retry = |(pack, records): (u32, Vec<_>)| {
             if !self.is_understood(pack) && records.is_empty() {
-                return self.recover(pack);
+                return self.recover(pack).inspect_err(|error| self.folder.note_read_error(error));
             }
             let (synced, unsynced): (Vec<_>, _) =
                 records.into_iter().partition(|(_, place): &(_, Place)| place.is_synced);

@@ -88,6 +88,43 @@ fn holders_that_all_start_during_an_outage_make_nothing_absent() {
 }
 
 #[test]
+fn packs_that_are_away_are_not_given_up_beside_a_disk_that_may_be_old() {
+    simulate(async {
+        let world = World::start_with(1, &[1, 2, 3], true).await;
+        let backup = world.disk(2).snapshot();
+        world.crash(3, SimDisk::clone);
+        upload_at(&world.store(1), 0).await.unwrap();
+        world.crash(1, SimDisk::clone);
+        world.disk(1).set_outage(Some(Outage::MissingFiles));
+        world.crash(2, |_| backup);
+        world.forget_roll(2);
+        (1..=3).for_each(|id| world.boot(id));
+        world.stores().iter().for_each(|store| store.importing_when(|_| true));
+        pause_ms(60_000).await;
+        let store = world.store(3);
+        assert!(store.read_back(TRACE, RankId(1), 0, None).await.unwrap_err().is_transient());
+        world.disk(1).set_outage(None);
+        world.repaired().await;
+        let read = store.read_back(TRACE, RankId(1), 0, None).await;
+        assert_eq!(read, Ok(Some(chunk(TRACE, 1, 0, 0).bytes)));
+    });
+}
+
+#[test]
+fn a_chunk_of_no_bytes_hides_no_other_after_a_restart() {
+    simulate(async {
+        let (disk, mut upload) = (SimDisk::new(0), whole(TRACE, 3..4));
+        upload.chunks[0].bytes.clear();
+        let store = lone_store(&disk);
+        store.upload(TRACE, RANKS, upload.clone(), store.admit(100).await.unwrap()).await.unwrap();
+        let store = lone_store(&disk.restart());
+        for Chunk { rank, number, bytes } in upload.chunks {
+            assert_eq!(store.read_back(TRACE, rank, number, None).await, Ok(Some(bytes)));
+        }
+    });
+}
+
+#[test]
 fn packs_that_were_lost_and_replaced_are_missed_no_more() {
     simulate(async {
         let world = World::start_with(1, &[1, 2, 3], true).await;
@@ -209,6 +246,25 @@ fn one_more_server_gives_full_disks_room() {
         assert!((1..=3).all(|id| world.disk(id).used_bytes() < CAPACITY_BYTES * 9 / 10));
         assert_eq!(send(turn).await, Ok(()));
     });
+}
+
+#[test]
+fn a_disk_counts_as_failed_for_as_long_as_it_fails_reads_but_not_for_a_lost_file() {
+    for (outage, has_failed) in [(Outage::ReadErrors, true), (Outage::ShortFiles, false)] {
+        simulate(async {
+            let disk = SimDisk::new(0);
+            let store = lone_store(&disk);
+            upload_at(&store, 0).await.unwrap();
+            disk.set_outage(Some(outage));
+            for _ in 0..60 {
+                store.disk_failure().await;
+                pause_ms(1000).await;
+            }
+            assert_eq!(store.disk_failure().await.is_some(), has_failed);
+            disk.set_outage(None);
+            assert_eq!(store.disk_failure().await, None);
+        });
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Different bytes under one key.
 
 use ripplecast_store::disk::SimDisk;
-use ripplecast_store::{Sealing, Standing, Store, StoreError, Upload};
+use ripplecast_store::{Owner, Sealing, Standing, Store, StoreError, Upload};
 use ripplecast_trace::RankId;
 
 use crate::cases::{TRACE, isolate, upload_at};
@@ -147,6 +147,46 @@ fn a_trace_that_was_cut_takes_again_what_it_had_beyond_a_gap_and_nothing_else() 
         let other = single(chunk(TRACE, 3, 2, 1));
         assert!(matches!(again(&store, other).await, Err(StoreError::Conflict { .. })));
         assert!(matches!(again(&store, gap).await, Err(StoreError::Sealed { .. })));
+    });
+}
+
+#[test]
+fn a_cut_that_lists_no_leftovers_takes_again_what_is_stored_only_if_an_earlier_release_made_it() {
+    for owner in [TRACE, Owner::Trace(Owner::join_id(1, 7))] {
+        simulate(async {
+            let world = World::start(1, &[1, 2, 3]).await;
+            let (store, mut sent) = (world.store(1), whole(owner, 3..4));
+            world.upload(owner, RANKS, single(sent.chunks.remove(0))).await.unwrap();
+            let Ok(Sealing::Sealed(seal)) = store.seal(owner, RANKS, true).await else { panic!() };
+            // The disks are then as after such a cut with these beyond its gap.
+            sent.chunks.remove(0);
+            world.upload(owner, RANKS, sent.clone()).await.unwrap();
+            let trace = store.open_trace(&seal).await.unwrap();
+            let again = async |it| store.upload_again(&trace, it, store.admit(100).await?).await;
+            assert_eq!(again(sent).await.is_ok(), !owner.is_tagged());
+            let other = again(single(chunk(owner, 3, 2, 1))).await;
+            assert_eq!(matches!(other, Err(StoreError::Conflict { .. })), !owner.is_tagged());
+            let new = again(single(chunk(owner, 3, 3, 0))).await;
+            assert!(matches!(new, Err(StoreError::Sealed { .. })));
+        });
+    }
+}
+
+#[test]
+fn a_repeat_after_a_restart_is_taken_by_disks_that_are_too_full_for_anything_new() {
+    simulate(async {
+        let world = World::start(1, &[1, 2, 3]).await;
+        let mut large = chunk(TRACE, 2, 0, 0);
+        large.bytes = vec![0; 60_000].into();
+        world.upload(TRACE, RANKS, single(large)).await.unwrap();
+        upload_at(&world.store(1), 0).await.unwrap();
+        world.crash(3, SimDisk::clone);
+        world.boot(3);
+        world.repaired().await;
+        (1..=3).map(|id| world.disk(id)).for_each(|it| it.set_capacity(it.used_bytes() + 500));
+        let new = world.upload(TRACE, RANKS, single(chunk(TRACE, 1, 1, 0))).await;
+        assert!(matches!(new, Err(StoreError::Full { .. })), "{new:?}");
+        assert_eq!(upload_at(&world.store(1), 0).await, Ok(()));
     });
 }
 

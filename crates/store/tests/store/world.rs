@@ -137,6 +137,10 @@ impl World {
         }
     }
 
+    pub fn forget_roll(&self, id: u64) {
+        self.slots.lock().entry(id).and_modify(|slot| slot.roll = Some(SimDisk::new(0)));
+    }
+
     pub fn remove(&self, id: u64) {
         self.crash(id, SimDisk::clone);
         if let Some(slot) =

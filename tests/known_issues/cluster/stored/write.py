@@ -1,7 +1,7 @@
-"""Stores two servers' folders with a trace that 0.3.0 cut at a gap: `write.py BINARY_0.3.0`."""
+"""Stores five servers' folders in which 0.3.0 took two values for a key: `write.py BINARY`."""
 
-import struct
 import sys
+import time
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
@@ -10,16 +10,22 @@ import kit  # noqa: E402
 
 
 def write():
-    cluster = kit.Cluster(2)
-    trace = cluster.open_trace("cut")
-    items = [b"C" + struct.pack("<III", 0, number, 5) + b"chunk" for number in (0, 2)]
-    cluster.call("POST", f"/v1/uploads/{trace}/chunks", b"RCU1" + b"".join(items)).must()
-    assert cluster.call("POST", f"/v1/uploads/{trace}/seal", {"cut": True}).must()["sealed"]
+    cluster = kit.Cluster(5)
+    time.sleep(10)
+    trace = cluster.open_trace("t")
+    cluster.upload(trace, {0: b"first"}).must()
     assert cluster.healthy()
-    cluster.kill(0, 1)
-    kit.shell(
-        f"tar -cJf {HERE}/cut.tar.xz --numeric-owner --exclude=reserve* --exclude=in-use* s0 s1"
-    )
+    urls = cluster.call("GET", f"/v1/uploads/{trace}/holders/0").must()
+    away = [i for i in range(5) if f"http://{cluster.address(i)}" in urls[:2]]
+    cluster.kill(*away)
+    time.sleep(2)
+    cluster.upload(trace, {0: b"other"}).must()
+    for i in away:
+        cluster.start(i)
+    assert all(map(cluster.ready, away)) and cluster.healthy()
+    cluster.stop(*range(5))
+    flags = "--numeric-owner --exclude=reserve* --exclude=in-use*"
+    kit.shell(f"tar -cJf {HERE}/two-values.tar.xz {flags} s0 s1 s2 s3 s4")
     return True, "an archive", "that"
 
 

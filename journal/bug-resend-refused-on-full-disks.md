@@ -1,0 +1,14 @@
+# A repeated upload was refused on nearly full disks
+
+**Found by** a tester of the core (a model) that had not written the code. It came with the fix of [two-variants](bug-two-variants.md).
+
+**How it showed.** After a restart, with two disks filled past half of their reserve, an acknowledged chunk got 429 when it was sent again.
+
+**Cause.** After a change of membership a repeat saves a vote too, and votes stopped at half of the reserve, as results do.
+
+**Fix.** A write of nothing but votes may use the disk to its end. The vote cannot be left out: bytes that every holder has may still be
+what a failed upload left, and only the vote ranks them above a rival on a server that is away.
+
+**Test.** `variants::a_repeat_after_a_restart_…` in `crates/store`.
+
+**Cost.** Repeats take about 20 bytes a chunk of the last room. The catalogue's own reserve stays whole. Two disks with no free byte at all still refuse the vote.
