@@ -10,6 +10,8 @@ excess. `why` weighs only what slow ranks cost the critical path, which here was
 **Fix.** `why` is also asked about the 16 largest of those small steps. The smaller ones are dropped only if it sees a stall in
 none of the 16, and otherwise all stay. Asking about every step would be exact, at one `why` for each of thousands.
 
+That bar was [later raised to half of them](bug-stalls-that-are-none.md).
+
 **Test.** `books::a_slow_rank_that_delays_nobody_hides_no_stall`.
 
 **Cost.** Up to 16 more explanations in a run with a slow rank.

@@ -1,6 +1,6 @@
 # A long job that is rebalanced a few times has thousands of stalls
 
-It was new or worse with [the fix of epochs](bug-judged-by-epoch.md).
+**Partly open.** It was new or worse with [the fix of epochs](bug-judged-by-epoch.md).
 
 **Found by** a tester of that fix (a model) that had not written the code.
 
@@ -24,3 +24,8 @@ Of 245 random jobs whose loads are dealt out, drift or are balanced once, each j
 fault that was named before was lost.
 
 **Cost.** Speed was not measured.
+
+**Left.** Where under two thirds of the ranks move by a few percent, or the heaviest has no peer near it, a rank that a deal gave more work is called slow.
+Excusing a stretch that lasts from just one deal to the next mended 8 of them, and was not kept.
+
+**Expected failure.** `tests/known_issues/answers/rebalanced-job-stalls-by-size.py`.

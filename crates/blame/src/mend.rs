@@ -179,9 +179,9 @@ pub(crate) fn scenario(
             }
         };
         let place = (summary.plan.group_at(own.phase), summary.plan.step_of(own.phase).is_some());
-        (own.activity, own.is_tracer(), place, is_trim, size as i32)
+        ((own.activity, own.is_spread), own.is_tracer(), place, is_trim, size as i32)
     };
-    let region = |own: &Overrun| (own.activity != Activity::Away).then_some(own.region);
+    let region = |own: &Overrun| own.only().filter(|_| own.activity != Activity::Away);
     let (most, size) = (most - slow.len(), |own: &Overrun| own.excess_ns);
     let apart = |own: &Overrun, coarseness| {
         let (activity, is_tracer, place, is_trim, size) = key(own, coarseness);

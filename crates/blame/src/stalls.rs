@@ -340,12 +340,19 @@ impl Listing {
     /// which `why` therefore sees no stall.
     fn drop_outweighed(&mut self, run: &Run, books: &Books) -> Result<()> {
         let slow_ns = run.summary.always_slow(books).first().map_or(0, |own| own.excess_ns.0);
+        let lengths = &run.summary.lengths;
+        // They cost a step with more work so much more.
+        let weight_ns = |own: &Entry| {
+            let work =
+                (lengths.value_ns(own.step) - own.excess_ns) as f64 / lengths.usual_ns as f64;
+            (own.excess_ns as f64 / work.max(1.)) as i64
+        };
         let mut all = std::mem::take(&mut self.entries);
-        all.sort_by_key(|own| Reverse(own.excess_ns));
-        let clear = all.partition_point(|own| own.excess_ns >= 2 * slow_ns);
+        all.sort_by_key(|own| Reverse(weight_ns(own)));
+        let clear = all.partition_point(|own| weight_ns(own) >= 2 * slow_ns);
         // An origin must give back half of what slow ranks cost the path, and they may not be on it.
-        let small = all.partition_point(|own| 2 * own.excess_ns >= slow_ns);
-        let (mut asked, mut is_any_a_stall) = (0, false);
+        let small = all.partition_point(|own| 2 * weight_ns(own) >= slow_ns);
+        let (mut asked, mut stalls) = (0, 0);
         for (at, own) in all.into_iter().enumerate() {
             let mut is_stall =
                 || self.explain(run, &own).map(|why| why.verdict != Verdict::AlwaysSlow);
@@ -353,13 +360,14 @@ impl Listing {
                 !(clear..clear + MOST_DOUBTED).contains(&at) || is_stall()?
             } else if asked < MOST_DOUBTED {
                 let stays = is_stall()?;
-                (asked, is_any_a_stall) = (asked + 1, is_any_a_stall || stays);
+                (asked, stalls) = (asked + 1, stalls + usize::from(stays));
                 stays
             } else {
-                is_any_a_stall
+                2 * stalls >= asked
             };
             self.entries.extend(stays.then_some(own));
         }
+        self.entries.sort_by_key(|own| own.step);
         Ok(())
     }
 

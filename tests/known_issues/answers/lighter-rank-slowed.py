@@ -1,7 +1,7 @@
-"""A rank that is lighter than its peers, and is slowed to about their pace, is not named.
+"""A rank that is lighter than its peers, and alone is slowed to about their pace, is not named.
 
-Ranks 4 to 7 of 16 are 20% slower in steps 30 to 89. Rank 5 has 85% of the others' work, and in the
-control as much as they have.
+Rank 5 of 16 is 22% slower in steps 30 to 89. It has 85% of the others' work, and in the control as
+much as they have.
 """
 
 import random
@@ -14,13 +14,16 @@ def check(home, control):
 
     def work(rank, step):
         load = 0.85 if rank == 5 and not control else 1
-        pace = 1.2 if 4 <= rank < 8 and 30 <= step < 90 else 1
-        return [("work", 10 * MS * draw.gauss(1, 0.01) * load * pace)]
+        pace = 1.22 if rank == 5 and 30 <= step < 90 else 1
+        return [("work", 10 * MS * draw.gauss(1, 0.002) * load * pace)]
 
     home.table("job", lockstep(16, 100, work))
     findings = home.json("diagnose", "job")["findings"]
-    named = sorted(rank for it in findings if it["kind"] == "slow" for rank in it["ranks"])
-    return named == [4, 5, 6, 7], named == [4, 6, 7], "ranks 4 to 7 to be called slow", named
+    named = [
+        (it["ranks"], it["first_step"], it["last_step"]) for it in findings if it["kind"] == "slow"
+    ]
+    is_known = named in ([], [([5], 0, 99)])
+    return named == [([5], 30, 89)], is_known, "rank 5 to be slow in steps 30 to 89", named
 
 
 main(check)

@@ -83,7 +83,7 @@ impl Suspect {
         let is_own = |rank| loss.owners.is_empty() || loss.owners.contains(&rank);
         let overruns = loss
             .overruns()
-            .map(|own| (own.rank, own.activity, Some(own.region), own.cause, own.excess_ns));
+            .map(|own| (own.rank, own.activity, own.only(), own.cause, own.excess_ns));
         let slowdowns =
             loss.slowdowns().map(|own| (own.rank, own.activity, own.region, None, own.excess_ns));
         let own = overruns.chain(slowdowns).filter(|own| is_own(own.0));

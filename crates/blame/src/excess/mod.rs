@@ -5,6 +5,7 @@
 //! [`norms`] that all of them give. Their [`pages`] merge, and only then do [`owners`] and [`network`]
 //! say whose each entry is. Nothing here simulates.
 
+mod ahead;
 mod crowded;
 mod deals;
 mod epoch;
@@ -21,6 +22,7 @@ mod roles;
 mod screen;
 mod series;
 mod spells;
+mod spread;
 mod uneven;
 
 use std::collections::BTreeMap;
@@ -50,6 +52,8 @@ pub(crate) struct Overrun {
     pub owner: Option<RankId>,
     pub activity: Activity,
     pub region: RegionId,
+    /// Whether it lies in all regions, of which that one has most.
+    pub is_spread: bool,
     /// Its step, or the few short ones that are taken together.
     pub row: RangeInclusive<Phase>,
     /// The same, unless its rank stalled in several of those. Each then has an overrun of its own.
@@ -147,6 +151,8 @@ struct Load {
     busy_ns: f64,
     /// Whether its role's loads are dealt out anew.
     moves: bool,
+    /// Whether its quickest steps were taken for running ahead of its peers, and not for its usual ones.
+    ran_ahead: bool,
     /// The regions in which it has work that its peers lack, with its time there.
     own_work: Vec<(RegionId, f32)>,
 }
@@ -189,6 +195,7 @@ impl Overrun {
             owner,
             activity,
             region,
+            is_spread: false,
             row: phases.clone(),
             phases,
             phase,
@@ -203,8 +210,13 @@ impl Overrun {
     }
 
     pub fn amendment(&self) -> Amendment {
-        let &Self { rank, activity, region, by, .. } = self;
-        Amendment { rank, phases: self.phases.clone(), region: Some(region), activity, by }
+        let &Self { rank, activity, by, .. } = self;
+        Amendment { rank, phases: self.phases.clone(), region: self.only(), activity, by }
+    }
+
+    /// The region that it is confined to.
+    pub fn only(&self) -> Option<RegionId> {
+        (!self.is_spread).then_some(self.region)
     }
 
     pub fn is_tracer(&self) -> bool {

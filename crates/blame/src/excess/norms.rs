@@ -10,6 +10,7 @@ use ripplecast_tile::{GraphPlan, RegionId};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
+use super::ahead::are_alike;
 use super::epoch::{Epoch, Track};
 use super::peers::RoleRow;
 use super::spells::{self, Spell};
@@ -41,6 +42,10 @@ struct Bin {
 
 fn width(key: Key) -> f32 {
     if key.1 == Activity::Calls { SLOW_CALLS_SHARE / 4. } else { SLOW_SHARE / 4. }
+}
+
+fn level_of(key: Key, value: f32) -> i16 {
+    (value.ln() / width(key)).round() as i16
 }
 
 /// A rank's loads, summed over epochs.
@@ -81,6 +86,23 @@ pub(super) struct Norm {
     pieces: Vec<(Activity, RegionId, [f32; 2])>,
 }
 
+/// What is known of a rank before an epoch of it is examined.
+#[derive(Clone, Copy)]
+pub(super) struct Known<'a> {
+    /// Over 1 if it is slow throughout.
+    pub pace: f32,
+    pub norm: Option<&'a Norm>,
+    /// Whether it has less work than its peers, so that their pace is a slow one for it.
+    pub is_light: bool,
+}
+
+impl<'a> Known<'a> {
+    pub fn of(norm: Option<&'a Norm>) -> Self {
+        let is_light = norm.is_some_and(|own| own.share > 0. && own.share * (1. + SLOW_GAP) < 1.);
+        Self { pace: norm.map_or(1., |own| own.pace), norm, is_light }
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Norms {
     /// By rank.
@@ -107,11 +129,18 @@ pub(super) fn piece_levels(
     regions.into_iter().filter(|own| own.1.0.len() >= FEWEST).map(level).collect()
 }
 
+/// The middle pace of the levels that lie clearly above the `usual` one.
+fn rise(all: &[Spell], usual: f32) -> Option<f32> {
+    let raised = all.iter().filter(|own| own.level > usual * (1. + SLOW_GAP));
+    let rows: usize = raised.clone().map(|own| own.steps.len()).sum();
+    Some(spells::level_at(raised, rows.div_ceil(2))? / usual)
+}
+
 impl Survey {
     /// Adds a rank's epoch. It is in order only once it is [merged](Self::merge) into another.
     pub(super) fn add(&mut self, epoch: &Epoch, track: &Track, load: &Load) {
         let mut add = |key, level: f32, rows, logs: f32| {
-            let level = (level.ln() / width(key)).round() as i16;
+            let level = level_of(key, level);
             self.bins.push(Bin { key, level, rows, logs: (logs * PARTS) as i64 });
         };
         let has_peers = load.share > 0.;
@@ -131,6 +160,13 @@ impl Survey {
                 ((epoch.windows.start, role), load.repeats as u64, load.pieces.into());
             self.loads
                 .insert(track.rank, Loads { role, epochs: 1, repeats, pieces, errors, leasts });
+        }
+    }
+
+    /// Gives some of the ranks that were added another share of their peers' compute.
+    pub(super) fn mend_shares(&mut self, share: impl Fn(RankId) -> Option<f32>) {
+        for own in self.bins.iter_mut().filter(|own| own.key.2.is_none()) {
+            own.level = share(own.key.0).map_or(own.level, |it| level_of(own.key, it));
         }
     }
 
@@ -187,9 +223,19 @@ impl Survey {
         wanders.into_iter().map(|(role, all)| (role, least(all))).collect()
     }
 
+    /// By node: the ranks that are clearly slow in some epochs, each with its pace in those.
+    fn rises(&self, plan: &GraphPlan) -> BTreeMap<u32, Vec<(RankId, f32)>> {
+        let mut nodes = BTreeMap::<_, Vec<_>>::new();
+        for ((rank, ..), all, _) in self.series().filter(|own| own.0.2.is_none()) {
+            let own = rise(&all, spells::usual(&all, SLOW_SHARE, Some(1.)));
+            nodes.entry(plan.rank_node[rank.index()]).or_default().extend(own.map(|it| (rank, it)));
+        }
+        nodes
+    }
+
     pub fn norms(self, plan: &GraphPlan) -> Norms {
         let mut ranks = vec![Norm { pace: 1., ..Norm::default() }; plan.ranks() as usize];
-        let (leasts, mut loads) = (self.leasts(), Vec::new());
+        let (leasts, rises, mut loads) = (self.leasts(), self.rises(plan), Vec::new());
         let roles = Vec::from_iter(leasts.keys());
         for ((rank, activity, region), all, bins) in self.series() {
             let norm = &mut ranks[rank.index()];
@@ -208,7 +254,11 @@ impl Survey {
             norm.least = least.max(calm.min(SLOW_GAP));
             norm.moves = (calm > SLOW_GAP / 2.).then_some(middle);
             let reach = norm.least.max(DEVIATIONS * error);
-            let usual = spells::usual(&all, reach, Some(1.));
+            let (low, beside) =
+                (spells::usual(&all, reach, None), &rises[&plan.rank_node[rank.index()]]);
+            let is_shared = |own: f32| beside.iter().any(|it| it.0 != rank && are_alike(own, it.1));
+            let was_slowed = norm.moves.is_none() && rise(&all, low).is_some_and(is_shared);
+            let usual = if was_slowed { low } else { spells::usual(&all, reach, Some(1.)) };
             // Where epochs scatter, their mean says more than their middle one.
             let like = all.iter().filter(|it| (it.level / usual).ln().abs() <= reach / 2.);
             let [sum, rows] = like.fold([0.; 2], |[sum, rows], it| {

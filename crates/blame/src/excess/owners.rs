@@ -152,10 +152,10 @@ impl Excess {
 
     /// Heavy work that goes from rank to rank all through the run is no fault of those ranks.
     fn mark_ordinary(&mut self, plan: &GraphPlan, epoch: &Epoch) {
-        let mut regions = BTreeMap::<RegionId, Self>::new();
+        let mut regions = BTreeMap::<Option<RegionId>, Self>::new();
         for own in self.overruns.iter().filter(|own| own.activity == Activity::Compute) {
             let own = Overrun { is_ordinary: false, ..own.clone() };
-            regions.entry(own.region).or_default().overruns.push(own);
+            regions.entry(own.only()).or_default().overruns.push(own);
         }
         for own in self
             .slowdowns
@@ -163,7 +163,7 @@ impl Excess {
             .filter(|own| own.activity == Activity::Compute && !own.is_throughout)
         {
             let own = Slowdown { is_ordinary: false, ..own.clone() };
-            regions.entry(own.main_region).or_default().slowdowns.push(own);
+            regions.entry(Some(own.main_region)).or_default().slowdowns.push(own);
         }
         let bars_ns = regions.into_iter().filter_map(|(region, own)| {
             Some((region, moving_ns(plan, epoch, &own.rows(epoch, |_| true))?))
@@ -173,12 +173,12 @@ impl Excess {
             activity == Activity::Compute && bars_ns.get(&region).is_some_and(|&bar_ns| ns < bar_ns)
         };
         for own in &mut self.overruns {
-            own.is_ordinary |= is_ordinary(own.activity, own.region, own.excess_ns);
+            own.is_ordinary |= is_ordinary(own.activity, own.only(), own.excess_ns);
         }
         for own in self.slowdowns.iter_mut().filter(|own| !own.is_throughout) {
             own.is_ordinary |= is_ordinary(
                 own.activity,
-                own.main_region,
+                Some(own.main_region),
                 own.a_step_ns() * epoch.row_steps as f32,
             );
         }

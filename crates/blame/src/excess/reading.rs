@@ -9,10 +9,11 @@ use ripplecast_sim::{Activity, Shortening};
 use ripplecast_tile::ShardId;
 use ripplecast_trace::RankId;
 
+use super::ahead::Stretches;
 use super::deals::Soundings;
 use super::epoch::{Epoch, Track};
 use super::network::Traffic;
-use super::norms::{Norm, Norms, Survey};
+use super::norms::{Known, Norms, Survey};
 use super::pages::Pages;
 use super::peers::{Peers, Profile, Role};
 use super::series::Series;
@@ -23,6 +24,9 @@ use crate::{Result, Run};
 
 /// Tracks are kept from one pass over the shards to the next up to so many bytes, and else read again.
 const KEPT_BYTES: usize = 96 << 20;
+
+/// Some ranks' entries and loads.
+type Examined = BTreeMap<RankId, (Excess, Load)>;
 
 pub(crate) struct Reading<'a> {
     run: &'a Run,
@@ -83,13 +87,24 @@ impl<'a> Reading<'a> {
         let (epoch, peers) = (self.epoch, self.peers()?);
         let (mut all, mut survey) = <(Survey, Survey)>::default();
         let of_shard = |tracks: &[Track]| {
-            let (mut survey, each) = (Survey::default(), side_by_side(tracks));
-            let loads: Vec<_> =
-                each.map(|own| of_rank(epoch, own, &peers, (1., None), false).1).collect();
-            tracks.iter().zip(loads).for_each(|(track, load)| survey.add(epoch, track, &load));
-            survey
+            let (mut survey, mut found, mut ahead) = <(Survey, Excess, Vec<_>)>::default();
+            let each =
+                side_by_side(tracks).map(|own| of_rank(epoch, own, &peers, Known::of(None), false));
+            for (track, (own, load)) in tracks.iter().zip(each.collect::<Vec<_>>()) {
+                survey.add(epoch, track, &load);
+                found.slowdowns.extend(own.slowdowns);
+                ahead.extend(load.ran_ahead.then_some(load));
+            }
+            (survey, found, ahead)
         };
-        self.pass(None, of_shard)?.into_iter().for_each(|own| survey.append(own));
+        let (mut found, mut ahead) = (Excess::default(), Vec::new());
+        for own in self.pass(None, of_shard)? {
+            survey.append(own.0);
+            found.append(own.1);
+            ahead.extend(own.2);
+        }
+        let light = self.light(&peers, &found, &ahead)?;
+        survey.mend_shares(|rank| light.get(&rank).map(|own| own.1.share));
         for role in &peers.roles {
             role.usual_row(epoch).into_iter().for_each(|row| survey.add_row(role.first, row));
         }
@@ -100,24 +115,16 @@ impl<'a> Reading<'a> {
     /// Its entries. Without `norms` it is all of its group's run, and so its own norm.
     pub fn pages(&self, norms: Option<&Norms>) -> Result<Pages> {
         let (plan, epoch, peers) = (&self.run.summary.plan, self.epoch, self.peers()?);
-        let examine = |tracks: &[Track], paces: Option<&BTreeMap<RankId, f32>>| {
-            let each = side_by_side(tracks).filter_map(|track| {
-                let norm = norms.map(|all| all.of(track.rank));
-                let pace = match paces {
-                    Some(all) => *all.get(&track.rank)?,
-                    None => norm.map_or(1., |own| own.pace),
-                };
-                Some(of_rank(epoch, track, &peers, (pace, norm), true))
+        let of_shard = |tracks: &[Track]| {
+            let each = side_by_side(tracks).map(|track| {
+                let known = Known::of(norms.map(|all| all.of(track.rank)));
+                of_rank(epoch, track, &peers, known, true)
             });
             let (mut found, mut loads) = (Excess::default(), Vec::new());
             for (own, load) in each.collect::<Vec<_>>() {
                 found.append(own);
                 loads.push(load);
             }
-            (found, loads)
-        };
-        let of_shard = |tracks: &[Track]| {
-            let (found, loads) = examine(tracks, None);
             let uneven = Uneven::of(epoch, tracks.iter().zip(loads.iter().map(|own| own.role)));
             let moving = tracks.iter().zip(&loads).filter(|own| own.1.moves).map(|own| own.0);
             let soundings = Soundings::of(plan, epoch, moving);
@@ -134,12 +141,7 @@ impl<'a> Reading<'a> {
         }
         loads.sort_by_key(|own| own.rank);
         if norms.is_none() {
-            let paces = roles::slow_ranks(plan, &loads);
-            found.overruns.retain(|own| !paces.contains_key(&own.rank));
-            found.slowdowns.retain(|own| !paces.contains_key(&own.rank));
-            let slow = BTreeSet::from_iter(paces.keys().copied());
-            let again = self.pass(Some(&slow), |tracks| examine(tracks, Some(&paces)).0)?;
-            again.into_iter().for_each(|own| found.append(own));
+            self.compare_ranks(&peers, &mut found, &mut loads)?;
         }
         found.add_roles(plan, &loads);
         found.uneven_ns.extend(uneven.sums_ns().map(|(region, ns)| ((epoch.group, region), ns)));
@@ -149,6 +151,45 @@ impl<'a> Reading<'a> {
         found.divide_rows(self.run, epoch)?;
         found.add_causes(self.run)?;
         Ok(Pages::new(epoch, found, traffic, soundings))
+    }
+
+    /// Examines some ranks again, now that more is known of them.
+    fn again(&self, peers: &Peers, all: BTreeMap<RankId, Known>) -> Result<Examined> {
+        let examine = |own: &Track| {
+            Some((own.rank, of_rank(self.epoch, own, peers, *all.get(&own.rank)?, true)))
+        };
+        let each = self.pass(Some(&all.keys().copied().collect()), |tracks| {
+            side_by_side(tracks).filter_map(examine).collect::<Vec<_>>()
+        })?;
+        Ok(each.into_iter().flatten().collect())
+    }
+
+    /// The ranks that seemed to run ahead of their peers, but are light and were slowed with their nodes.
+    fn light(&self, peers: &Peers, found: &Excess, loads: &[Load]) -> Result<Examined> {
+        let stretches = Stretches::of(&self.run.summary.plan, found);
+        let ahead = loads.iter().filter(|own| own.ran_ahead && !own.moves).map(|own| own.rank);
+        let ahead = ahead.filter(|&rank| stretches.beside(rank).next().is_some());
+        let known = Known { is_light: true, ..Known::of(None) };
+        let mut light = self.again(peers, ahead.map(|rank| (rank, known)).collect())?;
+        light.retain(|_, own| stretches.bear_out(&own.0));
+        Ok(light)
+    }
+
+    /// Mends the entries of the ranks that are light, or slow throughout. `loads` are all the group's.
+    fn compare_ranks(&self, peers: &Peers, found: &mut Excess, loads: &mut [Load]) -> Result<()> {
+        let (plan, light) = (&self.run.summary.plan, self.light(peers, found, loads)?);
+        for load in loads.iter_mut() {
+            light.get(&load.rank).into_iter().for_each(|own| load.clone_from(&own.1));
+        }
+        let slow = roles::slow_ranks(plan, loads).into_iter().map(|(rank, pace)| {
+            (rank, Known { pace, norm: None, is_light: light.contains_key(&rank) })
+        });
+        let mut all = self.again(peers, slow.collect())?;
+        light.into_iter().for_each(|(rank, own)| _ = all.entry(rank).or_insert(own));
+        found.overruns.retain(|own| !all.contains_key(&own.rank));
+        found.slowdowns.retain(|own| !all.contains_key(&own.rank));
+        all.into_values().for_each(|own| found.append(own.0));
+        Ok(())
     }
 }
 
@@ -161,12 +202,12 @@ fn of_rank(
     epoch: &Epoch,
     track: &Track,
     peers: &Peers,
-    (pace, norm): (f32, Option<&Norm>),
+    known: Known,
     with_calls: bool,
 ) -> (Excess, Load) {
     let (number, alone, mut found) =
         (peers.role_of(track, epoch), Role::default(), Excess::default());
-    let role = number.map_or(&alone, |at| &peers.roles[at]);
+    let (role, Known { pace, norm, .. }) = (number.map_or(&alone, |at| &peers.roles[at]), known);
     let load = if epoch.has_rows() {
         let mut examine = |activity| {
             let is_usual = |load: &Load| match activity {
@@ -175,7 +216,7 @@ fn of_rank(
             };
             let calm = (pace == 1.).then(|| screen::calm(epoch, track, role, activity)).flatten();
             calm.filter(is_usual).unwrap_or_else(|| {
-                Series::new(epoch, track, role, activity).examine((pace, norm), &mut found)
+                Series::new(epoch, track, role, activity).examine(known, &mut found)
             })
         };
         if with_calls {

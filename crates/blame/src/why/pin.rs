@@ -43,7 +43,7 @@ impl Incident {
         for own in &self.overruns {
             let is_sum =
                 own.activity == Activity::Compute && matches!(own.by, Shortening::Scale(_));
-            if !pin(is_sum, (own.rank, own.phase, Some(own.region)), own.excess_ns)? {
+            if !pin(is_sum, (own.rank, own.phase, own.only()), own.excess_ns)? {
                 all.overruns.push(own.clone());
             }
         }
@@ -96,6 +96,7 @@ fn grown(
         owner: Some(rank),
         activity: Activity::Compute,
         region,
+        is_spread: false,
         row: phase..=phase,
         phases: phase..=phase,
         phase,

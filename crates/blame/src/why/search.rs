@@ -335,11 +335,13 @@ impl<'a> Search<'a> {
                     || own.window == piece.place.window
                         && (own.longest_ns - ns as f32).abs() < own.excess_ns / 2.
             };
-            if let Some((at, own)) = own.into_iter().find(|(_, own)| {
-                (own.activity, own.region) == (activity, piece.region)
+            let own = own.filter(|(_, own)| {
+                own.activity == activity
+                    && own.only().is_none_or(|it| it == piece.region)
                     && own.phases.contains(&piece.phase)
                     && is_here(own)
-            }) {
+            });
+            if let Some((at, own)) = own.min_by_key(|own| own.1.is_spread) {
                 // Neighbouring events may be one piece of the books.
                 let is_part = matches!(own.by, Shortening::Trim { .. })
                     && ns as f32 >= own.excess_ns

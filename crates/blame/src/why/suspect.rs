@@ -69,10 +69,8 @@ impl Incident {
 
     /// Each entry's rank, activity, region and excess.
     fn parts(&self) -> impl Iterator<Item = (RankId, Activity, Option<RegionId>, f32)> {
-        let overruns = self
-            .overruns
-            .iter()
-            .map(|own| (own.rank, own.activity, Some(own.region), own.excess_ns));
+        let overruns =
+            self.overruns.iter().map(|own| (own.rank, own.activity, own.only(), own.excess_ns));
         overruns.chain(
             self.slowdowns.iter().map(|own| (own.rank, own.activity, own.region, own.excess_ns)),
         )

@@ -1,6 +1,6 @@
 //! Recorded programs.
 
-use ripplecast_blame::answer::{OriginKind, StallsQuery};
+use ripplecast_blame::answer::{OriginKind, StallsQuery, Verdict};
 
 use crate::support::{MS, assert_near, chain, place, real};
 
@@ -35,6 +35,15 @@ fn healthy_steps_of_real_programs_have_no_origin() {
     let Some(built) = real("lammps-melt-8", None) else { return };
     for step in &built.graph.plan.main_group().steps {
         assert_eq!(built.why(step.0).origin, None, "{}", built.why(step.0).answer);
+    }
+}
+
+#[test]
+fn no_step_without_a_stall_is_listed_beside_ranks_that_are_always_slow() {
+    let Some(built) = real("lammps-melt-4-flush", None) else { return };
+    let query = StallsQuery { limit: Some(100), ..StallsQuery::default() };
+    for own in built.run.stalls(&query).unwrap().stalls {
+        assert!(![Verdict::AlwaysSlow, Verdict::Healthy].contains(&own.verdict), "{}", own.answer);
     }
 }
 

@@ -97,6 +97,33 @@ fn a_stretch_is_measured_from_its_own_ranks_load_in_other_epochs() {
 }
 
 #[test]
+fn a_light_rank_that_is_slowed_with_its_node_to_its_peers_pace_is_named() {
+    let mut wrong = Vec::new();
+    for (load, pace, slow) in [(85, 120, 4..8), (80, 130, 4..8), (85, 120, 5..6)] {
+        for [first, last] in [[96, 287], [30, 89], [200, 319], [110, 250]] {
+            let work = |rank, step| {
+                let ns = if rank == 5 { load } else { 100 } * 100 * US;
+                let is_slow = slow.contains(&rank) && (first..=last).contains(&step);
+                let ns = if is_slow { ns * pace / 100 } else { ns };
+                ("physics", ns + scatter_ns([8, rank, step], 100 * US))
+            };
+            let built = Built::windowed(&job([16, 4, 320], work, |_, _| 5 * US), Some(200));
+            // By itself, it may as well have run ahead in its other steps.
+            let expected = (slow.len() > 1)
+                .then(|| (FindingKind::Slow, slow.clone().collect(), [first, last]));
+            for epochs in [1, 2, 3, 5, 10] {
+                let run = Run::alone_in_epochs(built.local.replayer.clone(), epochs);
+                let found = faults(&run.diagnose().unwrap());
+                if found != expected.as_slice() {
+                    wrong.push((load, first, epochs, found));
+                }
+            }
+        }
+    }
+    assert_eq!(wrong, []);
+}
+
+#[test]
 fn a_slow_node_is_one_finding_and_may_be_slower_still_for_some_epochs() {
     let found = alike_in_any_epochs(|rank, _| [when(rank / 8 == 2, 2 * MS), 0]);
     assert_eq!(faults(&found), [(FindingKind::Slow, (16..24).collect(), [0, 319])]);
@@ -202,6 +229,48 @@ fn one_rebalancing_hides_no_later_fault_that_is_smaller() {
         }
     }
     assert_eq!(wrong, []);
+}
+
+/// 24 ranks go through so many regions in each of 40 steps, and lose time evenly in all of those.
+fn in_regions(regions: u32, step_ns: i64, lost_ns: impl Fn(u32, u32) -> i64) -> Built {
+    let mut trace = TraceBuilder::new(24);
+    for step in 0..40 {
+        let enter = |rank| {
+            let (own, ns) = (trace.rank(rank).step(step), step_ns + lost_ns(rank, step));
+            for at in 0..regions {
+                let ns = ns + scatter_ns([7 + at, rank, step], ns / 50);
+                own.region(&format!("part{at}")).compute(ns / i64::from(regions));
+            }
+            own.region("sum").now_ns()
+        };
+        let last_ns = (0..24).map(enter).max().unwrap();
+        (0..24).for_each(|rank| _ = trace.rank(rank).allreduce(last_ns + 5 * US));
+    }
+    Built::new(&trace.finish())
+}
+
+#[test]
+fn a_stall_is_named_and_priced_over_however_many_regions_it_is_spread() {
+    for (regions, step_ns) in [(20, 500), (50, 10), (100, 500), (190, 10), (600, 50)] {
+        for (kind, period) in [(FindingKind::Stall, 40), (FindingKind::Recurring, 4)] {
+            let lost_ns = |rank, step| when(rank == 3 && step % period == 12 % period, 300 * MS);
+            let built = in_regions(regions, step_ns * MS, lost_ns);
+            let (why, found) = (built.why(12), built.run.diagnose().unwrap());
+            assert_eq!(place(&why), Some((3, 12)), "{regions}: {}", why.answer);
+            assert_near(why.origin.unwrap().gain_ns.0, 300 * MS, 15 * MS);
+            assert_eq!(faults(&found), [(kind, vec![3], [12 % period, 12.max(40 - period)])]);
+            let cost_ns = i64::from(40 / period) * 300 * MS;
+            assert_near(found.findings[0].gain_ns.0, cost_ns, cost_ns / 20);
+            assert_near(found.lost_ns.0, cost_ns, cost_ns / 20);
+        }
+    }
+}
+
+#[test]
+fn heavy_work_that_goes_from_rank_to_rank_is_no_fault_in_many_regions_either() {
+    let built = in_regions(100, 10 * MS, |rank, step| when(rank == step % 24, 3 * MS));
+    assert_eq!(faults(&built.run.diagnose().unwrap()), []);
+    assert_eq!(built.why(12).verdict, Verdict::Imbalance);
 }
 
 const MANY: u32 = 2_048;

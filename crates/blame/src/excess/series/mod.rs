@@ -4,18 +4,20 @@
 //! usual share of that. So neither a heavy step nor a larger part of the problem is an excess. Calls
 //! go by the rank's own history alone, since one frozen rank or a slow network holds up everybody's.
 
+mod overruns;
+
 use std::ops::Range;
 
-use ripplecast_sim::{Activity, Shortening};
+use ripplecast_sim::Activity;
 use ripplecast_tile::RegionId;
 use rustc_hash::FxHashMap;
 
 use super::epoch::{Cell, Epoch, Track};
 use super::noise::Noise;
-use super::norms::Norm;
+use super::norms::{Known, Norm};
 use super::peers::Role;
 use super::spells::{self, Spell};
-use super::{Excess, Load, Overrun, Slowdown};
+use super::{Excess, Load, Slowdown};
 use crate::stats::{self, deviations, median, quantile, spread};
 use crate::thresholds::*;
 
@@ -249,11 +251,14 @@ impl<'a> Series<'a> {
         (0..self.rows.len()).filter(|&at| self.rows[at].counts).collect()
     }
 
-    /// Fits again without the rows that were slow or quick. Gives the stretches of slow ones.
-    fn refit(&mut self, norm: Option<&Norm>) -> Vec<Range<usize>> {
+    /// Fits again without the rows that were slow or quick. Gives the stretches of slow ones, and
+    /// whether the rank ran ahead of its peers, which one that `is_light` does not.
+    fn refit(&mut self, norm: Option<&Norm>, is_light: bool) -> (Vec<Range<usize>>, bool) {
         let (paces, all, [deviation, least]) = self.spells();
         let [own_ns, peers_ns] = self.shared_sums();
-        let usual = spells::usual(&all, least, (peers_ns > 0.).then(|| peers_ns / own_ns));
+        let peers = (peers_ns > 0. && !is_light).then(|| peers_ns / own_ns);
+        let usual = spells::usual(&all, least, peers);
+        let ran_ahead = usual > spells::usual(&all, least, None) * (1. + least);
         // What is quick for much of an epoch may be rare in the run.
         let kept = norm.filter(|own| own.share > 0. && peers_ns > 0.).and_then(|own| {
             let level = own.share * peers_ns / own_ns;
@@ -288,13 +293,14 @@ impl<'a> Series<'a> {
             self.expected.iter_mut().for_each(|own| own.ns *= middle);
             self.rows.iter_mut().for_each(|row| row.expected_ns *= middle);
         }
-        slow.iter().map(rows_of).collect()
+        (slow.iter().map(rows_of).collect(), ran_ahead)
     }
 
-    /// Adds what lies above the expectation. A rank that is slow throughout has a `pace` over 1.
-    pub fn examine(mut self, (pace, norm): (f32, Option<&Norm>), found: &mut Excess) -> Load {
-        let mut stretches = self.refit(norm);
-        let load = self.load(&stretches);
+    /// Adds what lies above the expectation.
+    pub fn examine(mut self, known: Known, found: &mut Excess) -> Load {
+        let Known { pace, norm, is_light } = known;
+        let (mut stretches, ran_ahead) = self.refit(norm, is_light);
+        let load = Load { ran_ahead, ..self.load(&stretches) };
         match (pace > 1., self.activity) {
             (true, Activity::Calls) => self.expect_peers_calls(),
             (true, _) => self.expect_peers_pace(pace),
@@ -520,72 +526,6 @@ impl<'a> Series<'a> {
                 is_throughout: false,
                 is_ordinary: false,
             })
-    }
-
-    fn add_overruns(&self, (row, usual_ns): (&Row, f32), is_slow: bool, found: &mut Vec<Overrun>) {
-        let (least_ns, is_step) =
-            (self.epoch.least_ns, self.epoch.step_rows().contains(&row.number));
-        // A light step scatters by a larger share than the usual one.
-        let expected_ns = row.expected_ns.max((row.expected_ns * usual_ns).sqrt());
-        let row_ns = row.ns - row.expected_ns;
-        let is_over = is_step && row_ns > least_ns.max(DEVIATIONS * self.scatter * expected_ns);
-        for at in row.cells.clone() {
-            let (cell, own) = (&self.cells[at], &self.expected[at]);
-            let (excess_ns, spike_ns) = (cell.ns - own.ns, cell.longest_ns - own.longest_ns);
-            if excess_ns.max(spike_ns) <= least_ns / 8. {
-                continue;
-            }
-            // What start-up does alone is a bottleneck, also where it lies in the first step.
-            let is_first =
-                row.number == 1 && self.epoch.phases_of(0..=0).start() == self.epoch.phases.start();
-            let is_alone =
-                own.ns <= OWN_WORK_SHARE * cell.ns && self.usual_longest_ns(cell.region) == 0.;
-            let is_plain = match is_step {
-                true => !(is_first && is_alone),
-                false => {
-                    self.activity == Activity::Compute
-                        && self.usual_longest_ns(cell.region) > own.longest_ns / SPIKE
-                        && own.ns > 0.
-                }
-            };
-            let is_beyond = |scatter: &f32| {
-                excess_ns > least_ns.max(ERRORS * scatter * own.ns * expected_ns / row.expected_ns)
-            };
-            let stands_out = cell.longest_ns > SPIKE * own.longest_ns && spike_ns > least_ns
-                || is_step && self.noise.regions.get(&cell.region).is_some_and(is_beyond);
-            if !is_plain
-                || !(is_over && excess_ns > row_ns / 64.
-                    || stands_out
-                    || is_slow && self.is_spiky(at))
-            {
-                continue;
-            }
-            let (by, excess_ns) =
-                if cell.pieces == 1 || spike_ns > 0.75 * excess_ns || self.is_spiky(at) {
-                    let [mean_ns, longest_ns] = [own.ns / cell.pieces as f32, own.longest_ns];
-                    let to_ns = if cell.pieces == 1 {
-                        mean_ns
-                    } else {
-                        (cell.longest_ns - excess_ns).min(longest_ns).max(mean_ns)
-                    };
-                    // Other pieces may have grown too, by less.
-                    let (usual_ns, room_ns) =
-                        (longest_ns.max(to_ns), cell.longest_ns - longest_ns.max(to_ns));
-                    let margin_ns =
-                        if cell.pieces == 1 { room_ns } else { usual_ns.max(room_ns / 4.) };
-                    let over_ns = usual_ns + room_ns.min(margin_ns).max(0.) / 2.;
-                    (Shortening::Trim { over_ns, to_ns }, excess_ns.max(spike_ns))
-                } else {
-                    (Shortening::Scale(own.ns / cell.ns), excess_ns)
-                };
-            found.push(Overrun::new(
-                self.epoch,
-                (self.track.rank, self.activity),
-                cell,
-                by,
-                excess_ns,
-            ));
-        }
     }
 
     /// The longest piece that a region usually has in the rank's steps. Zero if few of them have it.
