@@ -14,6 +14,10 @@ to the next address.
 **Left.** With a shared secret, the server answers for up to a second before the first call reaches it, and whenever the
 first cluster cannot call it. Addresses of drained servers are not watched.
 
+**Why the server cannot close it.** With one secret, the first job's call is byte for byte a call of the second job's own client, so a server
+answers both or refuses both. Watching drained addresses too would refuse both, and so close for 14 days any cluster that is made of
+another's drained machines. Not tried: a client could send its whole list of addresses, so that only those which name the other cluster are refused.
+
 **Test.** `histories::a_server_at_an_address_that_another_cluster_lost_...` in `crates/control`.
 
 **Cost.** The leader calls up to 64 addresses once a second. The second cluster's server takes no clients while the first

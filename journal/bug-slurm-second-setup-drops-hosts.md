@@ -10,7 +10,7 @@ that it was given.
 **Fix.** The folder lists its hosts in the file `hosts`, and a new certificate names the earlier ones too. The manual's script
 also gives each job a folder of its own.
 
-**Test.** `access::later_setups_keep_the_latest_hosts_...` in `crates/server`.
+**Test.** `access::later_setups_keep_the_latest_hosts_...` in `crates/server`. It fails if earlier hosts are left out.
 
 **Cost.** A setup no longer drops a host unless `hosts` is removed first. Beyond 32 KiB of names the oldest go, since a handshake
 has a limit. A folder of an earlier release has no list, so its first setup still needs all hosts.

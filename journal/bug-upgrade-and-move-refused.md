@@ -9,6 +9,7 @@
 **Fix.** The catalogue notes whether a member's last start was under an earlier release. Such a process cannot talk to this cluster, so a folder
 that has noted no start displaces nothing, and is let in. A peer that has not caught up goes by whether it has noted a start itself.
 
-**Test.** `restores::a_folder_that_noted_no_stop_...` in `crates/control`, for peers that have not caught up. The finder's script, with a real 0.3.0, covers the rest.
+**Test.** `restores::a_folder_that_noted_no_stop_...` in `crates/control`, for peers that have not caught up. It fails without the fix.
+The finder's script, with a real 0.3.0, covers the rest.
 
 **Cost.** One byte for each server in the catalogue.
