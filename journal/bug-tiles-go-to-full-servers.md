@@ -6,8 +6,10 @@
 
 **Cause.** Only chunks were placed by free space. Each new attempt also took the first one's servers again.
 
-**Fix.** A build passes over a server whose disk may not hold four times its share and has under a quarter of the second largest free space, while
-two machines are left. An attempt chooses afresh if a saved server has become such a one.
+**Fix.** A build takes as many of the emptiest disks as can each hold an equal share, or else those whose equal shares come to the most. An attempt
+chooses afresh if a saved server is no longer among them.
+
+**Failed attempt.** Passing over disks with under a quarter of the second largest free space [left too few](bug-two-roomy-disks-take-all-tiles.md).
 
 **Test.** `a_build_passes_over_full_disks_while_two_machines_have_room` in `crates/server`, and the finder's script on real servers.
 

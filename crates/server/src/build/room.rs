@@ -3,6 +3,7 @@
 //! A window's size follows from the trace alone. So a server with too little memory takes no
 //! windows, and a build that no server has room for is refused.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
@@ -33,16 +34,16 @@ pub(super) fn fits(member: &Member, request_bytes: u64) -> bool {
     request_bytes <= room_bytes(member.memory_bytes)
 }
 
-/// The workers that a build should use, if it takes `disk_bytes` in all. It passes over those whose
-/// disks may not hold that and are far fuller than others, as long as two machines are left.
+/// The workers that a build should use, if it takes `disk_bytes` in all: as many as can each hold an
+/// equal share, or else those whose equal shares come to the most. They lie on two machines at least.
 pub(super) fn with_disk(catalogue: &Catalogue, disk_bytes: u64) -> Vec<Arc<Member>> {
     let mut free = Vec::from_iter(catalogue.bulk_workers().map(|it| it.free_disk_bytes));
-    free.sort_unstable();
-    // One disk that is larger than all others sets no standard.
-    let roomy_bytes = free.get(free.len().saturating_sub(2));
-    let least_bytes = roomy_bytes.map_or(0, |bytes| bytes / 4);
-    let share_bytes = disk_bytes / free.len().div_ceil(4).max(1) as u64;
-    let least_bytes = least_bytes.min(share_bytes.saturating_add(MOST_RESERVED_BYTES));
+    free.sort_unstable_by_key(|&bytes| Reverse(bytes));
+    // Each is a number of servers, and the free bytes of the fullest of them.
+    let choices = (1u64..).zip(free).skip(1);
+    let fits = |&(count, bytes): &(u64, u64)| bytes >= MOST_RESERVED_BYTES + disk_bytes / count;
+    let most = choices.clone().max_by_key(|&(count, bytes)| count.saturating_mul(bytes));
+    let least_bytes = choices.filter(fits).last().or(most).map_or(0, |(_, bytes)| bytes);
     let roomy = catalogue.bulk_workers().filter(|it| it.free_disk_bytes >= least_bytes);
     match BTreeSet::from_iter(roomy.clone().map(|it| &it.machine)).len() {
         0 | 1 => catalogue.bulk_workers().cloned().collect(),
@@ -115,5 +116,6 @@ mod tests {
         assert_eq!(used(&[9, 9, 200], 20), [0, 1, 2]);
         assert_eq!(used(&[1000, 90_000, 90_000], 20), [0, 1, 2]);
         assert_eq!(used(&[1000, 90_000, 90_000], 5000), [1, 2]);
+        assert_eq!(used(&[[20; 62].as_slice(), &[100; 2]].concat(), 500).len(), 64);
     }
 }
