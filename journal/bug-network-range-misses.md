@@ -10,8 +10,23 @@ The single figure is over 10% off in 72.
 The records have other predictions that were far off, which have no test and were not measured again. On 0.2.0, a few of the judge's `--remove-stall`, `--slow-compute` and
 `--delay` missed by 24 to 100%, and those of programs that pause between polls by up to 99%. And 570 s of FD4's unexplained time were never located.
 
-**Cause.** In the two that [were looked into](prediction-range.md#what-is-left), the graph lacks an edge, in scans and reductions of sub-communicators. No rival network can add one.
+**Causes.** There are several. These come from comparing each miss's fit and calls with the judge's machine:
 
-**Tried.** Nothing since then.
+| Seeds | What differs |
+|---|---|
+| 750040, 750303, 750324 | The true eager limit is 4,096 bytes, and the fit has 32,768 or more. Such sends then lack the edge from their receive, and L or G may take up the handshake |
+| 750293, 750105 | Reductions, which have one price whoever came last, and no edges between their inner ranks. That is by reading |
+| 750427 | G is fitted 17% too low, in a job of synchronous sends |
+| 750117, 750518, 750530 | The fit is right, and the range ends under 2% short |
+| 750592 | Not found. Its eager limit is wrong too, but no message lies between the two |
+
+**Tried**, each on those 600 seeds, and not kept:
+
+| Change | Ranges that hold | Why not |
+|---|---|---|
+| None | 382 of 392 | |
+| An edge from a rank's own entry into a scan | 382 | None of the ten has a scan |
+| A probe's wait as a flight in the fit | 382 | No gain |
+| A blocking send between nodes that lasts half its flight counts as a rendezvous | 383 | An eager send that copies its data looks the same, and would get a false edge. One seed does not pay for that |
 
 **Expected failure.** `known_issues::network_range_misses`, in `crates/sim`.
