@@ -120,3 +120,21 @@ fn a_trace_with_other_steps_shares_its_chunks_and_outlives_the_first() {
     site.json("delete c");
     eventually("the chunks are freed", || stored_bytes(&site) < full_bytes / 2);
 }
+
+#[test]
+fn steps_that_a_late_start_up_shortens_are_pointed_out() {
+    let site = Site::embedded();
+    let table = "rank,step,op,start_ns,end_ns,peer\n\
+        0,,compute,0,100000,\n0,1,compute,100000,110000,\n0,1,send,110000,110100,1\n\
+        1,,compute,0,100000,\n1,1,recv,100000,111000,0\n";
+    std::fs::write(site.path("late.csv"), table).unwrap();
+    site.json("import late.csv --name late");
+    for (flags, is_noted) in [
+        ("--slow-compute rank=1,by=5%", true),
+        ("--slow-compute rank=0,by=5%", false),
+        ("--shorten rank=0,step=1,by=50%", false),
+    ] {
+        let text = site.text(&format!("run late {flags}"));
+        assert_eq!(text.contains("less time, but the run does not"), is_noted, "{text}");
+    }
+}

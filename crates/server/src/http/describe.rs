@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use ripplecast_api::{
-    ApiError, Comparison, Progress, RunId, RunInfo, RunState, Spread, TraceInfo, TraceState,
+    ApiError, Comparison, Progress, RunId, RunInfo, RunState, RunSummary, Spread, TraceInfo,
+    TraceState, VariantSummary,
 };
 use ripplecast_control::{Catalogue, JobId, Run, Trace};
 
@@ -14,6 +15,10 @@ use crate::{Server, build, upgrade};
 /// Each selector is checked when a run is submitted, but whether they meet shows only in its result.
 const NOTHING_CHANGED: &str = "No event changed. Check that the selectors of each flag match \
     something together, such as a region that those ranks enter and that has that kind of work.";
+
+const STEPS_SHORTER_ALONE: &str = "The steps take less time, but the run does not. Steps are timed \
+    from when the last rank leaves start-up, so what the others do while one is late there is in no \
+    step. Go by the total, or select the steps alone, as with `step=1..`.";
 
 /// How many other traces the error for an unknown name lists.
 const NAMES_LISTED: usize = 8;
@@ -80,6 +85,12 @@ pub(super) async fn run(
     Ok(runs(server, catalogue, [catalogue.run(id)?]).await.remove(0))
 }
 
+/// Whether the mean step falls by over 1%, and the total does not fall.
+fn shortens_steps_alone(before: &RunSummary, after: &VariantSummary) -> bool {
+    let mean_ns = before.step_times.mean_ns.0;
+    after.step_times.mean_ns.0 < mean_ns - mean_ns / 100 && after.total_ns >= before.total_ns
+}
+
 pub(super) async fn runs<'a>(
     server: &Server,
     catalogue: &'a Catalogue,
@@ -110,6 +121,11 @@ pub(super) async fn runs<'a>(
             && !scenario.is_as_recorded()
         {
             after.notes.push(NOTHING_CHANGED.to_owned());
+        }
+        if let (Some((_, before)), Some(after)) = (&recorded, &mut summary)
+            && after.variants.iter().any(|variant| shortens_steps_alone(before, variant))
+        {
+            after.notes.push(STEPS_SHORTER_ALONE.to_owned());
         }
         RunInfo {
             run: run.id,
