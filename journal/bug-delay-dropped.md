@@ -11,6 +11,8 @@ the rank had blocks only outside the selected regions.
 none of its blocks, but a block of another step. So output in every tenth step, in a region of its own, needs no list. Ranks that are alike share one list
 in the plan. Looking ahead in the tile instead would have made the result depend on where windows end.
 
+The lists hold for one name or path, so `--delay` refuses a list in `only`.
+
 **Tests.** `composition::a_delay_goes_into_a_gap_on_a_rank_or_in_a_step_that_has_no_compute_block` and
 `composition::a_delay_goes_before_a_call_in_a_step_whose_blocks_all_lie_in_other_regions`, in `crates/sim`.
 

@@ -7,13 +7,16 @@
 **Cause.** Such a clock breaks no causality. It was noticed only by a receive that waited longer than the others without a longer flight, and a centre
 that waits equally long in every step has none.
 
-**Fix.** A clock is also wrong if most receives of a pair last over 1 ms, and begin over 1 ms after the sender was done with the message. No library takes
-that long over a message that has arrived. Both bounds grow by 100 ns a byte. The sender must be done, since a transfer may wait for its next call.
+**Fix.** A clock is also wrong if most receives of a pair last over 1 ms, and begin over 1 ms after the sender has posted its next message. No library takes
+that long over a message that has arrived. Both bounds grow by 100 ns a byte, and the size must be known.
+The first form of the rule went by the end of the send. A tester of the fix (a model) showed that it moved a right clock where a buffered send moves only in the sender's next call.
+So a centre that waits equally long keeps a clock that is less than a step ahead.
 
 **Left.** A receiver that never waits gives the same rows with a clock that is 1 s ahead as with a start that is 1 s late, so no rule can be right for both.
 Its times are kept, and `clocks_unchecked` gives both readings and the size of the doubt.
 
-**Tests.** `clocks::a_centre_that_always_waits_as_long_for_messages_of_long_before_is_ahead` and `clocks::a_centre_that_starts_late_and_never_waits_may_be_ahead`.
+**Tests.** `clocks::a_centre_that_always_waits_as_long_for_messages_of_long_before_is_ahead`, `clocks::a_centre_that_starts_late_and_never_waits_may_be_ahead` and
+`clocks::receives_that_wait_for_the_senders_next_call_or_copy_an_unknown_size_keep_their_clock`.
 
 **Cost.** A warning on a right trace with no collective, in which a receiver starts over 0.5 ms late and never waits.
 

@@ -1,4 +1,4 @@
-# A trace that was cut off with nothing open passed as whole
+# A trace that was cut off with nothing open passed as whole (partly open)
 
 **Found by** the project's own records.
 
@@ -11,7 +11,7 @@
 | Finding | Sign |
 |---|---|
 | `stops_early` | A rank ends within a step, and as long before the others as the steps that it lacks would take |
-| `last_step_is_short` | Nothing follows the last marked step on any rank, and on each it has fewer calls than any step before |
+| `last_step_is_short` | Nothing follows the last marked step on any rank, and on each it has fewer calls than each of three or more steps before. If those differ, it has under half |
 | `stops_before_sending` | A partner posts one more receive a turn after the rank's last send, and outlives it. A record that was lost earlier leaves the last receive its send |
 
 None is refused or trimmed unasked, and no more is possible: the same rows are the whole trace of a job whose rank had no more to do, whose last step is
@@ -20,4 +20,9 @@ shorter, or whose tracer lost its last record. A trace that all ranks end at a s
 **Tests.** In `matching`, each with a control: `a_rank_that_stops_early_with_nothing_open_is_not_taken_for_whole`,
 `a_step_in_which_all_ranks_stop_with_nothing_open_is_not_taken_for_whole` and `an_unmarked_rank_that_stops_before_its_last_send_is_told_from_one_that_lost_a_record`.
 
-**Cost.** A whole table whose last step is shorter on every rank, with no row after it, gets a warning. None of 13 real traces gets a new one.
+**Left.** If steps make unlike numbers of calls, a cut in the second half of the last looks like a short step. Without that margin, a tester of the fix (a model) got the warning on whole
+excerpts of MITgcm and LAMMPS. `the_shortest_of_some_unlike_steps_may_come_last` guards against that.
+
+**Cost.** A whole table whose last step is that short on every rank, with no row after it, gets a warning. None of 13 real traces gets a new one.
+
+**Expected failure.** `tests/known_issues/cluster/quiet-cut.py`.

@@ -7,15 +7,14 @@
 **Cause.** A table has no entries into regions, so only a row outside the region ended a visit. A gap may as well lie within one.
 
 **Fix.** If that leaves one visit, with gaps or several of the table's own steps in it, the import is refused with the ways that work.
-If it leaves more, those show with which rows a visit begins and ends. Gaps then divide visits too, if they lie only between such an end and such a
-beginning, the region has compute rows, and all ranks come to as many visits. Dividing at each change of `step` was rejected: a region may be
-chosen just to join steps.
+If it leaves more, the report counts the table's steps that were joined, or else the gaps after which a visit's first row comes again.
 
-**Left.** Where visits have other gaps too, or both rows lie in one region within the step's, a loop in one visit gives just the same rows as two visits.
-Refusing those tables would refuse every such loop. They keep the fewer steps, and the report counts the gaps or the table's steps that were joined.
+**Tried.** Dividing at each change of `step` was rejected: a region may be chosen just to join steps. Dividing at those gaps, where rows cover the rest of a visit, gave the
+12 steps. It was undone when a tester of the fix (a model) showed 36 steps for 12 visits of three stages with an untimed update between them. Six visits of two stages
+are row for row twelve visits of one, so no rule is right for both, and refusing them would refuse sound tables.
 
-**Tests.** `table::visits_that_only_gaps_divide_are_not_taken_for_one_step` and `table::gaps_divide_visits_where_rows_cover_the_rest_of_them`.
+**Tests.** `table::visits_that_only_gaps_divide_are_not_taken_for_one_step` and `table::gaps_after_which_a_visit_begins_again_are_counted_and_divide_nothing`.
 
 **Cost.** A table of truly one visit with gaps must be imported without the flag.
 
-**Expected failure.** `tests/known_issues/cluster/step-region-merges-visits.py`. Its visits have gaps within them too.
+**Expected failure.** `tests/known_issues/cluster/step-region-merges-visits.py`. Rows divide half of its visits, and 12 become 6 steps.

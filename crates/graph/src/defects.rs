@@ -13,7 +13,7 @@ use crate::{BuildError, Input, Survey};
 
 const NAMED_RANKS: usize = 6;
 /// Fewer steps do not show how many calls a step has.
-const USUAL_AFTER_STEPS: usize = 3;
+const USUAL_AFTER_STEPS: usize = 4;
 
 pub(crate) struct Defect {
     /// The last step that every rank finished, if anything must be left out.
@@ -135,13 +135,16 @@ fn stop_before_sending(
     BTreeSet::from_iter(ranks).into_iter().map(|rank| &survey.ranks[rank as usize]).collect()
 }
 
-/// Whether nothing follows the last step on any rank, and that has fewer calls than all before it.
+/// Whether nothing follows the last step on any rank, and that has fewer calls than all before it:
+/// under half as many, unless those are all alike.
 fn all_stop_within_a_step(survey: &Survey) -> bool {
     let steps: usize = survey.steps.iter().map(|run| run.len()).sum();
     let stepping = || survey.ranks.iter().filter(|rank| rank.last_step.is_some());
-    steps >= USUAL_AFTER_STEPS
-        && stepping()
-            .all(|rank| !rank.left_last_step && Some(rank.last_step_calls) < rank.fewest_step_calls)
+    let is_short = |rank: &RankSurvey| {
+        let margin = if rank.fewest_step_calls == rank.most_step_calls { 1 } else { 2 };
+        Some(margin * rank.last_step_calls) < rank.fewest_step_calls
+    };
+    steps >= USUAL_AFTER_STEPS && stepping().all(|rank| !rank.left_last_step && is_short(rank))
 }
 
 /// `survey` lists its channels if any is uneven. Steps that were `found` are whole by their nature,

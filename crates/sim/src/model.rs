@@ -22,7 +22,7 @@ use crate::rerun::Probe;
 use crate::scenario::changes::{Change, Changes, Times};
 use crate::scenario::limits;
 use crate::scenario::select::Selection;
-use crate::scenario::{Costs, NoiseClock, Scenario, ScenarioError};
+use crate::scenario::{Costs, NoiseClock, Scenario, ScenarioError, refuse};
 use crate::vector::{InstructionSet, Lanes, Narrow, Single};
 
 /// The most variants that share one pass over the graph.
@@ -249,6 +249,10 @@ impl Model {
         let (mut patterns, mut restarts) = (Vec::new(), Vec::new());
         for (selector, change, times) in &changes.rules {
             let selection = selector.select(&plan)?;
+            // The plan says where a rank has blocks only for one name or path.
+            if matches!(change, Change::Delay { .. }) && selector.lists_paths(&plan) {
+                return refuse("--delay takes one path in `only`; give a --delay for each");
+            }
             let has_compute = (0..)
                 .zip(&plan.regions)
                 .any(|(id, region)| region.has_compute && selection.has_region(RegionId(id)));

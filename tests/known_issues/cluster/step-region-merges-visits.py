@@ -1,7 +1,6 @@
 """Of 12 visits to a table's step region, every second follows the one before after a mere gap.
 
-Each has a gap within it too, so `--step-region` joins those. The control has a row outside the
-region before each visit.
+`--step-region` joins those. The control has a row outside the region before each visit.
 """
 
 import kit
@@ -14,7 +13,7 @@ def check():
             now = visit * 1_000_000
             if kit.CONTROL or visit % 2 == 0:
                 rows.append([rank, "", "compute", "output", now, now + 50_000])
-            rows.append([rank, "", "compute", "step/work", now + 50_000, now + 890_000])
+            rows.append([rank, "", "compute", "step/work", now + 50_000, now + 900_000])
             rows.append([rank, "", "allreduce", "step/sum", now + 900_000, now + 1_000_000])
     got = kit.cli(f"import {kit.table('t.csv', rows)} --name t --step-region step")
     if got.status != 200:

@@ -17,7 +17,7 @@ use super::probes::Probes;
 use super::row::Row;
 use super::sizes::Sizes;
 use super::spill::BINS;
-use super::visits::{self, Place, Visits};
+use super::visits::Visits;
 use super::{Fault, Table};
 use crate::import::{Job, MISSING_RANKS, RANKS_CUT_OFF, TRY_PARTIAL, ranks_have, refuse};
 use crate::{ImportError, Imported};
@@ -62,8 +62,8 @@ struct Context<'a> {
     table: &'a Table<'a>,
     job: &'a Job<'a>,
     names: &'a [String],
-    /// With `--step-region`, where each name lies.
-    places: Option<Vec<Place<'a>>>,
+    /// With `--step-region`, whether each name is a path through it.
+    in_step_region: Option<Vec<bool>>,
 }
 
 impl Checker {
@@ -83,8 +83,8 @@ impl Checker {
             }
             self.node = row.node;
         }
-        match &context.places {
-            Some(places) => self.visits.push(row, places),
+        match &context.in_step_region {
+            Some(inside) => self.visits.push(row, inside[row.region as usize]),
             None => self.check_step(row)?,
         }
         let is_open = |request| self.open.contains_key(&request) || self.probes.is_open(request);
@@ -229,16 +229,16 @@ impl Context<'_> {
         Ok(excerpt::plan(scans?.into_iter().flatten().collect(), ends))
     }
 
-    fn writer(&self, rank: RankId, whole: Option<&Checker>, gaps_divide: bool) -> RankWriter {
+    fn writer(&self, rank: RankId, whole: Option<&Checker>) -> RankWriter {
         let host = whole.map_or("", |whole| &self.names[whole.node as usize]);
         let mut writer = RankWriter::new(rank, if host.is_empty() { "0" } else { host });
         let counters = [
             (MISSING_RANKS, u64::from(whole.is_none())),
             ("ranks with no node, put on node 0", u64::from(whole.is_some() && host.is_empty())),
             ("defect: waits for requests that no row starts", whole.map_or(0, |w| w.unopened)),
-            match whole.map(|whole| &whole.visits).filter(|_| !gaps_divide) {
+            match whole.map(|whole| &whole.visits) {
                 Some(visits) if visits.has_own_steps => (JOINED_STEPS, visits.hidden),
-                visits => (JOINED_VISITS, visits.map_or(0, |visits| visits.seams.into())),
+                visits => (JOINED_VISITS, visits.map_or(0, |visits| visits.seams)),
             },
             (WRONG_UNIT, if rank.0 == 0 { self.table.lengths.doubtful() } else { 0 }),
             (RANKS_CUT_OFF, u64::from(rank.0 == 0 && self.table.cut_off)),
@@ -253,9 +253,11 @@ impl Context<'_> {
 
 pub(super) fn convert(table: &Table<'_>, job: &Job<'_>) -> Result<Imported, ImportError> {
     let (names, options) = (table.names.all(), job.options);
-    let places = (options.step_region.as_ref())
-        .map(|wanted| names.iter().map(|path| Place::of(path, wanted)).collect());
-    let context = Context { table, job, names: &names, places };
+    let in_step_region = options.step_region.as_ref().map(|wanted| {
+        let wanted = format!("/{wanted}/");
+        names.iter().map(|path| format!("/{path}/").contains(&wanted)).collect()
+    });
+    let context = Context { table, job, names: &names, in_step_region };
     let check = |bin| context.check_bin(bin, |_| true, |_, _, _| Ok(()));
     let mut wholes = BTreeMap::new();
     for checkers in (0..BINS).into_par_iter().with_max_len(1).map(check).collect::<Vec<_>>() {
@@ -302,11 +304,10 @@ pub(super) fn convert(table: &Table<'_>, job: &Job<'_>) -> Result<Imported, Impo
         );
     }
     let lowest = wholes.values().filter_map(|whole| Some(whole.steps?.0.0)).min().unwrap_or(0);
-    let gaps_divide = visits::gaps_divide(wholes.values().map(|whole| &whole.visits));
     let step = |row: &Row, so_far: &Checker, whole: &Checker| {
-        let [visits, all] = [so_far, whole].map(|it| it.visits.total(gaps_divide));
+        let [visits, all] = [so_far, whole].map(|it| it.visits.count);
         let is_inside = so_far.visits.is_inside;
-        match context.places {
+        match context.in_step_region {
             None if row.step == Step::NONE => Step::NONE,
             None => Step(row.step.0 - lowest + options.first_step.unwrap_or(lowest)),
             Some(_) if !is_inside && [0, all].contains(&visits) => Step::NONE,
@@ -328,7 +329,7 @@ pub(super) fn convert(table: &Table<'_>, job: &Job<'_>) -> Result<Imported, Impo
         let open = |rank: RankId| {
             let whole = wholes.get(&rank);
             let regions = FxHashMap::<u32, RegionKey>::default();
-            let mut writer = context.writer(rank, whole, gaps_divide);
+            let mut writer = context.writer(rank, whole);
             if rank.0 == 0 && doubts > 0 {
                 writer.count(MAY_CONTINUE, doubts);
             }

@@ -420,30 +420,21 @@ fn a_comment_may_name_columns() {
     assert_always_refused(&format!("{CLEAN}# {header}\n"), &["line 14", "same header"]);
 }
 
-/// Twelve visits to `step`, each of two rows in these regions. A row divides every second from the
-/// one before, and a gap the others. Gives the number of steps, and of doubtful gaps.
-fn visits_with_gaps([work, sum]: [&str; 2], inner_gap_ns: i64) -> (usize, u64) {
+/// Six visits of two stages give the same rows as twelve of one.
+#[test]
+fn gaps_after_which_a_visit_begins_again_are_counted_and_divide_nothing() {
     let mut text = "rank,op,region,start_ns,end_ns\n".to_owned();
-    for (rank, visit) in (0..2).flat_map(|rank| (0..12).map(move |visit| (rank, visit))) {
-        let at = visit * 1000;
-        if visit % 2 == 0 {
-            writeln!(text, "{rank},compute,output,{at},{}", at + 50).unwrap();
+    for at in (0..12_000).step_by(1000) {
+        if at % 2000 == 0 {
+            writeln!(text, "0,compute,output,{at},{}", at + 50).unwrap();
         }
-        writeln!(text, "{rank},compute,{work},{},{}", at + 50, at + 900 - inner_gap_ns).unwrap();
-        writeln!(text, "{rank},barrier,{sum},{},{}", at + 900, at + 1000).unwrap();
+        writeln!(text, "0,compute,step/work,{},{}", at + 50, at + 900).unwrap();
+        writeln!(text, "0,barrier,step/sum,{},{}", at + 900, at + 1000).unwrap();
     }
     let trace = table_with(text, &steps_at("step")).unwrap();
     let steps = BTreeSet::from_iter(trace.all().flat_map(|(_, body)| body.step));
-    let doubts = trace.counters().into_iter().filter(|(name, _)| name.contains("begins again"));
-    (steps.len() - 1, doubts.map(|(_, count)| count).sum())
-}
-
-#[test]
-fn gaps_divide_visits_where_rows_cover_the_rest_of_them() {
-    assert_eq!(visits_with_gaps(["step/work", "step/sum"], 0), (12, 0));
-    assert_eq!(visits_with_gaps(["main/step", "main/step"], 0), (12, 0));
-    assert_eq!(visits_with_gaps(["step/work", "step/sum"], 10), (6, 12));
-    assert_eq!(visits_with_gaps(["step/solve/work", "step/solve/sum"], 0), (6, 12));
+    let doubts = trace.counters().into_iter().find(|(name, _)| name.contains("begins again"));
+    assert_eq!((steps.len() - 1, doubts.map(|(_, count)| count)), (6, Some(6)));
 }
 
 /// Steps 1 to 4, in which rank 1's receives end 98 us before rank 0's sends, and any replies come

@@ -29,7 +29,7 @@ pub(super) struct Message {
     /// The length of the receiving call, and whether it closed nothing else.
     call_ns: i64,
     alone: bool,
-    /// When the sender was done with it.
+    /// When the call that closed its send ended.
     released_ns: i64,
 }
 
@@ -188,14 +188,18 @@ impl<'a> Evidence<'a> {
                     && waited_ns > BLOCKED_NS
                     && it.flight_ns(lines) - flight_ns < waited_ns / 4
             };
-            // Nor is it held up in most receives, long after their sender was done with them.
-            let is_held = |it: &&Message| {
+            // Nor is it held up in most receives of a known size, long after their sender has been
+            // in MPI again, for a later message.
+            let is_held = |two: &&[Message]| {
+                let (it, later) = (&two[0], &two[1]);
                 let began_ns = at(lines, it.to, it.received_ns) - it.call_ns;
                 it.awaited
+                    && it.bytes > 0
                     && it.is_too_long(it.call_ns)
                     && it.is_too_long(began_ns - at(lines, it.from, it.released_ns))
+                    && it.is_too_long(began_ns - at(lines, it.from, later.sent_ns))
             };
-            pair.iter().any(was_due) || 2 * pair.iter().filter(is_held).count() > pair.len()
+            pair.iter().any(was_due) || 2 * pair.windows(2).filter(is_held).count() > pair.len()
         };
         self.slow_pairs(lines).any(is_implausible)
     }

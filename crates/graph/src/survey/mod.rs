@@ -63,9 +63,10 @@ pub(crate) struct RankSurvey {
     pub last_step: Option<Step>,
     /// Whether anything follows the last step.
     pub left_last_step: bool,
-    /// Its calls in its last step, and the fewest in any earlier one.
+    /// Its calls in its last step, and the fewest and the most in any earlier one.
     pub last_step_calls: u64,
     pub fewest_step_calls: Option<u64>,
+    pub most_step_calls: Option<u64>,
     /// Whether its writer said that it is cut off.
     pub cut_off: bool,
     pub nameless: Nameless,

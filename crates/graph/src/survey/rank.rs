@@ -220,6 +220,7 @@ impl<'a> Surveyor<'a> {
             let before = self.rank.last_step.replace(step).map(|_| calls);
             self.rank.fewest_step_calls =
                 self.rank.fewest_step_calls.into_iter().chain(before).min();
+            self.rank.most_step_calls = self.rank.most_step_calls.max(before);
             match self.found.steps.last_mut() {
                 Some(run) if run.end == step.0 => run.end += 1,
                 _ => self.found.steps.push(step.0..step.0 + 1),

@@ -246,9 +246,9 @@ fn star(work_ns: i64) -> MemoryTrace {
     let mut trace = TraceBuilder::new(5).ranks_per_node(1);
     for step in 0..40 {
         let sent_ns = i64::from(step + 1) * 10_000_000;
-        trace.rank(0).step(step).compute(work_ns);
+        trace.rank(0).step(step).bytes(8).compute(work_ns);
         for peer in 1..5 {
-            trace.rank(peer).step(step).compute_until(sent_ns).send(0, sent_ns + 500);
+            trace.rank(peer).step(step).bytes(8).compute_until(sent_ns).send(0, sent_ns + 500);
             let end_ns = trace.rank(0).now_ns().max(sent_ns + 1500) + 500;
             trace.rank(0).recv(peer, end_ns);
         }
@@ -276,4 +276,18 @@ fn a_centre_that_starts_late_and_never_waits_may_be_ahead() {
     let unchecked = |trace| build(trace, None).report.count("clocks_unchecked");
     let [unsampled, sampled] = [false, true].map(|it| skewed(&truth, it, centre_ahead));
     assert_eq!([&truth, &unsampled, &sampled].map(unchecked), [0, 1, 0]);
+}
+
+#[test]
+fn receives_that_wait_for_the_senders_next_call_or_copy_an_unknown_size_keep_their_clock() {
+    for (bytes, lag_ns, took_ns) in [(8, 20_000_000, 30_000_500), (0, 120_000_000, 3_000_000)] {
+        let mut trace = TraceBuilder::new(2);
+        for step in 0..20 {
+            let at = i64::from(step) * 50_000_000;
+            trace.rank(0).step(step).bytes(bytes).compute_until(at).send(1, at + 1000);
+            let own = trace.rank(1).step(step).bytes(bytes);
+            own.compute_until(at + lag_ns).recv(0, at + lag_ns + took_ns);
+        }
+        assert_eq!(build(&trace.finish(), None).report.count("clock_repaired"), 0, "{bytes}");
+    }
 }

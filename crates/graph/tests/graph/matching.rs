@@ -449,3 +449,15 @@ fn an_unmarked_rank_that_stops_before_its_last_send_is_told_from_one_that_lost_a
         assert_eq!(build(&trace.finish(), None).report.count("stops_before_sending"), stopped);
     }
 }
+
+#[test]
+fn the_shortest_of_some_unlike_steps_may_come_last() {
+    let mut trace = TraceBuilder::new(2);
+    for (step, sums) in (0..).zip([9, 11, 10, 9, 8]) {
+        for (rank, _) in (0..2).flat_map(|rank| (0..sums).map(move |sum| (rank, sum))) {
+            let end_ns = trace.rank(rank).now_ns() + 2000;
+            trace.rank(rank).step(step).compute(1000).allreduce(end_ns);
+        }
+    }
+    assert_eq!(build(&trace.finish(), None).report.count("last_step_is_short"), 0);
+}

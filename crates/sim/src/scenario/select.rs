@@ -44,6 +44,14 @@ impl Selector {
         })
     }
 
+    /// Whether its `only` is a list of paths.
+    pub fn lists_paths(&self, plan: &GraphPlan) -> bool {
+        let is_path = |text: &str| {
+            plan.regions.iter().any(|region| region.path == text || region.path.trim() == text)
+        };
+        self.only.as_ref().is_some_and(|text| !is_path(text) && read_values(text).len() > 1)
+    }
+
     pub fn select(&self, plan: &GraphPlan) -> Result<Selection, ScenarioError> {
         let mut ranks = self.ranks.as_ref().map(|ranges| select_ranks(ranges, plan)).transpose()?;
         if let Some(text) = &self.nodes {

@@ -57,6 +57,17 @@ fn mistakes_are_named() {
 }
 
 #[test]
+fn a_delay_takes_no_list_of_paths() {
+    let plan = graph(&generated(Pattern::Ocean)).plan;
+    let paths = Vec::from_iter(plan.regions.iter().map(|it| &it.path).filter(|it| !it.is_empty()));
+    let model =
+        |only: &str| Model::new(plan.clone(), &scenario(&format!("--delay only={only},for=1ms")));
+    assert!(model(paths[0]).is_ok());
+    let error = model(&format!("{},{}", paths[0], paths[1])).unwrap_err().to_string();
+    assert!(error.contains("a --delay for each"), "{error}");
+}
+
+#[test]
 fn a_slow_down_that_would_overflow_the_clock_is_refused() {
     let mut plan = (*graph(&generated(Pattern::Ocean)).plan).clone();
     plan.windows.last_mut().unwrap().end.0 = 40_000_000_000_000_000;
