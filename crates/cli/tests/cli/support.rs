@@ -43,6 +43,8 @@ impl Site {
         let mut command = Command::new(env!("CARGO_BIN_EXE_ripplecast"));
         command.args(line.split_whitespace()).current_dir(self.dir.path()).stdin(Stdio::null());
         command.env("RIPPLECAST_HOME", self.path("home")).env_remove("RIPPLECAST_CA");
+        // Open MPI's launchers race to make and remove a folder that they share.
+        command.env("OMPI_MCA_orte_tmpdir_base", self.dir.path());
         let setting = |key: &str| self.cluster.as_ref().map_or("", |it| it[key].as_str().unwrap());
         command.env("RIPPLECAST_URL", setting("url")).env("RIPPLECAST_TOKEN", setting("token"));
         command

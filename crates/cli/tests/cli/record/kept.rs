@@ -87,7 +87,8 @@ fn jobs_of_one_size_that_start_together_are_each_kept() {
         script(&site, "rank", &format!("{all}; ./steps $1"));
         // Open MPI's launchers race to make a folder that they share.
         let job = |steps| {
-            let launcher = format!("TMPDIR=$PWD/{steps} {} {options}", launcher(mpi, 2));
+            let launcher =
+                format!("OMPI_MCA_orte_tmpdir_base=$PWD/{steps} {} {options}", launcher(mpi, 2));
             format!("mkdir {steps}; {launcher} ./rank {steps}")
         };
         script(&site, "job", &format!("{} & {}; wait", job(10), job(11)));
