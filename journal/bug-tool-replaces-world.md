@@ -9,11 +9,15 @@ communicator for `MPI_COMM_WORLD`. The job itself is unharmed.
 
 **Failed attempt.** Recording below every tool handled this, and made a profiler's report a stall, which is the commoner case.
 
-**Fix.** When a tool passes a call on the world on with another communicator, the library notes that one's members. It is the program's
-world if it has the rank and size that the tool tells the program, which rules out a tool's own communicators for staged collectives. A rank that
-reaches `PMPI_Finalize` within `MPI_Init` gets a whole recording with no calls.
+**Fix.** When a tool passes a call on the world on with another communicator, the library asks the tool for the program's rank and size, and sees which
+communicator it asks MPI about. That one's members are the program's world. For a tool that answers by heart, it is the first that is passed on with that rank and size.
+A rank that reaches `PMPI_Finalize` within `MPI_Init` gets a whole recording with no calls, at the job's start.
+
+**The first fix had two bugs,** found by a tester (a model) that had not written it. It went by rank and size alone, so a rank that kept its place in a tool's
+reordered communicator for barriers took that for the world, and 20 of 24 messages were unmatched. And the tool's own rank was recorded at the job's end,
+so no prediction could end sooner.
 
 **Tests.** `record::tools` in `crates/cli`.
 
 **Cost.** A tool that wraps `MPI_Comm_rank` or `MPI_Comm_size`, and uses another communicator within a call on the world, sees one more call of each.
-Every call has a few more loads and stores, which were not measured.
+`PMPI_Comm_rank` and `PMPI_Comm_size` pass through a stub, and every call has a few more loads and stores, which were not measured.

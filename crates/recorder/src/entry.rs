@@ -204,6 +204,10 @@ unsafe extern "C-unwind" fn dispatch(entry: &'static Entry, arguments: Arguments
     // SAFETY: a `Thread` has no destructor, so it lasts as long as this thread. `inside` keeps a
     // second borrow of its scratch away. The arguments are the caller's, and valid if MPI's are.
     unsafe {
+        if matches!(entry.family, Family::Place) {
+            world::is_asked_about(arguments[0]);
+            return entry.call(&arguments);
+        }
         let caller = arguments.caller();
         let thread = &*THREAD.with(std::ptr::from_ref);
         if matches!(entry.family, Family::Init)
@@ -264,8 +268,12 @@ unsafe fn within(outer: (&Entry, Arguments), entry: &Entry, arguments: Arguments
         if entry.binding == Binding::Fortran {
             return entry.call(&arguments);
         }
-        if let (Family::Init, Family::Finalize) = (outer.0.family, entry.family) {
-            return session::finalize_within_init(entry, &arguments);
+        match (outer.0.family, entry.family) {
+            (Family::Init, Family::Init) => return session::init_within_init(entry, &arguments),
+            (Family::Init, Family::Finalize) => {
+                return session::finalize_within_init(entry, &arguments);
+            }
+            _ => {}
         }
         if let Some(mpi) = session::recording().filter(|mpi| mpi.tools_place.is_some())
             && !stubs::is_other_mpi(arguments.layer())
@@ -326,7 +334,7 @@ impl Call<'_> {
                     let now_ns = self.scratch.start_ns();
                     self.code = session::finalize(self.entry, &self.arguments, now_ns);
                 }
-                Family::Init => self.code = self.entry.call(&self.arguments),
+                Family::Init | Family::Place => self.code = self.entry.call(&self.arguments),
                 Family::Unmodelled(request) => {
                     self.run();
                     self.emit_with_request(verb::UNMODELLED, request);

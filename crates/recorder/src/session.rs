@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 use std::ffi::{CStr, c_int};
 use std::hash::{BuildHasherDefault, Hasher};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, Once, OnceLock, PoisonError};
 
 use crate::clock::{self, Moment};
@@ -24,6 +24,8 @@ static RECORDING: AtomicBool = AtomicBool::new(false);
 static SESSION: BiasedLock<Option<Session>> = BiasedLock::new(None);
 /// The way to the agent, or why there is none, while `MPI_Init` runs.
 static STARTING: Mutex<Option<Result<Link, String>>> = Mutex::new(None);
+/// When MPI's own `MPI_Init` returned to a profiling tool's, or 0.
+static STARTED_NS: AtomicU64 = AtomicU64::new(0);
 
 struct Session {
     link: Link,
@@ -209,28 +211,36 @@ pub unsafe fn init(entry: &Entry, arguments: &Arguments) -> c_int {
     *STARTING.lock().unwrap_or_else(PoisonError::into_inner) = Some(link);
     let code = unsafe { entry.call(arguments) };
     clock::calibrate(began);
-    unsafe { end_init(code == 0) };
+    unsafe { end_init(code == 0, sys::now_ns) };
     code
 }
 
-unsafe fn end_init(has_started: bool) {
+unsafe fn end_init(has_started: bool, start_ns: impl FnOnce() -> u64) {
     let link = STARTING.lock().unwrap_or_else(PoisonError::into_inner).take();
     if let Some(link) = link.filter(|_| has_started)
-        && let Err(cause) = link.and_then(|link| unsafe { begin(link) })
+        && let Err(cause) = link.and_then(|link| unsafe { begin(link, start_ns) })
     {
         sys::warn(&format!("this rank is not recorded: {cause}"));
     }
 }
 
+pub unsafe fn init_within_init(entry: &Entry, arguments: &Arguments) -> c_int {
+    let code = unsafe { entry.call(arguments) };
+    STARTED_NS.store(sys::now_ns(), Relaxed);
+    code
+}
+
 /// A profiling tool has kept this rank for itself, so its recording is whole and has no calls.
+/// It lies at the job's start, since at the end it would keep any prediction from ending sooner.
 pub unsafe fn finalize_within_init(entry: &Entry, arguments: &Arguments) -> c_int {
+    let at_ns = Some(STARTED_NS.load(Relaxed)).filter(|&it| it > 0).unwrap_or_else(sys::now_ns);
     unsafe {
-        end_init(true);
-        finalize(entry, arguments, sys::now_ns())
+        end_init(true, || at_ns);
+        finalize(entry, arguments, at_ns)
     }
 }
 
-unsafe fn begin(link: Link) -> Result<(), String> {
+unsafe fn begin(link: Link, start_ns: impl FnOnce() -> u64) -> Result<(), String> {
     if MPI.get().is_some() {
         return Err("its process has run another MPI before".to_owned());
     }
@@ -254,7 +264,7 @@ unsafe fn begin(link: Link) -> Result<(), String> {
     SESSION.with(|slot| *slot = Some(session));
     RECORDING.store(true, Relaxed);
     let (process, thread) = (std::process::id().into(), main_thread.into());
-    let numbers = [rank as u64, ranks as u64, sys::now_ns(), mpi.world, mpi.own, process, thread];
+    let numbers = [rank as u64, ranks as u64, start_ns(), mpi.world, mpi.own, process, thread];
     let hello = compose(record::HELLO, VERSION as u32, &numbers, mpi.name.as_bytes());
     with(|session| session.write(&hello) && session.link.wake());
     Ok(())

@@ -101,6 +101,12 @@ static MARKS: &Entry = entry!(
     C (Pcontrol, BLOCKING, Pcontrol) "MPI_" Pcontrol ""
 );
 
+/// They show which communicator a profiling tool takes for the world.
+static PLACES: [&Entry; 2] = [
+    entry!(C (Comm_rank, BLOCKING, Place) "PMPI_" Comm_rank ""),
+    entry!(C (Comm_size, BLOCKING, Place) "PMPI_" Comm_size ""),
+];
+
 /// How many libraries of one binding can be intercepted at once. A stub has a way in for each.
 pub const LAYERS: usize = 4;
 pub const WAY_IN_BYTES: usize = 16;
@@ -172,7 +178,7 @@ impl Interface {
     /// None if it has no function left that this or another copy of the recorder has not replaced.
     fn take(&self, library: usize, layer: usize) -> Option<Taken> {
         let entries = table::MPI_3.iter().chain(table::MPI_4).copied().flatten().copied();
-        let entries = entries.filter(|entry| (self.has)(entry));
+        let entries = entries.chain(PLACES).filter(|entry| (self.has)(entry));
         let entries: HashMap<_, _> = entries.map(|it| (it.symbol.as_bytes(), it)).collect();
         let mut witness = None;
         // SAFETY: a stub passes its arguments on to the function that it replaces.

@@ -20,6 +20,8 @@ pub enum Family {
     Init,
     Finalize,
     Pcontrol,
+    /// A question for a rank or a size, which is never recorded.
+    Place,
     Send(u8),
     Recv,
     Sendrecv {

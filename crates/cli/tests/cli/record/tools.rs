@@ -3,7 +3,7 @@
 use ripplecast_trace::{Collective, Op};
 
 use super::{MPIS, PROGRAMS, Recorded, build, compile, launcher, record, script};
-use crate::support::Site;
+use crate::support::{Site, int};
 
 /// Builds a tool, and a script `rank` that runs `program` under it.
 fn put_in_front(site: &Site, mpi: &str, tool: &str, flags: &[&str], program: &str) -> bool {
@@ -23,6 +23,8 @@ fn assert_world(flag: &str, ranks: u32, first_step: &str) {
             let listing = Recorded::new(&site, "t", 1).listing("main");
             assert!(listing.contains(first_step), "{mpi}: {listing}");
             assert_eq!(site.json("traces t")["steps"], 6);
+            let sooner = site.json("run t --slow-compute by=-50%");
+            assert!(int(&sooner["against_recording"]["total"]["change_ns"]) < -200_000_000);
         }
     }
 }
@@ -39,7 +41,9 @@ fn a_rank_that_a_tool_keeps_for_itself_is_recorded_as_idle() {
 
 #[test]
 fn a_tools_own_communicator_is_not_taken_for_the_world() {
-    assert_world("-DSTAGED", 3, "Send 2 0 4, Recv 0 0 4, Allgather -1 0 8");
+    for flag in ["-DSTAGED", "-DSTAGED=0"] {
+        assert_world(flag, 3, "Send 2 0 4, Recv 0 0 4, Allgather -1 0 8");
+    }
 }
 
 #[test]

@@ -9,7 +9,7 @@
 int main(int argc, char **argv) {
     Dl_info place;
     MPI_Init(NULL, NULL);
-    dladdr(dlsym(RTLD_NEXT, "PMPI_Comm_rank"), &place);
+    dladdr(dlsym(RTLD_NEXT, "PMPI_Get_count"), &place);
     void *mpi = dlopen(place.dli_fname, RTLD_LAZY | RTLD_NOLOAD);
     FILE *missed = fopen("missed", "w");
     for (int at = 1; at < argc; at++)

@@ -1,7 +1,9 @@
 /* A program, or with -DTOOL a tool that gives it a world in reverse order. -DSPARE=1 keeps rank 0
- * out of that. With -DSTAGED the world is the real one, and a barrier is made of smaller ones. */
+ * out of that. With -DSTAGED the world is the real one, and a barrier is made of smaller ones,
+ * or with -DSTAGED=0 runs in reverse order. */
 #include <mpi.h>
 #include <stdlib.h>
+#include <unistd.h>
 
 #ifdef TOOL
 static MPI_Comm world = MPI_COMM_WORLD, pair;
@@ -11,10 +13,10 @@ int MPI_Init(int *count, char ***words) {
     PMPI_Init(count, words);
     PMPI_Comm_rank(MPI_COMM_WORLD, &rank);
 #ifdef STAGED
-    return PMPI_Comm_split(MPI_COMM_WORLD, rank / 2, rank, &pair);
+    return PMPI_Comm_split(MPI_COMM_WORLD, STAGED * rank / 2, -rank, &pair);
 #else
     PMPI_Comm_split(MPI_COMM_WORLD, rank < SPARE, -rank, &world);
-    if (rank < SPARE) exit(PMPI_Finalize());
+    if (rank < SPARE) exit(PMPI_Barrier(MPI_COMM_WORLD) || PMPI_Finalize());
     pair = world;
     return 0;
 #endif
@@ -31,7 +33,7 @@ int MPI_Sendrecv_replace(void *data, int count, MPI_Datatype type, int to, int s
                          int tag, MPI_Comm comm, MPI_Status *status) {
     return PMPI_Sendrecv_replace(data, count, type, to, sent, from, tag, OWN(comm), status);
 }
-int MPI_Finalize(void) { return PMPI_Finalize(); }
+int MPI_Finalize(void) { return PMPI_Barrier(MPI_COMM_WORLD) || PMPI_Finalize(); }
 #else
 int main(int argc, char **argv) {
     int rank, ranks, out[3] = {0}, in[6], counts[] = {1, 2, 3}, places[] = {0, 1, 3};
@@ -43,6 +45,7 @@ int main(int argc, char **argv) {
     MPI_Comm_dup(MPI_COMM_WORLD, comms + 1);
     for (int step = 0; step < 6; step++) {
         MPI_Pcontrol(7001);
+        usleep(100000);
         MPI_Sendrecv_replace(out, 1, MPI_INT, (rank + 1) % ranks, 0, (rank + ranks - 1) % ranks, 0,
                              comms[step % 2], MPI_STATUS_IGNORE);
         MPI_Allgatherv(out, rank + 1, MPI_INT, in, counts, places, MPI_INT, MPI_COMM_WORLD);
