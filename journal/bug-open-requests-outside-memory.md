@@ -10,11 +10,16 @@ stretch on each thread.
 **Fix.** The survey counts them, and the estimate has 450 bytes for each, up to 96 MiB. The cap keeps a job whose receives are matched at
 once, and only waited for late, from being refused.
 
-**Left.** The bug is only partly mended: that build still peaks at 346 MiB of 256, and more receives pass the cap. What takes the rest was
-not found.
+**The rest** was in the as-recorded run that follows the build. Each window handed on up to 150,000 values and had about 8,000 events, but a run's memory
+was reckoned by events alone, and a relay kept those values for each window of its slabs. The plan now has their number, a run reserves 64 bytes
+for each, and a trace with more of them than a window has events is not relayed. The peak fell from 293 to 337 MiB, in five tries, to 211 to 223 in three. With
+300,000 receives it was 223.
 
-**Test.** `receives_that_are_posted_far_ahead_count_towards_a_builds_memory` in `crates/cli`.
+**Left.** The cap: many ranks that each post that far ahead at one time can still pass `--memory`. The survey reads each rank alone, so it cannot tell them from
+receives that are matched at once, and without the cap those would be refused. Questions are still reckoned by events.
 
-**Cost.** Such a build runs fewer stretches at once. It took 11 s, against 15 s before, each once on a busy machine.
+**Tests.** `receives_that_are_posted_far_ahead_count_towards_a_builds_memory` and `they_count_towards_a_runs_memory_too` in `crates/cli`.
+
+**Cost.** Such a build runs fewer stretches at once. It took 11 s, against 15 s before, each once on a busy machine. The graph's plan has one more number a window.
 
 **Expected failure.** `tests/known_issues/cluster/open-requests-outside-memory.py`.

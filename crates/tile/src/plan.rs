@@ -147,6 +147,8 @@ pub struct Window {
     /// For each step group that has entries in the window, their lowest and highest phase.
     pub phases: Vec<RangeInclusive<Phase>>,
     pub events: u64,
+    /// How many values its tiles hand on to the next window, unless it ends at a cut.
+    pub carried: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

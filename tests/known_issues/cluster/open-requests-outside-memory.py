@@ -1,4 +1,4 @@
-"""A rank posts 150,000 receives and then waits for all, and the build passes `--memory`.
+"""Ten ranks each post 150,000 receives and then wait for all, and the build passes `--memory`.
 
 The control has the same messages, with 100 receives open at a time.
 """
@@ -10,20 +10,22 @@ LIMIT_MIB = 256
 
 
 def rows():
-    at_once, now = 100 if kit.CONTROL else 150_000, 0
-    for turn in range(450_000 // at_once):
-        step = turn * at_once // 150_000
-        for request in range(at_once):
-            now += 100
-            yield [1, step, "irecv", "", now, now + 50, 0, 0, 4, request]
-        now += 1000
-        yield from ([rank, step, "barrier", "", now, now + 500] for rank in range(2))
-        now += 1000
-        for _ in range(at_once):
-            now += 100
-            yield [0, step, "send", "", now, now + 50, 1, 0, 4]
-        yield [1, step, "wait", "", now, now + 1000, "", "", "", " ".join(map(str, range(at_once)))]
-        now += 1000
+    at_once = 100 if kit.CONTROL else 150_000
+    for sender in range(0, 20, 2):
+        now, receiver = 0, sender + 1
+        for _ in range(150_000 // at_once):
+            for request in range(at_once):
+                now += 100
+                yield [receiver, 0, "irecv", "", now, now + 50, sender, 0, 4, request]
+            now += 1000
+            yield from ([rank, 0, "barrier", "", now, now + 500] for rank in (sender, receiver))
+            now += 1000
+            for _ in range(at_once):
+                now += 100
+                yield [sender, 0, "send", "", now, now + 50, receiver, 0, 4]
+            requests = " ".join(map(str, range(at_once)))
+            yield [receiver, 0, "wait", "", now, now + 1000, "", "", "", requests]
+            now += 1000
 
 
 def check():

@@ -317,9 +317,26 @@ fn a_calibration_stops_when_its_client_leaves() {
 
 #[test]
 fn receives_that_are_posted_far_ahead_count_towards_a_builds_memory() {
-    const OPEN: u64 = 60_000;
     let mut site = Site::embedded();
     let _servers = serve(&mut site, "32MiB", &[]);
+    write_receives_far_ahead(&site);
+    let error = failure(&site, "import t.csv --name t");
+    assert_eq!(error["refusal"]["limit"], 16 << 20, "{error}");
+}
+
+#[test]
+fn they_count_towards_a_runs_memory_too() {
+    let mut site = Site::embedded();
+    let servers = serve(&mut site, "1GiB", &[]);
+    write_receives_far_ahead(&site);
+    site.json("import t.csv --name t");
+    let _servers = serve(&mut site, "2MiB", &addresses(servers));
+    let error = failure(&site, "run t --jitter share=2%");
+    assert!(error["refusal"]["request"].as_u64() > Some(3 << 20), "{error}");
+}
+
+fn write_receives_far_ahead(site: &Site) {
+    const OPEN: u64 = 60_000;
     let mut table = "rank,node,step,op,start_ns,end_ns,peer,tag,bytes,request\n".to_owned();
     for at in 0..OPEN {
         table += &format!("0,0,1,send,{},{},1,0,4,\n", (OPEN + at) * 10, (OPEN + at) * 10 + 5);
@@ -330,8 +347,6 @@ fn receives_that_are_posted_far_ahead_count_towards_a_builds_memory() {
     let all = Vec::from_iter((0..OPEN).map(|at| at.to_string())).join(" ");
     table += &format!("1,0,1,wait,{},{},,,,{all}\n", OPEN * 10, OPEN * 21);
     std::fs::write(site.path("t.csv"), table).unwrap();
-    let error = failure(&site, "import t.csv --name t");
-    assert_eq!(error["refusal"]["limit"], 16 << 20, "{error}");
 }
 
 #[test]

@@ -345,6 +345,7 @@ pub(super) fn tiles(
         }
         tally.add(&draft.tally);
         about.events += draft.events;
+        about.carried += if about.cut { 0 } else { draft.tile.carry.len() as u64 };
     }
     let spans = named.iter().flat_map(|named| &named.draft.tile.spans);
     about.phases = phase_ranges(plan, spans.map(|span| span.phase));

@@ -64,6 +64,7 @@ pub(crate) enum Trust {
     WarmUp { stale_ns: i64 },
 }
 
+#[allow(clippy::large_enum_variant, reason = "there is one for each window, and none is kept")]
 pub(crate) enum Outcome {
     WarmedUp,
     Built(Vec<Bytes>, Window, Tally),

@@ -55,7 +55,8 @@ const PACED_TASKS: u64 = 16;
 /// Roughly the memory of the largest window while it is open, in one variant.
 pub(super) fn window_bytes(plan: &GraphPlan, by_timestamp: bool) -> u64 {
     let events = plan.windows.iter().map(|window| window.events).max().unwrap_or(0);
-    events * if by_timestamp { 32 } else { 12 } + u64::from(plan.ranks()) * 400
+    let carried = plan.windows.iter().map(|window| window.carried).max().unwrap_or(0);
+    events * if by_timestamp { 32 } else { 12 } + carried * 64 + u64::from(plan.ranks()) * 400
 }
 
 /// What these partitions of a task hold at most.
@@ -106,6 +107,9 @@ pub(super) struct Shape {
     by_timestamp: bool,
     variants: u64,
     is_difference: bool,
+    /// Whether a window hands on more values than any has events. A relay's slabs and routes keep
+    /// those for each window, and their memory is reckoned by events.
+    mostly_carries: bool,
     /// Whether a relay finds the starts of tasks within a segment, so that no group is needed.
     pub is_relayed: bool,
     /// If the user chose them.
@@ -139,6 +143,8 @@ impl Shape {
             by_timestamp,
             variants: model.variants() as u64,
             is_difference,
+            mostly_carries: plan.windows.iter().map(|it| it.carried).max()
+                > plan.windows.iter().map(|it| it.events).max(),
             is_relayed: false,
             partitions: spec.partitions,
             least_servers: if spec.protocol() == Protocol::Ordered { CREW_SERVERS } else { 1 },
@@ -158,7 +164,10 @@ impl Shape {
 
     /// Whoever chooses partitions or a protocol wants to see them work.
     pub fn may_be_relayed(&self) -> bool {
-        self.partitions.is_none() && !self.by_timestamp && !self.is_difference
+        self.partitions.is_none()
+            && !self.by_timestamp
+            && !self.is_difference
+            && !self.mostly_carries
     }
 
     pub fn task_sizes(&self, groups: &[GroupPlan]) -> Sizes {
