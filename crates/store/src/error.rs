@@ -51,7 +51,8 @@ pub enum StoreError {
     Sealed { rank: RankId, number: Option<u32> },
     #[error(
         "the only copy of some stored data is damaged or out of reach: {0}; \
-         check the disk and try again, or if that part of it is gone for good, import or run it again"
+         check the disk and try again, or if that part of it is gone for good, \
+         delete the trace or run and make it again"
     )]
     Unreadable(String),
 }

@@ -164,7 +164,11 @@ async fn a_build_that_failed_for_lost_chunks_is_tried_again_once_they_are_back()
     let (build_attempts, needs) = (built.build_attempts, Default::default());
     let rebuild = Command::Rebuild { trace: built.id, build_attempts, needs };
     server.control.propose(rebuild).await.unwrap();
-    assert!(ended(&server).await.error.as_ref().unwrap().cause.contains("cannot read trace-1-"));
+    let error = ended(&server).await.error.clone().unwrap().to_string();
+    assert!(
+        error.contains("cannot read trace-1-") && error.contains("delete the trace"),
+        "{error}"
+    );
     server.stop().await;
 
     std::fs::remove_dir_all(&packs).unwrap();
