@@ -16,6 +16,8 @@ use crate::thresholds::SLIGHT_PARTS;
 
 /// Trims of several regions are told apart by the share that they keep, in so many bands.
 const KEPT_BANDS: f32 = 8.;
+/// The paths in one flag. Linux takes 128 KiB in an argument, and quotes add some.
+const LISTED_BYTES: usize = 48 << 10;
 
 /// The settings of one flag.
 #[derive(Default)]
@@ -120,7 +122,20 @@ fn sets<T: Copy, K: Ord>(
     all
 }
 
-/// It has at most `most` clauses.
+/// Divides a set by its regions, if their paths are too long for one flag.
+fn within_a_word<'a>(summary: &Summary, set: Vec<&'a Overrun>) -> Vec<Vec<&'a Overrun>> {
+    let (mut places, mut parts, mut bytes) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new(), 0);
+    for own in set {
+        let place = places.entry(own.region).or_insert_with(|| {
+            bytes += summary.region_path(own.region).len() + 1;
+            bytes / LISTED_BYTES
+        });
+        parts.entry(*place).or_default().push(own);
+    }
+    parts.into_values().collect()
+}
+
+/// It has at most `most` clauses, and more only to keep each short enough for a command line.
 pub(crate) fn scenario(
     summary: &Summary,
     overruns: &[&Overrun],
@@ -196,7 +211,7 @@ pub(crate) fn scenario(
         };
         long = sets(overruns, most, |own, coarseness| (key(own, coarseness), kept(own)), size);
     }
-    for set in long.into_iter().take(most) {
+    for set in long.into_iter().take(most).flat_map(|set| within_a_word(summary, set)) {
         let phases = BTreeSet::from_iter(
             set.iter().flat_map(|own| own.phases.start().0..=own.phases.end().0),
         );

@@ -12,7 +12,7 @@ fn gain_ns(regions: i64, usual_ns: fn(i64) -> i64, extra_ns: fn(i64) -> i64) -> 
             let is_late = (rank, job.step) == (3, 12);
             for at in 0..regions {
                 let ns = usual_ns(at) + if is_late { extra_ns(at) } else { 0 };
-                job.rank(rank).region(&format!("f<{at}, int>")).compute(ns);
+                job.rank(rank).region(&format!("{}f<{at}, int>", "space::".repeat(20))).compute(ns);
             }
         }
         job.work("solve", &[]);
@@ -20,6 +20,7 @@ fn gain_ns(regions: i64, usual_ns: fn(i64) -> i64, extra_ns: fn(i64) -> i64) -> 
     });
     let found = diagnosis(&Built::new(&trace));
     assert_eq!(found.findings.len(), 1);
+    assert!(found.findings[0].scenario.iter().all(|word| word.len() < 128 << 10));
     found.findings[0].gain_ns.0
 }
 
@@ -33,4 +34,9 @@ fn a_stall_over_many_unlike_regions_gains_about_what_it_cost() {
     let extra_ns = |at| (1_500 + 37 * (at % 97)) * US;
     let cost_ns: i64 = (0..300).map(extra_ns).sum();
     assert_near(gain_ns(300, |at| (5 + 3 * (at % 41)) * US, extra_ns), cost_ns, cost_ns / 50);
+}
+
+#[test]
+fn the_flags_for_a_stall_over_a_thousand_long_paths_fit_a_command_line() {
+    assert_near(gain_ns(1000, |_| 10 * US, |_| 300 * US), 300 * MS, MS);
 }
