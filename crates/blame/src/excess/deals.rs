@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use super::epoch::{Cell, Epoch, Track};
 use super::peers::Role;
 use super::{Excess, Load, Slowdown};
-use crate::stats::{deviations, median};
-use crate::thresholds::{ALIKE, DEVIATIONS, ERRORS, FEWEST, SLOW_SHARE, USUAL_PARTS};
+use crate::stats::{deviations, median, quantile};
+use crate::thresholds::{ALIKE, DEVIATIONS, ERRORS, FEWEST, SLOW_GAP, SLOW_SHARE, USUAL_PARTS};
 
 /// A group's run is sounded in so many places, and in fewer where all would have more values than this.
 const PLACES: [usize; 2] = [16, 256];
@@ -34,7 +34,8 @@ impl Soundings {
     pub fn of<'a>(plan: &GraphPlan, epoch: &Epoch, all: impl Iterator<Item = &'a Track>) -> Self {
         let (group, row_steps) = (&plan.groups[epoch.group], epoch.row_steps as usize);
         let places = (MOST_VALUES / plan.ranks() as usize).clamp(PLACES[0], PLACES[1]);
-        let apart = (group.steps.len() / row_steps).div_ceil(places).max(USUAL_PARTS);
+        let rows = group.steps.len() / row_steps;
+        let apart = rows.div_ceil(places).max((rows / PLACES[0]).clamp(FEWEST, USUAL_PARTS));
         let firsts = (0..group.steps.len()).step_by(apart * row_steps).map(|at| group.phase_at(at));
         let spans = firsts.filter(|own| epoch.steps.contains(&own.0)).map(|own| {
             let first = epoch.row_of(own);
@@ -106,11 +107,22 @@ impl<'a> Course<'a> {
     fn given_up(&mut self, here: usize, there: usize) -> [f32; 2] {
         let (own, other, least) = (&self.all[here], &self.all[there], DEVIATIONS * self.error);
         *self.given_up.entry((here, there)).or_insert_with(|| {
-            let drops = own.drops(other);
-            let common = (other.mean - own.mean).max(median(drops.iter().copied()).min(0.));
+            let mut drops = own.drops(other);
+            // A fault may be on half of the ranks, so more than that must have grown for it to be common.
+            let common = (other.mean - own.mean).max(quantile(&mut drops, 0.75).min(0.));
             let each = drops.iter().map(|own| own - common);
             let most = each.clone().fold(0., f32::max);
             [most, most.max(each.filter(|&own| own > least).sum())]
+        })
+    }
+
+    /// Whether any work moved at all. None did if all ranks are at their lightest at one time, however
+    /// many of them are slow at others.
+    fn has_deals(&mut self) -> bool {
+        let mut lightest = Vec::from_iter(0..self.all.len());
+        lightest.sort_by(|&a, &b| self.all[a].mean.total_cmp(&self.all[b].mean));
+        lightest.into_iter().take(FEWEST).all(|there| {
+            (0..self.all.len()).any(|here| self.given_up(here, there)[0] > SLOW_GAP / 2.)
         })
     }
 
@@ -188,8 +200,10 @@ impl Excess {
             Sounding { phases, logs, mean: (sum / logs.len() as f64) as f32, second }
         });
         let mut course = Course::new(all.collect());
+        let has_deals = course.has_deals();
+        self.overruns.iter_mut().for_each(|own| own.is_ordinary &= has_deals);
         for own in self.slowdowns.iter_mut().filter(|own| own.activity == Activity::Compute) {
-            own.is_ordinary = !own.is_throughout && course.is_moved(own);
+            own.is_ordinary = has_deals && !own.is_throughout && course.is_moved(own);
         }
     }
 }

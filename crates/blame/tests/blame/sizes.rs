@@ -203,6 +203,54 @@ fn a_slow_stretch_stands_out_from_loads_that_are_dealt_out_anew() {
 }
 
 #[test]
+fn nodes_that_are_slow_in_turn_are_not_taken_for_loads_that_move() {
+    let mut wrong = Vec::new();
+    let cases = [(24, [2, 9, 17], 5), (60, [5, 25, 45], 12), (600, [50, 250, 450], 120)];
+    for (steps, firsts, length) in cases {
+        let span = |node: u32| [firsts[node as usize], firsts[node as usize] + length - 1];
+        let work = |rank: u32, step: u32| {
+            let [first, last] = span(rank / 4);
+            let ns = 10 * MS + when((first..=last).contains(&step), 5 * MS);
+            ("physics", ns + scatter_ns([9, rank, step], 170 * US))
+        };
+        let built = Built::windowed(&job([12, 4, steps], work, |_, _| 5 * US), Some(200));
+        let of_node = |at| (FindingKind::Slow, Vec::from_iter(4 * at..4 * at + 4), span(at));
+        for epochs in [1, 3, 12] {
+            let run = Run::alone_in_epochs(built.local.replayer.clone(), epochs);
+            let mut found = faults(&run.diagnose().unwrap());
+            found.sort_by_key(|own| own.2);
+            if found != [0, 1, 2].map(of_node) {
+                wrong.push((steps, epochs, found));
+            }
+        }
+    }
+    assert_eq!(wrong, []);
+}
+
+#[test]
+fn a_fault_on_half_of_the_ranks_makes_the_others_no_lighter() {
+    let mut wrong = Vec::new();
+    for (is_rebalanced, lost_ns) in [(false, 3 * MS), (false, 40 * MS), (true, 10 * MS)] {
+        let work = |rank: u32, step: u32| {
+            let load_ns = i64::from(rank * 5 % 8) * 400 * US - 1_400 * US;
+            let first = if rank < 4 { 100 } else { 400 };
+            let is_slow = (first..first + 120).contains(&step) && (rank >= 4 || !is_rebalanced);
+            let ns = 10 * MS + when(is_rebalanced && step < 200, load_ns) + when(is_slow, lost_ns);
+            ("physics", ns + scatter_ns([10, rank, step], 170 * US))
+        };
+        let built = Built::windowed(&job([8, 4, 600], work, |_, _| 5 * US), Some(200));
+        for epochs in [1, 3] {
+            let run = Run::alone_in_epochs(built.local.replayer.clone(), epochs);
+            let found = faults(&run.diagnose().unwrap());
+            if !found.contains(&(FindingKind::Slow, vec![4, 5, 6, 7], [400, 519])) {
+                wrong.push((lost_ns, epochs, found));
+            }
+        }
+    }
+    assert_eq!(wrong, []);
+}
+
+#[test]
 fn one_rebalancing_hides_no_later_fault_that_is_smaller() {
     let cases: [(&[u32], _); 5] = [
         (&[5], [400, 499]),
