@@ -155,7 +155,8 @@ impl Leader {
     /// The servers that may take work now, in an order of this trace's own.
     fn servers(&self) -> Vec<Arc<Member>> {
         let catalogue = self.server.control.catalogue();
-        let mut servers = room::with_disk(&catalogue, self.attempt.job.needs.disk_bytes);
+        let job = &self.attempt.job;
+        let mut servers = room::with_disk(&catalogue, job.needs.disk_bytes, job.attempt);
         servers.sort_by_key(|member| {
             (member.id != self.server.id, peers::draw(member.id, self.trace.0))
         });

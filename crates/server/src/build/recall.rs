@@ -135,7 +135,8 @@ impl Rosters {
     pub fn of(server: &Server, attempt: &Attempt) -> Self {
         let catalogue = server.control.catalogue();
         let mut lists: Vec<Vec<ServerId>> = decode(&attempt.job.saved).unwrap_or_default();
-        let workers = super::room::with_disk(&catalogue, attempt.job.needs.disk_bytes);
+        let workers =
+            super::room::with_disk(&catalogue, attempt.job.needs.disk_bytes, attempt.job.attempt);
         let workers = Vec::from_iter(workers.iter().map(|member| member.id));
         let is_full = |id: &ServerId| {
             workers.binary_search(id).is_err() && catalogue.bulk_workers().any(|it| it.id == *id)

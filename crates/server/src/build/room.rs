@@ -15,8 +15,8 @@ use super::leader::SERVER_EVENTS;
 use crate::Server;
 use crate::memory::room_bytes;
 
-/// What a disk keeps free of tiles, at most.
-const MOST_RESERVED_BYTES: u64 = 256 << 20;
+/// What a disk keeps free of tiles, at most, as listed: that figure may be a quarter off.
+const MOST_RESERVED_BYTES: u64 = (256 << 20) / 3 * 4;
 
 /// What a build reserves in the queue. It leaves a quarter of the cluster's memory to others.
 pub(crate) fn reserved_bytes(catalogue: &Catalogue, ranks: u32, events: u64) -> u64 {
@@ -36,13 +36,19 @@ pub(super) fn fits(member: &Member, request_bytes: u64) -> bool {
 
 /// The workers that a build should use, if it takes `disk_bytes` in all: as many as can each hold an
 /// equal share, or else those whose equal shares come to the most. They lie on two machines at least.
-pub(super) fn with_disk(catalogue: &Catalogue, disk_bytes: u64) -> Vec<Arc<Member>> {
+///
+/// How much of a disk's free space is its reserve is not known here. So every other `attempt` takes
+/// the fullest disk to have nothing else.
+pub(super) fn with_disk(catalogue: &Catalogue, disk_bytes: u64, attempt: u32) -> Vec<Arc<Member>> {
     let mut free = Vec::from_iter(catalogue.bulk_workers().map(|it| it.free_disk_bytes));
     free.sort_unstable_by_key(|&bytes| Reverse(bytes));
+    let fullest = free.last().filter(|_| attempt.is_multiple_of(2));
+    let reserve_bytes = fullest.map_or(0, |&bytes| bytes.min(MOST_RESERVED_BYTES));
     // Each is a number of servers, and the free bytes of the fullest of them.
     let choices = (1u64..).zip(free).skip(1);
     let fits = |&(count, bytes): &(u64, u64)| bytes >= MOST_RESERVED_BYTES + disk_bytes / count;
-    let most = choices.clone().max_by_key(|&(count, bytes)| count.saturating_mul(bytes));
+    let most =
+        choices.clone().max_by_key(|&(count, bytes)| count.saturating_mul(bytes - reserve_bytes));
     let least_bytes = choices.filter(fits).last().or(most).map_or(0, |(_, bytes)| bytes);
     let roomy = catalogue.bulk_workers().filter(|it| it.free_disk_bytes >= least_bytes);
     match BTreeSet::from_iter(roomy.clone().map(|it| &it.machine)).len() {
@@ -101,7 +107,7 @@ mod tests {
 
     #[test]
     fn a_build_passes_over_full_disks_while_two_machines_have_room() {
-        let used = |free_mib: &[u64], build_mib: u64| {
+        let used_in = |attempt, free_mib: &[u64], build_mib: u64| {
             let mut catalogue = Catalogue::default();
             for (id, mib) in (0..).zip(free_mib) {
                 let (id, machine) = (ServerId(id), id.to_string());
@@ -110,8 +116,11 @@ mod tests {
                 let command = Command::Join { profile, free_disk_bytes: mib << 20 };
                 catalogue.apply(&Change { unix_ms: 0, command }).unwrap();
             }
-            Vec::from_iter(with_disk(&catalogue, build_mib << 20).iter().map(|it| it.id.0))
+            Vec::from_iter(with_disk(&catalogue, build_mib << 20, attempt).iter().map(|it| it.id.0))
         };
+        let used = |free_mib: &[u64], build_mib| used_in(1, free_mib, build_mib);
+        assert_eq!(used_in(2, &[[10; 10].as_slice(), &[50; 2]].concat(), 30), [10, 11]);
+        assert_eq!(used_in(2, &[50; 4], 30).len(), 4);
         assert_eq!(used(&[9, 190, 9, 200, 9], 20), [1, 3]);
         assert_eq!(used(&[9, 9, 200], 20), [0, 1, 2]);
         assert_eq!(used(&[1000, 90_000, 90_000], 20), [0, 1, 2]);

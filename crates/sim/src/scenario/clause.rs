@@ -17,7 +17,11 @@ pub struct Clause(pub BTreeMap<String, String>);
 impl Clause {
     /// The value of a setting that lists these texts.
     pub fn list(texts: &[String]) -> String {
-        write_values(texts)
+        let write = |text: &String| match text.is_empty() {
+            true => "\"\"".to_owned(),
+            false => write_value(text, |_| true),
+        };
+        Vec::from_iter(texts.iter().map(write)).join(",")
     }
 }
 
@@ -90,6 +94,12 @@ pub(super) fn read_values(text: &str) -> Vec<String> {
     let read = |text| read_value(text, |_| true);
     let all = std::iter::successors(Some(read(text)), |(_, rest)| rest.map(read));
     all.map(|(value, _)| value).collect()
+}
+
+/// Whether one of a list's values is left out, and not even written as `""`.
+pub(super) fn has_blank_value(text: &str) -> bool {
+    let mut rests = std::iter::successors(Some(text), |rest| read_value(rest, |_| true).1);
+    rests.any(|rest| rest.trim().is_empty() || rest.trim_start().starts_with(','))
 }
 
 pub(super) fn write_values(values: &[String]) -> String {

@@ -9,7 +9,7 @@ use ripplecast_trace::words::near_names;
 use ripplecast_trace::{RankId, Step};
 use serde::Serialize;
 
-use super::clause::{Reader, read_values};
+use super::clause::{Reader, has_blank_value, read_values};
 use super::{ScenarioError, refuse, units};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -239,6 +239,11 @@ fn select_path(path: &str, plan: &GraphPlan) -> Result<Vec<bool>, ScenarioError>
     match Vec::from_iter(paths().map(|own| own == path)) {
         regions if regions.contains(&true) => Ok(regions),
         _ => {
+            if has_blank_value(path) && path.contains(',') {
+                return refuse(format!(
+                    "the list {path:?} has a comma too many; write \"\" for time in no region"
+                ));
+            }
             let (listed, known) = (read_values(path), BTreeSet::from_iter(exact()));
             let listed = BTreeSet::from_iter(listed.iter().map(String::as_str));
             match listed.difference(&known).next() {

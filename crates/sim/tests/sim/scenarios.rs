@@ -68,6 +68,19 @@ fn a_delay_takes_no_list_of_paths() {
 }
 
 #[test]
+fn a_stray_comma_in_a_list_of_paths_selects_nothing_more() {
+    let plan = graph(&generated(Pattern::Ocean)).plan;
+    let path = &plan.regions.iter().find(|it| !it.path.is_empty()).unwrap().path;
+    for only in [format!("{path},"), format!(",{path}"), format!("{path},,{path}")] {
+        let flags = scenario(&format!("--slow-compute only={only},by=10%"));
+        let error = Model::new(plan.clone(), &flags).unwrap_err().to_string();
+        assert!(error.contains("a comma too many"), "{error}");
+    }
+    let listed = ripplecast_sim::Clause::list(&[String::new(), path.clone()]);
+    assert_eq!(listed, format!("\"\",{path}"));
+}
+
+#[test]
 fn a_slow_down_that_would_overflow_the_clock_is_refused() {
     let mut plan = (*graph(&generated(Pattern::Ocean)).plan).clone();
     plan.windows.last_mut().unwrap().end.0 = 40_000_000_000_000_000;
