@@ -12,3 +12,5 @@ what a failed upload left, and only the vote ranks them above a rival on a serve
 **Test.** `variants::a_repeat_after_a_restart_…` in `crates/store`.
 
 **Cost.** Repeats take about 20 bytes a chunk of the last room. The catalogue's own reserve stays whole. Two disks with no free byte at all still refuse the vote.
+
+**Open.** That refusal remains, as a 429, until one of the two has room. `tests/known_issues/cluster/resend-refused-on-full-disks.py` is its expected failure.
