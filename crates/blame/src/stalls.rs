@@ -25,8 +25,10 @@ const MAX_STALLS: u32 = 100;
 /// So many sorts of long step are judged, and so many overruns that lie in no step of the group.
 const JUDGED_SORTS: usize = 5;
 const MOST_OVERRUNS: usize = 32;
-/// So many steps whose loss a slow rank may outweigh are explained to see whether it does.
-const MOST_DOUBTED: usize = 16;
+/// So many steps whose loss a slow rank may outweigh are explained to see whether it does, in each of
+/// two sizes: as many as have `DOUBTED_EVENTS` events, within these bounds.
+const MOST_DOUBTED: [usize; 2] = [16, 1_000];
+const DOUBTED_EVENTS: u64 = 1_000_000;
 
 /// Something to list.
 #[derive(Clone, Default)]
@@ -352,13 +354,25 @@ impl Listing {
         let clear = all.partition_point(|own| weight_ns(own) >= 2 * slow_ns);
         // An origin must give back half of what slow ranks cost the path, and they may not be on it.
         let small = all.partition_point(|own| 2 * weight_ns(own) >= slow_ns);
+        let step_events = run.summary.plan.events() / run.summary.group().steps.len().max(1) as u64;
+        let most = (DOUBTED_EVENTS / step_events.max(1)) as usize;
+        let most = most.clamp(MOST_DOUBTED[0], MOST_DOUBTED[1]);
+        let unasked =
+            (small - clear).saturating_sub(most) + (all.len() - small).saturating_sub(most);
+        self.notes.extend((unasked > 0).then(|| {
+            format!(
+                "Of the losses that a slow rank may outweigh, at most {most} of each size are \
+                 checked, which leaves {unasked} listed or left out by a guess. Ask about fewer \
+                 steps to check them all."
+            )
+        }));
         let (mut asked, mut stalls) = (0, 0);
         for (at, own) in all.into_iter().enumerate() {
             let mut is_stall =
                 || self.explain(run, &own).map(|why| why.verdict != Verdict::AlwaysSlow);
             let stays = if at < small {
-                !(clear..clear + MOST_DOUBTED).contains(&at) || is_stall()?
-            } else if asked < MOST_DOUBTED {
+                !(clear..clear + most).contains(&at) || is_stall()?
+            } else if asked < most {
                 let stays = is_stall()?;
                 (asked, stalls) = (asked + 1, stalls + usize::from(stays));
                 stays

@@ -279,10 +279,13 @@ fn a_step_in_which_why_sees_no_stall_is_not_listed() {
     assert_eq!(built.run.steps(None).unwrap().steps.iter().filter(|own| own.unusual).count(), 1);
 }
 
-#[test]
-fn a_slow_rank_that_delays_nobody_hides_no_stall() {
-    let is_hit = |step| step % 7 == 3;
-    let built = Built::new(&Job::run(24, 280, |job| {
+fn is_hit(step: u32) -> bool {
+    step % 7 == 3
+}
+
+/// The ocean has small stalls, and the ice a slow rank that delays nobody.
+fn beside_an_idle_slow_rank(steps: u32) -> Built {
+    Built::new(&Job::run(24, steps, |job| {
         for rank in 0..24 {
             let (region, work_ns) = match rank {
                 ..16 if is_hit(job.step) && rank == job.step % 16 => ("ocean", 112 * MS),
@@ -294,10 +297,24 @@ fn a_slow_rank_that_delays_nobody_hides_no_stall() {
             job.rank(rank).region(region).compute(ns).region("sum");
         }
         job.allreduce();
-    }));
-    let steps = built.run.steps(None).unwrap().steps;
+    }))
+}
+
+#[test]
+fn a_slow_rank_that_delays_nobody_hides_no_stall() {
+    let steps = beside_an_idle_slow_rank(280).run.steps(None).unwrap().steps;
     let marked = Vec::from_iter(steps.iter().map(|own| own.unusual));
     assert_eq!(marked, Vec::from_iter((0..280).map(is_hit)));
+}
+
+#[test]
+fn a_note_counts_the_losses_beside_a_slow_rank_that_were_not_checked() {
+    for (steps, is_noted) in [(280, false), (7_070, true)] {
+        let found = beside_an_idle_slow_rank(steps).stalls();
+        assert_eq!(found.found, steps / 7);
+        let notes = found.notes;
+        assert_eq!(notes.iter().any(|own| own.contains("leaves 10 listed")), is_noted, "{notes:?}");
+    }
 }
 
 #[test]
