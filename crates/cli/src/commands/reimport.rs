@@ -4,15 +4,20 @@
 //! fingerprint of the input is missing or differs, the chunks tell whether the input is the same.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::os::unix::fs::FileTypeExt;
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use anyhow::Context;
 use parking_lot::Mutex;
-use ripplecast_api::{ApiError, Client, ErrorKind, TraceInfo, TraceState};
+use ripplecast_api::{ApiError, Client, ErrorKind, TraceInfo, TraceState, check_trace_name};
 use ripplecast_server::build::is_of_earlier_release;
 use ripplecast_trace::{
     Chunk, ChunkBody, ChunkHash, ChunkSink, RankDeclaration, RankHasher, RankId, SinkError,
     TraceHeader, TracePart,
 };
+use tempfile::NamedTempFile;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Pass {
@@ -41,8 +46,7 @@ pub fn produce_for(
     (sink, part): (&dyn ChunkSink, TracePart),
     mut produce: impl FnMut(&dyn ChunkSink, TracePart) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
-    let found = unless_absent(client.trace(name))?;
-    let Some(trace) = &found.filter(|it| is_of_earlier_release(it.id)) else {
+    let Some(trace) = &earlier_trace(client, name)? else {
         return produce(sink, part);
     };
     let is_in_doubt = &AtomicBool::new(false);
@@ -60,6 +64,29 @@ pub fn produce_for(
         }
         outcome => outcome,
     }
+}
+
+/// A copy of the input, if that is a pipe and [`produce_for`] may ask for it more than once.
+pub fn copy_of_pipe(
+    (client, name): (&Client, &str),
+    path: &Path,
+) -> anyhow::Result<Option<NamedTempFile>> {
+    check_trace_name(name)?;
+    let is_pipe = path.metadata().is_ok_and(|it| it.file_type().is_fifo());
+    if !is_pipe || earlier_trace(client, name)?.is_none() {
+        return Ok(None);
+    }
+    let copy = NamedTempFile::new().and_then(|mut copy| {
+        std::io::copy(&mut File::open(path)?, &mut copy)?;
+        Ok(Some(copy))
+    });
+    copy.with_context(|| {
+        format!("cannot keep a copy of {}; give a file, or a TMPDIR with room", path.display())
+    })
+}
+
+fn earlier_trace(client: &Client, name: &str) -> Result<Option<TraceInfo>, ApiError> {
+    Ok(unless_absent(client.trace(name))?.filter(|it| is_of_earlier_release(it.id)))
 }
 
 /// What a token may not see, the upload itself refuses.

@@ -10,13 +10,13 @@ use ripplecast_api::upload::Uploader;
 use ripplecast_api::{
     ApiError, Client, ErrorKind, Progress, TraceInfo, TraceState, check_trace_name,
 };
-use ripplecast_formats::ImportOptions;
+use ripplecast_formats::{ImportError, ImportOptions};
 use ripplecast_sim::{Clause, duration_ns};
 use ripplecast_synth::{Mode, Pattern, Spec, Stall};
 use ripplecast_trace::{ChunkSink, Nanos, RankId, Step, StepChoice, TracePart};
 
 use super::record::import_spool;
-use super::reimport::produce_for;
+use super::reimport::{copy_of_pipe, produce_for};
 use super::restep::StepFlags;
 use crate::output::progress::Meter;
 use crate::output::{Output, units};
@@ -69,14 +69,22 @@ impl Import {
         let uploader = Uploader::new(session.client.clone(), &name).with_steps(count);
         // Another part's choice stands.
         let uploader = if part.is_whole() { uploader.forgetting_steps() } else { uploader };
+        let copy = copy_of_pipe((&session.client, &name), &path)?;
+        let input = copy.as_ref().map_or(path.as_path(), |it| it.path());
         let trace = send(&session.client, &name, part, uploader, |sink, meter, part| {
             let options = ImportOptions { part, ..options.clone() };
-            ripplecast_formats::import(&path, &options, sink, &|read| {
+            ripplecast_formats::import(input, &options, sink, &|read| {
                 meter.set(
                     &format!("reading {}", path.display()),
                     read.done_bytes,
                     read.total_bytes,
                 );
+            })
+            .map_err(|error| match error {
+                ImportError::Refused(text) => ImportError::Refused(
+                    text.replace(&*input.to_string_lossy(), &path.to_string_lossy()),
+                ),
+                other => other,
             })?;
             Ok(())
         })?;

@@ -2,6 +2,7 @@
 //!
 //! The scripts in `data` make them.
 
+use std::io::Write;
 use std::process::{Command, Output, Stdio};
 use std::time::Duration;
 
@@ -268,6 +269,25 @@ fn an_import_of_an_earlier_release_can_be_given_again_or_finished() {
     let other = std::fs::read_to_string(site.path("ring.csv")).unwrap().replace(",8\n", ",9\n");
     std::fs::write(site.path("other.csv"), other).unwrap();
     assert!(site.error("import other.csv --name ring").contains("pick another name"));
+}
+
+#[test]
+fn an_earlier_import_can_be_given_again_through_a_pipe() {
+    let (site, _) = stored("uneven", "home");
+    std::fs::rename(site.path("accepted"), site.path("home")).unwrap();
+    let line = "import /dev/stdin --name ring";
+    let give = |table: &str| {
+        let mut command = site.command(line);
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut import = command.spawn().unwrap();
+        import.stdin.take().unwrap().write_all(table.as_bytes()).unwrap();
+        import.wait_with_output().unwrap()
+    };
+    let table = std::fs::read_to_string(site.path("ring.csv")).unwrap();
+    succeeded(line, give(&table));
+    let refusal = |table: &str| String::from_utf8(give(table).stderr).unwrap();
+    assert!(refusal(&table.replace(",8\n", ",9\n")).contains("pick another name"));
+    assert!(refusal("").contains("/dev/stdin is empty"));
 }
 
 #[test]
