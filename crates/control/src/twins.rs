@@ -50,7 +50,7 @@ impl Starts {
     }
 
     fn lacks(&self, boot: u64) -> bool {
-        !self.joined.is_empty() && !self.joined.contains(&boot) && !self.tried.contains(&boot)
+        !self.joined.contains(&boot) && !self.tried.contains(&boot)
     }
 }
 
@@ -75,8 +75,28 @@ impl Card {
     }
 
     /// Whether it is in another place than its server's last start, and was copied before that.
-    fn is_old(&self, last: &Contact, last_boot: Option<u64>) -> bool {
-        last.place != self.contact.place && last_boot.is_some_and(|boot| self.starts.lacks(boot))
+    fn is_old(&self, catalogue: &Catalogue, last: &Contact, last_boot: Option<u64>) -> bool {
+        let is_upgrading = self.starts.joined.is_empty() && catalogue.predates_upgrade(last.id);
+        last.place != self.contact.place
+            && !is_upgrading
+            && last_boot.is_some_and(|boot| self.starts.lacks(boot))
+    }
+
+    /// Refuses a folder that has missed a start in a log, which may itself be of any age.
+    fn check_against(&self, logged: &Catalogue) -> Result<(), NetError> {
+        let Some(last) = logged.members.get(&self.contact.id) else { return Ok(()) };
+        // No folder lists a start under an earlier release.
+        if logged.predates_upgrade(last.id)
+            || !self.is_old(logged, &last.contact(), Some(last.boot))
+            || is_one_of_two(logged, last.id)
+        {
+            Ok(())
+        } else if self.starts.joined.len() < REMEMBERED {
+            Err(NetError::Twin(last.address.clone()))
+        } else {
+            // The log may be older than all that the folder remembers.
+            Err(NetError::NotReady)
+        }
     }
 }
 
@@ -152,22 +172,18 @@ impl Node {
 
     /// Until a server has caught up, only its log knows of the starts that a copy has missed.
     async fn check_against_log(&self, card: &Card) -> Result<(), NetError> {
-        let catalogue = logged_catalogue(&self.log).await;
-        let Some(last) = catalogue.members.get(&card.contact.id) else { return Ok(()) };
-        if !card.is_old(&last.contact(), Some(last.boot)) || is_one_of_two(&catalogue, last.id) {
-            Ok(())
-        } else if card.starts.joined.len() < REMEMBERED {
-            Err(NetError::Twin(last.address.clone()))
-        } else {
-            // The log may be older than all that the folder remembers.
-            Err(NetError::NotReady)
+        if self.starts.was.is_none() && card.starts.was.is_none() {
+            // Both are being upgraded.
+            return Ok(());
         }
+        card.check_against(&logged_catalogue(&self.log).await)
     }
 
     /// Whether a start in another place, or at another address, is a move.
     async fn follows(&self, card: &Card, last: &Contact, last_boot: Option<u64>) -> bool {
         let is_elsewhere = last.place != card.contact.place;
-        let (is_old, catalogue) = (card.is_old(last, last_boot), self.replica.get());
+        let catalogue = self.replica.get();
+        let is_old = card.is_old(&catalogue, last, last_boot);
         if is_old && !is_one_of_two(&catalogue, last.id) {
             return false;
         }
@@ -252,5 +268,36 @@ impl Control {
         if self.0.replica.is_current() {
             self.0.note_start(Stage::Stopped).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Change, Command, Profile};
+
+    #[test]
+    fn only_a_logged_start_under_this_release_shows_that_a_folder_is_old() {
+        let join = |boot| {
+            let profile = Profile { id: ServerId(1), boot, ..Profile::default() };
+            Change { unix_ms: 0, command: Command::Join { profile, free_disk_bytes: 0 } }
+        };
+        let mut logged = Catalogue::default();
+        logged.replay(&records::encode(&(join(1), 3u8))).unwrap().unwrap();
+        let mut contact = logged.members[&ServerId(1)].contact();
+        contact.place ^= 1;
+        let [unused, old, latest] = [vec![], vec![2], vec![3, 2]].map(|joined| Card {
+            contact: contact.clone(),
+            boot: 4,
+            member_of: None,
+            folder_mark: 0,
+            starts: Starts { joined, ..Starts::default() },
+            log: None,
+        });
+        let admits =
+            |logged: &_| [&unused, &old, &latest].map(|it| it.check_against(logged).is_ok());
+        assert_eq!(admits(&logged), [true; 3]);
+        logged.apply(&join(3)).unwrap();
+        assert_eq!(admits(&logged), [false, false, true]);
     }
 }

@@ -25,7 +25,7 @@ use crate::identity::Contact;
 use crate::twins::{Card, KNOCK_TIMEOUT};
 use crate::{Change, Command, Member};
 
-pub(super) const REIGN_TERMS: u64 = 1 << 32;
+const REIGN_TERMS: u64 = 1 << 32;
 /// How long a take-over gives a bare majority to show that it works.
 const STUCK_WAIT: Duration = Duration::from_secs(6);
 const RETRY: Duration = Duration::from_millis(100);

@@ -159,8 +159,7 @@ async fn recover(node: &Arc<Node>, own: &Standing, founds: bool) -> Result<Membe
         node.log.edit(Edit::Clear);
         adopted.into_iter().for_each(|vote| node.log.edit(Edit::Vote(vote)));
     }
-    let skipped = node.vote_after_restore(best.vote).filter(|_| !alone(&best));
-    if let Some(vote) = skipped.or(best.vote).filter(|&vote| Some(vote) >= node.log.vote()) {
+    if let Some(vote) = best.vote.filter(|&vote| Some(vote) >= node.log.vote()) {
         node.log.edit(Edit::Vote(vote));
     }
     node.log.flushed().await;

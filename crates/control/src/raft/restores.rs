@@ -1,8 +1,8 @@
 //! Keeps voters that came after a backup from mixing their logs with the restored cluster's.
 //!
 //! Both histories go on from one entry, and would give the same terms and indexes to different ones.
-//! So restored voters skip to a term that the other history cannot have reached, and their leader
-//! has the later voters drop their logs.
+//! So the restored voters' leader has the later voters drop their logs. That takes a leader: where
+//! all start together, the newer log wins.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -14,8 +14,7 @@ use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::Vote;
-use super::histories::{REIGN_TERMS, reign};
+use super::histories::reign;
 use crate::control::Node;
 use crate::twins::Card;
 
@@ -70,12 +69,5 @@ impl Node {
             self.known.lock().callers.insert(voter.id, voter);
         }
         self.outdated.notify_one();
-    }
-
-    /// Where a copied folder finds no leader, its first term follows from the clock.
-    pub(super) fn vote_after_restore(&self, highest: Option<Vote>) -> Option<Vote> {
-        let skipped = (self.unix_ms() / 1000).min(REIGN_TERMS / 4 * 3);
-        let vote = Vote::new(reign(highest) * REIGN_TERMS + skipped, self.contact.id);
-        (self.is_moving() && self.leader.borrow().is_none() && Some(vote) > highest).then_some(vote)
     }
 }

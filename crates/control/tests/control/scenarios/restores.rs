@@ -11,7 +11,7 @@ use crate::world::ms;
 
 #[test]
 fn voters_that_came_after_a_backup_join_the_restored_cluster_without_their_logs() {
-    for (is_in_place, all_restart) in [(false, false), (false, true), (true, false)] {
+    for is_in_place in [false, true] {
         on_each_seed(&[0, 1, 2], async |world| {
             let stop = |count| (0..count).for_each(|index| world.kill(index, SimDisk::restart));
             commit(world, 0, "kept").await;
@@ -28,7 +28,6 @@ fn voters_that_came_after_a_backup_join_the_restored_cluster_without_their_logs(
                 }
                 stop(5);
             }
-            world.unix_ms.store(1_800_000_000_000, Relaxed);
             for (index, backup) in backups.iter().enumerate() {
                 match is_in_place {
                     true => world.kill(index, |_| backup.snapshot()),
@@ -37,9 +36,6 @@ fn voters_that_came_after_a_backup_join_the_restored_cluster_without_their_logs(
                 world.start(index, false);
             }
             commit(world, 0, "new").await;
-            if all_restart {
-                stop(3);
-            }
             world.start_all();
             sleep(ms(20_000)).await;
             world.forget_history();
@@ -118,5 +114,48 @@ fn a_folder_that_noted_no_stop_moves_in_an_upgrade_and_not_after_it() {
         world.isolate(moved);
         world.start(late, false);
         timeout(ms(30_000), world.get(late).unwrap().ended()).await.expect("the copy ends");
+    });
+}
+
+#[test]
+fn a_folder_from_a_backup_that_was_tried_does_not_outrank_the_cluster() {
+    on_each_seed(&[0, 1, 2], async |world| {
+        let stop = || (0..3).for_each(|index| world.kill(index, SimDisk::restart));
+        let copy = || [0, 1, 2].map(|index| world.disk(index).snapshot());
+        stop();
+        let backups = copy();
+        for round in 0..5 {
+            world.start_all();
+            world.settle().await;
+            commit(world, 0, &format!("later-{round}")).await;
+            stop();
+        }
+        let originals = copy();
+        world.unix_ms.store(1_800_000_000_000, Relaxed);
+        (0..3).for_each(|index| world.restore(index, &backups[index]));
+        world.forget_history();
+        world.start_all();
+        world.settle().await;
+        stop();
+        (0..2).for_each(|index| world.restore(index, &originals[index]));
+        world.forget_history();
+        world.start_all();
+        ready(world, 0).await;
+        assert!(has(world, 0, "later-4").await && has(world, 1, "later-4").await);
+        world.forget_history();
+    });
+}
+
+#[test]
+fn a_copy_that_noted_no_start_is_kept_out_once_its_server_has_noted_one() {
+    on_each_seed(&[0, 1, 2], async |world| {
+        let backup = world.disk(2).snapshot();
+        backup.remove("starts").unwrap();
+        let copy = world.add_copy(backup);
+        world.kill(2, SimDisk::restart);
+        world.start(copy, false);
+        timeout(ms(30_000), world.get(copy).unwrap().ended()).await.expect("the copy ends");
+        world.start(2, false);
+        ready(world, 2).await;
     });
 }
