@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::Heavier;
 use super::epoch::{Cell, Epoch, Track};
 use super::noise::Noise;
-use super::spells::calm_flutter;
+use super::spells::flutter;
 use crate::stats::{ByRegion, median, quantile, spread, usual};
 use crate::thresholds::{
     DEVIATIONS, FEW_PEERS, FEWEST, SAME_ROLE, SHARED_WORK, SLOW_SHARE, USUAL_PARTS,
@@ -263,7 +263,7 @@ fn offsets(rows: &[Vec<(usize, f32)>], members: usize) -> (Vec<f32>, Vec<Vec<f32
                 row.iter().for_each(|&(member, ns)| shares[member].push(ns / level));
             }
             let low = |mut own: Vec<f32>| {
-                let reach = 1. + DEVIATIONS * calm_flutter(&own);
+                let reach = 1. + DEVIATIONS * flutter(&own);
                 let most = reach * quantile(&mut own, 1. / USUAL_PARTS as f32);
                 median(own.into_iter().filter(|&share| share <= most))
             };

@@ -24,18 +24,9 @@ pub(super) struct Spell {
 
 /// The standard deviation, as a share, that neighbours show. Nothing that lasts moves it.
 pub(super) fn flutter(paces: &[f32]) -> f32 {
-    quantile(&mut changes(paces), 0.5)
-}
-
-/// The same where stalls may come so often that most neighbours differ by one. Of values that only
-/// scatter, the middle change is about twice that of the calmest quarter.
-pub(super) fn calm_flutter(paces: &[f32]) -> f32 {
-    let mut all = changes(paces);
-    quantile(&mut all, 0.5).min(SLOW_SHARE.max(DEVIATIONS * quantile(&mut all, 0.25)))
-}
-
-fn changes(paces: &[f32]) -> Vec<f32> {
-    paces.windows(2).map(|own| (own[1] - own[0]).abs() / own[0].min(own[1]).max(1e-9)).collect()
+    let changes =
+        paces.windows(2).map(|own| (own[1] - own[0]).abs() / own[0].min(own[1]).max(1e-9));
+    quantile(&mut Vec::from_iter(changes), 0.5)
 }
 
 /// The likeliest spells by Viterbi's algorithm, if one value scatters by `deviation`, a share.

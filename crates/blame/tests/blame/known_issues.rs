@@ -83,6 +83,7 @@ fn diagnose_misses() {
             (40468, &["--delay rank=61,step=0,"]),
             (40519, &["--slow-compute rank=1,2,by=10%"]),
             (40540, &["--delay rank=8,9,10,11,12,13,14,15,"]),
+            (40587, &["--delay rank=8,step=3,", "--delay rank=8,step=1,"]),
         ],
     );
 }

@@ -1,6 +1,6 @@
 //! Recorded programs.
 
-use ripplecast_blame::answer::{OriginKind, StallsQuery, Verdict};
+use ripplecast_blame::answer::{FindingKind, OriginKind, StallsQuery, Verdict};
 
 use crate::support::{MS, assert_near, chain, place, real};
 
@@ -70,4 +70,15 @@ fn buffer_flushes_are_blamed_on_the_tracer() {
         built.run.stalls(&query).unwrap().stalls.into_iter().filter_map(|stall| stall.origin);
     let flushes = origins.filter(|origin| origin.kind == OriginKind::Tracer);
     assert_eq!(flushes.map(|origin| origin.companions + 1).sum::<u32>(), 8);
+}
+
+#[test]
+fn a_delay_in_every_second_step_hides_no_rank_that_is_always_slow() {
+    let Some(built) = real("mitgcm-12", None) else { return };
+    let delayed = built.under(&[("delay", "rank=3,step=2,4,6,8,10,12,for=750us")]);
+    let findings = delayed.run.diagnose().unwrap().findings;
+    for rank in [1, 5, 6, 10, 11] {
+        let named = findings.iter().filter(|own| own.kind == FindingKind::Slow);
+        assert!(named.flat_map(|own| &own.ranks).any(|own| own.0 == rank), "rank {rank}");
+    }
 }
