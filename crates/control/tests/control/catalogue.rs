@@ -7,19 +7,19 @@ use ripplecast_trace::ServerId;
 
 use crate::world::{create, seal};
 
-const TRACE: TraceId = TraceId(1);
-const LARGE: Needs = Needs { events: 1 << 40, memory_bytes: 0, disk_bytes: 0 };
+pub const TRACE: TraceId = TraceId(1);
+pub const LARGE: Needs = Needs { events: 1 << 40, memory_bytes: 0, disk_bytes: 0 };
 
-fn apply(catalogue: &mut Catalogue, command: Command) -> Result<Outcome, ApiError> {
+pub fn apply(catalogue: &mut Catalogue, command: Command) -> Result<Outcome, ApiError> {
     catalogue.apply(&Change { unix_ms: 0, command })
 }
 
-fn user(name: &str) -> Caller {
+pub fn user(name: &str) -> Caller {
     Caller::new(name, Role::User)
 }
 
 /// One server with 1,000 bytes of memory and of disk, and one trace that is ready.
-fn catalogue() -> Catalogue {
+pub fn catalogue() -> Catalogue {
     let mut catalogue = Catalogue::default();
     let profile = Profile { id: ServerId(1), cores: 1, memory_bytes: 1000, ..Profile::default() };
     for command in [Command::Join { profile, free_disk_bytes: 1000 }, create("t"), seal(TRACE)] {
@@ -29,12 +29,12 @@ fn catalogue() -> Catalogue {
     catalogue
 }
 
-fn finish(catalogue: &mut Catalogue, job: JobId) {
+pub fn finish(catalogue: &mut Catalogue, job: JobId) {
     let fence = catalogue.jobs[&job].fence();
     apply(catalogue, Command::End { fence, ending: Ok(Finished::default()) }).unwrap();
 }
 
-fn submit(
+pub fn submit(
     catalogue: &mut Catalogue,
     name: &str,
     submission: Submission,
@@ -42,7 +42,7 @@ fn submit(
     apply(catalogue, Command::Submit { by: user(name), trace: TRACE, submission }).map(Outcome::run)
 }
 
-fn fresh(needs: Needs) -> Submission {
+pub fn fresh(needs: Needs) -> Submission {
     Submission { fresh: true, needs, ..Submission::default() }
 }
 
@@ -62,31 +62,6 @@ fn a_build_is_led_by_a_server_with_the_memory_for_its_ranks_however_new_that_is(
     let trace = apply(&mut catalogue, create).unwrap().trace();
     apply(&mut catalogue, seal(trace)).unwrap();
     assert_eq!(catalogue.jobs[&JobId::Build(trace)].leader, Some(ServerId(3)));
-}
-
-#[test]
-fn no_drain_and_no_forget_leaves_a_cluster_that_can_save_nothing() {
-    let three = || {
-        let mut catalogue = Catalogue::default();
-        for id in 1..=3u64 {
-            let (machine, address) = (id.to_string(), id.to_string());
-            let profile = Profile { id: ServerId(id), machine, address, ..Profile::default() };
-            apply(&mut catalogue, Command::Join { profile, free_disk_bytes: 0 }).unwrap();
-        }
-        catalogue
-    };
-    let dies = Command::SetAlive { server: ServerId(3), boot: 0, alive: false };
-    let drain = Command::Drain { by: Caller::admin(), server: ServerId(2), draining: true };
-    let mut catalogue = three();
-    apply(&mut catalogue, dies.clone()).unwrap();
-    assert!(apply(&mut catalogue, drain.clone()).unwrap_err().cause.contains("one machine up"));
-
-    let mut catalogue = three();
-    for command in [drain, dies, Command::DeclareLost { by: Caller::admin(), server: ServerId(3) }]
-    {
-        apply(&mut catalogue, command).unwrap();
-    }
-    assert_eq!(catalogue.workers().count(), 2);
 }
 
 #[test]
@@ -340,40 +315,6 @@ fn damaged_commands_are_refused_or_applied_without_a_panic() {
 }
 
 #[test]
-fn a_drain_that_would_leave_one_machine_is_refused() {
-    let mut catalogue = catalogue();
-    for id in [2, 3] {
-        let (address, machine) = (format!("address-{id}"), format!("machine-{id}"));
-        let profile = Profile { id: ServerId(id), address, machine, ..Profile::default() };
-        apply(&mut catalogue, Command::Join { profile, free_disk_bytes: 0 }).unwrap();
-    }
-    let drain = |id| Command::Drain { by: Caller::admin(), server: ServerId(id), draining: true };
-    apply(&mut catalogue, drain(1)).unwrap();
-    assert_eq!(apply(&mut catalogue, drain(2)).unwrap_err().kind, ErrorKind::Conflict);
-    assert_eq!(catalogue.workers().count(), 2);
-}
-
-#[test]
-fn a_folder_in_use_again_removes_only_a_server_that_is_down_and_covered() {
-    let mut catalogue = catalogue();
-    let profile = Profile { id: ServerId(2), address: "elsewhere".into(), ..Profile::default() };
-    apply(&mut catalogue, Command::Join { profile, free_disk_bytes: 0 }).unwrap();
-    assert_eq!(catalogue.members.len(), 2);
-    apply(&mut catalogue, Command::SetAlive { server: ServerId(1), boot: 0, alive: false })
-        .unwrap();
-    let (server, by) = (ServerId(1), Caller::admin());
-    apply(&mut catalogue, Command::Forget { server }).unwrap();
-    apply(&mut catalogue, Command::Drain { by, server, draining: true }).unwrap();
-    apply(&mut catalogue, Command::Cover { members_version: 1 }).unwrap();
-    let refusal = apply(&mut catalogue, Command::DeclareLost { by: user("ana"), server });
-    assert_eq!(refusal.unwrap_err().kind, ErrorKind::Forbidden);
-    assert!(catalogue.needed().map(|member| member.id).eq([server]));
-    let members_version = catalogue.members_version;
-    apply(&mut catalogue, Command::Cover { members_version }).unwrap();
-    assert!(catalogue.members.keys().eq([&ServerId(2)]));
-}
-
-#[test]
 fn a_key_that_was_given_an_existing_run_stays_with_that_run() {
     let mut catalogue = catalogue();
     let run = submit(&mut catalogue, "ana", Submission::default()).unwrap();
@@ -405,111 +346,6 @@ fn a_rebuild_happens_once_and_unfinished_runs_wait_for_it_without_holding_a_slot
     assert_eq!(runs.map(|run| catalogue.runs[&run].attempt), [2, 2]);
 }
 
-/// Reports a death of `server` with all jobs that are going, `times` at once.
-fn crash(catalogue: &mut Catalogue, server: u64, resident_bytes: u64, times: usize) {
-    let going = catalogue.jobs.values().filter(|job| job.admitted);
-    let jobs = going.map(|job| (job.id, job.crashes.count)).collect();
-    let memory = LastMemory { resident_bytes, limit_bytes: 1000, growing: false };
-    let crashed = Command::Crashed { server: ServerId(server), jobs, memory };
-    (0..times).for_each(|_| _ = apply(catalogue, crashed.clone()).unwrap());
-}
-
-#[test]
-fn a_job_that_keeps_killing_servers_fails_and_a_larger_one_beside_it_does_not() {
-    let mut catalogue = catalogue();
-    let needs = |memory_bytes| fresh(Needs { memory_bytes, ..Needs::default() });
-    let [innocent, killer] = [500, 10].map(|it| submit(&mut catalogue, "ana", needs(it)).unwrap());
-    for _ in 0..2 {
-        crash(&mut catalogue, 1, 2000, 5);
-    }
-    assert_eq!(catalogue.queue()[0].reason, Reason::Behind(JobId::Run(innocent)));
-    finish(&mut catalogue, JobId::Run(innocent));
-    assert_eq!(catalogue.runs[&killer].state, RunState::Running);
-    crash(&mut catalogue, 1, 2000, 1);
-    let error = catalogue.runs[&killer].error.clone().unwrap();
-    assert!(error.cause.contains("keeps killing servers") && error.cause.contains("3 times"));
-    assert_eq!(error.refusal.map(|it| (it.request, it.limit)), Some((2000, 1000)));
-}
-
-#[test]
-fn deaths_with_no_sign_of_a_cause_only_hold_a_job_back_and_only_if_it_saves_nothing() {
-    let mut catalogue = catalogue();
-    let run = submit(&mut catalogue, "ana", fresh(LARGE)).unwrap();
-    (0..300).for_each(|server| crash(&mut catalogue, server, 10, 1));
-    let fence = catalogue.jobs[&JobId::Run(run)].fence();
-    for _ in 0..3 {
-        apply(&mut catalogue, Command::Save { fence, saved: "more".into() }).unwrap();
-        (0..11).for_each(|_| crash(&mut catalogue, 1, 10, 1));
-        assert_eq!(catalogue.runs[&run].state, RunState::Running);
-        assert!(catalogue.jobs[&fence.job].crashes.hold().is_zero());
-    }
-    for more in 0..1000 {
-        crash(&mut catalogue, 1, 10, 1);
-        assert_eq!(catalogue.runs[&run].state, RunState::Running);
-        let job = &catalogue.jobs[&fence.job];
-        assert_eq!(job.attempt, fence.attempt + more + 1);
-        assert_eq!(job.crashes.hold().as_secs(), (1 << more.min(9)).min(300));
-    }
-    crash(&mut catalogue, 1, 2000, 1);
-    assert_eq!(catalogue.runs[&run].state, RunState::Running);
-}
-
-#[test]
-fn a_job_that_is_held_back_lets_another_suspect_go_first() {
-    for owners in [["ana", "ana"], ["ana", "bo"]] {
-        let mut catalogue = catalogue();
-        let small = || fresh(Needs::default());
-        let killer = submit(&mut catalogue, owners[0], small()).unwrap();
-        (0..3).for_each(|_| crash(&mut catalogue, 1, 10, 1));
-        let bystander = submit(&mut catalogue, owners[1], small()).unwrap();
-        (0..9).for_each(|_| crash(&mut catalogue, 1, 10, 1));
-        assert_eq!(catalogue.queue()[0].reason, Reason::Behind(JobId::Run(killer)));
-        crash(&mut catalogue, 1, 10, 1);
-        assert_eq!(catalogue.queue()[0].reason, Reason::Behind(JobId::Run(bystander)));
-        finish(&mut catalogue, JobId::Run(bystander));
-        assert_eq!(catalogue.runs[&killer].state, RunState::Running);
-    }
-}
-
-/// What a build's servers held when they were killed from outside: all of them twice, two, and one.
-#[test]
-fn servers_of_like_size_have_met_no_limit_if_others_died_otherwise() {
-    let mut catalogue = catalogue();
-    let run = submit(&mut catalogue, "ana", fresh(LARGE)).unwrap();
-    let deaths: [&[(u64, bool)]; 4] = [
-        &[(331, false), (314, true), (136, false), (366, true), (300, false)],
-        &[(308, false), (298, true), (225, false), (225, false), (328, false)],
-        &[(316, true), (339, false)],
-        &[(311, true)],
-    ];
-    for together in deaths {
-        let jobs = Vec::from_iter(catalogue.jobs.values().map(|job| (job.id, job.crashes.count)));
-        for (server, &(mib, growing)) in (0..).map(ServerId).zip(together) {
-            let memory = LastMemory { resident_bytes: mib << 20, limit_bytes: 1 << 30, growing };
-            apply(&mut catalogue, Command::Crashed { server, jobs: jobs.clone(), memory }).unwrap();
-        }
-    }
-    assert_eq!(catalogue.runs[&run].state, RunState::Running);
-}
-
-#[test]
-fn servers_that_keep_growing_into_one_size_have_met_a_limit() {
-    let is_held_after = |sizes_mib: [u64; 4], growing| {
-        let mut catalogue = catalogue();
-        let run = submit(&mut catalogue, "ana", fresh(LARGE)).unwrap();
-        for (server, mib) in (0..).map(ServerId).zip(sizes_mib) {
-            let jobs = catalogue.jobs.values().map(|job| (job.id, job.crashes.count)).collect();
-            let memory = LastMemory { resident_bytes: mib << 20, limit_bytes: u64::MAX, growing };
-            apply(&mut catalogue, Command::Crashed { server, jobs, memory }).unwrap();
-        }
-        assert_eq!(catalogue.runs[&run].state, RunState::Running);
-        !catalogue.jobs[&JobId::Run(run)].crashes.hold().is_zero()
-    };
-    assert!(is_held_after([500, 480, 505, 490], true));
-    assert!(!is_held_after([500, 480, 505, 490], false));
-    assert!(!is_held_after([500, 300, 700, 400], true));
-}
-
 #[test]
 fn the_results_of_queued_runs_fit_in_the_catalogue() {
     let (mut catalogue, spec) = (catalogue(), "x".repeat(500_000));
@@ -522,26 +358,6 @@ fn the_results_of_queued_runs_fit_in_the_catalogue() {
     let bytes: usize =
         catalogue.runs.values().map(|it| it.submission.spec.len() + it.result.len()).sum();
     assert!((90 << 20..=96 << 20).contains(&bytes), "{bytes}");
-}
-
-#[test]
-fn a_late_change_to_a_server_undoes_nothing() {
-    let (mut catalogue, by, server) = (catalogue(), Caller::admin(), ServerId(2));
-    let profile = Profile { id: server, address: "other".into(), ..Profile::default() };
-    let join = Command::Join { profile, free_disk_bytes: 0 };
-    let declare_lost = Command::DeclareLost { by: by.clone(), server };
-    let as_of =
-        |version, command: &Command| Command::AsOf { version, command: command.clone().into() };
-    let sent = catalogue.version;
-    apply(&mut catalogue, as_of(sent, &join)).unwrap();
-    apply(&mut catalogue, Command::SetAlive { server, boot: 0, alive: false }).unwrap();
-    for late in [&declare_lost, &Command::Drain { by, server, draining: true }] {
-        assert_eq!(apply(&mut catalogue, as_of(sent, late)), Err(ApiError::overtaken()));
-    }
-    let now = catalogue.version;
-    apply(&mut catalogue, as_of(now, &declare_lost)).unwrap();
-    assert_eq!(apply(&mut catalogue, as_of(sent, &join)), Err(ApiError::overtaken()));
-    assert!(!catalogue.members.contains_key(&server));
 }
 
 /// Builds the trace again, and gives its new as-recorded run, which has yet to end.
@@ -576,43 +392,4 @@ fn a_run_starts_after_the_as_recorded_one_which_then_stays_as_long_as_it_does() 
     assert_eq!(delete(recorded).unwrap_err().kind, ErrorKind::Conflict);
     delete(run).unwrap();
     delete(recorded).unwrap();
-}
-
-#[test]
-fn containers_take_the_name_of_their_kernel_and_cloned_machines_keep_their_own() {
-    let mut catalogue = Catalogue::default();
-    let mut join = |id, name: &str, boot_id: u128, in_container| {
-        let (id, boot, kernel) = (ServerId(id), boot_id as u64, Kernel { boot_id, in_container });
-        let profile = Profile { id, boot, machine: name.into(), ..Profile::default() };
-        let profile = Profile { address: name.into(), ..profile };
-        apply(&mut catalogue, Command::JoinOn { kernel, profile, free_disk_bytes: 0 }).unwrap();
-        catalogue.members.values().map(|it| it.machine.as_str()).collect::<Vec<_>>().join(" ")
-    };
-    join(1, "b", 7, true);
-    assert_eq!(join(2, "a", 7, true), "a a");
-    assert_eq!(join(2, "a", 8, true), "b a", "a container has moved to another host");
-    assert_eq!(join(3, "host", 7, false), "host a host");
-    assert_eq!(join(4, "twin", 7, false), "host a host twin");
-}
-
-#[test]
-fn a_server_that_was_down_as_its_drain_ended_is_retired_when_it_returns() {
-    let mut catalogue = catalogue();
-    let join = |id, boot| {
-        let (address, machine) = (format!("address-{id}"), format!("machine-{id}"));
-        let profile = Profile { id: ServerId(id), boot, address, machine, ..Profile::default() };
-        Command::Join { profile, free_disk_bytes: 0 }
-    };
-    let (server, by) = (ServerId(3), Caller::admin());
-    let down = Command::SetAlive { server, boot: 7, alive: false };
-    for command in [join(2, 7), join(3, 7), Command::Drain { by, server, draining: true }, down] {
-        apply(&mut catalogue, command).unwrap();
-    }
-    let members_version = catalogue.members_version;
-    apply(&mut catalogue, Command::Cover { members_version }).unwrap();
-    apply(&mut catalogue, join(3, 8)).unwrap();
-    assert!(!catalogue.members.contains_key(&server) && catalogue.retired[&server] == 8);
-    // Its operator starts it again.
-    apply(&mut catalogue, join(3, 9)).unwrap();
-    assert!(catalogue.is_alive(server));
 }

@@ -3,7 +3,9 @@
 mod catalogue;
 mod copysets;
 mod custody;
+mod deaths;
 mod full_disks;
+mod members;
 mod outages;
 mod scenarios;
 mod simulation;
