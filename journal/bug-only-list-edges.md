@@ -7,8 +7,9 @@ in no release.
 
 **Cause.** An empty item was read as the empty path, and a leading quote is read as that of the whole value.
 
-**Fix.** An empty item is refused, and the empty path is written `""`. The manual now says when the whole list takes quotes; that refusal stays.
+**Fix.** An empty item is refused, and the empty path is written `""`. At first the manual was only told of the refusal. Now a quote is that of the
+whole value only if the next setting or the end follows it, and no comma inside a quoted item ends a value.
 
-**Test.** `a_stray_comma_in_a_list_of_paths_selects_nothing_more` in `crates/sim`.
+**Tests.** `a_stray_comma_in_a_list_of_paths_selects_nothing_more` and `a_quoted_path_may_stand_anywhere_in_a_list` in `crates/sim`.
 
 **Cost.** None.

@@ -65,25 +65,33 @@ fn begins_a_setting(text: &str) -> bool {
     named(text).is_some()
 }
 
-/// The value with which a text begins, and what follows the comma that ends it. That is the first one
-/// after a JSON string, or else the first before a text that `is_next`.
-fn read_value(text: &str, is_next: fn(&str) -> bool) -> (String, Option<&str>) {
+/// The JSON string that is the first item of a text, and what follows its comma.
+fn quoted(text: &str) -> Option<(String, Option<&str>)> {
     let mut strings = serde_json::Deserializer::from_str(text).into_iter::<String>();
-    if let Some(Ok(value)) = strings.next() {
-        let rest = text[strings.byte_offset()..].trim_start();
-        if rest.is_empty() || rest.starts_with(',') {
-            return (value, rest.strip_prefix(','));
-        }
-    }
-    match text.match_indices(',').map(|(at, _)| at).find(|at| is_next(&text[at + 1..])) {
-        Some(at) => (text[..at].trim().to_owned(), Some(&text[at + 1..])),
-        None => (text.trim().to_owned(), None),
-    }
+    let value = strings.next()?.ok()?;
+    let rest = text[strings.byte_offset()..].trim_start();
+    (rest.is_empty() || rest.starts_with(',')).then(|| (value, rest.strip_prefix(',')))
 }
 
-/// In quotes, unless it is read back as it is, and a command line can hold it.
+/// The value with which a text begins, and what follows the comma that ends it. That is the first one
+/// outside quoted items before a text that `is_next`. A value of one quoted item loses its quotes.
+fn read_value(text: &str, is_next: fn(&str) -> bool) -> (String, Option<&str>) {
+    if let Some(whole) = quoted(text).filter(|(_, rest)| rest.is_none_or(is_next)) {
+        return whole;
+    }
+    let after_item = |text| match quoted(text) {
+        Some((_, rest)) => rest,
+        None => text.split_once(',').map(|(_, rest)| rest),
+    };
+    let mut rests = std::iter::successors(after_item(text), |rest| after_item(rest));
+    let rest = rests.find(|rest| is_next(rest));
+    let length = text.len() - rest.map_or(0, |rest| rest.len() + 1);
+    (text[..length].trim().to_owned(), rest)
+}
+
+/// In quotes, unless it is read back as it is whatever follows, and a command line can hold it.
 fn write_value(value: &str, is_next: fn(&str) -> bool) -> String {
-    let is_plain = !value.starts_with('"')
+    let is_plain = !value.split(',').any(|item| item.trim_start().starts_with('"'))
         && !value.contains(char::is_control)
         && read_value(value, is_next) == (value.to_owned(), None);
     if is_plain { value.to_owned() } else { serde_json::Value::from(value).to_string() }

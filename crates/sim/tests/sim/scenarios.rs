@@ -81,6 +81,25 @@ fn a_stray_comma_in_a_list_of_paths_selects_nothing_more() {
 }
 
 #[test]
+fn a_quoted_path_may_stand_anywhere_in_a_list() {
+    let mut plan = (*graph(&generated(Pattern::Ocean)).plan).clone();
+    let odd = ["g<a,b>", "h<a,by=1>", ""];
+    for (region, path) in plan.regions.iter_mut().zip(odd.iter().chain(&["f"])) {
+        region.path = (*path).to_owned();
+    }
+    for path in odd {
+        for list in [format!("{path:?},f"), format!("f,{path:?}"), format!("{path:?},{path:?}")] {
+            for flag in [format!("only={list},by=10%"), format!("by=10%,only={list}")] {
+                let read = scenario(&format!("--slow-compute {flag}"));
+                assert_eq!(read.slow_compute[0].0["only"], list);
+                assert_eq!(read.slow_compute[0].0["by"], "10%");
+                Model::new(plan.clone().into(), &read).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
 fn a_slow_down_that_would_overflow_the_clock_is_refused() {
     let mut plan = (*graph(&generated(Pattern::Ocean)).plan).clone();
     plan.windows.last_mut().unwrap().end.0 = 40_000_000_000_000_000;
