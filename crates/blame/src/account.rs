@@ -246,9 +246,12 @@ impl<'a> Accountant<'a> {
         } else {
             last.until_ns.max(own.until_ns)
         });
-        let overrun =
-            overrun_since(self.delays.of(wait.cause), self.model.plan(), (last, free_ns), wait);
-        let share = match overrun.map(|own| own.excess_ns as i64).filter(|&ns| ns > delay_ns) {
+        // Another share of the task has the overruns from before the cut.
+        let since = (self.since.map_or(last.window, |cut| cut.max(last.window)), last.phase);
+        let overruns =
+            overruns_since(self.delays.of(wait.cause), self.model.plan(), (since, free_ns), wait);
+        let most_ns = overruns.clone().map(|own| own.excess_ns as i64).max();
+        let share = match most_ns.filter(|&ns| ns > delay_ns) {
             Some(ns) if count > 0 => share.min((length_ns - ns).max(0) as f64 / other_ns as f64),
             _ => share,
         };
@@ -270,7 +273,9 @@ impl<'a> Accountant<'a> {
         }
         let is_like =
             |own: &&Overrun| (own.excess_ns / 2.0..2. * own.excess_ns).contains(&(left_ns as f32));
-        let region = overrun.filter(is_like).map_or(wait.cause_region, |own| own.region);
+        // A cause that has not waited since may have older ones, whose waits are charged already.
+        let latest = overruns.filter(is_like).max_by_key(|own| (own.phase, own.excess_ns as i64));
+        let region = latest.map_or(wait.cause_region, |own| own.region);
         let direct = Root::new(wait.cause, region);
         book(direct, left_ns);
         let root = if left_ns >= length_ns - left_ns { direct } else { Root(most as u64) };
@@ -302,26 +307,21 @@ impl<'a> Accountant<'a> {
     }
 }
 
-/// The largest of a cause's overruns that can lie in the `free_ns` between its `last` wait and the
-/// end of one for it.
+/// A cause's overruns that can lie in the `free_ns` between a window and phase and the end of a wait
+/// for it.
 #[inline(always)]
-fn overrun_since<'a>(
+fn overruns_since<'a>(
     all: &'a [Overrun],
-    plan: &GraphPlan,
-    (last, free_ns): (&Charged, i64),
-    wait: &Wait,
-) -> Option<&'a Overrun> {
-    let is_later = |own: &Overrun| {
+    plan: &'a GraphPlan,
+    ((window, phase), free_ns): ((WindowId, Phase), i64),
+    wait: &'a Wait,
+) -> impl Iterator<Item = &'a Overrun> + Clone {
+    let is_later = move |own: &Overrun| {
         own.phase > wait.phase && plan.group_at(own.phase) == plan.group_at(wait.phase)
     };
     let before = all[..all.partition_point(|own| own.window <= wait.window)].iter().rev();
     // Its length is rounded.
-    let fits = |own: &&Overrun| own.longest_ns.max(own.excess_ns) * 0.999 <= free_ns as f32;
-    let since =
-        before.take_while(|own| own.window >= last.window).filter(|own| own.phase >= last.phase);
-    since
-        .filter(|own| !is_later(own))
-        .take(RECENT_WAITS)
-        .filter(fits)
-        .max_by(|a, b| a.excess_ns.total_cmp(&b.excess_ns))
+    let fits = move |own: &&Overrun| own.longest_ns.max(own.excess_ns) * 0.999 <= free_ns as f32;
+    let since = before.take_while(move |own| own.window >= window);
+    since.filter(move |own| own.phase >= phase && !is_later(own)).take(RECENT_WAITS).filter(fits)
 }

@@ -299,3 +299,21 @@ fn every_group_has_as_many_unusual_steps_whichever_is_asked_about() {
     let [first, second] = [0, 1].map(|group| run.of_group(group).steps(None).unwrap().groups);
     assert_eq!((first.len(), &first), (2, &second));
 }
+
+#[test]
+fn a_ranks_second_stall_is_not_charged_to_the_region_of_its_first() {
+    // A rank that is always a little late never waits, so no wait of its own lies between its stalls.
+    for (late_ns, second_ns) in [(0, 250 * MS), (200 * US, 290 * MS), (200 * US, 100 * MS)] {
+        let trace = Job::run(16, 12, |job| {
+            job.work("io", &[(5, 1, 300 * MS)]);
+            job.work("physics", &[(5, 6, second_ns)]);
+            job.work("rest", &[(5, job.step, late_ns)]);
+            job.allreduce();
+        });
+        for window_events in [None, Some(64), Some(128), Some(400)] {
+            let found = waits(&Built::windowed(&trace, window_events), Some("6"));
+            let physics = found.regions.iter().find(|own| own.region == "physics");
+            assert_near(physics.map_or(0, |own| own.caused_ns.0), 15 * second_ns, 15 * MS);
+        }
+    }
+}
