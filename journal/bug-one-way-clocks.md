@@ -14,6 +14,7 @@ So a centre that waits equally long keeps a clock that is less than a step ahead
 
 **Left.** A receiver that never waits gives the same rows with a clock that is 1 s ahead as with a start that is 1 s late, so no rule can be right for both.
 Its times are kept, and `clocks_unchecked` gives both readings and the size of the doubt.
+Likewise a one-way network of 5 ms gives the same rows as a clock that is 5 ms ahead, and is reported as `clock_repaired`. With replies, its times are kept.
 
 **Tests.** `clocks::a_centre_that_always_waits_as_long_for_messages_of_long_before_is_ahead`, `clocks::a_centre_that_starts_late_and_never_waits_may_be_ahead` and
 `clocks::receives_that_wait_for_the_senders_next_call_or_copy_an_unknown_size_keep_their_clock`.
