@@ -16,5 +16,6 @@ A server that has been down since before a trace was made does not count for tha
 **Left.** If an older server restarts before the dead one is covered, that stays needed until it returns or is forgotten. The restarted disk could be an old copy that lacks
 what only the two had, and nothing on it can show otherwise: a mark that it has seen the other go down would survive the loss of a pack beside it.
 Results and manifests count as saved with two copies, so releasing it would need every run to wait for its slowest disk.
+[Withdrawing "thin"](bug-one-lost-store-never-heals.md) does not help, since no note is made for those. The server that stays needed blocks only what it may really hold.
 
 **Expected failure.** `tests/known_issues/cluster/newcomer-blocks-cover.py`.

@@ -1,16 +1,24 @@
-# One lost `store/` keeps an open trace unavailable
+# One lost `store/` kept an open trace unavailable (partly open)
 
-**Open.** **Found by** a load run of a tester (a model) that had not written the code. It came with the fix of [written-off-beside-old-disk](bug-written-off-beside-old-disk.md); 0.3.0 heals.
+**Found by** load runs of two testers (models) that had not written the code. It came with the fix of [written-off-beside-old-disk](bug-written-off-beside-old-disk.md); 0.3.0 heals.
 
-**How it shows.** A server misses an upload of an open trace, and catches up. At a later restart of all, another has lost `store/` but kept `roll/`. The trace's reads and uploads
-get 503, though each chunk has two sound copies. `under_replicated` stays 1, and a machine that dies later stays needed.
+**How it showed.** A server misses an upload of an open trace, and catches up. At a later restart of all, another has lost `store/` but kept `roll/`, or has one flipped bit in a frame's head.
+The trace's reads and uploads got 503, though each chunk had two sound copies. `under_replicated` stayed 1, and a machine that died later stayed needed.
 
-**Cause.** The server that lost its packs wrote one of only two copies of that upload, so it is thin for the trace, and stays so after repair has made the third. The others have restarted, so their
+**Cause.** The server that lost its packs wrote one of only two copies of that upload, so it was thin for the trace, and stayed so after repair had made the third. The others have restarted, so their
 disks may be old. Only a complete count ends that doubt, and no count is complete while the lost packs may hide something (`is_dark` in `crates/store/src/health.rs`).
 
-**Why it is left.** Leaving the restarted servers out of that rule gives 404 for an acknowledged chunk, and takes other bytes for it, which is worse. A fix would have the catalogue clear
-"thin" once a complete count has found three copies of everything. That was not tried.
+**Fix.** The catalogue withdraws "thin". A holder's reply to a write gives its epoch, and the upload needs a note of at least that epoch. A count at a later epoch therefore sees whatever a note stands for.
+If each server then finds its holders equal to it, or has finished a round of repair in that epoch, `WithdrawThin` ends the earlier epochs' notes and begins a new epoch, whose count can end the rest.
+A server that is covered is not thin either, since all that it had was counted on two others. A take-over makes all servers thin and strikes all authorities, since the lost voters may have known of such notes.
 
-**Cure.** If the packs are gone for good and no other server is on an old disk, stop the server that lost them, remove the files in its `roll/`, and start it. The test does so with `--cure`, and the chunk is read again.
+**What did not work.** Leaving the restarted servers out of the rule gives 404 for an acknowledged chunk. Equal digests alone never occur under load.
 
-**Test.** `tests/known_issues/cluster/one-lost-store-never-heals.py`, an expected failure.
+**Tests.** In `crates/store`, `power_loss::a_withdrawn_note_…`, `no_upload_slips_past_…` (200 seeds) and `a_count_finds_three_copies_…`. In `crates/control`, three in `custody`.
+In `crates/server`, `collect::a_lost_store_is_made_good_…`. The whole-cluster simulation has the new check `rolls`.
+
+**Cost.** One or two more epochs after a fault that met an upload. Uploads then wait for their third copy again, so a holder that stays slow holds them up for a second after each withdrawal.
+Under load the leader spaces those out, to a minute. Not measured. The catalogue has a new command, and a write's reply a new field, both in the unreleased version 4.
+
+**Left.** If the packs go while there really are only two copies, as always with two machines, and the other keeper restarts too, nothing shows that its disk is not old. The trace then waits for the packs.
+The refusal gives the cure: stop the server that lost them, remove their files in its `roll/`, and start it. `tests/known_issues/cluster/one-lost-store-never-heals.py` is the expected failure, and reads the chunk again with `--cure`.

@@ -26,7 +26,7 @@ while only that server's machine is away. A seal needs the same for what it fixe
 Batches of one 30 kB chunk to three local servers took a median of 11.8 to 12.8 ms, against 5.3 to 7.2 ms with 0.3.0, in three pairs of 300. That includes the cost of two-variants.
 The machine had three times as much work as cores, and the new binary was a test build, so it is an upper bound.
 
-**Left.** The wait remains if the machine that stays off is thin: an earlier fault in the same upload left it with one of only two copies, or an earlier release took the upload.
-The note is not withdrawn once repair has made the third copy. That would need a count which no upload can slip past.
+**Left.** The wait remains if the machine that stays off is thin. The note is now [withdrawn](bug-one-lost-store-never-heals.md) once repair has made the third copy, so that is only
+if the power fails before then, or within seconds of it under load. While there are really two copies, the argument above leaves no other answer.
 
 **Expected failure.** `tests/known_issues/cluster/power-loss-stalls-open-traces.py`.

@@ -33,7 +33,7 @@ other machines have everything. Packs of earlier releases are entered at the fir
 **What did not work.** With a plain count, 2 of 60 seeds never finished. A frame that had rotted, and whose records had long been rewritten, made its pack look short at
 the next start, beside a second machine's real loss. The scrub now compares the count, and takes such a pack off the roll.
 
-**Tests.** `outages::holders_that_all_start_…`, `outages::packs_that_were_lost_…` and new seeds in `crates/store`, and `a_chunk_whose_pack_is_away_…` in `crates/server`.
+**Tests.** `outages::holders_that_all_start_…`, `outages::packs_that_were_lost_…` and new seeds in `crates/store`, `a_chunk_whose_pack_is_away_…` and `packs_that_are_away_on_all_holders_…` in `crates/server`, and `rolls` in `crates/seeded`.
 
 **Cost.** One more file, and one more sync of a folder, for each pack of a trace. The count is not synced, so just after a power loss a pack that is *short* may go unnoticed.
 An open trace whose packs are gone for good on two machines, or in a home, must be deleted before it is imported again.

@@ -10,4 +10,4 @@
 
 **Test.** `outages::packs_that_are_away_are_not_given_up_…` in `crates/store`.
 
-**Cost.** If such a pack is gone for good, its server is thin and others have restarted, the trace waits until it is deleted or the pack is taken off the roll by hand: see [one-lost-store-never-heals](bug-one-lost-store-never-heals.md).
+**Cost.** If such a pack is gone for good, its server is still thin and others have restarted, the trace waits until it is deleted or the pack is taken off the roll by hand: see [one-lost-store-never-heals](bug-one-lost-store-never-heals.md).

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use ripplecast_net::Lane;
 use ripplecast_schedule::Backoff;
-use ripplecast_store::{Health, Lapse, Store, StoreError};
-use tokio::time::sleep;
+use ripplecast_store::{Health, Lapse, Note, Store, StoreError};
+use tokio::time::{Instant, sleep};
 
 use crate::{Catalogue, Command, Control, Founding};
 
@@ -21,10 +21,10 @@ impl Control {
     /// Keeps `store` told of the members, until this server stops.
     pub fn govern(&self, store: &Store) {
         let control = self.clone();
-        store.note_lapses_with(move |lapse, server, owner| {
+        store.note_lapses_with(move |note @ Note { lapse, server, .. }| {
             let control = control.clone();
             Box::pin(async move {
-                if !control.catalogue().last_lapse(lapse, server).concerns(owner) {
+                if !note.is_met_by(control.catalogue().last_lapse(lapse, server)) {
                     let noted = control.propose(match lapse {
                         Lapse::Struck => Command::Strike { server },
                         Lapse::Thin => Command::NoteThin { server },
@@ -53,7 +53,32 @@ impl Control {
             // If this fails, the next count tries again.
             self.propose(Command::Cover { members_version: health.epoch }).await.ok();
         }
+        if health.is_threefold && health.under_replicated == 0 {
+            self.withdraw_thin(store, health.epoch).await;
+        }
         health
+    }
+
+    /// Notes of the epoch that was `counted` need a count in the next. It is made at once, so that
+    /// none is left when an operator is told that the next disk may go.
+    async fn withdraw_thin(&self, store: &Store, mut counted: u64) {
+        for _ in 0..2 {
+            let catalogue = self.catalogue();
+            if !catalogue.may_withdraw_thin() {
+                return;
+            }
+            if counted != catalogue.members_version {
+                store.reach(catalogue.members_version).await;
+                let health = store.health().await;
+                if !health.is_threefold {
+                    return;
+                }
+                counted = health.epoch;
+            }
+            if self.propose(Command::WithdrawThin { members_version: counted }).await.is_err() {
+                return;
+            }
+        }
     }
 
     /// A server whose disk has failed counts as down, so that its copies and its vote go elsewhere.
@@ -87,6 +112,7 @@ impl Control {
     async fn count_after_changes(self, store: Store) {
         self.ready().await;
         let (mut settled, mut counted, mut fruitless) = (0, 0, 0u32);
+        let (mut withdrawals, mut next_withdrawal) = (0, Instant::now());
         loop {
             let pause_ms = 500 + 20 * self.catalogue().members.len() as u64;
             // The first count after a grace period may come before repair has had its turn.
@@ -95,11 +121,25 @@ impl Control {
             let catalogue = self.catalogue();
             let version = catalogue.members_version;
             let leads = self.leader().is_some_and(|(leader, _)| leader == self.id());
-            if !leads || version == settled || !catalogue.can_cover(&[]) {
+            if !catalogue.may_withdraw_thin() {
+                withdrawals = 0;
+            }
+            let is_settled = version == settled && !catalogue.may_withdraw_thin();
+            if !leads || is_settled || !catalogue.can_cover(&[]) {
                 fruitless = 0;
                 continue;
             }
             let health = self.count_copies(&store).await;
+            // Under load no count is zero. A holder that stays slow holds up uploads after each try.
+            if health.is_threefold
+                && self.catalogue().may_withdraw_thin()
+                && Instant::now() >= next_withdrawal
+            {
+                self.propose(Command::WithdrawThin { members_version: health.epoch }).await.ok();
+                next_withdrawal =
+                    Instant::now() + Backoff::from_millis(500, 60_000).after(withdrawals);
+                withdrawals += 1;
+            }
             let (missing, in_doubt) = (health.under_replicated, health.in_doubt.len());
             tracing::debug!(unix_ms = self.0.unix_ms(), missing, in_doubt, "counted the copies");
             if health.complete && health.in_doubt.is_empty() && !catalogue.awaits_count() {

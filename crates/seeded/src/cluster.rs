@@ -11,7 +11,7 @@ use ripplecast_net::{Dialer, Lane, Stream};
 use ripplecast_server::{Config, Ended, Folder, Founding, Server};
 use ripplecast_store::disk::SimDisk;
 
-use crate::disk::Disks;
+use crate::disk::{Disks, timed};
 use crate::kernel::Process;
 use crate::network::{self, Links, Socket};
 use crate::{client, log};
@@ -51,6 +51,8 @@ pub struct Settings {
     pub server_events: Option<u64>,
     /// Lowered, a small trace has windows for many servers.
     pub window_rank_calls: Option<u64>,
+    /// Whether servers list their packs on a disk of its own, as in a real folder.
+    pub has_rolls: bool,
 }
 
 struct Port(usize);
@@ -91,7 +93,7 @@ impl Cluster {
 
     /// Starts the server unless it runs.
     pub fn revive(&mut self, index: usize) {
-        let Settings { servers, threads, team_size, server_events, window_rank_calls } =
+        let Settings { servers, threads, team_size, server_events, window_rank_calls, has_rolls } =
             self.settings;
         let machine = &mut self.machines[index];
         if machine.process.is_some() {
@@ -114,7 +116,11 @@ impl Cluster {
             delay: Duration::ZERO,
             ..defaults
         };
-        let folder = Folder::on_disks(&config.data, machine.disks.timed(&machine.is_slow));
+        let roll = has_rolls.then(|| {
+            timed(machine.disks.roll.get_or_insert_with(|| SimDisk::new(0)), &machine.is_slow)
+        });
+        let folder =
+            Folder::on_disks(&config.data, machine.disks.timed(&machine.is_slow)).with_roll(roll);
         let (server, ended) = (Arc::new(OnceLock::new()), Arc::new(OnceLock::new()));
         let (started, how) = (server.clone(), ended.clone());
         let process = Process::spawn(move || {

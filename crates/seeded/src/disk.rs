@@ -18,17 +18,18 @@ pub struct Disks {
     pub control: SimDisk,
     pub packs: SimDisk,
     pub cache: SimDisk,
+    pub roll: Option<SimDisk>,
 }
 
 impl Disks {
     pub fn empty() -> Self {
         let [control, packs, cache] = [(); 3].map(|()| SimDisk::new(fastrand::u64(..)));
-        Self { control, packs, cache }
+        Self { control, packs, cache, roll: None }
     }
 
     pub fn map(&self, change: impl Fn(&SimDisk) -> SimDisk) -> Self {
-        let [control, packs, cache] = [&self.control, &self.packs, &self.cache].map(change);
-        Self { control, packs, cache }
+        let [control, packs, cache] = [&self.control, &self.packs, &self.cache].map(&change);
+        Self { control, packs, cache, roll: self.roll.as_ref().map(change) }
     }
 
     /// The catalogue has space set aside.
@@ -40,9 +41,12 @@ impl Disks {
 
     /// As a server's folder takes them.
     pub fn timed(&self, is_slow: &Arc<AtomicBool>) -> [Arc<dyn Disk>; 3] {
-        [&self.control, &self.packs, &self.cache]
-            .map(|disk| Arc::new(Timed(disk.clone(), Pace(is_slow.clone()))) as _)
+        [&self.control, &self.packs, &self.cache].map(|disk| timed(disk, is_slow))
     }
+}
+
+pub fn timed(disk: &SimDisk, is_slow: &Arc<AtomicBool>) -> Arc<dyn Disk> {
+    Arc::new(Timed(disk.clone(), Pace(is_slow.clone())))
 }
 
 /// Whether the disk is slow.

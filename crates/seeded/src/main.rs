@@ -68,6 +68,8 @@ enum Check {
     Promises,
     /// The same through outages of disks, and drains and losses during slow writes
     Storage,
+    /// The same where servers have rolls, and start while packs are away or lost
+    Rolls,
     /// One lasting fault costs a build, a run or a question at most 2 s
     Delays,
     /// An export goes on elsewhere if its server is cut off
@@ -86,7 +88,7 @@ enum Check {
 
 impl Check {
     fn has_load(self) -> bool {
-        matches!(self, Self::Promises | Self::Storage)
+        matches!(self, Self::Promises | Self::Storage | Self::Rolls)
     }
 }
 
@@ -192,10 +194,14 @@ impl Cli {
         begin(rng.u64(..), if self.check.has_load() { SLOWDOWN } else { TIMED_SLOWDOWN });
         let history = Arc::new(History::create(&dir.join(seed.to_string()))?);
         let measured = match self.check {
-            Check::Promises | Check::Storage => {
-                let settings = promises::settings(&mut rng, servers);
-                let menu =
-                    if self.check == Check::Storage { promises::STORAGE } else { promises::USUAL };
+            Check::Promises | Check::Storage | Check::Rolls => {
+                let has_rolls = self.check == Check::Rolls;
+                let settings = Settings { has_rolls, ..promises::settings(&mut rng, servers) };
+                let menu = match self.check {
+                    Check::Storage => promises::STORAGE,
+                    Check::Rolls => promises::ROLLS,
+                    _ => promises::USUAL,
+                };
                 promises::run(settings, menu, &history, rng)?;
                 format!("{} servers", settings.servers)
             }

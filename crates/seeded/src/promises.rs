@@ -35,6 +35,8 @@ enum Change {
     SlowDrain,
     /// While every disk is slow and another server may be off, a machine is lost and forgotten.
     SlowForget,
+    /// A server loses its packs and its cache, and keeps its catalogue and its roll.
+    LoseStore,
 }
 
 const CHANGES: [Change; 7] = [
@@ -74,6 +76,23 @@ pub const STORAGE: Menu = Menu {
     changes: &[Change::SlowDrain, Change::SlowForget],
 };
 
+/// For servers with rolls, which tell them what they miss as they start.
+pub const ROLLS: Menu = Menu {
+    passing: &[
+        Outage(MissingFiles),
+        Outage(ShortFiles),
+        SharedOutage(MissingFiles),
+        SharedOutage(ShortFiles),
+        SharedOutage(ReadErrors),
+        Kill,
+        PowerLoss,
+        Blackout,
+        Blackout,
+        Pause,
+    ],
+    changes: &[Change::LoseStore, Change::LoseStore, Change::OldDisk, Change::Drain],
+};
+
 /// Copysets begin at 24 servers, and teams in builds at 65.
 pub fn settings(rng: &mut Rng, servers: Option<usize>) -> Settings {
     let drawn = match rng.u8(..100) {
@@ -91,6 +110,7 @@ pub fn settings(rng: &mut Rng, servers: Option<usize>) -> Settings {
         team_size,
         server_events,
         window_rank_calls: None,
+        has_rolls: false,
     }
 }
 
@@ -199,6 +219,11 @@ impl Trial<'_> {
             Change::OldDisk => {
                 self.cluster.kill(hit);
                 self.cluster.machines[hit].disks = self.backups[hit].clone();
+            }
+            Change::LoseStore => {
+                self.cluster.kill(hit);
+                let (disks, empty) = (&mut self.cluster.machines[hit].disks, Disks::empty());
+                (disks.packs, disks.cache) = (empty.packs, empty.cache);
             }
             Change::SlowForget => self.lose_and_forget(hit),
             Change::Drain | Change::SlowDrain => {

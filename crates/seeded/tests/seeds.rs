@@ -32,6 +32,11 @@ fn the_promises_hold_through_outages_of_disks_and_changes_during_slow_writes() {
 }
 
 #[test]
+fn the_promises_hold_for_servers_that_start_while_packs_are_away_or_lost() {
+    run(&["rolls", "0..16"]);
+}
+
+#[test]
 fn one_lasting_fault_costs_at_most_two_seconds() {
     // Each kind of work meets each fault, aimed at anyone, the Raft leader and a job's leader.
     run(&["delays", "0..81"]);

@@ -104,6 +104,12 @@ impl Folder {
         Self { path: path.to_owned(), claim: None, reserve, control, packs, cache, roll: None }
     }
 
+    /// The same with a disk for the roll of its packs.
+    #[must_use]
+    pub fn with_roll(self, roll: Option<Arc<dyn Disk>>) -> Self {
+        Self { roll, ..self }
+    }
+
     /// Whether a data folder has been part of a cluster.
     pub fn is_used(path: &Path) -> bool {
         path.join(CONTROL).read_dir().is_ok_and(|mut files| {

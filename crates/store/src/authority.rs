@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::claims::Grants;
 use crate::layout::Layout;
 use crate::record::Group;
-use crate::{Lapse, Owner, Store, StoreError};
+use crate::{Lapse, Note, Owner, Store, StoreError};
 
 const GRANT_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -31,10 +31,11 @@ impl Store {
         let (authorities, deadline) =
             (BTreeSet::from_iter(authorities), Instant::now() + GRANT_TIMEOUT);
         for (server, grant) in grants.into_iter().filter(|it| authorities.contains(&it.0)) {
-            if self.known_lapse(Lapse::Struck, server, owner).is_some()
+            let note = Note { lapse: Lapse::Struck, server, owner, least_epoch: 0 };
+            if self.known_lapse(note).is_some()
                 || !matches!(timeout_at(deadline, grant).await, Ok(Ok(true)))
             {
-                self.note_lapse((Lapse::Struck, server), layout, owner, numbers).await?;
+                self.note_lapse(note, layout, numbers).await?;
             }
         }
         Ok(())

@@ -32,7 +32,8 @@ pub enum StoreError {
     #[error("{0} has been deleted")]
     Deleted(Owner),
     #[error(
-        "stored data of {0} is damaged or lost on every server; delete it, and import or run it again"
+        "stored data of {0} is damaged or lost on every server; check the disks and try again, \
+         or if it is gone for good, delete it, and import or run it again"
     )]
     Lost(Owner),
     #[error("{0}")]
@@ -40,8 +41,9 @@ pub enum StoreError {
     #[error("a server's disk failed: {0}")]
     Disk(String),
     #[error(
-        "server {0} cannot be reached, and may hold data that the others lack; \
-         start it, or if its disk is gone for good run `ripplecast cluster forget {0}`"
+        "server {0} is down, cut off or on a failing disk, and may hold data that the others lack; \
+         start it, or mend what its log names: `ripplecast cluster forget {0}` gives that data up, \
+         and is only for a disk that is gone for good"
     )]
     Away(ServerId),
     /// A quota, or another program, took the space that the disk showed as free.

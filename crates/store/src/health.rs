@@ -5,6 +5,8 @@
 //! count that every member took part in has found everything on its holders.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
@@ -13,11 +15,12 @@ use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use crate::pack::Log;
 use crate::record::{Group, Id, mix};
 use crate::repair::{Difference, Held};
 use crate::spread::Spread;
 use crate::store::ASK_TIMEOUT;
-use crate::{Owner, Standing, Store};
+use crate::{COPIES, Owner, Standing, Store};
 
 const COMPARE_TIMEOUT: Duration = Duration::from_millis(1500);
 const SURVEY_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -35,6 +38,8 @@ pub struct Health {
     pub epoch: u64,
     /// Every live server answered, and all that they have is on all of its holders.
     pub complete: bool,
+    /// Whatever was written before this epoch is on three machines. Uploads under way do not matter.
+    pub is_threefold: bool,
     /// The live servers that may have lost something.
     pub in_doubt: Vec<ServerId>,
     /// How many chunks of each owner can be reached, if the servers that are down may hide others.
@@ -63,6 +68,8 @@ pub(crate) struct Findings {
     blind_to: Vec<Owner>,
     /// The records that a holder lacks. No holder stands for the copies that have no machine.
     missing: Vec<((Group, Option<ServerId>), u64)>,
+    /// All that it had as this epoch began is on all its holders.
+    is_backed: bool,
     /// Empty unless a server is down.
     chunks: Vec<(Group, u64)>,
 }
@@ -128,6 +135,14 @@ impl Store {
         self.doubt().is_some() && !self.0.doubt.lock().damaged.is_empty()
     }
 
+    /// Whether it can offer all that it has.
+    pub(crate) fn is_sound(&self) -> bool {
+        let is_pending = |(owner, log): (Owner, Arc<Log>)| {
+            !self.is_deleted(owner) && log.index.read().pending_records() > 0
+        };
+        !self.is_blind() && !self.has_damage() && !self.0.packs.logs().into_iter().any(is_pending)
+    }
+
     fn is_blind(&self) -> bool {
         !self.blind_to().is_empty()
     }
@@ -155,7 +170,7 @@ impl Store {
 
     async fn survey(&self) -> Findings {
         let layout = self.layout();
-        let blind_to = self.blind_to();
+        let (blind_to, was_sound) = (self.blind_to(), self.is_sound());
         let (mut held, mut missing) = (self.held(&layout), Vec::new());
         held.retain(Held::has_any);
         for held in &held {
@@ -173,7 +188,9 @@ impl Store {
             })
             .collect();
         let mut comparisons = stream::iter(comparisons).buffer_unordered(256);
+        let mut is_even = was_sound;
         while let Some((peer, differences)) = comparisons.next().await {
+            is_even &= differences.is_empty();
             for Difference { held, their_records } in differences {
                 // A holder with more records than this one reports the difference itself.
                 if their_records <= held.digest.records || !held.holders.contains(&self.id()) {
@@ -188,7 +205,9 @@ impl Store {
         }
         let counted = if layout.down().is_empty() { &[] } else { &held[..] };
         let chunks = counted.iter().map(|it| (it.group, self.0.packs.chunks(it.group))).collect();
-        Findings { epoch: layout.epoch, doubt_age: self.unsettled(), blind_to, missing, chunks }
+        let (epoch, doubt_age) = (layout.epoch, self.unsettled());
+        let is_backed = is_even || self.0.repaired_epoch.load(Relaxed) == epoch;
+        Findings { epoch, doubt_age, blind_to, missing, is_backed, chunks }
     }
 
     /// Has every server compare its groups with their holders, and adds up what is missing.
@@ -215,7 +234,7 @@ impl Store {
         let took = begun.elapsed();
         let (mut missing, mut silent, mut doubters) = (BTreeMap::new(), Vec::new(), Vec::new());
         let (mut agreed, mut chunks) = (layout.epoch > 0, BTreeMap::new());
-        let mut blind = BTreeMap::<Owner, Vec<ServerId>>::new();
+        let (mut blind, mut are_backed) = (BTreeMap::<Owner, Vec<ServerId>>::new(), true);
         for (server, reply) in replies {
             let Ok(findings) = reply else {
                 silent.push(server);
@@ -223,6 +242,7 @@ impl Store {
             };
             findings.blind_to.iter().for_each(|it| blind.entry(*it).or_default().push(server));
             agreed &= findings.epoch == layout.epoch;
+            are_backed &= findings.is_backed;
             doubters.extend(findings.doubt_age.map(|age| (server, age)));
             for (group, count) in findings.chunks {
                 let most = chunks.entry(group).or_insert(0);
@@ -242,9 +262,10 @@ impl Store {
             self.may_hide_data(&layout, Some(owner), &unheard, &doubters)
         });
         let unknown = !agreed || !silent.is_empty() || is_dark;
+        let machines = layout.machines(layout.with(|it| it == Standing::Up));
         let complete = !unknown
             && missing.keys().all(|(_, holder)| holder.is_none())
-            && layout.machines(layout.with(|it| it == Standing::Up)) >= self.quorum();
+            && machines >= self.quorum();
         let mut in_doubt: Vec<_> = doubters.iter().map(|(server, _)| *server).collect();
         in_doubt.sort_unstable();
         let hidden = self.may_hide_data(&layout, None, &layout.down(), &in_doubt);
@@ -268,7 +289,18 @@ impl Store {
             tokio::spawn(async move { store.ask_each(requests, ASK_TIMEOUT).await });
         }
         let epoch = layout.epoch;
-        (Health { under_replicated, silent, epoch, complete, in_doubt, reachable_chunks }, agreed)
+        let is_threefold =
+            !is_unsure && are_backed && layout.down().is_empty() && machines >= COPIES;
+        let health = Health {
+            under_replicated,
+            silent,
+            epoch,
+            complete,
+            is_threefold,
+            in_doubt,
+            reachable_chunks,
+        };
+        (health, agreed)
     }
 
     /// Whether this server is draining and has handed over all that it had.

@@ -202,7 +202,8 @@ impl Store {
         let unreadable = || {
             StoreError::Disk(format!(
                 "server {} cannot read a pack, which its log names; \
-                 bring that back, or if it is gone for good delete the trace and import it again",
+                 bring that back, or if it is gone for good, stop that server, remove the pack's \
+                 file in `roll/`, start it, and send again whatever the trace then lacks",
                 blind[0]
             ))
         };
@@ -272,14 +273,24 @@ impl Store {
         group: Group,
         only: Option<Key>,
     ) -> Result<Sightings, StoreError> {
+        Ok(self.list_holders_with_epoch(group, only).await?.0)
+    }
+
+    /// The same with an epoch that none of them had left before it had all that.
+    pub(crate) async fn list_holders_with_epoch(
+        &self,
+        group: Group,
+        only: Option<Key>,
+    ) -> Result<(Sightings, u64), StoreError> {
         let request = &List { group, only };
         let ask = |server| async move { (server, self.call(server, request, ASK_TIMEOUT).await) };
         let mut replies: FuturesUnordered<_> =
             self.layout().holders(group).into_iter().map(ask).collect();
-        let (mut sightings, mut answers) = (Sightings::default(), 0);
+        let (mut sightings, mut answers, mut epoch) = (Sightings::default(), 0, 0);
         let mut deadline = Instant::now() + 2 * ASK_TIMEOUT;
         while let Ok(Some((server, reply))) = timeout_at(deadline, replies.next()).await {
-            let Ok((_, entries)) = reply else { continue };
+            let Ok((theirs, entries)) = reply else { continue };
+            epoch = epoch.max(theirs);
             sightings.add(server, entries);
             answers += 1;
             if answers == self.quorum() {
@@ -290,7 +301,7 @@ impl Store {
             let cause = format!("only {answers} of the servers that hold the data can be reached");
             return Err(StoreError::Unavailable(cause));
         }
-        Ok(sightings)
+        Ok((sightings, epoch))
     }
 
     /// Reads back an uploaded chunk. `None` means that it was never acknowledged.

@@ -3,6 +3,9 @@
 //! Servers that restart may be on old disks, though only one at a time. So they can speak for a
 //! machine that is away only if all that it took was written on two others too. An upload therefore
 //! waits a moment for its third copy, or else has its two keepers noted as [`Lapse::Thin`].
+//!
+//! A count that finds three copies of everything withdraws the notes of earlier epochs. So a note
+//! stands only for what its servers had before they left its epoch, which such a count has seen.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
@@ -33,8 +36,36 @@ pub enum Lapse {
     Thin,
 }
 
-type Commit =
-    dyn Fn(Lapse, ServerId, Owner) -> BoxFuture<'static, Result<Moment, StoreError>> + Send + Sync;
+/// What the catalogue must know.
+#[derive(Clone, Copy, Debug)]
+pub struct Note {
+    pub lapse: Lapse,
+    pub server: ServerId,
+    pub owner: Owner,
+    /// A note of an earlier epoch will not do.
+    pub least_epoch: u64,
+}
+
+impl Note {
+    pub fn is_met_by(self, noted: Moment) -> bool {
+        noted.concerns(self.owner) && noted.epoch >= self.least_epoch
+    }
+}
+
+type Commit = dyn Fn(Note) -> BoxFuture<'static, Result<Moment, StoreError>> + Send + Sync;
+
+/// Servers that have something with only one other machine, and an epoch by which they had it.
+pub(crate) struct Thin {
+    pub servers: BTreeSet<ServerId>,
+    pub epoch: u64,
+}
+
+impl Thin {
+    fn notes(&self, owner: Owner) -> impl Iterator<Item = Note> {
+        let (lapse, least_epoch) = (Lapse::Thin, self.epoch);
+        self.servers.iter().map(move |&server| Note { lapse, server, owner, least_epoch })
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Lapses {
@@ -48,54 +79,46 @@ impl Store {
     /// after which every membership has it.
     pub fn note_lapses_with(
         &self,
-        commit: impl Fn(Lapse, ServerId, Owner) -> BoxFuture<'static, Result<Moment, StoreError>>
-        + Send
-        + Sync
-        + 'static,
+        commit: impl Fn(Note) -> BoxFuture<'static, Result<Moment, StoreError>> + Send + Sync + 'static,
     ) {
         self.0.lapses.commit.get_or_init(|| Box::new(commit));
     }
 
-    pub(crate) fn known_lapse(
-        &self,
-        lapse: Lapse,
-        server: ServerId,
-        owner: Owner,
-    ) -> Option<Moment> {
-        self.0.lapses.known.lock().get(&(lapse, server)).copied().filter(|it| it.concerns(owner))
+    pub(crate) fn known_lapse(&self, note: Note) -> Option<Moment> {
+        let known = self.0.lapses.known.lock().get(&(note.lapse, note.server)).copied();
+        known.filter(|noted| note.is_met_by(*noted))
     }
 
     /// Returns once every term of these groups after that of `layout` is bound to know of it.
     pub(crate) async fn note_lapse(
         &self,
-        (lapse, server): (Lapse, ServerId),
+        note: Note,
         layout: &Layout,
-        owner: Owner,
         numbers: &BTreeSet<u32>,
     ) -> Result<(), StoreError> {
-        let noted = match self.known_lapse(lapse, server, owner) {
+        let noted = match self.known_lapse(note) {
             Some(moment) => moment,
-            None => self.0.lapses.commit.get().ok_or_else(changing)?(lapse, server, owner).await?,
+            None => self.0.lapses.commit.get().ok_or_else(changing)?(note).await?,
         };
-        self.0.lapses.known.lock().insert((lapse, server), noted);
+        self.0.lapses.known.lock().insert((note.lapse, note.server), noted);
         // A term that began before the note may have relied on there being none.
         timeout(ASK_TIMEOUT, self.reach(noted.epoch)).await.map_err(|_| changing())?;
-        self.check_terms(owner, numbers, layout.epoch).await
+        self.check_terms(note.owner, numbers, layout.epoch).await
     }
 
-    pub(crate) fn are_known_thin(&self, servers: &BTreeSet<ServerId>, owner: Owner) -> bool {
-        servers.iter().all(|&server| self.known_lapse(Lapse::Thin, server, owner).is_some())
+    pub(crate) fn are_known_thin(&self, thin: &Thin, owner: Owner) -> bool {
+        thin.notes(owner).all(|note| self.known_lapse(note).is_some())
     }
 
     pub(crate) async fn note_thin(
         &self,
-        servers: BTreeSet<ServerId>,
+        thin: Thin,
         layout: &Layout,
         owner: Owner,
         numbers: &BTreeSet<u32>,
     ) -> Result<(), StoreError> {
-        let note = |server| self.note_lapse((Lapse::Thin, server), layout, owner, numbers);
-        try_join_all(servers.into_iter().map(note)).await.map(drop)
+        let notes = thin.notes(owner).map(|note| self.note_lapse(note, layout, numbers));
+        try_join_all(notes).await.map(drop)
     }
 
     /// Saves what was chosen under `layout` on three machines, or on two that are noted. Gives those.
@@ -119,11 +142,15 @@ impl Store {
             let kept = holders.iter().map(|holders| {
                 Vec::from_iter(holders.iter().copied().filter(|it| copies.keepers.contains(it)))
             });
-            let thin = kept.filter(|keepers| keepers.len() < COPIES).flatten().collect();
+            let servers = kept.filter(|keepers| keepers.len() < COPIES).flatten().collect();
+            let thin = Thin { servers, epoch: copies.epoch };
             if !self.are_known_thin(&thin, owner)
                 && let Ok(Some(reply)) = timeout_at(deadline, copies.pending.next()).await
             {
-                copies.keepers.extend(reply.ok().filter(|it| it.2.is_ok()).map(|it| it.0));
+                if let Ok((holder, _, Ok(epoch))) = reply {
+                    copies.keepers.insert(holder);
+                    copies.epoch = copies.epoch.max(epoch);
+                }
                 continue;
             }
             return self.note_thin(thin, layout, owner, &numbers).await.map(|()| copies.keepers);

@@ -38,7 +38,7 @@ pub use cache::{Cache, CacheKey};
 pub use copysets::{Copyset, Era};
 pub use error::StoreError;
 pub use health::Health;
-pub use lapse::Lapse;
+pub use lapse::{Lapse, Note};
 pub use layout::{COPIES, Member, Membership, Moment, Standing};
 pub use names::{BlobRef, ChunkInfo, Owner, RankManifest, Seal};
 pub use record::GROUP_RANKS;

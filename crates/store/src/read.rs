@@ -131,6 +131,8 @@ impl Store {
                 Ok(reply) => {
                     found.iter_mut().zip(reply).for_each(|(old, new)| *old = old.take().or(new))
                 }
+                // It tells more than a silence does.
+                Err(_) if matches!(failure, Some(StoreError::Disk(_))) => {}
                 Err(error) => failure = Some(error),
             }
             found.iter().all(Option::is_some)
@@ -168,8 +170,11 @@ impl Store {
             return Err(StoreError::Deleted(wanted.owner));
         }
         let in_flux = layout.epoch == 0 || layout.epoch != self.layout().epoch;
-        let failure =
-            failure.map(|error| layout.down().first().map_or(error, |&it| StoreError::Away(it)));
+        let failure = failure.map(|error| match (error, layout.down().first()) {
+            // A server whose disk fails counts as down, but runs, and is not one to forget.
+            (error @ StoreError::Disk(_), _) | (error, None) => error,
+            (_, Some(&down)) => StoreError::Away(down),
+        });
         failure.or(in_flux.then(changing)).map_or(Ok(None), Err)
     }
 

@@ -8,6 +8,7 @@
 //! membership drops the round, and with it the transfers that it had asked for.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
@@ -133,7 +134,11 @@ impl Store {
                 let servers = layout.live().len() as u64;
                 let spread_ms = mix(mix(self.id().0) ^ layout.epoch) % (1 + 10 * servers);
                 sleep(Duration::from_millis(spread_ms)).await;
+                let was_sound = self.is_sound();
                 let finished = self.repair(&layout).await;
+                if finished && was_sound && self.is_sound() {
+                    self.0.repaired_epoch.store(layout.epoch, Relaxed);
+                }
                 sleep(Duration::from_millis(1000 + 10 * servers)).await;
                 if finished {
                     let period = Duration::from_millis(5000 + 25 * servers);

@@ -14,6 +14,7 @@ use ripplecast_trace::{RankDeclaration, RankId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::inventory::{Sightings, Sources};
+use crate::lapse::Thin;
 use crate::layout::Layout;
 use crate::manifest::{self, GroupSeal, Verdict};
 use crate::read::{Wanted, ask_in_turn};
@@ -360,11 +361,15 @@ impl Store {
             }
             thin
         };
-        let mut servers = thin(seen);
-        if holders.len() == COPIES && !self.are_known_thin(&servers, group.owner) {
-            tokio::time::sleep(IN_FLIGHT).await;
-            servers = thin(&self.list_holders(group, None).await?);
+        let at_first = Thin { servers: thin(seen), epoch: layout.epoch };
+        if at_first.servers.is_empty() {
+            return Ok(());
         }
-        self.note_thin(servers, layout, group.owner, &[group.number].into()).await
+        if holders.len() == COPIES && !self.are_known_thin(&at_first, group.owner) {
+            tokio::time::sleep(IN_FLIGHT).await;
+        }
+        let (seen, epoch) = self.list_holders_with_epoch(group, None).await?;
+        let thin = Thin { servers: thin(&seen), epoch };
+        self.note_thin(thin, layout, group.owner, &[group.number].into()).await
     }
 }

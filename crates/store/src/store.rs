@@ -78,6 +78,8 @@ pub(crate) struct Shared {
     /// Disk space for writes that have been let in and are not yet done.
     pub promised_bytes: AtomicU64,
     pub repair_wanted: Notify,
+    /// The last epoch in which a round of repair got all that was here onto its holders.
+    pub repaired_epoch: AtomicU64,
     /// Shared out by group, so that two servers that offer the same records send them once.
     pub pull_locks: [tokio::sync::Mutex<()>; 16],
     /// Bytes of repair on their way here, or being rested from.
@@ -127,6 +129,7 @@ impl Store {
             gates: Mutex::default(),
             promised_bytes: 0.into(),
             repair_wanted: Notify::new(),
+            repaired_epoch: 0.into(),
             pull_locks: Default::default(),
             repairs: Arc::new(Semaphore::new(crate::pull::IN_FLIGHT_BYTES)),
             wide_searches: Semaphore::new(crate::read::WIDE_SEARCHES),

@@ -51,7 +51,11 @@ struct Write<const SMALL: bool> {
 }
 
 impl<const SMALL: bool> Write<SMALL> {
-    async fn carry_out(self, store: &Store, from: ServerId) -> Result<(), StoreError> {
+    async fn carry_out(self, store: &Store, from: ServerId) -> Result<u64, StoreError> {
+        self.keep(store, from).await.map(|()| store.layout().epoch)
+    }
+
+    async fn keep(self, store: &Store, from: ServerId) -> Result<(), StoreError> {
         let is_whole = |(record, checksum): &(Record, u32)| record.checksum() == *checksum;
         if from != store.id() && !self.records.iter().all(is_whole) {
             return Err(StoreError::Unavailable("data was damaged between two servers".into()));
@@ -70,7 +74,8 @@ impl<const SMALL: bool> Write<SMALL> {
 impl<const SMALL: bool> Request for Write<SMALL> {
     const NAME: &'static str = if SMALL { "store.write.small" } else { "store.write" };
     const LANE: Lane = if SMALL { Lane::Fast } else { Lane::Bulk };
-    type Reply = Result<(), StoreError>;
+    /// The holder's epoch once it had them.
+    type Reply = Result<u64, StoreError>;
 }
 
 /// Memory set aside for one upload, until all its copies have been sent.
@@ -91,12 +96,14 @@ pub(crate) struct Gate {
     heard: Mutex<Instant>,
 }
 
-/// A holder, the positions of its records, and whether it has stored them.
-type Reply = (ServerId, Vec<usize>, Result<(), StoreError>);
+/// A holder, the positions of its records, and by which epoch it had stored them.
+type Reply = (ServerId, Vec<usize>, Result<u64, StoreError>);
 
 /// Records that a quorum of their holders has stored.
 pub(crate) struct Copies {
     pub keepers: BTreeSet<ServerId>,
+    /// No keeper had left it before it had them.
+    pub epoch: u64,
     pub pending: FuturesUnordered<JoinHandle<Reply>>,
 }
 
@@ -241,7 +248,7 @@ impl Store {
         }
 
         let (mut unsaved, mut failure) = (records.len(), None::<StoreError>);
-        let (mut keepers, mut is_doomed) = (BTreeSet::new(), false);
+        let (mut keepers, mut epoch, mut is_doomed) = (BTreeSet::new(), 0, false);
         while unsaved > 0
             && !is_doomed
             && let Some(reply) = replies.next().await
@@ -249,7 +256,10 @@ impl Store {
             let (holder, positions, reply) =
                 reply.map_err(|_| StoreError::Unavailable("the server is stopping".into()))?;
             match &reply {
-                Ok(_) => _ = keepers.insert(holder),
+                Ok(theirs) => {
+                    keepers.insert(holder);
+                    epoch = epoch.max(*theirs);
+                }
                 // One full disk does not doom a retry if the other failure was of a passing kind.
                 Err(error) => {
                     failure = failure.filter(StoreError::is_transient).or(Some(error.clone()))
@@ -266,7 +276,7 @@ impl Store {
         if is_doomed {
             return Err(failure.expect("a holder failed"));
         }
-        Ok(Copies { keepers, pending: replies })
+        Ok(Copies { keepers, epoch, pending: replies })
     }
 
     async fn send(
@@ -275,7 +285,7 @@ impl Store {
         write: Write<false>,
         charge_bytes: usize,
         decided: CancellationToken,
-    ) -> Result<(), StoreError> {
+    ) -> Result<u64, StoreError> {
         let has_upload = write.records.iter().any(|(record, _)| record.id.key.conflict().is_some());
         if charge_bytes <= SMALL_BYTES && (write.fence == Fence::None || !has_upload) {
             let Write { owner, records, fence } = write;

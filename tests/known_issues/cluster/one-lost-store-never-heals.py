@@ -1,12 +1,11 @@
-"""A server misses an upload of an open trace and catches up. Later, another loses `store/`.
+"""A server misses an upload of an open trace. Before it is back, all stop and one loses `store/`.
 
-The trace's chunks stay unavailable, though two sound copies of each are left. In the control no
-server misses an upload. With `--cure`, the lost packs are also taken off the roll.
+The trace's chunks stay unavailable, though a sound copy of each is left. In the control the server
+catches up first. With `--cure`, the lost packs are also taken off the roll.
 """
 
 import shutil
 import sys
-import time
 
 import kit
 
@@ -17,14 +16,13 @@ def check():
     cluster = kit.Cluster(3)
     trace = cluster.open_trace("open")
     cluster.upload(trace, {0: b"first"}).must()
-    if not kit.CONTROL:
-        cluster.stop(2)
+    cluster.stop(2)
     cluster.upload(trace, {1: b"second"}).must()
-    if not kit.CONTROL:
+    if kit.CONTROL:
         cluster.start(2)
-    assert cluster.ready(2) and cluster.healthy()
-    time.sleep(3)
-    cluster.stop(0, 1, 2)
+        assert cluster.ready(2) and cluster.healthy()
+        cluster.stop(2)
+    cluster.stop(0, 1)
     shutil.rmtree(f"{cluster.data(0)}/store")
     cluster.start_all()
     if "--cure" in sys.argv:

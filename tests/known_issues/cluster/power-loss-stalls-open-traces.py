@@ -1,6 +1,6 @@
-"""One of five servers is paused during an upload. Later all are killed, and another stays off.
+"""One of five servers is paused during an upload. Then all are killed, and another stays off.
 
-In the control none is paused.
+In the control the paused one catches up first.
 """
 
 import os
@@ -14,11 +14,11 @@ def check():
     cluster = kit.Cluster(5)
     trace = cluster.open_trace("t", 1024)
     chunks = {rank: os.urandom(100) for rank in range(1024)}
-    if not kit.CONTROL:
-        cluster.pause(3)
+    cluster.pause(3)
     cluster.upload(trace, chunks).must()
-    cluster.resume(3)
-    assert cluster.healthy()
+    if kit.CONTROL:
+        cluster.resume(3)
+        assert cluster.healthy()
     cluster.kill(*range(5))
     back = range(4)
     for i in back:

@@ -204,6 +204,7 @@ impl Catalogue {
             }
             Command::Strike { server } => self.note_lapse(Lapse::Struck, server),
             Command::NoteThin { server } => self.note_lapse(Lapse::Thin, server),
+            Command::WithdrawThin { members_version } => self.withdraw_thin(members_version),
             Command::Cover { members_version } => self.cover(members_version),
             Command::TakeOver { reign } => self.skip_lost_history(reign),
             Command::DeclareLost { by, server } => self.declare_lost(&by, server)?,

@@ -217,6 +217,10 @@ pub enum Command {
     NoteThin {
         server: ServerId,
     },
+    /// Notes that everything has three copies. Ignored if the members have changed since that was counted.
+    WithdrawThin {
+        members_version: u64,
+    },
 }
 
 impl Command {
@@ -266,6 +270,7 @@ impl Command {
             | Self::Cover { .. }
             | Self::Strike { .. }
             | Self::NoteThin { .. }
+            | Self::WithdrawThin { .. }
             | Self::TakeOver { .. }
             | Self::WithToken { .. }
             | Self::AsOf { .. } => None,

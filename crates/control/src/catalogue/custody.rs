@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use ripplecast_store::{COPIES, Lapse, Membership, Moment, Standing};
+use ripplecast_store::{COPIES, Lapse, Membership, Moment, Owner, Standing};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +61,7 @@ impl Catalogue {
     /// Takes note of whatever has just happened to the members.
     pub(super) fn note_members(&mut self) {
         let (now, members, held_back) = (self.now(), self.members.clone(), self.held_back());
+        let are_all_thin = self.makes_do_with_two_copies();
         let Some(Custody { tenures, last_removal, .. }) = self.custody_mut() else { return };
         if tenures.extract_if(.., |id, _| !members.contains_key(id)).count() > 0
             || last_removal.epoch == 0
@@ -68,11 +69,13 @@ impl Catalogue {
             // Earlier releases noted nothing, so their traces may have met anything.
             *last_removal = now;
         }
-        let staying = members.values().filter(|it| !(it.covered || it.draining));
-        let staying = staying.filter(|it| !held_back.contains(&it.id)).map(|it| &it.machine);
-        // Repair then makes do with two copies.
-        if BTreeSet::from_iter(staying).len() < COPIES {
-            tenures.values_mut().for_each(|tenure| tenure.thin = now);
+        for (id, tenure) in tenures.iter_mut() {
+            if members[id].covered {
+                // All that it had has been counted on two other machines.
+                tenure.thin.last_trace = 0;
+            } else if are_all_thin {
+                tenure.thin = now;
+            }
         }
         for (id, member) in members {
             let Member { starts, alive, draining, .. } = *member;
@@ -128,6 +131,42 @@ impl Catalogue {
             Lapse::Struck => tenure.struck = now,
             Lapse::Thin => tenure.thin = now,
         });
+    }
+
+    /// After a take-over: the lost voters may have known of any lapse.
+    pub(super) fn note_all_lapses(&mut self) {
+        for server in Vec::from_iter(self.custody.tenures.keys().copied()) {
+            self.note_lapse(Lapse::Struck, server);
+            self.note_lapse(Lapse::Thin, server);
+        }
+    }
+
+    /// Whether a server is thin for a trace, though all that it had could be on three machines now.
+    pub fn may_withdraw_thin(&self) -> bool {
+        let oldest = self.traces.values().map(|trace| trace.chunks_of.0).min();
+        let is_thin = |it: &Tenure| oldest.is_some_and(|id| it.thin.concerns(Owner::Trace(id)));
+        self.custody.tenures.values().any(is_thin)
+            && self.needed().next().is_none()
+            && !self.makes_do_with_two_copies()
+    }
+
+    /// After a count at `members_version` that found three copies of everything. A note of that same
+    /// epoch may stand for an upload that came after the count, so it waits for the next.
+    pub(super) fn withdraw_thin(&mut self, members_version: u64) {
+        if members_version != self.members_version || !self.may_withdraw_thin() {
+            return;
+        }
+        let Some(custody) = self.custody_mut() else { return };
+        let notes = custody.tenures.values_mut().map(|tenure| &mut tenure.thin);
+        notes.filter(|note| note.epoch < members_version).for_each(|note| note.last_trace = 0);
+        self.members_version = self.version;
+    }
+
+    fn makes_do_with_two_copies(&self) -> bool {
+        let held_back = self.held_back();
+        let staying = self.members.values().filter(|it| !(it.covered || it.draining));
+        let staying = staying.filter(|it| !held_back.contains(&it.id)).map(|it| &it.machine);
+        BTreeSet::from_iter(staying).len() < COPIES
     }
 
     /// For a server that is not known, it is any time.

@@ -51,6 +51,7 @@ impl Catalogue {
     pub(super) fn skip_lost_history(&mut self, reign: u64) {
         self.version = (self.version + SKIPPED).max(reign * SKIPPED);
         self.members_version = self.version;
+        self.note_all_lapses();
         self.last_run.0 = (self.next_run_id().0 + SKIPPED / 2).next_multiple_of(SKIPPED);
     }
 

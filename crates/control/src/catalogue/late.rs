@@ -105,6 +105,7 @@ impl Catalogue {
             | Command::Cover { .. }
             | Command::Strike { .. }
             | Command::NoteThin { .. }
+            | Command::WithdrawThin { .. }
             | Command::TakeOver { .. }
             | Command::SetVoters(_)
             | Command::WithToken { .. }

@@ -91,15 +91,57 @@ fn a_newcomer_casts_no_doubt_even_after_a_restart() {
     assert!(!catalogue.can_cover(&[A]));
 }
 
+fn thin(catalogue: &Catalogue) -> Vec<u64> {
+    let trace = Owner::Trace(catalogue.trace_named("t").unwrap().id.0);
+    let mut members = catalogue.membership().members;
+    members.retain(|member| member.thin.concerns(trace));
+    Vec::from_iter(members.iter().map(|member| member.id.0))
+}
+
+fn withdraw_thin(catalogue: &mut Catalogue) -> Vec<u64> {
+    let members_version = catalogue.members_version;
+    apply(catalogue, Command::WithdrawThin { members_version }).unwrap();
+    thin(catalogue)
+}
+
+#[test]
+fn a_note_is_withdrawn_only_by_a_count_of_a_later_epoch_with_nobody_needed() {
+    let mut catalogue = cluster(4);
+    apply(&mut catalogue, Command::NoteThin { server: A }).unwrap();
+    (0..2).for_each(|_| assert_eq!(withdraw_thin(&mut catalogue), [1]));
+    let members_version = catalogue.members_version;
+    set_alive(&mut catalogue, B, true);
+    apply(&mut catalogue, Command::WithdrawThin { members_version }).unwrap();
+    assert_eq!(thin(&catalogue), [1]);
+    apply(&mut catalogue, Command::NoteThin { server: B }).unwrap();
+    assert_eq!(withdraw_thin(&mut catalogue), [2]);
+    assert_eq!(withdraw_thin(&mut catalogue), [0; 0]);
+    assert!(!catalogue.may_withdraw_thin());
+}
+
+#[test]
+fn two_machines_stay_thin_until_the_third_is_back_which_is_not_once_covered() {
+    let mut catalogue = cluster(3);
+    apply(&mut catalogue, Command::NoteThin { server: B }).unwrap();
+    let members_version = catalogue.members_version;
+    apply(&mut catalogue, Command::Cover { members_version }).unwrap();
+    (0..2).for_each(|_| assert_eq!(withdraw_thin(&mut catalogue), [1, 3]));
+    set_alive(&mut catalogue, B, true);
+    assert_eq!(withdraw_thin(&mut catalogue), [0; 0]);
+}
+
+#[test]
+fn a_take_over_assumes_the_notes_that_it_may_have_lost() {
+    let mut catalogue = cluster(3);
+    apply(&mut catalogue, Command::TakeOver { reign: 1 }).unwrap();
+    assert_eq!(thin(&catalogue), [1, 2, 3]);
+    let trace = Owner::Trace(catalogue.trace_named("t").unwrap().id.0);
+    assert!(catalogue.last_lapse(Lapse::Struck, A).concerns(trace));
+}
+
 #[test]
 fn servers_are_thin_once_noted_or_once_repair_makes_do_with_two_copies() {
-    let thin = |catalogue: &Catalogue| {
-        let trace = Owner::Trace(catalogue.trace_named("t").unwrap().id.0);
-        let mut members = catalogue.membership().members;
-        members.retain(|member| member.thin.concerns(trace));
-        Vec::from_iter(members.iter().map(|member| member.id.0))
-    };
-    for (servers, after_cover) in [(3, &[1, 2, 3][..]), (4, &[1])] {
+    for (servers, after_cover) in [(3, &[1, 3][..]), (4, &[1])] {
         let mut catalogue = cluster(servers);
         assert_eq!(thin(&catalogue), [0; 0]);
         apply(&mut catalogue, Command::NoteThin { server: A }).unwrap();

@@ -1,15 +1,17 @@
 //! Uploads through HTTP, as a client makes them.
 
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use futures::future::join_all;
 use ripplecast_api::upload::{MAX_BATCH_BYTES, UploadLimits, Uploader};
 use ripplecast_api::{ApiError, Client, ClientConfig, ErrorKind, TraceState};
 use ripplecast_control::{Caller, Command};
 use ripplecast_server::{Config, Server};
-use ripplecast_store::Owner;
+use ripplecast_store::{Lapse, Owner};
 use ripplecast_trace::{
     Chunk, ChunkHash, ChunkSink, RankDeclaration, RankHasher, RankId, TraceHeader,
 };
@@ -215,6 +217,70 @@ async fn a_chunk_whose_pack_is_away_at_the_start_is_unavailable_until_that_is_ba
     assert_eq!(read.unwrap_err().kind, ErrorKind::Unavailable);
     std::fs::rename(&aside, &packs).unwrap();
     assert_eq!(block_in_place(|| read_back(&client, 0, 0)).unwrap(), chunk(0, 0).bytes);
+}
+
+/// Stops all servers, lets `meanwhile` change their folders, and starts them again.
+async fn restart(
+    folder: &Path,
+    servers: Vec<Arc<Server>>,
+    meanwhile: impl FnOnce(),
+) -> Vec<Arc<Server>> {
+    let count = servers.len();
+    join_all(servers.iter().map(|server| server.stop())).await;
+    drop(servers);
+    meanwhile();
+    let first = Server::start(member(folder, 0, None)).await.unwrap();
+    let others = join_all((1..count).map(|index| start(member(folder, index, Some(&first))))).await;
+    first.ready().await;
+    [vec![first], others].concat()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn packs_that_are_away_on_all_holders_at_the_start_are_unavailable_until_they_are_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let servers = cluster(folder.path(), 3).await;
+    block_in_place(|| send(&begin(&client(&servers), true), 0..10));
+    repaired(&servers[0]).await;
+    let move_all = |from: &str, to: &str| {
+        for data in (0..3).map(|index| folder.path().join(index.to_string())) {
+            std::fs::rename(data.join(from), data.join(to)).unwrap();
+        }
+    };
+
+    let servers = restart(folder.path(), servers, || move_all("store/packs", "aside")).await;
+    let client = client(&servers);
+    let path = block_in_place(|| chunks_path(&client));
+    let hasty = client.clone().with_patience(Duration::from_millis(300));
+    for number in [0, CHUNKS] {
+        let read = || hasty.download(&format!("{path}/0/{number}"), &(), &mut Vec::new());
+        assert_eq!(block_in_place(read).unwrap_err().kind, ErrorKind::Unavailable);
+        assert!(servers[1].control.count_copies(&servers[1].store).await.under_replicated > 0);
+    }
+    move_all("aside", "store/packs");
+    repaired(&servers[0]).await;
+    assert!(records(&servers) >= 3 * 10 * u64::from(CHUNKS + 1));
+    assert_eq!(block_in_place(|| read_back(&client, 0, 0)).unwrap(), chunk(0, 0).bytes);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_store_is_made_good_after_a_restart_of_all_though_it_once_had_one_of_two_copies() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut servers = cluster(folder.path(), 3).await;
+    let control = &servers[0].control.clone();
+    control.until(|it| (it.voters.len() == 3).then_some(())).await;
+    servers.pop().unwrap().stop().await;
+    block_in_place(|| send(&begin(&client(&servers), true), 0..10));
+    servers.push(start(member(folder.path(), 2, Some(&servers[0]))).await);
+    let owner = Owner::Trace(control.catalogue().trace_named("t").unwrap().id.0);
+    let is_thin = || control.catalogue().last_lapse(Lapse::Thin, servers[0].id).concerns(owner);
+    eventually("the note is withdrawn", async || !is_thin()).await;
+
+    let lose = || std::fs::remove_dir_all(folder.path().join("0/store")).unwrap();
+    let servers = restart(folder.path(), servers, lose).await;
+    repaired(&servers[1]).await;
+    // There may be votes too.
+    assert!(records(&servers[..1]) >= 10 * u64::from(CHUNKS + 1));
+    assert_eq!(block_in_place(|| read_back(&client(&servers), 0, 0)).unwrap(), chunk(0, 0).bytes);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -111,6 +111,20 @@ fn packs_that_are_away_are_not_given_up_beside_a_disk_that_may_be_old() {
 }
 
 #[test]
+fn a_read_names_the_failing_disk_of_a_server_that_counts_as_down_for_it() {
+    simulate(async {
+        let world = World::start(1, &[1, 2, 3]).await;
+        let blob = world.store(1).put(Owner::Run(1), "result".into()).await.unwrap();
+        world.repaired().await;
+        (1..=3).for_each(|id| world.disk(id).set_outage(Some(Outage::ReadErrors)));
+        world.set_standing(3, Standing::Down);
+        pause_ms(10).await;
+        let error = world.store(1).get(&blob).await.unwrap_err().to_string();
+        assert!(error.contains(".pack") && !error.contains("forget"), "{error}");
+    });
+}
+
+#[test]
 fn a_chunk_of_no_bytes_hides_no_other_after_a_restart() {
     simulate(async {
         let (disk, mut upload) = (SimDisk::new(0), whole(TRACE, 3..4));

@@ -71,6 +71,116 @@ fn what_only_two_had_waits_for_either_of_them_and_not_for_the_third() {
     }
 }
 
+/// The last holder misses an upload and catches up.
+async fn thin_and_withdrawn(world: &World, [keeper, _, full]: [u64; 3]) {
+    world.disk(full).set_capacity(0);
+    let (store, upload) = (world.store(keeper), single(chunk(TRACE, 2, 0, 0)));
+    store.upload(TRACE, RANKS, upload, store.admit(100).await.unwrap()).await.unwrap();
+    world.disk(full).set_capacity(1 << 30);
+    world.repaired().await;
+    for _ in 0..2 {
+        world.withdraw_thin().await;
+        pause_ms(10).await;
+    }
+}
+
+#[test]
+fn a_withdrawn_note_stalls_nothing_and_stands_for_no_later_upload() {
+    for has_lapsed_again in [false, true] {
+        simulate(async {
+            let (world, holders @ [keeper, old, full]) = five_servers(1).await;
+            thin_and_withdrawn(&world, holders).await;
+            let backup = world.disk(old).snapshot();
+            if has_lapsed_again {
+                world.disk(full).set_capacity(0);
+            }
+            upload_at(&world.store(keeper), 0).await.unwrap();
+            return_without(&world, keeper, (old, backup)).await;
+            let refusal = upload_at(&world.store(old), 1).await.unwrap_err();
+            assert_eq!(refusal.is_transient(), has_lapsed_again, "{refusal}");
+        });
+    }
+}
+
+#[test]
+fn no_upload_slips_past_the_counts_that_withdraw_its_note() {
+    for seed in 0..200 {
+        simulate(async {
+            let (world, [keeper, old, full]) = five_servers(seed).await;
+            let store = world.store((1..=5).find(|id| ![keeper, old, full].contains(id)).unwrap());
+            world.disk(full).set_capacity(0);
+            let upload = single(chunk(TRACE, 2, 0, 0));
+            store.upload(TRACE, RANKS, upload, store.admit(100).await.unwrap()).await.unwrap();
+            world.disk(full).set_capacity(1 << 30);
+            world.repaired().await;
+
+            let backup = world.disk(old).snapshot();
+            world.disk(full).set_capacity(0);
+            world.network.set_max_delay_ms(60);
+            *world.max_lag_ms.lock() = 300;
+            let counts = async {
+                for _ in 0..3 {
+                    world.withdraw_thin().await;
+                }
+            };
+            let upload = async {
+                pause_ms(world.dice.below(1500)).await;
+                upload_at(&store, 0).await.unwrap();
+            };
+            tokio::join!(counts, upload);
+            *world.max_lag_ms.lock() = 0;
+            return_without(&world, keeper, (old, backup)).await;
+            let refusal = upload_at(&world.store(old), 1).await;
+            assert!(refusal.is_err_and(|it| it.is_transient()), "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn a_count_finds_three_copies_of_earlier_uploads_while_later_ones_are_under_way() {
+    simulate(async {
+        let world = World::start(1, &[1, 2, 3]).await;
+        world.network.set_max_delay_ms(60);
+        world.disk(3).set_capacity(0);
+        let load = |rank| {
+            let world = world.clone();
+            tokio::spawn(async move {
+                for number in 0.. {
+                    world.upload(TRACE, RANKS, single(chunk(TRACE, rank, number, 0))).await.ok();
+                }
+            })
+        };
+        let loads = Vec::from_iter((0..RANKS).step_by(3).map(load));
+        pause_ms(1000).await;
+        world.set_standing(1, Standing::Up);
+        for _ in 0..10 {
+            pause_ms(500).await;
+            assert!(!world.store(1).health().await.is_threefold);
+        }
+        world.disk(3).set_capacity(1 << 30);
+        pause_ms(20_000).await;
+        let health = world.store(1).health().await;
+        assert!(health.is_threefold && health.under_replicated > 0, "{health:?}");
+        loads.iter().for_each(|load| load.abort());
+    });
+}
+
+#[test]
+fn lost_packs_are_given_up_after_a_restart_of_all_once_their_note_is_withdrawn() {
+    simulate(async {
+        let world = World::start_with(1, &[1, 2, 3], true).await;
+        thin_and_withdrawn(&world, [1, 2, 3]).await;
+        (2..=3).for_each(|id| world.crash(id, SimDisk::clone));
+        world.crash(1, |_| SimDisk::new(0));
+        (1..=3).for_each(|id| world.boot(id));
+        world.stores().iter().for_each(|store| store.importing_when(|_| true));
+        pause_ms(10).await;
+        world.repaired().await;
+        let read = world.store(1).read_back(TRACE, RankId(2), 0, None).await;
+        assert_eq!(read, Ok(Some(chunk(TRACE, 2, 0, 0).bytes)));
+    });
+}
+
 #[test]
 fn no_other_bytes_are_taken_for_what_a_seal_found_on_two() {
     simulate(async {

@@ -8,15 +8,27 @@ use crate::cases::{TRACE, isolate, upload_at};
 use crate::history::{RANKS, chunk, single, whole};
 use crate::world::{World, pause_ms, simulate};
 
-/// Variant 0 is taken again, read and sealed, and variant 1 is refused.
+async fn assert_only_first_is_taken(store: &Store) {
+    for variant in [0, 1, 2, 0] {
+        match upload_at(store, variant).await {
+            Err(StoreError::Conflict { .. }) if variant > 0 => {}
+            outcome => assert_eq!((variant, outcome), (0, Ok(()))),
+        }
+    }
+}
+
+/// Variant 0 is taken again, read and sealed, and others are refused.
 async fn assert_first_stands(world: &World, id: u64) {
     let (store, first) = (world.store(id), chunk(TRACE, 1, 0, 0));
     assert!(matches!(upload_at(&store, 1).await, Err(StoreError::Conflict { .. })));
     assert_eq!(store.read_back(TRACE, RankId(1), 0, None).await, Ok(Some(first.bytes.clone())));
-    let Ok(Sealing::Sealed(seal)) = store.seal(TRACE, RANKS, true).await else { panic!() };
-    let trace = store.open_trace(&seal).await.unwrap();
-    assert_eq!(trace.read(RankId(1), 0..9).await, Ok(vec![first]));
-    assert_eq!(upload_at(&store, 0).await, Ok(()));
+    // The store does not remember a cut, so the trace is still open after each.
+    for _ in 0..2 {
+        let Ok(Sealing::Sealed(seal)) = store.seal(TRACE, RANKS, true).await else { panic!() };
+        let trace = store.open_trace(&seal).await.unwrap();
+        assert_eq!(trace.read(RankId(1), 0..9).await, Ok(vec![first.clone()]));
+        assert_only_first_is_taken(&store).await;
+    }
 }
 
 #[test]
@@ -34,7 +46,35 @@ fn empty_holders_take_no_other_bytes_while_the_only_copy_is_away() {
         assert!(upload_at(&world.store(newcomers[0]), 1).await.unwrap_err().is_transient());
         world.boot(1);
         world.repaired().await;
+        assert_only_first_is_taken(&world.store(1)).await;
         assert_first_stands(&world, 1).await;
+    });
+}
+
+#[test]
+fn a_replaced_holder_takes_no_other_bytes_and_the_acknowledged_ones_are_sealed_whole() {
+    simulate(async {
+        let world = World::start(1, &[1, 2, 3]).await;
+        isolate(&world, 3, [1, 2]);
+        upload_at(&world.store(1), 0).await.unwrap();
+        world.remove(2);
+        world.join(2);
+        isolate(&world, 1, [3, 4]);
+        pause_ms(500).await;
+        assert!(upload_at(&world.store(3), 1).await.unwrap_err().is_transient());
+        world.network.heal();
+        world.repaired().await;
+        assert!(matches!(upload_at(&world.store(3), 1).await, Err(StoreError::Conflict { .. })));
+        pause_ms(1000).await;
+
+        let (store, first) = (world.store(1), chunk(TRACE, 1, 0, 0));
+        assert_only_first_is_taken(&store).await;
+        let mut rest = whole(TRACE, 0..RANKS);
+        rest.chunks.retain(|chunk| *chunk != first);
+        world.upload(TRACE, RANKS, rest).await.unwrap();
+        let Ok(Sealing::Sealed(seal)) = store.seal(TRACE, RANKS, false).await else { panic!() };
+        let trace = store.open_trace(&seal).await.unwrap();
+        assert_eq!(trace.read(RankId(1), 0..9).await, Ok(vec![first]));
     });
 }
 

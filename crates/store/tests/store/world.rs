@@ -26,8 +26,8 @@ pub struct Slot {
     changed: Option<Moment>,
 }
 
-/// The latest epoch, and what has been noted.
-type Lapses = (u64, BTreeSet<(Lapse, ServerId)>);
+/// The latest epoch, and what has been noted in which.
+type Lapses = (u64, BTreeMap<(Lapse, ServerId), u64>);
 
 pub struct World {
     pub dice: Dice,
@@ -113,9 +113,9 @@ impl World {
         let deleted = self.deleted.clone();
         store.free_when(move |owner| deleted.lock().contains(&owner));
         let lapses = self.lapses.clone();
-        store.note_lapses_with(move |lapse, server, _| {
+        store.note_lapses_with(move |note| {
             let (epoch, noted) = &mut *lapses.lock();
-            noted.insert((lapse, server));
+            noted.insert((note.lapse, note.server), *epoch);
             Box::pin(std::future::ready(Ok(Moment { epoch: *epoch, last_trace: u64::MAX })))
         });
         net.open();
@@ -168,6 +168,18 @@ impl World {
         self.announce();
     }
 
+    /// Has a running server count, and withdraws earlier epochs' notes as the catalogue would.
+    pub async fn withdraw_thin(&self) {
+        let health = self.call(|store| async move { Ok(store.health().await) }).await;
+        let mut lapses = self.lapses.lock();
+        let (epoch, noted) = &mut *lapses;
+        if health.is_ok_and(|it| it.is_threefold && it.epoch == *epoch) {
+            noted.retain(|(lapse, _), since| *lapse != Lapse::Thin || since == epoch);
+            drop(lapses);
+            self.announce();
+        }
+    }
+
     fn announce(&self) {
         let epoch = {
             let (_, epoch) = &mut *self.counters.lock();
@@ -177,7 +189,7 @@ impl World {
         let (mut slots, now) =
             (self.slots.lock(), Moment { epoch, last_trace: *self.last_trace.lock() });
         self.lapses.lock().0 = epoch;
-        let last = |lapse, id| match self.lapses.lock().1.contains(&(lapse, ServerId(id))) {
+        let last = |lapse, id| match self.lapses.lock().1.contains_key(&(lapse, ServerId(id))) {
             true => now,
             false => Moment::default(),
         };
