@@ -4,7 +4,7 @@
 //! for whom. So a call's excess belongs to the rank that lost about as much outside its calls in the
 //! same step; or else to its own rank, if no other's calls did; or else to nobody, such as the network.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use ripplecast_sim::Activity;
@@ -157,11 +157,11 @@ impl Excess {
             let own = Overrun { is_ordinary: false, ..own.clone() };
             regions.entry(own.only()).or_default().overruns.push(own);
         }
-        for own in self
-            .slowdowns
-            .iter()
-            .filter(|own| own.activity == Activity::Compute && !own.is_throughout)
-        {
+        let is_stretch = |own: &Slowdown| own.activity == Activity::Compute && !own.is_throughout;
+        let stretches = || self.slowdowns.iter().filter(|own| is_stretch(own));
+        let slow_nodes = slow_nodes(plan, epoch, stretches());
+        let may_move = |own: &Slowdown| !slow_nodes.contains(&(own.rank, *own.phases.start()));
+        for own in stretches().filter(|own| may_move(own)) {
             let own = Slowdown { is_ordinary: false, ..own.clone() };
             regions.entry(Some(own.main_region)).or_default().slowdowns.push(own);
         }
@@ -175,7 +175,7 @@ impl Excess {
         for own in &mut self.overruns {
             own.is_ordinary |= is_ordinary(own.activity, own.only(), own.excess_ns);
         }
-        for own in self.slowdowns.iter_mut().filter(|own| !own.is_throughout) {
+        for own in self.slowdowns.iter_mut().filter(|own| is_stretch(own) && may_move(own)) {
             own.is_ordinary |= is_ordinary(
                 own.activity,
                 Some(own.main_region),
@@ -229,6 +229,39 @@ fn stays_on_few_nodes(plan: &GraphPlan, epoch: &Epoch, counts: &BTreeMap<RankId,
         [0, 2].map(|of| nodes.values().filter(is_noisy).map(|own| own[of]).sum::<usize>());
     let [all_hits, all_ranks] = [0, 2].map(|of| nodes.values().map(|own| own[of]).sum::<usize>());
     hits as f32 >= UNEVEN_STEPS * all_hits as f32 && USUAL_PARTS * ranks <= all_ranks
+}
+
+/// The ranks and starts of the stretches that all ranks of a node begin and end together, if nearly
+/// all stretches are such, on a few nodes. A program's work does not keep to the bounds of nodes.
+fn slow_nodes<'a>(
+    plan: &GraphPlan,
+    epoch: &Epoch,
+    stretches: impl Iterator<Item = &'a Slowdown>,
+) -> BTreeSet<(RankId, Phase)> {
+    let node = |rank: RankId| plan.rank_node[rank.index()];
+    let mut sizes = BTreeMap::<u32, usize>::new();
+    plan.group_ranks(epoch.group).for_each(|rank| *sizes.entry(node(rank)).or_default() += 1);
+    let ends = |own: &Slowdown| [own.phases.start(), own.phases.end()].map(|&at| epoch.row_of(at));
+    let rows = |own: &&Slowdown| ends(own)[1] + 1 - ends(own)[0];
+    let is_alike = |a: &&Slowdown, b: &&Slowdown| {
+        let is_near = |(one, other): (u32, u32)| one.abs_diff(other) <= 1 + rows(a) / 16;
+        node(a.rank) == node(b.rank) && ends(a).into_iter().zip(ends(b)).all(is_near)
+    };
+    let mut all = Vec::from_iter(stretches);
+    all.sort_by_key(|own| (node(own.rank), ends(own)));
+    let fills_node = |own: &&[&Slowdown]| {
+        let ranks = BTreeSet::from_iter(own.iter().map(|it| it.rank)).len();
+        ranks > 1
+            && sizes.get(&node(own[0].rank)) == Some(&ranks)
+            && is_alike(&own[0], &own[own.len() - 1])
+    };
+    let whole = Vec::from_iter(all.chunk_by(is_alike).filter(fills_node).flatten().copied());
+    let [whole_rows, all_rows] =
+        [&whole, &all].map(|own| own.iter().map(|it| u64::from(rows(it))).sum::<u64>() as f32);
+    let ranks = BTreeSet::from_iter(whole.iter().map(|own| own.rank)).len();
+    let are_few = USUAL_PARTS * ranks <= sizes.values().sum();
+    let faults = whole.iter().filter(|_| are_few && whole_rows >= UNEVEN_STEPS * all_rows);
+    faults.map(|own| (own.rank, *own.phases.start())).collect()
 }
 
 /// Without steps, only the window says which overruns may have come together.

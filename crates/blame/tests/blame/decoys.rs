@@ -1,9 +1,12 @@
 //! What must not be blamed, and what is said when no one piece is to blame.
 
-use ripplecast_blame::answer::{CauseKind, OriginKind, StallsQuery, Verdict};
-use ripplecast_synth::{Pattern, Spec};
-use ripplecast_trace::MemoryTrace;
+use std::collections::BTreeSet;
 
+use ripplecast_blame::answer::{CauseKind, FindingKind, OriginKind, StallsQuery, Verdict};
+use ripplecast_synth::{Pattern, Spec};
+use ripplecast_trace::{MemoryTrace, TraceBuilder};
+
+use crate::books::scatter_ns;
 use crate::job::Job;
 use crate::support::{Built, MS, US, assert_near, chain, place};
 
@@ -198,4 +201,33 @@ fn a_small_delay_does_not_take_the_name_of_a_far_larger_one_in_its_step() {
         assert_eq!((origin.companions, why.runners_up[0].rank.0), (0, 0));
         assert_near(origin.gain_ns.0, 300 * MS, 10 * US);
     }
+}
+
+#[test]
+fn whole_nodes_that_are_slow_in_turn_are_faults_and_a_load_that_drifts_over_them_is_not() {
+    let slow_nodes = |per_node: u32, is_slow: &dyn Fn(u32, u32) -> bool| {
+        let mut trace = TraceBuilder::new(32 * per_node).ranks_per_node(per_node);
+        for step in 0..120 {
+            let enter = |rank| {
+                let ns = 10 * MS * (1 + i64::from(is_slow(rank, step)));
+                let ns = ns + scatter_ns([3, rank, step], 100 * US);
+                trace.rank(rank).step(step).region("physics").compute(ns).now_ns()
+            };
+            let last_ns = (0..32 * per_node).map(enter).max().unwrap();
+            (0..32 * per_node).for_each(|rank| _ = trace.rank(rank).allreduce(last_ns + 5 * US));
+        }
+        let found = Built::new(&trace.finish()).run.diagnose().unwrap().findings;
+        let slow = found.iter().filter(|own| own.kind == FindingKind::Slow);
+        BTreeSet::from_iter(slow.flat_map(|own| &own.ranks).map(|rank| rank.0 / per_node))
+    };
+    for per_node in [2, 4, 16] {
+        for nodes in [&[5, 22][..], &[5, 22, 30], &[1, 2, 3, 4]] {
+            let in_turn = |rank, step| rank / per_node == nodes[step as usize * nodes.len() / 120];
+            assert_eq!(Vec::from_iter(slow_nodes(per_node, &in_turn)), nodes, "{per_node} a node");
+        }
+    }
+    let drifting = |rank: u32, step: u32| (step / 12..step / 12 + 4).contains(&rank);
+    assert_eq!(slow_nodes(4, &drifting), BTreeSet::new());
+    let everywhere = |rank: u32, step: u32| rank / 16 == step / 15;
+    assert_eq!(slow_nodes(4, &everywhere), BTreeSet::new());
 }
