@@ -1,12 +1,13 @@
 //! Clock repair: offsets and drift first, and then shifts.
 
+use ripplecast_graph::MemoryGraph;
 use ripplecast_synth::{Pattern, Spec};
 use ripplecast_trace::{
     ChunkBody, ChunkSink, ClockSample, Collective, Event, MemoryTrace, Nanos, Op, PartKind, RankId,
     RankWriter, TraceBuilder,
 };
 
-use crate::replay::{Timeline, as_recorded, build, recorded};
+use crate::replay::{Timeline, as_recorded, assert_gives_back, build, recorded};
 
 /// The same trace with `misread` clocks, which are compared with the true one if `sampled`.
 fn skewed(trace: &MemoryTrace, sampled: bool, misread: impl Fn(u32, i64) -> i64) -> MemoryTrace {
@@ -242,13 +243,17 @@ fn clocks_are_repaired_from_sparse_all_to_alls() {
 }
 
 /// Four ranks on nodes of their own send to rank 0, which works for `work_ns` of their 10 ms.
-fn star(work_ns: i64) -> MemoryTrace {
+fn star(work_ns: i64, bytes: u64) -> MemoryTrace {
+    star_of(|_| work_ns, bytes)
+}
+
+fn star_of(work_ns: impl Fn(u32) -> i64, bytes: u64) -> MemoryTrace {
     let mut trace = TraceBuilder::new(5).ranks_per_node(1);
     for step in 0..40 {
         let sent_ns = i64::from(step + 1) * 10_000_000;
-        trace.rank(0).step(step).bytes(8).compute(work_ns);
+        trace.rank(0).step(step).bytes(bytes).compute(work_ns(step));
         for peer in 1..5 {
-            trace.rank(peer).step(step).bytes(8).compute_until(sent_ns).send(0, sent_ns + 500);
+            trace.rank(peer).step(step).bytes(bytes).compute_until(sent_ns).send(0, sent_ns + 500);
             let end_ns = trace.rank(0).now_ns().max(sent_ns + 1500) + 500;
             trace.rank(0).recv(peer, end_ns);
         }
@@ -262,7 +267,7 @@ fn centre_ahead(rank: u32, time_ns: i64) -> i64 {
 
 #[test]
 fn a_centre_that_always_waits_as_long_for_messages_of_long_before_is_ahead() {
-    let truth = star(5_000_000);
+    let truth = star(5_000_000, 8);
     assert_eq!(build(&truth, None).report.count("clock_repaired"), 0);
     let graph = build(&skewed(&truth, false, centre_ahead), None);
     let error_ns = worst_error_ns(&as_recorded(&graph), &truth);
@@ -272,10 +277,31 @@ fn a_centre_that_always_waits_as_long_for_messages_of_long_before_is_ahead() {
 
 #[test]
 fn a_centre_that_starts_late_and_never_waits_may_be_ahead() {
-    let truth = star(12_000_000);
-    let unchecked = |trace| build(trace, None).report.count("clocks_unchecked");
-    let [unsampled, sampled] = [false, true].map(|it| skewed(&truth, it, centre_ahead));
-    assert_eq!([&truth, &unsampled, &sampled].map(unchecked), [0, 1, 0]);
+    for bytes in [8, 0] {
+        let truth = star(12_000_000, bytes);
+        let unchecked = |trace| build(trace, None).report.count("clocks_unchecked");
+        let [unsampled, sampled] = [false, true].map(|it| skewed(&truth, it, centre_ahead));
+        assert_eq!([&truth, &unsampled, &sampled].map(unchecked), [0, 1, 0], "{bytes}");
+    }
+}
+
+/// Receives of one length may be copying, in a centre that started late. Unequal ones were waiting.
+#[test]
+fn without_sizes_a_centre_is_moved_if_its_waits_differ_and_else_kept_with_a_warning() {
+    let counts = |graph: &MemoryGraph| {
+        ["clock_repaired", "clocks_unchecked"].map(|name| graph.report.count(name).min(1))
+    };
+    let even = star(5_000_000, 0);
+    assert_eq!(counts(&build(&even, None)), [0, 0]);
+    let ahead = skewed(&even, false, centre_ahead);
+    let graph = build(&ahead, None);
+    assert_eq!(counts(&graph), [0, 1]);
+    assert_gives_back(&as_recorded(&graph), &ahead);
+
+    let uneven = star_of(|step| 5_000_000 + i64::from(step % 3) * 100_000, 0);
+    let graph = build(&skewed(&uneven, false, centre_ahead), None);
+    assert_eq!(counts(&graph), [1, 0]);
+    assert!(worst_error_ns(&as_recorded(&graph), &uneven) < 10_000);
 }
 
 #[test]
