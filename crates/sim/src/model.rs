@@ -258,7 +258,7 @@ impl Model {
                 .any(|(id, region)| region.has_compute && selection.has_region(RegionId(id)));
             if let Change::Jitter { pattern, sharing } = change {
                 let mut pattern = pattern.clone();
-                restarts.push(pattern.restart_among(sharing.owners(&plan, &selection)));
+                restarts.push(pattern.restart_among(sharing.owners(&plan, &selection), &plan));
                 patterns.push(pattern);
             }
             if *change == Change::Balance {

@@ -48,10 +48,20 @@ fn model(graph: &MemoryGraph, flags: &str) -> Model {
 
 /// Even steps, in which every rank but the first has 0.7 ms to spare.
 fn lockstep(ranks: u32, steps: u32, step_ns: i64) -> MemoryGraph {
-    let mut trace = TraceBuilder::new(ranks);
-    for (step, rank) in (0..steps).flat_map(|step| (0..ranks).map(move |rank| (step, rank))) {
-        let work_ns = step_ns - 5_000 - if rank == 0 { 0 } else { 700_000 };
-        trace.rank(rank).step(step).compute(work_ns).allreduce(i64::from(step + 1) * step_ns);
+    scattered(ranks, steps, step_ns, 0)
+}
+
+/// The same with steps that are longer by up to `scatter_ns`.
+fn scattered(ranks: u32, steps: u32, step_ns: i64, scatter_ns: i64) -> MemoryGraph {
+    let (mut trace, mut random, mut end_ns) =
+        (TraceBuilder::new(ranks), fastrand::Rng::with_seed(1), 0);
+    for step in 0..steps {
+        let step_ns = step_ns + random.i64(0..=scatter_ns);
+        end_ns += step_ns;
+        for rank in 0..ranks {
+            let work_ns = step_ns - 5_000 - if rank == 0 { 0 } else { 700_000 };
+            trace.rank(rank).step(step).compute(work_ns).allreduce(end_ns);
+        }
     }
     laid_out(&trace.finish(), None, 1)
 }
@@ -104,6 +114,7 @@ fn restarted_noise_gives_the_oracles_timeline_in_any_windows_and_partitions() {
         (vec!["share=2%,pattern=coscheduled", "rank=3,share=5%"], false),
         (vec!["node=1..7,share=20%,pattern=periodic", "rank=3,share=5%"], true),
         (vec!["share=20%,pattern=periodic"], true),
+        (vec!["share=20%,detour=1ms,shared=all", "rank=3,share=5%"], true),
         (vec!["share=20%,detour=3ms"], true),
         (vec!["share=20%,detour=20us"], true),
     ] {
@@ -129,7 +140,7 @@ fn restarted_noise_gives_the_oracles_timeline_in_any_windows_and_partitions() {
 
 #[test]
 fn a_restart_keeps_the_phases_of_ranks_and_goes_on_from_the_stretched_recorded_time() {
-    let graph = lockstep(512, 400, 420_000_000);
+    let graph = scattered(512, 400, 420_000_000, 4_000_000);
     let model = model(&graph, "--jitter detour=1ms,period=50ms");
     assert_eq!(model.segments().len(), 13);
     for (segment, rank) in model.segments().zip((0..4).cycle().map(RankId)) {
@@ -186,18 +197,52 @@ fn a_crowd_keeps_one_clock_if_its_detours_dwarf_its_steps() {
     assert_eq!(segments("1s"), 1);
 }
 
+/// Coscheduled noise has one owner, so it is no crowd however many ranks share it. With their detours,
+/// four steps of 98 ms last seven periods.
+#[test]
+fn repeating_noise_of_few_owners_or_on_even_steps_has_the_exact_clocks_digests() {
+    let (few, crowd) = (lockstep(4, 600, 105_000_000), scattered(256, 384, 720_000, 400_000));
+    let even = [
+        lockstep(256, 384, 720_000),
+        lockstep(512, 200, 98_000_000),
+        lockstep(512, 200, 105_000_000),
+    ];
+    for (graph, jitter, seeds) in [
+        (&few, "rank=1,detour=1ms,period=57ms", 32),
+        (&few, "share=2%,pattern=coscheduled", 8),
+        (&crowd, "share=40%,detour=100us,pattern=coscheduled", 2),
+        (&crowd, "share=4%,detour=100us,pattern=periodic,shared=all", 2),
+        (&crowd, "share=2%,pattern=coscheduled --jitter share=4%,detour=100us", 2),
+        (&even[0], "share=4%,detour=100us,pattern=periodic", 16),
+        (&even[1], "detour=1ms,period=57ms", 8),
+        (&even[2], "detour=1ms,period=57ms", 8),
+    ] {
+        let flags = format!("--jitter {jitter} --seeds {seeds}");
+        assert_eq!(model(graph, &flags).segments().len(), 1, "{jitter}");
+        let [restarted, exact] = ["restarted", "exact"].map(|clock| {
+            let scenario = scenario(&format!("{flags} --noise-clock {clock}"));
+            let outlines = graph.run(&scenario, 1, Protocol::Ahead).unwrap().outlines;
+            Vec::from_iter(outlines.iter().map(|own| own.digest()))
+        });
+        assert_eq!(restarted, exact, "{jitter}");
+    }
+}
+
 #[test]
 fn restarts_move_the_time_that_noise_adds_by_under_a_hundredth() {
     let (few, crowd) = (lockstep(4, 600, 105_000_000), lockstep(256, 384, 720_000));
-    for (graph, jitter, seeds, restarts) in [
-        (&few, "rank=1,detour=1ms,period=57ms", 32, false),
-        (&few, "share=2%,pattern=coscheduled", 8, false),
-        (&few, "share=2%", 256, true),
-        (&crowd, "share=4%,detour=100us", 32, true),
-        (&crowd, "share=4%,detour=100us,pattern=periodic", 16, true),
+    let uneven = scattered(256, 384, 720_000, 400_000);
+    let slow_crowd = scattered(512, 200, 96_000_000, 4_000_000);
+    for (graph, jitter, seeds) in [
+        (&few, "share=2%", 256),
+        (&few, "share=2%,shared=all", 256),
+        (&crowd, "share=4%,detour=100us", 32),
+        (&uneven, "share=4%,detour=100us,pattern=periodic", 16),
+        (&slow_crowd, "detour=1ms,period=57ms", 8),
+        (&slow_crowd, "share=2%,pattern=periodic", 8),
     ] {
         let flags = format!("--jitter {jitter} --seeds {seeds}");
-        assert_eq!(model(graph, &flags).segments().len() > 4, restarts, "{jitter}");
+        assert!(model(graph, &flags).segments().len() > 4, "{jitter}");
         let [restarted, exact] = ["restarted", "exact"].map(|clock| {
             let scenario = scenario(&format!("{flags} --noise-clock {clock}"));
             let outlines = graph.run(&scenario, 1, Protocol::Ahead).unwrap().outlines;
