@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 use crate::vector::{Narrow, Single};
 
 const GOLDEN: i64 = 0x9e37_79b9_7f4a_7c15_u64 as i64;
+/// Its product with [`GOLDEN`] wraps to 1.
+const GOLDEN_INVERSE: i64 = 0xf1de_83e1_9937_733d_u64 as i64;
 
 /// The `counter`th word of the sequence that `key` names (SplitMix64's constants).
 pub(crate) fn draw(key: i64, counter: i64) -> i64 {
@@ -22,6 +24,13 @@ pub(crate) fn draw(key: i64, counter: i64) -> i64 {
     let word = (word ^ (word >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let word = (word ^ (word >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
     (word ^ (word >> 31)) as i64
+}
+
+/// What [`draw`] scrambled to give `word`.
+fn undraw(word: u64) -> i64 {
+    let word = (word ^ (word >> 31) ^ (word >> 62)).wrapping_mul(0x3196_42b2_d24d_8ec3);
+    let word = (word ^ (word >> 27) ^ (word >> 54)).wrapping_mul(0x96de_1b17_3f11_9089);
+    (word ^ (word >> 30) ^ (word >> 60)) as i64
 }
 
 /// Scrambles each lane, so that no two words give the same.
@@ -53,6 +62,23 @@ pub struct Digest {
 }
 
 impl Digest {
+    /// Reads one that was printed.
+    pub fn from_hex(text: &str) -> Option<Self> {
+        let both = u128::from_str_radix(text, 16).ok()?;
+        let (first, second) = ((both >> 64) as u64, both as u64);
+        let counted = undraw(second).wrapping_sub(first as i64);
+        let phases = counted.wrapping_mul(GOLDEN_INVERSE).wrapping_sub(1);
+        Some(Self { waits: undraw(first).wrapping_sub(counted), phases })
+    }
+
+    /// What is left of it without its graph, given the digest of that graph's as-recorded run.
+    ///
+    /// A call's term is its length less its residual. Graphs of one recording differ in the residuals,
+    /// which cancel here unless the scenario changes them.
+    pub fn beyond(self, recorded: Self) -> Self {
+        Self { waits: self.waits.wrapping_sub(recorded.waits), ..self }
+    }
+
     /// Adds `ns` of the time from the start of a rank's call until its edges let it go on.
     pub fn add_wait(&mut self, rank: RankId, event: u64, ns: i64) {
         self.add_times(Self { waits: Self::weight(rank, event as i64), phases: 0 }, ns);

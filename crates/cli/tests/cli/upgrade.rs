@@ -23,6 +23,15 @@ fn stored(release: &str, name: &str) -> (Site, Value) {
     (site, serde_json::from_slice(&said).unwrap())
 }
 
+/// What the `--json` of earlier releases printed for a fraction. They read the reply's digits into a
+/// float before they placed the point, which rounds twice.
+fn as_reprinted(fraction: f64) -> f64 {
+    let text = fraction.to_string();
+    let places = text.split_once('.').map_or(0, |(_, places)| places.len());
+    let [digits, divisor] = [text.replace('.', ""), format!("1e{places}")].map(|it| it.parse());
+    digits.unwrap_or(f64::NAN) / divisor.unwrap()
+}
+
 /// Whether `now` has all that `then` had.
 fn keeps(now: &Value, then: &Value) -> bool {
     match (now, then) {
@@ -30,23 +39,20 @@ fn keeps(now: &Value, then: &Value) -> bool {
         (Value::Array(now), Value::Array(then)) => {
             now.len() >= then.len() && now.iter().zip(then).all(|(now, then)| keeps(now, then))
         }
-        // The `--json` of earlier releases could print a fraction's neighbour in its place.
-        (Value::Number(now), Value::Number(then)) if now.is_f64() && then.is_f64() => {
-            let [now, then] = [now, then].map(|it| it.as_f64().unwrap().to_bits());
-            now.abs_diff(then) <= 1
-        }
+        (Value::Number(now), _) if now.is_f64() => *then == as_reprinted(now.as_f64().unwrap()),
         _ => now == then,
     }
+}
+
+fn times(steps: &Value) -> Vec<Value> {
+    let times = |it: &Value| json!([it["step"], it["start_ns"], it["duration_ns"]]);
+    steps.as_array().unwrap().iter().map(times).collect()
 }
 
 fn assert_old_runs_are_kept(site: &Site, said: &Value) {
     let runs = site.json("runs");
     assert!(keeps(&runs["runs"], &said["runs"]), "{runs}\n{}", said["runs"]);
     for (run, steps) in said["steps"].as_object().unwrap() {
-        let times = |steps: &Value| -> Vec<Value> {
-            let times = |it: &Value| json!([it["step"], it["start_ns"], it["duration_ns"]]);
-            steps.as_array().unwrap().iter().map(times).collect()
-        };
         assert_eq!(times(&site.json(&format!("steps {run}"))["steps"]), times(steps));
     }
     let waits = site.json("waits run-3");
@@ -62,14 +68,13 @@ fn assert_old_runs_are_kept(site: &Site, said: &Value) {
                 .iter_mut()
                 .for_each(|it| it["caused_ns"] = it["direct_ns"].take());
         }
-        // Where waiting began is not stored, but worked out for each question. Only its sum is kept.
+        // Release 0.3.0 did not store where waiting began, and passed an overrun of rank 6 on to
+        // rank 7, which it had waited for. See journal/bug-waits-blames-innocent-rank.md.
         let mut ranks = ranks.clone();
-        if ranks[0].get("direct_ns").is_some() {
-            let [then_ns, now_ns] = [&mut ranks, &mut now].map(|all| {
-                let each = all.as_array_mut().unwrap().iter_mut();
-                each.map(|it| it["caused_ns"].take().as_i64().unwrap()).sum::<i64>()
-            });
-            assert_eq!(now_ns, then_ns, "{run}");
+        if ranks[0].get("direct_ns").is_some() && run == "run-16" {
+            for (rank, moved_ns) in [(6, 8_437_140), (7, -8_437_140)] {
+                ranks[rank]["caused_ns"] = (int(&ranks[rank]["caused_ns"]) + moved_ns).into();
+            }
         }
         assert!(keeps(&now, &ranks), "{run}: {now}\n{ranks}");
     }
@@ -147,6 +152,29 @@ fn a_released_run_has_detail_unless_its_timeline_has_changed_and_chosen_steps_ar
         let halves = site.json("traces halves");
         assert_eq!([&halves["steps"], &halves["first_step"]].map(int), [6, 100]);
     }
+}
+
+/// The runs of `data/edges`, whose graph has more edges now.
+#[test]
+fn a_run_keeps_its_detail_under_another_digest_exactly_if_no_event_moves() {
+    let (site, said) = stored("edges", "home");
+    let mut kept = Vec::new();
+    for then in said.as_array().unwrap() {
+        let (run, flags) = (text(&then["run"]), text(&then["flags"]));
+        let export = |run| format!("export {run} --format csv --output -");
+        let answer = site.command(&export(run)).output().unwrap();
+        let again = site.json(&format!("run cast {flags}"));
+        assert_ne!(again["digest"], then["digest"], "{flags}");
+        let is_same = site.text(&export(text(&again["run"]))) == then["rows"];
+        assert_eq!(answer.status.success(), is_same, "{flags}");
+        if is_same {
+            assert_eq!(String::from_utf8(answer.stdout).unwrap(), then["rows"], "{flags}");
+            assert_eq!(site.json(&format!("why {run} --step 2"))["run"], run);
+        }
+        assert_eq!(times(&site.json(&format!("steps {run}"))["steps"]), times(&then["steps"]));
+        kept.push(is_same);
+    }
+    assert_eq!(kept, [true, true, true, false, false]);
 }
 
 fn named_command(refusal: &str) -> String {

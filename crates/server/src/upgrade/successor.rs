@@ -2,12 +2,13 @@
 //!
 //! Detail is always simulated again, and only the present model and graph can be. So the first
 //! question that needs it has the scenario run once more. That run is the earlier one's *successor*,
-//! and answers for it if their digests are equal.
+//! and answers for it if their digests show that their timelines are equal.
 
 use std::sync::Arc;
 
 use ripplecast_api::{ApiError, RunId, RunRequest, RunState, Scenario};
 use ripplecast_control::{Caller, Catalogue, JobId, Run};
+use ripplecast_sim::Digest;
 
 use super::{LONGEST_WAIT, scenario};
 use crate::Server;
@@ -32,11 +33,30 @@ fn successor<'a>(catalogue: &'a Catalogue, run: &Run, wanted: &Scenario) -> Opti
     })
 }
 
-/// The run that answers questions about this one: a successor with its digest, or else itself.
+/// What a run and its recording have in common with those of the same times on any other graph.
+fn times(catalogue: &Catalogue, run: &Run) -> Option<impl PartialEq + use<>> {
+    let recorded = catalogue.runs.get(&catalogue.trace(run.trace).ok()?.graph_of(run).1?)?;
+    let base = Digest::from_hex(&run::summary(recorded)?.digest)?;
+    let of = |run: &Run| {
+        let first = run::summary(run)?.variants.into_iter().next()?;
+        Some((Digest::from_hex(&first.digest)?.beyond(base), first.total_ns, first.step_times))
+    };
+    Some([of(run)?, of(recorded)?])
+}
+
+/// The run that answers questions about this one: a successor with its timeline, or else itself.
+///
+/// A graph with more edges counts more of the same calls as waiting, and gives another digest. It never
+/// stands in for totals that were stored.
 pub(crate) fn answering_run(catalogue: &Catalogue, run: &Run) -> RunId {
     let digest = |run: &Run| run::summary(run).map(|summary| summary.digest);
+    let stands_in = |it: &&Arc<Run>| {
+        digest(it) == digest(run)
+            || !run::has_stored_totals(run)
+                && times(catalogue, run).is_some_and(|own| Some(own) == times(catalogue, it))
+    };
     let successor = wanted(catalogue, run).and_then(|wanted| successor(catalogue, run, &wanted));
-    successor.filter(|it| digest(it) == digest(run)).map_or(run.id, |it| it.id)
+    successor.filter(stands_in).map_or(run.id, |it| it.id)
 }
 
 /// Has a successor made if the run lacks one, and waits for it. If this release refuses the

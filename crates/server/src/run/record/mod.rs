@@ -204,3 +204,8 @@ pub(crate) fn is_outdated(run: &Run) -> bool {
 pub(crate) fn has_comparable_digest(run: &Run) -> bool {
     versions(run).is_some_and(|(format, _)| format > 1)
 }
+
+/// Whether it is from before release 0.3.0, and so can say who waited without its detail.
+pub(crate) fn has_stored_totals(run: &Run) -> bool {
+    versions(run).is_some_and(|(format, _)| format < 3)
+}
