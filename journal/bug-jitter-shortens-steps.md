@@ -10,8 +10,20 @@ timeline would be timed alike, so the timeline is right and the figure misleads.
 
 **Fix.** A run whose mean step falls by over 1% while its total does not fall says why, and how to ask about the steps alone.
 
-**Not taken.** Timing from the first rank to leave start-up would put any imbalance of start-up into step 1, as a stall, in every recording. Leaving start-up out of a
-scenario by default would make the total wrong.
+**Tried.** The stencil's two steps were timed in other ways, from the exports of 64 seeds. Each cell gives the mean change of a step, and how many seeds made it over 1% shorter.
+
+| Steps are timed from when | 2% on one node | 2% on all | On that node, in the steps alone |
+|---|---|---|---|
+| The last rank leaves start-up, as now | +11%, 21 | +27%, 6 | +21%, 0 |
+| The median rank does | +379%, 0 | +489%, 0 | +19%, 0 |
+| The first does | +579%, 0 | +794%, 0 | +17%, 0 |
+| Each rank does, and the longest counts | +578%, 0 | +790%, 0 | +17%, 0 |
+
+The others have the right sign, but charge the steps with waiting for start-up, which is twenty times their own noise or more. They also put any imbalance of start-up
+into step 1 of every recording. Leaving start-up out of a scenario by default would make the total wrong.
+
+**Left.** No timing that is read from the timeline is right for both. It must move when start-up ends later for all, so some ranks move it, and if those have
+slack in the first step, the steps get shorter. The error is at most what start-up's ranks drift apart, once in a run.
 
 **Test.** `steps::steps_that_a_late_start_up_shortens_are_pointed_out`.
 
