@@ -1,20 +1,38 @@
-# Predictions do not know a collective's tree or rounds
+# Predictions do not know a collective's tree or rounds (partly open)
 
-**Open.**
+**Found by** the model that fixed [large collectives](bug-large-collective-holds-nobody.md), when it checked that fix against real libraries.
 
-**Found by** the model that fixed [large collectives](bug-large-collective-holds-nobody.md), when it checked that fix against real libraries. That entry has the counts.
+**It showed** under MPICH on 4 ranks, with 100 ms in each of 6 steps. A delay on the rank that passes a broadcast on cost 401 ms, and 0 were predicted.
+One between an `MPI_Ibarrier` and its wait cost 2 ms, and 491 were predicted. The second kind became more common with [progress outside MPI](bug-progress-outside-mpi.md).
 
-**How it shows.** Under MPICH on 4 ranks, with 100 ms in each of 6 steps, on a busy machine:
+**Cause.** A trace does not record who passes data to whom. So an inner rank held its children only where the recording showed that, and a member that was away held all others.
 
-| The delay | Measured | Predicted |
-|---|---|---|
-| On rank 2, which passes a broadcast on to rank 3 | 401 ms | 0 ms |
-| On rank 0, between an `MPI_Ibarrier` and its wait, where it holds only rank 2 | 2 ms | 491 ms |
+**Fix.** The shapes that did not change with size or root [are built in](../docs/graph.md#what-the-library-adds), for collectives of all ranks on one node. Most false holds had one cause. In rounds with partners 1, 2, 4 and so on
+places away, the post sends the first round, so a member that is then away holds only those at even distances. MPICH's `MPI_Ibcast` of nothing also holds like any other.
 
-The second kind became more common with [progress outside MPI](bug-progress-outside-mpi.md).
+`benches/recorder/holds.py` delays each rank in turn by 60 ms in 16 calls, and sets the ranks that were held against the predicted ones. The machine was busy.
 
-**Cause.** A trace does not record who passes data to whom. So an inner rank holds its children only where the recording shows that, and a member that is away holds all others.
+| Ranks, root and bytes | Library | Missed holds, before and now | False holds, before and now |
+|---|---|---|---|
+| 4, 0, 64 and 800,000 | Open MPI 4.1 | 135 and 135 of 1,237 | 52 and 29 of 1,067 |
+| | MPICH 4.0 | 112 and 55 of 1,388 | 90 and 30 of 916 |
+| 6, 1, 64 | Open MPI | 95 and 95 of 1,212 | 65 and 35 of 1,668 |
+| | MPICH | 154 and 32 of 1,366 | 188 and 100 of 1,514 |
+| 8, 3, 64 | Open MPI | 185 and 185 of 2,254 | 86 and 30 of 3,122 |
+| | MPICH | 286 and 64 of 2,548 | 334 and 97 of 2,828 |
 
-**Tried.** Building the libraries' trees in was rejected on paper: they change with the version, the size and the nodes.
+The rules were made on the first job. The next two showed that a broadcast's tree starts at rank 0 and not at its root, and that was changed.
 
-**Expected failures.** `collective-trees.missing-hold.py` and `collective-trees.false-hold.py`, in `tests/known_issues/answers`. They time real jobs, so they never block.
+**Left.**
+
+- Jobs on several nodes, and smaller communicators. A trace does not give a member's place, and libraries group members by node.
+- Gathers and scatters, since a trace does not tell `MPI_Gather`, which has a tree, from `MPI_Gatherv`, which has none. Likewise `MPI_Iscan` and `MPI_Iexscan`.
+- Open MPI's trees, which it picks by size and number of members, and its chain in `MPI_Iscan`.
+- Its broadcast of one element of an empty datatype, which holds like any other. A trace shows 0 bytes, as for a count of 0, which holds nobody.
+
+**Tests.** In `habits` of `crates/graph`: `under_mpich_a_late_inner_rank_holds_its_subtree_...`, `a_member_that_is_away_holds_only_...`,
+`mpich_runs_a_non_blocking_broadcast_of_nothing_...` and `trees_and_rounds_on_one_node_are_the_same_whatever_the_windows`.
+
+**Cost.** Such recordings get other digests, and their windows with a tree are not built from templates.
+
+**Expected failures.** `collective-trees.missing-hold.py`, now on a scatter, and `collective-trees.false-hold.py`, on a scan, in `tests/known_issues/answers`. They time real jobs, so they never block.

@@ -1,6 +1,6 @@
-/* collective bcast|ibarrier DELAYED_RANK DELAY_MS BUSY_RANK
+/* collective scatter|iscan DELAYED_RANK DELAY_MS BUSY_RANK
  *
- * A rank is delayed before a broadcast, or between a barrier's post and its wait. The busy rank then
+ * A rank is delayed before a scatter, or between a scan's post and its wait. The busy rank then
  * has 200 ms of work, so the delay costs time only if the collective makes that rank wait for it. */
 #include <mpi.h>
 #include <stdlib.h>
@@ -21,16 +21,16 @@ int main(int argc, char **argv) {
     for (int step = 0; step < 6; step++) {
         MPI_Barrier(MPI_COMM_WORLD);
         MPI_Pcontrol(7001);
-        if (!strcmp(argv[1], "bcast")) {
-            double data[8] = {0};
+        double data[4] = {0}, own;
+        if (!strcmp(argv[1], "scatter")) {
             /* The root comes last, so the recording does not show who passes the data on. */
             work("away", (rank ? 2 : 20) + delay_ms);
-            MPI_Bcast(data, 8, MPI_DOUBLE, 0, MPI_COMM_WORLD);
+            MPI_Scatter(data, 1, MPI_DOUBLE, &own, 1, MPI_DOUBLE, 0, MPI_COMM_WORLD);
         } else {
             MPI_Request request;
             /* Rank 0 is in its wait before the others come, so nobody is seen to do without it. */
             work("before", rank ? 20 : 1);
-            MPI_Ibarrier(MPI_COMM_WORLD, &request);
+            MPI_Iscan(data, &own, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD, &request);
             if (!rank) work("away", 1 + delay_ms);
             MPI_Wait(&request, MPI_STATUS_IGNORE);
         }

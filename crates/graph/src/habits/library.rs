@@ -33,6 +33,7 @@ pub(crate) struct Library {
 const ELEMENT_BYTES: u64 = 8;
 /// Up to this, a send of Open MPI's on a node needs its receiver to be in MPI, but not its receive.
 const OPEN_MPI_FRAGMENT_BYTES: u64 = 4040;
+const MPICH_EAGER_BYTES: u64 = 8240;
 
 impl Library {
     /// The recorder names it.
@@ -82,7 +83,7 @@ impl Library {
             Family::OpenMpi if self.lacks_shared_memory => None,
             Family::OpenMpi if samples.iter().any(is_taken_sooner) => Some(OPEN_MPI_FRAGMENT_BYTES),
             Family::OpenMpi => Some(SURELY_EAGER_BYTES),
-            Family::Mpich => Some(8240),
+            Family::Mpich => Some(MPICH_EAGER_BYTES),
         }
     }
 
@@ -90,12 +91,37 @@ impl Library {
     pub fn ignores_empty_shares(self, kind: Collective, has_request: bool) -> bool {
         match kind {
             Collective::Allgather | Collective::Allreduce => self.is_known(),
+            Collective::Bcast => self.family == Family::Mpich && has_request,
             Collective::Gather | Collective::Scatter => {
                 self.family == Family::OpenMpi && has_request
             }
             Collective::Alltoall => self.family == Family::OpenMpi && !has_request,
             _ => false,
         }
+    }
+
+    /// Whether it runs such a call on a [binomial tree](super::Tree).
+    pub fn has_tree(self, Call { kind, bytes, .. }: Call) -> bool {
+        self.family == Family::Mpich
+            && (kind == Collective::Bcast
+                || kind == Collective::Reduce && bytes <= MPICH_SHORT_REDUCE_BYTES)
+    }
+
+    /// Whether such a call has rounds with partners 1, 2, 4 and so on places away, and eager messages.
+    /// Its post sends the first, so only even distances are left for later.
+    pub fn doubles_distances(self, Call { kind, members, bytes, .. }: Call) -> bool {
+        let is_mpich = self.family == Family::Mpich;
+        members.is_multiple_of(2)
+            && match kind {
+                Collective::Barrier => self.is_known(),
+                Collective::Allreduce => {
+                    is_mpich && members.is_power_of_two() && bytes <= MPICH_SHORT_REDUCE_BYTES
+                }
+                Collective::Allgather => {
+                    is_mpich && bytes <= MPICH_EAGER_BYTES / u64::from(members)
+                }
+                _ => false,
+            }
     }
 
     /// Who waits for whose `moment`, beyond what the flow of data demands. For moves, this is what

@@ -5,14 +5,16 @@
 //! what the [library] was measured to do.
 
 mod library;
+mod shape;
 mod shown;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ripplecast_trace::{Collective, Op};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::library::Library;
+pub(crate) use self::shape::Tree;
 use crate::read::is_mpi;
 
 /// A wait, or a lead, of less than this may be chance or the error of a clock.
@@ -115,6 +117,10 @@ pub(crate) struct Habits {
     collectives: BTreeMap<(Collective, bool, Moment), Shown>,
     /// The largest size at which the waiter left before the member's moment.
     apart: BTreeMap<Pair, u64>,
+    /// The job's ranks if they share a node, and else 0. Collectives of so many have a known [shape].
+    shaped_members: u32,
+    /// The kinds of call in which a member was seen to do without one that its tree names.
+    off_tree: BTreeSet<(Collective, bool, Moment)>,
     /// On a node and between nodes, the largest send that ended before its receive was posted.
     early_send_bytes: [u64; 2],
     /// Whether any request may wait for a [`Moment::Move`].
@@ -135,6 +141,22 @@ impl Habits {
         let shown = self.collectives.get(&(call.kind, call.has_request, moment));
         let by_default = moment == Moment::Post || self.library.needs_calls();
         shown.copied().unwrap_or_default().holds(call.bytes, by_default).then_some(reach)
+    }
+
+    /// The tree along which members wait for each other's `moment`, if it is known.
+    pub fn tree(&self, call: Call, root: u32, moment: Moment) -> Option<Tree> {
+        let Call { kind, has_request, members, .. } = call;
+        let is_known = members == self.shaped_members
+            && root < members
+            && self.library.has_tree(call)
+            && (moment == Moment::Post || has_request && self.library.needs_calls())
+            && !self.off_tree.contains(&(kind, has_request, moment));
+        is_known.then_some(Tree { kind, members, root })
+    }
+
+    /// Whether the moves of even ranks hold only even ones, and those of odd ranks odd ones.
+    pub fn moves_by_parity(&self, call: Call) -> bool {
+        call.members == self.shaped_members && self.library.doubles_distances(call)
     }
 
     /// Whether the trace shows that the waiter does without the member, at this size.

@@ -56,8 +56,10 @@ impl Sample {
 impl Habits {
     /// `samples` are sorted.
     pub fn of(library: Library, samples: &[Sample], rank_node: &[u32]) -> Self {
-        let mut reader =
-            Reader { habits: Self { library, ..Self::default() }, ..Reader::default() };
+        let is_one_node = rank_node.windows(2).all(|two| two[0] == two[1]);
+        let shaped_members = if is_one_node { rank_node.len() as u32 } else { 0 };
+        let habits = Self { library, shaped_members, ..Self::default() };
+        let mut reader = Reader { habits, ..Reader::default() };
         for halves in samples.chunk_by(|a, b| a.key == b.key) {
             match halves {
                 [send, receive] if send.role.sends() && receive.role == Role::Recv => {
@@ -128,6 +130,16 @@ impl Reader {
             let series = (kind, has_request, moment);
             let call = Call { kind, has_request, members: count, bytes };
             let time_ns = |it: &Sample| it.time_ns(moment);
+            if let Some(tree) = root.and_then(|root| self.habits.tree(call, root.rank, moment)) {
+                // They are all ranks, in their order. Between two groups, some name no root.
+                let leaves_it = |waiter: &&Sample| {
+                    let mut awaited = tree.awaited(waiter.rank, moment);
+                    waiter.peer != tree.root
+                        || bytes > 0
+                            && awaited.any(|it| waiter.left_before(time_ns(members[it as usize])))
+                };
+                self.habits.off_tree.extend(members.iter().any(leaves_it).then_some(series));
+            }
             let mut note_apart = |waiter: Option<&Sample>, member: &Sample, bytes| {
                 let (root, waiter) =
                     (root.map_or(RankId::NONE.0, |it| it.rank), waiter.map(|it| it.rank));

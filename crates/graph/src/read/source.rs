@@ -47,7 +47,7 @@ impl Reading {
     pub fn holds_all(&self, series: Series) -> bool {
         match series.kind {
             // An empty member that leaves before the root came gets no edge in any case.
-            Collective::Scatter => {
+            Collective::Bcast | Collective::Scatter => {
                 self.library.ignores_empty_shares(series.kind, series.has_request)
             }
             _ => self.holding.binary_search(&series).is_ok(),

@@ -65,8 +65,8 @@ pub(super) struct Instance {
     pub parts: Vec<(u32, Range<usize>)>,
     /// When members entered MPI for it, in order. Only needed for calls that took too long.
     pub entries: OnceLock<Vec<(Entry, u32, Source)>>,
-    /// By [`Moment`](crate::habits::Moment), those that its library makes members wait for.
-    pub awaited: [OnceLock<Vec<(Entry, Source)>>; 2],
+    /// By [`Awaited`](super::reach::Awaited), the moments that its library makes members wait for.
+    pub awaited: [OnceLock<Vec<(Entry, Source)>>; 4],
     /// For a scan, by rank: the last entry of the members before.
     prefixes: OnceLock<FxHashMap<u32, Entry>>,
     /// The members that others wait for, in order of entry. Only needed if one leaves early.

@@ -15,10 +15,10 @@ use rustc_hash::FxHashMap;
 use super::anchor::Draft;
 use super::collectives::{Instance, Member};
 use super::deal::Line;
+use super::reach::Awaited;
 use super::track::Track;
 use super::wait::Source;
 use super::{Carry, Matched};
-use crate::habits::Moment;
 use crate::health::Tally;
 use crate::read::Role;
 use crate::survey::synchronises;
@@ -62,8 +62,8 @@ pub(super) struct Layout {
     entered: FxHashMap<(usize, u32), Slot>,
     /// By collective that [ends empty](Instance::ends_empty): the last entry of all.
     everyone: FxHashMap<usize, Slot>,
-    /// By collective, moment and count: the last of the first so many that are [awaited](Matched::awaited).
-    awaited: FxHashMap<(usize, Moment, u32), Slot>,
+    /// By collective, moments and count: the last of the first so many that are [awaited](Matched::awaited).
+    awaited: FxHashMap<(usize, Awaited, u32), Slot>,
 }
 
 impl Layout {
@@ -111,8 +111,7 @@ impl Layout {
                 layout.chain(window, number, instance);
             }
             if instance.closing && (!synchronises(kind) || window.recipe.habits.has_moves) {
-                layout.awaited_joins(window, number, Moment::Post);
-                layout.awaited_joins(window, number, Moment::Move);
+                Awaited::ALL.into_iter().for_each(|it| layout.awaited_joins(window, number, it));
             }
         }
         layout
@@ -174,20 +173,22 @@ impl Layout {
     }
 
     /// Adds what the members wait for by their library's habits.
-    fn awaited_joins(&mut self, window: &Matched, number: usize, moment: Moment) {
+    fn awaited_joins(&mut self, window: &Matched, number: usize, which: Awaited) {
+        let moment = which.moment();
         let instance = &window.collectives.all[number];
         let count = |member: Member| {
             let (track, half) = (&window.tracks[member.rank as usize], member.half(window.tracks));
             let closer =
                 (half.closed_by as usize).checked_sub(1).filter(|_| track.has_closed(half));
             let end_ns = track.calls[closer?].end_ns;
+            (window.awaited_by(member.rank, half, moment) == which).then_some(())?;
             window.awaited_count((member.rank, half), moment, end_ns).filter(|&count| count > 0)
         };
         let counts = window.collectives.members(instance).filter_map(count).collect();
         let slot =
-            |this: &Self, at: usize| this.slot(window, window.awaited(instance, moment)[at].1);
+            |this: &Self, at: usize| this.slot(window, window.awaited(instance, which)[at].1);
         for (count, slot) in self.prefix_joins(counts, slot) {
-            self.awaited.insert((number, moment, count), slot);
+            self.awaited.insert((number, which, count), slot);
         }
     }
 
@@ -263,9 +264,7 @@ impl Layout {
             Source::Entered(collective, count) => self.entered[&(collective, count)],
             Source::Everyone(collective) => self.everyone[&collective],
             Source::Prefix(scan, rank) => self.prefixes[&(scan, rank)],
-            Source::Awaited(collective, moment, count) => {
-                self.awaited[&(collective, moment, count)]
-            }
+            Source::Awaited(collective, which, count) => self.awaited[&(collective, which, count)],
             Source::Moved(rank, index) => {
                 let (place, track) = (self.places[rank as usize], &window.tracks[rank as usize]);
                 let first =

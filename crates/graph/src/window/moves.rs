@@ -5,7 +5,7 @@
 //! that its rank is in, which may turn out to be one. So the choice is the same wherever windows end.
 
 use ripplecast_tile::RegionId;
-use ripplecast_trace::Op;
+use ripplecast_trace::{Collective, Op};
 
 use super::Matched;
 use super::collectives::Entry;
@@ -81,6 +81,11 @@ impl Matched<'_> {
         makes_progress(kind.op, kind.closes) && !(kind.op == Op::Send && is_copied())
     }
 
+    /// Whether a half could be moved before that time.
+    pub(super) fn is_ready_by(&self, rank: u32, half: &Half, time_ns: i64) -> bool {
+        matches!(self.ready(rank, half), Some(Ready::At(ready_ns)) if ready_ns < time_ns)
+    }
+
     /// `None` if nobody waits for its move.
     fn ready(&self, rank: u32, half: &Half) -> Option<Ready> {
         match (half.role, half.partner()) {
@@ -99,11 +104,17 @@ impl Matched<'_> {
                     return Some(Ready::At(half.start_ns));
                 }
                 let instance = &self.collectives.all[number];
-                let ready_ns = match self.reach(rank, half, Moment::Move)? {
-                    Reach::All => instance.is_whole().then_some(instance.last.start_ns),
-                    Reach::Root => Some((half.peer == rank).then_some(half.start_ns)?),
-                    Reach::Receivers if half.peer == rank => return None,
-                    Reach::Receivers => instance.root.map(|root| root.half(self.tracks).start_ns),
+                let last_ns = || instance.is_whole().then_some(instance.last.start_ns);
+                let root_ns = || instance.root.map(|root| root.half(self.tracks).start_ns);
+                let ready_ns = match self.tree(half, Moment::Move).filter(|it| it.is_inner(rank)) {
+                    Some(tree) if tree.kind == Collective::Bcast => root_ns(),
+                    Some(_) => last_ns(),
+                    None => match self.reach(rank, half, Moment::Move)? {
+                        Reach::All => last_ns(),
+                        Reach::Root => Some((half.peer == rank).then_some(half.start_ns)?),
+                        Reach::Receivers if half.peer == rank => return None,
+                        Reach::Receivers => root_ns(),
+                    },
                 };
                 Some(ready_ns.map_or(Ready::Later, Ready::At))
             }

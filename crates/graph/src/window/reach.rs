@@ -11,8 +11,25 @@ use super::collectives::{Entry, Instance};
 use super::ties::Firmness;
 use super::track::{Half, Standing};
 use super::wait::{Edges, Source, Wait};
-use crate::habits::{Call, Moment, Pair, Reach};
+use crate::habits::{Call, Moment, Pair, Reach, Tree};
 use crate::read::{Role, SPARSE};
+
+/// Some of the moments of a collective's members, which others wait for together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Awaited {
+    Posts,
+    Moves,
+    EvenMoves,
+    OddMoves,
+}
+
+impl Awaited {
+    pub const ALL: [Self; 4] = [Self::Posts, Self::Moves, Self::EvenMoves, Self::OddMoves];
+
+    pub fn moment(self) -> Moment {
+        if self == Self::Posts { Moment::Post } else { Moment::Move }
+    }
+}
 
 impl Half {
     /// Of a collective's half, whose own rank is the waiter unless it stands for all.
@@ -25,6 +42,31 @@ impl Half {
 }
 
 impl Matched<'_> {
+    fn call_of(&self, half: &Half) -> Option<Call> {
+        let Role::Collective(kind) = half.role else { return None };
+        let members = self.recipe.communicators[half.comm as usize].members;
+        let has_request = half.standing == Standing::Started;
+        Some(Call { kind, has_request, members, bytes: half.bytes })
+    }
+
+    /// The tree along which a half waits for others' `moment`, and they for its own.
+    pub(super) fn tree(&self, half: &Half, moment: Moment) -> Option<Tree> {
+        let has_data = matches!(half.standing, Standing::Plain | Standing::Started);
+        self.recipe.habits.tree(self.call_of(half).filter(|_| has_data)?, half.peer, moment)
+    }
+
+    /// Which of the members' moments a rank's half has to do with.
+    pub(super) fn awaited_by(&self, rank: u32, half: &Half, moment: Moment) -> Awaited {
+        let is_split =
+            || self.call_of(half).is_some_and(|it| self.recipe.habits.moves_by_parity(it));
+        match moment {
+            Moment::Post => Awaited::Posts,
+            Moment::Move if !is_split() => Awaited::Moves,
+            Moment::Move if rank.is_multiple_of(2) => Awaited::EvenMoves,
+            Moment::Move => Awaited::OddMoves,
+        }
+    }
+
     /// Who waits for whom, if a rank's half takes part in that.
     #[inline]
     pub(super) fn reach(&self, rank: u32, half: &Half, moment: Moment) -> Option<Reach> {
@@ -40,9 +82,8 @@ impl Matched<'_> {
         }
         let comm = &self.recipe.communicators[half.comm as usize];
         let bytes = if has_shares { u64::MAX } else { half.bytes };
-        let has_request = half.standing == Standing::Started;
         let is_large = bytes > self.network.path(comm.nodes > 1).eager_bytes;
-        let call = Call { kind, has_request, members: comm.members, bytes };
+        let call = Call { bytes, ..self.call_of(half)? };
         let reach =
             self.recipe.habits.reach(call, moment, is_large).filter(|_| comm.members > 1)?;
         // Across two groups, the root's companions name no root.
@@ -53,9 +94,10 @@ impl Matched<'_> {
     pub(super) fn awaited<'a>(
         &self,
         instance: &'a Instance,
-        moment: Moment,
+        which: Awaited,
     ) -> &'a [(Entry, Source)] {
-        instance.awaited[moment as usize].get_or_init(|| {
+        let moment = which.moment();
+        instance.awaited[which as usize].get_or_init(|| {
             let own = self.collectives.members(instance).filter_map(|member| {
                 let (rank, index, half) =
                     (member.rank, member.half as usize, member.half(self.tracks));
@@ -66,7 +108,10 @@ impl Matched<'_> {
                 let is_awaited = match self.reach(rank, half, moment)? {
                     Reach::Receivers => half.peer != rank && !is_apart(Some(half.peer)),
                     Reach::Root => half.peer == rank,
-                    Reach::All => !is_apart(None),
+                    Reach::All => {
+                        let own = self.awaited_by(rank, half, moment);
+                        !is_apart(None) && (own == which || [own, which].contains(&Awaited::Moves))
+                    }
                 };
                 let (source, entry) = match moment {
                     _ if !is_awaited => return None,
@@ -107,7 +152,8 @@ impl Matched<'_> {
         if (reach, moment) == (Reach::All, Moment::Move) && !is_under_way {
             return Some(0);
         }
-        Some(self.awaited(instance, moment).partition_point(|(entry, _)| entry.start_ns < end_ns))
+        let awaited = self.awaited(instance, self.awaited_by(rank, half, moment));
+        Some(awaited.partition_point(|(entry, _)| entry.start_ns < end_ns))
     }
 }
 
@@ -119,14 +165,16 @@ impl Wait<'_> {
             return;
         };
         for moment in [Moment::Post, Moment::Move] {
+            self.along_tree(edges, half, moment, Link { kind: LinkKind::Relay(group), ..link });
             let Some(count) = window.awaited_count((self.rank, half), moment, self.call.end_ns)
             else {
                 continue;
             };
             self.refused = true;
             let Some(last) = count.checked_sub(1) else { continue };
-            let (entry, _) = window.awaited(&window.collectives.all[number], moment)[last];
-            let source = Source::Awaited(number, moment, count as u32);
+            let which = window.awaited_by(self.rank, half, moment);
+            let (entry, _) = window.awaited(&window.collectives.all[number], which)[last];
+            let source = Source::Awaited(number, which, count as u32);
             if moment == Moment::Move {
                 let link = Link { kind: LinkKind::Relay(group), ..link };
                 self.edge(edges, source, entry, link, Firmness::Likely);
@@ -137,6 +185,28 @@ impl Wait<'_> {
             if half.start_ns < self.call.end_ns {
                 let own = Source::Half(self.rank, index);
                 self.edge(edges, own, half.entry(), link, Firmness::Likely);
+            }
+        }
+    }
+
+    /// Adds the edges from the members that pass a half's data on.
+    fn along_tree(&mut self, edges: &mut impl Edges, half: &Half, moment: Moment, link: Link) {
+        let window = self.window;
+        let (Some(tree), Some(number)) = (window.tree(half, moment), half.partner()) else {
+            return;
+        };
+        let (instance, end_ns) = (&window.collectives.all[number], self.call.end_ns);
+        for rank in tree.awaited(self.rank, moment) {
+            self.refused = true;
+            let Some(member) = window.collectives.member(instance, rank) else { continue };
+            let (index, theirs) = (member.half as usize, member.half(window.tracks));
+            let cause = match moment {
+                Moment::Post => Some((Source::Half(rank, index), theirs.entry())),
+                Moment::Move if !window.is_ready_by(rank, theirs, end_ns) => None,
+                Moment::Move => window.move_of(rank, index),
+            };
+            if let Some((source, entry)) = cause.filter(|(_, entry)| entry.start_ns < end_ns) {
+                self.edge(edges, source, entry, link, Firmness::Likely);
             }
         }
     }

@@ -10,11 +10,11 @@ use ripplecast_trace::{Collective, Op, RankId};
 
 use super::call::{Call, Kind};
 use super::collectives::{Entry, Instance};
+use super::reach::Awaited;
 use super::ties::Firmness;
 use super::track::{Half, Track};
 use super::{Matched, Need};
 use crate::fit::crowd_bytes;
-use crate::habits::Moment;
 use crate::read::{Role, SPARSE};
 use crate::survey::synchronises;
 pub(super) use crate::survey::{FAR_OVER_NS, is_far_over};
@@ -41,7 +41,7 @@ pub(super) enum Source {
     /// A move that a rank carried into this window, by its index among those.
     Moved(u32, usize),
     /// The last of the first so many moments that members of a collective wait for by habit.
-    Awaited(usize, Moment, u32),
+    Awaited(usize, Awaited, u32),
 }
 
 /// Takes a call's edges.

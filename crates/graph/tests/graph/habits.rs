@@ -190,6 +190,86 @@ fn a_non_blocking_collective_of_several_rounds_waits_for_its_members_waits() {
     }
 }
 
+/// Eight ranks, of which `last` comes last. In a second turn, if any, `early` leaves before the
+/// others come, a broadcast's root apart.
+fn on_a_tree(own: Part, last: u32, early: Option<u32>, ranks_per_node: u32) -> TraceBuilder {
+    let mut trace = TraceBuilder::new(8).ranks_per_node(ranks_per_node);
+    for rank in 0..8 {
+        enter(trace.rank(rank), own, [if rank == last { 100 } else { 10 }, 103]);
+        if let Some(early) = early {
+            let is_source =
+                own.kind == PartKind::Collective(Collective::Bcast) && own.peer.0 == rank;
+            let entry_us = if rank == early || is_source { 200 } else { 900 };
+            enter(trace.rank(rank), own, [entry_us, entry_us + 3]);
+        }
+    }
+    trace
+}
+
+#[test]
+fn under_mpich_a_late_inner_rank_holds_its_subtree_unless_the_trace_shows_another_tree() {
+    let (bcast, reduce) =
+        (part(Collective::Bcast, Some(3), 8), part(Collective::Reduce, Some(3), 8));
+    for (library, own, last, early, ranks_per_node, late, expected) in [
+        (MPICH, bcast, 3, None, 8, 4, &[5, 6, 7][..]),
+        (MPICH, bcast, 3, None, 8, 0, &[1, 2, 3, 4, 5, 6, 7]),
+        (MPICH, bcast, 3, None, 8, 5, &[]),
+        (MPICH, bcast, 3, Some(7), 8, 4, &[]),
+        (MPICH, bcast, 3, None, 4, 4, &[]),
+        (OPEN_MPI, bcast, 3, None, 8, 4, &[]),
+        (MPICH, reduce, 4, Some(4), 8, 2, &[1, 3, 7]),
+        (MPICH, reduce, 4, Some(5), 8, 2, &[3]),
+        (MPICH, reduce, 4, None, 8, 2, &[1, 3, 7]),
+        (MPICH, reduce, 4, None, 8, 7, &[3]),
+        (UNKNOWN, reduce, 4, None, 8, 2, &[3]),
+    ] {
+        let trace = on_a_tree(own, last, early, ranks_per_node);
+        assert_eq!(held(library, &trace, (late, 0), 1), expected, "{library} {own:?} {early:?}");
+    }
+}
+
+/// All post, and then `away` is the first to wait.
+fn started(own: Part, ranks: u32, ranks_per_node: u32, away: u32) -> TraceBuilder {
+    let PartKind::Collective(kind) = own.kind else { unreachable!("it is a collective") };
+    let mut trace = TraceBuilder::new(ranks).ranks_per_node(ranks_per_node);
+    for rank in 0..ranks {
+        let posted = trace.rank(rank).compute_until(100 * US);
+        posted.call(Op::Icollective(kind), &[Part { request: Some(0), ..own }], 101 * US);
+        posted.compute_until(if rank == away { 500 } else { 900 } * US).wait(&[0], 903 * US);
+    }
+    trace
+}
+
+#[test]
+fn a_member_that_is_away_holds_only_those_whose_data_it_has_yet_to_pass_on() {
+    use Collective::{Allgather, Allreduce, Barrier, Bcast, Reduce};
+    let of_all = |kind, bytes| part(kind, None, bytes);
+    let (barrier, all) = (Part::new(PartKind::Collective(Barrier)), &[0, 1, 3, 4, 5, 6, 7][..]);
+    for (library, own, ranks, ranks_per_node, expected) in [
+        (MPICH, barrier, 8, 8, &[0, 4, 6][..]),
+        (OPEN_MPI, barrier, 6, 6, &[0, 4]),
+        (MPICH, barrier, 5, 5, &[0, 1, 3, 4]),
+        (MPICH, barrier, 8, 4, all),
+        (MPICH, of_all(Allreduce, 8), 8, 8, &[0, 4, 6]),
+        (MPICH, of_all(Allreduce, 4000), 8, 8, all),
+        (OPEN_MPI, of_all(Allreduce, 8), 8, 8, all),
+        (MPICH, of_all(Allgather, 8), 6, 6, &[0, 4]),
+        (MPICH, part(Bcast, Some(6), 8), 8, 8, &[3]),
+        (OPEN_MPI, part(Bcast, Some(6), 8), 8, 8, &[]),
+        (MPICH, part(Reduce, Some(4), 8), 8, 8, &[0, 4]),
+    ] {
+        let trace = started(own, ranks, ranks_per_node, 2);
+        assert_eq!(held(library, &trace, (2, 2), 3), expected, "{library} {own:?} {ranks}");
+    }
+}
+
+#[test]
+fn mpich_runs_a_non_blocking_broadcast_of_nothing_like_any_other() {
+    let trace = started(part(Collective::Bcast, Some(0), 0), 3, 3, 0);
+    let held = [MPICH, OPEN_MPI].map(|library| held(library, &trace, (0, 0), 3));
+    assert_eq!(held, [vec![1, 2], vec![]]);
+}
+
 #[test]
 fn a_known_library_holds_for_an_empty_member_as_it_was_measured_to() {
     let mut trace = TraceBuilder::new(4);
@@ -258,19 +338,28 @@ fn random_programs_have_one_graph_under_a_known_library_whatever_the_windows() {
     }
 }
 
-/// Ranks post large messages and collectives, and wait for them in any order some turns later.
 #[test]
 fn moves_are_the_same_whatever_the_windows() {
+    check_moves(5, || TraceBuilder::new(5));
+}
+
+#[test]
+fn trees_and_rounds_on_one_node_are_the_same_whatever_the_windows() {
+    check_moves(8, || TraceBuilder::new(8).ranks_per_node(8));
+}
+
+/// Ranks post large messages and collectives, and wait for them in any order some turns later.
+fn check_moves(ranks: u32, begin: impl Fn() -> TraceBuilder) {
     use Collective::{Allgather, Allreduce, Bcast, Gather, Reduce, Scan, Scatter};
     for seed in 0..2 * seeds() {
-        let (mut random, mut trace) = (fastrand::Rng::with_seed(seed), TraceBuilder::new(5));
-        let mut open = vec![Vec::new(); 5];
+        let (mut random, mut trace) = (fastrand::Rng::with_seed(seed), begin());
+        let mut open = vec![Vec::new(); ranks as usize];
         for turn in 0..40 {
             let kind =
                 [Allgather, Allreduce, Bcast, Gather, Reduce, Scan, Scatter][random.usize(..7)];
-            let (from, to) = (random.u32(..5), random.u32(..5));
+            let (from, to) = (random.u32(..ranks), random.u32(..ranks));
             let (is_collective, bytes) = (random.u8(..3) == 0, [8, LARGE][random.usize(..2)]);
-            for rank in 0..5 {
+            for rank in 0..ranks {
                 let (own, open) = (trace.rank(rank).bytes(bytes), &mut open[rank as usize]);
                 own.compute_until((100 * turn as i64 + random.i64(0..20)) * US);
                 let end_ns = own.now_ns() + random.i64(1..3) * US;
