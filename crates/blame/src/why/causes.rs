@@ -61,13 +61,18 @@ impl Summary {
             let sum = ranks.entry(own.rank).or_insert((0., 0, Some(own.main_region)));
             (sum.0, sum.1) = (sum.0 + own.excess_ns, sum.1 + own.repeats);
         }
+        // With so few steps, what repeats is a piece of work.
+        let steps = |rank, repeats| match self.plan.group_of(rank).steps.len() {
+            ..FEWEST => self.group().steps.len().max(1) as u32,
+            _ => repeats,
+        };
         let cause = |(&rank, &(ns, repeats, region)): (&RankId, &(f32, u32, _))| Cause {
             ranks: ranks.len() as u32,
             ..self.cause(
                 CauseKind::AlwaysSlow,
                 rank,
                 region,
-                (f64::from(ns) / f64::from(repeats)) as i64,
+                (f64::from(ns) / f64::from(steps(rank, repeats))) as i64,
             )
         };
         let mut all = Vec::from_iter(ranks.iter().map(cause));

@@ -91,3 +91,18 @@ fn the_fill_of_a_pipeline_is_no_stall() {
     let built = Built::new(&pipeline(&[(7, 12, 50 * MS), (15, 0, 20 * MS)]));
     assert_eq!((origins(&built), place(&built.why(0))), (vec![7, 15], Some((15, 0))));
 }
+
+#[test]
+fn a_slow_ranks_excess_is_that_of_a_step_however_few_the_steps_are() {
+    for steps in [1, 2, 8] {
+        let built = Built::new(&Job::run(8, steps, |job| {
+            for _ in 0..40 {
+                job.work("work", &[(2, job.step, 10 * MS)]);
+                job.allreduce();
+            }
+        }));
+        let slow = built.stalls().slow_ranks;
+        assert_eq!(Vec::from_iter(slow.iter().map(|own| own.rank.0)), [2]);
+        assert_near(slow[0].excess_ns.0, 400 * MS, MS);
+    }
+}
