@@ -17,12 +17,14 @@ the spool. An agent looks at the claims before its rank enters `MPI_Init`, so it
 **Not taken.** An identity in the environment would miss the hosts of a script that lists its variables by hand, and is the
 same for all jobs of one command. The ranks could agree on one by a message, but that hangs a job with unrecorded ranks.
 
-**Jobs of one size that start together** are told apart by their launcher's own name for a job: Open MPI's namespace, the address of
-MPICH's `mpiexec` in its proxy's arguments, or Slurm's step if the rank is one of its tasks. The proxy's arguments were read under MPICH 4.0.2
-and 5.0.2. Slurm's variables were tried only in a unit test. A rank that cannot tell the name joins any job of its size, so no job is split.
+**Jobs of one size that start together** are told apart by their launcher's own name for a job: the address of MPICH's `mpiexec` in its proxy's
+arguments, Slurm's step, or a variable of PMIx, Intel's `mpiexec`, PALS, ALPS, Flux or `mpirun_rsh`. A name counts only if that launcher's number for
+the rank is right, and one that another rank lacks parts no job. Open MPI, MPICH 4.0.2 and 5.0.2, and Intel MPI 2021.20 were run: the last refused both jobs
+before, and keeps both now. The other launchers could not be run here, so tests only set their variables.
 
-**Left.** Under any other launcher, such as Intel's or Cray's, two such jobs are both refused. Their ranks differ in nothing that MPI defines and that can be
-had without a message. Those launchers could not be run here, and a wrong guess at their names would split every valid job.
+**Left.** Under any other launcher two such jobs are both refused. Their ranks differ in nothing that MPI defines and that can be had without a message,
+and a message needs a communicator that all ranks make. Grouping the ranks afterwards, by any variable that splits them into whole jobs, was
+considered: a host's name can do that by chance, and two jobs would then be mixed in silence.
 
 **Tests.** `record::kept` in `crates/cli`, whose first three fail on 0.3.0, and `launch` and `spool::job::tests` in `crates/agent`.
 

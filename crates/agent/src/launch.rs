@@ -1,12 +1,27 @@
-//! The name that a launcher has for a job, which is the same for all of its ranks on all hosts.
+//! The names that launchers have for a job, which are the same for all of its ranks on all hosts.
 //!
 //! A rank can inherit the name of something else that its launcher runs in, such as a batch job's
-//! step. So only the nearest launcher counts, and a rank in doubt has no name.
+//! step. So a name counts only if its launcher has the rank's number right. That can happen by
+//! chance, so a name that one rank has and another lacks does not part them.
 
+use std::collections::BTreeMap;
 use std::fs;
 
 use crate::cores::parent_of;
 use crate::rank::Hello;
+
+/// The variables for a job's name and for a rank's number.
+const LAUNCHERS: [(&str, &str); 6] = [
+    ("PMIX_NAMESPACE", "PMIX_RANK"),
+    // Intel's `mpiexec`.
+    ("I_MPI_HYDRA_UUID", "PMI_RANK"),
+    // Cray's `mpiexec`, and its older `aprun`.
+    ("PALS_APID", "PALS_RANKID"),
+    ("ALPS_APP_ID", "ALPS_APP_PE"),
+    ("FLUX_JOB_ID", "FLUX_TASK_RANK"),
+    // MVAPICH's `mpirun_rsh`.
+    ("MPIRUN_ID", "MPIRUN_RANK"),
+];
 
 /// The arguments of the proxy of MPICH's launcher that started `rank`, if one did.
 pub fn hydra_proxy(rank: u32) -> Option<Vec<String>> {
@@ -17,45 +32,59 @@ pub fn hydra_proxy(rank: u32) -> Option<Vec<String>> {
     })
 }
 
-pub fn name(
+/// One word `LAUNCHER=NAME` for each launcher that may have started the rank.
+pub fn names(
     hello: &Hello,
     proxy: Option<&[String]>,
     variable: impl Fn(&str) -> Option<String>,
-) -> Option<String> {
+) -> String {
     let number = |name| variable(name)?.parse::<u32>().ok();
-    if hello.mpi.starts_with("Open MPI")
-        && let Some(namespace) = variable("PMIX_NAMESPACE")
-    {
-        return Some(namespace);
-    }
+    let is_rank = |name| number(name) == Some(hello.rank.0);
+    let step = || {
+        // Otherwise a proxy is out of sight, or parts of one job have steps of their own.
+        let is_task =
+            ["MPI_LOCALNRANKS", "SLURM_HET_SIZE"].into_iter().all(|it| variable(it).is_none())
+                && is_rank("SLURM_PROCID")
+                && number("SLURM_STEP_NUM_TASKS") == Some(hello.ranks);
+        let (job, step) = (number("SLURM_JOB_ID")?, number("SLURM_STEP_ID")?);
+        is_task.then(|| format!("{job}.{step}"))
+    };
     // The address at which the job's `mpiexec` listens.
-    if let Some(words) = proxy {
-        return words.iter().skip_while(|&word| word != "--control-port").nth(1).cloned();
-    }
-    // Otherwise a proxy is out of sight, or parts of one job have steps of their own.
-    let is_task =
-        ["MPI_LOCALNRANKS", "SLURM_HET_SIZE"].into_iter().all(|it| variable(it).is_none())
-            && number("SLURM_PROCID") == Some(hello.rank.0)
-            && number("SLURM_STEP_NUM_TASKS") == Some(hello.ranks);
-    let (job, step) = (number("SLURM_JOB_ID")?, number("SLURM_STEP_ID")?);
-    is_task.then(|| format!("{job}.{step}"))
+    let address = || proxy?.iter().skip_while(|&word| word != "--control-port").nth(1).cloned();
+    let own = LAUNCHERS.into_iter().filter(|&(_, rank)| is_rank(rank));
+    let all = own.map(|(name, _)| (name, variable(name)));
+    let all = all.chain([("hydra", address()), ("srun", step())]);
+    Vec::from_iter(all.filter_map(|(launcher, name)| Some(format!("{launcher}={}", name?))))
+        .join(" ")
+}
+
+/// Whether ranks with these [`names`] are of different jobs for sure.
+pub fn differ(one: &str, other: &str) -> bool {
+    let [one, other] = [one, other]
+        .map(|names| BTreeMap::from_iter(names.split(' ').filter_map(|it| it.split_once('='))));
+    let agree = Vec::from_iter(one.iter().filter_map(|(key, name)| Some(other.get(key)? == name)));
+    !one.is_empty() && !other.is_empty() && (agree.is_empty() || agree.contains(&false))
 }
 
 #[test]
-fn only_the_launcher_that_started_a_rank_names_its_job() {
+fn only_a_launcher_that_has_a_ranks_number_names_its_job() {
     use ripplecast_trace::{Nanos, RankId};
     let step = "SLURM_JOB_ID=7 SLURM_STEP_ID=3 SLURM_PROCID=1 SLURM_STEP_NUM_TASKS=2";
-    for (mpi, proxy, more, expected) in [
-        ("MPICH", None, "PMIX_NAMESPACE=n", Some("7.3")),
-        ("Open MPI", None, "PMIX_NAMESPACE=n", Some("n")),
-        ("MPICH", Some("--control-port host:9 --pgid 0"), "", Some("host:9")),
-        ("Intel", Some("--upstream-port 9"), "", None),
-        ("MPICH", None, "MPI_LOCALNRANKS=1", None),
-        ("MPICH", None, "SLURM_HET_SIZE=2", None),
-        ("MPICH", None, "SLURM_PROCID=0", None),
-        ("MPICH", None, "SLURM_STEP_NUM_TASKS=3", None),
+    for (proxy, more, expected) in [
+        (None, "PMIX_NAMESPACE=n PMIX_RANK=0", "srun=7.3"),
+        (None, "PMIX_NAMESPACE=n PMIX_RANK=1", "PMIX_NAMESPACE=n srun=7.3"),
+        (Some("--control-port host:9 --pgid 0"), "MPI_LOCALNRANKS=1", "hydra=host:9"),
+        (
+            Some("--usize -1"),
+            "MPI_LOCALNRANKS=1 I_MPI_HYDRA_UUID=u PMI_RANK=1",
+            "I_MPI_HYDRA_UUID=u",
+        ),
+        (None, "MPI_LOCALNRANKS=1", ""),
+        (None, "SLURM_HET_SIZE=2", ""),
+        (None, "SLURM_PROCID=0", ""),
+        (None, "SLURM_STEP_NUM_TASKS=3", ""),
     ] {
-        let (rank, start, mpi) = (RankId(1), Nanos(0), mpi.into());
+        let (rank, start, mpi) = (RankId(1), Nanos(0), String::new());
         let hello =
             Hello { rank, ranks: 2, start, world: 0, own: 1, process: 0, main_thread: 0, mpi };
         let proxy = proxy.map(|line| Vec::from_iter(line.split(' ').map(str::to_owned)));
@@ -63,6 +92,14 @@ fn only_the_launcher_that_started_a_rank_names_its_job() {
             let mut settings = more.split(' ').chain(step.split(' '));
             settings.find_map(|it| Some(it.strip_prefix(name)?.strip_prefix('=')?.to_owned()))
         };
-        assert_eq!(name(&hello, proxy.as_deref(), variable).as_deref(), expected, "{more}");
+        assert_eq!(names(&hello, proxy.as_deref(), variable), expected, "{more}");
     }
+}
+
+#[test]
+fn an_inherited_name_neither_parts_a_job_nor_joins_two() {
+    assert!(!differ("inner=1 outer=1", "inner=1"));
+    assert!(!differ("inner=1 outer=1", "inner=1 other=1"));
+    assert!(differ("inner=1 outer=1", "inner=2 outer=1"));
+    assert!(differ("inner=1", "other=1"));
 }

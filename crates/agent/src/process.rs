@@ -127,8 +127,8 @@ fn serve(
             None => {}
         }
     };
-    let launch = launch::name(&hello, proxy.as_deref(), |name| std::env::var(name).ok());
-    let seat = arrival.seat(hello.rank, hello.ranks, &hello.mpi, &launch.unwrap_or_default())?;
+    let launch = launch::names(&hello, proxy.as_deref(), |name| std::env::var(name).ok());
+    let seat = arrival.seat(hello.rank, hello.ranks, &hello.mpi, &launch)?;
     if !seat.is_first && hello.rank == RankId(0) {
         let folder = seat.folder.display();
         warn(&format!("the spool holds another job, so this one is only recorded in {folder}"));

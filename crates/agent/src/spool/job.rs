@@ -13,6 +13,7 @@ use std::time::{Duration, Instant, SystemTime};
 use ripplecast_trace::{RankId, TraceHeader};
 
 use super::{RankFile, Spool, ranks_in};
+use crate::launch;
 
 /// One line: the identity, then what the job's ranks have in common. Its writer keeps it locked.
 const CLAIM: &str = "ripplecast-recording";
@@ -102,14 +103,13 @@ impl Arrival {
         folder_of(&self.spool, self.unended)
     }
 
-    /// `launch` is the launcher's own name for the job, or empty if this rank cannot tell it.
+    /// `launch` has the launchers' own [names](launch::names) for the job.
     pub fn seat(&self, rank: RankId, ranks: u32, mpi: &str, launch: &str) -> io::Result<Seat> {
         let (size, launch) = (format!("{ranks} {mpi:?} "), format!("{launch:?}"));
         let kind = format!("{size}{launch}");
         let may_be_own = |claimed: &str| {
-            claimed
-                .strip_prefix(&size)
-                .is_some_and(|it| it == launch || [it, &launch].contains(&"\"\""))
+            let names = claimed.strip_prefix(&size);
+            names.is_some_and(|it| !launch::differ(it.trim_matches('"'), launch.trim_matches('"')))
         };
         let (mut job, mut raced) = (self.unended, false);
         loop {
@@ -193,7 +193,7 @@ mod tests {
 
     #[test]
     fn a_rank_that_cannot_name_its_job_stays_with_the_others() {
-        for launches in [["a", "", "a"], ["", "a", ""]] {
+        for launches in [["by=a", "", "by=a"], ["", "by=a", ""]] {
             let spool = tempfile::tempdir().unwrap();
             let arrival = Arrival::at(spool.path());
             let seats = [0, 1, 2].map(|rank| seat(&arrival, rank, 3, launches[rank as usize]));
@@ -203,7 +203,7 @@ mod tests {
 
     #[test]
     fn jobs_that_start_together_are_told_apart_or_refused() {
-        for (launches, apart) in [(["a", "b"], true), (["", ""], false)] {
+        for (launches, apart) in [(["by=a", "by=b"], true), (["", ""], false)] {
             let spool = tempfile::tempdir().unwrap();
             let arrival = Arrival::at(spool.path());
             let seats = [(0, 0), (1, 1), (0, 1), (1, 0)]

@@ -98,6 +98,27 @@ fn jobs_of_one_size_that_start_together_are_each_kept() {
     }
 }
 
+/// MPICH's proxy runs under another name, so that only the other launcher's variables tell.
+#[test]
+fn so_are_those_of_other_launchers() {
+    for (name, number) in [("I_MPI_HYDRA_UUID", "PMI_RANK"), ("PALS_APID", "PALS_RANKID")] {
+        let site = Site::embedded();
+        if !build(&site, "mpich", "steps") {
+            return;
+        }
+        let proxy = r#"exec bash -c 'exec -a other /usr/bin/hydra_pmi_proxy "$@"' - "$@""#;
+        script(&site, "hydra_pmi_proxy", proxy);
+        let all = "touch ready-$$; until [ $(ls ready-* | wc -l) = 4 ]; do sleep 0.01; done";
+        script(&site, "rank", &format!("{all}; {name}=$1 {number}=$PMI_RANK ./steps $1"));
+        let job = |steps| format!("$PWD/launcher -n 2 ./rank {steps}");
+        let copy = "cp /usr/bin/mpirun.mpich launcher";
+        script(&site, "job", &format!("{copy}; {} & {}; wait", job(10), job(11)));
+        let mut sizes = sizes(&import_kept(&site, &site.error("record --name t -- ./job")));
+        sizes.sort_unstable();
+        assert_eq!(sizes, [(2, 10), (2, 11)], "{name}");
+    }
+}
+
 #[test]
 fn a_trace_that_is_deleted_under_its_job_takes_nothing_from_the_spool() {
     let site = Site::cluster(2);
