@@ -12,11 +12,14 @@ whether to name its peers. Its tag keeps it from Open MPI's habit of holding for
 
 **Not taken.** Messages at every size: a dense call between two groups of 32,768 ranks would be two billion of them.
 
-**Left.** A member that has over 512 counts above 0, in both directions together, waits for all members.
+**Hubs.** A member of a group of up to 256 names up to 131,072 peers, since that still comes to at most 512 for each rank of the other group.
 
-**Tests.** `record::calls::an_uneven_alltoall_between_groups_is_its_messages` and `habits::between_groups_no_library_holds_for_an_empty_member`.
+**Left.** If both groups are larger, a member that has over 512 counts above 0, in both directions together, waits for all members. The report now counts
+that as not modelled, as it does within one group.
+
+**Tests.** `a_hub_between_two_groups_names_all_of_its_peers` in `crates/agent`, `record::calls::an_uneven_alltoall_between_groups_is_its_messages` and `habits::between_groups_no_library_holds_for_an_empty_member`.
 The recorder's side for large groups was checked once, with 259 ranks under Open MPI. That took a minute on four busy cores, so it is not in the suite.
 
 **Cost.** Between small groups, such a call shows as `sendrecv`, or `start` if it does not block, and its blocks count as messages. Earlier recordings stay as they are.
 
-**Expected failure.** None, since it takes a recorded job of over 256 processes.
+**Expected failure.** None, since it takes a recorded job of over 512 processes.

@@ -1,4 +1,4 @@
-# Threads' receives were swapped, or made a cycle (partly open)
+# Threads' receives were swapped, or made a cycle
 
 **Found by** a tester of the recorder (a model) that had not written the code.
 
@@ -25,13 +25,12 @@ the post that it is paired with, the edge is dropped and counted. Jobs of 24,000
 **A race that is settled late.** Two threads may race to post, and get their messages after the agent has saved that moment: a second or 32,768 events on.
 A blocking receive that ends after a later rival now leaves its reserved chunk, and is posted among the events that are still held.
 
-**Left.** That does not work for an `MPI_Irecv`, whose post is saved before its end is known, nor for a thread that stands still for that long
-between reading the clock and writing that it began. A saved post could be cancelled and made again at its wait. But it would then pass receives
-that never raced with it, each of which would have to move as well, and one thread that waits in another order than it posts looks the same. That was not built.
+**An `MPI_Irecv`** is saved before its end is known. So a receive that ends now marks the open requests that are ahead of it and may have been posted
+later. When such a request ends with the same source and tag, its post is cancelled and made again behind that receive. It marks those that it passes in turn.
+One thread that waits in another order than it posts marks none. This also covers a wildcard that races a narrower request, which made a cycle
+however soon they ended, and a thread that stands still before it writes that it began.
 
-**Test.** `record::tools::a_receive_that_was_overtaken_seconds_ago_makes_no_cycle`; `meaning::a_synchronous_send_that_threads_raced_for_closes_no_cycle` in `crates/graph`; the synchronous sends, the pools and the lasting call of `record::threads`; `races`, which holds threads up at random, and
+**Test.** `record::tools::a_receive_that_was_overtaken_seconds_ago_makes_no_cycle` and the two after it; `meaning::a_synchronous_send_that_threads_raced_for_closes_no_cycle` in `crates/graph`; the synchronous sends, the pools and the lasting call of `record::threads`; `races`, which holds threads up at random, and
  `a_reserved_chunk_leaves_no_gap_if_its_agent_dies` in `crates/agent`.
 
-**Cost.** Two more words in the ring for each call that posts, in such jobs. The spool's version is 2, which earlier releases do not read.
-
-**Expected failure.** `tests/known_issues/recorder/threads-order.py`.
+**Cost.** Two more words in the ring for each call that posts, in such jobs. An export shows a request that was posted again as cancelled and new. The spool's version is 2, which earlier releases do not read.

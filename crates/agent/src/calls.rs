@@ -15,6 +15,8 @@ use crate::sites::Site;
 use crate::timeline::{Pattern, Timeline};
 use crate::wire::{ANY, CALLER, MAX_SPARSE_PEERS, OWN_OPERATION, UNEVEN, mode, part, verb};
 
+const TOO_MANY_PEERS: &str = "not modelled: sparse all-to-alls with too many peers";
+
 pub struct Calls {
     pub communicators: Communicators,
     rank: RankId,
@@ -97,7 +99,13 @@ impl Calls {
         timeline.during_call(call.start, |timeline| {
             let (op, posted) = self.translate(timeline, site, call, call.start);
             timeline.call(op, site, posted, call.end)
-        })
+        })?;
+        if timeline.is_concurrent() {
+            for (message, posted) in timeline.just_received() {
+                self.requests.overtake(message, posted, [call.start, call.end]);
+            }
+        }
+        Ok(())
     }
 
     /// Puts a call's messages after the rank's last event. It takes no time and waits for nothing.
@@ -178,10 +186,9 @@ impl Calls {
         let (mut modelled, mut awaited) = (call.verb != verb::UNMODELLED, None);
         let mut parts = call.parts;
         (self.requests.posted, self.requests.moves) = (posted, timeline.overlaps(posted));
-        let too_wide =
-            parts.len() > 1 + MAX_SPARSE_PEERS && parts[0][0] as u8 == part::SPARSE_ALLTOALL;
+        let too_wide = parts.len() > 1 + MAX_SPARSE_PEERS && self.is_too_wide(&parts[0]);
         if too_wide {
-            timeline.writer.count("not modelled: sparse all-to-alls with too many peers", 1);
+            timeline.writer.count(TOO_MANY_PEERS, 1);
             parts = &parts[..1];
         }
         for mut raw in parts.iter().map(RawPart::from) {
@@ -270,6 +277,15 @@ impl Calls {
         (op, posted)
     }
 
+    /// Whether a call with many parts is an all-to-all that cannot name its peers. Between groups, the
+    /// library has decided that.
+    #[cold]
+    fn is_too_wide(&self, first: &[u64; 3]) -> bool {
+        let RawPart { kind, handle, .. } = first.into();
+        kind == part::SPARSE_ALLTOALL
+            && self.communicators.get(handle).is_none_or(|comm| !comm.members.inter)
+    }
+
     /// Returns the earliest time at which the receive can have begun.
     fn receive_probed(&mut self, timeline: &mut Timeline, raw: RawPart, call: &Call) -> Nanos {
         let Some(all) = self.probed.get_mut(&raw.handle) else { return Nanos::ZERO };
@@ -334,6 +350,9 @@ impl Calls {
                 if raw.tag == OWN_OPERATION && raw.bytes > MPICH_SHORT_REDUCE_BYTES {
                     timeline.writer.count(OWN_REDUCES, 1);
                 }
+                if raw.kind == part::ALLTOALL && raw.tag == UNEVEN {
+                    timeline.writer.count(TOO_MANY_PEERS, 1);
+                }
                 let id = if call.mode == mode::PERSISTENT { comm.persistent() } else { id };
                 timeline.part(self.collective_part(comm, id, raw)?);
                 return Some(());
@@ -366,4 +385,28 @@ impl Calls {
         let tag = if kind == Scan { comm.members.place as i32 } else { 0 };
         Some(Part { peer, tag, ..part(PartKind::Collective(kind)) }.with_size(raw.bytes))
     }
+}
+
+#[test]
+fn a_hub_between_two_groups_names_all_of_its_peers() {
+    use ripplecast_trace::{ChunkBody, MemoryTrace};
+
+    use crate::rank::{Rank, Record};
+    use crate::wire::record;
+
+    let (trace, rank, start, mpi) = (MemoryTrace::default(), RankId(0), Nanos(0), String::new());
+    let hello =
+        Hello { rank, ranks: 1002, start, world: 0, own: 1, process: 0, main_thread: 0, mpi };
+    let mut rank = Rank::new(&hello, "host", &trace);
+    let mut take = |kind, aux, words: &[u64]| rank.take(&Record { kind, aux, words }).unwrap();
+    take(record::SITE, 0, &[0, u64::from_le_bytes(*b"MPI_X\n\0\0")]);
+    take(record::COMM, 2, &Vec::from_iter([7, 0, 0].into_iter().chain(0..1002)));
+    let call =
+        [verb::COLLECTIVE.into(), 10, 20, 0, part::SPARSE_ALLTOALL.into(), u32::MAX.into(), 7];
+    let peers = (1..1000).flat_map(|peer| [4 << 8 | u64::from(part::FROM), peer, 7]);
+    take(record::CALL, 0, &Vec::from_iter(call.into_iter().chain(peers)));
+    rank.timeline.finish().unwrap();
+    let body = ChunkBody::decode(&trace.chunks(RankId(0))[0].bytes).unwrap();
+    let named = body.events().flat_map(|it| it.parts).filter(|it| it.kind == PartKind::From);
+    assert!(named.map(|it| it.peer.0).eq(3..1002));
 }

@@ -14,6 +14,8 @@ use crate::wire::{ANY, mode, part, record, verb};
 enum Way {
     Blocking,
     Request,
+    /// For any source, though there may be only one.
+    Wildcard,
     Probe,
 }
 
@@ -35,7 +37,7 @@ fn first_of_three(trace: &MemoryTrace) -> Rank<'_> {
     rank
 }
 
-/// With `saves`, the agent now and then writes all but its last events, and knows each start at once.
+/// With `saves`, the agent now and then writes all but its last events.
 fn race(seed: u64, ways: [Way; 3], sources: i32, saves: bool) -> MemoryTrace {
     let trace = MemoryTrace::default();
     let mut bytes = blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof();
@@ -47,7 +49,6 @@ fn race(seed: u64, ways: [Way; 3], sources: i32, saves: bool) -> MemoryTrace {
     let mut rank = first_of_three(&trace);
     let (mut threads, mut posted) = (<[Thread; 3]>::default(), VecDeque::<usize>::new());
     let mut unsent = Vec::from_iter(1..=sources);
-    let asked = if sources == 1 { 1 } else { ANY };
     for now in (10..30_000).step_by(10) {
         if saves && below(100) == 0 {
             rank.timeline.save(Nanos(now as i64 - 300)).unwrap();
@@ -70,13 +71,12 @@ fn race(seed: u64, ways: [Way; 3], sources: i32, saves: bool) -> MemoryTrace {
             take(record::CALL, &[how, start, end, handle, kind.into(), (peer as u32).into(), of]);
         };
         let (times, source) = (thread.times, thread.source.unwrap_or(0));
-        match (ways[id], thread.stage) {
+        let asked = if sources == 1 && ways[id] != Way::Wildcard { 1 } else { ANY };
+        let way = if ways[id] == Way::Wildcard { Way::Request } else { ways[id] };
+        match (way, thread.stage) {
             (_, 0) | (Way::Request, 5) | (Way::Probe, 7) => thread.times[0] = now,
             (Way::Probe, 1 | 2) => {}
-            (_, 1) => {
-                thread.times[0] = if saves { now } else { times[0] };
-                take(record::BEGUN, &thread.times[..1]);
-            }
+            (_, 1) => take(record::BEGUN, &times[..1]),
             (_, 2) => posted.push_back(id),
             (Way::Probe, 3) => thread.source = message(),
             (Way::Request, 3 | 8) | (Way::Blocking | Way::Probe, 5) => thread.times[1] = now,
@@ -91,7 +91,7 @@ fn race(seed: u64, ways: [Way; 3], sources: i32, saves: bool) -> MemoryTrace {
             }
             _ => {}
         }
-        let waits = thread.stage == if ways[id] == Way::Request { 6 } else { 3 };
+        let waits = thread.stage == if way == Way::Request { 6 } else { 3 };
         thread.stage += u32::from(!waits || thread.source.is_some());
         if thread.stage == 10 {
             unsent.extend(std::mem::take(thread).source);
@@ -122,6 +122,10 @@ fn endings(trace: &MemoryTrace) -> BTreeMap<RankId, Vec<usize>> {
                 }
                 (PartKind::Matched, Some(number)) => (part.peer, open.remove(&number).unwrap().1),
                 (PartKind::Complete, Some(number)) => open.remove(&number).unwrap(),
+                (PartKind::Cancelled, Some(number)) => {
+                    open.remove(&number).unwrap();
+                    continue;
+                }
                 _ => panic!("{part:?}"),
             };
             ended.entry(peer).or_default().extend(place);
@@ -153,6 +157,22 @@ fn assert_in_order(all: impl IntoIterator<Item = [Way; 3]>, saves: bool) {
 fn so_do_blocking_receives_whose_starts_had_to_be_saved_first() {
     use Way::*;
     assert_in_order([[Blocking; 3], [Blocking, Probe, Blocking]], true);
+}
+
+#[test]
+fn so_do_requests_whose_posts_had_to_be_saved_first() {
+    use Way::*;
+    let mixed =
+        [[Blocking, Request, Blocking], [Request, Blocking, Request], [Blocking, Probe, Request]];
+    assert_in_order([[Request; 3]].into_iter().chain(mixed), true);
+}
+
+#[test]
+fn so_do_requests_that_ask_for_one_message_in_different_ways() {
+    use Way::*;
+    for saves in [false, true] {
+        assert_in_order([[Request, Wildcard, Request], [Request, Wildcard, Blocking]], saves);
+    }
 }
 
 /// Before any calls have overlapped, a thread is held up between its wait's return and its record.

@@ -37,6 +37,15 @@ struct Place {
     handle: u64,
     /// When that request's call began and returned.
     call: [Nanos; 2],
+    /// Whether a receive that has ended is behind it, and may have been posted first.
+    is_overtaken: bool,
+}
+
+impl Place {
+    /// Whether it may have been posted after a receive that another `call` made.
+    fn has_raced(&self, call: [Nanos; 2]) -> bool {
+        self.call[1] > call[0] && self.call != call
+    }
 }
 
 /// One part of an open request.
@@ -114,11 +123,13 @@ impl Requests {
                 let (places, mut posted) = (self.places.entry(asks).or_default(), self.posted);
                 if let Some(post) = overlapped.then(|| timeline.take_last()).flatten() {
                     let first;
-                    (first, posted) = timeline.queue_up(post, asks, posted);
+                    (first, posted) =
+                        timeline.queue_up(post, asks, timeline.earliest(&post, posted));
                     first.into_iter().for_each(|post| timeline.part(post));
                 }
-                let at = places.partition_point(|place| place.posted < posted);
-                places.insert(at, Place { number, posted, handle, call: [self.start, made] });
+                let at = places.partition_point(|place| place.posted <= posted);
+                let call = [self.start, made];
+                places.insert(at, Place { number, posted, handle, call, is_overtaken: false });
             }
             (last.more, last.purpose) = (false, purpose);
         }
@@ -128,8 +139,18 @@ impl Requests {
     /// have been posted after the call at hand began.
     pub fn first_rival(&self, part: &Part) -> Option<Nanos> {
         let places =
-            Pattern::all_of(part).filter_map(|pattern| self.places.get(&pattern)).flatten();
+            Pattern::of(part).and_wider().filter_map(|pattern| self.places.get(&pattern)).flatten();
         places.filter(|place| place.call[1] > self.start).map(|place| place.posted).min()
+    }
+
+    /// Notes that a receive has ended with `message`. Its post has the time `posted`, and was made by `call`.
+    pub fn overtake(&mut self, message: Pattern, posted: Nanos, call: [Nanos; 2]) {
+        for pattern in message.and_wider() {
+            let places = self.places.get_mut(&pattern).into_iter().flatten();
+            for place in places.take_while(|place| place.posted <= posted) {
+                place.is_overtaken |= place.has_raced(call);
+            }
+        }
     }
 
     /// Gives up the place of a receive that has ended.
@@ -148,25 +169,37 @@ impl Requests {
         let mut at = places.iter().position(|place| Some(place.number) == open.number)?;
         let own = places[at];
         let peer = open.purpose.learns.as_ref().and_then(|comm| comm.world_rank(end.peer));
-        let raced = |place: &Place| place.call[1] > own.call[0] && place.call != own.call;
+        let message = Pattern { peer, tag: Some(end.tag), ..asks };
+        let raced = |place: &Place| place.has_raced(own.call);
         if let Some(earliest) = places.range(..at).find(|it| end.kind == part::DONE && raced(it))
-            && let message = (Pattern { peer, tag: Some(end.tag), ..asks })
             && let floor = timeline.last_received(message, earliest.posted)
             && let Some(first) = places.range(..at).position(|it| raced(it) && it.posted >= floor)
-            && let Place { number, handle, call, .. } = places[first]
+            && let Place { number, handle, call, is_overtaken, .. } = places[first]
             && let Some(queue) = self.open.get_mut(&handle)
             && let Some(other) = queue.iter_mut().find(|other| other.number == Some(number))
         {
             std::mem::swap(&mut open.number, &mut other.number);
             std::mem::swap(&mut open.posted, &mut other.posted);
-            (places[at], at) = (Place { handle, call, ..own }, first);
+            let is_overtaken = is_overtaken || own.is_overtaken;
+            (places[at], at) = (Place { handle, call, is_overtaken, ..own }, first);
         }
-        if let Some(place) = places.remove(at).filter(|_| end.kind == part::DONE) {
-            timeline.note_received(Pattern { peer, tag: Some(end.tag), ..asks }, place.posted);
-        }
+        let Place { number, mut posted, is_overtaken, .. } = places.remove(at)?;
         if places.is_empty() {
             self.places.remove(&asks);
         }
+        let peer = peer.filter(|_| end.kind == part::DONE)?;
+        // That one could not go ahead, so this goes behind. Its first post may have been written.
+        if is_overtaken && timeline.latest_received(message) >= Some(posted) {
+            timeline.part(Part { kind: PartKind::Cancelled, ..Part::complete(number) });
+            self.numbers.free(number);
+            (open.number, open.posted) = (Some(timeline.fresh_request()), None);
+            let (kind, RawPart { tag, bytes, .. }) = (PartKind::Recv, end);
+            let post = Part { kind, peer, tag, comm: asks.comm, bytes, request: open.number };
+            posted = timeline.post_again(post, posted);
+            open.purpose.learns = None;
+        }
+        timeline.note_received(message, posted);
+        self.overtake(message, posted, own.call);
         Some(())
     }
 

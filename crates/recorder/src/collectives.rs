@@ -4,7 +4,9 @@
 
 use crate::entry::{Binding, Call};
 use crate::mpi::{Handle, Mpi, out};
-use crate::wire::{ANY, CALLER, MAX_SPARSE_PEERS, OWN_OPERATION, UNEVEN, part, verb};
+use crate::wire::{
+    ANY, CALLER, MAX_HUB_PEERS, MAX_SPARSE_PEERS, OWN_OPERATION, UNEVEN, part, verb,
+};
 use crate::world::place_in;
 
 /// The positions of the arguments that give the size of a block.
@@ -122,7 +124,7 @@ unsafe fn exchange_between_groups(call: &mut Call, layout: &Layout, comm: Handle
 }
 
 /// The same between larger groups, where messages could be too many. Each rank names its peers, or if
-/// they are too many waits for all.
+/// they are too many waits for all. Those of a small group come to few for each rank of the other.
 unsafe fn alltoall_between_groups(call: &mut Call, layout: &Layout, comm: Handle) -> bool {
     let Some((sent, remote_size)) = layout.sent.zip(call.mpi.comm_remote_size) else {
         return false;
@@ -138,7 +140,8 @@ unsafe fn alltoall_between_groups(call: &mut Call, layout: &Layout, comm: Handle
             listed += usize::from(bytes > 0);
         }
         let mean = total.div_ceil(peers as u64);
-        if listed > MAX_SPARSE_PEERS {
+        let is_hub = 2 * call.mpi.comm_size.number(comm) as usize <= MAX_SPARSE_PEERS;
+        if listed > if is_hub { MAX_HUB_PEERS } else { MAX_SPARSE_PEERS } {
             call.part(part::ALLTOALL, comm, ANY, UNEVEN, mean.max(1));
             return true;
         }

@@ -217,6 +217,8 @@ pub mod part {
 
 /// The most `FROM` and `TO` parts that a trace keeps for one call.
 pub const MAX_SPARSE_PEERS: usize = 512;
+/// The same for a member of a small group that exchanges with another.
+pub const MAX_HUB_PEERS: usize = 1 << 17;
 
 /// The peer or tag of a wildcard receive, and the peer of a collective with no root.
 pub const ANY: i32 = -1;

@@ -31,12 +31,18 @@ pub(super) struct Overlaps {
     pub is_concurrent: bool,
     /// In order of time.
     pub early: VecDeque<(Nanos, Early)>,
-    /// By the start of their calls, and that of the call at hand.
-    reserved: Vec<(Nanos, Reserved)>,
+    /// Each with the start of its call, and the time that it has among the posts.
+    reserved: Vec<(Nanos, Nanos, Reserved)>,
+    /// That of the call at hand.
     own: Option<(Reserved, Vec<Part>)>,
+    own_time: Nanos,
     fresh_requests: u64,
-    /// The latest post of a receive that has ended beside an open call, by what covers its message.
+    /// The latest post of a receive that has ended, by what covers its message.
     received: FxHashMap<Pattern, Nanos>,
+    /// The same for those that it has lost, or that came before it was kept.
+    unnoted_until: Option<Nanos>,
+    /// The message and the post of each blocking receive of the last call.
+    just_received: Vec<(Pattern, Nanos)>,
 }
 
 impl Overlaps {
@@ -102,18 +108,17 @@ impl Timeline<'_> {
 
     /// Notes a call that has begun. [`Self::during_call`] ends it.
     pub fn begin_call(&mut self, start: Nanos) {
-        self.overlaps.is_concurrent = true;
+        if !std::mem::replace(&mut self.overlaps.is_concurrent, true) {
+            self.overlaps.unnoted_until = Some(self.now - Nanos(1));
+        }
         self.overlaps.insert(start, Early::Unknown);
     }
 
     /// Notes the end of a receive that was `posted` at that time.
     pub fn note_received(&mut self, message: Pattern, posted: Nanos) {
-        let Overlaps { early, reserved, received, .. } = &mut self.overlaps;
-        if early.is_empty() && reserved.is_empty() {
-            return;
-        }
+        let received = &mut self.overlaps.received;
         if received.len() >= MAX_PATTERNS {
-            received.clear();
+            self.overlaps.unnoted_until = received.drain().map(|(_, posted)| posted).max();
         }
         for pattern in [message, Pattern { peer: None, tag: None, ..message }] {
             let latest = received.entry(pattern).or_insert(posted);
@@ -121,27 +126,64 @@ impl Timeline<'_> {
         }
     }
 
-    /// The same for the blocking receives and matched probes of the call at hand.
+    /// No receive that has ended with such a message has a later post.
+    pub fn latest_received(&self, message: Pattern) -> Option<Nanos> {
+        self.overlaps.received.get(&message).copied().max(self.overlaps.unnoted_until)
+    }
+
+    fn note_blocking(&mut self, message: Pattern, posted: Nanos) {
+        self.note_received(message, posted);
+        self.overlaps.just_received.push((message, posted));
+    }
+
+    /// The message and the post of each blocking receive and matched probe since the last look.
+    pub fn just_received(&mut self) -> impl Iterator<Item = (Pattern, Nanos)> {
+        self.overlaps.just_received.drain(..)
+    }
+
+    /// Notes the blocking receives and matched probes of the call at hand.
     pub(super) fn note_receives(&mut self, start: Nanos, end: Nanos) {
         for number in self.held_parts_end()..self.parts_end() {
             match self.held_part(number).map(|part| (part.kind, part.request, Pattern::of(part))) {
-                Some((PartKind::Recv, None, message)) => self.note_received(message, start),
+                Some((PartKind::Recv, None, message)) => self.note_blocking(message, start),
                 Some((PartKind::MatchedProbe, _, message)) => {
-                    self.note_received(message, end.max(self.now))
+                    self.note_blocking(message, end.max(self.now))
                 }
                 _ => {}
             }
         }
     }
 
-    /// Whether the reserved chunk of the call that began at `start` lies ahead of a receive that has
-    /// ended, and may have had the message that `post` would get there.
-    fn is_overtaken(&self, post: &Part, start: Nanos) -> bool {
+    /// Whether `post` goes in the chunk that its call has reserved. It does not if that lies ahead of a
+    /// receive that has ended, and may have had the message that `post` would get there.
+    fn is_reserved(&self, post: &Part) -> bool {
         let any = Pattern { comm: post.comm, peer: None, tag: None };
         let asks = if post.peer == RankId::NONE { any } else { Pattern::of(post) };
-        post.kind == PartKind::Recv
-            && self.overlaps.own.is_some()
-            && self.overlaps.received.get(&asks).is_some_and(|&posted| posted > start)
+        self.overlaps.own.is_some()
+            && (post.kind != PartKind::Recv
+                || self.latest_received(asks) < Some(self.overlaps.own_time))
+    }
+
+    /// The time that `post` can still be given, if the call at hand began at `start`.
+    pub fn earliest(&self, post: &Part, start: Nanos) -> Nanos {
+        if self.is_reserved(post) {
+            self.overlaps.own_time
+        } else {
+            self.written_until().max(start)
+        }
+    }
+
+    /// Posts a receive of `message` again, at `posted` or as soon after as is behind all that have
+    /// ended with such a message. Returns that time. The call at hand has to end it.
+    #[cold]
+    pub fn post_again(&mut self, post: Part, posted: Nanos) -> Nanos {
+        let time = self.written_until().max(posted.min(self.now - Nanos(1)));
+        let (first, own_time) = self.queue_up(post, Pattern::of(&post), time);
+        let region = self.held.last().map_or(RegionKey::NONE, |held| held.region);
+        if let Some(first) = first {
+            self.overlaps.insert(time, Early::Posts(region, vec![first]));
+        }
+        own_time
     }
 
     /// Runs `add`, which adds the call that began at `start`.
@@ -151,15 +193,18 @@ impl Timeline<'_> {
         start: Nanos,
         add: impl FnOnce(&mut Self) -> Result<(), WriteError>,
     ) -> Result<(), WriteError> {
-        let Overlaps { is_concurrent: true, early, reserved, own, .. } = &mut self.overlaps else {
+        let Overlaps { is_concurrent: true, early, reserved, own, own_time, .. } =
+            &mut self.overlaps
+        else {
             return add(self);
         };
         let first = early.partition_point(|&(time, _)| time < start);
         let mut same = early.range(first..).take_while(|&&(time, _)| time == start);
         if let Some(at) = same.position(|(_, early)| matches!(early, Early::Unknown)) {
             early.remove(first + at);
-        } else if let Some(at) = reserved.iter().position(|&(time, _)| time == start) {
-            *own = Some((reserved.swap_remove(at).1, Vec::new()));
+        } else if let Some(at) = reserved.iter().position(|&(time, ..)| time == start) {
+            let (_, time, place) = reserved.swap_remove(at);
+            (*own, *own_time) = (Some((place, Vec::new())), time);
         }
         add(self)?;
         match self.overlaps.own.take() {
@@ -171,7 +216,7 @@ impl Timeline<'_> {
     /// Those that never ended have posted nothing.
     pub(super) fn forget_open_calls(&mut self) -> Result<(), WriteError> {
         self.overlaps.early.retain(|(_, early)| !matches!(early, Early::Unknown));
-        for (_, place) in self.overlaps.reserved.drain(..) {
+        for (.., place) in self.overlaps.reserved.drain(..) {
             self.writer.fill(place, &[], self.sink)?;
         }
         Ok(())
@@ -190,21 +235,20 @@ impl Timeline<'_> {
         for post in all {
             // Receives with a request have taken their place already.
             let blocks = !parts.contains(&post);
-            // That rival may have been written, so this goes among the events that are still held.
-            let is_overtaken = self.is_overtaken(&post, start);
-            let time = if is_overtaken { self.written_until().max(start) } else { start };
+            let (time, is_reserved) = (self.earliest(&post, start), self.is_reserved(&post));
+            let is_late = post.kind == PartKind::Recv
+                && !is_reserved
+                && (self.overlaps.own.is_some() || time > start);
             let (first, own_time) = match post.kind {
                 PartKind::Recv if blocks => self.queue_up(post, Pattern::of(&post), time),
-                PartKind::SyncSend => self.queue_up(post, Pattern::of(&post), time),
+                PartKind::SyncSend => self.queue_up(post, Pattern::of(&post), start),
                 _ => (Some(post), time),
             };
             if post.kind == PartKind::Recv && blocks {
-                let is_reserved = self.overlaps.own.is_some() && !is_overtaken;
-                let earliest = if is_reserved { start } else { self.written_until() };
-                self.note_received(Pattern::of(&post), own_time.max(earliest));
+                self.note_blocking(Pattern::of(&post), own_time);
             }
             match first {
-                Some(first) if is_overtaken => {
+                Some(first) if is_late => {
                     self.overlaps.insert(time, Early::Posts(region, vec![first]))
                 }
                 first => posts.extend(first),
@@ -248,7 +292,7 @@ impl Overlaps {
                 Early::Unknown => {
                     let place = writer.reserve(event.step, event.start, sink)?;
                     sink.fallback(place.chunk(&[])?)?;
-                    self.reserved.push((time, place));
+                    self.reserved.push((time, time.max(event.start - Nanos(1)), place));
                 }
             }
         }

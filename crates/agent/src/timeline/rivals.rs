@@ -26,9 +26,9 @@ impl Pattern {
         Self { comm: part.comm, peer: Some(part.peer), tag: Some(part.tag) }
     }
 
-    /// Each that covers `part`.
-    pub fn all_of(part: &Part) -> impl Iterator<Item = Self> + use<> {
-        let Self { comm, peer, tag } = Self::of(part);
+    /// Each that covers this message.
+    pub fn and_wider(self) -> impl Iterator<Item = Self> {
+        let Self { comm, peer, tag } = self;
         let both = [(peer, tag), (None, tag), (peer, None), (None, None)];
         both.into_iter().map(move |(peer, tag)| Self { comm, peer, tag })
     }
@@ -112,9 +112,11 @@ impl Timeline<'_> {
         (carried, own_time)
     }
 
-    /// The time of the last receive that has ended with such a message, or else `start`.
+    /// The time from which a post is behind all receives that have ended with such a message, or `start`.
     pub fn last_received(&self, message: Pattern, start: Nanos) -> Nanos {
-        self.rivals(PartKind::Recv, message, start).last().map_or(start, |&(time, _)| time)
+        let held = self.rivals(PartKind::Recv, message, start).last().map(|&(time, _)| time);
+        let written = self.latest_received(message).map(|time| time.min(self.written_until()));
+        held.or(written.map(|time| time + Nanos(1))).map_or(start, |time| time.max(start))
     }
 
     fn parts_of(&self, event: usize) -> Range<usize> {

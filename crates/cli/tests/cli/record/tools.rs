@@ -63,13 +63,27 @@ fn a_report_at_the_end_of_a_fortran_job_is_not_recorded() {
     }
 }
 
-#[test]
-fn a_receive_that_was_overtaken_seconds_ago_makes_no_cycle() {
+fn assert_no_cycle(ways: &str) {
     for mpi in MPIS {
         let site = Site::embedded();
-        if put_in_front(&site, mpi, "overtaken", &["-DTOOL"], "overtaken") {
+        if put_in_front(&site, mpi, "overtaken", &["-DTOOL"], &format!("overtaken {ways}")) {
             build(&site, mpi, "overtaken");
             assert_eq!(record(&site, "t", &format!("{} ./rank", launcher(mpi, 2))), 4, "{mpi}");
         }
     }
+}
+
+#[test]
+fn a_receive_that_was_overtaken_seconds_ago_makes_no_cycle() {
+    assert_no_cycle("bb");
+}
+
+#[test]
+fn nor_does_a_request_that_a_blocking_receive_has_overtaken() {
+    assert_no_cycle("rb");
+}
+
+#[test]
+fn nor_does_a_wildcard_request_that_a_narrower_one_has_overtaken() {
+    assert_no_cycle("wr");
 }
