@@ -14,3 +14,6 @@ admitted while it was held back.
 **Test.** `a_job_that_is_held_back_lets_another_suspect_go_first` in `crates/control`. In the tester's script the sound run now goes on beside the kills.
 
 **Cost.** The job that is held back also waits for the other suspects.
+
+**A suspect that waited for disk space** kept its turn, and so held up other suspects for as long as any job ran. The project's own records had that as a lead.
+One that stands aside for other jobs now does so for suspects too: `a_suspect_that_waits_for_disk_space_holds_up_no_other` in `crates/control`.

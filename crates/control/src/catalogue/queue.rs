@@ -131,9 +131,19 @@ impl Catalogue {
             };
             first.filter(|first| job.id != *first && self.jobs.contains_key(first))
         };
+        // Room that may never come is not kept free for a job that has been sent back.
+        let stands_aside = |job: &Job, reason: Reason| {
+            let is_too_large = job.needs.memory_bytes > limit.memory_bytes;
+            let is_back = self.rules >= Rules::V4 && job.setback.is_some();
+            is_back && (is_too_large || matches!(reason, Reason::Disk { .. }))
+        };
         // Suspects go in the order of their tickets, so that one that is held back can make way.
-        let next_suspect =
-            queued.iter().find(|job| job.crashes.is_suspect() && awaited(job).is_none());
+        let next_suspect = queued.iter().find(|job| {
+            let reason = || obstacle(job, &running, limit, self.small_slots(limit));
+            job.crashes.is_suspect()
+                && awaited(job).is_none()
+                && !reason().is_some_and(|reason| stands_aside(job, reason))
+        });
         let next_suspect = next_suspect.map(|job| job.id).filter(|_| self.rules >= Rules::V4);
         let mut counts: BTreeMap<(&str, bool), u32> = BTreeMap::new();
         let mut rounds = BTreeMap::new();
@@ -168,10 +178,7 @@ impl Catalogue {
             };
             if let Some(reason) = reason {
                 let position = last.map_or(1, |(_, position)| position + 1);
-                // Room that may never come is not kept free for it.
-                let is_too_large = job.needs.memory_bytes > limit.memory_bytes;
-                let is_back = self.rules >= Rules::V4 && job.setback.is_some();
-                if !(is_back && (is_too_large || matches!(reason, Reason::Disk { .. }))) {
+                if !stands_aside(job, reason) {
                     *last = Some((job.id, position));
                 }
                 waiting.push(Waiting { job: job.clone(), position, reason });

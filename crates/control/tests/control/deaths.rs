@@ -1,6 +1,6 @@
 //! What the catalogue does with jobs whose servers die.
 
-use ripplecast_common::RunState;
+use ripplecast_common::{ApiError, ErrorKind, RunState};
 use ripplecast_control::*;
 use ripplecast_trace::ServerId;
 
@@ -109,4 +109,24 @@ fn servers_that_keep_growing_into_one_size_have_met_a_limit() {
     assert!(is_held_after([500, 480, 505, 490], true));
     assert!(!is_held_after([500, 480, 505, 490], false));
     assert!(!is_held_after([500, 300, 700, 400], true));
+}
+
+#[test]
+fn a_suspect_that_waits_for_disk_space_holds_up_no_other() {
+    let mut catalogue = catalogue();
+    let needs = |bytes| fresh(Needs { memory_bytes: bytes, disk_bytes: bytes, events: 0 });
+    let [large, small] = [900, 1].map(|it| submit(&mut catalogue, "ana", needs(it)).unwrap());
+    crash(&mut catalogue, 1, 2000, 1);
+    crash(&mut catalogue, 1, 2000, 1);
+    let lasting = fresh(Needs { disk_bytes: 200, ..Needs::default() });
+    let lasting = submit(&mut catalogue, "bo", lasting).unwrap();
+    for run in [large, small] {
+        assert_eq!(catalogue.runs[&run].state, RunState::Running);
+        let fence = catalogue.jobs[&JobId::Run(run)].fence();
+        let ending = Err(ApiError::new(ErrorKind::Full, "the disk is full"));
+        apply(&mut catalogue, Command::End { fence, ending }).unwrap();
+    }
+    assert_eq!(catalogue.runs[&small].state, RunState::Running);
+    [lasting, small].into_iter().for_each(|run| finish(&mut catalogue, JobId::Run(run)));
+    assert_eq!(catalogue.runs[&large].state, RunState::Running);
 }
