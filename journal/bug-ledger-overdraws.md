@@ -9,13 +9,17 @@
 **Fix.** Tasks wait in the one line. One that has other members gives up after 2 s, which breaks any circle, and in the end goes to one
 server.
 
-**Left.** Lost tiles are still made again beyond the room if no server has it free, since the tasks that hold it wait for them. That case
-peaked at 535 MiB of 540, in one try. The peak of one build on six servers, seen once, was not looked into.
+**Lost tiles** cannot wait for memory, since the tasks that hold it wait for them. So a task that finds tiles lost reserves a window of the build
+besides its own part, and a server makes only one block at a time beyond its ledger. Six runs on two servers of 16 threads peaked at 561 MiB of 540 before,
+and at 485 after, each once on a busy machine.
+
+**Left.** A task that needs so much that a window does not fit beside it, a question, and a task whose tiles are lost only after it began. Making them give their
+memory up would start them again for each block, and for ever on disks that are too full to keep tiles. The peak of one build on six servers, seen once, was not looked into.
 
 **Test.** `work_waits_in_order_until_it_fits` and `no_work_waits_for_a_run_that_waits_for_it` in `crates/server`. They replace a test that
-demanded that runs never wait.
+demanded that runs never wait. `memory_is_kept_for_a_rebuild_only_while_tiles_are_lost` is there too.
 
-**Cost.** Where memory is short, runs take turns and may use fewer servers. Those runs now peak at 598 MiB, and the build ends in 9 s, on a
+**Cost.** Where memory is short, runs take turns, more so while tiles are lost, and may use fewer servers. Those runs now peak at 598 MiB, and the build ends in 9 s, on a
 busy machine.
 
 **Expected failure.** `tests/known_issues/cluster/ledger-overdraws.py`. With four threads it peaked at 550 MiB of 540, and at 344

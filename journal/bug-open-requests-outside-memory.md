@@ -15,10 +15,15 @@ was reckoned by events alone, and a relay kept those values for each window of i
 for each, and a trace with more of them than a window has events is not relayed. The peak fell from 293 to 337 MiB, in five tries, to 211 to 223 in three. With
 300,000 receives it was 223.
 
-**Left.** The cap: many ranks that each post that far ahead at one time can still pass `--memory`. The survey reads each rank alone, so it cannot tell them from
-receives that are matched at once, and without the cap those would be refused. Questions are still reckoned by events.
+**Many ranks at once.** The survey reads each rank alone, so it cannot tell receives that stay open from those that are matched at once. A stretch
+therefore reserves for the worst, up to the whole room, and stops with the figures once it sees more open than fit.
 
-**Tests.** `receives_that_are_posted_far_ahead_count_towards_a_builds_memory` and `they_count_towards_a_runs_memory_too` in `crates/cli`.
+**Questions** were reckoned by events too, as another tester (a model) found: with 300,000 open, `waits` took 317 MiB of 256. Each value that a window carries beyond its
+number of events now counts as five, so such a question goes to a server with the room, or is refused with the figures.
+
+**Left.** Reading the ranks reserves nothing, and each thread may hold one such wait.
+
+**Tests.** `receives_that_are_posted_far_ahead_count_towards_a_builds_memory` and the three after it in `crates/cli`.
 
 **Cost.** Such a build runs fewer stretches at once. It took 11 s, against 15 s before, each once on a busy machine. The graph's plan has one more number a window.
 

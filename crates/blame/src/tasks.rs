@@ -162,12 +162,12 @@ impl Task {
 
     /// About the most memory that doing it takes.
     pub fn bytes(&self, plan: &GraphPlan, threads: usize) -> u64 {
-        let events =
-            || self.parts.iter().cloned().flatten().map(|at| plan.windows[at as usize].events);
-        let window_bytes = events().max().unwrap_or(0) * DETAIL_BYTES_PER_EVENT;
+        let windows = self.parts.iter().cloned().flatten().map(|at| &plan.windows[at as usize]);
+        let window_bytes =
+            windows.map(|it| it.weight()).max().unwrap_or(0) * DETAIL_BYTES_PER_EVENT;
         match self.job {
             Job::Survey(_) | Job::Table(..) => {
-                (events().sum::<u64>() * TABLE_BYTES_PER_EVENT).min(MOST_TABLE_BYTES)
+                (self.events(plan) * TABLE_BYTES_PER_EVENT).min(MOST_TABLE_BYTES)
             }
             _ => window_bytes / 2 * threads.min(self.parts.len()).min(4) as u64,
         }

@@ -72,6 +72,7 @@ pub(crate) fn recipe(mut spec: SurveySpec, survey: &Survey, window_calls: u64) -
         partners: SurveySpec { sampling, ..SurveySpec::default() },
         boundaries,
         window_bytes,
+        posted_ahead: posted,
         warm_up_windows,
     }
 }

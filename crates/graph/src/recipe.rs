@@ -79,6 +79,8 @@ pub struct Recipe {
     /// Counted from the plan's origin.
     pub(crate) boundaries: Vec<Boundary>,
     pub(crate) window_bytes: u64,
+    /// The most receives that may be posted far ahead of their messages at one time.
+    pub(crate) posted_ahead: u64,
     /// How far back a stretch must usually look, unless it follows a cut.
     pub(crate) warm_up_windows: u32,
 }
@@ -102,7 +104,12 @@ impl Recipe {
         self.window_bytes
     }
 
-    /// The part of that which a stretch may spend on templates.
+    /// The same, if all receives that may be posted far ahead are.
+    pub fn most_window_bytes(&self) -> u64 {
+        self.window_bytes + crate::windows::most_beyond_bytes(self.posted_ahead)
+    }
+
+    /// The part of a window's memory that a stretch may spend on templates.
     pub(crate) fn template_bytes(&self) -> u64 {
         self.window_bytes / 4
     }
@@ -149,7 +156,10 @@ impl Recipe {
 
     /// How many stretches each of `servers` should run side by side.
     pub fn stretches_at_once(&self, threads: u32, memory_bytes: u64, servers: usize) -> u32 {
-        stretches_at_once((self.windows(), self.window_bytes), (threads, memory_bytes, servers))
+        stretches_at_once(
+            (self.windows(), self.most_window_bytes()),
+            (threads, memory_bytes, servers),
+        )
     }
 }
 

@@ -148,6 +148,11 @@ impl Stretch {
         self.next.clone().next()
     }
 
+    /// The memory that it needs for now. That is between its recipe's two figures for a window.
+    pub fn needed_bytes(&self) -> u64 {
+        self.frontier.needed_bytes()
+    }
+
     /// Takes the blocks that hold the next window, by group. A window of the warm-up gives no tiles.
     ///
     /// # Panics

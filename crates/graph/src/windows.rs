@@ -15,6 +15,8 @@ const MAX_WINDOW_WEIGHT: u64 = 9_000_000;
 const WEIGHT_BYTES: u64 = 84;
 pub(crate) const RANK_BYTES: u64 = 1024;
 const POSTED_BYTES: u64 = 450;
+/// The part of that which a stretch cannot do without.
+const OPEN_BYTES: u64 = 300;
 const MOST_CARRIED_BYTES: u64 = 96 << 20;
 const TILE_CALLS: u64 = 4096;
 const MIN_WINDOWS: u64 = 16;
@@ -51,6 +53,16 @@ pub(crate) fn window_bytes(ranks: u32, window_calls: u64, calls: u64, halves: u6
 /// may as well be matched at once, it is never enough to have a server of 256 MiB refuse a small trace.
 pub(crate) fn carried_bytes(posted: u64) -> u64 {
     (posted * POSTED_BYTES).min(MOST_CARRIED_BYTES)
+}
+
+/// What it may take beyond that, so that no more stretches run at once than would fit at worst.
+pub(crate) fn most_beyond_bytes(posted: u64) -> u64 {
+    posted * POSTED_BYTES - carried_bytes(posted)
+}
+
+/// What it does take beyond that, once so many of them are seen to be open.
+pub(crate) fn beyond_bytes(open: u64) -> u64 {
+    (open * OPEN_BYTES).saturating_sub(MOST_CARRIED_BYTES)
 }
 
 /// About how many calls lie between two fixed cuts. Changing this changes the model.

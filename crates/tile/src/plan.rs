@@ -151,6 +151,14 @@ pub struct Window {
     pub carried: u64,
 }
 
+impl Window {
+    /// How many events would take a question as much memory. Each event has room for one carried value.
+    pub fn weight(&self) -> u64 {
+        const EVENTS_PER_VALUE: u64 = 5;
+        self.events + self.carried.saturating_sub(self.events) * EVENTS_PER_VALUE
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GraphPlan {
     /// The first event's start on the trace's repaired clock. All other times count from it.

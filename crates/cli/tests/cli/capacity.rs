@@ -319,7 +319,7 @@ fn a_calibration_stops_when_its_client_leaves() {
 fn receives_that_are_posted_far_ahead_count_towards_a_builds_memory() {
     let mut site = Site::embedded();
     let _servers = serve(&mut site, "32MiB", &[]);
-    write_receives_far_ahead(&site);
+    write_receives_far_ahead(&site, 1, 60_000);
     let error = failure(&site, "import t.csv --name t");
     assert_eq!(error["refusal"]["limit"], 16 << 20, "{error}");
 }
@@ -328,24 +328,46 @@ fn receives_that_are_posted_far_ahead_count_towards_a_builds_memory() {
 fn they_count_towards_a_runs_memory_too() {
     let mut site = Site::embedded();
     let servers = serve(&mut site, "1GiB", &[]);
-    write_receives_far_ahead(&site);
+    write_receives_far_ahead(&site, 1, 60_000);
     site.json("import t.csv --name t");
     let _servers = serve(&mut site, "2MiB", &addresses(servers));
     let error = failure(&site, "run t --jitter share=2%");
     assert!(error["refusal"]["request"].as_u64() > Some(3 << 20), "{error}");
 }
 
-fn write_receives_far_ahead(site: &Site) {
-    const OPEN: u64 = 60_000;
+#[test]
+fn and_towards_a_questions() {
+    let mut site = Site::embedded();
+    let servers = serve(&mut site, "1GiB", &[]);
+    write_receives_far_ahead(&site, 1, 60_000);
+    site.json("import t.csv --name t");
+    let _servers = serve(&mut site, "16MiB", &addresses(servers));
+    let error = failure(&site, "waits t");
+    assert!(error["refusal"]["request"].as_u64() > Some(16 << 20), "{error}");
+}
+
+#[test]
+fn a_build_stops_once_more_of_them_are_open_than_fit() {
+    let mut site = Site::embedded();
+    let _servers = serve(&mut site, "256MiB", &[]);
+    write_receives_far_ahead(&site, 5, 100_000);
+    let error = failure(&site, "import t.csv --name t");
+    assert_eq!(error["refusal"]["limit"], 128 << 20, "{error}");
+}
+
+fn write_receives_far_ahead(site: &Site, pairs: u32, open: u64) {
     let mut table = "rank,node,step,op,start_ns,end_ns,peer,tag,bytes,request\n".to_owned();
-    for at in 0..OPEN {
-        table += &format!("0,0,1,send,{},{},1,0,4,\n", (OPEN + at) * 10, (OPEN + at) * 10 + 5);
+    for (from, to) in (0..pairs).map(|pair| (2 * pair, 2 * pair + 1)) {
+        for at in 0..open {
+            let start = (open + at) * 10;
+            table += &format!("{from},0,1,send,{start},{},{to},0,4,\n", start + 5);
+        }
+        for at in 0..open {
+            table += &format!("{to},0,1,irecv,{},{},{from},0,4,{at}\n", at * 10, at * 10 + 5);
+        }
+        let all = Vec::from_iter((0..open).map(|at| at.to_string())).join(" ");
+        table += &format!("{to},0,1,wait,{},{},,,,{all}\n", open * 10, open * 21);
     }
-    for at in 0..OPEN {
-        table += &format!("1,0,1,irecv,{},{},0,0,4,{at}\n", at * 10, at * 10 + 5);
-    }
-    let all = Vec::from_iter((0..OPEN).map(|at| at.to_string())).join(" ");
-    table += &format!("1,0,1,wait,{},{},,,,{all}\n", OPEN * 10, OPEN * 21);
     std::fs::write(site.path("t.csv"), table).unwrap();
 }
 

@@ -120,6 +120,12 @@ impl Frontier {
         }
     }
 
+    /// The memory that it needs, going by what was open when the last window began.
+    pub fn needed_bytes(&self) -> u64 {
+        let open: u64 = self.tracks.iter().map(|track| u64::from(track.carried)).sum();
+        self.recipe.window_bytes + crate::windows::beyond_bytes(open.min(self.recipe.posted_ahead))
+    }
+
     /// Equal for equal states. It is 0 before the first window.
     pub fn hash(&self) -> u64 {
         let tracks = self.tracks.par_iter().enumerate().with_min_len(256);

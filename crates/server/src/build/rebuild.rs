@@ -3,7 +3,8 @@
 //! Windows are rebuilt in fixed blocks, each by the server that is first in line for it, which
 //! keeps them for whoever asks next and sends them to their holders. The graph's stored hashes prove that they are the same.
 //!
-//! One that has no memory free passes the block on, unless the next few have none either.
+//! One that has no memory free passes the block on, unless the next few have none either. It then makes
+//! one block at a time, in the memory that runs keep free if they find that tiles are lost.
 //! A server gives half of its threads to this at most, and stops when nobody waits for the block.
 
 use std::ops::Range;
@@ -22,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 use super::slices::Turns;
 use super::stretches::Builder;
 use super::tiles::{self, KeepTiles, Shelf};
-use super::{Graph, build_error, delivery, peers, spill};
+use super::{Cell, Graph, build_error, delivery, peers, room, spill};
 use crate::{Server, memory};
 
 const BLOCK_WINDOWS: u32 = 4;
@@ -94,6 +95,29 @@ pub(super) async fn fetch(
     Ok(tiles)
 }
 
+impl Graph {
+    /// The memory to keep free while these windows are read here, in case lost tiles must be made again.
+    pub async fn rebuild_bytes(&self, server: &Arc<Server>, windows: &Range<u32>) -> u64 {
+        let seems_lost = |window, cell: &Cell| match cell.holders.contains(&server.id) {
+            true => {
+                let shelf = self.shelf(WindowId(window));
+                !server.store.cache().contains(shelf.basis.owner(), shelf.key(cell.shards.start))
+            }
+            false => !cell.holders.iter().any(|&holder| peers::is_usable(server, holder)),
+        };
+        // Tiles are lost with their disk or their file, so two windows speak for a row.
+        let any_lost = self.placement.rows_in(windows).iter().any(|row| {
+            let ends = [row.windows.start.max(windows.start), row.windows.end.min(windows.end) - 1];
+            row.cells.iter().any(|cell| ends.iter().any(|&window| seems_lost(window, cell)))
+        });
+        if !any_lost {
+            return 0;
+        }
+        let recipe = self.sliced.basis.recipe(server).await;
+        recipe.map_or(0, |recipe| room::stretch_bytes(server, &recipe))
+    }
+}
+
 /// One permit for each block that may be rebuilt here at once.
 #[derive(Default)]
 struct Budget(OnceLock<Semaphore>);
@@ -121,16 +145,15 @@ pub(super) async fn serve(
     }
 
     let budget = server.state::<Budget>();
-    let budget = budget.0.get_or_init(|| Semaphore::new(server.config.threads.div_ceil(2).max(1)));
-    let _share = budget.acquire().await;
+    let most = server.config.threads.div_ceil(2).max(1);
+    let budget = budget.0.get_or_init(|| Semaphore::new(most));
+    let _share = budget.acquire_many(if overdraws { most as u32 } else { 1 }).await;
     let recipe = shelf.basis.recipe(&server).await?;
+    let request_bytes = room::stretch_bytes(&server, &recipe);
     let (held_bytes, room_bytes) =
         (memory::held_bytes(&server), memory::room_bytes(server.config.memory_bytes));
-    if !overdraws && held_bytes > 0 && held_bytes + recipe.window_bytes() > room_bytes {
-        return Err(BuildError::Memory {
-            request_bytes: recipe.window_bytes(),
-            limit_bytes: room_bytes,
-        });
+    if !overdraws && held_bytes > 0 && held_bytes + request_bytes > room_bytes {
+        return Err(BuildError::Memory { request_bytes, limit_bytes: room_bytes });
     }
     tracing::info!(%trace, window = window.0, "rebuilding tiles");
     let windows = first..(first + BLOCK_WINDOWS).min(graph.seams.len() as u32);
@@ -157,8 +180,9 @@ pub(super) async fn serve(
         async { kept?.await }
     };
     loop {
+        let held = memory::reserve_now(&server, request_bytes);
         let builder =
-            Builder::new(&server, &graph.sliced, (graph.plan.network, spec.clone()), None);
+            Builder::new(&server, &graph.sliced, (graph.plan.network, spec.clone()), held);
         builder.await?.run(&server, &keep).await?;
         if let Some(tiles) = wanted.lock().take() {
             return Ok(tiles.into_iter().map(Payload).collect());

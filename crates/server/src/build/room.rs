@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use ripplecast_control::{Catalogue, Member};
-use ripplecast_graph::{BUILD_BYTES, BuildError, Input};
+use ripplecast_graph::{BUILD_BYTES, BuildError, Input, Recipe};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::leader::SERVER_EVENTS;
@@ -72,6 +72,12 @@ pub(super) fn shortage(server: &Server, request_bytes: u64) -> BuildError {
 pub(super) fn check(server: &Server, request_bytes: u64) -> Result<(), BuildError> {
     let fits = request_bytes <= room_bytes(server.config.memory_bytes);
     fits.then_some(()).ok_or_else(|| shortage(server, request_bytes))
+}
+
+/// What a stretch reserves here. If it may need more than the room, it takes all, and stops if it does.
+pub(super) fn stretch_bytes(server: &Server, recipe: &Recipe) -> u64 {
+    let room_bytes = room_bytes(server.config.memory_bytes);
+    recipe.most_window_bytes().min(room_bytes).max(recipe.window_bytes())
 }
 
 /// One permit for each MiB, shared by all builds and rebuilds on a server.

@@ -53,9 +53,9 @@ pub(super) async fn run(
             builder
         }
         None => {
-            let bytes = sliced.basis.recipe(server).await?.window_bytes();
+            let bytes = room::stretch_bytes(server, &*sliced.basis.recipe(server).await?);
             let held = memory::reserve(server, User::Other, bytes).await;
-            Builder::new(server, sliced, (network, spec), Some(held)).await?
+            Builder::new(server, sliced, (network, spec), held).await?
         }
     };
     builder.slices.until = until.max(end);
@@ -79,25 +79,25 @@ pub(super) async fn run(
 pub(super) struct Builder {
     stretch: Stretch,
     slices: Slices,
+    /// What is enough for any of its windows.
+    most_bytes: u64,
     _memory: (OwnedSemaphorePermit, Reservation),
 }
 
 impl Builder {
-    /// If it has `held` no memory, it takes some without waiting for runs and questions.
     pub async fn new(
         server: &Arc<Server>,
         sliced: &Sliced,
         (network, spec): (Network, StretchSpec),
-        held: Option<Reservation>,
+        held: Reservation,
     ) -> Result<Self, BuildError> {
         let recipe = sliced.basis.recipe(server).await?;
-        let room = room::reserve(server, recipe.window_bytes()).await?;
-        let overdraw = || memory::reserve_now(server, recipe.window_bytes());
-        let _memory = (room, held.unwrap_or_else(overdraw));
+        let _memory = (room::reserve(server, room::stretch_bytes(server, &recipe)).await?, held);
         let (sliced, until) = (sliced.clone(), spec.windows.end);
         let slices = Slices { sliced, until, held: Default::default(), next: None };
+        let most_bytes = recipe.most_window_bytes();
         let stretch = server.compute(move || Stretch::new(recipe, network, spec)).await;
-        Ok(Self { stretch, slices, _memory })
+        Ok(Self { stretch, slices, most_bytes, _memory })
     }
 
     /// Hands each window's tiles to `deliver`.
@@ -120,6 +120,9 @@ impl Builder {
                 return Ok((self, report));
             };
             let advance = async move {
+                if room::check(server, self.stretch.needed_bytes()).is_err() {
+                    return Err(room::shortage(server, self.most_bytes));
+                }
                 self.slices.seek(server, window).await?;
                 // The work goes on if this is dropped, and so must its hold on the memory.
                 let work = move || self.stretch.advance(&self.slices.held.1).map(|it| (self, it));

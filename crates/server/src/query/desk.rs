@@ -201,9 +201,9 @@ impl Opened {
     pub async fn admit(&self, work: Work) -> Result<Ticket, ApiError> {
         let plan = &self.summary.plan;
         let window_events = plan.windows.iter().map(|window| window.events).max().unwrap_or(0);
-        let window_bytes = window_events * DETAIL_BYTES_PER_EVENT;
-        let path_bytes =
-            ripplecast_blame::path_bytes(plan, window_events, self.server.config.threads);
+        let weight = plan.windows.iter().map(|window| window.weight()).max().unwrap_or(0);
+        let window_bytes = weight * DETAIL_BYTES_PER_EVENT;
+        let path_bytes = ripplecast_blame::path_bytes(plan, weight, self.server.config.threads);
         let sweeping = (plan.events() / SWEEP_THREAD_EVENTS).min(MOST_SWEEP_THREADS) as usize;
         let threads =
             |most: usize| ((window_events / THREAD_EVENTS) as usize).max(sweeping).min(most).max(1);

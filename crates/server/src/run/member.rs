@@ -312,6 +312,9 @@ async fn simulate(
         };
         let own = (0..).zip(&shared.assignment.servers).filter(|(_, to)| **to == server.id);
         let bytes = share_bytes(&shared.model, &shared.task, own.map(|(index, _)| index));
+        // Lost tiles are made again while it holds its memory, and cannot wait for that.
+        let with_rebuild = bytes + graph.rebuild_bytes(server, &shared.task.windows).await;
+        let bytes = with_rebuild.min(memory::room_bytes(server.config.memory_bytes)).max(bytes);
         let held = reserve(server, &shared.assignment, bytes).await?;
         let mut outlets = BTreeMap::new();
         for peer in shared.assignment.members().into_iter().filter(|&peer| peer != server.id) {

@@ -180,6 +180,23 @@ async fn a_build_that_failed_for_lost_chunks_is_tried_again_once_they_are_back()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn memory_is_kept_for_a_rebuild_only_while_tiles_are_lost() {
+    let (folder, trace) = (tempfile::tempdir().unwrap(), Spec::new(Pattern::Ocean, 16, 2, 9));
+    let server = start(Config::embedded(folder.path())).await;
+    upload(&server, &trace.in_memory());
+    ended(&server).await;
+    server.control.until(|catalogue| catalogue.jobs.is_empty().then_some(())).await;
+    let graph = build::graph(&server, trace_id(&server).await).await.unwrap();
+    let windows = 0..graph.plan.windows.len() as u32;
+    assert_eq!(graph.rebuild_bytes(&server, &windows).await, 0);
+    server.store.cache().free(Owner::Trace(graph.trace.0));
+    assert!(graph.rebuild_bytes(&server, &windows).await > 0);
+    assert_serves(&server, &build_in_memory(&trace.in_memory()).unwrap()).await;
+    assert_eq!(graph.rebuild_bytes(&server, &windows).await, 0);
+    server.stop().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_tiles_of_a_deleted_trace_are_not_found() {
     let folder = tempfile::tempdir().unwrap();
     let server = start(Config::embedded(folder.path())).await;
