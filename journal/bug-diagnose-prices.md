@@ -16,6 +16,11 @@ what its flags give back in a replay, which is not what removing the fault gives
 - 40091: a farm's price is a formula, and not a replay.
 - 40120: the slower network's steps and size are an estimate from all ranks' calls. Why it is a third too low there was not traced.
 
-**Tried.** No change was made. The real recordings were not at hand, so their prices, and that of a slow output server, have no test.
+**Tried.** A slow rank's mend was given a `--delay` for each of its stalls that is a finding of its own, so that those kept their length. Of 565 stalls and slow ranks in the
+fresh seeds 7200000..7200599, 24 were then mispriced instead of 26. Of 72 faults planted in three real traces, one was either way. It was not kept: it mends 2 of those seeds' 43 misses, makes a mend
+add delays, and is wrong by as much wherever a stall is work that a slow rank does stretch.
+
+Of those 43, 11 are in farms and 6 are a network's. Three slow ranks that gain about 30% too little are in jobs that poll, whose pauses a replay keeps. Most others overlap with another fault.
+The real recordings of the first report were not at hand, so their prices, and that of a slow output server, have no test.
 
 **Expected failure.** `known_issues::diagnose_prices`, in `crates/blame`.

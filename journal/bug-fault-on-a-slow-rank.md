@@ -12,24 +12,24 @@ loss in each. And slow ranks needed a gap of 12% above the heaviest other rank, 
 all.
 
 **Fix.** Hits stay a finding of their own if they are worth a line, come in under a third of the steps, and are 1.5
-times the rank's loss in each. Where the other ranks' loads lie within 12%, the gap is measured from their middle.
+times the rank's loss in each. Where the other ranks' loads lie within 12%, the gap is measured from their middle, [if there is one](bug-travelling-load-is-always-slow.md).
 
-**Left.** Ranks that are 50% and 80% slower gain 187 and 120 ms, the first behind the second. When the first becomes 95%
-slower it gains 57 ms, and the other 320 behind it. Each figure is exactly what its mend gives back, and 57 ms is what
-the fault cost, but the unchanged rank now leads. One finding for both would name an innocent rank for the fault, and
-pricing each with the other mended would break the rule that gains along a chain add up, so neither was made. There is
-also still a bar for "slow", so a rank that crosses it moves `lost_ns` by all its excess. The recordings in which these
+Ranks that are 50% and 80% slower gained 187 and 120 ms, the first behind the second. When the first became 95% slower it gained 57 ms, and the unchanged
+one led with 320 ms behind it. But both lose those 320 ms, and its flags mend both. So a hidden slow rank's finding that would be listed clearly ahead of the
+slower ranks' now names them too. They keep their own finding for what they lose beyond it. One finding for both was not made, since it would not say what the slower one alone costs.
+
+**Left.** There is still a bar for "slow", so a rank that crosses it moves `lost_ns` by all its excess. The recordings in which these
 were first seen were not at hand, so the prices that were far off there, and that of a slow output server, were not
 scored again.
 
 A fault on the lightest ranks also raises the yardstick, so `lost_ns` can still fall: from 131 to 124 ms when loads of 100,
 100, 100, 104, 111 and 135 become 122, 142, 100, 104, 111 and 135. The later trace does not show that two ranks had been quicker.
 
-**Test.** `books::stalls_of_a_rank_that_is_slow_anyway_are_a_finding_of_their_own` and
-`books::more_slow_ranks_add_to_the_lost_time_and_hide_none`.
+**Test.** `books::stalls_of_a_rank_that_is_slow_anyway_are_a_finding_of_their_own`,
+`books::more_slow_ranks_add_to_the_lost_time_and_hide_none` and `books::the_slowest_rank_is_in_the_first_finding_and_gains_more_for_getting_slower`.
 
 **Cost.** None in speed. In seed 50086 of `diagnosed`, such stalls are now named apart, and their slow rank is priced
-10.3% too high.
+10.3% too high. A finding that is behind another may have that one's ranks too.
 
-**Expected failures.** `fault-on-a-slow-rank.other-rank-leads.py` and `fault-on-a-slow-rank.loss-falls.py`, in `tests/known_issues/answers`.
+**Expected failure.** `fault-on-a-slow-rank.loss-falls.py`, in `tests/known_issues/answers`.
 Prices that are far off have [an entry of their own](bug-diagnose-prices.md).

@@ -7,12 +7,12 @@ With a fault added, 59 of the first 100 entries said "with no stall".
 
 **Cause.** `why` was asked about 16 of the small losses, and their majority decided for nearly 600.
 
-**Fix.** It is asked about each, up to 1,000 in each of two sizes. Where steps are large the limit falls to as many as have a million events, and at least 16.
-Past the limit the old guess remains, and `notes` says for how many. The limit is fixed, so that pages fit together, and `--steps` gives it to fewer steps.
+**Fix.** It is asked about each, however many there are. The verdicts stay with the run's books, so the next page or question does not pay again.
 
-**Tests.** `real::small_stalls_are_listed_among_many_steps_that_slow_ranks_outweigh` and `books::a_note_counts_the_losses_beside_a_slow_rank_that_were_not_checked`.
+**Failed attempt.** A limit of 16 to 1,000 checks, with a note, still dropped all 30 stalls of the second test's job.
 
-**Left.** Past the limit a guess can still be wrong. That has no expected failure.
+**Tests.** `real::small_stalls_are_listed_among_many_steps_that_slow_ranks_outweigh` and `books::every_loss_beside_a_slow_rank_is_checked_however_many_there_are`.
 
-**Cost.** Only runs with a rank that is always slow pay, in `stalls` and in `steps`. On that trace, 606 explanations took 4 s, where all of `stalls` took
-0.9 s before. That was a debug build on a busy machine. 0.3.0 was not timed.
+**Cost.** Only runs with a rank that is always slow pay, in the first `stalls` or `steps`: one `why` without its chain for each step that lost less than twice what that rank does.
+On that trace `stalls` takes 4.8 s for 0.3.0's 0.2. On a prediction of 4,096 ranks with 100 such steps, it takes 3.2 s for 0.7. Each was timed once, on a busy machine.
+Thousands of such steps on 65,536 ranks may take minutes, which was not measured.

@@ -12,4 +12,4 @@ small losses stayed [if `why` saw a stall in any of the 16 largest](bug-idle-slo
 **Test.** `real::no_step_without_a_stall_is_listed_beside_ranks_that_are_always_slow`.
 
 **Cost.** That trace has 11 entries instead of 590. Those that went include losses of under 0.07 ms in which `why` does name a rank: about one in six of those that were looked at.
-It was [later asked about each](bug-outweighed-by-majority.md), up to a limit.
+It was [later asked about each](bug-outweighed-by-majority.md).

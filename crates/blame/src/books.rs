@@ -12,10 +12,10 @@ use ripplecast_trace::words::time;
 use ripplecast_trace::{Nanos, RankId};
 
 use crate::account::Account;
-use crate::excess::{Excess, Heavier, Overrun};
+use crate::excess::{Excess, Heavier, Overrun, Slowdown};
 use crate::rhythm::{least_ns, notable_ns};
 use crate::stats::median;
-use crate::thresholds::HICCUPS;
+use crate::thresholds::{ALIKE, HICCUPS};
 use crate::{Result, Run};
 
 #[derive(Debug)]
@@ -26,6 +26,8 @@ pub(crate) struct Books {
     /// The same for the middle rank, which is what this machine does to any.
     usual_ns: (f32, f32),
     without_incidents: Mutex<Option<Arc<Replay>>>,
+    /// For each step or rank's wait that was checked: whether `why` sees only slow ranks in it.
+    pub outweighed: Mutex<BTreeMap<(Phase, Option<RankId>), bool>>,
 }
 
 /// A replay with less work.
@@ -38,26 +40,41 @@ pub(crate) struct Replay {
     pub account: Account,
 }
 
+/// For each rank that has any of these entries: its worst overrun, and all that it lost.
+fn losses_ns<'a>(
+    overruns: impl Iterator<Item = &'a Overrun>,
+    slowdowns: impl Iterator<Item = &'a Slowdown>,
+) -> BTreeMap<RankId, (f32, f32)> {
+    let mut ranks_ns = BTreeMap::<_, (f32, f32)>::new();
+    // Work that moves is booked as overruns or as a stretch, as it happens to fall.
+    let slowdowns = slowdowns
+        .filter(|own| !own.is_throughout)
+        .map(|own| (own.owner, if own.is_ordinary { own.a_step_ns() } else { 0. }, own.excess_ns));
+    let overruns = overruns.filter(|own| own.owner == Some(own.rank));
+    for (owner, longest_ns, ns) in
+        overruns.map(|own| (own.owner, own.excess_ns, own.excess_ns)).chain(slowdowns)
+    {
+        if let Some(sums) = owner.map(|rank| ranks_ns.entry(rank).or_default()) {
+            *sums = (sums.0.max(longest_ns), sums.1 + ns);
+        }
+    }
+    ranks_ns
+}
+
 impl Books {
     fn new(run: &Run, excess: Excess) -> Self {
-        let (mut ranks_ns, (overruns, slowdowns)) =
-            (BTreeMap::<_, (f32, f32)>::new(), excess.faults());
-        let slowdowns =
-            slowdowns.filter(|own| !own.is_throughout).map(|own| (own.owner, 0., own.excess_ns));
-        let overruns = overruns.filter(|own| own.owner == Some(own.rank));
-        for (owner, longest_ns, ns) in
-            overruns.map(|own| (own.owner, own.excess_ns, own.excess_ns)).chain(slowdowns)
-        {
-            if let Some(sums) = owner.map(|rank| ranks_ns.entry(rank).or_default()) {
-                *sums = (sums.0.max(longest_ns), sums.1 + ns);
-            }
-        }
-        let clean = run.summary.plan.ranks() as usize - ranks_ns.len();
-        let middle = |of: fn(&(f32, f32)) -> f32| {
-            median(ranks_ns.values().map(of).chain(std::iter::repeat_n(0., clean)))
+        let (overruns, slowdowns) = excess.faults();
+        let ranks_ns = losses_ns(overruns, slowdowns);
+        let middle = |all: &BTreeMap<RankId, (f32, f32)>, of: fn(&(f32, f32)) -> f32| {
+            let clean = run.summary.plan.ranks() as usize - all.len();
+            median(all.values().map(of).chain(std::iter::repeat_n(0., clean)))
         };
-        let usual_ns = (middle(|own| own.0), middle(|own| own.1));
-        Self { excess, ranks_ns, usual_ns, without_incidents: Mutex::default() }
+        // The program's own uneven load counts too, or the little that is left of it would stand out.
+        let all_ns = losses_ns(excess.overruns.iter(), excess.slowdowns.iter());
+        let own_ns = middle(&all_ns, |own| own.0) * ALIKE / HICCUPS;
+        let usual_ns = (middle(&ranks_ns, |own| own.0).max(own_ns), middle(&all_ns, |own| own.1));
+        let (without_incidents, outweighed) = Default::default();
+        Self { excess, ranks_ns, usual_ns, without_incidents, outweighed }
     }
 
     /// Says that the table had no room for all its entries.

@@ -25,10 +25,6 @@ const MAX_STALLS: u32 = 100;
 /// So many sorts of long step are judged, and so many overruns that lie in no step of the group.
 const JUDGED_SORTS: usize = 5;
 const MOST_OVERRUNS: usize = 32;
-/// So many steps whose loss a slow rank may outweigh are explained to see whether it does, in each of
-/// two sizes: as many as have `DOUBTED_EVENTS` events, within these bounds.
-const MOST_DOUBTED: [usize; 2] = [16, 1_000];
-const DOUBTED_EVENTS: u64 = 1_000_000;
 
 /// Something to list.
 #[derive(Clone, Default)]
@@ -349,37 +345,25 @@ impl Listing {
                 (lengths.value_ns(own.step) - own.excess_ns) as f64 / lengths.usual_ns as f64;
             (own.excess_ns as f64 / work.max(1.)) as i64
         };
-        let mut all = std::mem::take(&mut self.entries);
-        all.sort_by_key(|own| Reverse(weight_ns(own)));
-        let clear = all.partition_point(|own| weight_ns(own) >= 2 * slow_ns);
-        // An origin must give back half of what slow ranks cost the path, and they may not be on it.
-        let small = all.partition_point(|own| 2 * weight_ns(own) >= slow_ns);
-        let step_events = run.summary.plan.events() / run.summary.group().steps.len().max(1) as u64;
-        let most = (DOUBTED_EVENTS / step_events.max(1)) as usize;
-        let most = most.clamp(MOST_DOUBTED[0], MOST_DOUBTED[1]);
-        let unasked =
-            (small - clear).saturating_sub(most) + (all.len() - small).saturating_sub(most);
-        self.notes.extend((unasked > 0).then(|| {
-            format!(
-                "Of the losses that a slow rank may outweigh, at most {most} of each size are \
-                 checked, which leaves {unasked} listed or left out by a guess. Ask about fewer \
-                 steps to check them all."
-            )
-        }));
-        let (mut asked, mut stalls) = (0, 0);
-        for (at, own) in all.into_iter().enumerate() {
-            let mut is_stall =
-                || self.explain(run, &own).map(|why| why.verdict != Verdict::AlwaysSlow);
-            let stays = if at < small {
-                !(clear..clear + most).contains(&at) || is_stall()?
-            } else if asked < most {
-                let stays = is_stall()?;
-                (asked, stalls) = (asked + 1, stalls + usize::from(stays));
-                stays
-            } else {
-                2 * stalls >= asked
-            };
-            self.entries.extend(stays.then_some(own));
+        let group = run.summary.group();
+        for own in std::mem::take(&mut self.entries) {
+            // An origin must give back half of what slow ranks cost the path, and they may not be on it.
+            if slow_ns > 0 && weight_ns(&own) < 2 * slow_ns {
+                let key = (group.phase_at(own.step), own.rank);
+                let known = books.outweighed.lock().get(&key).copied();
+                let is_outweighed = match known {
+                    Some(known) => known,
+                    None => {
+                        let why = run.explain(group.steps[own.step], own.rank, false)?;
+                        why.verdict == Verdict::AlwaysSlow
+                    }
+                };
+                books.outweighed.lock().insert(key, is_outweighed);
+                if is_outweighed {
+                    continue;
+                }
+            }
+            self.entries.push(own);
         }
         self.entries.sort_by_key(|own| own.step);
         Ok(())

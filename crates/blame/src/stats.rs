@@ -2,7 +2,7 @@
 
 use ripplecast_tile::RegionId;
 
-use crate::thresholds::{FEWEST, KNOWN_ERROR, SLOW_DEVIATIONS, SLOW_GAP, USUAL_PARTS};
+use crate::thresholds::{FEWEST, KNOWN_ERROR, SLOW_DEVIATIONS, SLOW_GAP, SLOW_SHARE, USUAL_PARTS};
 
 /// A value for each region that is asked for, in that order.
 #[derive(Clone, Debug, Default)]
@@ -127,8 +127,14 @@ pub fn outliers(mut loads: Vec<f32>, [error, least]: [f32; 2]) -> Option<(f32, f
         let bar = bar.max(least * middle);
         let gap = loads[first - 1] * SLOW_GAP.max(deviations * error);
         // Beside loads that are all alike, the gap is from their middle, so that one more slow rank
-        // does not bridge it for the others.
-        let are_alike = loads[first - 1] < loads[0] * (1. + SLOW_GAP);
+        // does not bridge it for the others. But loads that only thin out upwards have no gap at all.
+        let above = |at: usize, by: f32| loads[at] > loads[first - 1] + by;
+        let is_level = first > FEWEST && middle < loads[0] * (1. + SLOW_SHARE / 2.);
+        let is_apart = match is_level {
+            true => above(first, SLOW_SHARE * middle),
+            false => above(first, gap / 2.) && above(loads.len() - 1, gap),
+        };
+        let are_alike = is_apart && loads[first - 1] < loads[0] * (1. + SLOW_GAP);
         let stands_out = loads[first]
             > (middle + bar).min(if are_alike { middle } else { loads[first - 1] } + gap);
         (stands_out && middle > 0.).then_some((loads[first], middle))

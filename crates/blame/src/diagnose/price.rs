@@ -110,6 +110,13 @@ impl<'a> Pricer<'a> {
             } else if gain_ns >= share_ns.max(least_ns(&own.suspect)) {
                 (faults[at].gain_ns, faults[at].behind) = (gain_ns, Some(hider));
                 faults[at].before = before;
+                // It would be listed ahead of the slower ranks, though they lose all that time too.
+                let [own, slower] = [at, hider].map(|it| &faults[it]);
+                let are_slow = [own, slower].iter().all(|it| it.suspect.kind == FindingKind::Slow);
+                if is_hidden && are_slow && gain_ns as f32 > CLOSE * slower.gain_ns as f32 {
+                    let ranks = slower.suspect.ranks.clone();
+                    faults[at].suspect.share_with(ranks);
+                }
             }
         }
         Ok(())

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ripplecast_sim::{Activity, Scenario};
 use ripplecast_tile::{Phase, RegionId};
+use ripplecast_trace::words::ranks;
 use ripplecast_trace::{RankId, Step};
 
 use super::losses::Loss;
@@ -136,6 +137,15 @@ impl Suspect {
             }
         }
         Ok(self)
+    }
+
+    /// Names the ranks that lose the same time, and more.
+    pub fn share_with(&mut self, slower: BTreeSet<RankId>) {
+        let others = Vec::from_iter(slower.difference(&self.ranks).map(|rank| rank.0));
+        if !others.is_empty() {
+            self.text += &format!(", and that time is lost by {} too", ranks(others.into_iter()));
+            self.ranks.extend(slower);
+        }
     }
 
     /// Takes in one that it hides, or that hides it.

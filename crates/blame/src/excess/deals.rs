@@ -109,25 +109,37 @@ impl<'a> Course<'a> {
         *self.given_up.entry((here, there)).or_insert_with(|| {
             let mut drops = own.drops(other);
             // A fault may be on half of the ranks, so more than that must have grown for it to be common.
-            let common = (other.mean - own.mean).max(quantile(&mut drops, 0.75).min(0.));
+            let share = if drops.len() < FEWEST { 1. } else { 0.75 };
+            let common = (other.mean - own.mean).max(quantile(&mut drops, share).min(0.));
             let each = drops.iter().map(|own| own - common);
             let most = each.clone().fold(0., f32::max);
             [most, most.max(each.filter(|&own| own > least).sum())]
         })
     }
 
-    /// Whether any work moved at all. None did if all ranks are at their lightest at one time, however
-    /// many of them are slow at others.
-    fn has_deals(&mut self) -> bool {
+    /// Whether some rank is clearly lighter in one sounding than in another.
+    fn has_lighter(&mut self, here: usize, there: usize) -> bool {
+        self.given_up(here, there)[0] > (ERRORS * self.error).clamp(SLOW_SHARE, SLOW_GAP / 2.)
+    }
+
+    /// Whether again and again some ranks get lighter just as others get heavier.
+    fn is_dealt_often(&mut self) -> bool {
+        let all = 1..self.all.len();
+        all.filter(|&at| self.has_lighter(at - 1, at) && self.has_lighter(at, at - 1)).count()
+            > FEWEST
+    }
+
+    /// Whether all ranks are at their lightest at one time. Unless work is dealt often, none has moved
+    /// then, however many of them are slow at other times.
+    fn has_rest(&mut self) -> bool {
         let mut lightest = Vec::from_iter(0..self.all.len());
         lightest.sort_by(|&a, &b| self.all[a].mean.total_cmp(&self.all[b].mean));
-        lightest.into_iter().take(FEWEST).all(|there| {
-            (0..self.all.len()).any(|here| self.given_up(here, there)[0] > SLOW_GAP / 2.)
-        })
+        let mut lightest = lightest.into_iter().take(FEWEST);
+        lightest.any(|there| (0..self.all.len()).all(|here| !self.has_lighter(here, there)))
     }
 
     /// Whether a stretch is moved work. Its mark stands where the soundings do not say.
-    fn is_moved(&mut self, slow: &Slowdown) -> bool {
+    fn is_moved(&mut self, slow: &Slowdown, is_dealt_often: bool) -> bool {
         let (rise, count) = (slow.overall_pace.ln(), self.all.len());
         let (start, last) = (*slow.phases.start(), *slow.phases.end());
         let first = self.all.partition_point(|own| own.phases.0 < start);
@@ -156,7 +168,12 @@ impl<'a> Course<'a> {
             [_, all] if slow.is_ordinary => 4. * all >= by,
             [most, _] => has_like && ALIKE * most >= by,
         };
-        (slow.is_ordinary || edges != [None; 2]) && edges.into_iter().flatten().all(is_given)
+        let given = Vec::from_iter(edges.into_iter().flatten().map(is_given));
+        // The work itself may have grown at one end, as when a mesh is refined.
+        if is_dealt_often && has_like && given.contains(&true) {
+            return true;
+        }
+        (slow.is_ordinary || !given.is_empty()) && !given.contains(&false)
     }
 }
 
@@ -200,10 +217,12 @@ impl Excess {
             Sounding { phases, logs, mean: (sum / logs.len() as f64) as f32, second }
         });
         let mut course = Course::new(all.collect());
-        let has_deals = course.has_deals();
+        let is_dealt_often = course.is_dealt_often();
+        let has_deals = is_dealt_often || !course.has_rest();
         self.overruns.iter_mut().for_each(|own| own.is_ordinary &= has_deals);
         for own in self.slowdowns.iter_mut().filter(|own| own.activity == Activity::Compute) {
-            own.is_ordinary = has_deals && !own.is_throughout && course.is_moved(own);
+            own.is_ordinary =
+                has_deals && !own.is_throughout && course.is_moved(own, is_dealt_often);
         }
     }
 }

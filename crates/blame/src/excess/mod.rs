@@ -149,7 +149,8 @@ struct Load {
     /// What is expected of those steps or tasks.
     usual_ns: f32,
     busy_ns: f64,
-    /// Whether its role's loads are dealt out anew.
+    /// Whether its role's loads change over the run, and whether by as much as when they are dealt out anew.
+    wanders: bool,
     moves: bool,
     /// Whether its quickest steps were taken for running ahead of its peers, and not for its usual ones.
     ran_ahead: bool,

@@ -19,7 +19,7 @@ use super::peers::{Peers, Profile, Role};
 use super::series::Series;
 use super::uneven::Uneven;
 use super::{Excess, Load, Overrun, pieces, roles, screen};
-use crate::thresholds::{DEVIATIONS, SLOW_GAP};
+use crate::thresholds::{DEVIATIONS, SLOW_GAP, SLOW_SHARE};
 use crate::{Result, Run};
 
 /// Tracks are kept from one pass over the shards to the next up to so many bytes, and else read again.
@@ -126,7 +126,7 @@ impl<'a> Reading<'a> {
                 loads.push(load);
             }
             let uneven = Uneven::of(epoch, tracks.iter().zip(loads.iter().map(|own| own.role)));
-            let moving = tracks.iter().zip(&loads).filter(|own| own.1.moves).map(|own| own.0);
+            let moving = tracks.iter().zip(&loads).filter(|own| own.1.wanders).map(|own| own.0);
             let soundings = Soundings::of(plan, epoch, moving);
             (found, loads, Traffic::of(epoch, tracks, norms), uneven, soundings)
         };
@@ -232,7 +232,8 @@ fn of_rank(
     // An epoch has one level in the survey, but loads may move within it too.
     let (between, within) = (norm.and_then(|own| own.moves), DEVIATIONS * noise.wander);
     let moves = between.is_some() || within > SLOW_GAP / 2.;
-    if moves {
+    let wanders = moves || within.max(norm.map_or(0., |own| own.least)) > SLOW_SHARE;
+    if wanders {
         found.mark_moved((epoch, track, role), &load, within.hypot(between.unwrap_or(0.)));
     }
     // No time away is expected.
@@ -242,5 +243,5 @@ fn of_rank(
         found.overruns.push(Overrun::new(epoch, (track.rank, Activity::Away), cell, by, cell.ns));
     }
     let least = noise.least_share(Activity::Compute);
-    (found, Load { role: number, least, moves, ..load })
+    (found, Load { role: number, least, wanders, moves, ..load })
 }

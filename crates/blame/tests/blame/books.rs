@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use ripplecast_blame::answer::{FindingKind, Verdict, WaitsQuery};
 use ripplecast_trace::{MemoryTrace, RankId};
 
+use crate::diagnosed::diagnosis;
 use crate::job::Job;
 use crate::judged::for_each_seed;
 use crate::support::{Built, MS, US, assert_near, place};
@@ -308,12 +309,46 @@ fn a_slow_rank_that_delays_nobody_hides_no_stall() {
 }
 
 #[test]
-fn a_note_counts_the_losses_beside_a_slow_rank_that_were_not_checked() {
-    for (steps, is_noted) in [(280, false), (7_070, true)] {
-        let found = beside_an_idle_slow_rank(steps).stalls();
-        assert_eq!(found.found, steps / 7);
-        let notes = found.notes;
-        assert_eq!(notes.iter().any(|own| own.contains("leaves 10 listed")), is_noted, "{notes:?}");
+fn every_loss_beside_a_slow_rank_is_checked_however_many_there_are() {
+    assert_eq!(beside_an_idle_slow_rank(7_070).stalls().found, 1_010);
+    // The slow rank outweighs its own 1,200 losses, but not the ocean's smaller ones in its heavy steps.
+    let built = Built::new(&Job::run(12, 3_600, |job| {
+        for rank in 0..12 {
+            let (region, work_ms) = match rank {
+                1 if job.step % 120 == 1 => ("ocean", 105),
+                ..8 if job.step % 12 == 1 => ("ocean", 100),
+                ..8 => ("ocean", 10),
+                10 if job.step % 3 == 0 => ("ice", 68),
+                10 => ("ice", 60),
+                _ => ("ice", 20),
+            };
+            let ns = work_ms * MS + scatter_ns([7, rank, job.step], 20 * US);
+            job.rank(rank).region(region).compute(ns).region("sum");
+        }
+        job.allreduce();
+    }));
+    for found in [built.stalls(), built.stalls()] {
+        assert_eq!(found.found, 30);
+        assert!(found.stalls.iter().all(|own| own.step.0 % 120 == 1), "{found:?}");
+    }
+}
+
+#[test]
+fn the_slowest_rank_is_in_the_first_finding_and_gains_more_for_getting_slower() {
+    let gain_ns = |load: i64| {
+        let work_ns = |rank: u32, step| {
+            [100, 100, 100, load, 100, 180][rank as usize] * 100 * US
+                + scatter_ns([8, rank, step], 300 * US)
+        };
+        let found = diagnosis(&Built::new(&job(6, 40, work_ns))).findings;
+        assert!(found[0].ranks.contains(&RankId(if load > 180 { 3 } else { 5 })), "{found:?}");
+        let own = found.iter().filter(|own| own.ranks.contains(&RankId(3)));
+        own.map(|own| own.gain_ns.0).sum()
+    };
+    for load in [150, 170, 195, 220] {
+        // One that is nearly as slow as the other is one finding with it.
+        let cost_ns = 40 * (if load == 170 { 180 } else { load } - 100) * 100 * US;
+        assert_near(gain_ns(load), cost_ns, 20 * MS);
     }
 }
 

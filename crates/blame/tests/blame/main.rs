@@ -9,6 +9,7 @@ mod job;
 mod judged;
 mod known_issues;
 mod layout;
+mod moving;
 mod real;
 mod regions;
 mod seeded;

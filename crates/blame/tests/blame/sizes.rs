@@ -10,7 +10,7 @@ use crate::support::{Built, MS, US, assert_near, place};
 
 /// Each rank does `work` in a region of its choice, and then all meet. A rank's call ends `call_ns`
 /// after the last has entered.
-fn job(
+pub fn job(
     [ranks, ranks_per_node, steps]: [u32; 3],
     work: impl Fn(u32, u32) -> (&'static str, i64),
     call_ns: impl Fn(u32, u32) -> i64,
@@ -28,7 +28,7 @@ fn job(
 }
 
 /// Each fault's kind, ranks, first and last step.
-fn faults(found: &Diagnosis) -> Vec<(FindingKind, Vec<u32>, [u32; 2])> {
+pub fn faults(found: &Diagnosis) -> Vec<(FindingKind, Vec<u32>, [u32; 2])> {
     let each = found.findings.iter().filter_map(|own| {
         let ranks = own.ranks.iter().map(|rank| rank.0).collect();
         Some((own.kind, ranks, [own.first_step?.0, own.last_step?.0]))

@@ -1,0 +1,69 @@
+//! Loads that drift, travel or are dealt out anew, and faults that only look like that.
+
+use std::f64::consts::TAU;
+
+use ripplecast_blame::Run;
+use ripplecast_blame::answer::FindingKind;
+
+use crate::books::scatter_ns;
+use crate::sizes::{faults, job};
+use crate::support::{Built, MS, US};
+
+/// Each rank computes its load times 10 ms, give or take `most_ns`.
+fn loaded([ranks, steps]: [u32; 2], most_ns: i64, load: impl Fn(u32, u32) -> f64) -> Built {
+    let work = |rank, step| {
+        let ns = (load(rank, step) * 10. * MS as f64) as i64;
+        ("physics", ns + scatter_ns([11, rank, step], most_ns))
+    };
+    Built::windowed(&job([ranks, 4, steps], work, |_, _| 5 * US), Some(200))
+}
+
+/// From -1 to 1.
+fn drawn(key: [u32; 3]) -> f64 {
+    scatter_ns(key, MS) as f64 / MS as f64
+}
+
+#[test]
+fn a_fault_on_one_of_two_ranks_hides_no_smaller_one_on_the_other() {
+    let built = loaded([2, 120], 100 * US, |rank, step| match (rank, step) {
+        (0, 10..45) => 2.,
+        (1, 70..100) => 1.25,
+        _ => 1.,
+    });
+    let slow = |rank, steps| (FindingKind::Slow, vec![rank], steps);
+    assert_eq!(faults(&built.run.diagnose().unwrap()), [slow(0, [10, 44]), slow(1, [70, 99])]);
+}
+
+#[test]
+fn an_even_start_makes_no_faults_of_the_deals_that_follow() {
+    let built = loaded([32, 600], 150 * US, |rank, step| {
+        1. + 0.25 * f64::from(step >= 10 && drawn([12, rank, step / 50]) > 0.)
+    });
+    for epochs in [1, 3] {
+        let run = Run::alone_in_epochs(built.local.replayer.clone(), epochs);
+        let found = run.diagnose().unwrap();
+        assert_eq!(found.findings[0].kind, FindingKind::Imbalance);
+        assert!(found.lost_ns.0 < found.total_ns.0 / 100, "in {epochs}: {}", found.answer);
+    }
+}
+
+#[test]
+fn a_load_that_travels_for_a_few_steps_makes_no_rank_always_slow() {
+    for (ranks, size, offset) in [(16, 0.12, 0.012), (32, 0.12, 0.021)] {
+        let built = loaded([ranks, 12], 50 * US, |rank, step| {
+            let place = f64::from(rank) / f64::from(ranks) - f64::from(step) / 24. + offset;
+            1. + size * (TAU * place).sin()
+        });
+        assert_eq!(built.stalls().slow_ranks, [], "{ranks} ranks");
+    }
+}
+
+#[test]
+fn loads_that_drift_a_little_between_deals_have_no_stalls() {
+    for seed in [2, 8, 9, 10, 20, 28, 32, 35] {
+        let built = loaded([8, 300], 50 * US, |rank, step| {
+            1. + 0.06 * drawn([seed, rank, step / 50]) * f64::from(step % 50) / 50.
+        });
+        assert_eq!(built.stalls().found, 0, "{seed}");
+    }
+}

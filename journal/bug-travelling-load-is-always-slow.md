@@ -1,0 +1,17 @@
+# A short job with a travelling load gained ranks that are "always slow"
+
+**Found by** a tester of the answers (a model) that had not written the code, as a lead. The model that mended it then compared random jobs with 0.3.0. It came with [an earlier fix](bug-fault-on-a-slow-rank.md), and was in no release.
+
+**How it showed.** A wave of 12% goes half way round 32 ranks in 12 steps. Ten ranks were slow throughout, where 0.3.0 names none.
+
+**Cause.** Beside loads that lie within 12%, the gap to a slow rank was measured from their middle. Loads that thin out upwards pass that with no gap at all.
+
+**Fix.** There must be a real gap: 2% above loads of which half are level, or else 6%, with some rank 12% above.
+
+**Failed attempt.** The second condition alone lost the slow ranks of seed 40507 of `diagnosed`.
+
+**Test.** `moving::a_load_that_travels_for_a_few_steps_makes_no_rank_always_slow`.
+
+**Left.** Of 100 such jobs with waves of 7 to 15%, 0.3.0 calls a rank slow in 46. It was 60, and is now 51. Those ranks do compute more than their peers over the run, and twelve steps do not tell a wave from scatter.
+
+**Cost.** None is known.
