@@ -20,10 +20,13 @@ every address and each refuses connections. One that is silent, or that the log 
 reaches no peer. Both have the same disk and the same command line, and hear nothing. Whatever one does the other does, so either
 the second answers from its old catalogue, or no cluster of one ever restarts without an operator's word. `--join` is the
 difference that the second can be given. It makes none if it names only lost servers whose addresses refuse, and the folder was
-rolled back in place. If an empty machine joins the copy meanwhile, the two histories are not told apart.
+rolled back in place.
+
+What such a copy confirms is no longer lost, also if an empty machine joins it. When the others call, the two histories
+[are told apart](bug-tried-backup-wins.md), and it ends with an error and keeps its log.
 
 **Test.** `histories::a_copy_from_before_the_peers_came_...` in `crates/control`, which fails with both turned off, and
-`a_survivor_that_is_rolled_back_...`, which failed before.
+`a_survivor_that_is_rolled_back_...`, which failed before. `partings::a_copy_that_led_alone_...` shows that its changes are kept.
 
 **Cost.** An only voter with `--join` does not start while none of those answers. That includes a lone survivor whose lost
 machines are silent: it needs `--take-over` again, or no `--join`.

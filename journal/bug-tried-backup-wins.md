@@ -1,20 +1,25 @@
-# A folder from a backup that had been tried outranked the real cluster (partly open)
+# A folder from a backup that had been tried outranked the real cluster
 
 **Found by** a tester of the operator's tools (a model) that had not written the code.
 
 **How it showed.** A backup of three machines was tried out of the cluster's reach. Later one disk was lost, and its folder was put back from the
 tried copy. When the three started together, all listed only the backup's traces.
 
-**Cause.** The first fix of [restore-meets-later-servers](bug-restore-meets-later-servers.md) had restored voters skip to a term of about 1.8 billion.
-So the trial's log counted as newer than any of the real cluster's.
+**Cause.** A trial is a second history, with the same terms and indexes for other entries. Raft took whichever had had more elections.
 
-**Fix.** The skip is undone. It was never released.
+**Fix.** Each start of a leader already put a random tag on its entries. A log now keeps the tags of its last 4,096 leaders, and notes the last entry that it
+saw committed by that entry's own leader. By Raft's rules every log that ends later has that entry. Where one lacks it, or has another tag for the same leader,
+the two have parted. They then refuse each other's connections, greetings and Raft messages, and both keep their logs. A side that has most of the other's voters
+goes on, as if the others had been wiped, and they end with an error. If neither has, both answer 503 with the cure.
 
-**Left.** A trial is still a second history. Its log can win if the real cluster has had no more elections since the backup than the trial had: the finder
-saw that in one of two runs of the code before the skip. The manual now says to delete a tried copy.
+**What did not work.** Skipping terms at a restore made every trial win: see [restore-meets-later-servers](bug-restore-meets-later-servers.md). Messages name only
+the last 8 leaders, and at first that let a history which was further ahead overwrite the other. Now the one that cannot tell asks the sender to judge.
 
-**Test.** `restores::a_folder_from_a_backup_that_was_tried_...` in `crates/control`. It failed before.
+**Not covered.** `--take-over` in a trial is an operator's word, and its folder wins as any take-over does. Two tried folders of three are a restore.
+Trials under earlier releases left no tags. The note of a commit is written with the next entry or after a second, so a history whose only
+change came in its last second may not show it.
 
-**Cost.** More of restore-meets-later-servers is open again.
+**Tests.** `partings::a_tried_folder_is_refused_...` and `two_histories_without_a_majority_...` in `crates/control`. They fail with the comparison turned off.
 
-**Expected failure.** `tests/known_issues/cluster/tried-backup-wins.py`.
+**Cost.** One more synced write on each voter, a second after a burst of changes. Each Raft message and greeting carries up to about 300 more bytes, by its fields' sizes.
+The log's file and snapshots have a new part. Time was not measured.

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::discovery::{self, Known, Lead};
 use crate::identity::{Contact, Identity};
 use crate::leader::{self, Answer, Ask, Suspect, Unanswered};
-use crate::raft::{self, Log, LogId, Raft, Vote};
+use crate::raft::{self, Log, LogId, Partings, Raft, Vote};
 use crate::replica::Replica;
 use crate::strays::CLAIM_LASTS;
 use crate::transfer::{self, Offered};
@@ -87,6 +87,7 @@ pub(crate) struct Node {
     pub log: Log,
     pub replica: Arc<Replica>,
     pub known: Mutex<Known>,
+    pub partings: Mutex<Partings>,
     pub starts: Starts,
     /// Whether the folder belonged to a cluster before this start.
     pub was_member: bool,
@@ -268,6 +269,7 @@ impl Control {
                 last_claimed: None,
                 last_mistaken: None,
             }),
+            partings: Mutex::default(),
             saving: Arc::default(),
             leader: watch::Sender::default(),
             ousted: Mutex::default(),
@@ -348,6 +350,8 @@ impl Control {
                  first cluster forget it"))
         } else if self.is_ready() {
             Ok(())
+        } else if let Some(parting) = self.0.parting() {
+            Err(parting)
         } else if self.0.is_checking_disk.load(Relaxed) {
             Err(ApiError::unavailable(format!(
                 "{BEHIND}: it has restarted, and cannot tell its disk from an old copy until more \

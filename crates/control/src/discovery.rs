@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use crate::control::Node;
 use crate::identity::{Contact, Identity};
-use crate::raft::{Standing, Vote};
+use crate::raft::{History, Standing, Vote};
 use crate::twins::Card;
 use crate::{Founding, Settings};
 
@@ -91,6 +91,7 @@ pub(crate) struct View {
     /// The voters in its catalogue, wiped ones included. Empty until it has caught up with ours.
     seats: BTreeSet<ServerId>,
     pub standing: Option<Standing>,
+    pub history: Option<History>,
     pub is_damaged: bool,
     /// With a standing, the members that are in the place of one of its voters.
     pub successors: Vec<Contact>,
@@ -113,7 +114,8 @@ impl View {
 impl Request for Greeting {
     const NAME: &'static str = "control.greet";
     const LANE: Lane = Lane::Control;
-    type Reply = View;
+    /// An error if the two logs must not meet.
+    type Reply = Result<View, NetError>;
 }
 
 pub(crate) fn register(node: &Arc<Node>) {
@@ -123,7 +125,12 @@ pub(crate) fn register(node: &Arc<Node>) {
         let from = greeting.from.contact.clone();
         if same {
             // It may have been on its way since before its sender moved.
-            if node.check_start(&greeting.from, node.replica.is_current()).await.is_ok() {
+            let start = node.check_start(&greeting.from, node.replica.is_current()).await;
+            if start == Err(NetError::Outdated) {
+                return Err(NetError::Outdated);
+            }
+            node.check_history(&from, greeting.from.log.as_ref())?;
+            if start.is_ok() {
                 node.net.set_address(from.id, &from.address);
                 node.note_successor(&from);
             }
@@ -176,7 +183,7 @@ pub(crate) fn register(node: &Arc<Node>) {
                 .filter(|it| voters().any(|was| was.place == it.place && was.id != it.id))
                 .collect()
         });
-        View {
+        Ok(View {
             contact: node.contact.clone(),
             cluster,
             leader,
@@ -184,9 +191,10 @@ pub(crate) fn register(node: &Arc<Node>) {
             version,
             seats,
             standing,
+            history: node.history().filter(|_| same),
             is_damaged: node.is_damaged(),
             successors,
-        }
+        })
     });
 }
 
@@ -301,9 +309,12 @@ impl Node {
             purpose,
         };
         self.known.lock().hints.retain(|_, hint| hint != to);
-        let view = match self.net.call_address(&to.address, &greeting, TIMEOUT).await {
+        let view = match self.net.call_address(&to.address, &greeting, TIMEOUT).await.flatten() {
             Ok(view) => view,
             Err(error) => {
+                if let NetError::Parted { is_claimed } = error {
+                    self.note_parting(&to.address, is_claimed);
+                }
                 if matches!(error, NetError::Denied(_)) {
                     tracing::error!(%error, "cannot join");
                 }
@@ -326,6 +337,7 @@ impl Node {
                 self.offer(theirs, view.contact.clone())
             }
             (Some(ours), Some(theirs)) if ours == theirs && self.cluster() == Some(ours) => {
+                self.check_history(&view.contact, view.history.as_ref()).ok()?;
                 self.net.set_address(view.contact.id, &view.contact.address);
                 // A voter that restarts must hear from a wiped one's successor, which has no catalogue.
                 let is_news = view.version > self.replica.version() || self.replica.version() == 0;
@@ -335,7 +347,12 @@ impl Node {
                 let moved =
                     named.filter(|it| self.net.address(it.id).as_ref() != Some(&it.address));
                 self.known.lock().hints.extend(moved.map(|it| (it.id, it.clone())));
-                view.leader.clone().into_iter().for_each(|lead| self.hear_of_leader(lead));
+                // A restored cluster's leaders may never reach the term of one that a later log names.
+                let is_hearsay =
+                    |it: &History| view.seats.is_empty() && self.may_be_later(view.contact.id, it);
+                if !view.history.as_ref().is_some_and(is_hearsay) {
+                    view.leader.clone().into_iter().for_each(|lead| self.hear_of_leader(lead));
+                }
             }
             _ => {}
         }

@@ -18,7 +18,7 @@ use tokio::time::timeout;
 
 use crate::control::Node;
 use crate::identity::Contact;
-use crate::raft::{Provenance, logged_catalogue};
+use crate::raft::{History, logged_catalogue};
 use crate::records::{self, RecordFile};
 use crate::{Catalogue, Control, Ended, Founding};
 
@@ -64,8 +64,7 @@ pub(crate) struct Card {
     folder_mark: u64,
     /// As the process found them.
     starts: Starts,
-    /// The log that it has brought along, until it has joined.
-    pub log: Option<Provenance>,
+    pub log: Option<History>,
 }
 
 impl Card {
@@ -121,6 +120,9 @@ impl Gate for Node {
         Box::pin(async move {
             let card = records::decode(&card).map_err(|it| NetError::Malformed(it.to_string()))?;
             self.check_start(&card, self.replica.is_current()).await?;
+            if card.member_of == self.cluster() {
+                self.check_history(&card.contact, card.log.as_ref())?;
+            }
             self.check_own_log(&card).await
         })
     }
@@ -135,7 +137,7 @@ impl Node {
             member_of: self.cluster().filter(|_| is_member),
             folder_mark: self.settings.folder_mark,
             starts: self.starts.clone(),
-            log: self.provenance(),
+            log: self.history(),
         }
     }
 
@@ -224,7 +226,7 @@ impl Node {
 
     /// Ends this server or drops its log, if that is what a peer's refusal comes to.
     pub fn note_refusal(&self, error: &NetError) {
-        if *error == NetError::Outdated && self.provenance().is_some() {
+        if *error == NetError::Outdated {
             self.give_up_later_log();
         }
         let NetError::Twin(address) = error else { return };

@@ -91,6 +91,9 @@ pub enum NetError {
     Twin(String),
     #[error("the cluster was restored from before this server joined, so its log is void")]
     Outdated,
+    /// It is claimed if the caller's id belongs to the other history.
+    #[error("the server has another history of the catalogue")]
+    Parted { is_claimed: bool },
 }
 
 impl NetError {

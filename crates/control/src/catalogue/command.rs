@@ -236,6 +236,13 @@ impl Command {
         self.caller().is_some() || matches!(self, Self::WithToken { .. } | Self::AsOf { .. })
     }
 
+    pub(crate) fn names_a_caller(&self) -> bool {
+        match self {
+            Self::AsOf { command, .. } => command.names_a_caller(),
+            _ => self.is_a_clients(),
+        }
+    }
+
     fn caller(&self) -> Option<&Caller> {
         match self {
             Self::CreateTrace { by, .. }

@@ -26,6 +26,12 @@ impl Change {
     pub(crate) fn encode(&self, tag: u32) -> Vec<u8> {
         records::encode(&(self, VERSION, tag))
     }
+
+    /// A change and its tag, unless an earlier release made it.
+    pub(crate) fn tagged(encoded: &[u8]) -> Option<(Self, u32)> {
+        let (change, version, tag): (_, u8, _) = records::decode(encoded).ok()?;
+        (version == VERSION).then_some((change, tag))
+    }
 }
 
 impl Catalogue {
@@ -46,13 +52,22 @@ impl Catalogue {
     }
 
     /// A snapshot of the catalogue, and of whatever goes with it.
-    pub(crate) fn snapshot(&self, beside: &impl Serialize) -> Vec<u8> {
-        records::encode(&(SNAPSHOT_MARK, VERSION, self, beside))
+    pub(crate) fn snapshot(&self, heading: &impl Serialize, beside: &impl Serialize) -> Vec<u8> {
+        records::encode(&(SNAPSHOT_MARK, VERSION, records::encode(heading), self, beside))
+    }
+
+    /// The part of a snapshot that is read without the catalogue. Earlier releases wrote none.
+    pub(crate) fn heading_of<T: DeserializeOwned>(snapshot: &[u8]) -> Option<T> {
+        let rest = snapshot.strip_prefix(&[SNAPSHOT_MARK, VERSION])?;
+        records::decode(postcard::from_bytes(rest).ok()?).ok()
     }
 
     pub(crate) fn from_snapshot<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<(Self, T)> {
         let (old, beside): (v3::Catalogue, T) = match bytes {
-            [SNAPSHOT_MARK, VERSION, rest @ ..] => return records::decode(rest),
+            [SNAPSHOT_MARK, VERSION, rest @ ..] => {
+                let (_heading, catalogue, beside): (Vec<u8>, _, _) = records::decode(rest)?;
+                return Ok((catalogue, beside));
+            }
             [SNAPSHOT_MARK, 3, rest @ ..] => records::decode(rest)?,
             [SNAPSHOT_MARK, 2, rest @ ..] => records::decode(&v2::convert(rest)?)?,
             [SNAPSHOT_MARK, version, ..] => return Err(too_new(*version)),

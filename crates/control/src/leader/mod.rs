@@ -58,7 +58,10 @@ pub(crate) fn register(node: &Arc<Node>) {
                 if !node.replica.is_current() && !confirm(&node, &raft).await {
                     return None;
                 }
-                if let Err(refusal) = node.check_start(card, true).await {
+                let start = node.check_start(card, true).await;
+                if let Err(refusal) =
+                    start.and_then(|()| node.check_history(&card.contact, card.log.as_ref()))
+                {
                     return Some(Err(refusal));
                 }
             }

@@ -54,7 +54,7 @@ pub(super) async fn take_over(node: &Node, own: &Standing) -> Result<bool, ApiEr
         let is_majority =
             configs.iter().all(|it| 2 * it.intersection(&answered).count() > it.len());
         // A voter that has restarted may need to hear from more than a majority.
-        if is_majority && (is_enough(newest, me, &views) || node.replica.is_current()) {
+        if is_majority && (is_enough(node, newest, &views) || node.replica.is_current()) {
             tracing::warn!("not taking over, since a majority of the voters answers");
             return Ok(false);
         }

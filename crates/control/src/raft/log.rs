@@ -12,21 +12,27 @@ use std::time::Duration;
 use bytes::Bytes;
 use openraft::entry::RaftEntry;
 use openraft::storage::{IOFlushed, LogState, RaftLogReader, RaftLogStorage};
+use openraft::vote::RaftLeaderId;
 use parking_lot::Mutex;
 use ripplecast_common::{ApiError, ErrorKind};
 use ripplecast_store::disk::{Disk, is_full, offload};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::{Entry, LogId, Membership, SnapshotMeta, Types, Vote};
+use super::histories::reign;
+use super::lineage::{Lineage, Stretch};
+use super::{Entry, History, LogId, Membership, SnapshotMeta, Types, Vote};
+use crate::Catalogue;
 use crate::identity::Contact;
 use crate::records::{self, RecordFile};
 
 pub(crate) const FILE: &str = "raft";
 /// A disk that takes longer than this over one write is taken to have failed.
 const STALL: Duration = Duration::from_secs(5);
+/// How long word of a commit waits for another write to take it along.
+const COMMIT_NOTE_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Edit {
@@ -36,6 +42,7 @@ pub(super) enum Edit {
     Purge(LogId),
     Snapshot(SnapshotMeta, Bytes),
     Clear,
+    Committed(Stretch),
 }
 
 /// What a server knows of the log, as it tells a peer that is recovering.
@@ -52,10 +59,21 @@ struct Image {
     purged: Option<LogId>,
     entries: BTreeMap<u64, Entry>,
     snapshot: Option<(SnapshotMeta, Bytes)>,
+    /// See [`History::committed`].
+    committed: Option<Stretch>,
+    /// That of the snapshot and the entries, once it has been asked for.
+    lineage: Option<Lineage>,
 }
 
 impl Image {
     fn apply(&mut self, edit: Edit) {
+        match (&edit, &mut self.lineage) {
+            (Edit::Append(entry), Some(lineage)) => lineage.extend(entry),
+            (Edit::TruncateAfter(_) | Edit::Purge(_) | Edit::Snapshot(..), lineage) => {
+                *lineage = None
+            }
+            _ => {}
+        }
         match edit {
             Edit::Vote(vote) => self.vote = Some(vote),
             Edit::Append(entry) => drop(self.entries.insert(entry.index(), entry)),
@@ -74,7 +92,28 @@ impl Image {
                 }
             }
             Edit::Clear => *self = Self::default(),
+            Edit::Committed(stretch) => self.committed = Some(stretch),
         }
+    }
+
+    fn lineage(&mut self) -> &Lineage {
+        self.lineage.get_or_insert_with(|| {
+            let (meta, snapshot) = self.snapshot.clone().unwrap_or_default();
+            let mut lineage: Lineage = Catalogue::heading_of(&snapshot).unwrap_or_default();
+            let later = self.entries.values().filter(|it| Some(it.log_id) > meta.last_log_id);
+            later.for_each(|entry| lineage.extend(entry));
+            lineage
+        })
+    }
+
+    fn standing(&self) -> Standing {
+        let meta = self.snapshot.as_ref().map(|(meta, _)| meta.clone()).unwrap_or_default();
+        let later = self.entries.values().rev().filter(|e| Some(e.log_id()) > meta.last_log_id);
+        let mut memberships = later.filter_map(|entry| {
+            Some(Membership::new(Some(entry.log_id()), entry.get_membership()?))
+        });
+        let membership = memberships.next().unwrap_or(meta.last_membership);
+        Standing { vote: self.vote, last: self.last().max(meta.last_log_id), membership }
     }
 
     /// It leaves out the entries that the snapshot stands for, so that a new file is no larger than
@@ -85,7 +124,12 @@ impl Image {
         let entries = self.entries.range(covered.map_or(0, |id| id.index + 1)..);
         let snapshot = self.snapshot.clone().map(|(meta, state)| Edit::Snapshot(meta, state));
         let head = [self.vote.map(Edit::Vote), snapshot, covered.or(self.purged).map(Edit::Purge)];
-        head.into_iter().flatten().chain(entries.map(|(_, it)| Edit::Append(it.clone()))).collect()
+        let entries = entries.map(|(_, it)| Edit::Append(it.clone()));
+        head.into_iter()
+            .flatten()
+            .chain(entries)
+            .chain(self.committed.map(Edit::Committed))
+            .collect()
     }
 
     fn last(&self) -> Option<LogId> {
@@ -114,6 +158,7 @@ struct State {
     /// How many edits have been made, of which the last are `unwritten`.
     edits: u64,
     unwritten: Vec<Edit>,
+    has_unwritten_commit: bool,
     callbacks: Vec<IOFlushed<Types>>,
     writing_since: Option<Instant>,
     last_write_time: Duration,
@@ -125,6 +170,7 @@ struct State {
 pub(crate) struct Log {
     state: Arc<Mutex<State>>,
     edited: Arc<Notify>,
+    commit_noted: Arc<Notify>,
     durable_edits: watch::Sender<u64>,
     /// Why the last two writes failed.
     trouble: watch::Sender<Option<ApiError>>,
@@ -142,10 +188,11 @@ impl Log {
                 .into_iter()
                 .for_each(|edit| state.image.apply(edit));
         }
-        let (edited, durable_edits, trouble, closed) = Default::default();
+        let (edited, commit_noted, durable_edits, trouble, closed) = Default::default();
         let log = Self {
             state: Arc::new(Mutex::new(state)),
             edited,
+            commit_noted,
             durable_edits,
             trouble,
             closed,
@@ -253,14 +300,52 @@ impl Log {
     }
 
     pub(super) fn standing_in_memory(&self) -> Standing {
-        let image = &self.state.lock().image;
-        let meta = image.snapshot.as_ref().map(|(meta, _)| meta.clone()).unwrap_or_default();
-        let later = image.entries.values().rev().filter(|e| Some(e.log_id()) > meta.last_log_id);
-        let mut memberships = later.filter_map(|entry| {
-            Some(Membership::new(Some(entry.log_id()), entry.get_membership()?))
-        });
-        let membership = memberships.next().unwrap_or(meta.last_membership);
-        Standing { vote: image.vote, last: image.last().max(meta.last_log_id), membership }
+        self.state.lock().image.standing()
+    }
+
+    /// Takes note of entries that have been applied. Nothing waits for that to be written.
+    pub(super) fn note_committed(&self, stretch: Stretch) {
+        let mut state = self.state.lock();
+        let Image { vote, committed, .. } = &mut state.image;
+        // Entries that a later leader committed may be missing from logs that look newer.
+        if vote.is_some_and(|vote| vote.leader_id.to_committed() == stretch.last.leader_id)
+            && committed.is_none_or(|it| it.last < stretch.last)
+        {
+            *committed = Some(stretch);
+            state.has_unwritten_commit = true;
+            self.commit_noted.notify_one();
+        }
+    }
+
+    /// None if it is empty.
+    pub(super) fn history(
+        &self,
+        has_joined: bool,
+        part: impl FnOnce(&Lineage) -> Lineage,
+    ) -> Option<History> {
+        let image = &mut self.state.lock().image;
+        let Standing { vote, last, membership } = image.standing();
+        Some(History {
+            reign: reign(vote),
+            last: last?,
+            voters: membership.voter_ids().collect(),
+            voters_since: membership.log_id().map_or(0, |id| id.index),
+            committed: image.committed,
+            used: image.lineage().last_used(),
+            lineage: part(image.lineage()),
+            has_joined,
+        })
+    }
+
+    /// Resolves once a commit has waited long enough to be written. An only voter's entries need none.
+    async fn commit_is_overdue(&self) {
+        loop {
+            self.commit_noted.notified().await;
+            sleep(COMMIT_NOTE_WAIT).await;
+            if self.only_voter().is_none() && self.state.lock().has_unwritten_commit {
+                return;
+            }
+        }
     }
 
     /// Writes edits out for ever, one sync for all that have gathered.
@@ -268,10 +353,13 @@ impl Log {
         let mut file: Option<RecordFile> = None;
         let (mut callbacks, mut failed) = (Vec::new(), false);
         loop {
-            self.edited.notified().await;
+            tokio::select! { biased; () = self.edited.notified() => {}, () = self.commit_is_overdue() => {} }
             let (edits, record) = {
                 let mut state = self.state.lock();
                 let mut batch = std::mem::take(&mut state.unwritten);
+                if std::mem::take(&mut state.has_unwritten_commit) {
+                    batch.extend(state.image.committed.map(Edit::Committed));
+                }
                 callbacks.append(&mut state.callbacks);
                 if file.is_none() || batch.iter().any(|edit| matches!(edit, Edit::Snapshot(..))) {
                     (file, batch) = (None, state.image.as_edits());
@@ -307,7 +395,7 @@ impl Log {
                             false => ApiError::internal(cause),
                         }));
                     }
-                    tokio::time::sleep(Duration::from_secs(1)).await;
+                    sleep(Duration::from_secs(1)).await;
                     self.edited.notify_one();
                 }
             }

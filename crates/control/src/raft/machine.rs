@@ -10,6 +10,7 @@ use openraft::EntryPayload;
 use openraft::storage::{EntryResponder, RaftLogReader, RaftSnapshotBuilder, RaftStateMachine};
 use ripplecast_common::ApiError;
 
+use super::lineage::Lineage;
 use super::log::Edit;
 use super::{Entry, Log, LogId, Membership, Proposal, Snapshot, SnapshotMeta, Types};
 use crate::replica::{Delta, Replica};
@@ -22,6 +23,7 @@ const REMEMBERED_PROPOSALS: usize = 16_384;
 struct State {
     catalogue: Arc<Catalogue>,
     outcomes: VecDeque<(u64, Result<Outcome, ApiError>)>,
+    lineage: Lineage,
 }
 
 #[derive(Clone)]
@@ -44,7 +46,9 @@ impl Machine {
 
     fn restore(&mut self, meta: SnapshotMeta, state: &[u8]) -> io::Result<()> {
         let (catalogue, outcomes) = Catalogue::from_snapshot(state)?;
-        (self.state, self.meta) = (State { catalogue: Arc::new(catalogue), outcomes }, meta);
+        let lineage = Catalogue::heading_of(state).unwrap_or_default();
+        (self.state, self.meta) =
+            (State { catalogue: Arc::new(catalogue), outcomes, lineage }, meta);
         self.replica.absorb(Delta::Whole(self.state.catalogue.clone()));
         Ok(())
     }
@@ -62,6 +66,8 @@ impl Machine {
 
     fn apply_entry(&mut self, entry: Entry) -> io::Result<Result<Outcome, ApiError>> {
         self.meta.last_log_id = Some(entry.log_id);
+        self.state.lineage.extend(&entry);
+        self.state.lineage.last().into_iter().for_each(|it| self.log.note_committed(it));
         match entry.payload {
             EntryPayload::Blank => Ok(Ok(Outcome::Done)),
             EntryPayload::Normal(Proposal { id, change }) => {
@@ -111,7 +117,8 @@ impl RaftSnapshotBuilder<Types> for Machine {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let snapshot = Bytes::from(self.state.catalogue.snapshot(&self.state.outcomes));
+        let State { catalogue, outcomes, lineage } = &self.state;
+        let snapshot = Bytes::from(catalogue.snapshot(lineage, outcomes));
         self.log.commit(Edit::Snapshot(self.meta.clone(), snapshot.clone())).await?;
         Ok(Snapshot { meta: self.meta.clone(), snapshot })
     }

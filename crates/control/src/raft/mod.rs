@@ -5,10 +5,12 @@
 mod elections;
 mod fence;
 mod histories;
+mod lineage;
 mod log;
 mod machine;
 mod network;
 mod ousting;
+mod partings;
 mod recovery;
 mod restores;
 
@@ -19,12 +21,13 @@ use ripplecast_common::ApiError;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::lineage::History;
 pub(crate) use self::log::{FILE as LOG_FILE, Log, Room, Standing};
 pub(crate) use self::machine::logged_catalogue;
 pub(crate) use self::network::register;
 pub(crate) use self::ousting::Echo;
+pub(crate) use self::partings::Partings;
 pub(crate) use self::recovery::run;
-pub(crate) use self::restores::Provenance;
 use crate::Outcome;
 use crate::identity::Contact;
 

@@ -18,7 +18,7 @@ use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
-use super::{LogId, Raft, Snapshot, SnapshotMeta, Types, Vote};
+use super::{History, LogId, Raft, Snapshot, SnapshotMeta, Types, Vote};
 use crate::control::Node;
 use crate::identity::Contact;
 
@@ -38,6 +38,7 @@ struct Sender {
     contact: Contact,
     cluster: Option<ServerId>,
     term: u64,
+    history: Option<History>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -144,8 +145,8 @@ impl Node {
     }
 
     /// Starts Raft if it is not running, and gives it unless recovery takes long.
-    async fn wake_raft(&self, Sender { contact, cluster, term }: Sender) -> Option<Raft> {
-        if cluster != self.cluster() {
+    async fn wake_raft(&self, Sender { contact, cluster, term, history }: Sender) -> Option<Raft> {
+        if cluster != self.cluster() || !self.shares_history(&contact, history.as_ref()).await {
             return None;
         }
         if self.raft().is_none() {
@@ -187,7 +188,8 @@ impl Link {
     {
         let node = self.node()?;
         let term = node.log.vote().map_or(0, |vote| vote.leader_id.term);
-        let sender = Sender { contact: node.contact.clone(), cluster: node.cluster(), term };
+        let (contact, cluster, history) = (node.contact.clone(), node.cluster(), node.history());
+        let sender = Sender { contact, cluster, term, history };
         match node.net.call(self.target, &Signed(sender, message), time_limit).await {
             Ok(reply) => reply.ok_or_else(|| unreachable("the server is still recovering")),
             Err(error) => {

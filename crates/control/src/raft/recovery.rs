@@ -145,6 +145,7 @@ async fn recover(node: &Arc<Node>, own: &Standing, founds: bool) -> Result<Membe
         }
         rounds += 1;
         if rounds % 50 == 10 {
+            node.parting().inspect(|error| tracing::error!(%error, "cannot join"));
             tracing::warn!(
                 cure = doubts_joins.then_some("if the servers in --join are gone, leave it out"),
                 "waiting for the other voters, to check that this disk is not an old copy"
@@ -200,7 +201,7 @@ async fn ask_peers(
         let is_in_doubt = (awaits_joins || awaits_rest)
             && !node.settings.take_over
             && best.membership.voter_ids().eq([me]);
-        if is_enough(&best.membership, me, &views) && !is_in_doubt {
+        if is_enough(node, &best.membership, &views) && !is_in_doubt {
             deadline.get_or_insert_with(|| Instant::now() + STRAGGLER_WAIT);
         } else {
             deadline = None;
@@ -220,6 +221,13 @@ async fn ask_peers(
         if standing.membership.log_id() > best.membership.log_id() {
             best.membership = standing.membership.clone();
         }
+    }
+    // That may only have shown since it answered.
+    let is_later = |view: &View| {
+        view.history.as_ref().is_some_and(|it| node.came_after_backup(view.contact.id, it))
+    };
+    if views.iter().any(is_later) {
+        return None;
     }
     // A confirmed entry may have been on the damaged ones alone.
     let damaged = views.iter().filter(|view| view.is_damaged).map(|view| view.contact.id);
@@ -242,12 +250,15 @@ async fn ask_peers(
     Some((best, all_answered))
 }
 
-/// Whether every majority of the voters has, beside `me`, a member that answered.
-pub(super) fn is_enough(voters: &Membership, me: ServerId, views: &[View]) -> bool {
+/// Whether every majority of the voters has, beside this server, a member that answered.
+pub(super) fn is_enough(node: &Node, voters: &Membership, views: &[View]) -> bool {
+    let me = node.contact.id;
+    let ours = views.iter().filter(|view| view.standing.is_some()).map(|view| view.contact.id);
+    let outvoted = node.outvoted_by(&ours.chain([me]).collect());
     // This server may now be at another voter's address, and so have asked itself.
     let others = voters.nodes().filter(|(id, _)| **id != me);
     let answered: BTreeSet<_> = others
-        .filter(|(_, voter)| views.iter().any(|view| view.answers_for(voter)))
+        .filter(|(id, voter)| outvoted.contains(id) || views.iter().any(|it| it.answers_for(voter)))
         .map(|(id, _)| *id)
         .collect();
     voters.membership().get_joint_config().iter().all(|voters| {

@@ -1,8 +1,7 @@
 //! Keeps voters that came after a backup from mixing their logs with the restored cluster's.
 //!
-//! Both histories go on from one entry, and would give the same terms and indexes to different ones.
-//! So the restored voters' leader has the later voters drop their logs. That takes a leader: where
-//! all start together, the newer log wins.
+//! The restored voters take no calls from them until they have a leader, which has them drop their
+//! logs. Once the restored ones have committed anything, [`super::partings`] keeps the two apart.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,44 +10,59 @@ use openraft::ReadPolicy;
 use openraft::async_runtime::WatchReceiver;
 use ripplecast_net::NetError;
 use ripplecast_trace::ServerId;
-use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use super::History;
 use super::histories::reign;
 use crate::control::Node;
 use crate::twins::Card;
 
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Which history a log belongs to.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Provenance {
-    reign: u64,
-    voters: BTreeSet<ServerId>,
-}
-
 impl Node {
-    /// None without a log, and once this server has joined.
-    pub fn provenance(&self) -> Option<Provenance> {
+    /// Whether a peer's log may be of a time after a backup that this server was started from: it
+    /// has gone further, with voters that have no majority without this one's.
+    pub fn may_be_later(&self, peer: ServerId, theirs: &History) -> bool {
         if self.replica.is_current() {
-            return None;
+            return false;
         }
         let own = self.log.standing_in_memory();
-        let voters = own.membership.voter_ids().collect();
-        own.last.map(|_| Provenance { reign: reign(own.vote), voters })
+        let shared = own.membership.voter_ids().filter(|it| theirs.voters.contains(it)).count();
+        theirs.reign == reign(own.vote)
+            && own.membership.membership().get_node(&peer).is_none()
+            && theirs.committed.map(|it| it.last) > own.last
+            && shared > 1
+            && 2 * shared >= theirs.voters.len()
     }
 
-    /// A leader refuses the log of a server that it does not list, yet which has its voters too. It
-    /// takes two of them, since one old disk must never cost the others their logs.
+    /// Whether it must be. A majority of this server's voters once held what that peer has
+    /// committed. So if most answer and none has it, they were put back together.
+    pub(super) fn came_after_backup(&self, peer: ServerId, theirs: &History) -> bool {
+        if !self.may_be_later(peer, theirs) {
+            return false;
+        }
+        let (own, committed) = (self.log.standing_in_memory(), theirs.committed.map(|it| it.last));
+        let voters = BTreeSet::from_iter(own.membership.voter_ids());
+        let is_behind = |it: &History| it.voters == voters && Some(it.last) < committed;
+        let partings = self.partings.lock();
+        let mut heard = partings.heard().filter(|(id, _)| voters.contains(id));
+        voters.contains(&self.contact.id)
+            && 2 * (1 + heard.clone().count()) > voters.len()
+            && heard.all(|(_, it)| is_behind(&it.history))
+    }
+
+    /// A leader refuses the log of a server that became a voter in another history, beside its own
+    /// voters. It takes two of those, since one old disk must never cost the others their logs.
     pub async fn check_provenance(&self, card: &Card) -> Result<(), NetError> {
-        let (id, Some(log), Some(raft)) = (card.contact.id, &card.log, self.raft()) else {
+        let brought = card.log.as_ref().filter(|it| !it.has_joined);
+        let (id, Some(log), Some(raft)) = (card.contact.id, brought, self.raft()) else {
             return Ok(());
         };
         let is_void = || {
             let own = self.log.standing_in_memory();
             card.member_of == self.cluster()
                 && log.reign <= reign(own.vote)
-                && !self.replica.get().members.contains_key(&id)
+                && (!self.replica.get().members.contains_key(&id) || self.has_parted_from(log))
                 && own.membership.membership().get_node(&id).is_none()
                 && own.membership.voter_ids().filter(|it| log.voters.contains(it)).count() > 1
         };
@@ -64,6 +78,9 @@ impl Node {
     }
 
     pub fn give_up_later_log(&self) {
+        if self.history().is_none_or(|it| it.has_joined) {
+            return;
+        }
         // They are all that it has to find the cluster by.
         for voter in self.contacts().into_iter().filter(|it| it.id != ServerId::default()) {
             self.known.lock().callers.insert(voter.id, voter);

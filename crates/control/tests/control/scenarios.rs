@@ -2,6 +2,7 @@
 
 mod histories;
 mod leftovers;
+mod partings;
 mod reach;
 mod restores;
 

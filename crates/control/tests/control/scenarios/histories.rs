@@ -27,7 +27,7 @@ async fn assert_refused(world: &Arc<World>, copy: usize) {
     assert!(world.newest().members.values().all(|member| member.address != address(copy)));
 }
 
-fn cut_both_ways(world: &World, one: usize, other: usize) {
+pub(super) fn cut_both_ways(world: &World, one: usize, other: usize) {
     world.network.cut(&address(one), &address(other));
     world.network.cut(&address(other), &address(one));
 }

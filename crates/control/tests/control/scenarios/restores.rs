@@ -11,7 +11,7 @@ use crate::world::ms;
 
 #[test]
 fn voters_that_came_after_a_backup_join_the_restored_cluster_without_their_logs() {
-    for is_in_place in [false, true] {
+    for (is_in_place, all_restart) in [(false, false), (false, true), (true, false), (true, true)] {
         on_each_seed(&[0, 1, 2], async |world| {
             let stop = |count| (0..count).for_each(|index| world.kill(index, SimDisk::restart));
             commit(world, 0, "kept").await;
@@ -36,6 +36,9 @@ fn voters_that_came_after_a_backup_join_the_restored_cluster_without_their_logs(
                 world.start(index, false);
             }
             commit(world, 0, "new").await;
+            if all_restart {
+                stop(3);
+            }
             world.start_all();
             sleep(ms(20_000)).await;
             world.forget_history();

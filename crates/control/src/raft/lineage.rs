@@ -1,0 +1,137 @@
+//! What tells one history of a cluster from another.
+//!
+//! After a restore, or in a backup that is tried, other entries get the same terms and indexes. But
+//! each start of a leader puts a random tag on its entries, so a log is known by its leaders' tags.
+
+use std::collections::BTreeSet;
+
+use openraft::EntryPayload;
+use ripplecast_trace::ServerId;
+use serde::{Deserialize, Serialize};
+
+use super::{Entry, LogId};
+use crate::Change;
+
+/// How many leaders a log remembers.
+const KEPT_STRETCHES: usize = 4096;
+/// How many of those a peer is told of. It has all of its own to check against.
+const SENT_STRETCHES: usize = 8;
+
+/// The entries of one leader.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Stretch {
+    pub last: LogId,
+    tag: u32,
+    /// Whether a client's change is among them.
+    is_used: bool,
+}
+
+/// The stretches of a log, oldest first. Earlier releases gave no tags, and so made none.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Lineage {
+    stretches: Vec<Stretch>,
+    /// Where the last one that is left out ends.
+    forgotten: Option<LogId>,
+}
+
+impl Lineage {
+    pub fn extend(&mut self, entry: &Entry) {
+        let change = || match &entry.payload {
+            EntryPayload::Normal(proposal) => Change::tagged(&proposal.change),
+            _ => None,
+        };
+        let is_used = |change: &Change| change.command.names_a_caller();
+        let last = entry.log_id;
+        if let Some(it) = self.stretches.last_mut().filter(|it| it.last.leader_id == last.leader_id)
+        {
+            it.last = last;
+            it.is_used = it.is_used || change().is_some_and(|(change, _)| is_used(&change));
+        } else if let Some((change, tag)) = change() {
+            self.stretches.push(Stretch { last, tag, is_used: is_used(&change) });
+            if self.stretches.len() > KEPT_STRETCHES {
+                *self = self.latest(KEPT_STRETCHES);
+            }
+        }
+    }
+
+    pub fn last(&self) -> Option<Stretch> {
+        self.stretches.last().copied()
+    }
+
+    pub fn last_used(&self) -> Option<Stretch> {
+        self.stretches.iter().rfind(|it| it.is_used).copied()
+    }
+
+    pub fn excerpt(&self) -> Self {
+        self.latest(SENT_STRETCHES)
+    }
+
+    fn latest(&self, count: usize) -> Self {
+        let (left_out, kept) = self.stretches.split_at(self.stretches.len().saturating_sub(count));
+        Self {
+            stretches: kept.to_vec(),
+            forgotten: left_out.last().map(|it| it.last).or(self.forgotten),
+        }
+    }
+
+    fn of_same_leader(&self, other: &Stretch) -> Option<&Stretch> {
+        self.stretches.iter().rfind(|it| it.last.leader_id == other.last.leader_id)
+    }
+
+    /// True only if it surely does not hold all of these entries.
+    fn lacks(&self, wanted: &Stretch) -> bool {
+        Some(wanted.last) > self.forgotten
+            && self
+                .of_same_leader(wanted)
+                .is_none_or(|it| it.tag != wanted.tag || it.last < wanted.last)
+    }
+}
+
+/// A log, as far as it takes to compare it with another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct History {
+    pub(super) reign: u64,
+    pub(super) last: LogId,
+    pub(super) voters: BTreeSet<ServerId>,
+    /// The index of the entry that made them the voters.
+    pub(super) voters_since: u64,
+    pub(super) lineage: Lineage,
+    /// Entries that their own leader has committed, so that every later leader has them.
+    pub(super) committed: Option<Stretch>,
+    /// The last stretch with a client's change.
+    pub(super) used: Option<Stretch>,
+    /// Whether a majority has let its server in since that started.
+    pub(super) has_joined: bool,
+}
+
+impl History {
+    /// Whether Raft could not bring the two together without undoing what was confirmed in one.
+    pub(super) fn has_parted_from(&self, other: &Self) -> bool {
+        // A take-over is an operator's word on which of them counts.
+        self.reign == other.reign && (self.conflicts_with(other) || other.conflicts_with(self))
+    }
+
+    fn conflicts_with(&self, other: &Self) -> bool {
+        // Such a log is dropped as a whole, which costs nothing unless a client has used it.
+        if self.is_from_before_peers(other) {
+            return self.used.is_some_and(|used| other.lineage.lacks(&used));
+        } else if other.is_from_before_peers(self) {
+            return false;
+        }
+        let is_undone = |it: Stretch| other.last >= it.last && other.lineage.lacks(&it);
+        let is_mistakable =
+            |it: Stretch| other.lineage.of_same_leader(&it).is_some_and(|same| same.tag != it.tag);
+        self.committed.is_some_and(is_undone) || self.lineage.last().is_some_and(is_mistakable)
+    }
+
+    /// Whether the other has told too little of itself to show what became of this one's commits.
+    pub(super) fn is_unsure_of(&self, other: &Self) -> bool {
+        self.reign == other.reign
+            && self.committed.is_some_and(|it| Some(it.last) <= other.lineage.forgotten)
+    }
+
+    /// Whether it is an only voter's, and the other's voters came later.
+    pub(super) fn is_from_before_peers(&self, other: &Self) -> bool {
+        self.voters.len() == 1 && self.voters_since < other.voters_since
+    }
+}

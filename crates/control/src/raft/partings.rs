@@ -1,0 +1,122 @@
+//! Keeps servers apart whose logs are of two histories, since Raft would overwrite one with the other.
+//!
+//! They take none of each other's calls, and each keeps its log. A side goes on only if the other
+//! can have no majority. It then ends those of its voters that are on the other side.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ripplecast_common::ApiError;
+use ripplecast_net::NetError;
+use ripplecast_trace::ServerId;
+use tokio::time::Instant;
+
+use super::History;
+use crate::Ended;
+use crate::control::Node;
+use crate::identity::Contact;
+
+/// Servers that have no leader call each other far more often.
+const HEARD_LASTS: Duration = Duration::from_secs(5);
+const CURE: &str = "to keep the others' history, empty this folder or restore it from an untouched \
+                    backup; to keep this one's, stop the others and start it with --take-over";
+
+/// What a peer last said of its log.
+pub(super) struct Heard {
+    at: Instant,
+    address: String,
+    pub history: History,
+}
+
+#[derive(Default)]
+pub(crate) struct Partings {
+    /// Only kept until this server has joined.
+    heard: BTreeMap<ServerId, Heard>,
+    /// When another history was last met at each address. Only one of the two may see it.
+    met: BTreeMap<String, Instant>,
+}
+
+impl Partings {
+    pub(super) fn heard(&self) -> impl Iterator<Item = (&ServerId, &Heard)> + Clone {
+        self.heard.iter().filter(|(_, it)| it.at.elapsed() < HEARD_LASTS)
+    }
+
+    fn met(&self) -> impl Iterator<Item = &String> {
+        self.met.iter().filter(|(_, at)| at.elapsed() < HEARD_LASTS).map(|(address, _)| address)
+    }
+}
+
+fn cause(address: &str) -> String {
+    format!(
+        "this folder and the server at {address} have two histories of the catalogue, as after a \
+         backup was tried or only some folders were restored"
+    )
+}
+
+/// Whether the first history has more right to this server than the server's own.
+fn claims(first: &History, server: ServerId, own: &History) -> bool {
+    first.has_joined && first.voters.contains(&server) || own.is_from_before_peers(first)
+}
+
+impl Node {
+    /// What peers are told of this server's log. None without one.
+    pub fn history(&self) -> Option<History> {
+        self.log.history(self.replica.is_current(), |lineage| lineage.excerpt())
+    }
+
+    /// Refuses a server of this cluster whose log must not meet this one's.
+    pub fn check_history(&self, from: &Contact, theirs: Option<&History>) -> Result<(), NetError> {
+        let Some(theirs) = theirs.filter(|_| from.id != self.contact.id) else { return Ok(()) };
+        let Some(own) = self.whole_history() else { return Ok(()) };
+        if !own.has_joined {
+            let (at, address, history) = (Instant::now(), from.address.clone(), theirs.clone());
+            self.partings.lock().heard.insert(from.id, Heard { at, address, history });
+        }
+        if own.has_parted_from(theirs) {
+            self.note_parting(&from.address, claims(theirs, self.contact.id, &own));
+            return Err(NetError::Parted { is_claimed: claims(&own, from.id, theirs) });
+        }
+        if self.came_after_backup(from.id, theirs) { Err(NetError::NotReady) } else { Ok(()) }
+    }
+
+    /// Whether Raft may take a peer's message. One that is many leaders ahead must judge that itself.
+    pub(super) async fn shares_history(&self, from: &Contact, theirs: Option<&History>) -> bool {
+        let is_unsure = |theirs| self.history().is_some_and(|own| own.is_unsure_of(theirs));
+        self.check_history(from, theirs).is_ok()
+            && (!theirs.is_some_and(is_unsure)
+                || self.greet(from, false).await.is_some_and(|view| view.contact.id == from.id))
+    }
+
+    fn whole_history(&self) -> Option<History> {
+        self.log.history(self.replica.is_current(), Clone::clone)
+    }
+
+    pub(super) fn has_parted_from(&self, theirs: &History) -> bool {
+        self.whole_history().is_some_and(|own| own.has_parted_from(theirs))
+    }
+
+    pub fn note_parting(&self, address: &str, is_claimed: bool) {
+        let before = self.partings.lock().met.insert(address.to_owned(), Instant::now());
+        if before.is_none_or(|at| at.elapsed() > HEARD_LASTS) {
+            tracing::error!(address, "that server has another history of the catalogue");
+        }
+        if is_claimed {
+            let error = ApiError::conflict(cause(address)).cure(CURE);
+            self.ended.send_replace(Some(Ended::Failed(error)));
+        }
+    }
+
+    /// Why this server cannot join, if another history is in the way.
+    pub fn parting(&self) -> Option<ApiError> {
+        self.partings.lock().met().next().map(|it| ApiError::unavailable(cause(it)).cure(CURE))
+    }
+
+    /// The servers whose history has most of its voters among these. What they knew of this server's
+    /// is gone, as if they had been wiped.
+    pub(super) fn outvoted_by(&self, ours: &BTreeSet<ServerId>) -> Vec<ServerId> {
+        let is_outvoted = |it: &History| 2 * it.voters.intersection(ours).count() > it.voters.len();
+        let partings = self.partings.lock();
+        let parted = partings.heard().filter(|(_, it)| partings.met().any(|at| *at == it.address));
+        parted.filter(|(_, it)| is_outvoted(&it.history)).map(|(&id, _)| id).collect()
+    }
+}

@@ -1,0 +1,216 @@
+//! Two histories of one cluster that meet: neither may replace what the other has confirmed.
+
+use std::sync::Arc;
+
+use ripplecast_control::Ended;
+use ripplecast_store::disk::SimDisk;
+use tokio::time::{sleep, timeout};
+
+use super::histories::{commit, cut_both_ways, ready};
+use super::{has, on_each_seed};
+use crate::world::{World, ms};
+
+fn stop_all(world: &World) {
+    (0..world.size()).for_each(|index| world.kill(index, SimDisk::restart));
+}
+
+fn copy_all(world: &World) -> Vec<SimDisk> {
+    (0..world.size()).map(|index| world.disk(index).snapshot()).collect()
+}
+
+fn put_back(world: &World, copies: &[SimDisk]) {
+    copies.iter().enumerate().for_each(|(index, copy)| world.restore(index, copy));
+    world.forget_history();
+}
+
+async fn restart(world: &Arc<World>, times: usize) {
+    for _ in 0..times {
+        stop_all(world);
+        world.start_all();
+        world.settle().await;
+    }
+}
+
+/// Waits for a server to end over its history, and gives the end of its log.
+async fn refusal(world: &World, index: usize) -> (u64, u64) {
+    let control = world.get(index).unwrap();
+    let ended = timeout(ms(30_000), control.ended()).await;
+    assert!(matches!(&ended, Ok(Ended::Failed(it)) if it.cause.contains("histories")), "{ended:?}");
+    let end = control.log_end().await;
+    world.kill(index, SimDisk::restart);
+    end
+}
+
+/// Leaves the stopped folders of a trial, and gives those of the cluster.
+async fn try_a_backup(world: &Arc<World>, real_starts: usize, tried_starts: usize) -> Vec<SimDisk> {
+    let backups = copy_all(world);
+    restart(world, real_starts).await;
+    commit(world, 0, "real").await;
+    sleep(ms(3000)).await;
+    stop_all(world);
+    let real = copy_all(world);
+    put_back(world, &backups);
+    restart(world, tried_starts).await;
+    commit(world, 0, "tried").await;
+    stop_all(world);
+    real
+}
+
+#[test]
+fn a_tried_folder_is_refused_and_keeps_its_log_whichever_history_had_more_elections() {
+    for (real_starts, tried_starts) in [(0, 1), (1, 1), (1, 6), (1, 20), (20, 1)] {
+        for machines in [&[0, 1, 2][..], &[0, 1, 2, 3, 4]] {
+            on_each_seed(machines, async |world| {
+                let last = world.size() - 1;
+                let real = try_a_backup(world, real_starts, tried_starts).await;
+                put_back(world, &real[..last]);
+                world.restore(last, &world.disk(last));
+                world.start_all();
+                let end = world.get(last).unwrap().log_end().await;
+                assert_eq!(refusal(world, last).await, end);
+                ready(world, 0).await;
+                assert!(has(world, 0, "real").await && !has(world, 0, "tried").await);
+                world.forget_history();
+                world.kill(last, |_| SimDisk::new(0));
+                world.start_all();
+                world.settle().await;
+                assert!(has(world, last, "real").await);
+            });
+        }
+    }
+}
+
+#[test]
+fn two_histories_without_a_majority_wait_for_a_take_over() {
+    on_each_seed(&[0, 1], async |world| {
+        let real = try_a_backup(world, 1, 3).await;
+        put_back(world, &real[..1]);
+        world.start_all();
+        sleep(ms(20_000)).await;
+        for index in 0..2 {
+            let refusal = world.get(index).unwrap().check_ready().unwrap_err();
+            assert!(refusal.cause.contains("histories"), "{refusal}");
+        }
+        stop_all(world);
+        world.start(0, true);
+        ready(world, 0).await;
+        world.start(1, false);
+        sleep(ms(20_000)).await;
+        world.forget_history();
+        world.settle().await;
+        assert!(has(world, 1, "real").await && !has(world, 1, "tried").await);
+    });
+}
+
+#[test]
+fn a_restore_holds_although_later_voters_start_first() {
+    for (old, later) in [(2, 1), (3, 1), (3, 2), (4, 1)] {
+        for pause_ms in [0, 3000] {
+            on_each_seed(&[0, 1, 2, 3][..old], async |world| {
+                stop_all(world);
+                let backups = copy_all(world);
+                (0..later).for_each(|_| _ = world.add_copy(SimDisk::new(0)));
+                restart(world, 3).await;
+                commit(world, 0, "later").await;
+                stop_all(world);
+                put_back(world, &backups);
+                for index in (0..world.size()).rev() {
+                    world.start(index, false);
+                    sleep(ms(pause_ms)).await;
+                }
+                sleep(ms(20_000)).await;
+                world.forget_history();
+                world.settle().await;
+                assert!(!has(world, 0, "later").await && !has(world, old, "later").await);
+            });
+        }
+    }
+}
+
+#[test]
+fn an_old_disk_and_a_voter_that_slept_through_the_growth_are_no_restore() {
+    on_each_seed(&[0, 1, 2], async |world| {
+        let backup = world.disk(1).snapshot();
+        world.kill(2, SimDisk::restart);
+        (0..2).for_each(|_| world.start(world.add_copy(SimDisk::new(0)), false));
+        world.settle().await;
+        commit(world, 0, "kept").await;
+        sleep(ms(1000)).await;
+        stop_all(world);
+        world.kill(1, |_| backup);
+        (1..5).for_each(|index| world.start(index, false));
+        sleep(ms(10_000)).await;
+        world.start_all();
+        world.settle().await;
+        assert!(has(world, 1, "kept").await);
+    });
+}
+
+#[test]
+fn a_log_that_a_restore_left_in_a_folder_does_not_undo_it() {
+    on_each_seed(&[0, 1, 2, 3, 4, 5], async |world| {
+        let is_voter =
+            |&index: &usize| world.newest().voters.contains(&world.get(index).unwrap().id());
+        let (voters, others): (Vec<_>, Vec<_>) = (0..6).partition(is_voter);
+        let backups = copy_all(world);
+        world.kill(voters[0], SimDisk::restart);
+        sleep(ms(20_000)).await;
+        commit(world, others[0], "later").await;
+        sleep(ms(3000)).await;
+        stop_all(world);
+        voters.iter().for_each(|&index| world.restore(index, &backups[index]));
+        world.start_all();
+        sleep(ms(20_000)).await;
+        world.forget_history();
+        world.settle().await;
+        assert!(!has(world, others[0], "later").await);
+    });
+}
+
+#[test]
+fn a_voter_that_is_many_leaders_behind_catches_up() {
+    on_each_seed(&[0, 1, 2], async |world| {
+        let backup = world.disk(2).snapshot();
+        restart(world, 20).await;
+        world.kill(2, |_| backup);
+        world.start(2, false);
+        world.settle().await;
+        sleep(ms(3000)).await;
+        let [old, other] = [2, 0].map(|index| world.get(index).unwrap());
+        assert_eq!(old.log_end().await, other.log_end().await);
+    });
+}
+
+#[test]
+fn a_copy_that_led_alone_keeps_what_it_confirmed_and_so_does_its_cluster() {
+    for (is_joined, restarts) in [(false, 0), (false, 12), (true, 0), (true, 12)] {
+        on_each_seed(&[0], async |world| {
+            let backup = world.disk(0).snapshot();
+            (0..2).for_each(|_| _ = world.add_copy(SimDisk::new(0)));
+            restart(world, 1 + restarts).await;
+            commit(world, 0, "real").await;
+            world.restore(0, &backup);
+            let newcomer = world.add_copy(SimDisk::new(0));
+            world.join_at(newcomer, Some(0));
+            for (one, other) in [(0, 1), (0, 2), (newcomer, 1), (newcomer, 2)] {
+                cut_both_ways(world, one, other);
+            }
+            world.start(0, false);
+            if is_joined {
+                world.start(newcomer, false);
+                ready(world, newcomer).await;
+            }
+            commit(world, 0, "alone").await;
+            world.network.heal();
+            refusal(world, 0).await;
+            assert!(has(world, 1, "real").await && !has(world, 1, "alone").await);
+            world.isolate(0);
+            world.start(0, false);
+            assert!(
+                world.get(0).unwrap().last_known().await.trace_named("alone").is_some(),
+                "{is_joined} {restarts}"
+            );
+            world.forget_history();
+        });
+    }
+}
