@@ -28,4 +28,6 @@ fault that was named before was lost.
 **Left.** Where under two thirds of the ranks move by a few percent, or the heaviest has no peer near it, a rank that a deal gave more work is called slow.
 Excusing a stretch that lasts from just one deal to the next mended 8 of them, and was not kept.
 
-**Expected failure.** `tests/known_issues/answers/rebalanced-job-stalls-by-size.py`.
+A load that drifts between deals has stalls in its last steps before one, in about half of 350 random jobs: [what was tried](bug-drifting-loads-stand-out.md).
+
+**Expected failures.** `rebalanced-job-stalls-by-size.py` and `rebalanced-job-stalls-by-size.peaks.py`, in `tests/known_issues/answers`.
