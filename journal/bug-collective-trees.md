@@ -22,6 +22,8 @@ places away, the post sends the first round, so a member that is then away holds
 | | MPICH | 286 and 64 of 2,548 | 334 and 97 of 2,828 |
 
 The rules were made on the first job. The next two showed that a broadcast's tree starts at rank 0 and not at its root, and that was changed.
+A last job, of 5 ranks with root 2 and 64 and 100,000 bytes, was scored once afterwards. Under MPICH, missed holds fell from 270 to 114 of 2,308, and false ones stayed at 159 of 1,532.
+Under Open MPI they stayed at 247 of 2,018 and 73 of 1,822.
 
 **Left.**
 

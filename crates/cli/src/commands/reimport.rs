@@ -21,7 +21,7 @@ use tempfile::NamedTempFile;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Pass {
-    /// Sends, unless the fingerprint is in doubt.
+    /// Sends, unless the fingerprint or the reading is in doubt.
     First,
     /// Sends nothing.
     Compare,
@@ -50,9 +50,8 @@ pub fn produce_for(
         return produce(sink, part);
     };
     let is_in_doubt = &AtomicBool::new(false);
-    let may_adopt = part.is_whole()
-        || trace.state != TraceState::Uploading
-        || format(&trace.source) == Some(&trace.source);
+    let may_adopt =
+        part.is_whole() || trace.state != TraceState::Uploading || !has_fingerprint(&trace.source);
     let mut run = |pass, part| {
         let hashers = Mutex::default();
         produce(&Reimport { sink, client, trace, pass, may_adopt, is_in_doubt, hashers }, part)
@@ -101,6 +100,10 @@ fn format(source: &str) -> Option<&str> {
     source.split(", fingerprint ").next()
 }
 
+fn has_fingerprint(source: &str) -> bool {
+    format(source) != Some(source)
+}
+
 impl Reimport<'_> {
     /// The stored chunk in this one's place, which must have the same contents.
     fn stored(&self, Chunk { rank, number, bytes }: &Chunk) -> Result<Option<Vec<u8>>, SinkError> {
@@ -125,8 +128,13 @@ impl ChunkSink for Reimport<'_> {
         let source = self.trace.source.clone();
         let may_be_same =
             format(&header.source) == format(&source) && header.ranks == self.trace.ranks;
+        let is_in_doubt = match header.source == source {
+            // An importer may read the same input otherwise now, and no trace may mix two readings.
+            true => self.trace.state == TraceState::Uploading && has_fingerprint(&source),
+            false => self.may_adopt && may_be_same,
+        };
         match self.pass {
-            Pass::First if self.may_adopt && may_be_same && header.source != source => {
+            Pass::First if is_in_doubt => {
                 self.is_in_doubt.store(true, Relaxed);
                 Err(SinkError("the input must be compared first".into()))
             }

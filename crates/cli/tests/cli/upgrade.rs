@@ -329,6 +329,15 @@ fn an_earlier_import_is_compared_whole_before_another_fingerprint_adds_to_it() {
 }
 
 #[test]
+fn a_part_adds_nothing_to_an_import_that_an_earlier_release_read_otherwise() {
+    let (site, _) = stored("begun", "home");
+    let refusal = site.error("import eight --name begun --part 1/2");
+    assert!(refusal.contains("rank 0 differs") && refusal.contains("another name"), "{refusal}");
+    assert_eq!(site.json("traces begun")["state"], "uploading");
+    site.json("import eight --name new");
+}
+
+#[test]
 fn an_upload_token_finishes_an_earlier_import_and_reads_no_events_that_it_lacks() {
     let (mut site, _) = stored("changed", "home");
     std::fs::create_dir(site.path("cluster")).unwrap();
