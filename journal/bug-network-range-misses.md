@@ -28,5 +28,6 @@ The records have other predictions that were far off, which have no test and wer
 | An edge from a rank's own entry into a scan | 382 | None of the ten has a scan |
 | A probe's wait as a flight in the fit | 382 | No gain |
 | A blocking send between nodes that lasts half its flight counts as a rendezvous | 383 | An eager send that copies its data looks the same, and would get a false edge. One seed does not pay for that |
+| Of the eager limits that fit equally well, the lowest | 384 | It mends 750040 and 750303. But sends then wait for their receives wherever the trace leaves that open, and such an edge carries any delay whole |
 
 **Expected failure.** `known_issues::network_range_misses`, in `crates/sim`.
