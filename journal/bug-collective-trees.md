@@ -25,15 +25,16 @@ The rules were made on the first job. The next two showed that a broadcast's tre
 A last job, of 5 ranks with root 2 and 64 and 100,000 bytes, was scored once afterwards. Under MPICH, missed holds fell from 270 to 114 of 2,308, and false ones stayed at 159 of 1,532.
 Under Open MPI they stayed at 247 of 2,018 and 73 of 1,822.
 
+Open MPI skips a broadcast for a count of 0, but runs one of an empty datatype like any other. The recorder now gives that one no size, so its members wait for the root. The counts above are from before that.
+
 **Left.**
 
 - Jobs on several nodes, and smaller communicators. A trace does not give a member's place, and libraries group members by node.
 - Gathers and scatters, since a trace does not tell `MPI_Gather`, which has a tree, from `MPI_Gatherv`, which has none. Likewise `MPI_Iscan` and `MPI_Iexscan`.
 - Open MPI's trees, which it picks by size and number of members, and its chain in `MPI_Iscan`.
-- Its broadcast of one element of an empty datatype, which holds like any other. A trace shows 0 bytes, as for a count of 0, which holds nobody.
 
 **Tests.** In `habits` of `crates/graph`: `under_mpich_a_late_inner_rank_holds_its_subtree_...`, `a_member_that_is_away_holds_only_...`,
-`mpich_runs_a_non_blocking_broadcast_of_nothing_...` and `trees_and_rounds_on_one_node_are_the_same_whatever_the_windows`.
+`mpich_runs_a_non_blocking_broadcast_of_nothing_...` and `trees_and_rounds_on_one_node_are_the_same_whatever_the_windows`. In `crates/cli`, `record::calls::a_share_of_nothing_is_marked`.
 
 **Cost.** Such recordings get other digests, and their windows with a tree are not built from templates.
 

@@ -13,7 +13,9 @@ use crate::rank::{Call, Hello, RawPart};
 use crate::requests::{Purpose, Requests, UNKNOWN_SENDERS};
 use crate::sites::Site;
 use crate::timeline::{Pattern, Timeline};
-use crate::wire::{ANY, CALLER, MAX_SPARSE_PEERS, OWN_OPERATION, UNEVEN, mode, part, verb};
+use crate::wire::{
+    ANY, CALLER, MAX_SPARSE_PEERS, NOT_SKIPPED, OWN_OPERATION, UNEVEN, mode, part, verb,
+};
 
 const TOO_MANY_PEERS: &str = "not modelled: sparse all-to-alls with too many peers";
 
@@ -383,7 +385,8 @@ impl Calls {
             _ => Sync,
         };
         let tag = if kind == Scan { comm.members.place as i32 } else { 0 };
-        Some(Part { peer, tag, ..part(PartKind::Collective(kind)) }.with_size(raw.bytes))
+        let own = Part { peer, tag, ..part(PartKind::Collective(kind)) };
+        Some(if raw.tag == NOT_SKIPPED { own } else { own.with_size(raw.bytes) })
     }
 }
 

@@ -5,7 +5,7 @@
 use crate::entry::{Binding, Call};
 use crate::mpi::{Handle, Mpi, out};
 use crate::wire::{
-    ANY, CALLER, MAX_HUB_PEERS, MAX_SPARSE_PEERS, OWN_OPERATION, UNEVEN, part, verb,
+    ANY, CALLER, MAX_HUB_PEERS, MAX_SPARSE_PEERS, NOT_SKIPPED, OWN_OPERATION, UNEVEN, part, verb,
 };
 use crate::world::place_in;
 
@@ -184,10 +184,17 @@ pub unsafe fn collective(call: &mut Call, layout: &Layout) {
             } else if let Some(sent) = layout.sent {
                 uneven_alltoall(call, layout.block, sent, comm);
             } else {
-                let is_own = layout.kind == part::REDUCE
-                    && call.mpi.is_own_operation(call.handle(layout.comm - 2));
-                let tag = if is_own { OWN_OPERATION } else { 0 };
-                call.part(layout.kind, comm, root, tag, share_bytes(call, layout, comm));
+                let bytes = share_bytes(call, layout, comm);
+                let tag = match layout.kind {
+                    part::REDUCE if call.mpi.is_own_operation(call.handle(layout.comm - 2)) => {
+                        OWN_OPERATION
+                    }
+                    part::BCAST if bytes == 0 && call.mpi.skips_by_count() && call.int(1) > 0 => {
+                        NOT_SKIPPED
+                    }
+                    _ => 0,
+                };
+                call.part(layout.kind, comm, root, tag, bytes);
             }
         }
         call.emit_with_request(verb::COLLECTIVE, layout.comm + 1);

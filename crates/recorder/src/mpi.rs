@@ -244,6 +244,12 @@ impl Mpi {
         self.abi == Abi::Mpich && operation >> 30 != 1
     }
 
+    /// Whether it skips a broadcast only for a count of 0, and not for an empty datatype.
+    #[inline]
+    pub fn skips_by_count(&self) -> bool {
+        self.abi == Abi::OpenMpi
+    }
+
     /// Whether an error only says that a message was longer than its buffer. It has been received.
     #[cold]
     pub fn is_truncation(&self, code: c_int) -> bool {

@@ -228,6 +228,8 @@ pub const CALLER: i32 = -2;
 pub const OWN_OPERATION: i32 = 1;
 /// The tag of an all-to-all between two groups, in which other members may name their peers.
 pub const UNEVEN: i32 = 2;
+/// The tag of a broadcast of no bytes that the library runs like any other.
+pub const NOT_SKIPPED: i32 = 3;
 
 /// Levels of `MPI_Pcontrol`, as in include/ripplecast.h. They are far from those of other tools,
 /// because some read a second argument.

@@ -120,9 +120,11 @@ fn a_share_of_nothing_is_marked() {
             continue;
         }
         record(&site, "t", &format!("{} ./nothing", launcher(mpi, 2)));
+        // Open MPI broadcasts an empty datatype like any other.
+        let is_skipped = mpi == "mpich";
         for (rank, expected) in [
-            (0, [false, false, false, false, true, false]),
-            (1, [true, true, true, true, true, false]),
+            (0, [false, false, false, false, true, is_skipped, false]),
+            (1, [true, true, true, true, true, is_skipped, false]),
         ] {
             let rank = Recorded::new(&site, "t", rank);
             let parts = rank.parts("main").filter(|part| !part.kind.ends_request());

@@ -12,6 +12,10 @@ int main(int argc, char **argv) {
     MPI_Reduce_scatter(out, in, counts, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
     MPI_Ibcast(out, 0, MPI_INT, 0, MPI_COMM_WORLD, &request);
     MPI_Wait(&request, MPI_STATUS_IGNORE);
+    MPI_Datatype empty;
+    MPI_Type_contiguous(0, MPI_INT, &empty);
+    MPI_Type_commit(&empty);
+    MPI_Bcast(out, 1, empty, 0, MPI_COMM_WORLD);
     MPI_Barrier(MPI_COMM_WORLD);
     return MPI_Finalize();
 }
