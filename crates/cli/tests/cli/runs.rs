@@ -31,7 +31,9 @@ fn a_cluster_gives_the_oracles_digest() {
 
 #[test]
 fn the_default_plan_of_a_large_job_uses_several_groups_and_goes_on_without_a_paused_member() {
-    let site = Site::cluster(8);
+    let mut site = Site::embedded();
+    // The plan depends on the servers' threads, which are else a share of this machine's cores.
+    site.cluster = Some(site.json("cluster up --servers 8 --threads 4 --dir cluster"));
     site.json("generate ocean --name t --ranks 8192 --steps 12");
     let run = |flags: &str| site.json(&format!("run t --jitter share=2% --fresh {flags}"));
     let (planned, alone) = (run(""), run("--partitions 1"));
