@@ -25,6 +25,8 @@ const MAX_STALLS: u32 = 100;
 /// So many sorts of long step are judged, and so many overruns that lie in no step of the group.
 const JUDGED_SORTS: usize = 5;
 const MOST_OVERRUNS: usize = 32;
+/// So many steps that only an earlier stall can have lengthened are asked about.
+const MOST_ECHOES: usize = 32;
 
 /// Something to list.
 #[derive(Clone, Default)]
@@ -155,7 +157,7 @@ impl Run {
             (books.notable_ns(lengths.usual_ns), Vec::new(), Vec::new());
         let longest = |step: usize| summary.outline.phases[group.phase_at(step).index()].longest;
         let usual_wait_ns = median_ns((0..group.steps.len()).map(|step| longest(step).length.0));
-        let mut absorbed = Vec::new();
+        let (mut absorbed, mut echoes) = (Vec::new(), Vec::new());
         for step in steps.clone() {
             let phase = group.phase_at(step);
             let lost_ns = |phase| replay.as_ref().map_or(0, |own| own.lost_ns(self, phase));
@@ -187,7 +189,9 @@ impl Run {
             } else if is_network && own_ns >= least_ns(lengths.usual_ns) {
                 network.extend((step > 0).then_some(step));
             } else if own_ns >= notable_ns || recurs && 2 * size_ns >= own_ns {
-                listing.entries.push(Entry { step, excess_ns: own_ns, ..Entry::default() });
+                let is_echo = all.is_empty() && !lengths.is_over(step, notable_ns);
+                let entries = if is_echo { &mut echoes } else { &mut listing.entries };
+                entries.push(Entry { step, excess_ns: own_ns, ..Entry::default() });
             } else if lengths.is_over(step, notable_ns) {
                 long.push(step);
             } else if !is_network
@@ -210,6 +214,7 @@ impl Run {
                 absorbed.extend(most_ns.filter(|&ns| ns >= notable_ns).map(|ns| (ns, step)));
             }
         }
+        listing.add_echoes(self, echoes)?;
         // The slack that seems to absorb a stall is an estimate too, where the clocks are.
         absorbed.sort_by_key(|own| Reverse(own.0));
         for (_, step) in absorbed.into_iter().take(JUDGED_SORTS) {
@@ -332,6 +337,19 @@ impl Listing {
         }
         let why = run.explain(step, entry.rank, false)?;
         Ok(self.answers.entry(key).or_insert(why).clone())
+    }
+
+    /// Steps that are not long and have no incident, yet are shorter in the replay. Without a stall
+    /// other ranks end the later steps, which moves those a little. A healthy one shows how much.
+    fn add_echoes(&mut self, run: &Run, mut echoes: Vec<Entry>) -> Result<()> {
+        echoes.sort_by_key(|own| Reverse(own.excess_ns));
+        for (at, own) in echoes.into_iter().enumerate() {
+            if at < MOST_ECHOES && self.explain(run, &own)?.verdict == Verdict::Healthy {
+                break;
+            }
+            self.entries.push(own);
+        }
+        Ok(())
     }
 
     /// Drops the steps that lost little beside what the ranks that are always slow cost each, and in

@@ -3,6 +3,7 @@
 use ripplecast_blame::answer::StallsQuery;
 use ripplecast_trace::Step;
 
+use crate::books::scatter_ns;
 use crate::job::{FLIGHT, Job};
 use crate::support::{Built, MS, US, assert_near, chain, place};
 
@@ -69,5 +70,27 @@ fn a_step_can_be_long_because_of_a_stall_in_an_earlier_one() {
         let why = built.why(3);
         assert_eq!((place(&why), chain(&why)), (Some((0, 2)), vec![1, 0]), "{why:#?}");
         assert_near(why.origin.unwrap().gain_ns.0, 80 * MS, 10 * US);
+    }
+}
+
+#[test]
+fn the_steps_that_a_stall_only_times_by_other_ranks_are_not_listed() {
+    for seed in 0..8 {
+        // Three rings of four, which never meet.
+        let trace = Job::run(12, 30, |job| {
+            let extra = |rank| scatter_ns([seed, rank, job.step], 400 * US);
+            let mut extras = Vec::from_iter((0..12).map(|rank| (rank, job.step, extra(rank))));
+            extras.push((6, 6, 250 * MS));
+            job.work("work", &extras);
+            for hop in [3, 9] {
+                let arrivals = Vec::from_iter((0..12).map(|from| job.send(from, (from + hop) % 12)));
+                (0..12).for_each(|from| job.recv((from + hop) % 12, from, arrivals[from as usize]));
+            }
+        });
+        let found = Built::new(&trace).stalls();
+        assert_eq!(found.stalls[0].step, Step(6));
+        for own in &found.stalls {
+            assert_eq!(own.origin.as_ref().map(|it| it.rank.0), Some(6), "{}", own.answer);
+        }
     }
 }
