@@ -83,7 +83,8 @@ fn the_steps_that_a_stall_only_times_by_other_ranks_are_not_listed() {
             extras.push((6, 6, 250 * MS));
             job.work("work", &extras);
             for hop in [3, 9] {
-                let arrivals = Vec::from_iter((0..12).map(|from| job.send(from, (from + hop) % 12)));
+                let arrivals =
+                    Vec::from_iter((0..12).map(|from| job.send(from, (from + hop) % 12)));
                 (0..12).for_each(|from| job.recv((from + hop) % 12, from, arrivals[from as usize]));
             }
         });
