@@ -2,6 +2,7 @@
 //!
 //! The ring lies in the job's memory, where a stray write can reach it, so no word is trusted.
 
+use ripplecast_trace::setup::KEPT_RANKS;
 use ripplecast_trace::{MAX_RANKS, Nanos, OffCpu, Op, RankId, SinkError, WriteError};
 
 use crate::calls::Calls;
@@ -284,6 +285,11 @@ impl<'a> Rank<'a> {
                     mark::ENTER => timeline.enter(&text(name)),
                     _ => timeline.leave(),
                 }
+            }
+            // A rank that a tool has kept for itself. At any time, an event would bound the run.
+            (record::END, &[at]) if time(at) == self.start => {
+                timeline.writer.count(KEPT_RANKS, 1);
+                *ended = true;
             }
             (record::END, &[at]) => {
                 let site = sites.add("MPI_Finalize", "", 0, &mut timeline.writer);

@@ -197,7 +197,7 @@ pub(crate) fn find(
             || stops_early(rank)
     };
     let (missing, present): (Vec<_>, Vec<_>) =
-        survey.ranks.iter().partition(|rank| rank.events == 0);
+        survey.ranks.iter().filter(|rank| !rank.is_kept).partition(|rank| rank.events == 0);
     let cut_off: Vec<_> = present.into_iter().filter(is_cut_off).collect();
     if missing.is_empty() && cut_off.is_empty() {
         let doubted = Vec::from_iter(survey.ranks.iter().filter(stops_reading));

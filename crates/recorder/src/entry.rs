@@ -268,12 +268,8 @@ unsafe fn within(outer: (&Entry, Arguments), entry: &Entry, arguments: Arguments
         if entry.binding == Binding::Fortran {
             return entry.call(&arguments);
         }
-        match (outer.0.family, entry.family) {
-            (Family::Init, Family::Init) => return session::init_within_init(entry, &arguments),
-            (Family::Init, Family::Finalize) => {
-                return session::finalize_within_init(entry, &arguments);
-            }
-            _ => {}
+        if let (Family::Init, Family::Finalize) = (outer.0.family, entry.family) {
+            return session::finalize_within_init(entry, &arguments);
         }
         if let Some(mpi) = session::recording().filter(|mpi| mpi.tools_place.is_some())
             && !stubs::is_other_mpi(arguments.layer())

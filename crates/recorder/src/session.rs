@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 use std::ffi::{CStr, c_int};
 use std::hash::{BuildHasherDefault, Hasher};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, Once, OnceLock, PoisonError};
 
 use crate::clock::{self, Moment};
@@ -24,8 +24,6 @@ static RECORDING: AtomicBool = AtomicBool::new(false);
 static SESSION: BiasedLock<Option<Session>> = BiasedLock::new(None);
 /// The way to the agent, or why there is none, while `MPI_Init` runs.
 static STARTING: Mutex<Option<Result<Link, String>>> = Mutex::new(None);
-/// When MPI's own `MPI_Init` returned to a profiling tool's, or 0.
-static STARTED_NS: AtomicU64 = AtomicU64::new(0);
 
 struct Session {
     link: Link,
@@ -224,16 +222,9 @@ unsafe fn end_init(has_started: bool, start_ns: impl FnOnce() -> u64) {
     }
 }
 
-pub unsafe fn init_within_init(entry: &Entry, arguments: &Arguments) -> c_int {
-    let code = unsafe { entry.call(arguments) };
-    STARTED_NS.store(sys::now_ns(), Relaxed);
-    code
-}
-
 /// A profiling tool has kept this rank for itself, so its recording is whole and has no calls.
-/// It lies at the job's start, since at the end it would keep any prediction from ending sooner.
 pub unsafe fn finalize_within_init(entry: &Entry, arguments: &Arguments) -> c_int {
-    let at_ns = Some(STARTED_NS.load(Relaxed)).filter(|&it| it > 0).unwrap_or_else(sys::now_ns);
+    let at_ns = sys::now_ns();
     unsafe {
         end_init(true, || at_ns);
         finalize(entry, arguments, at_ns)

@@ -69,6 +69,8 @@ pub(crate) struct RankSurvey {
     pub most_step_calls: Option<u64>,
     /// Whether its writer said that it is cut off.
     pub cut_off: bool,
+    /// Whether its writer said that it is whole without any event.
+    pub is_kept: bool,
     pub nameless: Nameless,
     /// Ranks that it sends to, and how often.
     pub peers: Vec<(u32, u32)>,

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::hash::BuildHasher;
 
+use ripplecast_trace::setup::KEPT_RANKS;
 use ripplecast_trace::{ChunkBody, Collective, MAX_TIME, Op, Part, RegionKey, Step};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
@@ -136,6 +137,7 @@ impl<'a> Surveyor<'a> {
         self.shared.paths.extend(notes.regions);
         for (name, amount) in notes.counters {
             self.rank.cut_off |= name == "defect: ranks cut off" && amount > 0;
+            self.rank.is_kept |= name == KEPT_RANKS && amount > 0;
             self.found.count(name, amount);
         }
     }

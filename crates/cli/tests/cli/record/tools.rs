@@ -23,6 +23,8 @@ fn assert_world(flag: &str, ranks: u32, first_step: &str) {
             let listing = Recorded::new(&site, "t", 1).listing("main");
             assert!(listing.contains(first_step), "{mpi}: {listing}");
             assert_eq!(site.json("traces t")["steps"], 6);
+            let recorded = site.text("export t --output -");
+            assert_eq!(recorded.lines().any(|row| row.starts_with("0,")), ranks == 3, "{mpi}");
             let sooner = site.json("run t --slow-compute by=-50%");
             assert!(int(&sooner["against_recording"]["total"]["change_ns"]) < -200_000_000);
         }

@@ -1,5 +1,5 @@
 /* A program, or with -DTOOL a tool that gives it a world in reverse order. -DSPARE=1 keeps rank 0
- * out of that. With -DSTAGED the world is the real one, and a barrier is made of smaller ones,
+ * out of that, after a slow start. With -DSTAGED the world is the real one, and a barrier is made of smaller ones,
  * or with -DSTAGED=0 runs in reverse order. */
 #include <mpi.h>
 #include <stdlib.h>
@@ -15,6 +15,7 @@ int MPI_Init(int *count, char ***words) {
 #ifdef STAGED
     return PMPI_Comm_split(MPI_COMM_WORLD, STAGED * rank / 2, -rank, &pair);
 #else
+    sleep(2 * SPARE);
     PMPI_Comm_split(MPI_COMM_WORLD, rank < SPARE, -rank, &world);
     if (rank < SPARE) exit(PMPI_Barrier(MPI_COMM_WORLD) || PMPI_Finalize());
     pair = world;
