@@ -1,4 +1,4 @@
-# Runs never waited for runs, and passed builds for ever (partly open)
+# Runs never waited for runs, and passed builds for ever
 
 **Found by** the project's own records, and a tester (a model) that had not written the code gave it a script.
 
@@ -11,16 +11,14 @@ server.
 
 **Lost tiles** cannot wait for memory, since the tasks that hold it wait for them. So a task that finds tiles lost reserves a window of the build
 besides its own part, and a server makes only one block at a time beyond its ledger. Six runs on two servers of 16 threads peaked at 561 MiB of 540 before,
-and at 485 after, each once on a busy machine.
+and at 485 and 491 after, on a busy machine.
 
-**Left.** A task that needs so much that a window does not fit beside it, a question, and a task whose tiles are lost only after it began. Making them give their
-memory up would start them again for each block, and for ever on disks that are too full to keep tiles. The peak of one build on six servers, seen once, was not looked into.
+**Not taken.** One block can still go beyond the ledger beside questions, or beside a task whose tiles are lost after it began. Making those give their
+memory up would start them again for each block, and for ever on disks that are too full to keep tiles. Up to twelve questions at once, on servers that
+barely fit the build, peaked at 462 to 520 MiB of 536 or 540 in five tries. The peak of one build on six servers, seen once, was not looked into.
 
 **Test.** `work_waits_in_order_until_it_fits` and `no_work_waits_for_a_run_that_waits_for_it` in `crates/server`. They replace a test that
 demanded that runs never wait. `memory_is_kept_for_a_rebuild_only_while_tiles_are_lost` is there too.
 
 **Cost.** Where memory is short, runs take turns, more so while tiles are lost, and may use fewer servers. Those runs now peak at 598 MiB, and the build ends in 9 s, on a
 busy machine.
-
-**Expected failure.** `tests/known_issues/cluster/ledger-overdraws.py`. With four threads it peaked at 550 MiB of 540, and at 344
-with the tiles kept.

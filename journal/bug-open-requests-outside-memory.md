@@ -1,4 +1,4 @@
-# Receives that were posted far ahead took a build past `--memory` (partly open)
+# Receives that were posted far ahead took a build past `--memory`
 
 **Found by** a tester of the connectors (a model) that had not written the code.
 
@@ -21,10 +21,9 @@ therefore reserves for the worst, up to the whole room, and stops with the figur
 **Questions** were reckoned by events too, as another tester (a model) found: with 300,000 open, `waits` took 317 MiB of 256. Each value that a window carries beyond its
 number of events now counts as five, so such a question goes to a server with the room, or is refused with the figures.
 
-**Left.** Reading the ranks reserves nothing, and each thread may hold one such wait.
+**Reading the ranks** took the rest: each thread held one such wait. Readers of a chunk with an outline of 512 KiB or more now share the room. Ten ranks with 150,000
+each took 417 MiB of 256 before. They are now refused with the figures, at peaks of 238 and 248 MiB on a busy machine.
 
-**Tests.** `receives_that_are_posted_far_ahead_count_towards_a_builds_memory` and the three after it in `crates/cli`.
+**Tests.** `receives_that_are_posted_far_ahead_count_towards_a_builds_memory` and the three after it in `crates/cli`, and `readers_of_wide_calls_share_the_room_and_one_that_needs_more_takes_all` in `crates/server`.
 
 **Cost.** Such a build runs fewer stretches at once. It took 11 s, against 15 s before, each once on a busy machine. The graph's plan has one more number a window.
-
-**Expected failure.** `tests/known_issues/cluster/open-requests-outside-memory.py`.

@@ -8,16 +8,21 @@ use parking_lot::Mutex;
 use ripplecast_api::TraceId;
 use ripplecast_graph::{BuildError, Chunks, Groups, Survey, SurveySpec};
 use ripplecast_store::SealedTrace;
-use ripplecast_trace::{Chunk, RankId};
+use ripplecast_trace::{Chunk, RankId, outline_bytes};
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
-use tokio::sync::{OnceCell, Semaphore, oneshot};
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::{build_error, find_trace};
 use crate::Server;
+use crate::memory::room_bytes;
 use crate::start::worker_pool;
 
 const CHUNKS_AT_ONCE: u32 = 8;
+/// Only a call with very many requests or peers makes a chunk's outline this large.
+const WIDE_OUTLINE_BYTES: usize = 512 << 10;
+/// What reading a rank takes for each byte of such an outline.
+const BYTES_PER_OUTLINE_BYTE: u64 = 40;
 
 pub(super) async fn survey(
     server: &Server,
@@ -55,7 +60,33 @@ fn groups_at_once(server: &Server) -> usize {
 /// The threads that read ranks. They may wait for a chunk, so they cannot be the compute pool's,
 /// and they are few and lasting, since the allocator keeps memory for each thread that has worked.
 #[derive(Default)]
-struct Readers(OnceCell<(rayon::ThreadPool, Semaphore)>);
+struct Readers(OnceCell<(rayon::ThreadPool, Semaphore, WideRoom)>);
+
+/// One permit for each MiB that readers of wide calls may take together. They wait only for each other,
+/// since whoever else holds memory may be waiting for what they read.
+#[derive(Clone)]
+struct WideRoom {
+    permits: Arc<Semaphore>,
+    all_mib: u32,
+}
+
+impl WideRoom {
+    fn new(memory_bytes: u64) -> Self {
+        let all_mib = (room_bytes(memory_bytes) >> 20).clamp(1, u32::MAX.into()) as u32;
+        Self { permits: Arc::new(Semaphore::new(all_mib as usize)), all_mib }
+    }
+
+    /// Blocks until `held` is enough for an outline of this size.
+    fn take(&self, held: &mut Option<OwnedSemaphorePermit>, outline_bytes: usize) {
+        let mib = (outline_bytes as u64 * BYTES_PER_OUTLINE_BYTE) >> 20;
+        let mib = self.all_mib.min(mib as u32);
+        let held_mib = held.as_ref().map_or(0, |it| it.num_permits() as u32);
+        if outline_bytes >= WIDE_OUTLINE_BYTES && mib > held_mib {
+            *held = None;
+            *held = futures::executor::block_on(self.permits.clone().acquire_many_owned(mib)).ok();
+        }
+    }
+}
 
 /// Runs `task` over the chunks of the `ranks` of a group, when a core is free. It stops early if this is dropped.
 pub(super) async fn read<T: Send + 'static>(
@@ -67,9 +98,13 @@ pub(super) async fn read<T: Send + 'static>(
     let readers = server.state::<Readers>();
     let start = || async {
         let pool = worker_pool("reader", &server.config).map_err(build_error)?;
-        Ok((pool, Semaphore::new(groups_at_once(server))))
+        Ok((
+            pool,
+            Semaphore::new(groups_at_once(server)),
+            WideRoom::new(server.config.memory_bytes),
+        ))
     };
-    let (pool, room) = readers.0.get_or_try_init(start).await?;
+    let (pool, room, wide_room) = readers.0.get_or_try_init(start).await?;
     let _room = room.acquire().await.expect("it is never closed");
     let ranks: Vec<_> = ranks.map(RankId).collect();
     let is_here = ranks.first().is_none_or(|&rank| sealed.holders(rank).contains(&server.id));
@@ -79,8 +114,8 @@ pub(super) async fn read<T: Send + 'static>(
     };
     let (sender, result) = oneshot::channel();
     let (sealed, runtime, wanted) = (sealed.clone(), Handle::current(), Arc::new(()));
-    let chunks =
-        StoredChunks { sealed, runtime, wanted: Arc::downgrade(&wanted), ahead: Mutex::default() };
+    let (ahead, wide) = (Mutex::default(), (wide_room.clone(), Mutex::default()));
+    let chunks = StoredChunks { sealed, runtime, wanted: Arc::downgrade(&wanted), ahead, wide };
     let work = move || {
         let mut ahead: FxHashMap<_, _> = ranks.iter().map(|&rank| (rank, Run::default())).collect();
         for chunk in fetched.map_or_else(|| chunks.read(&ranks, 0), Ok)? {
@@ -108,6 +143,7 @@ struct StoredChunks {
     wanted: Weak<()>,
     /// Each rank's latest read.
     ahead: Mutex<FxHashMap<RankId, Run>>,
+    wide: (WideRoom, Mutex<Option<OwnedSemaphorePermit>>),
 }
 
 impl StoredChunks {
@@ -134,6 +170,22 @@ impl Chunks for StoredChunks {
         if !(run.first..run.first + CHUNKS_AT_ONCE).contains(&number) {
             *run = Run { first: number, chunks: self.read(&[rank], number)? };
         }
-        Ok(run.chunks.get((number - run.first) as usize).map(|chunk| chunk.bytes.clone()))
+        let bytes = run.chunks.get((number - run.first) as usize).map(|chunk| chunk.bytes.clone());
+        let (room, held) = &self.wide;
+        room.take(&mut held.lock(), bytes.as_deref().map_or(0, outline_bytes));
+        Ok(bytes)
     }
+}
+
+#[test]
+fn readers_of_wide_calls_share_the_room_and_one_that_needs_more_takes_all() {
+    let (room, [mut plain, mut wide]) = (WideRoom::new(256 << 20), [None, None]);
+    room.take(&mut wide, 2 << 20);
+    room.take(&mut wide, 1 << 20);
+    assert_eq!(room.permits.available_permits(), 128 - 80);
+    room.take(&mut wide, 4 << 20);
+    room.take(&mut plain, 400 << 10);
+    assert_eq!(room.permits.available_permits(), 0);
+    drop(wide);
+    assert_eq!(room.permits.available_permits(), 128);
 }

@@ -127,6 +127,12 @@ pub(crate) fn encode(columns: Columns<'_>) -> Result<Bytes, TooLarge> {
     Ok([head, packed, gaps, lengths].concat().into())
 }
 
+/// The size of a chunk's names and messages before compression, or 0 if it is damaged.
+pub fn outline_bytes(chunk: &[u8]) -> usize {
+    let head = postcard::take_from_bytes::<(u8, u32)>(chunk);
+    head.map_or(0, |((_, bytes), _)| (bytes as usize).min(MAX_OUTLINE_BYTES))
+}
+
 /// Replaces `body`, keeping its columns' memory. After an error its contents mean nothing.
 pub(crate) fn decode(bytes: &[u8], body: &mut ChunkBody) -> Result<(), DecodeError> {
     with_newer_instructions(
