@@ -122,24 +122,25 @@ impl<'a> Course<'a> {
         self.given_up(here, there)[0] > (ERRORS * self.error).clamp(SLOW_SHARE, SLOW_GAP / 2.)
     }
 
-    /// Whether again and again some ranks get lighter just as others get heavier.
-    fn is_dealt_often(&mut self) -> bool {
-        let all = 1..self.all.len();
-        all.filter(|&at| self.has_lighter(at - 1, at) && self.has_lighter(at, at - 1)).count()
-            > FEWEST
+    /// If again and again some ranks get lighter just as others get heavier, the sounding after the first time.
+    fn first_of_many_deals(&mut self) -> Option<usize> {
+        let mut all = (1..self.all.len())
+            .filter(|&at| self.has_lighter(at - 1, at) && self.has_lighter(at, at - 1));
+        all.next().filter(|_| all.count() >= FEWEST)
     }
 
-    /// Whether all ranks are at their lightest at one time. Unless work is dealt often, none has moved
+    /// Whether all ranks are at their lightest at one time, from some sounding on. No work has moved
     /// then, however many of them are slow at other times.
-    fn has_rest(&mut self) -> bool {
-        let mut lightest = Vec::from_iter(0..self.all.len());
+    fn has_rest(&mut self, from: usize) -> bool {
+        let all = from..self.all.len();
+        let mut lightest = Vec::from_iter(all.clone());
         lightest.sort_by(|&a, &b| self.all[a].mean.total_cmp(&self.all[b].mean));
         let mut lightest = lightest.into_iter().take(FEWEST);
-        lightest.any(|there| (0..self.all.len()).all(|here| !self.has_lighter(here, there)))
+        lightest.any(|there| all.clone().all(|here| !self.has_lighter(here, there)))
     }
 
     /// Whether a stretch is moved work. Its mark stands where the soundings do not say.
-    fn is_moved(&mut self, slow: &Slowdown, is_dealt_often: bool) -> bool {
+    fn is_moved(&mut self, slow: &Slowdown, first_deal: Option<usize>) -> bool {
         let (rise, count) = (slow.overall_pace.ln(), self.all.len());
         let (start, last) = (*slow.phases.start(), *slow.phases.end());
         let first = self.all.partition_point(|own| own.phases.0 < start);
@@ -169,8 +170,9 @@ impl<'a> Course<'a> {
             [most, _] => has_like && ALIKE * most >= by,
         };
         let given = Vec::from_iter(edges.into_iter().flatten().map(is_given));
-        // The work itself may have grown at one end, as when a mesh is refined.
-        if is_dealt_often && has_like && given.contains(&true) {
+        // Before the first deal, the work itself may have grown, as when a mesh is refined.
+        let is_first = edges[0].zip(first_deal).is_some_and(|(own, deal)| own.0 + 1 < deal);
+        if is_first && has_like && given.get(1) == Some(&true) {
             return true;
         }
         (slow.is_ordinary || !given.is_empty()) && !given.contains(&false)
@@ -217,12 +219,12 @@ impl Excess {
             Sounding { phases, logs, mean: (sum / logs.len() as f64) as f32, second }
         });
         let mut course = Course::new(all.collect());
-        let is_dealt_often = course.is_dealt_often();
-        let has_deals = is_dealt_often || !course.has_rest();
+        let first_deal = course.first_of_many_deals();
+        // An even start says nothing of the deals that follow it.
+        let has_deals = !course.has_rest(first_deal.unwrap_or(0));
         self.overruns.iter_mut().for_each(|own| own.is_ordinary &= has_deals);
         for own in self.slowdowns.iter_mut().filter(|own| own.activity == Activity::Compute) {
-            own.is_ordinary =
-                has_deals && !own.is_throughout && course.is_moved(own, is_dealt_often);
+            own.is_ordinary = has_deals && !own.is_throughout && course.is_moved(own, first_deal);
         }
     }
 }

@@ -82,3 +82,11 @@ fn a_delay_in_every_second_step_hides_no_rank_that_is_always_slow() {
         assert!(named.flat_map(|own| &own.ranks).any(|own| own.0 == rank), "rank {rank}");
     }
 }
+
+#[test]
+fn a_rank_that_is_slow_now_and_then_on_a_busy_machine_was_dealt_no_work() {
+    let Some(built) = real("lammps-melt-4-flush", None) else { return };
+    let findings = built.run.diagnose().unwrap().findings;
+    let own = findings.iter().filter(|own| own.kind.is_fault() && own.ranks[0].0 == 3);
+    assert_near(own.map(|own| own.gain_ns.0).sum(), 190 * MS, 20 * MS);
+}
