@@ -7,7 +7,8 @@
 **Cause.** An excess in nearly every step, on changing ranks, is the program's own load unless it stays on a few nodes. That exception wanted five
 ranks of a node, and saw only two ranks of each stretch.
 
-**Fix.** Stretches that all ranks of a node begin and end together are faults, if nearly all stretches are such and lie on an eighth of the job at most.
+**Fix.** Stretches that all ranks of a node begin and end together are faults, if nearly all stretches are such and lie on few nodes.
+[A later fix](bug-slow-nodes-in-turn-in-a-small-job.md) gives the bounds.
 Single ranks that take turns without a gap stay imbalance: a role that is passed on gives the same rows.
 
 **Test.** `decoys::whole_nodes_that_are_slow_in_turn_...` in `crates/blame`, which also has two loads that move.

@@ -90,6 +90,8 @@ pub(crate) struct Slowdown {
     pub pace: f32,
     pub overall_pace: f32,
     pub excess_ns: f32,
+    /// The part of that which lies in start-up and shut-down. It has any only where steps are too few.
+    pub outside_steps_ns: f32,
     /// Whether it is slow only beside its peers, since it has no quicker steps of its own.
     pub is_throughout: bool,
     pub is_ordinary: bool,

@@ -156,6 +156,7 @@ impl Excess {
             pace,
             overall_pace: pace,
             excess_ns,
+            outside_steps_ns: 0.,
             is_throughout: false,
             is_ordinary: false,
         };

@@ -14,7 +14,7 @@ use ripplecast_trace::{Op, RankId};
 use super::{Epoch, Excess, Overrun, Slowdown};
 use crate::stats::deviations;
 use crate::thresholds::{
-    ALIKE, DEVIATIONS, FEW_RANKS, OTHER_KIND, UNEVEN_RANK, UNEVEN_STEPS, USUAL_PARTS,
+    ALIKE, DEVIATIONS, FEW_RANKS, FEWEST, OTHER_KIND, UNEVEN_RANK, UNEVEN_STEPS, USUAL_PARTS,
 };
 use crate::view::track_rows;
 use crate::{Result, Run};
@@ -231,8 +231,8 @@ fn stays_on_few_nodes(plan: &GraphPlan, epoch: &Epoch, counts: &BTreeMap<RankId,
     hits as f32 >= UNEVEN_STEPS * all_hits as f32 && USUAL_PARTS * ranks <= all_ranks
 }
 
-/// The ranks and starts of the stretches that all ranks of a node begin and end together, if nearly
-/// all stretches are such, on a few nodes. A program's work does not keep to the bounds of nodes.
+/// The ranks and starts of the stretches that all or many ranks of a node begin and end together, if
+/// nearly all stretches are such, on a few nodes. A program's work does not keep to the bounds of nodes.
 fn slow_nodes<'a>(
     plan: &GraphPlan,
     epoch: &Epoch,
@@ -249,17 +249,20 @@ fn slow_nodes<'a>(
     };
     let mut all = Vec::from_iter(stretches);
     all.sort_by_key(|own| (node(own.rank), ends(own)));
-    let fills_node = |own: &&[&Slowdown]| {
-        let ranks = BTreeSet::from_iter(own.iter().map(|it| it.rank)).len();
-        ranks > 1
-            && sizes.get(&node(own[0].rank)) == Some(&ranks)
-            && is_alike(&own[0], &own[own.len() - 1])
+    let ranks = |own: &[&Slowdown]| BTreeSet::from_iter(own.iter().map(|it| it.rank)).len();
+    let size = |own: &Slowdown| sizes.get(&node(own.rank)).copied().unwrap_or(0);
+    let is_together = |own: &&[&Slowdown]| {
+        ranks(own) >= size(own[0]).clamp(2, FEW_RANKS) && is_alike(&own[0], &own[own.len() - 1])
     };
-    let whole = Vec::from_iter(all.chunk_by(is_alike).filter(fills_node).flatten().copied());
+    let together = Vec::from_iter(all.chunk_by(is_alike).filter(is_together));
+    let whole = together.concat();
     let [whole_rows, all_rows] =
         [&whole, &all].map(|own| own.iter().map(|it| u64::from(rows(it))).sum::<u64>() as f32);
-    let ranks = BTreeSet::from_iter(whole.iter().map(|own| own.rank)).len();
-    let are_few = USUAL_PARTS * ranks <= sizes.values().sum();
+    // Nodes that are slow as a whole may be more of the job.
+    let fill_nodes = together.iter().all(|own| ranks(own) == size(own[0]));
+    let parts = if fill_nodes { FEWEST } else { USUAL_PARTS };
+    let nodes = BTreeMap::from_iter(whole.iter().map(|own| (node(own.rank), size(own))));
+    let are_few = parts * nodes.values().sum::<usize>() <= sizes.values().sum();
     let faults = whole.iter().filter(|_| are_few && whole_rows >= UNEVEN_STEPS * all_rows);
     faults.map(|own| (own.rank, *own.phases.start())).collect()
 }

@@ -53,6 +53,7 @@ impl Stretch {
         self.slow.phases = *self.slow.phases.start()..=*next.slow.phases.end();
         self.slow.region.take_if(|own| Some(*own) != next.slow.region);
         self.slow.repeats += next.slow.repeats;
+        self.slow.outside_steps_ns += next.slow.outside_steps_ns;
     }
 
     fn whole(self) -> Slowdown {
@@ -247,6 +248,7 @@ mod tests {
             pace,
             overall_pace: pace,
             excess_ns: 1e6 * (pace - 1.),
+            outside_steps_ns: 0.,
             is_throughout: false,
             is_ordinary: false,
         };

@@ -29,6 +29,8 @@ pub(super) fn examine(
     found: &mut Excess,
 ) -> Load {
     let (mut load, mut main) = (Load::new(track, 0), (0., RegionId(0)));
+    // For each region that it often computes in: its usual piece, and that as a share of its peers'.
+    let mut pieces = BTreeMap::new();
     for activity in [Activity::Compute, Activity::Calls] {
         let mut bars = BTreeMap::new();
         for (region, mut lengths) in by_region(track.of(activity)) {
@@ -65,6 +67,7 @@ pub(super) fn examine(
                 region,
                 ((LONG_PIECE * longest_ns).min(longest_ns + 2. * reach_ns), usual_ns),
             );
+            pieces.extend(share.map(|share| (region, (middle_ns, share))));
             if activity == Activity::Compute
                 && (count >= FEWEST, middle_ns * count as f32) > (load.repeats >= FEWEST, main.0)
             {
@@ -96,6 +99,17 @@ pub(super) fn examine(
     }
     load.usual_ns = main.0;
     if pace > 1. {
+        let lost_ns = |cell: &Cell| match pieces.get(&cell.region) {
+            _ if cell.region == main.1 => main.0 / load.repeats.max(1) as f32 * (1. - 1. / pace),
+            Some(&(ns, share)) => ns * (1. - 1. / share.clamp(1., pace)),
+            None => 0.,
+        };
+        let sum_ns = |is_wanted: &dyn Fn(&&Cell) -> bool| {
+            let cells = track.of(Activity::Compute).iter().filter(is_wanted);
+            cells.map(|cell| f64::from(lost_ns(cell))).sum::<f64>() as f32
+        };
+        let (first, last) = (*epoch.phases.start(), *epoch.phases.end());
+        let has_steps = last.0 - first.0 > 1;
         found.slowdowns.push(Slowdown {
             rank: track.rank,
             owner: Some(track.rank),
@@ -107,7 +121,8 @@ pub(super) fn examine(
             pieces: 1,
             pace,
             overall_pace: pace,
-            excess_ns: main.0 * (1. - 1. / pace),
+            excess_ns: sum_ns(&|_| true),
+            outside_steps_ns: sum_ns(&|cell| has_steps && [first, last].contains(&cell.phase)),
             is_throughout: true,
             is_ordinary: false,
         });

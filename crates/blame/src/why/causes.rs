@@ -59,7 +59,7 @@ impl Summary {
         let mut ranks = BTreeMap::<RankId, (f32, u32, Option<RegionId>)>::new();
         for own in books.excess.slowdowns.iter().filter(|own| own.is_throughout) {
             let sum = ranks.entry(own.rank).or_insert((0., 0, Some(own.main_region)));
-            (sum.0, sum.1) = (sum.0 + own.excess_ns, sum.1 + own.repeats);
+            (sum.0, sum.1) = (sum.0 + own.excess_ns - own.outside_steps_ns, sum.1 + own.repeats);
         }
         // With so few steps, what repeats is a piece of work.
         let steps = |rank, repeats| match self.plan.group_of(rank).steps.len() {

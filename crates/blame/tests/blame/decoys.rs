@@ -221,11 +221,13 @@ fn whole_nodes_that_are_slow_in_turn_are_faults_and_a_load_that_drifts_over_them
         BTreeSet::from_iter(slow.flat_map(|own| &own.ranks).map(|rank| rank.0 / per_node))
     };
     for per_node in [2, 4, 16] {
-        for nodes in [&[5, 22][..], &[5, 22, 30], &[1, 2, 3, 4]] {
+        for nodes in [&[5, 22][..], &[5, 22, 30], &[1, 2, 3, 4], &[2, 9, 11, 17, 20, 28]] {
             let in_turn = |rank, step| rank / per_node == nodes[step as usize * nodes.len() / 120];
             assert_eq!(Vec::from_iter(slow_nodes(per_node, &in_turn)), nodes, "{per_node} a node");
         }
     }
+    let sockets = |rank, step: u32| rank / 4 == [4, 14, 22][step as usize / 40];
+    assert_eq!(Vec::from_iter(slow_nodes(8, &sockets)), [2, 7, 11]);
     let drifting = |rank: u32, step: u32| (step / 12..step / 12 + 4).contains(&rank);
     assert_eq!(slow_nodes(4, &drifting), BTreeSet::new());
     let everywhere = |rank: u32, step: u32| rank / 16 == step / 15;

@@ -1,6 +1,7 @@
 //! Programs whose steps do not show a stall in the plain way.
 
 use ripplecast_blame::answer::{CauseKind, StallKind};
+use ripplecast_trace::{Step, TraceBuilder};
 
 use crate::frequent::scatter;
 use crate::job::Job;
@@ -94,15 +95,22 @@ fn the_fill_of_a_pipeline_is_no_stall() {
 
 #[test]
 fn a_slow_ranks_excess_is_that_of_a_step_however_few_the_steps_are() {
-    for steps in [1, 2, 8] {
-        let built = Built::new(&Job::run(8, steps, |job| {
-            for _ in 0..40 {
-                job.work("work", &[(2, job.step, 10 * MS)]);
-                job.allreduce();
+    for (steps, regions, start_up) in [(1, 1, 0), (2, 1, 0), (8, 1, 0), (2, 3, 0), (1, 1, 200)] {
+        let mut trace = TraceBuilder::new(8);
+        let in_steps = (0..40 * steps).map(|round| round / 40);
+        for (round, step) in (1..).zip(std::iter::repeat_n(Step::NONE.0, start_up).chain(in_steps))
+        {
+            for rank in 0..8 {
+                let own = trace.rank(rank).step(step);
+                for region in &["a", "b", "c"][..regions] {
+                    own.region(region)
+                        .compute(if rank == 2 { 18 * MS } else { 9 * MS } / regions as i64);
+                }
+                own.region("sum").allreduce(round * (18 * MS + 5 * US));
             }
-        }));
-        let slow = built.stalls().slow_ranks;
+        }
+        let slow = Built::new(&trace.finish()).stalls().slow_ranks;
         assert_eq!(Vec::from_iter(slow.iter().map(|own| own.rank.0)), [2]);
-        assert_near(slow[0].excess_ns.0, 400 * MS, MS);
+        assert_near(slow[0].excess_ns.0, 360 * MS, MS);
     }
 }

@@ -523,6 +523,7 @@ impl<'a> Series<'a> {
                 pace,
                 overall_pace: all.0,
                 excess_ns,
+                outside_steps_ns: 0.,
                 is_throughout: false,
                 is_ordinary: false,
             })
