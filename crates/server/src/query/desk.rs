@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use ripplecast_api::queries::{
     HeatMapQuery, Reply, StallsQuery, StepsQuery, TimelinesQuery, WaitsQuery,
 };
-use ripplecast_api::{ApiError, Refusal, RunId};
+use ripplecast_api::{ApiError, Refusal};
 use ripplecast_blame::{BlameError, Cache, DETAIL_BYTES_PER_EVENT, Memo, Run, Summary};
 use ripplecast_trace::{RankId, Step};
 use rustc_hash::FxHashMap;
@@ -89,11 +89,11 @@ pub(super) enum Work {
 
 /// A run that can be re-simulated, unless its model is an older one.
 pub(super) type MaybeRun<'a> = Result<&'a Run, BlameError>;
-type Key = (RunId, Question);
+type Key = (u64, Question);
 type Kept = Arc<dyn Any + Send + Sync>;
 
 pub(super) struct Desk {
-    pub summaries: Memo<RunId, Summary>,
+    pub summaries: Memo<u64, Summary>,
     cache: Arc<Cache>,
     answers: Memo<Key, Kept>,
     asked: Mutex<FxHashMap<Key, Weak<OnceCell<Kept>>>>,
@@ -107,9 +107,8 @@ pub(super) struct Desk {
 pub(crate) fn drop_cache(server: &Server) {
     let desk = Desk::of(server);
     let asked = desk.asked.lock();
-    let in_use = Vec::from_iter(
-        asked.iter().filter(|it| it.1.strong_count() > 0).map(|((run, _), _)| run.0),
-    );
+    let in_use =
+        Vec::from_iter(asked.iter().filter(|it| it.1.strong_count() > 0).map(|((run, _), _)| *run));
     drop(asked);
     desk.cache.retain(&in_use);
 }
@@ -181,7 +180,7 @@ impl Opened {
         work: Work,
         make: impl FnOnce(&Self, MaybeRun) -> Result<(T, usize), BlameError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let key = (self.run.id, question);
+        let key = (self.run.key, question);
         let cell = self.desk.cell(&key);
         let compute = async || {
             if let Some(kept) = self.desk.answers.peek(&key) {
@@ -283,7 +282,7 @@ impl Opened {
                     self.summary.clone(),
                     replayer.clone(),
                     self.desk.cache.clone(),
-                    self.run.id.0,
+                    self.run.key,
                 )
                 .until(abandoned)
                 .of_trace(self.clone())

@@ -42,7 +42,7 @@ impl Opened {
             [catalogue.run_owner(id), Owner::Trace(trace.id.0), Owner::Trace(trace.chunks_of.0)]
                 .map(|owner| server.store.pin(owner));
         let (run, desk) = (run::open(server, id).await?, Desk::of(server));
-        let Ok(summary) = desk.summaries.get(&id, || {
+        let Ok(summary) = desk.summaries.get(&run.key, || {
             let plan = &run.graph.plan;
             let items = plan.ranks() as usize + plan.phases() + plan.windows.len();
             let summary = Summary::new(plan.clone(), run.outline.clone());

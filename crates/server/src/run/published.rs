@@ -30,6 +30,8 @@ const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct PublishedRun {
     pub id: RunId,
+    /// What caches know it by, since another history of the catalogue gives `id` to another run.
+    pub key: u64,
     pub graph: Arc<Graph>,
     pub scenario: Scenario,
     pub summary: RunSummary,
@@ -50,9 +52,9 @@ struct Recent(Mutex<VecDeque<Arc<PublishedRun>>>);
 
 impl Recent {
     /// One that is in use stays open, however many others come and go.
-    fn get(&self, id: RunId, is_former: bool) -> Option<Arc<PublishedRun>> {
+    fn get(&self, key: u64, is_former: bool) -> Option<Arc<PublishedRun>> {
         let mut runs = self.0.lock();
-        let at = runs.iter().position(|run| run.id == id && run.is_former == is_former)?;
+        let at = runs.iter().position(|run| run.key == key && run.is_former == is_former)?;
         runs.make_contiguous()[..=at].rotate_right(1);
         runs.front().cloned()
     }
@@ -80,8 +82,8 @@ pub async fn open(server: &Arc<Server>, id: RunId) -> Result<Arc<PublishedRun>, 
     }
     let trace = catalogue.trace(run.trace)?;
     let is_former = is_former(&catalogue, run);
-    let recent = server.state::<Recent>();
-    if let Some(run) = recent.get(id, is_former) {
+    let (recent, key) = (server.state::<Recent>(), catalogue.run_owner(id).id());
+    if let Some(run) = recent.get(key, is_former) {
         return Ok(run);
     }
     let Publication { summary, manifest, .. } = record::publication(run)?;
@@ -97,6 +99,7 @@ pub async fn open(server: &Arc<Server>, id: RunId) -> Result<Arc<PublishedRun>, 
     let scenario = upgrade::scenario::of_published(run)?;
     let run = Arc::new(PublishedRun {
         id,
+        key,
         graph,
         scenario,
         summary,
