@@ -11,16 +11,17 @@ stored and deleted for the second.
 calling the addresses that it has lost, for 14 days. A server that gets such a call refuses clients with 503, so they go on
 to the next address.
 
-**Left.** With a shared secret, the server answers for up to a second before the first call reaches it, and whenever the
-first cluster cannot call it. Addresses of drained servers are not watched.
+That left the first second, a first cluster that cannot call, and the addresses of drained servers. So the client now sends its list of addresses, and later
+the cluster that answered. A server with a secret takes the call if that is its own cluster, or all are addresses that it has or had. Otherwise the client asks at
+every address whose it is, and sends nothing to that server if two clusters answer. The server does not ask itself, since it would call whatever a client named.
 
-**Why the server cannot close it.** With one secret, the first job's call is byte for byte a call of the second job's own client, so a server
-answers both or refuses both. Watching drained addresses too would refuse both, and so close for 14 days any cluster that is made of
-another's drained machines. Not tried: a client could send its whole list of addresses, so that only those which name the other cluster are refused.
+**Left.** A client that reaches only the other cluster, and plain HTTP without `Ripplecast-Cluster`. Such a call is byte for byte one of the second job's own
+clients, so only the first cluster's calls tell. Watching drained addresses too would close for 14 days any cluster that is made of another's drained machines.
 
-**Test.** `histories::a_server_at_an_address_that_another_cluster_lost_...` in `crates/control`.
+**Tests.** `histories::a_server_at_an_address_that_another_cluster_lost_...` in `crates/control`, and `access::a_client_gets_no_answer_from_another_cluster_...` in
+`crates/server`, which fails with the check turned off.
 
-**Cost.** The leader calls up to 64 addresses once a second. The second cluster's server takes no clients while the first
-cluster lives.
+**Cost.** The leader calls up to 64 addresses once a second. The second cluster's server takes no clients while the first cluster lives. With a secret,
+a command whose several addresses are not those that the servers advertise makes one more round of calls, of up to 1 s if one is silent. That was not measured.
 
-**Expected failure.** `tests/known_issues/cluster/slurm-jobs-answer-for-each-other.py`. It reuses the address of a drained server.
+**Expected failure.** `tests/known_issues/cluster/slurm-jobs-answer-for-each-other.py`. Its client has only the address of a drained server.

@@ -35,3 +35,13 @@ pub const VERSION_HEADER: &str = "ripplecast-version";
 /// In a call, a random mark. A reply that repeats the header ends with that mark, which is no part
 /// of its content and shows that it is whole.
 pub const END_HEADER: &str = "ripplecast-end";
+/// In a reply, the cluster that a server with a secret answers for. In a call, the one that is meant.
+pub const CLUSTER_HEADER: &str = "ripplecast-cluster";
+/// In a call that cannot name its cluster yet, the addresses that the client was given for it.
+pub const SERVERS_HEADER: &str = "ripplecast-servers";
+
+/// The refusal of a call that may be meant for another cluster with the same secret.
+pub fn maybe_elsewhere() -> ApiError {
+    ApiError::unavailable("this call names another cluster, or addresses that are not of this one")
+        .cure("check that those addresses lead to one cluster, and name it in Ripplecast-Cluster")
+}

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use ripplecast_common::ApiError;
+use ripplecast_trace::ServerId;
 use tokio::time::{Instant, sleep};
 
 use crate::Control;
@@ -60,6 +61,11 @@ impl Node {
 }
 
 impl Control {
+    /// The server that founded this one's cluster, by which that is known.
+    pub fn cluster(&self) -> Option<ServerId> {
+        self.0.cluster()
+    }
+
     /// Refuses clients while another cluster calls this server's address, since they may be that one's.
     pub fn check_own_address(&self) -> Result<(), ApiError> {
         match &self.0.known.lock().last_mistaken {

@@ -17,7 +17,7 @@ use ripplecast_control::Founding;
 pub use ripplecast_control::{Caller, Role};
 
 use crate::Server;
-use crate::http::{Failure, arrival};
+use crate::http::{Failure, addressee, arrival};
 
 /// Extracts the caller of a request, or refuses it. It knows of every revocation before the request.
 pub struct Auth(pub Caller);
@@ -67,6 +67,7 @@ async fn authenticate(server: &Server, parts: &Parts) -> Result<Caller, ApiError
     if !is_look(&parts.uri) {
         readiness.clone()?;
     }
+    addressee::check(server, &parts.headers)?;
     let header = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     let bearer = header
         .and_then(|value| value.split_once(' '))

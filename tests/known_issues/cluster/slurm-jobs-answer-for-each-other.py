@@ -1,7 +1,7 @@
 """Two clusters share a secret, and the second takes the address of a server that the first drained.
 
-A client of the first that still lists that address gets the second's trace. In the control each
-cluster has an access folder of its own.
+A client of the first that has only that address gets the second's trace. In the control it has
+another of the first's too.
 """
 
 import kit
@@ -10,19 +10,18 @@ DEPENDS_ON_TIMING = True
 
 
 def check():
-    for folder in "access", "other":
-        kit.cli(f"access setup --dir {folder} --hosts 127.0.0.1").must()
+    kit.cli("access setup --dir access --hosts 127.0.0.1").must()
     first = kit.Cluster(4, name="first", access="access")
     first.open_trace("t", ranks=16)
     first.cli(f"cluster drain {first.address(3)}").must()
     first.processes[3].wait(60)
-    second = kit.Cluster(name="second", access="other" if kit.CONTROL else "access")
+    second = kit.Cluster(name="second", access="access")
     second.ports[1] = first.ports[3]
     second.form(2)
     second.open_trace("t", ranks=32)
-    replies = [first.cli("traces t", on=[3, 0]) for _ in range(10)]
-    wrong = sum(it.json.get("ranks") == 32 for it in replies)
-    return not wrong, "no answer from the other cluster", f"{wrong} of 10"
+    replies = [first.cli("traces t", on=[3, 0] if kit.CONTROL else [3]) for _ in range(10)]
+    ranks = [it.json.get("ranks") for it in replies]
+    return 32 not in ranks, "no answer from the other cluster", ranks
 
 
 kit.main(check)

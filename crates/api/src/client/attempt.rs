@@ -18,6 +18,7 @@ use ureq::Agent;
 use ureq::http::{HeaderValue, Method, Request, header};
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 
+use super::addressee::Addressee;
 use super::ending::Ending;
 use crate::{ApiError, ClientConfig, END_HEADER, ErrorKind, VERSION_HEADER};
 
@@ -74,6 +75,7 @@ enum News {
 pub(super) struct Transport {
     agent: Agent,
     authorization: Option<HeaderValue>,
+    addressee: Arc<Addressee>,
     /// The catalogue's, in the latest reply. By it the cluster knows a try that was abandoned.
     version: Arc<AtomicU64>,
     backups: Arc<Mutex<Budget>>,
@@ -82,7 +84,7 @@ pub(super) struct Transport {
 }
 
 impl Transport {
-    pub fn new(config: &ClientConfig) -> Result<Self, ApiError> {
+    pub fn new(config: &ClientConfig, servers: &[String]) -> Result<Self, ApiError> {
         let mut roots = Vec::new();
         if let Some(path) = &config.ca_file {
             let unreadable = |error: &dyn std::error::Error| {
@@ -127,6 +129,7 @@ impl Transport {
         Ok(Self {
             agent,
             authorization,
+            addressee: Arc::new(Addressee::new(servers)),
             version: Arc::default(),
             backups,
             loaded_round_trip: Arc::default(),
@@ -142,7 +145,12 @@ impl Transport {
         take: &mut dyn FnMut(&[u8]) -> io::Result<()>,
     ) -> Result<(), Failure> {
         self.backups.lock().handle_request();
-        match self.send(server, backup.as_deref_mut(), call, take) {
+        let mut outcome = self.send(server, backup.as_deref_mut(), call, take);
+        if matches!(&outcome, Err(Failure::Error(error)) if *error == crate::maybe_elsewhere()) {
+            self.addressee.settle_on(&self.agent, server).map_err(Failure::Error)?;
+            outcome = self.send(server, backup.as_deref_mut(), call, take);
+        }
+        match outcome {
             // The refusal has brought this client up to date.
             Err(Failure::Error(error)) if error == ApiError::overtaken() => {
                 self.send(server, backup, call, take)
@@ -243,13 +251,16 @@ impl Transport {
         if let Some(authorization) = &self.authorization {
             request = request.header(header::AUTHORIZATION, authorization);
         }
+        if let Some((name, value)) = self.addressee.header() {
+            request = request.header(name, value);
+        }
         let request = request.body(()).map_err(|error| Failure::Error(ApiError::invalid(error)))?;
         let (agent, body, version) = (self.agent.clone(), call.body.clone(), self.version.clone());
-        let news = news.clone();
+        let (news, addressee) = (news.clone(), self.addressee.clone());
         spawn(move || {
             // Nobody listens any more if the call was abandoned.
             let tell = |piece| news.send(News::Reply { is_backup, piece }).is_ok();
-            tell(Piece::End(exchange(&agent, request, &body, tell, &version)));
+            tell(Piece::End(exchange(&agent, request, &body, tell, &version, &addressee)));
         })
     }
 
@@ -301,6 +312,7 @@ fn exchange(
     body: &[u8],
     pieces: impl Fn(Piece) -> bool,
     version: &AtomicU64,
+    addressee: &Addressee,
 ) -> Result<(), Failure> {
     let reply = match *request.method() {
         Method::POST => agent.run(request.map(|()| body)),
@@ -323,6 +335,7 @@ fn exchange(
             ApiError::new(kind, format!("the server answered {}", head.status)).cure(cure)
         })));
     }
+    addressee.note(&head.headers);
     let mut buffer = vec![0; PIECE_BYTES];
     let mut ending = Ending::new(head.headers.get(END_HEADER).map_or(&[], HeaderValue::as_bytes));
     loop {

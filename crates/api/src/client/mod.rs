@@ -3,6 +3,7 @@
 //! A call goes to the server that last answered, and then round the others, until one gives a final
 //! answer or patience runs out. That is safe because every route is idempotent.
 
+mod addressee;
 mod attempt;
 mod calls;
 mod connector;
@@ -82,7 +83,7 @@ impl Client {
                 .cure("set RIPPLECAST_CA to the path of its ca.pem"));
         }
         Ok(Self {
-            transport: Transport::new(config)?,
+            transport: Transport::new(config, &servers)?,
             servers: Arc::new(Mutex::new(servers)),
             answered: Arc::new(AtomicUsize::new(usize::MAX)),
             silent: Arc::default(),

@@ -20,6 +20,8 @@ pub(super) struct Custody {
     lost_machines: BTreeMap<String, Moment>,
     /// The latest servers that left without a drain, as they were.
     pub departed: Vec<Arc<Member>>,
+    /// The addresses of the latest that were drained.
+    pub drained: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

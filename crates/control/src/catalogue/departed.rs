@@ -1,4 +1,4 @@
-//! Remembers where servers were that left the list without a drain.
+//! Remembers where servers were that left the list.
 //!
 //! One may come back there with an empty disk, or its machine may go to another cluster, while
 //! clients still call that address.
@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use ripplecast_trace::ServerId;
 
+use super::custody::Custody;
 use super::{Catalogue, Member, Rules};
 
 const MOST_DEPARTED: usize = 64;
@@ -17,13 +18,21 @@ impl Catalogue {
         &self.custody.departed
     }
 
+    /// Whether a server is at this address, or lately was.
+    pub fn has_address(&self, address: &str) -> bool {
+        self.members.values().chain(self.departed()).any(|member| member.address == address)
+            || self.custody.drained.iter().any(|it| it == address)
+    }
+
     pub(super) fn note_departures(&mut self, before: BTreeMap<ServerId, Arc<Member>>) {
         if self.rules < Rules::V4 || self.members_version < self.version {
             return;
         }
-        let has_left = |it: &Arc<Member>| !it.draining && !self.members.contains_key(&it.id);
-        let departed = &mut Arc::make_mut(&mut self.custody).departed;
-        departed.extend(before.into_values().filter(has_left));
+        let Custody { departed, drained, .. } = Arc::make_mut(&mut self.custody);
+        for left in before.into_values().filter(|it| !self.members.contains_key(&it.id)) {
+            if left.draining { drained.push(left.address.clone()) } else { departed.push(left) }
+        }
+        drained.drain(..drained.len().saturating_sub(MOST_DEPARTED));
         let is_back = |old: &Member| {
             self.members.values().any(|it| it.id == old.id || it.address == old.address)
         };

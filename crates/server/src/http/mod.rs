@@ -3,6 +3,7 @@
 //! Every route is idempotent and any server answers it, from a catalogue at least as new as the
 //! request. Every failure is an [`ApiError`] in JSON.
 
+pub(crate) mod addressee;
 pub(crate) mod arrival;
 mod cluster;
 pub(crate) mod describe;
@@ -61,6 +62,7 @@ pub fn router(server: Arc<Server>) -> Router {
         .merge(crate::web::pages())
         .layer(middleware::from_fn(failure::word_failures))
         .layer(middleware::from_fn_with_state(server.clone(), arrival::stamp))
+        .layer(middleware::from_fn_with_state(server.clone(), addressee::stamp))
         .with_state(server)
 }
 

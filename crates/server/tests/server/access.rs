@@ -224,3 +224,36 @@ async fn other_users_of_the_machine_cannot_read_the_data_folder() {
     }
     server.stop().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_gets_no_answer_from_another_cluster_at_one_of_its_addresses() {
+    let folder = tempfile::tempdir().unwrap();
+    let keys = folder.path().join("access");
+    let admin = access::set_up(&keys, &["hpc-a".into()]).unwrap();
+    let secure =
+        |index| Config { access: Some(keys.clone()), ..member(folder.path(), index, None) };
+    let servers = [start(secure(0)).await, start(secure(1)).await];
+    servers.iter().for_each(|server| server.declare_new());
+    let [ours, theirs] = servers.each_ref().map(|server| server.url());
+    block_in_place(|| {
+        let client = |urls: String| {
+            let (ca_file, patience) = (Some(keys.join(access::AUTHORITY_FILE)), Duration::ZERO);
+            let config = ClientConfig::new(urls, Some(admin.clone()));
+            Client::new(&ClientConfig { ca_file, patience, ..config }).unwrap()
+        };
+        let assert_refused = |client: Client| {
+            let refusal = client.status().map(drop).unwrap_err();
+            assert_eq!(refusal.kind, ErrorKind::Unavailable, "{refusal}");
+        };
+        assert_refused(client(format!("{theirs},{ours}")));
+
+        // An address that leads nowhere is no reason to refuse.
+        let closed = std::net::TcpListener::bind("127.0.0.2:0").unwrap().local_addr().unwrap();
+        let known = client(format!("https://{closed},{ours}"));
+        known.with_patience(Duration::from_secs(60)).status().unwrap();
+        assert_refused(known.at([&theirs]).unwrap());
+    });
+    for server in servers {
+        server.stop().await;
+    }
+}
