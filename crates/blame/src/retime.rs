@@ -6,7 +6,7 @@ use std::ops::{Range, RangeInclusive};
 
 use ripplecast_sim::Walk;
 use ripplecast_tile::{Phase, WindowId};
-use ripplecast_trace::{Nanos, RankId};
+use ripplecast_trace::{Nanos, Op, RankId};
 
 use crate::{Result, Run};
 
@@ -15,6 +15,8 @@ use crate::{Result, Run};
 pub struct Timed {
     pub start: Nanos,
     pub end: Nanos,
+    /// The end of an [`Op::OffCpu`] that starts as it ends, even in another step, or else its own.
+    pub absent_until: Nanos,
     pub events: u32,
     pub phase: Phase,
 }
@@ -77,7 +79,16 @@ impl Retimer<'_> {
             view.expand(self.ranks.clone())?;
             for (own, opened) in batch.iter_mut().zip(&mut self.opened) {
                 let is_wanted = |phase| self.phases.iter().any(|wanted| wanted.contains(&phase));
-                for call in view.calls(own.rank)?.filter(|call| is_wanted(call.phase)) {
+                let mut next_event = u64::MAX;
+                for call in view.calls(own.rank)? {
+                    if let (Op::OffCpu(_), Some(last)) = (call.action.op, own.entries.last_mut())
+                        && (call.event, call.start_ns) == (next_event, last.end.0)
+                    {
+                        last.absent_until = Nanos(call.end_ns);
+                    }
+                    if !is_wanted(call.phase) {
+                        continue;
+                    }
                     if !call.action.resumes {
                         *opened = Nanos(call.start_ns);
                     }
@@ -86,7 +97,9 @@ impl Retimer<'_> {
                             own.first_event = call.event;
                         }
                         let (end, events) = (Nanos(call.end_ns), call.action.events);
-                        own.entries.push(Timed { start: *opened, end, events, phase: call.phase });
+                        let (start, phase) = (*opened, call.phase);
+                        own.entries.push(Timed { start, end, absent_until: end, events, phase });
+                        next_event = call.event + u64::from(events);
                         held += 1;
                     }
                 }

@@ -53,6 +53,38 @@ fn late_receives(rank: u32, step: i64) -> Vec<(&'static str, String)> {
 }
 
 #[test]
+fn calls_keep_their_time_off_the_cpu_in_a_polling_loop_and_at_the_end_of_an_excerpt() {
+    let lost = "preempted:tag=0:comm=0:bytes=4995000";
+    let rows = format!(
+        "0,0,1,irecv,,0,1000,1,0,0,4,1
+0,0,1,test,,1000,2000,,,,,
+0,0,1,compute,,2000,5000000,,,,,{lost}
+0,0,1,test,,5000000,5001000,,,,,
+0,0,1,compute,,5001000,5002000,,,,,
+0,0,1,test,,5002000,5003000,,,,,1
+0,0,1,preempted,,5003000,5003000,,,,,{lost}
+0,0,1,resume,,5003000,5003000,,,,,
+0,0,2,other,,5003000,10003000,,,,,
+0,0,3,preempted,,10003000,10003000,,,,,{lost}
+0,0,3,resume,,10003000,10003000,,,,,
+0,0,3,compute,,10003000,11000000,,,,,
+1,0,1,compute,,0,1000000,,,,,
+1,0,1,send,,1000000,1001000,0,0,0,4,
+1,0,2,compute,,1001000,2000000,,,,,
+1,0,3,compute,,2000000,3000000,,,,,
+"
+    );
+    let site = Site::embedded();
+    import(&site, "t", &rows);
+    for step in ["1", "2", "3"] {
+        let own = rows.split_inclusive('\n').filter(|row| row.split(',').nth(2) == Some(step));
+        let own = format!("{HEADER}{}", String::from_iter(own));
+        assert_eq!(text(&site, &format!("t --steps {step}"), "out.csv"), own);
+    }
+    assert_eq!(text(&site, "t", "out.csv"), format!("{HEADER}{rows}"));
+}
+
+#[test]
 fn perfetto_keeps_what_happened_before_time_zero() {
     let site = Site::embedded();
     import(&site, "early", &steps_of(-5_000_000, late_receives));

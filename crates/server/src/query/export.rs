@@ -15,7 +15,7 @@ use ripplecast_blame::{BlameError, Retimed, Run, Timed};
 use ripplecast_formats::export::{Arrow, Context, Format, Pairing, TimelineWriter, writer};
 use ripplecast_store::SealedTrace;
 use ripplecast_tile::Phase;
-use ripplecast_trace::{Chunk, ChunkBody, Event, Nanos, Op, Part, RankId, RegionKey, Step};
+use ripplecast_trace::{Chunk, ChunkBody, Event, Nanos, Op, RankId, RegionKey, Step};
 
 use super::chunks::seek;
 use super::opened::Opened;
@@ -234,10 +234,12 @@ impl Export<'_> {
     ) -> Result<(), ApiError> {
         let plan = &self.run.summary.plan;
         writer.skip_to(own.first_event);
-        let (mut left, mut held) = (count(own), Held::default());
+        let mut left = count(own);
         let (mut index, mut ahead) =
             ((own.first_event - body.first_event) as usize, Vec::new().into_iter());
-        for timed in &own.entries {
+        let mut next_event = own.first_event;
+        for mut timed in own.entries.iter().copied() {
+            next_event += u64::from(timed.events);
             let (step, mut first_start) =
                 (plan.step_of(timed.phase).unwrap_or(Step::NONE), Nanos::ZERO);
             for within in 0..timed.events {
@@ -257,19 +259,31 @@ impl Export<'_> {
                 let event = body.event(index);
                 if within == 0 {
                     first_start = event.start;
+                    // The graph moves time off the CPU from a call to its mark. A table gives it back.
+                    if format.is_table()
+                        && timed.absent_until > timed.end
+                        && self.has_mark(own.rank, next_event, &body)?
+                    {
+                        timed.end = timed.absent_until;
+                    }
                 }
                 let times = timed.event(within, event.start..event.end, first_start);
                 let (start, end) = (times.start + plan.origin, times.end + plan.origin);
-                // The graph moves time off the CPU from a call to its mark. A table gives it back.
-                let is_mark = matches!(event.op, Op::OffCpu(_)) && event.start == event.end;
-                let start =
-                    if is_mark && format.is_table() { held.extend(start, end) } else { start };
-                held.write(writer)?;
-                held.hold(Event { step, start, end, ..event });
+                let start = if format.is_table() && is_mark(&event) { end } else { start };
+                writer.event(Event { step, start, end, ..event }).map_err(unwritten)?;
                 (index, left) = (index + 1, left - 1);
             }
         }
-        held.write(writer)
+        Ok(())
+    }
+
+    /// Whether a rank's event, which lies in `near` or after it, is a mark.
+    fn has_mark(&self, rank: RankId, number: u64, near: &ChunkBody) -> Result<bool, ApiError> {
+        let within = |body: &ChunkBody| is_mark(&body.event((number - body.first_event) as usize));
+        if number < near.first_event + near.len() as u64 {
+            return Ok(within(near));
+        }
+        Ok(within(&self.opened.runtime.block_on(seek(&self.trace, rank, number))?.1))
     }
 }
 
@@ -277,30 +291,6 @@ fn count(own: &Retimed) -> u64 {
     own.entries.iter().map(|timed| u64::from(timed.events)).sum()
 }
 
-/// An event that is written once the next is known.
-#[derive(Default)]
-struct Held {
-    event: Option<Event<'static>>,
-    parts: Vec<Part>,
-}
-
-impl Held {
-    fn hold(&mut self, Event { op, region, parts, step, start, end }: Event<'_>) {
-        parts.clone_into(&mut self.parts);
-        self.event = Some(Event { op, region, parts: &[], step, start, end });
-    }
-
-    /// Moves its end from `start` to `end` if it ends there, and gives where the next one starts.
-    fn extend(&mut self, start: Nanos, end: Nanos) -> Nanos {
-        let Some(event) = self.event.as_mut().filter(|event| event.end == start) else {
-            return start;
-        };
-        event.end = end;
-        end
-    }
-
-    fn write(&mut self, writer: &mut dyn TimelineWriter) -> Result<(), ApiError> {
-        let Some(event) = self.event.take() else { return Ok(()) };
-        writer.event(Event { parts: &self.parts, ..event }).map_err(unwritten)
-    }
+fn is_mark(event: &Event<'_>) -> bool {
+    matches!(event.op, Op::OffCpu(_)) && event.start == event.end
 }
