@@ -31,8 +31,8 @@ pub(crate) struct Balance(OnceLock<Loads>);
 struct Loads {
     /// By rank: its first selected phase, and its compute in each from that on.
     own_ns: Vec<(usize, Vec<f64>)>,
-    /// By shard: the ranks and phases that have compute blocks, but only empty ones. Each such block
-    /// stands in `own_ns` as a nanosecond, which is no part of the mean.
+    /// By shard: the ranks and phases whose blocks or gaps are all empty. What
+    /// [`edits::fill_idle`] gives them stands in `own_ns`, and is no part of the mean.
     idle: Vec<Idle>,
     /// By phase, over the ranks that have any block or gap.
     mean_ns: Vec<f64>,

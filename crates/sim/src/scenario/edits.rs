@@ -53,7 +53,8 @@ pub(crate) fn apply<'a>(
 }
 
 /// Gives a nanosecond to each empty compute block in a rule's regions, in the ranks and phases that
-/// are idle. A balance can then scale it to their share of the work.
+/// are idle. A balance can then scale it to their share of the work. A rank with no such block gets
+/// its emptied gaps back instead, so that its share lies where its work was.
 pub(crate) fn fill_idle(
     (rule, is_idle): (&Rule, impl Fn(RankId, Phase) -> bool),
     (plan, shard, tile): (&GraphPlan, ShardId, &Tile),
@@ -61,11 +62,17 @@ pub(crate) fn fill_idle(
 ) {
     for ((spans, mut entries), &rank) in tile.track_spans().zip(&plan.shards[shard.index()].ranks) {
         for span in spans {
-            let is_idle = is_idle(rank, span.phase);
+            let (is_idle, is_selected) =
+                (is_idle(rank, span.phase), |region| rule.selection.has_region(region));
+            let lacks_blocks = |step| !plan.has_blocks(rank, step, is_selected);
+            let fills_gaps = is_idle && plan.step_of(span.phase).is_some_and(lacks_blocks);
             for entry in entries.by_ref().take(span.entries as usize).filter(|_| is_idle) {
                 let (action, ns) = (tile.action_of(entry), &mut lengths.residual_ns[entry]);
                 let is_block = action.op == Op::Compute && action.events > 0;
-                *ns += i64::from(is_block && *ns == 0 && rule.selection.has_region(action.region));
+                *ns += i64::from(is_block && *ns == 0 && is_selected(action.region));
+                if fills_gaps && lengths.gap_ns[entry] == 0 && is_selected(action.region) {
+                    lengths.gap_ns[entry] = tile.gap.get_ns(entry);
+                }
             }
         }
     }

@@ -270,6 +270,32 @@ fn a_rank_whose_block_is_empty_takes_its_share_of_the_work() {
 }
 
 #[test]
+fn a_rank_whose_gaps_were_emptied_takes_its_share_of_the_work() {
+    // Rank 0 works for 8 ms a step and rank 1 for 4, between calls and in no block.
+    let mut trace = TraceBuilder::new(2);
+    for (rank, gaps_ns) in [(0, [4 * MS, 4 * MS]), (1, [3 * MS, MS])] {
+        trace.rank(rank).step(0).call(Op::Other, &[], 0);
+        for step in 0..4 {
+            let own = trace.rank(rank).step(step);
+            let own = own.gap(gaps_ns[0]);
+            own.call(Op::Other, &[], own.now_ns());
+            own.gap(gaps_ns[1]).allreduce(i64::from(step + 1) * (8 * MS + ALLREDUCE_NS));
+        }
+    }
+    let trace = trace.finish();
+    for window_events in [2, 3_000] {
+        let graph = laid_out(&trace, Some(window_events), 1);
+        for (mend, step_ns) in [("rank=1", 4 * MS), ("rank=0", 2 * MS), ("rank=0..", 0)] {
+            for again in ["", "--balance rank=0.."] {
+                let flags = format!("--shorten {mend},by=100% --balance rank=0.. {again}");
+                let total_ns = total_ns(&graph, &scenario(&flags)).unwrap();
+                assert_eq!(total_ns, 4 * (step_ns + ALLREDUCE_NS), "{flags}");
+            }
+        }
+    }
+}
+
+#[test]
 fn a_stall_of_hours_or_months_goes_in_and_comes_out_exactly() {
     for ns in [2 * HOUR + 1, 4_000 * HOUR + 1] {
         let (twin, mut job) = (Job::even(MS), Job::even(MS));
