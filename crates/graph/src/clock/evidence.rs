@@ -3,6 +3,8 @@
 //! Every message bounds the difference of two clocks. If its receiver was *waiting* for it, the bound
 //! is nearly met, which is all that places a clock when messages go one way only.
 
+use std::collections::BTreeMap;
+
 use ripplecast_trace::{Collective, RankId};
 
 use super::Line;
@@ -26,6 +28,8 @@ pub(super) struct Message {
     /// Whether its receive ended as it arrived.
     pub awaited: bool,
     bytes: u64,
+    /// Of its receive.
+    role: Role,
     /// The length of the receiving call, and whether it closed nothing else.
     call_ns: i64,
     alone: bool,
@@ -179,11 +183,16 @@ impl<'a> Evidence<'a> {
     /// messages that were all sent long before. Collectives would have shown a wrong clock.
     pub fn has_implausible_flights(&self, lines: &[Line]) -> bool {
         let is_implausible = |pair: &[Message]| {
-            let least = |of: &dyn Fn(&Message) -> i64| pair.iter().map(of).min().unwrap_or(0);
-            let (call_ns, flight_ns) = (least(&|it| it.call_ns), least(&|it| it.flight_ns(lines)));
+            let flight_ns = pair.iter().map(|it| it.flight_ns(lines)).min().unwrap_or(0);
+            // Each kind of call has its own length when it does not wait.
+            let mut calls_ns = BTreeMap::new();
+            for it in pair {
+                let least_ns = calls_ns.entry(it.role).or_insert(it.call_ns);
+                *least_ns = it.call_ns.min(*least_ns);
+            }
             // A rank that merely lags, and is held up inside a receive, gets that message later.
             let was_due = |it: &Message| {
-                let waited_ns = it.call_ns - call_ns;
+                let waited_ns = it.call_ns - calls_ns[&it.role];
                 it.awaited
                     && waited_ns > BLOCKED_NS
                     && it.flight_ns(lines) - flight_ns < waited_ns / 4
@@ -237,6 +246,7 @@ impl Message {
             received_ns: receive.end_ns,
             awaited: false,
             bytes: send.bytes,
+            role: receive.role,
             call_ns: receive.end_ns - receive.start_ns,
             alone: receive.closes == 1,
             released_ns: send.end_ns,

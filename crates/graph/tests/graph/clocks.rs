@@ -317,3 +317,25 @@ fn receives_that_wait_for_the_senders_next_call_or_copy_an_unknown_size_keep_the
         assert_eq!(build(&trace.finish(), None).report.count("clock_repaired"), 0, "{bytes}");
     }
 }
+
+/// Rank 1 lags by some milliseconds, and finds all its messages there.
+#[test]
+fn a_call_of_a_slower_kind_is_not_taken_to_have_waited() {
+    const US: i64 = 1_000;
+    for (kind, root) in [(Collective::Bcast, Some(0)), (Collective::Scan, None)] {
+        let mut trace = TraceBuilder::new(3);
+        for (rank, turn) in (0..3).flat_map(|rank| (0..6).map(move |turn| (rank, turn))) {
+            let lag_us = i64::from(rank) * (5_000 + 300 * turn);
+            let own = trace.rank(rank).bytes(8).compute_until((20_000 * turn + lag_us + 1) * US);
+            let end_ns = own.now_ns() + 5 * US;
+            own.tag(rank as i32).collective(kind, root, end_ns).tag(0);
+            match (rank, turn) {
+                (0, 0) => _ = own.compute(200 * US).send(1, end_ns + 201 * US),
+                (1, 0) => _ = own.recv(0, end_ns + 40 * US),
+                _ => {}
+            }
+        }
+        let trace = trace.finish();
+        assert_eq!(worst_error_ns(&as_recorded(&build(&trace, None)), &trace), 0, "{kind:?}");
+    }
+}
