@@ -58,6 +58,13 @@ test('the share of waiting counts the time of ranks that enter the steps early',
   assert.match(await text(region('By kind')), /waited for 44\.5%/);
 });
 
+test('the heat map gives the whole wait of a node that enters a step early', async () => {
+  await open('/runs/early?by=node');
+  await page.locator('#heat-map').focus();
+  await press('End');
+  assert.match(await tip('heat-map'), /^Node 0, step 1\nwaiting 89\.00 ms, begun before these 10\.00 ms/);
+});
+
 test('a range of steps is named wherever it holds, and can be cleared', async () => {
   await open('/runs/ring/why?steps=2..8');
   assert.match(await text(region('Stalls')), /No stall was found in steps 2\.\.8/);

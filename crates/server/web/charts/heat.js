@@ -20,10 +20,15 @@ export function heatChart(visit, map, why, shown, { hint, open, zoom, stepAt }) 
   const shares = rows.map((row) => row.waiting_ns.map((ns, at) => clamp(ns / Math.max(1, edges[at + 1] - edges[at]), 0, 1)));
   const most = Math.max(...shares.map((row) => Math.max(...row)), 0.001);
   const noun = map.by_rank ? 'Rank' : 'Node';
+  /** A node that is ahead waits in a step before the slowest rank begins it. @param {Cell} cell */
+  const waited = ({ column, row }) => {
+    const [ns, lengthNs] = [rows[row].waiting_ns[column], edges[column + 1] - edges[column]];
+    return ns > lengthNs ? `${time(ns)}, begun before these ${time(lengthNs)}` : `${share(shares[row][column])} of ${time(lengthNs)}`;
+  };
   /** @param {Cell} cell @param {string | null} steps */
   const lines = ({ column, row }, steps) => [
     `${span(noun, rows[row].first, rows[row].last)}${steps ? `, ${steps}` : ''}`,
-    `waiting ${share(shares[row][column])} of ${time(edges[column + 1] - edges[column])}`,
+    `waiting ${waited({ column, row })}`,
   ];
   const picture = plot(visit, {
     id: 'heat-map',
