@@ -29,6 +29,7 @@ pub fn router(client: &Client, key: &str) -> Router {
         .route("/v1/{*call}", get(read))
         .route("/v1/runs", get(read).post(submit))
         .route("/v1/runs/{run}/cancel", post(submit))
+        .route("/v1/runs/{run}/export", get(refuse_export))
         .route_layer(middleware::from_fn_with_state(blake3::hash(key.as_bytes()), check_key))
         .merge(ripplecast_server::web::pages())
         .with_state(Arc::new(client.with_patience(PATIENCE)))
@@ -51,6 +52,11 @@ async fn read(
     Query(query): Query<Vec<(String, String)>>,
 ) -> Answer<Json> {
     pass_on(move || client.get(uri.path(), &query)).await
+}
+
+async fn refuse_export() -> Failure {
+    let error = ApiError::invalid("this port serves the pages of `ripplecast ui`, and no exports");
+    Failure(error.cure("use `ripplecast export`, or call a server"))
 }
 
 async fn submit(

@@ -26,10 +26,12 @@ fn ui_keeps_the_embedded_server_alive_and_its_key_opens_only_what_the_pages_need
     let wrong_key = with("0").traces().map(drop);
     let token = with(key).post::<Value>("/v1/tokens", &json!({"admin": true}));
     let deleted = with(key).delete::<Value>("/v1/traces/ring");
+    let export = with(key).get::<Value>("/v1/runs/ring/export", &[("format", "csv")]);
     kill_process(Pid::from_child(&ui), Signal::INT).unwrap();
     assert!(ui.wait().unwrap().success());
 
     assert_eq!(wrong_key.unwrap_err().kind, ErrorKind::Forbidden);
+    assert!(export.unwrap_err().to_string().contains("no exports"));
     assert!(token.is_err() && deleted.is_err());
     assert_eq!(site.json("traces")["traces"][0]["trace"], "ring");
     let chart = chart.unwrap();
