@@ -9,13 +9,18 @@
 **Fix.** A caller may send a random mark in `Ripplecast-End`. The export then starts at once and ends with that mark, so a cut shows without a length.
 The command line and the Rust client do so.
 
-**Left.** Other clients, such as curl and browsers, still wait for the count. Over HTTP/1.0 only a length can tell them of a cut, and it must come first. A cut file that
-looks whole is worse than an error. Not tried: going on with the count after the proxy has left, so that a retry finds the length.
+For other clients, the count now outlives a caller that has left, and the next try joins it or finds its length. With no caller it goes on for ten times as long
+as it has run, 10 minutes at most, and stops as soon as another export or job waits for its place or memory. Behind a real nginx with a limit of 2 s, on a busy machine,
+curl got an export of 1.2 GB at its fourth try, with 5 s between tries. Without the change all four got 504, and each began anew.
+
+**Left.** The first try still gets 504. Over HTTP/1.0 only a length can tell curl or a browser of a cut, and it must come first. A cut file that
+looks whole is worse than an error. Rejected: a redirect while the count goes on, since `curl -f` without `-L` would save an empty file and succeed;
+and chunks, which a true HTTP/1.0 client would save as part of the file.
 
 **Test.** `a_download_of_no_stated_length_is_whole_only_if_it_ends_with_the_mark` in `crates/api`, and
-`over_http_1_0_an_export_states_its_length_or_ends_with_the_callers_mark` in `crates/cli`.
+`over_http_1_0_an_export_states_its_length_or_ends_with_the_callers_mark` in `crates/cli`. `query::lengths::tests` in `crates/server`.
 
-**Cost.** One more header in each call.
+**Cost.** One more header in each call, and a count's work for that time after its caller has left.
 
 **Expected failure.** `tests/known_issues/cluster/long-export-behind-nginx.py`. It measures the silence before the first byte,
 with no proxy.

@@ -10,7 +10,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE};
 use axum::http::{HeaderMap, HeaderValue, Version};
 use axum::response::{IntoResponse, Response};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use ripplecast_api::queries::{
     Diagnosis, DiagnosisQuery, ExportFormat, ExportQuery, HeatMap, HeatMapQuery, Reply, Stalls,
     StallsQuery, Steps, StepsQuery, Timelines, TimelinesQuery, Waits, WaitsQuery, Why, WhyQuery,
@@ -238,8 +238,7 @@ async fn export(
     let mark = headers.get(END_HEADER).filter(|_| !shows_breaks).cloned();
     let mut length = None;
     if !shows_breaks && mark.is_none() {
-        let pieces = query::export(&server, run, query).await?;
-        let bytes = pieces.try_fold(0, async |sum, piece| Ok(sum + piece.len() as u64)).await?;
+        let bytes = query::export_length(&server, run, query).await?;
         length = Some([(CONTENT_LENGTH, HeaderValue::from(bytes))]);
     }
     let end = mark.as_ref().map(|mark| Ok(Bytes::copy_from_slice(mark.as_bytes())));

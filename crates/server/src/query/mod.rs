@@ -7,6 +7,7 @@
 mod chunks;
 mod desk;
 mod export;
+mod lengths;
 mod opened;
 mod pipe;
 mod queue;
@@ -27,6 +28,7 @@ use ripplecast_sim::LatencySearch;
 pub(crate) use self::desk::drop_cache;
 use self::desk::{Question, Work};
 pub use self::export::export;
+pub use self::lengths::export_length;
 use self::opened::Opened;
 pub use self::route::{Query, answer};
 use crate::Server;

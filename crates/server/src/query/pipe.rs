@@ -110,10 +110,9 @@ struct Pipe {
     has_left: Arc<OnceLock<()>>,
 }
 
-impl Pipe {
-    fn is_in_the_way(&self) -> bool {
-        Desk::of(&self.server).exports.has_waiting() || memory::is_wanted(&self.server)
-    }
+/// Whether others wait for the place or the memory that a stream holds.
+pub(super) fn is_crowded(server: &Arc<Server>) -> bool {
+    Desk::of(server).exports.has_waiting() || memory::is_wanted(server)
 }
 
 impl Write for Pipe {
@@ -124,7 +123,7 @@ impl Write for Pipe {
             match self.runtime.block_on(self.sender.send_timeout(piece.clone(), CROWDED_PATIENCE)) {
                 Ok(()) => return Ok(length),
                 Err(SendTimeoutError::Timeout(_))
-                    if since.elapsed() < CLIENT_PATIENCE && !self.is_in_the_way() => {}
+                    if since.elapsed() < CLIENT_PATIENCE && !is_crowded(&self.server) => {}
                 Err(_) => _ = self.has_left.set(()),
             }
         }
