@@ -11,8 +11,11 @@
 After an upgrade on full disks, each question by a trace's name began the rebuild anew, and waited 36 s for it to fail. It now does so only if there may be room,
 and otherwise answers from the last as-recorded run at once. Questions during the first rebuild still wait for it.
 
-**Left.** A question whose lost tiles fit neither the disks nor a sixteenth of `--memory` is refused with the cause, as the promise allows. Answering would need each of its
-reads to build the trace again from its start. And a program that keeps writing takes the reserve in the moment between its release and the log's write. Only a log that is written in place,
+A question whose lost tiles needed slices that fit neither the disks nor a sixteenth of `--memory` of one server was refused, although each server holds only its part. Each now counts what it really holds
+(`lost_tiles::slices_that_fit_no_disk_…` in `crates/server`). Three servers of 512 MiB on full disks then answer about 1,024 ranks and 20 steps.
+
+**Left.** If a server's part, or four windows' tiles, do not fit there either, the question is refused with the cause, as the promise allows. Keeping only the wanted blocks and slicing again for others was tried and dropped:
+it admits traces whose tiles do not fit either, and are then made again and again. And a program that keeps writing takes the reserve in the moment between its release and the log's write. Only a log that is written in place,
 in space that it never gives back, would stop that. That is another format, and was not tried.
 
 **Test.** `a_run_and_a_build_wait_for_disk_space` in `crates/control`, which demanded the failure before, and `a_rebuild_is_hopeless_…` in `crates/server`.

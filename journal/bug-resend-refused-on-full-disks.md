@@ -13,4 +13,7 @@ what a failed upload left, and only the vote ranks them above a rival on a serve
 
 **Cost.** Repeats take about 20 bytes a chunk of the last room. The catalogue's own reserve stays whole. Two disks with no free byte at all still refuse the vote.
 
+**Why the vote is not skipped on a full disk.** That would need proof that the bytes were acknowledged before, or that no rival can turn up. First-hand copies on two disks are none: both writes may have ended after their term,
+unseen by an upload of other bytes, which left a higher vote on a server that is away. Nor is hearing from every server, since a backup can bring such a vote back. The acknowledged bytes would then lose. A refusal loses nothing.
+
 **Open.** That refusal remains, as a 429, until one of the two has room. `tests/known_issues/cluster/resend-refused-on-full-disks.py` is its expected failure.

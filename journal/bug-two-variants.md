@@ -25,7 +25,17 @@ another has just restarted, and no untouched holder is left, its uploads and its
 
 **Left.** An open trace in which an earlier release took two values keeps both, and its declared hash chooses as before, among up to 13 chunks. No fix is possible:
 both got 200, so refusing either breaks the promise that an acknowledged chunk is taken again, and the disks do not say which came first or was meant.
-What could be mended is the guess of a `--partial` seal, which might join two jobs' events. It now ends the rank before such a chunk
-(`a_rank_is_cut_before_a_chunk_…` in `manifest.rs`). Both values can still be read by their hashes.
+Both values can still be read by their hashes.
+
+**A second look,** by a model that had not written the fix, upheld that, and found four places that still chose in silence or took both. None does now.
+
+| Place | Why it was wrong | Now | Test |
+|---|---|---|---|
+| A `--partial` seal kept the value with more first-hand copies | 0.3.0 took a second value just when a disk with the first was lost, so the first has fewer | It ends the rank before any such chunk | `a_rank_is_cut_before_a_chunk_…` in `manifest.rs` |
+| A read without a hash did the same | The same | 400, with both hashes | `variants::of_two_values_that_nothing_ranks_…` |
+| A rank that was whole in two ways was sealed as either | Each rank could come from another job | The seal waits, and says why | `a_rank_that_is_whole_in_two_ways_…` |
+| This release's own traces took both leftovers of two failed uploads, if the later one's vote was damaged | It took any tie for an earlier release's | The first to be acknowledged gets a vote | `variants::of_two_values_that_nothing_ranks_…` |
+
+The price is that bytes which 0.3.0 refused in a race, and left on one disk, now also end a cut rank. They cannot be told from acknowledged ones.
 
 **Expected failure.** `tests/known_issues/cluster/two-variants.py`, on folders that 0.3.0 wrote.

@@ -320,11 +320,13 @@ impl Store {
             let variants = sightings.variants(key);
             let found = match (hash, &variants[..]) {
                 (Some(hash), _) => variants.iter().find(|(id, _)| id.hash == hash),
-                (None, [first, second, ..])
-                    if first.1.votes < self.quorum() || second.1.votes > 0 =>
-                {
-                    let cause = "uploads of different bytes raced for this chunk; give its hash";
-                    return Err(StoreError::Invalid(cause.into()));
+                (None, [_, _, ..]) => {
+                    let hex =
+                        |(id, _): &(Id, _)| format!("{:032x}", u128::from_be_bytes(id.hash.0));
+                    return Err(StoreError::Invalid(format!(
+                        "uploads of different bytes raced for this chunk; give its hash, which is {}",
+                        Vec::from_iter(variants.iter().map(hex)).join(" or ")
+                    )));
                 }
                 (None, all) => all.first(),
             };

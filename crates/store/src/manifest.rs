@@ -96,14 +96,14 @@ pub enum Verdict {
     Short { prefix: RankManifest, reason: String },
 }
 
-/// Holds the chunks that were seen against a rank's declarations, the likeliest first.
+/// Holds the chunks that were seen against a rank's declarations.
 pub fn check_rank(rank: RankId, declarations: &[RankDeclaration], seen: &Sightings) -> Verdict {
     let variants = (0..).map(|number| {
         let variants = seen.variants(Key::Chunk { rank, number }).into_iter();
         variants.map(|(id, seen)| ChunkInfo { hash: id.hash, bytes: seen.bytes }).collect()
     });
     let variants: Vec<Vec<_>> = variants.take_while(|all: &Vec<_>| !all.is_empty()).collect();
-    let mut reason = format!("rank {rank} has not finished");
+    let (mut reason, mut whole) = (format!("rank {rank} has not finished"), Vec::new());
     for declared in declarations.iter().filter(|declared| declared.rank == rank) {
         let Some(variants) = variants.get(..declared.chunks as usize) else {
             let (missing, all) = (variants.len(), declared.chunks);
@@ -113,16 +113,23 @@ pub fn check_rank(rank: RankId, declarations: &[RankDeclaration], seen: &Sightin
         };
         if let Some(chunks) = choose(variants, declared.hash) {
             let events = declared.events;
-            return Verdict::Whole(RankManifest { rank, declared: true, events, chunks });
+            whole.push(RankManifest { rank, declared: true, events, chunks });
+            continue;
         }
         reason = format!("the chunks of rank {rank} do not match the hash that it declared");
     }
     // A guess between two values that an earlier release took could join two jobs' events.
-    let is_clear = |&(number, _): &(u32, _)| match &seen.variants(Key::Chunk { rank, number })[..] {
-        [first, second, ..] => second.1.votes < first.1.votes.min(2),
-        _ => true,
-    };
-    let chunks = (0..).zip(&variants).take_while(is_clear).map(|(_, all)| all[0]).collect();
+    match whole.len() {
+        0 => {}
+        1 => return Verdict::Whole(whole.remove(0)),
+        _ => {
+            reason = format!(
+                "two different uploads of rank {rank} are whole, and nothing says which is meant: \
+                 import the right one under another name"
+            );
+        }
+    }
+    let chunks = variants.iter().take_while(|all| all.len() == 1).map(|all| all[0]).collect();
     Verdict::Short { prefix: RankManifest { rank, declared: false, events: 0, chunks }, reason }
 }
 
@@ -160,7 +167,8 @@ mod tests {
 
     #[test]
     fn a_rank_is_cut_before_a_chunk_whose_two_values_may_both_have_been_acknowledged() {
-        for (votes, kept) in [([2, 1], 3), ([1, 0], 3), ([1, 1], 1), ([3, 2], 1)] {
+        // A lost disk, or a join, takes the votes of bytes that were acknowledged.
+        for votes in [[2, 1], [1, 0], [1, 1], [3, 2], [3, 0]] {
             let (rank, mut seen) = (RankId(0), Sightings::default());
             for (number, byte, votes) in [(0, 0, 3), (1, 1, votes[0]), (1, 2, votes[1]), (2, 3, 3)]
             {
@@ -168,8 +176,23 @@ mod tests {
                 seen.0.insert(id, Sighting { votes, bytes: 1, ..Sighting::default() });
             }
             let Verdict::Short { prefix, .. } = check_rank(rank, &[], &seen) else { panic!() };
-            assert_eq!(prefix.chunks, [0, 1, 3].map(chunk)[..kept]);
+            assert_eq!(prefix.chunks, [chunk(0)]);
         }
+    }
+
+    #[test]
+    fn a_rank_that_is_whole_in_two_ways_is_not_sealed_as_either() {
+        let (rank, mut seen) = (RankId(0), Sightings::default());
+        let declared = [1, 2].map(|byte| {
+            let id = Id { key: Key::Chunk { rank, number: 0 }, hash: chunk(byte).hash };
+            seen.0.insert(id, Sighting { bytes: 1, ..Sighting::default() });
+            RankDeclaration { rank, chunks: 1, events: 1, hash: fold([chunk(byte)].iter()) }
+        });
+        assert!(matches!(check_rank(rank, &declared[1..], &seen), Verdict::Whole(_)));
+        let Verdict::Short { reason, prefix } = check_rank(rank, &declared, &seen) else {
+            panic!()
+        };
+        assert!(reason.contains("two different uploads") && prefix.chunks.is_empty());
     }
 
     #[test]

@@ -52,8 +52,8 @@ impl Store {
         for &id in moved {
             match seen.variants(id.key).len() {
                 1.. if !seen.0.contains_key(&id) => return Err(conflict(id)),
-                // Earlier releases may have acknowledged each of them.
-                2.. => wanted.retain(|other| *other != id),
+                // Earlier releases may have acknowledged each of them. This one has then none.
+                2.. if !owner.is_tagged() => wanted.retain(|other| *other != id),
                 _ => votes.entry(id.group()).or_default().push(id),
             }
         }

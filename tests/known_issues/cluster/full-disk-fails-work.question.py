@@ -1,4 +1,4 @@
-"""The servers have lost their caches, and their disks are full. The control leaves room."""
+"""Small servers have lost their caches, and their disks are full. The control leaves room."""
 
 import shutil
 
@@ -10,7 +10,7 @@ DEPENDS_ON_TIMING = True
 def check():
     for i in range(3):
         kit.mount("-t tmpfs -o size=200m none", f"s{i}")
-    cluster = kit.Cluster(3, "--threads 2 --memory 512MiB")
+    cluster = kit.Cluster(3, "--threads 2 --memory 160MiB")
     cluster.cli("generate split --ranks 1024 --steps 20 --name t").must()
     cluster.cli("wait t").must()
     assert cluster.healthy()

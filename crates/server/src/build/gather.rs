@@ -21,7 +21,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::late::Lateness;
-use super::peers::{self, PATIENT};
+use super::peers::{self, PATIENT, Tries};
 use super::ranks::abandoned;
 use super::slices::{Basis, GetSlices, Parcel};
 use super::teams::{self, Route};
@@ -33,7 +33,6 @@ pub(super) const SPAN_WINDOWS: u32 = BLOCK_WINDOWS / 2;
 const GROUPS_AT_ONCE: usize = 256;
 const LEAST_TIMEOUT: Duration = Duration::from_millis(400);
 const REPLACED_FOR: Duration = Duration::from_secs(120);
-const MAX_STAND_INS: usize = 5;
 
 /// Where a recipe's slices were made.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -184,13 +183,16 @@ async fn ask_server(server: &Server, id: ServerId, wanted: &GetSlices) -> Gather
 /// Spreads a slicer's groups over the other servers. It is asked itself only when they have failed.
 async fn ask_stand_ins(server: &Server, slicer: ServerId, wanted: &GetSlices) -> Gathered {
     let (mut parcels, mut left) = (Vec::new(), wanted.groups.clone());
-    let (mut others, mut errors) = (peers::usable_workers(server, 0), Vec::new());
+    let (mut others, mut tries) = (peers::usable_workers(server, 0), Tries::default());
+    let catalogue = server.control.catalogue();
     others.retain(|&id| id != slicer);
     while !left.is_empty() {
-        let is_last = others.is_empty() || errors.len() >= MAX_STAND_INS;
+        let is_last = tries.are_spent(&catalogue, &others);
         let mut shares = BTreeMap::<_, Vec<_>>::new();
         for group in left.drain(..) {
-            let first = others.iter().copied().min_by_key(|&id| peers::draw(id, group.into()));
+            let place =
+                |&id: &_| (!tries.is_roomier(&catalogue, id), peers::draw(id, group.into()));
+            let first = others.iter().copied().min_by_key(place);
             shares.entry(first.filter(|_| !is_last).unwrap_or(slicer)).or_default().push(group);
         }
         let ask = |(id, groups)| async move {
@@ -204,14 +206,14 @@ async fn ask_stand_ins(server: &Server, slicer: ServerId, wanted: &GetSlices) ->
                 Err(error) => {
                     others.retain(|&other| other != id);
                     left.extend(groups);
-                    errors.push(error);
+                    tries.note(&catalogue, id, error);
                 }
             }
         }
         if is_last && !left.is_empty() {
             // A slicer that is down says nothing about whether the others could ever do it.
-            errors.truncate((errors.len() - 1).max(1));
-            return Err(peers::verdict(&errors));
+            let errors = &tries.errors;
+            return Err(peers::verdict(&errors[..(errors.len() - 1).max(1)]));
         }
     }
     Ok(parcels)

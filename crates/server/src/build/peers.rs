@@ -5,6 +5,7 @@
 
 use std::hash::BuildHasher;
 
+use ripplecast_control::Catalogue;
 use ripplecast_graph::BuildError;
 use ripplecast_net::Request;
 use ripplecast_schedule::Limits;
@@ -81,8 +82,7 @@ pub(super) async fn call_any<R, T>(
 where
     R: Request<Reply = Result<T, BuildError>>,
 {
-    const MAX_TRIES: usize = 5;
-    let (mut line, mut errors) = (usable_workers(server, purpose), Vec::new());
+    let (mut line, mut tries) = (usable_workers(server, purpose), Tries::default());
     if !line.contains(&server.id) {
         line.push(server.id);
     }
@@ -94,17 +94,51 @@ where
         let voters = catalogue.workers().map(|it| it.id).filter(|&id| is_usable(server, id));
         line.extend(voters.filter(fits));
     }
-    line.sort_by_key(|id| !fits(id));
-    for id in line.into_iter().take(MAX_TRIES) {
+    while !tries.are_spent(&catalogue, &line) {
+        line.sort_by_key(|id| (!fits(id), !tries.is_roomier(&catalogue, *id)));
+        let id = line.remove(0);
         match call(server, id, request, PATIENT).await {
             reply @ (Ok(_) | Err(BuildError::Refused { .. })) => return reply,
             Err(error) => {
                 tracing::info!(task = R::NAME, server = %id, %error, "trying another server");
-                errors.push(error);
+                tries.note(&catalogue, id, error);
             }
         }
     }
-    Err(verdict(&errors))
+    Err(verdict(&tries.errors))
+}
+
+/// The failures of those who were asked to do one thing.
+#[derive(Default)]
+pub(super) struct Tries {
+    pub errors: Vec<BuildError>,
+    /// The most free disk that was listed for one which had no room.
+    too_few_bytes: Option<u64>,
+}
+
+impl Tries {
+    const MOST: usize = 5;
+
+    pub fn note(&mut self, catalogue: &Catalogue, id: ServerId, error: BuildError) {
+        if matches!(error, BuildError::Full(_)) {
+            let listed_bytes = catalogue.members.get(&id).map(|member| member.free_disk_bytes);
+            self.too_few_bytes = self.too_few_bytes.max(listed_bytes);
+        }
+        self.errors.push(error);
+    }
+
+    /// Whether some had no room, and this one has clearly more than any of them.
+    pub fn is_roomier(&self, catalogue: &Catalogue, id: ServerId) -> bool {
+        let listed = catalogue.members.get(&id).zip(self.too_few_bytes);
+        listed.is_some_and(|(member, few_bytes)| member.free_disk_bytes > few_bytes + few_bytes / 4)
+    }
+
+    /// Full disks do not count while one of the `rest` has more room.
+    pub fn are_spent(&self, catalogue: &Catalogue, rest: &[ServerId]) -> bool {
+        let has_roomier = rest.iter().any(|&id| self.is_roomier(catalogue, id));
+        let counts = |error: &&BuildError| !(has_roomier && matches!(error, BuildError::Full(_)));
+        rest.is_empty() || self.errors.iter().filter(counts).count() >= Self::MOST
+    }
 }
 
 pub(super) fn is_transient(error: &BuildError) -> bool {
@@ -115,4 +149,31 @@ pub(super) fn is_transient(error: &BuildError) -> bool {
 pub(super) fn verdict<'a>(errors: impl IntoIterator<Item = &'a BuildError>) -> BuildError {
     let mildest = errors.into_iter().max_by_key(|error| is_transient(error));
     mildest.cloned().unwrap_or_else(|| BuildError::Unavailable("no server is up".into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use ripplecast_control::{Change, Command, Profile};
+
+    use super::*;
+
+    #[test]
+    fn full_disks_use_up_no_tries_while_another_has_room() {
+        let mut catalogue = Catalogue::default();
+        for (id, free_disk_bytes) in (0..).zip([100, 90, 0, 110, 100, 100, 120, 5000]) {
+            let (id, machine) = (ServerId(id), id.to_string());
+            let profile = Profile { id, address: machine.clone(), machine, ..Profile::default() };
+            let command = Command::Join { profile, free_disk_bytes };
+            catalogue.apply(&Change { unix_ms: 0, command }).unwrap();
+        }
+        let after_five = |error: fn(String) -> BuildError| {
+            let mut tries = Tries::default();
+            (0..5).for_each(|id| tries.note(&catalogue, ServerId(id), error(String::new())));
+            [&[5, 6][..], &[5, 6, 7]].map(|rest| {
+                tries.are_spent(&catalogue, &Vec::from_iter(rest.iter().copied().map(ServerId)))
+            })
+        };
+        assert_eq!(after_five(BuildError::Full), [true, false]);
+        assert_eq!(after_five(BuildError::Unavailable), [true, true]);
+    }
 }

@@ -127,19 +127,21 @@ pub(super) async fn serve(server: Arc<Server>, request: GetSlices) -> Result<Par
     let keys: Arc<[_]> =
         request.groups.iter().map(|&group| basis.block_key(&recipe, block, group)).collect();
     // A slice can be evicted, or found damaged, right after it was seen to be there.
-    for _ in 0..3 {
+    for makes_left in (0..=3).rev() {
         let (holder, keys, wanted) = (server.clone(), keys.clone(), request.clone());
         let found = blocking(move || {
             let (cache, owner) = (holder.store.cache(), basis.owner());
             let get = |&key| cache.get(owner, key).or_else(|| spill::get(&holder, (owner, key)));
-            let blocks = cache.get_many(owner, &keys).or_else(|| keys.iter().map(get).collect());
+            // Each is read, since only that makes the cache drop one that is damaged.
+            let each = || Vec::from_iter(keys.iter().map(get)).into_iter().collect();
+            let blocks = cache.get_many(owner, &keys).or_else(each);
             blocks.map(|blocks| Parcel::pack(&wanted, &blocks))
         });
         if let Some(parcel) = found.await {
             return parcel;
         }
         let make = |&group| ensure(server.clone(), basis, (Some(block), group), Keep::Anywhere);
-        try_join_all(request.groups.iter().map(make)).await?;
+        try_join_all(request.groups.iter().filter(|_| makes_left > 0).map(make)).await?;
     }
     // Only a disk that damages them, or a lack of room, loses slices as fast as they are made.
     let cause = format!("server {} keeps losing its part of the graph", server.id);
@@ -237,21 +239,15 @@ async fn ensure(
         return Ok(Partners::default());
     }
     let (sealed, keyed_by) = (ranks::open(&server, basis.trace).await?, recipe.clone());
-    // Any one server may come to slice every group.
-    let mut spare_bytes = match place {
-        Keep::OnDisk => 0,
-        Keep::Anywhere => spill::share_bytes(&server) / u64::from(recipe.groups().count()),
-    };
     let keep = move |block, bytes: &[u8]| {
         let (cache, key) = (holder.store.cache(), basis.block_key(&keyed_by, block, group));
         if cache.has_whole(basis.owner(), key) {
             return Ok(());
         }
         let Err(error) = cache.put(basis.owner(), key, bytes) else { return Ok(()) };
-        let left_bytes = spare_bytes.checked_sub(bytes.len().max(1) as u64);
-        spare_bytes = left_bytes.ok_or_else(|| unwritable(&holder, &error))?;
-        spill::put(&holder, (basis.owner(), key), Bytes::copy_from_slice(bytes));
-        Ok(())
+        let is_kept =
+            place == Keep::Anywhere && spill::put_slice(&holder, (basis.owner(), key), bytes);
+        is_kept.then_some(()).ok_or_else(|| unwritable(&holder, &error))
     };
     let own = recipe.groups().ranks(group);
     ranks::read(&server, &sealed, own, move |chunks| {

@@ -7,6 +7,7 @@ mod collect;
 mod common;
 mod door;
 mod lifecycle;
+mod lost_tiles;
 mod recovery;
 mod strangers;
 mod teams;

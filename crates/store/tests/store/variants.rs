@@ -1,8 +1,8 @@
 //! Different bytes under one key.
 
-use ripplecast_store::disk::SimDisk;
+use ripplecast_store::disk::{Disk, SimDisk};
 use ripplecast_store::{Owner, Sealing, Standing, Store, StoreError, Upload};
-use ripplecast_trace::RankId;
+use ripplecast_trace::{ChunkHash, RankId};
 
 use crate::cases::{TRACE, isolate, upload_at};
 use crate::history::{RANKS, chunk, single, whole};
@@ -188,6 +188,75 @@ fn a_trace_that_was_cut_takes_again_what_it_had_beyond_a_gap_and_nothing_else() 
         assert!(matches!(again(&store, other).await, Err(StoreError::Conflict { .. })));
         assert!(matches!(again(&store, gap).await, Err(StoreError::Sealed { .. })));
     });
+}
+
+#[test]
+fn a_chunk_beyond_a_declaration_is_taken_again_though_it_came_after_its_group_was_checked() {
+    simulate(async {
+        let (world, owner) =
+            (World::start(1, &[1, 2, 3]).await, Owner::Trace(Owner::join_id(1, 7)));
+        let store = world.store(1);
+        world.upload(owner, RANKS, whole(owner, 0..16)).await.unwrap();
+        assert!(matches!(store.seal(owner, RANKS, false).await, Ok(Sealing::Waiting(_))));
+        world.upload(owner, RANKS, single(chunk(owner, 1, 7, 0))).await.unwrap();
+        world.upload(owner, RANKS, whole(owner, 16..RANKS)).await.unwrap();
+        let Ok(Sealing::Sealed(seal)) = store.seal(owner, RANKS, false).await else { panic!() };
+        let trace = store.open_trace(&seal).await.unwrap();
+        let again = async |number, variant| {
+            let upload = single(chunk(owner, 1, number, variant));
+            store.upload_again(&trace, upload, store.admit(100).await?).await
+        };
+        assert_eq!(again(7, 0).await, Ok(()));
+        assert!(matches!(again(7, 1).await, Err(StoreError::Conflict { .. })));
+        assert!(matches!(again(8, 0).await, Err(StoreError::Sealed { .. })));
+    });
+}
+
+/// Two uploads of other bytes fail, and the vote that the later one left is damaged.
+async fn tie(world: &World, owner: Owner) {
+    let send =
+        async |variant| world.upload(owner, RANKS, single(chunk(owner, 1, 0, variant))).await;
+    pause_ms(5000).await;
+    (1..=2).for_each(|id| world.disk(id).set_capacity(0));
+    send(0).await.unwrap_err();
+    pause_ms(100).await;
+    world.crash(3, SimDisk::clone);
+    world.set_standing(3, Standing::Down);
+    world.disk(1).set_capacity(1 << 30);
+    pause_ms(10).await;
+    send(1).await.unwrap_err();
+    pause_ms(100).await;
+    world.crash(1, SimDisk::clone);
+    let (disk, later) = (world.disk(1), chunk(owner, 1, 0, 1).bytes);
+    let file = disk.open(&disk.list().unwrap()[0]).unwrap();
+    let mut pack = file.read_at(0, file.size_bytes().unwrap() as usize).unwrap();
+    let vote = memchr::memmem::find(&pack, &later).unwrap() + later.len();
+    pack[vote] ^= 1;
+    file.truncate(0).and_then(|()| file.append(&[&pack])).unwrap();
+    world.disk(2).set_capacity(1 << 30);
+    [1, 3].into_iter().for_each(|id| world.boot(id));
+    pause_ms(20_000).await;
+}
+
+#[test]
+fn of_two_values_that_nothing_ranks_only_one_is_taken_and_a_read_names_both() {
+    for first in 0..2 {
+        simulate(async {
+            let (world, owner) =
+                (World::start(1, &[1, 2, 3]).await, Owner::Trace(Owner::join_id(1, 7)));
+            tie(&world, owner).await;
+            let chunks = [first, 1 - first].map(|variant| chunk(owner, 1, 0, variant));
+            let refusal = world.store(2).read_back(owner, RankId(1), 0, None).await.unwrap_err();
+            for chunk in &chunks {
+                let hash = u128::from_be_bytes(ChunkHash::of(&chunk.bytes).0);
+                assert!(refusal.to_string().contains(&format!("{hash:032x}")), "{refusal}");
+            }
+            let [taken, other] = chunks.map(single);
+            world.upload(owner, RANKS, taken).await.unwrap();
+            let refusal = world.upload(owner, RANKS, other).await;
+            assert!(matches!(refusal, Err(StoreError::Conflict { .. })), "{refusal:?}");
+        });
+    }
 }
 
 #[test]
