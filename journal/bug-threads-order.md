@@ -30,6 +30,8 @@ later. When such a request ends with the same source and tag, its post is cancel
 One thread that waits in another order than it posts marks none. This also covers a wildcard that races a narrower request, which made a cycle
 however soon they ended, and a thread that stands still before it writes that it began.
 
+**Cancels** made cycles in [another way](bug-threads-cancel-makes-cycle.md).
+
 **Test.** `record::tools::a_receive_that_was_overtaken_seconds_ago_makes_no_cycle` and the two after it; `meaning::a_synchronous_send_that_threads_raced_for_closes_no_cycle` in `crates/graph`; the synchronous sends, the pools and the lasting call of `record::threads`; `races`, which holds threads up at random, and
  `a_reserved_chunk_leaves_no_gap_if_its_agent_dies` in `crates/agent`.
 

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use crate::communicators::{Comm, Communicators};
 use crate::rank::{Call, Hello, RawPart};
-use crate::requests::{Purpose, Requests, UNKNOWN_SENDERS};
+use crate::requests::{Handle, Purpose, Requests, UNKNOWN_SENDERS};
 use crate::sites::Site;
 use crate::timeline::{Pattern, Timeline};
 use crate::wire::{
@@ -196,15 +196,16 @@ impl Calls {
         for mut raw in parts.iter().map(RawPart::from) {
             match raw.kind {
                 part::DONE | part::DONE_CANCELLED => {
-                    awaited = self.requests.end(timeline, raw).or(awaited);
+                    awaited = self.end_request(timeline, site, call, raw).or(awaited);
                 }
                 part::FREE => {
-                    self.requests.end(timeline, raw);
+                    self.end_request(timeline, site, call, raw);
                     self.persistent.remove(&raw.handle);
                 }
                 part::CANCEL => self.requests.cancel(raw),
                 part::REPLACED => {
-                    let old = self.persistent.remove(&raw.bytes);
+                    let mut old = self.persistent.remove(&raw.bytes);
+                    old.iter_mut().for_each(|(_, purpose)| purpose.set_up = Some(call.end));
                     self.persistent.extend(old.map(|old| (raw.handle, old)));
                 }
                 part::START => {
@@ -257,6 +258,7 @@ impl Calls {
         match call.mode {
             mode::IMMEDIATE => self.requests.begin(timeline, call.handle, first, purpose),
             mode::PERSISTENT => {
+                purpose.set_up = Some(call.end);
                 self.persistent.insert(call.handle, (timeline.take_back(first), purpose));
             }
             mode::MESSAGE => {
@@ -277,6 +279,23 @@ impl Calls {
             _ => {}
         }
         (op, posted)
+    }
+
+    #[inline(always)]
+    fn end_request(
+        &mut self,
+        timeline: &mut Timeline,
+        site: &Site,
+        call: &Call,
+        raw: RawPart,
+    ) -> Option<Unmodelled> {
+        // Only threads that call MPI at once can have two requests open under a handle that is not shared.
+        let handle = timeline.is_concurrent().then(|| Handle {
+            is_kept: call.verb == verb::LOCAL && raw.kind == part::DONE_CANCELLED || site.peeks,
+            set_up: (self.persistent.get(&raw.handle))
+                .and_then(|(_, purpose)| purpose.set_up.filter(|&at| at <= call.start)),
+        });
+        self.requests.end(timeline, raw, handle.unwrap_or_default())
     }
 
     /// Whether a call with many parts is an all-to-all that cannot name its peers. Between groups, the

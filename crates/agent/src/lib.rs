@@ -19,6 +19,8 @@ mod process;
 mod races;
 mod rank;
 mod requests;
+#[cfg(test)]
+mod reuse;
 mod setup;
 pub mod signals;
 mod sites;

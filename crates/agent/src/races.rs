@@ -28,7 +28,7 @@ struct Thread {
     asleep_until: u64,
 }
 
-fn first_of_three(trace: &MemoryTrace) -> Rank<'_> {
+pub fn first_of_three(trace: &MemoryTrace) -> Rank<'_> {
     let (rank, start, mpi) = (RankId(0), Nanos(0), String::new());
     let hello = Hello { rank, ranks: 3, start, world: 0, own: 1, process: 0, main_thread: 0, mpi };
     let mut rank = Rank::new(&hello, "host", trace);
@@ -173,28 +173,4 @@ fn so_do_requests_that_ask_for_one_message_in_different_ways() {
     for saves in [false, true] {
         assert_in_order([[Request, Wildcard, Request], [Request, Wildcard, Blocking]], saves);
     }
-}
-
-/// Before any calls have overlapped, a thread is held up between its wait's return and its record.
-#[test]
-fn a_receive_that_is_given_a_sends_handle_keeps_its_own_status() {
-    let trace = MemoryTrace::default();
-    let mut rank = first_of_three(&trace);
-    let mut take = |kind, words: &[u64]| rank.take(&Record { kind, aux: 0, words }).unwrap();
-    for (thread, verb, mode, [start, end], kind, peer, of) in [
-        (0u64, verb::SEND, mode::IMMEDIATE, [10, 20], part::SYNC_SEND, 1, 0),
-        (1, verb::RECV, mode::IMMEDIATE, [40, 50], part::RECV, ANY, 0),
-        (1, verb::WAIT, mode::BLOCKING, [60, 70], part::DONE, 2, 7),
-        (0, verb::WAIT, mode::BLOCKING, [30, 80], part::DONE, 0, 7),
-    ] {
-        if verb != verb::WAIT {
-            take(record::BEGUN, &[start]);
-        }
-        let how = thread << 32 | u64::from(mode) << 8 | u64::from(verb);
-        take(record::CALL, &[how, start, end, 7, kind.into(), (peer as u32).into(), of]);
-    }
-    rank.timeline.finish().unwrap();
-    let body = ChunkBody::decode(&trace.chunks(RankId(0))[0].bytes).unwrap();
-    let mut parts = body.events().flat_map(|event| event.parts);
-    assert_eq!(parts.find(|part| part.kind == PartKind::Recv).unwrap().peer, RankId(2));
 }

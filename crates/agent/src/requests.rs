@@ -27,6 +27,17 @@ pub struct Purpose {
     pub unmodelled: Option<Unmodelled>,
     /// If the request is one receive and nothing else.
     pub asks: Option<Pattern>,
+    /// For a persistent request: when the call that gave it its handle returned.
+    pub set_up: Option<Nanos>,
+}
+
+/// What a call that ends a request knows of its handle.
+#[derive(Clone, Copy, Default)]
+pub struct Handle {
+    /// The program keeps it, as after a cancel, and so will end the request again.
+    pub is_kept: bool,
+    /// Since when it has been a persistent request's, which may be inactive.
+    pub set_up: Option<Nanos>,
 }
 
 /// The place of an open receive in the order of matching, and the request that has it for now.
@@ -50,7 +61,7 @@ impl Place {
 
 /// One part of an open request.
 struct Open {
-    /// None for a request that moves nothing.
+    /// None for a request that moves nothing, or that has ended and still has its handle.
     number: Option<u64>,
     /// The part's place on the timeline, unless it was moved.
     posted: Option<u64>,
@@ -62,6 +73,12 @@ struct Open {
     more: bool,
     /// If it is being cancelled: the status that it had at that time.
     cancelling: Option<Box<RawPart>>,
+}
+
+impl Open {
+    fn new(number: Option<u64>, made: Nanos, purpose: Purpose) -> Self {
+        Self { number, posted: None, purpose, made, wildcard: false, more: false, cancelling: None }
+    }
 }
 
 #[derive(Default)]
@@ -95,13 +112,10 @@ impl Requests {
         let (end, overlapped) = (timeline.parts_end(), self.moves);
         let (made, count) = (self.end, queue.len());
         let open = |number, posted, wildcard| Open {
-            number,
             posted,
-            purpose: Purpose::default(),
-            made,
             wildcard,
             more: true,
-            cancelling: None,
+            ..Open::new(number, made, Purpose { set_up: purpose.set_up, ..Purpose::default() })
         };
         for posted in first..end {
             let fresh = overlapped.then(|| timeline.fresh_request());
@@ -205,20 +219,46 @@ impl Requests {
 
     /// Completes or frees the oldest request with this handle. An inactive one has none.
     /// Returns the family of its call, if a trace cannot describe that.
-    pub fn end(&mut self, timeline: &mut Timeline, raw: RawPart) -> Option<Unmodelled> {
+    pub fn end(
+        &mut self,
+        timeline: &mut Timeline,
+        raw: RawPart,
+        handle: Handle,
+    ) -> Option<Unmodelled> {
         let queue = self.open.get_mut(&raw.handle)?;
         // Between a wait's return and its record, another thread may use the handle from start to end.
         let rivals = if timeline.is_concurrent() { MAX_RACERS } else { 1 };
         let shareable = queue.iter().take(rivals).all(|open| open.purpose.learns.is_none());
+        let mut place = 0;
         if queue.len() > 1
             && (timeline.has_threads() || !shareable)
             && !queue.iter().any(|open| open.more)
         {
-            let own = queue.iter().rposition(|open| open.made <= self.start);
-            if let Some(own) = own.and_then(|own| queue.remove(own)) {
-                queue.push_front(own);
-            }
+            place = queue.iter().rposition(|open| open.made <= self.start).unwrap_or(0);
         }
+        let Open { made, purpose, .. } = queue.get(place)?;
+        let is_anothers = handle.is_kept && *made > self.start
+            || purpose.set_up.is_none() && handle.set_up > Some(*made);
+        if is_anothers {
+            return None;
+        }
+        // Without this, the request's second end would take one that another thread has open.
+        let stand_in = handle.is_kept.then(|| {
+            let (learns, set_up) = (purpose.learns.clone(), purpose.set_up);
+            Open::new(None, *made, Purpose { learns, set_up, ..Purpose::default() })
+        });
+        if place > 0 {
+            let own = queue.remove(place)?;
+            queue.push_front(own);
+        }
+        let family = self.end_first(timeline, raw);
+        if let Some(stand_in) = stand_in {
+            self.open.get_mut(&raw.handle)?.insert(place, stand_in);
+        }
+        family
+    }
+
+    fn end_first(&mut self, timeline: &mut Timeline, raw: RawPart) -> Option<Unmodelled> {
         loop {
             let mut open = self.open.get_mut(&raw.handle)?.pop_front()?;
             if timeline.is_concurrent() {
@@ -233,7 +273,9 @@ impl Requests {
             let raw = late.filter(|_| raw.kind == part::FREE).unwrap_or(raw);
             let (tag, bytes) = (raw.tag, raw.bytes);
             // A send's status is not filled in, so its flag counts only after `MPI_Cancel`.
-            if open.cancelling.is_some() && raw.kind == part::DONE_CANCELLED {
+            // The record of another thread's cancel can come after that of the wait.
+            let is_receive = timeline.is_concurrent() && open.purpose.asks.is_some();
+            if (open.cancelling.is_some() || is_receive) && raw.kind == part::DONE_CANCELLED {
                 timeline.part(Part { kind: PartKind::Cancelled, ..end });
             } else if raw.kind == part::FREE {
                 if open.wildcard && open.purpose.learns.is_some() {

@@ -17,6 +17,8 @@ pub struct Site {
     pub function: Option<Function>,
     /// What the call is taken for if a trace cannot describe it.
     pub family: Unmodelled,
+    /// Whether it finds requests complete without freeing them.
+    pub peeks: bool,
     pub region: RegionKey,
     /// The region of the compute that leads up to the call.
     pub before: RegionKey,
@@ -48,7 +50,8 @@ impl Sites {
         let (region, before) = (writer.region(&name), writer.region(&format!("before {name}")));
         let function = Function::named(call);
         let family = MpiCall::named(call).unwrap_or(MpiCall::UNKNOWN).family();
-        self.sites.push_mut(Site { call: call.to_owned(), function, family, region, before })
+        let peeks = call.starts_with("MPI_Request_get_status");
+        self.sites.push_mut(Site { call: call.to_owned(), function, family, peeks, region, before })
     }
 }
 
