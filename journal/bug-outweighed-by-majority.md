@@ -15,4 +15,5 @@ With a fault added, 59 of the first 100 entries said "with no stall".
 
 **Cost.** Only runs with a rank that is always slow pay, in the first `stalls` or `steps`: one `why` without its chain for each step that lost less than twice what that rank does.
 On that trace `stalls` takes 4.8 s for 0.3.0's 0.2. On a prediction of 4,096 ranks with 100 such steps, it takes 3.2 s for 0.7. Each was timed once, on a busy machine.
-Thousands of such steps on 65,536 ranks may take minutes, which was not measured.
+A tester of the fix (a model) measured 0.28 s a loss for `ocean` on 65,536 ranks, and 0.15 s for `solver` on 4,096, also on a busy machine.
+Scaled up, losses in a quarter of 8,500 such `ocean` steps take ten minutes, and `solver` on 65,536 ranks over 2 s each. Checks side by side would each need their own windows in memory.
