@@ -15,7 +15,7 @@ digests in another way, so its runs get no successor.
 
 Equal digests were too strict a test. A call's term in the digest is its length less its residual, and a graph with more edges has other residuals, so even the
 as-recorded run of most recordings got another digest. The residuals cancel in the difference from the as-recorded run's digest, and those differences are now compared too, with the
-totals and step times of both runs. That is for runs of 0.3.0. Earlier ones stored who waited, which the new edges would change.
+totals and step times of both runs. That is for runs of 0.3.0 [whose times were not repaired](bug-old-run-answers-from-moved-clock.md). Earlier ones stored who waited, which the new edges would change.
 
 Release 0.3.0 made five runs of each of nine real traces: as recorded, with a delay, a slower rank, jitter and more latency. Their exports were compared with those of this release.
 

@@ -4,6 +4,7 @@
 
 use std::io::Write;
 use std::process::{Command, Output, Stdio};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use ripplecast_api::{Client, ClientConfig, ErrorKind};
@@ -49,6 +50,51 @@ fn times(steps: &Value) -> Vec<Value> {
     steps.as_array().unwrap().iter().map(times).collect()
 }
 
+/// Where waiting began takes detail, so this has each of those traces rebuilt.
+fn assert_old_waits_are_kept(site: &Site, said: &Value, is_asked: fn(&str) -> bool) {
+    static LATER: LazyLock<Value> = LazyLock::new(|| stored("0.3.0", "home").1);
+    let find = |runs: &Value, key: &str, wanted: &Value| {
+        runs["runs"].as_array().unwrap().iter().rfind(|it| it[key] == *wanted).cloned().unwrap()
+    };
+    let waits = |run: &str| site.json(&format!("waits {run}"))["ranks"].take();
+    for (run, ranks) in said["ranks"].as_object().into_iter().flatten() {
+        let then = find(said, "run", &json!(run));
+        if !is_asked(text(&then["trace"])) {
+            continue;
+        }
+        let (now, mut ranks) = (waits(run), ranks.clone());
+        // What 0.2.0 called `caused_ns` is `direct_ns`. For the other, 0.3.0 made the same runs but two.
+        if ranks[0].get("direct_ns").is_none() {
+            let began = match run.as_str() {
+                "run-8" => {
+                    let successor = find(&site.json("runs"), "digest", &then["digest"]);
+                    assert_ne!(successor["run"], then["run"]);
+                    waits(text(&successor["run"]))
+                }
+                // Its noise falls otherwise now. Without detail, both are the rank that was waited for.
+                "run-15" => ranks.clone(),
+                _ => {
+                    assert_eq!(find(&LATER, "run", &then["run"])["digest"], then["digest"]);
+                    LATER["ranks"][run].clone()
+                }
+            };
+            for (rank, own) in ranks.as_array_mut().unwrap().iter_mut().enumerate() {
+                own["direct_ns"] = own["caused_ns"].take();
+                own["caused_ns"] = int(&began[rank]["caused_ns"]).into();
+            }
+        }
+        // Release 0.3.0 did not store where waiting began, and passed an overrun of rank 6 on to
+        // rank 7, which it had waited for. See journal/bug-waits-blames-innocent-rank.md.
+        if run == "run-16" {
+            for (rank, moved_ns) in [(6, 8_437_140), (7, -8_437_140)] {
+                ranks[rank]["caused_ns"] = (int(&ranks[rank]["caused_ns"]) + moved_ns).into();
+            }
+        }
+        assert!(keeps(&now, &ranks), "{run}: {now}\n{ranks}");
+    }
+}
+
+/// Asks nothing that needs `cg` to be rebuilt.
 fn assert_old_runs_are_kept(site: &Site, said: &Value) {
     let runs = site.json("runs");
     assert!(keeps(&runs["runs"], &said["runs"]), "{runs}\n{}", said["runs"]);
@@ -59,30 +105,17 @@ fn assert_old_runs_are_kept(site: &Site, said: &Value) {
     let waits: Value =
         waits["ranks"].as_array().unwrap().iter().map(|it| it["waiting_ns"].clone()).collect();
     assert_eq!(waits, said["waits"]);
-    for (run, ranks) in said["ranks"].as_object().into_iter().flatten() {
-        let mut now = site.json(&format!("waits {run}"))["ranks"].take();
-        // Release 0.2.0 had only that, under the other name.
-        if ranks[0].get("direct_ns").is_none() {
-            now.as_array_mut()
-                .unwrap()
-                .iter_mut()
-                .for_each(|it| it["caused_ns"] = it["direct_ns"].take());
-        }
-        // Release 0.3.0 did not store where waiting began, and passed an overrun of rank 6 on to
-        // rank 7, which it had waited for. See journal/bug-waits-blames-innocent-rank.md.
-        let mut ranks = ranks.clone();
-        if ranks[0].get("direct_ns").is_some() && run == "run-16" {
-            for (rank, moved_ns) in [(6, 8_437_140), (7, -8_437_140)] {
-                ranks[rank]["caused_ns"] = (int(&ranks[rank]["caused_ns"]) + moved_ns).into();
-            }
-        }
-        assert!(keeps(&now, &ranks), "{run}: {now}\n{ranks}");
-    }
+    assert_old_waits_are_kept(site, said, |trace| trace != "cg");
     assert_eq!(site.json("stalls run-1")["stalls"][0]["step"], 8);
     assert_eq!(site.json("compare run-3")["base"], "run-1");
 }
 
 fn assert_whole(site: &Site, said: &Value) {
+    assert_whole_but_cg(site, said);
+    assert_old_waits_are_kept(site, said, |trace| trace == "cg");
+}
+
+fn assert_whole_but_cg(site: &Site, said: &Value) {
     let why = site.json("why sea --step 8");
     assert_eq!(why["origin"]["rank"], 7);
     assert_ne!(why["run"], "run-1");
@@ -118,10 +151,10 @@ fn a_released_home_opens_whole_and_rebuilds_only_what_is_asked_for() {
             let now = site.json(&format!("traces {}", text(&trace["trace"])));
             assert!(keeps(&now, trace), "{now}\n{trace}");
         }
-        site.json("why sea --step 8");
-        assert!(keeps(&site.json("traces cg"), &said["traces"][1]));
         assert_old_runs_are_kept(&site, &said);
-        assert_whole(&site, &said);
+        assert_whole_but_cg(&site, &said);
+        assert!(keeps(&site.json("traces cg"), &said["traces"][1]));
+        assert_old_waits_are_kept(&site, &said, |trace| trace == "cg");
         assert_ne!(site.json("wait cg")["run"], said["traces"][1]["run"]);
     }
 }
@@ -154,7 +187,7 @@ fn a_released_run_has_detail_unless_its_timeline_has_changed_and_chosen_steps_ar
     }
 }
 
-/// The runs of `data/edges`, whose graph has more edges now.
+/// The runs of `data/edges`, where one graph has more edges now, and another a repaired clock.
 #[test]
 fn a_run_keeps_its_detail_under_another_digest_exactly_if_no_event_moves() {
     let (site, said) = stored("edges", "home");
@@ -163,7 +196,7 @@ fn a_run_keeps_its_detail_under_another_digest_exactly_if_no_event_moves() {
         let (run, flags) = (text(&then["run"]), text(&then["flags"]));
         let export = |run| format!("export {run} --format csv --output -");
         let answer = site.command(&export(run)).output().unwrap();
-        let again = site.json(&format!("run cast {flags}"));
+        let again = site.json(&format!("run {flags}"));
         assert_ne!(again["digest"], then["digest"], "{flags}");
         let is_same = site.text(&export(text(&again["run"]))) == then["rows"];
         assert_eq!(answer.status.success(), is_same, "{flags}");
@@ -174,7 +207,7 @@ fn a_run_keeps_its_detail_under_another_digest_exactly_if_no_event_moves() {
         assert_eq!(times(&site.json(&format!("steps {run}"))["steps"]), times(&then["steps"]));
         kept.push(is_same);
     }
-    assert_eq!(kept, [true, true, true, false, false]);
+    assert_eq!(kept, [true, true, true, false, false, false, false]);
 }
 
 fn named_command(refusal: &str) -> String {

@@ -125,7 +125,11 @@ pub(crate) fn register(server: &Arc<Server>) {
 /// What building a trace found out about it, once it is built.
 pub fn summary(trace: &Trace) -> Option<TraceSummary> {
     let latest = trace.former.last().filter(|_| trace.graph.is_empty());
-    let graph = latest.map_or(&trace.graph, |former| &former.graph);
+    summary_of(latest.map_or(&trace.graph, |former| &former.graph))
+}
+
+/// The same from what the catalogue keeps of any of its builds.
+pub(crate) fn summary_of(graph: &[u8]) -> Option<TraceSummary> {
     Published::from_earlier(graph).or_else(|| decode(graph).ok()).map(|it| it.summary)
 }
 

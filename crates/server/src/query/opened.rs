@@ -36,7 +36,7 @@ pub(super) struct Opened {
 impl Opened {
     pub async fn new(server: &Arc<Server>, asked: RunId) -> Result<Self, ApiError> {
         let catalogue = server.control.catalogue();
-        let id = upgrade::answering_run(&catalogue, catalogue.run(asked)?);
+        let id = upgrade::answering_run(server, &catalogue, asked).await?;
         let trace = catalogue.trace(catalogue.run(id)?.trace)?.clone();
         let pins =
             [catalogue.run_owner(id), Owner::Trace(trace.id.0), Owner::Trace(trace.chunks_of.0)]

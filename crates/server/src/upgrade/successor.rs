@@ -6,13 +6,13 @@
 
 use std::sync::Arc;
 
-use ripplecast_api::{ApiError, RunId, RunRequest, RunState, Scenario};
+use ripplecast_api::{ApiError, Finding, RunId, RunRequest, RunState, Scenario};
 use ripplecast_control::{Caller, Catalogue, JobId, Run};
 use ripplecast_sim::Digest;
 
 use super::{LONGEST_WAIT, scenario};
-use crate::Server;
 use crate::run::{self, Gives, Spec};
+use crate::{Server, build};
 
 /// Of the first variant, which is the one that has detail.
 fn timeline(scenario: &Scenario) -> Option<Scenario> {
@@ -33,8 +33,17 @@ fn successor<'a>(catalogue: &'a Catalogue, run: &Run, wanted: &Scenario) -> Opti
     })
 }
 
+/// How the build of a run's graph moved the recorded times.
+fn repairs(catalogue: &Catalogue, run: &Run) -> Option<Vec<Finding>> {
+    let summary = build::summary_of(catalogue.trace(run.trace).ok()?.graph_of(run).0)?;
+    let moves = |it: &Finding| ["clock_repaired", "calls_shifted"].contains(&it.name.as_str());
+    Some(summary.health.findings.into_iter().filter(moves).collect())
+}
+
 /// What a run and its recording have in common with those of the same times on any other graph.
+/// That says nothing of the recorded times themselves, so there is none if any were repaired.
 fn times(catalogue: &Catalogue, run: &Run) -> Option<impl PartialEq + use<>> {
+    repairs(catalogue, run).filter(Vec::is_empty)?;
     let recorded = catalogue.runs.get(&catalogue.trace(run.trace).ok()?.graph_of(run).1?)?;
     let base = Digest::from_hex(&run::summary(recorded)?.digest)?;
     let of = |run: &Run| {
@@ -48,15 +57,24 @@ fn times(catalogue: &Catalogue, run: &Run) -> Option<impl PartialEq + use<>> {
 ///
 /// A graph with more edges counts more of the same calls as waiting, and gives another digest. It never
 /// stands in for totals that were stored.
-pub(crate) fn answering_run(catalogue: &Catalogue, run: &Run) -> RunId {
+pub(crate) async fn answering_run(
+    server: &Arc<Server>,
+    catalogue: &Catalogue,
+    id: RunId,
+) -> Result<RunId, ApiError> {
+    let run = catalogue.run(id)?;
     let digest = |run: &Run| run::summary(run).map(|summary| summary.digest);
     let stands_in = |it: &&Arc<Run>| {
-        digest(it) == digest(run)
+        digest(it) == digest(run) && repairs(catalogue, it) == repairs(catalogue, run)
             || !run::has_stored_totals(run)
                 && times(catalogue, run).is_some_and(|own| Some(own) == times(catalogue, it))
     };
     let successor = wanted(catalogue, run).and_then(|wanted| successor(catalogue, run, &wanted));
-    successor.filter(stands_in).map_or(run.id, |it| it.id)
+    let Some(successor) = successor.filter(stands_in) else { return Ok(id) };
+    // A digest has only lengths, and so can miss a rank that was moved as a whole.
+    let (then, now) = tokio::try_join!(run::open(server, id), run::open(server, successor.id))?;
+    let [then, now] = [&then, &now].map(|it| (it.graph.plan.origin, &it.graph.plan.rank_start));
+    Ok(if then == now { successor.id } else { id })
 }
 
 /// Has a successor made if the run lacks one, and waits for it. If this release refuses the

@@ -1,7 +1,7 @@
 """Stores runs of a trace whose graph has more edges than in 0.3.0: `write.py BINARY_0.3.0`.
 
-In 0.3.0 the root of a large broadcast did not wait for its receivers. Beside the home goes what the
-release said of each run.
+In 0.3.0 the root of a large broadcast did not wait for its receivers. A second trace has a
+clock that 0.3.0 did not repair. Beside the home goes what the release said of each run.
 """
 
 from __future__ import annotations
@@ -42,9 +42,24 @@ for rank in range(3):
             rows.append(f"{rank},{step},{op},{start_ns},{end_ns},{rest}")
 Path("cast.csv").write_text("\n".join([*rows, ""]))
 call("import cast.csv --name cast")
+# Four ranks send to rank 0, whose clock is 20 ms ahead. Rank 5 starts first and ends last.
+rows, now = ["rank,node,step,op,start_ns,end_ns,peer,bytes"], [20_000_000] * 5
+for step in range(40):
+    sent = 20_000_000 + (step + 1) * 10_000_000
+    events = [(0, "compute", now[0] + 5_000_000, ",")]
+    for peer in range(1, 5):
+        events += [(peer, "compute", sent, ","), (peer, "send", sent + 500, "0,8")]
+        events += [(0, "recv", sent + 1500 + 500 * peer, f"{peer},8")]
+    for rank, op, end, rest in events:
+        ahead = 20_000_000 * (rank == 0)
+        rows.append(f"{rank},{rank},{step},{op},{now[rank] + ahead},{end + ahead},{rest}")
+        now[rank] = end
+    rows.append(f"5,5,{step},compute,{step * 80_000_000},{(step + 1) * 80_000_000},,")
+Path("star.csv").write_text("\n".join([*rows, ""]))
+call("import star.csv --name star")
 said = []
-for flags in SCENARIOS:
-    run = call(f"run cast {flags}")
+for flags in [*(f"cast {it}" for it in SCENARIOS), "star", "star --delay rank=5,step=3,for=5ms"]:
+    run = call(f"run {flags}")
     export = ["export", run["run"], "--format", "csv", "--output", "-"]
     own = {"flags": flags, "rows": subprocess.check_output([BINARY, *export], text=True)}
     own["steps"] = call(f"steps {run['run']}")["steps"]
