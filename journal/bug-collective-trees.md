@@ -7,7 +7,7 @@ One between an `MPI_Ibarrier` and its wait cost 2 ms, and 491 were predicted. Th
 
 **Cause.** A trace does not record who passes data to whom. So an inner rank held its children only where the recording showed that, and a member that was away held all others.
 
-**Fix.** The shapes that did not change with size or root [are built in](../docs/graph.md#what-the-library-adds), for collectives of all ranks on one node. Most false holds had one cause. In rounds with partners 1, 2, 4 and so on
+**Fix.** The shapes that did not change with size or root [are built in](../docs/graph.md#what-the-library-adds), for the world's collectives on one node. Most false holds had one cause. In rounds with partners 1, 2, 4 and so on
 places away, the post sends the first round, so a member that is then away holds only those at even distances. MPICH's `MPI_Ibcast` of nothing also holds like any other.
 
 `benches/recorder/holds.py` delays each rank in turn by 60 ms in 16 calls, and sets the ranks that were held against the predicted ones. The machine was busy.
@@ -29,7 +29,7 @@ Open MPI skips a broadcast for a count of 0, but runs one of an empty datatype l
 
 **Left.**
 
-- Jobs on several nodes, and smaller communicators. A trace does not give a member's place, and libraries group members by node.
+- Jobs on several nodes, and [other communicators](bug-reordered-world-gets-wrong-rounds.md). A trace does not give a member's place, and libraries group members by node.
 - Gathers and scatters, since a trace does not tell `MPI_Gather`, which has a tree, from `MPI_Gatherv`, which has none. Likewise `MPI_Iscan` and `MPI_Iexscan`.
 - Open MPI's trees, which it picks by size and number of members, and its chain in `MPI_Iscan`.
 

@@ -128,7 +128,7 @@ impl Library {
     /// holds if the library moves nothing by itself.
     pub fn reach(self, call: Call, moment: Moment, is_large: bool) -> Option<Reach> {
         use Collective::*;
-        let Call { kind, has_request, members, bytes } = call;
+        let Call { kind, has_request, members, bytes, .. } = call;
         let has_rounds = members > 2;
         let is_among_all = match (kind, self.family) {
             (Reduce, Family::Mpich) => bytes > MPICH_SHORT_REDUCE_BYTES && !self.has_own_reduces,

@@ -69,6 +69,8 @@ pub(crate) struct Call {
     pub kind: Collective,
     pub has_request: bool,
     pub members: u32,
+    /// Only there is a member's place known: it is its rank.
+    pub is_in_world: bool,
     pub bytes: u64,
 }
 
@@ -117,7 +119,7 @@ pub(crate) struct Habits {
     collectives: BTreeMap<(Collective, bool, Moment), Shown>,
     /// The largest size at which the waiter left before the member's moment.
     apart: BTreeMap<Pair, u64>,
-    /// The job's ranks if they share a node, and else 0. Collectives of so many have a known [shape].
+    /// The job's ranks if they share a node, and else 0. The world's collectives then have a [shape].
     shaped_members: u32,
     /// The kinds of call in which a member was seen to do without one that its tree names.
     off_tree: BTreeSet<(Collective, bool, Moment)>,
@@ -143,10 +145,14 @@ impl Habits {
         shown.copied().unwrap_or_default().holds(call.bytes, by_default).then_some(reach)
     }
 
+    fn has_shape(&self, call: Call) -> bool {
+        call.is_in_world && call.members == self.shaped_members
+    }
+
     /// The tree along which members wait for each other's `moment`, if it is known.
     pub fn tree(&self, call: Call, root: u32, moment: Moment) -> Option<Tree> {
         let Call { kind, has_request, members, .. } = call;
-        let is_known = members == self.shaped_members
+        let is_known = self.has_shape(call)
             && root < members
             && self.library.has_tree(call)
             && (moment == Moment::Post || has_request && self.library.needs_calls())
@@ -156,7 +162,7 @@ impl Habits {
 
     /// Whether the moves of even ranks hold only even ones, and those of odd ranks odd ones.
     pub fn moves_by_parity(&self, call: Call) -> bool {
-        call.members == self.shaped_members && self.library.doubles_distances(call)
+        self.has_shape(call) && self.library.doubles_distances(call)
     }
 
     /// Whether the trace shows that the waiter does without the member, at this size.

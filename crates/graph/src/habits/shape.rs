@@ -1,7 +1,7 @@
 //! The trees and rounds in which a library was measured to run a collective.
 //!
 //! A trace does not give a member's place in its communicator, and between nodes libraries group
-//! members in other ways. So these are for a collective of all ranks of a job on one node.
+//! members in other ways. So these are for the world's collectives in a job on one node.
 
 use ripplecast_trace::Collective;
 

@@ -128,7 +128,8 @@ impl Reader {
         let last_post_ns = members.iter().map(|it| it.posted_ns).max().unwrap_or(0);
         for moment in [Moment::Post, Moment::Move].into_iter().take(1 + usize::from(has_request)) {
             let series = (kind, has_request, moment);
-            let call = Call { kind, has_request, members: count, bytes };
+            let call =
+                Call { kind, has_request, members: count, is_in_world: first.is_in_world, bytes };
             let time_ns = |it: &Sample| it.time_ns(moment);
             if let Some(tree) = root.and_then(|root| self.habits.tree(call, root.rank, moment)) {
                 // They are all ranks, in their order. Between two groups, some name no root.

@@ -4,7 +4,7 @@
 //! A member waits for those of the awaited moments that came before its own end.
 
 use ripplecast_tile::{Link, LinkKind};
-use ripplecast_trace::{Collective, RankId};
+use ripplecast_trace::{Collective, CommId, RankId};
 
 use super::Matched;
 use super::collectives::{Entry, Instance};
@@ -44,9 +44,10 @@ impl Half {
 impl Matched<'_> {
     fn call_of(&self, half: &Half) -> Option<Call> {
         let Role::Collective(kind) = half.role else { return None };
-        let members = self.recipe.communicators[half.comm as usize].members;
+        let comm = &self.recipe.communicators[half.comm as usize];
+        let (members, is_in_world) = (comm.members, comm.id == CommId::WORLD.0);
         let has_request = half.standing == Standing::Started;
-        Some(Call { kind, has_request, members, bytes: half.bytes })
+        Some(Call { kind, has_request, members, is_in_world, bytes: half.bytes })
     }
 
     /// The tree along which a half waits for others' `moment`, and they for its own.

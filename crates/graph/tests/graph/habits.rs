@@ -2,8 +2,8 @@
 
 use ripplecast_judge::{Machine, Scale, execute, generate};
 use ripplecast_trace::{
-    ChunkSink, Collective, MemoryTrace, Op, Part, PartKind, RankBuilder, RankId, TraceBuilder,
-    TraceHeader, setup,
+    ChunkSink, Collective, CommId, MemoryTrace, Op, Part, PartKind, RankBuilder, RankId,
+    TraceBuilder, TraceHeader, setup,
 };
 
 use crate::layout::{assert_same_in_any_windows, seeds};
@@ -261,6 +261,28 @@ fn a_member_that_is_away_holds_only_those_whose_data_it_has_yet_to_pass_on() {
         let trace = started(own, ranks, ranks_per_node, 2);
         assert_eq!(held(library, &trace, (2, 2), 3), expected, "{library} {own:?} {ranks}");
     }
+}
+
+/// It may have all ranks in any order.
+#[test]
+fn no_tree_or_rounds_are_assumed_in_another_communicator_than_the_world() {
+    let elsewhere = |own| Part { comm: CommId(7), ..own };
+    let barrier = started(elsewhere(Part::new(PartKind::Collective(Collective::Barrier))), 4, 4, 0);
+    for library in [MPICH, OPEN_MPI] {
+        assert_eq!(held(library, &barrier, (0, 2), 3), [1, 2, 3], "{library}");
+    }
+    let bcast = part(Collective::Bcast, Some(3), 8);
+    assert_eq!(held(MPICH, &on_a_tree(elsewhere(bcast), 3, None, 8), (4, 0), 1), [0; 0]);
+    let reduce = elsewhere(part(Collective::Reduce, Some(3), 8));
+    assert_eq!(held(MPICH, &on_a_tree(reduce, 4, None, 8), (2, 0), 1), [3]);
+
+    // Nor does its tree rule out the world's.
+    let mut both = on_a_tree(bcast, 3, None, 8);
+    for rank in 0..8 {
+        let entry_us = if [3, 7].contains(&rank) { 200 } else { 900 };
+        enter(both.rank(rank), elsewhere(bcast), [entry_us, entry_us + 3]);
+    }
+    assert_eq!(held(MPICH, &both, (4, 0), 1), [5, 6, 7]);
 }
 
 #[test]
