@@ -5,9 +5,10 @@
 //! measures it. It reads the trace's fixed cuts and the noise, and nothing else: a further
 //! change must meet the same detours, or its effect would be lost among theirs.
 
-use ripplecast_tile::{GraphPlan, Window};
+use ripplecast_tile::GraphPlan;
 use ripplecast_trace::RankId;
 
+use super::evenness::has_even_steps;
 use super::{Pattern, Sharing};
 use crate::scenario::select::Selection;
 
@@ -67,27 +68,6 @@ fn least_crowded_ns(detour_ns: i64, crowd: f64) -> i64 {
     let lull_ns = detour_ns as f64 / crowd;
     let cuts_in_lulls = (LULL_CHANCE * libm::exp(-crowd) * lull_ns / SHORTEST_CUT_NS).min(1.);
     if cuts_in_lulls > ALLOWANCE { (lull_ns * cuts_in_lulls / ALLOWANCE) as i64 } else { 0 }
-}
-
-/// Whether the recorded steps mostly differ by less than a third of a detour, going by their means
-/// between fixed cuts. Even in a crowd, the rank that leads them can then lock on to a period.
-fn has_even_steps(plan: &GraphPlan, detour_ns: i64) -> bool {
-    let cuts = plan.windows.iter().filter(|window| window.cut && window.fixed);
-    let phase = |window: &Window| window.phases.first().map_or(0, |phases| phases.end().0);
-    let mut cuts = Vec::from_iter(cuts.map(|window| (window.end.0, phase(window))));
-    if plan.main_group().steps.len() > 1 {
-        cuts.dedup_by_key(|&mut (_, phase)| phase);
-    }
-    let span = |from: (i64, u32), to: (i64, u32)| {
-        let steps = f64::from(to.1.saturating_sub(from.1).max(1));
-        ((to.0 - from.0) as f64 / steps, steps)
-    };
-    let is_even = |three: &&[(i64, u32)]| {
-        let ((first_ns, steps), (next_ns, _)) =
-            (span(three[0], three[1]), span(three[1], three[2]));
-        (next_ns - first_ns).abs() * steps.sqrt() < detour_ns as f64 / 3.
-    };
-    2 * cuts.windows(3).filter(is_even).count() > cuts.windows(3).len()
 }
 
 impl Sharing {

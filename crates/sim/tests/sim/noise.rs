@@ -229,6 +229,31 @@ fn repeating_noise_of_few_owners_or_on_even_steps_has_the_exact_clocks_digests()
 }
 
 #[test]
+fn steps_of_several_rounds_keep_one_clock_if_they_are_even_wherever_they_are_cut() {
+    let segments = |rounds_ms: &[i64], scatter_ns, window_events| {
+        let (mut trace, mut random, mut end_ns) =
+            (TraceBuilder::new(512), fastrand::Rng::with_seed(1), 0);
+        for (step, round_ms) in
+            (0..600).map(|it| (it / rounds_ms.len(), rounds_ms[it % rounds_ms.len()]))
+        {
+            let round_ns = round_ms * 1_000_000 + random.i64(0..=scatter_ns);
+            end_ns += round_ns;
+            for rank in 0..512 {
+                let work_ns = round_ns - 5_000 - if rank == 0 { 0 } else { 700_000 };
+                trace.rank(rank).step(step as u32).compute(work_ns).allreduce(end_ns);
+            }
+        }
+        let graph = laid_out(&trace.finish(), window_events, 1);
+        model(&graph, "--jitter detour=1ms,period=57ms").segments().len()
+    };
+    for rounds_ms in [&[49; 3][..], &[20, 50, 77], &[9, 30, 4, 60, 44], &[49; 23]] {
+        assert_eq!(segments(rounds_ms, 0, None), 1, "{rounds_ms:?}");
+    }
+    assert_eq!(segments(&[20, 50, 77], 0, Some(5000)), 1);
+    assert!(segments(&[20, 50, 77], 4_000_000, None) > 4);
+}
+
+#[test]
 fn restarts_move_the_time_that_noise_adds_by_under_a_hundredth() {
     let (few, crowd) = (lockstep(4, 600, 105_000_000), lockstep(256, 384, 720_000));
     let uneven = scattered(256, 384, 720_000, 400_000);
