@@ -13,3 +13,4 @@ Equal digests can in principle miss one too, since they hold only lengths.
 **Test.** `upgrade::a_run_keeps_its_detail_under_another_digest_exactly_if_no_event_moves`, which has that table now. No trace is known that has equal digests and other starts, so that check has no failing case.
 
 **Cost.** An earlier run of a repaired trace keeps only its summaries if its digest has changed, even where both releases repair it alike.
+Of the as-recorded runs of 12 real traces, 10 keep their detail, against 11 before. The one that lost it has repaired clocks, and had the same rows.
