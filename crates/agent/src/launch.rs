@@ -32,7 +32,8 @@ pub fn hydra_proxy(rank: u32) -> Option<Vec<String>> {
     })
 }
 
-/// One word `LAUNCHER=NAME` for each launcher that may have started the rank.
+/// One word `LAUNCHER=NAME` for each launcher that may have started the rank. The name is empty if
+/// the rank cannot see it.
 pub fn names(
     hello: &Hello,
     proxy: Option<&[String]>,
@@ -51,9 +52,10 @@ pub fn names(
     };
     // The address at which the job's `mpiexec` listens.
     let address = || proxy?.iter().skip_while(|&word| word != "--control-port").nth(1).cloned();
+    let address = address().or_else(|| variable("MPI_LOCALNRANKS").map(|_| String::new()));
     let own = LAUNCHERS.into_iter().filter(|&(_, rank)| is_rank(rank));
     let all = own.map(|(name, _)| (name, variable(name)));
-    let all = all.chain([("hydra", address()), ("srun", step())]);
+    let all = all.chain([("hydra", address), ("srun", step())]);
     Vec::from_iter(all.filter_map(|(launcher, name)| Some(format!("{launcher}={}", name?))))
         .join(" ")
 }
@@ -62,7 +64,8 @@ pub fn names(
 pub fn differ(one: &str, other: &str) -> bool {
     let [one, other] = [one, other]
         .map(|names| BTreeMap::from_iter(names.split(' ').filter_map(|it| it.split_once('='))));
-    let agree = Vec::from_iter(one.iter().filter_map(|(key, name)| Some(other.get(key)? == name)));
+    let both = one.iter().filter_map(|(key, name)| Some([*name, *other.get(key)?]));
+    let agree = Vec::from_iter(both.map(|names| names[0] == names[1] || names.contains(&"")));
     !one.is_empty() && !other.is_empty() && (agree.is_empty() || agree.contains(&false))
 }
 
@@ -77,9 +80,9 @@ fn only_a_launcher_that_has_a_ranks_number_names_its_job() {
         (
             Some("--usize -1"),
             "MPI_LOCALNRANKS=1 I_MPI_HYDRA_UUID=u PMI_RANK=1",
-            "I_MPI_HYDRA_UUID=u",
+            "I_MPI_HYDRA_UUID=u hydra=",
         ),
-        (None, "MPI_LOCALNRANKS=1", ""),
+        (None, "MPI_LOCALNRANKS=1", "hydra="),
         (None, "SLURM_HET_SIZE=2", ""),
         (None, "SLURM_PROCID=0", ""),
         (None, "SLURM_STEP_NUM_TASKS=3", ""),
@@ -102,4 +105,6 @@ fn an_inherited_name_neither_parts_a_job_nor_joins_two() {
     assert!(!differ("inner=1 outer=1", "inner=1 other=1"));
     assert!(differ("inner=1 outer=1", "inner=2 outer=1"));
     assert!(differ("inner=1", "other=1"));
+    assert!(!differ("inner= outer=1", "inner=1"));
+    assert!(differ("inner= outer=1", "inner= outer=2"));
 }
