@@ -22,4 +22,4 @@ The recorder's side for large groups was checked once, with 259 ranks under Open
 
 **Cost.** Between small groups, such a call shows as `sendrecv`, or `start` if it does not block, and its blocks count as messages. Earlier recordings stay as they are.
 
-**Expected failure.** None, since it takes a recorded job of over 512 processes.
+**Expected failure.** `known_issues` in `crates/agent`. A real job would take over 512 processes, so it makes the call's record by the library's own limit.

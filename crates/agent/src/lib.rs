@@ -11,6 +11,8 @@ mod calls;
 mod clock;
 mod communicators;
 mod cores;
+#[cfg(test)]
+mod known_issues;
 mod launch;
 mod linkage;
 mod lost;

@@ -5,7 +5,8 @@
 use crate::entry::{Binding, Call};
 use crate::mpi::{Handle, Mpi, out};
 use crate::wire::{
-    ANY, CALLER, MAX_HUB_PEERS, MAX_SPARSE_PEERS, NOT_SKIPPED, OWN_OPERATION, UNEVEN, part, verb,
+    ANY, CALLER, MAX_SPARSE_PEERS, NOT_SKIPPED, OWN_OPERATION, UNEVEN, max_peers_between_groups,
+    part, verb,
 };
 use crate::world::place_in;
 
@@ -140,8 +141,7 @@ unsafe fn alltoall_between_groups(call: &mut Call, layout: &Layout, comm: Handle
             listed += usize::from(bytes > 0);
         }
         let mean = total.div_ceil(peers as u64);
-        let is_hub = 2 * call.mpi.comm_size.number(comm) as usize <= MAX_SPARSE_PEERS;
-        if listed > if is_hub { MAX_HUB_PEERS } else { MAX_SPARSE_PEERS } {
+        if listed > max_peers_between_groups(call.mpi.comm_size.number(comm) as usize) {
             call.part(part::ALLTOALL, comm, ANY, UNEVEN, mean.max(1));
             return true;
         }

@@ -218,7 +218,12 @@ pub mod part {
 /// The most `FROM` and `TO` parts that a trace keeps for one call.
 pub const MAX_SPARSE_PEERS: usize = 512;
 /// The same for a member of a small group that exchanges with another.
-pub const MAX_HUB_PEERS: usize = 1 << 17;
+const MAX_HUB_PEERS: usize = 1 << 17;
+
+/// How many peers a member of a group of this size names in an all-to-all with another group.
+pub fn max_peers_between_groups(group_size: usize) -> usize {
+    if 2 * group_size <= MAX_SPARSE_PEERS { MAX_HUB_PEERS } else { MAX_SPARSE_PEERS }
+}
 
 /// The peer or tag of a wildcard receive, and the peer of a collective with no root.
 pub const ANY: i32 = -1;
