@@ -16,10 +16,10 @@ A rank that reaches `PMPI_Finalize` within `MPI_Init` gets a whole recording wit
 **The first fix had two bugs,** found by a tester (a model) that had not written it. It went by rank and size alone, so a rank that kept its place in a tool's
 reordered communicator for barriers took that for the world, and 20 of 24 messages were unmatched. And the tool's own rank was recorded at the job's end,
 so no prediction could end sooner. Put where MPI's own `MPI_Init` returned, it added a tool's 2 s of set-up to a run of 0.6 s, as another such tester found.
-That rank cannot know when the program begins, so it now has no time at all.
+That rank cannot know when the program begins, so it now has no time at all. An exported table then lacked it, and imported again only with `--partial`,
+as that fix's author noted. Tables now have one row for it that says `no-events`.
 
 **Tests.** `record::tools` in `crates/cli`.
 
-**Cost.** An exported table has no row of the tool's own rank, so importing it again needs `--partial`.
-A tool that wraps `MPI_Comm_rank` or `MPI_Comm_size`, and uses another communicator within a call on the world, sees one more call of each.
+**Cost.** A tool that wraps `MPI_Comm_rank` or `MPI_Comm_size`, and uses another communicator within a call on the world, sees one more call of each.
 `PMPI_Comm_rank` and `PMPI_Comm_size` pass through a stub, and every call has a few more loads and stores, which were not measured.

@@ -41,7 +41,7 @@ impl TimelineWriter for Writer {
     fn event(&mut self, event: Event<'_>) -> io::Result<()> {
         let Envelope { peer, tag, comm, bytes } =
             cells::spell(event.op, event.parts, &mut self.request);
-        self.context.mark_first_row(&mut self.request);
+        self.context.mark_row(self.rank, &mut self.request);
         let row = &mut self.row;
         row.clear();
         push(row, Some(self.rank.0));

@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 
 pub use self::pairing::{Pairing, Unpaired};
 use crate::calls::has_root;
-use crate::table::cells::CONTINUED;
+use crate::table::cells::{CONTINUED, NO_EVENTS};
 
 const BUFFER_BYTES: usize = 256 << 10;
 
@@ -69,6 +69,8 @@ pub struct Context {
     pub unpaired: Unpaired,
     /// For tables, whether to say that some of the first calls have their other side before the first row.
     pub is_continued: bool,
+    /// For tables, the ranks that are whole without any event, in order. An event of theirs is only a row that says so.
+    pub kept_ranks: Vec<RankId>,
     /// Drawn as flow arrows by Perfetto.
     pub chain: Vec<Arrow>,
 }
@@ -131,8 +133,10 @@ impl Context {
     }
 
     /// Takes each row's `request` cell.
-    fn mark_first_row(&mut self, request: &mut String) {
-        if std::mem::take(&mut self.is_continued) {
+    fn mark_row(&mut self, rank: RankId, request: &mut String) {
+        if self.kept_ranks.binary_search(&rank).is_ok() {
+            NO_EVENTS.clone_into(request);
+        } else if std::mem::take(&mut self.is_continued) {
             request.extend([if request.is_empty() { "" } else { " " }, CONTINUED]);
         }
     }

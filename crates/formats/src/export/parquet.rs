@@ -100,7 +100,7 @@ impl TimelineWriter for Writer {
     fn event(&mut self, event: Event<'_>) -> io::Result<()> {
         let Envelope { peer, tag, comm, bytes } =
             cells::spell(event.op, event.parts, &mut self.request);
-        self.context.mark_first_row(&mut self.request);
+        self.context.mark_row(self.rank, &mut self.request);
         let mut text = |text: &str| {
             if !text.is_empty() && !self.text_index.contains_key(text) {
                 self.text_index.insert(text.to_owned(), self.texts.len() as i64);

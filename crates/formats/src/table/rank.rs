@@ -6,11 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 
 use rayon::prelude::*;
+use ripplecast_trace::setup::KEPT_RANKS;
 use ripplecast_trace::words::{count, near_names};
 use ripplecast_trace::{Event, Nanos, Part, PartKind, RankId, RankWriter, RegionKey, Step};
 use rustc_hash::{FxHashMap, FxHasher};
 
-use super::cells::Column;
+use super::cells::{Column, NO_EVENTS};
 use super::excerpt::{self, Ends, LEFT_OUT, MAY_CONTINUE, Plan, Scan};
 use super::mentions::Mentions;
 use super::probes::Probes;
@@ -37,6 +38,8 @@ struct Checker {
     node: u32,
     /// The line and end of the previous row.
     last: Option<(u64, i64)>,
+    /// Whether its row says that it has no events.
+    is_kept: bool,
     /// Whether any row comes before its first step.
     has_set_up: bool,
     /// The first and the latest step.
@@ -69,6 +72,12 @@ struct Context<'a> {
 impl Checker {
     fn check(&mut self, row: &Row, parts: &mut Vec<Part>, context: &Context) -> Result<(), String> {
         let Row { line, rank, start_ns, .. } = *row;
+        if let Some((earlier, _)) = self.last.filter(|_| self.is_kept || !row.is_event) {
+            return Err(format!(
+                "rank {rank} has another row on line {earlier}, but one that says `{NO_EVENTS}` \
+                 must be its only one"
+            ));
+        }
         if let Some((earlier, end_ns)) = self.last.filter(|&(_, end_ns)| start_ns < end_ns) {
             return Err(format!(
                 "rank {rank} starts this row at {start_ns} ns, before its row on line {earlier} \
@@ -82,6 +91,10 @@ impl Checker {
                 return Err(format!("rank {rank} is on node {now:?} here and {before:?} above"));
             }
             self.node = row.node;
+        }
+        if !row.is_event {
+            self.is_kept = true;
+            return Ok(());
         }
         match &context.in_step_region {
             Some(inside) => self.visits.push(row, inside[row.region as usize]),
@@ -182,7 +195,7 @@ impl Context<'_> {
             let checker = checkers.entry(row.rank).or_default();
             let checked = checker.check(row, parts, self);
             checked.map_err(|cause| Fault { line: row.line, cause }.of(self.table.path))?;
-            visit(row, parts, checker)
+            if row.is_event { visit(row, parts, checker) } else { Ok(()) }
         })?;
         checkers.values_mut().for_each(|checker| {
             (checker.open, checker.probes, checker.mentions) = Default::default()
@@ -209,7 +222,8 @@ impl Context<'_> {
             is_continued: self.table.is_continued,
             last_step_is_whole: last.is_some()
                 && !self.table.cut_off
-                && (wholes.values().all(is_whole) || cannot_trim && !has_set_up),
+                && (wholes.values().all(|it| it.is_kept || is_whole(it))
+                    || cannot_trim && !has_set_up),
         };
         let scan = |bin| {
             let mut scans = BTreeMap::<RankId, Scan>::new();
@@ -234,6 +248,7 @@ impl Context<'_> {
         let mut writer = RankWriter::new(rank, if host.is_empty() { "0" } else { host });
         let counters = [
             (MISSING_RANKS, u64::from(whole.is_none())),
+            (KEPT_RANKS, u64::from(whole.is_some_and(|whole| whole.is_kept))),
             ("ranks with no node, put on node 0", u64::from(whole.is_some() && host.is_empty())),
             ("defect: waits for requests that no row starts", whole.map_or(0, |w| w.unopened)),
             match whole.map(|whole| &whole.visits) {

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::Fault;
-use super::cells::{self, COLUMNS, CONTINUED, Column, NO_MESSAGE};
+use super::cells::{self, COLUMNS, CONTINUED, Column, NO_EVENTS, NO_MESSAGE};
 use super::header::Header;
 use super::lines::{Block, Place, Records};
 use super::mentions::Mention;
@@ -40,6 +40,8 @@ pub(super) struct Row {
     pub start_ns: i64,
     pub length_ns: u64,
     pub parts: u32,
+    /// If not, it only says that its rank has none.
+    pub is_event: bool,
 }
 
 #[derive(Default)]
@@ -195,7 +197,11 @@ impl Parser<'_> {
             }
             _ => op = calls::without_members(op),
         }
-        self.read_parts(op, quirk)?;
+        let is_event = self.cell(Column::Request) != NO_EVENTS.as_bytes();
+        match is_event {
+            true => self.read_parts(op, quirk)?,
+            false => self.parts.clear(),
+        }
         Ok(Some(Row {
             line,
             rank: RankId(rank as u32),
@@ -207,6 +213,7 @@ impl Parser<'_> {
             start_ns: start_ns as i64,
             length_ns: (end_ns - start_ns) as u64,
             parts: self.parts.len() as u32,
+            is_event,
         }))
     }
 

@@ -15,6 +15,7 @@ use ripplecast_blame::{BlameError, Retimed, Run, Timed};
 use ripplecast_formats::export::{Arrow, Context, Format, Pairing, TimelineWriter, writer};
 use ripplecast_store::SealedTrace;
 use ripplecast_tile::Phase;
+use ripplecast_trace::setup::KEPT_RANKS;
 use ripplecast_trace::{Chunk, ChunkBody, Event, Nanos, Op, RankId, RegionKey, Step};
 
 use super::chunks::seek;
@@ -57,7 +58,10 @@ pub async fn export(
     let request = format!("{run} {query:?}");
     let write = move |opened: &Opened, run: &Run, out| {
         let export = Export { opened, run, trace, phases, ranks };
-        let writer = writer(format, export.context(format, &query)?, out).map_err(unwritten)?;
+        let context = export.context(format, &query)?;
+        let kept_ranks = context.kept_ranks.clone();
+        let mut writer = writer(format, context, out).map_err(unwritten)?;
+        export.write_kept(&mut *writer, &kept_ranks).map_err(unwritten)?;
         export.write(writer, format)
     };
     opened.stream(request, bytes, write).await
@@ -89,7 +93,10 @@ impl Export<'_> {
         match format {
             Format::Goal => self.learn_messages(&mut context, query)?,
             Format::Perfetto => context.chain = self.chain(query).map_err(self.opened.failure())?,
-            Format::Csv | Format::Parquet => context.is_continued = self.is_continued()?,
+            Format::Csv | Format::Parquet => {
+                (context.is_continued, context.kept_ranks) =
+                    (self.is_continued()?, self.kept_ranks()?);
+            }
         }
         Ok(context)
     }
@@ -148,6 +155,37 @@ impl Export<'_> {
             Pairing::new(events.iter().map(|(&rank, own)| (rank, 0..own.start)).collect());
         self.decode_each(chunks, |rank, body| before.add(rank, body))?;
         Ok(before.finish().has_any_among(&self.ranks))
+    }
+
+    /// The ranks that are whole without any event. With no row, import would take them for missing.
+    fn kept_ranks(&self) -> Result<Vec<RankId>, ApiError> {
+        let findings = build::summary(&self.opened.trace).map(|own| own.health.findings);
+        let name = KEPT_RANKS.replace(' ', "_");
+        if !findings.is_some_and(|all| all.iter().any(|finding| finding.name == name)) {
+            return Ok(Vec::new());
+        }
+        let read = async |rank| {
+            let manifest = self.trace.rank(RankId(rank)).await?;
+            let count = if manifest.events == 0 { manifest.chunks.len() as u32 } else { 0 };
+            let last = self.trace.read(RankId(rank), count.saturating_sub(1)..count).await?;
+            Ok::<_, ApiError>(stream::iter(last.into_iter().map(Ok)))
+        };
+        let chunks = stream::iter(self.ranks.clone()).map(read).buffered(CHUNKS_AHEAD as usize);
+        let mut kept = Vec::new();
+        self.decode_each(chunks.try_flatten(), |rank, body| {
+            let says_so = body.notes.counters.iter().any(|(name, _)| name == KEPT_RANKS);
+            kept.extend((says_so && body.first_event == 0 && body.is_empty()).then_some(rank));
+        })?;
+        Ok(kept)
+    }
+
+    fn write_kept(&self, writer: &mut dyn TimelineWriter, ranks: &[RankId]) -> io::Result<()> {
+        let plan = &self.run.summary.plan;
+        let (op, region, step, start) = (Op::Other, RegionKey::NONE, Step::NONE, plan.origin);
+        ranks.iter().try_for_each(|&rank| {
+            writer.rank(rank, &plan.node_of(rank).host)?;
+            writer.event(Event { op, region, parts: &[], step, start, end: start })
+        })
     }
 
     /// The numbers of the events that each rank has in some phases.

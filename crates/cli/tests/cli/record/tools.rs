@@ -24,7 +24,19 @@ fn assert_world(flag: &str, ranks: u32, first_step: &str) {
             assert!(listing.contains(first_step), "{mpi}: {listing}");
             assert_eq!(site.json("traces t")["steps"], 6);
             let recorded = site.text("export t --output -");
-            assert_eq!(recorded.lines().any(|row| row.starts_with("0,")), ranks == 3, "{mpi}");
+            let own = Vec::from_iter(recorded.lines().filter(|row| row.starts_with("0,")));
+            assert_eq!(
+                matches!(own[..], [row] if row.ends_with(",no-events")),
+                ranks == 4,
+                "{mpi}"
+            );
+            std::fs::write(site.path("t.csv"), &recorded).unwrap();
+            site.json("import t.csv --name again");
+            assert_eq!(site.text("export again --output -"), recorded, "{mpi}");
+            std::fs::write(site.path("t.csv"), site.text("export t --steps 2..4 --output -"))
+                .unwrap();
+            site.json("import t.csv --name part --partial");
+            assert_eq!(site.json("traces part")["steps"], 3);
             let sooner = site.json("run t --slow-compute by=-50%");
             assert!(int(&sooner["against_recording"]["total"]["change_ns"]) < -200_000_000);
         }
