@@ -1,4 +1,4 @@
-# Runs never waited for runs, and passed builds for ever
+# Runs never waited for runs, and passed builds for ever (partly open)
 
 **Found by** the project's own records, and a tester (a model) that had not written the code gave it a script.
 
@@ -13,12 +13,16 @@ server.
 besides its own part, and a server makes only one block at a time beyond its ledger. Six runs on two servers of 16 threads peaked at 561 MiB of 540 before,
 and at 485 and 491 after, on a busy machine.
 
-**Not taken.** One block can still go beyond the ledger beside questions, or beside a task whose tiles are lost after it began. Making those give their
+**Left.** One block can still go beyond the ledger beside questions, or beside a task whose tiles are lost after it began. Making those give their
 memory up would start them again for each block, and for ever on disks that are too full to keep tiles. Up to twelve questions at once, on servers that
-barely fit the build, peaked at 462 to 520 MiB of 536 or 540 in five tries. The peak of one build on six servers, seen once, was not looked into.
+barely fit the build, peaked at 462 to 520 MiB of 536 or 540 in five tries. That is no proof: questions may hold all of the room and a sixteenth of
+`--memory` more, a block may need all of the room again, and only estimates that are too high keep the sum within `--memory`. Admitting a question only
+while a block would fit beside it was considered. It does not cover a block that is made for another server's work, and would refuse questions while blocks are made. The peak of one build on six servers, seen once, was not looked into.
 
 **Test.** `work_waits_in_order_until_it_fits` and `no_work_waits_for_a_run_that_waits_for_it` in `crates/server`. They replace a test that
 demanded that runs never wait. `memory_is_kept_for_a_rebuild_only_while_tiles_are_lost` is there too.
 
 **Cost.** Where memory is short, runs take turns, more so while tiles are lost, and may use fewer servers. Those runs now peak at 598 MiB, and the build ends in 9 s, on a
 busy machine.
+
+**Expected failure.** None, since no case is known that passes `--memory` in this way.
