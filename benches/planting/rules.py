@@ -8,7 +8,7 @@ from __future__ import annotations
 from planting.faults import LEAST_COST, Planted
 from planting.product import Home, Json, Recording
 
-CHECKS = ["named", "priced", "shown by why", "in lost_ns", "explained"]
+CHECKS = ["named", "priced", "shown by why", "in lost_ns", "explained", "agreed"]
 WITHIN = 0.25
 # Findings that gain a smaller share of the cost are the recording's own noise, stirred.
 NAMED = 0.1
@@ -96,9 +96,31 @@ def score_books(before: Json, fault: Planted, after: Json) -> dict[str, str]:
     }
 
 
+def score_agreement(home: Home, diagnosis: Json) -> str:
+    """Whether the origin that `stalls` puts first, planted or not, is in a finding."""
+    origin = next((own["origin"] for own in home.ask("stalls", "planted")["stalls"]), None)
+    if origin is None:
+        return ""
+
+    def covers(own: Json) -> bool:
+        if own["kind"] in ("tracer", "imbalance"):
+            return bool(own["kind"] == origin["kind"])
+        first, last = own["first_step"], own["last_step"]
+        is_then = None in (first, last, origin["step"]) or first <= origin["step"] <= last
+        return is_then and origin["rank"] in own["ranks"]
+
+    if any(map(covers, diagnosis["findings"])):
+        return ""
+    return (
+        f"`stalls` begins with rank {origin['rank']} in step {origin['step']}, which gains "
+        f"{ms(origin['gain_ns'])} ({origin['gain_ns'] / diagnosis['total_ns']:.1%})"
+    )
+
+
 def score(home: Home, clean: Recording, fault: Planted, diagnosis: Json) -> dict[str, str]:
     """For each check that applies, what is wrong, or nothing."""
     checks = score_findings(clean, fault, diagnosis)
+    checks["agreed"] = score_agreement(home, diagnosis)
     # A network that is always as slow is the job's ordinary communication, which is not lost time.
     if fault.kind != "slower network throughout":
         checks["shown by why"] = score_steps(home, clean, fault)
