@@ -1,5 +1,7 @@
 # A short job with a travelling load gained ranks that are "always slow"
 
+**Partly open.**
+
 **Found by** a tester of the answers (a model) that had not written the code, as a lead. The model that mended it then compared random jobs with 0.3.0. It came with [an earlier fix](bug-fault-on-a-slow-rank.md), and was in no release.
 
 **How it showed.** A wave of 12% goes half way round 32 ranks in 12 steps. Ten ranks were slow throughout, where 0.3.0 names none.
@@ -15,3 +17,5 @@
 **Left.** Of 100 such jobs with waves of 7 to 15%, 0.3.0 calls a rank slow in 46. It was 60, and is now 51. Those ranks do compute more than their peers over the run, and twelve steps do not tell a wave from scatter.
 
 **Cost.** None is known.
+
+**Expected failure.** `tests/known_issues/answers/travelling-load-is-always-slow.py`.
