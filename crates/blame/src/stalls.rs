@@ -187,7 +187,17 @@ impl Run {
                     ..Entry::default()
                 });
             } else if is_network && own_ns >= least_ns(lengths.usual_ns) {
-                network.extend((step > 0).then_some(step));
+                // An earlier stall may have come through with those calls.
+                let entry = Entry { step, excess_ns: own_ns, ..Entry::default() };
+                if 2 * size_ns < own_ns
+                    && lengths.is_over(step, notable_ns)
+                    && books.has_stall_before(self, phase, excess_ns / 2)
+                    && listing.explain(self, &entry)?.verdict == Verdict::Origin
+                {
+                    listing.entries.push(entry);
+                } else {
+                    network.extend((step > 0).then_some(step));
+                }
             } else if own_ns >= notable_ns || recurs && 2 * size_ns >= own_ns {
                 let is_echo = all.is_empty() && !lengths.is_over(step, notable_ns);
                 let entries = if is_echo { &mut echoes } else { &mut listing.entries };

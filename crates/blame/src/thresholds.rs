@@ -27,6 +27,8 @@ pub const LEAST_NS: f32 = 5_000.;
 pub const SPIKE: f32 = 3.;
 /// Compute of up to this length between two polls is a pause, as it is to the graph's build.
 pub const PAUSE_NS: i64 = 2_000_000;
+/// The graph's build seeks no partner for a shorter excess in a call, so it may well be a wait.
+pub const UNTOLD_WAIT_NS: i64 = 50_000;
 /// Fewer values than this have no middle that one fault could not move.
 pub const FEWEST: usize = 3;
 /// What is usual must be seen in one step of so many. A loss in more is a rank's own pace.

@@ -181,7 +181,11 @@ impl<'a> Reading<'a> {
         for load in loads.iter_mut() {
             light.get(&load.rank).into_iter().for_each(|own| load.clone_from(&own.1));
         }
-        let slow = roles::slow_ranks(plan, loads).into_iter().map(|(rank, pace)| {
+        let mut slow = roles::slow_ranks(plan, loads);
+        if !self.epoch.has_rows() {
+            roles::idle_ranks(loads).for_each(|rank| _ = slow.remove(&rank));
+        }
+        let slow = slow.into_iter().map(|(rank, pace)| {
             (rank, Known { pace, norm: None, is_light: light.contains_key(&rank) })
         });
         let mut all = self.again(peers, slow.collect())?;

@@ -7,7 +7,7 @@ use ripplecast_trace::RankId;
 
 use super::{Excess, Load, Speciality, Totals};
 use crate::stats::{deviations, median, outliers};
-use crate::thresholds::{FEWEST, SAME_ROLE, SLOW_DEVIATIONS, SLOW_SHARE};
+use crate::thresholds::{FEWEST, SAME_ROLE, SLOW_DEVIATIONS, SLOW_SHARE, USUAL_PARTS};
 
 fn by_role(loads: &[Load]) -> impl Iterator<Item = Vec<&Load>> {
     let mut roles = BTreeMap::<_, Vec<_>>::new();
@@ -24,6 +24,16 @@ pub(super) fn slow_ranks(plan: &GraphPlan, loads: &[Load]) -> BTreeMap<RankId, f
         add_slow(plan, (role, least), &mut paces);
     }
     paces
+}
+
+/// The ranks that have few pieces of work, and compute under half as long as their middle peer.
+/// Their pieces may all be unlike, so a long middle one does not show that they are slow.
+pub(super) fn idle_ranks(loads: &[Load]) -> impl Iterator<Item = RankId> {
+    by_role(loads).flat_map(|role| {
+        let middle_ns = f64::from(median(role.iter().map(|own| own.busy_ns as f32)));
+        let is_idle = move |own: &&Load| own.repeats < USUAL_PARTS && 2. * own.busy_ns < middle_ns;
+        role.into_iter().filter(is_idle).map(|own| own.rank)
+    })
 }
 
 fn add_slow(plan: &GraphPlan, (role, least): (Vec<&Load>, f32), paces: &mut BTreeMap<RankId, f32>) {

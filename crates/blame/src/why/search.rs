@@ -18,7 +18,7 @@ use crate::excess::Overrun;
 use crate::path::{Leg, Path, Piece};
 use crate::rhythm::{least_ns, notable_ns};
 use crate::stats::quantile;
-use crate::thresholds::{FEWEST, ONE_REGION};
+use crate::thresholds::{FEWEST, ONE_REGION, UNTOLD_WAIT_NS};
 use crate::{Result, Run};
 
 /// A path is followed through so many events of the step, and then so many before it. A long wait
@@ -499,6 +499,14 @@ pub(super) fn weigh(
 }
 
 impl Books {
+    /// Whether a rank lost so much outside calls in one of the steps that `why` looks back over.
+    pub(crate) fn has_stall_before(&self, run: &Run, phase: Phase, least_ns: i64) -> bool {
+        let group = &run.summary.plan.groups[run.summary.plan.group_at(phase)];
+        (phase.0.saturating_sub(EARLIER_STEPS).max(group.start_up.0)..phase.0)
+            .flat_map(|earlier| Incident::all_in(self, Phase(earlier)).into_values())
+            .any(|own| own.outside_calls_ns() >= least_ns)
+    }
+
     /// Whether an incident is slow calls, and so are those of the steps around. A rank is not frozen
     /// in one call after another, and in the first step connections are made. An estimate of the
     /// clocks leaves its errors in calls, so a slight excess there is then no rank's either.
@@ -522,6 +530,7 @@ impl Books {
         let is_slight = size_ns < notable_ns(run.summary.lengths.usual_ns);
         incident.is_in_calls()
             && (is_first
+                || size_ns < UNTOLD_WAIT_NS
                 || is_slight && run.summary.plan.clocks_are_estimated
                 || !incident.slowdowns.is_empty()
                 || around.filter(is_like).count() >= FEWEST)

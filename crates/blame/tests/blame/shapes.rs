@@ -5,7 +5,7 @@ use ripplecast_trace::{Step, TraceBuilder};
 
 use crate::frequent::scatter;
 use crate::job::Job;
-use crate::support::{Built, MS, US, assert_near, place};
+use crate::support::{Built, MS, US, assert_near, place, real};
 
 /// The rank of each listed origin, worst first.
 fn origins(built: &Built) -> Vec<u32> {
@@ -113,4 +113,19 @@ fn a_slow_ranks_excess_is_that_of_a_step_however_few_the_steps_are() {
         assert_eq!(Vec::from_iter(slow.iter().map(|own| own.rank.0)), [2]);
         assert_near(slow[0].excess_ns.0, 360 * MS, MS);
     }
+}
+
+#[test]
+fn a_rank_with_far_less_work_is_not_slow_for_the_middle_one_of_its_few_pieces() {
+    // A set-up, a call's overhead, and a report that only rank 0 prints.
+    let mut trace = TraceBuilder::new(16);
+    for rank in 0..16 {
+        let pieces = if rank == 0 { [100 * US, 200, 10 * US] } else { [500 * US, 200, 700] };
+        for (round, ns) in (1..).zip(pieces) {
+            trace.rank(rank).compute(ns).allreduce(500 * US + round * 20 * US);
+        }
+    }
+    assert_eq!(Built::new(&trace.finish()).stalls().slow_ranks, []);
+    let Some(built) = real("tracer-stencil4d-32", None) else { return };
+    assert_eq!(built.stalls().slow_ranks, []);
 }
