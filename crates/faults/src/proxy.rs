@@ -78,7 +78,8 @@ async fn carry(
 ) -> io::Result<()> {
     let mut opening = vec![0; OPENING_BYTES];
     caller.read_exact(&mut opening).await?;
-    opening.resize(OPENING_BYTES + usize::from(opening[1]), 0);
+    let size = u32::from_le_bytes([1, 2, 3, 4].map(|at| opening[at]));
+    opening.resize(OPENING_BYTES + size as usize, 0);
     caller.read_exact(&mut opening[OPENING_BYTES..]).await?;
     let (_version, _secret, id): (u32, [u8; 32], ServerId) =
         postcard::from_bytes(&opening[OPENING_BYTES..]).expect("a peer's greeting has its id");

@@ -24,8 +24,8 @@ pub(crate) const PROTOCOL_VERSION: u32 = 4;
 /// Small, because a server in a large cluster has thousands of connections.
 pub(crate) const BUFFER_BYTES: usize = 16 << 10;
 const MAX_QUEUED_BYTES: usize = 2 * MAX_FRAME_BYTES;
-/// All that a stranger can make a server read.
-const MAX_GREETING_BYTES: usize = 1024;
+/// All that a stranger can make a server read. A card with a long address and history has 1 KiB.
+const MAX_GREETING_BYTES: usize = 4096;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
