@@ -13,6 +13,18 @@ calls in 16 ms, `flush` events had 22 ms of an agent's 110 before, and 125 ms of
 **Failed attempt.** With that alone, a rank handed its core over between two polls of a loop that naps. The loop was then no longer one wait, and
 a stall of 300 ms was priced at about 100. A rank whose last call was an empty poll now keeps its core.
 
+**Second attempt** ([the patch](paths/handover-within-polls.patch), against 334859a8). A rank hands its core over between polls too, and the graph takes a
+recorded `flush` there for a pause of no length. The expected failure then held, with 295 ms of `flush` for an agent's 280. Two ranks on one core, of which one polled
+through a stall of 1 s, still had their 8 loops merged and the stall priced at 1.0 s. Each was run once, on a busy machine.
+
+It was not kept. A `flush` that is merged into a wait shows in an export, but answers still do not give it to the tracer, so only work with tests in it gains. And by reading, it
+breaks four things that are right today:
+
+- A long wait for room in the ring is a `flush` too, and would vanish in a loop. A limit on the length would cut loops under load, so a handover needs a mark of its own.
+- A `flush` between a spin and its `MPI_Wait` parts the two.
+- It counts as a call of the main thread, so one that only polls would turn the working thread into a helper.
+- The agent would no longer carry a stop within a loop on to its last poll.
+
 **Left.** So the batches of a rank that only polls are in no `flush`, nor are uploads. The kernel does not say who preempted a thread. At under 1,000
 calls a second, a handover could cost a rank up to 20 ms, to name a batch that takes about 0.1 ms.
 
