@@ -11,6 +11,7 @@ use futures::TryStreamExt;
 use parking_lot::Mutex;
 use ripplecast_api::queries::ExportQuery;
 use ripplecast_api::{ApiError, ErrorKind, RunId};
+use ripplecast_control::Catalogue;
 use rustc_hash::FxHashMap;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -29,17 +30,24 @@ type Counted = Result<u64, ApiError>;
 type Outcome = watch::Sender<Option<Counted>>;
 
 pub async fn export_length(server: &Arc<Server>, run: RunId, query: ExportQuery) -> Counted {
+    let request = request(&server.control.catalogue(), run, &query);
     let start = |count: Count| {
-        let own = server.clone();
+        let (own, asked) = (server.clone(), count.request.clone());
         server.spawn(async move {
             let length = async {
                 let pieces = export(&own, run, query).await?;
                 pieces.try_fold(0, async |sum, piece| Ok(sum + piece.len() as u64)).await
             };
-            count.see_through(length, || pipe::is_crowded(&own)).await;
+            let is_gone = || self::request(&own.control.catalogue(), run, &query) != asked;
+            count.see_through(length, || pipe::is_crowded(&own) || is_gone()).await;
         });
     };
-    server.state::<Lengths>().get(format!("{run} {query:?}"), start).await
+    server.state::<Lengths>().get(request, start).await
+}
+
+/// What a length is kept under. It changes if the run is deleted, or another history has its id.
+fn request(catalogue: &Catalogue, run: RunId, query: &ExportQuery) -> String {
+    format!("{:?} {query:?}", (!catalogue.run_is_deleted(run)).then(|| catalogue.run_owner(run)))
 }
 
 /// By request, the counts that are going on or are kept.
@@ -111,6 +119,7 @@ impl Count {
 
 #[cfg(test)]
 mod tests {
+    use ripplecast_control::{Caller, Change, Command, Finished, Profile};
     use tokio::time::timeout;
 
     use super::*;
@@ -153,6 +162,35 @@ mod tests {
             assert!(lengths.0.lock().is_empty());
             assert!(matches!(ask(&lengths, (900, 800), Ok(2), is_crowded).await, Some(Ok(2))));
         }
+    }
+
+    #[test]
+    fn a_length_is_not_that_of_a_deleted_run_or_of_another_historys() {
+        let apply = |catalogue: &mut Catalogue, command| {
+            catalogue.apply(&Change { unix_ms: 0, command }).unwrap();
+        };
+        let led_by = |tag: u32| {
+            let mut empty = serde_json::to_value(Catalogue::default()).unwrap();
+            empty["tag"] = tag.into();
+            let (mut own, by) = (serde_json::from_value(empty).unwrap(), Caller::admin);
+            let profile = Profile { cores: 1, memory_bytes: 1 << 30, ..Profile::default() };
+            apply(&mut own, Command::Join { profile, free_disk_bytes: 1 << 30 });
+            let (header, seal, stored_bytes, needs) = Default::default();
+            apply(&mut own, Command::CreateTrace { by: by(), name: "t".into(), header });
+            let trace = *own.traces.keys().next().unwrap();
+            apply(&mut own, Command::SealTrace { by: by(), trace, seal, stored_bytes, needs });
+            let fence = own.jobs.values().next().unwrap().fence();
+            let built = Finished { then: Some(Default::default()), ..Finished::default() };
+            apply(&mut own, Command::End { fence, ending: Ok(built) });
+            (own, Command::DeleteTrace { by: by(), trace })
+        };
+        let name = |own: &Catalogue| request(own, RunId(1), &ExportQuery::default());
+        let (mut own, delete) = led_by(1);
+        let before = name(&own);
+        assert_eq!(before, name(&led_by(1).0));
+        assert_ne!(before, name(&led_by(2).0));
+        apply(&mut own, delete);
+        assert_ne!(before, name(&own));
     }
 
     #[tokio::test(start_paused = true)]
