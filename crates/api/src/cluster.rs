@@ -41,6 +41,9 @@ pub struct ClusterStatus {
     /// Chunks of sealed traces that are only on servers that are down.
     #[serde(default)]
     pub unreachable_chunks: u64,
+    /// Chunks of sealed traces that no server has any more. No copy of them can be made.
+    #[serde(default)]
+    pub lost_chunks: u64,
     pub servers: Vec<ServerInfo>,
     /// The runs that are going, and then those that are queued.
     pub queue: Vec<RunInfo>,

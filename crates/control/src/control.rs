@@ -102,6 +102,8 @@ pub(crate) struct Node {
     /// Whether it waits for other voters, to find out if its disk is an old copy.
     pub is_checking_disk: AtomicBool,
     pub has_failed_disk: AtomicBool,
+    /// As of this server's last count of the copies.
+    pub losses: Mutex<crate::losses::Losses>,
     /// Its log is of a history that the cluster has left.
     pub outdated: Notify,
     /// The vote of a leader that this voter's last call did not reach.
@@ -277,6 +279,7 @@ impl Control {
             raft_starting: Default::default(),
             is_checking_disk: false.into(),
             has_failed_disk: false.into(),
+            losses: Mutex::default(),
             outdated: Notify::new(),
             unreached_leader: Mutex::default(),
             unanswered: Mutex::default(),

@@ -12,6 +12,7 @@ mod identity;
 mod jobs;
 mod leader;
 mod life;
+mod losses;
 mod raft;
 mod records;
 mod replica;

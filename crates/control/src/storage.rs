@@ -43,7 +43,7 @@ impl Control {
 
     /// Counts the missing copies, and commits it if that covers servers or ends a doubt.
     pub async fn count_copies(&self, store: &Store) -> Health {
-        let health = store.health().await;
+        let health = self.count_with_losses(store).await;
         let catalogue = self.catalogue();
         if health.complete
             && health.epoch == catalogue.members_version

@@ -4,7 +4,7 @@
 //! records that it once acknowledged. It stays in doubt until the damaged records are back, or a
 //! count that every member took part in has found everything on its holders.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -44,6 +44,22 @@ pub struct Health {
     pub in_doubt: Vec<ServerId>,
     /// How many chunks of each owner can be reached, if the servers that are down may hide others.
     pub reachable_chunks: Option<BTreeMap<Owner, u64>>,
+    /// What the cluster has, if every server that may have something could tell.
+    pub stock: Option<Stock>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stock {
+    chunks: BTreeMap<Owner, u64>,
+    /// The owners whose holders differ.
+    uneven: BTreeSet<Owner>,
+}
+
+impl Stock {
+    /// How many chunks there are of `owner`, unless repair or an upload is under way.
+    pub fn chunks(&self, owner: Owner) -> Option<u64> {
+        (!self.uneven.contains(&owner)).then(|| self.chunks.get(&owner).copied().unwrap_or(0))
+    }
 }
 
 pub(crate) struct Doubt {
@@ -72,6 +88,8 @@ pub(crate) struct Findings {
     is_backed: bool,
     /// Empty unless a server is down.
     chunks: Vec<(Group, u64)>,
+    /// The chunks of the groups whose first holder it is.
+    stock: BTreeMap<Owner, u64>,
 }
 
 impl Spread for Survey {
@@ -205,9 +223,13 @@ impl Store {
         }
         let counted = if layout.down().is_empty() { &[] } else { &held[..] };
         let chunks = counted.iter().map(|it| (it.group, self.0.packs.chunks(it.group))).collect();
+        let mut stock = BTreeMap::new();
+        for held in held.iter().filter(|it| it.holders.first() == Some(&self.id())) {
+            *stock.entry(held.group.owner).or_default() += self.0.packs.chunks(held.group);
+        }
         let (epoch, doubt_age) = (layout.epoch, self.unsettled());
         let is_backed = is_even || self.0.repaired_epoch.load(Relaxed) == epoch;
-        Findings { epoch, doubt_age, blind_to, missing, is_backed, chunks }
+        Findings { epoch, doubt_age, blind_to, missing, is_backed, chunks, stock }
     }
 
     /// Has every server compare its groups with their holders, and adds up what is missing.
@@ -235,6 +257,7 @@ impl Store {
         let (mut missing, mut silent, mut doubters) = (BTreeMap::new(), Vec::new(), Vec::new());
         let (mut agreed, mut chunks) = (layout.epoch > 0, BTreeMap::new());
         let (mut blind, mut are_backed) = (BTreeMap::<Owner, Vec<ServerId>>::new(), true);
+        let mut stock = Stock::default();
         for (server, reply) in replies {
             let Ok(findings) = reply else {
                 silent.push(server);
@@ -248,7 +271,11 @@ impl Store {
                 let most = chunks.entry(group).or_insert(0);
                 *most = count.max(*most);
             }
-            for (copy, records) in findings.missing {
+            for (owner, count) in findings.stock {
+                *stock.chunks.entry(owner).or_default() += count;
+            }
+            for (copy @ (group, holder), records) in findings.missing {
+                stock.uneven.extend(holder.map(|_| group.owner));
                 let most = missing.entry(copy).or_insert(0);
                 *most = records.max(*most);
             }
@@ -289,8 +316,8 @@ impl Store {
             tokio::spawn(async move { store.ask_each(requests, ASK_TIMEOUT).await });
         }
         let epoch = layout.epoch;
-        let is_threefold =
-            !is_unsure && are_backed && layout.down().is_empty() && machines >= COPIES;
+        let is_all_told = !is_unsure && layout.down().is_empty();
+        let is_threefold = is_all_told && are_backed && machines >= COPIES;
         let health = Health {
             under_replicated,
             silent,
@@ -299,6 +326,7 @@ impl Store {
             is_threefold,
             in_doubt,
             reachable_chunks,
+            stock: (is_all_told && machines > 0).then_some(stock),
         };
         (health, agreed)
     }

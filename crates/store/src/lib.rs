@@ -37,7 +37,7 @@ mod write;
 pub use cache::{Cache, CacheKey};
 pub use copysets::{Copyset, Era};
 pub use error::StoreError;
-pub use health::Health;
+pub use health::{Health, Stock};
 pub use lapse::{Lapse, Note};
 pub use layout::{COPIES, Member, Membership, Moment, Standing};
 pub use names::{BlobRef, ChunkInfo, Owner, RankManifest, Seal};

@@ -237,5 +237,11 @@ fn reallocated(cluster: &mut Cluster) -> anyhow::Result<()> {
     gone.iter().for_each(|id| cluster.kill(indices[id]));
     wait("three servers are down", || cluster.status().filter(|it| down(it) == 3))?;
     gone.iter().try_for_each(|id| client.forget(&id.to_string()).map(drop))?;
+    let is_repaired = |it: &ClusterStatus| it.under_replicated == 0;
+    let after = wait("the rest have their copies", || cluster.status().filter(is_repaired))?;
+    ensure!(!after.healthy && after.lost_chunks > 0, "status hides the loss: {after:?}");
+    for (name, Trace(id)) in [("open", open), ("sealed", sealed)] {
+        client.delete::<serde_json::Value>(&format!("/v1/traces/{name}?id={id}"))?;
+    }
     wait("the rest are healthy", || cluster.status().filter(|it| it.healthy).map(drop))
 }

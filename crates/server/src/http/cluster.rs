@@ -131,6 +131,7 @@ async fn status(
     };
     catalogue.check_token(&caller)?;
     let Unreachable { chunks, open_traces } = unreachable(&catalogue, &stored);
+    let (lost_chunks, incomplete) = server.control.lost_chunks(&catalogue);
     let missing_copies = stored.under_replicated;
     let missing_voters = catalogue.missing_log_copies() as u64;
     let machines = catalogue.machines_up();
@@ -145,6 +146,7 @@ async fn status(
         (down > 0).then(|| {
             format!("{down} of the {} servers cannot be reached", catalogue.members.len())
         }),
+        (lost_chunks > 0).then(|| loss(lost_chunks, &incomplete)),
         (chunks > 0).then(|| format!("chunks that no server that is up has: {chunks}")),
         (open_traces > 0).then(|| {
             format!("open traces that may have chunks only on servers that are down: {open_traces}")
@@ -187,9 +189,21 @@ async fn status(
         under_replicated: (missing_copies + missing_voters + COPIES as u64 * chunks + open_traces)
             .max(u64::from(!confirmed)),
         unreachable_chunks: chunks,
+        lost_chunks,
         servers,
         queue,
     }))
+}
+
+fn loss(chunks: u64, traces: &[String]) -> String {
+    const NAMED: usize = 10;
+    let mut names = Vec::from_iter(traces.iter().take(NAMED).map(|name| format!("{name:?}")));
+    names.extend((traces.len() > NAMED).then(|| format!("{} more", traces.len() - NAMED)));
+    format!(
+        "chunks that are lost or damaged on every server: {chunks}, of {}; \
+         if no disk with them can be brought back, delete those traces and import them again",
+        names.join(", ")
+    )
 }
 
 fn server_info(catalogue: &Catalogue, member: &Member) -> ServerInfo {

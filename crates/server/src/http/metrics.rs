@@ -53,6 +53,8 @@ async fn gather(server: &Server) -> Registry {
     let down = catalogue.members.values().filter(|member| !member.alive).count();
     let queued = catalogue.jobs.values().filter(|job| !job.admitted).count();
     let led = catalogue.jobs.values().filter(|job| job.leader == Some(server.id)).count();
+    // Only the leader counts after every change of the members.
+    let lost = if leader == server.id { server.control.lost_chunks(&catalogue).0 } else { 0 };
     let gauges = [
         ("servers", "Members of the cluster", catalogue.members.len() as u64),
         ("servers_down", "Members that the leader cannot reach", down as u64),
@@ -69,6 +71,7 @@ async fn gather(server: &Server) -> Registry {
         ("raft_log_index", "The index of that entry", log_index),
         ("catalogue_version", "Commands applied to this server's catalogue", catalogue.version),
         ("traces", "Traces in the catalogue", catalogue.traces.len() as u64),
+        ("lost_chunks", "On the leader, chunks of sealed traces that no server has", lost),
         ("runs_published", "Published runs in the catalogue", runs(RunState::Published)),
         ("runs_failed", "Failed runs in the catalogue", runs(RunState::Failed)),
         ("jobs_queued", "Builds and runs that wait to start", queued as u64),

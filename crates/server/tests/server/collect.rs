@@ -236,6 +236,46 @@ async fn restart(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn status_and_metrics_show_chunks_that_no_server_has_until_they_are_back() {
+    let folder = tempfile::tempdir().unwrap();
+    let servers = cluster(folder.path(), 3).await;
+    block_in_place(|| {
+        let uploader = begin(&client(&servers), false);
+        send(&uploader, 0..RANKS);
+        uploader.finish().unwrap();
+    });
+    let shows = async |servers: &[Arc<Server>], lost: u32| {
+        let gauge = format!("\nripplecast_lost_chunks {lost}\n");
+        let has_gauge = |server| {
+            let (client, mut text) = (client(std::slice::from_ref(server)), Vec::new());
+            block_in_place(|| client.download("/metrics", &(), &mut text)).unwrap();
+            String::from_utf8(text).unwrap().contains(&gauge)
+        };
+        eventually("the leader's count", async || servers.iter().any(has_gauge)).await;
+        let status = || block_in_place(|| client(servers).status()).unwrap();
+        eventually("status", async || {
+            let it = status();
+            (it.under_replicated, it.lost_chunks, it.healthy) == (0, lost.into(), lost == 0)
+        })
+        .await;
+        status().problems
+    };
+    shows(&servers, 0).await;
+    let folders = || (0..3).map(|index| folder.path().join(index.to_string()));
+    let give_up = |data: std::path::PathBuf| {
+        std::fs::rename(data.join("store/packs"), data.join("aside")).unwrap();
+        std::fs::remove_dir_all(data.join("roll")).unwrap();
+    };
+    let servers = restart(folder.path(), servers, || folders().for_each(give_up)).await;
+    let problems = shows(&servers, RANKS * CHUNKS).await;
+    assert!(problems[0].contains("lost or damaged") && problems[0].contains("\"t\""));
+
+    let data = folder.path().join("1");
+    std::fs::rename(data.join("aside"), data.join("store/packs")).unwrap();
+    shows(&servers, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn packs_that_are_away_on_all_holders_at_the_start_are_unavailable_until_they_are_back() {
     let folder = tempfile::tempdir().unwrap();
     let servers = cluster(folder.path(), 3).await;

@@ -54,6 +54,7 @@ struct GroupIndex {
     /// Of the sound records.
     digest: Digest,
     pending_records: u64,
+    readable_chunks: u64,
 }
 
 #[derive(Default)]
@@ -102,6 +103,8 @@ impl Index {
         let add = |total: &mut u64, amount: i64| *total = total.wrapping_add_signed(sign * amount);
         add(&mut group.pending_records, place.is_pending().into());
         add(&mut self.pending_records, place.is_pending().into());
+        let is_chunk = matches!(id.key, Key::Chunk { .. });
+        add(&mut group.readable_chunks, (is_chunk && place.state == State::Readable).into());
         if !place.is_sound() {
             return add(&mut pack.unsound_records, 1);
         }
@@ -114,8 +117,7 @@ impl Index {
 
     /// How many of a group's chunks can be read.
     pub fn chunks(&self, group: u32) -> u64 {
-        let readable = self.entries(group, None, true).into_iter();
-        readable.filter(|entry| matches!(entry.id.key, Key::Chunk { .. })).count() as u64
+        self.groups.get(&group).map_or(0, |group| group.readable_chunks)
     }
 
     /// A group's records in order: all of them, or the variants of one key.
