@@ -16,7 +16,10 @@ A question whose lost tiles needed slices that fit neither the disks nor a sixte
 
 **Left.** If a server's part, or four windows' tiles, do not fit there either, the question is refused with the cause, as the promise allows. Keeping only the wanted blocks and slicing again for others was tried and dropped:
 it admits traces whose tiles do not fit either, and are then made again and again. And a program that keeps writing takes the reserve in the moment between its release and the log's write. Only a log that is written in place,
-in space that it never gives back, would stop that. That is another format, and was not tried.
+in space that it never gives back, would stop that. That is another format, and was not tried. Setting space aside past the log's end is not enough: each start also writes the log, the identity and the address as new files.
+
+The reserve is now given up 4 KiB at first, not 64, since the other program takes what a write leaves. Beside one that writes without pause, 35 to 37 commands worked before the reserve was gone, against 7 (three and five tries on a tmpfs of 100 MB, on a busy machine).
+So `delete` has five times as long, and then still fails. `a_write_gets_no_more_than_it_needs_…` in `crates/store` has the smaller step.
 
 **Test.** `a_run_and_a_build_wait_for_disk_space` in `crates/control`, which demanded the failure before, and `a_rebuild_is_hopeless_…` in `crates/server`.
 

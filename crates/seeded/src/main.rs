@@ -70,6 +70,8 @@ enum Check {
     Storage,
     /// The same where servers have rolls, and start while packs are away or lost
     Rolls,
+    /// As `rolls`, and at times all disks read as zeros
+    Zeros,
     /// One lasting fault costs a build, a run or a question at most 2 s
     Delays,
     /// An export goes on elsewhere if its server is cut off
@@ -88,7 +90,7 @@ enum Check {
 
 impl Check {
     fn has_load(self) -> bool {
-        matches!(self, Self::Promises | Self::Storage | Self::Rolls)
+        matches!(self, Self::Promises | Self::Storage | Self::Rolls | Self::Zeros)
     }
 }
 
@@ -194,12 +196,13 @@ impl Cli {
         begin(rng.u64(..), if self.check.has_load() { SLOWDOWN } else { TIMED_SLOWDOWN });
         let history = Arc::new(History::create(&dir.join(seed.to_string()))?);
         let measured = match self.check {
-            Check::Promises | Check::Storage | Check::Rolls => {
-                let has_rolls = self.check == Check::Rolls;
+            Check::Promises | Check::Storage | Check::Rolls | Check::Zeros => {
+                let has_rolls = matches!(self.check, Check::Rolls | Check::Zeros);
                 let settings = Settings { has_rolls, ..promises::settings(&mut rng, servers) };
                 let menu = match self.check {
                     Check::Storage => promises::STORAGE,
                     Check::Rolls => promises::ROLLS,
+                    Check::Zeros => promises::ZEROS,
                     _ => promises::USUAL,
                 };
                 promises::run(settings, menu, &history, rng)?;

@@ -11,7 +11,7 @@ use fastrand::Rng;
 use ripplecast_api::ApiError;
 use ripplecast_faults::{Call, History, LIMIT, Load, Reply, Size};
 use ripplecast_server::Ended;
-use ripplecast_store::disk::{Outage::*, SimDisk};
+use ripplecast_store::disk::{self, Outage::*, SimDisk};
 
 use crate::cluster::{CONTACTS, Cluster, Settings};
 use crate::disk::Disks;
@@ -77,21 +77,27 @@ pub const STORAGE: Menu = Menu {
 };
 
 /// For servers with rolls, which tell them what they miss as they start.
-pub const ROLLS: Menu = Menu {
-    passing: &[
+pub const ROLLS: Menu = Menu { passing: &with_shared(ReadErrors), changes: &WITH_LOST_STORES };
+
+pub const ZEROS: Menu = Menu { passing: &with_shared(Zeros), changes: &WITH_LOST_STORES };
+
+const WITH_LOST_STORES: [Change; 4] =
+    [Change::LoseStore, Change::LoseStore, Change::OldDisk, Change::Drain];
+
+const fn with_shared(outage: disk::Outage) -> [Fault; 10] {
+    [
         Outage(MissingFiles),
         Outage(ShortFiles),
         SharedOutage(MissingFiles),
         SharedOutage(ShortFiles),
-        SharedOutage(ReadErrors),
+        SharedOutage(outage),
         Kill,
         PowerLoss,
         Blackout,
         Blackout,
         Pause,
-    ],
-    changes: &[Change::LoseStore, Change::LoseStore, Change::OldDisk, Change::Drain],
-};
+    ]
+}
 
 /// Copysets begin at 24 servers, and teams in builds at 65.
 pub fn settings(rng: &mut Rng, servers: Option<usize>) -> Settings {

@@ -37,6 +37,11 @@ fn the_promises_hold_for_servers_that_start_while_packs_are_away_or_lost() {
 }
 
 #[test]
+fn the_promises_hold_though_all_disks_read_as_zeros_for_a_while() {
+    run(&["zeros", "0..16"]);
+}
+
+#[test]
 fn one_lasting_fault_costs_at_most_two_seconds() {
     // Each kind of work meets each fault, aimed at anyone, the Raft leader and a job's leader.
     run(&["delays", "0..81"]);

@@ -46,9 +46,9 @@ pub enum StoreError {
          and is only for a disk that is gone for good"
     )]
     Away(ServerId),
-    /// A quota, or another program, took the space that the disk showed as free.
-    #[error("a server's disk is full: {0}; delete traces or runs, or make room there")]
-    NoSpace(String),
+    /// A quota, another write or another program took the space that the disk showed as free.
+    #[error("a server's disk is full: {cause}; delete traces or runs, or make room there")]
+    NoSpace { cause: String, used_and_request_bytes: Option<(u64, u64)> },
     #[error("the trace was sealed without {} of rank {rank}; to add to it, import it under another name", part(*number))]
     Sealed { rank: RankId, number: Option<u32> },
     #[error(
@@ -73,7 +73,7 @@ impl StoreError {
 impl From<io::Error> for StoreError {
     fn from(error: io::Error) -> Self {
         if crate::disk::is_full(&error) {
-            Self::NoSpace(error.to_string())
+            Self::NoSpace { cause: error.to_string(), used_and_request_bytes: None }
         } else {
             Self::Disk(error.to_string())
         }
@@ -103,7 +103,13 @@ impl From<StoreError> for ApiError {
             StoreError::Unavailable(_) | StoreError::Away(_) | StoreError::Disk(_) => {
                 (ErrorKind::Unavailable, None)
             }
-            StoreError::NoSpace(_) => (ErrorKind::Full, None),
+            // It took no more, so what is used is the limit.
+            StoreError::NoSpace { used_and_request_bytes: figures, .. } => (
+                ErrorKind::Full,
+                figures.and_then(|(used, request)| {
+                    refusal("bytes of disk", used, used, request, None)
+                }),
+            ),
             StoreError::Conflict { .. } | StoreError::Sealed { .. } => (ErrorKind::Conflict, None),
             StoreError::Deleted(_) => (ErrorKind::NotFound, None),
             StoreError::Invalid(_) => (ErrorKind::Invalid, None),

@@ -23,6 +23,8 @@ pub(crate) enum Purpose {
 pub(crate) struct Room {
     store: Store,
     bytes: u64,
+    /// Of the disk, as it was promised.
+    used_bytes: u64,
 }
 
 impl Drop for Room {
@@ -46,9 +48,12 @@ impl Store {
         if !self.is_deleted(owner) {
             self.note_write(&written);
         }
-        if let Err(error) = written {
+        if let Err(mut error) = written {
             // If the disk has filled meanwhile, this gives the figures.
-            find_room().await?;
+            let room = find_room().await?;
+            if let StoreError::NoSpace { used_and_request_bytes, .. } = &mut error {
+                *used_and_request_bytes = Some((room.used_bytes, room.bytes));
+            }
             return Err(error);
         }
         // A server that began to drain meanwhile may have found that it holds nothing.
@@ -74,8 +79,9 @@ impl Store {
     ) -> Result<Room, StoreError> {
         let request_bytes = entries.iter().map(|entry| entry.weight_bytes() as u64).sum();
         let others_bytes = self.0.promised_bytes.fetch_add(request_bytes, Relaxed);
-        let room = Room { store: self.clone(), bytes: request_bytes };
+        let mut room = Room { store: self.clone(), bytes: request_bytes, used_bytes: 0 };
         let mut space = self.0.disk.space()?;
+        room.used_bytes = space.total_bytes.saturating_sub(space.free_bytes);
         // Results may use half of the reserve, so that runs still finish when uploads are refused.
         let has_chunks = entries.iter().any(|entry| matches!(entry.id.key, Key::Chunk { .. }));
         let cache_reserve_bytes = reserve_bytes(space);

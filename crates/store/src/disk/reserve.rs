@@ -14,6 +14,8 @@ use parking_lot::{Mutex, RwLock};
 const LEAST_BYTES: u64 = 1 << 20;
 const SPARE_FILES: u32 = 6;
 const BLOCK_BYTES: usize = 64 << 10;
+/// One block of most file systems, since another writer may take what is given up and not used.
+const FIRST_CUT_BYTES: u64 = 4 << 10;
 
 #[derive(Debug)]
 pub struct Reserve {
@@ -59,7 +61,7 @@ impl Reserve {
         }
         let (_alone, path) = (self.turns.write(), self.path.lock());
         self.filled_bytes.store(0, Relaxed);
-        let mut cut_bytes = BLOCK_BYTES as u64;
+        let mut cut_bytes = FIRST_CUT_BYTES;
         while let Ok(file) = File::options().write(true).open(&*path)
             && let Some(left_bytes) = size_bytes(&path).checked_sub(cut_bytes)
             && file.set_len(left_bytes).is_ok()
@@ -108,9 +110,9 @@ impl Reserve {
         let mut file = File::options().append(true).create(true).open(&*path)?;
         let spared = spares(&path).try_for_each(|spare| File::create(spare).map(drop));
         let (held_bytes, mut has_grown) = (file.metadata()?.len(), false);
-        while file.metadata()?.len() < wanted_bytes {
+        while let lacking_bytes @ 1.. = wanted_bytes.saturating_sub(file.metadata()?.len()) {
             // Zeros would take no space on a file system that compresses.
-            let mut block = vec![0; BLOCK_BYTES];
+            let mut block = vec![0; BLOCK_BYTES.min(lacking_bytes as usize)];
             fastrand::fill(&mut block);
             file.write_all(&block)?;
             has_grown = true;
@@ -150,7 +152,7 @@ mod tests {
             false => Err(io::Error::from(io::ErrorKind::QuotaExceeded)),
         };
         reserve.lend(is_full, write).unwrap();
-        assert_eq!(size_bytes(&path), LEAST_BYTES - BLOCK_BYTES as u64);
+        assert_eq!(size_bytes(&path), LEAST_BYTES - 4096);
 
         // It cannot grow, though the file system shows room.
         std::fs::remove_file(&path).unwrap();

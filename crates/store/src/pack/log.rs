@@ -80,6 +80,11 @@ impl Log {
             });
             let (state, outcome) = match read {
                 Ok(bytes) if id.names(&bytes) => (State::Readable, Ok(Some(bytes.into()))),
+                // A device or a mount that has lost touch with its blocks gives these, for a while.
+                Ok(bytes) if place.is_synced && bytes.iter().all(|byte| *byte == 0) => {
+                    let cause = format!("cannot read {}: it gives zeros", self.name(place.pack));
+                    (State::Unreadable, Err(io::Error::other(cause)))
+                }
                 Ok(_) => (State::Garbled, Ok(None)),
                 Err(error) => {
                     self.folder.note_read_error(&error);

@@ -1,11 +1,12 @@
 //! Disks that fail for a while, and writes that are slow.
 
+use ripplecast_common::{ApiError, ErrorKind};
 use ripplecast_store::disk::{Outage, SimDisk};
 use ripplecast_store::{Owner, Standing, StoreError, Upload};
 use ripplecast_trace::{Chunk, RankId};
 
 use crate::cases::{TRACE, lone_store, upload_at};
-use crate::history::{RANKS, chunk, whole};
+use crate::history::{RANKS, chunk, single, whole};
 use crate::world::{World, pause_ms, simulate};
 
 const READ_OUTAGES: [Outage; 4] =
@@ -23,7 +24,7 @@ fn an_outage_of_all_disks_loses_nothing_and_makes_nothing_absent() {
             pause_ms(60_000).await;
             let read = store.read_back(TRACE, RankId(35), 2, None).await;
             assert!(read.as_ref().is_err_and(|error| error.is_transient()), "{outage:?}: {read:?}");
-            assert!(outage == Outage::Zeros || store.health().await.under_replicated > 0);
+            assert!(store.health().await.under_replicated > 0, "{outage:?}");
 
             (1..=3).for_each(|id| world.disk(id).set_outage(None));
             pause_ms(60_000).await;
@@ -34,6 +35,25 @@ fn an_outage_of_all_disks_loses_nothing_and_makes_nothing_absent() {
                 let read = store.read_back(TRACE, chunk.rank, chunk.number, None).await;
                 assert_eq!(read, Ok(Some(chunk.bytes)));
             }
+        });
+    }
+}
+
+#[test]
+fn a_read_of_what_was_saved_outlasts_a_short_outage_of_all_disks() {
+    for outage in READ_OUTAGES {
+        simulate(async {
+            let world = World::start(1, &[1, 2, 3]).await;
+            let store = world.store(1);
+            let blob = store.put(Owner::Run(1), "result".into()).await.unwrap();
+            world.repaired().await;
+            (1..=3).for_each(|id| world.disk(id).set_outage(Some(outage)));
+            let mend = async {
+                pause_ms(10_000).await;
+                (1..=3).for_each(|id| world.disk(id).set_outage(None));
+            };
+            let (read, ()) = futures::join!(store.get(&blob), mend);
+            assert_eq!(read, Ok("result".into()), "{outage:?}");
         });
     }
 }
@@ -121,6 +141,25 @@ fn a_read_names_the_failing_disk_of_a_server_that_counts_as_down_for_it() {
         pause_ms(10).await;
         let error = world.store(1).get(&blob).await.unwrap_err().to_string();
         assert!(error.contains(".pack") && !error.contains("forget"), "{error}");
+    });
+}
+
+#[test]
+fn a_refusal_for_lack_of_room_has_figures_though_each_write_alone_would_fit() {
+    simulate(async {
+        let world = World::start(1, &[1, 2, 3]).await;
+        let repeats = || (0..RANKS).map(|rank| single(chunk(TRACE, rank, 0, 0)));
+        let send = |upload| world.upload(TRACE, RANKS, upload);
+        futures::future::try_join_all(repeats().map(send)).await.unwrap();
+        world.crash(3, SimDisk::clone);
+        world.boot(3);
+        world.repaired().await;
+        (1..=3).map(|id| world.disk(id)).for_each(|it| it.set_capacity(it.used_bytes() + 500));
+        let replies = futures::future::join_all(repeats().map(send)).await;
+        let refusals = replies.into_iter().filter_map(Result::err).map(ApiError::from);
+        let refusals = Vec::from_iter(refusals.filter(|it| it.kind == ErrorKind::Full));
+        assert!(!refusals.is_empty());
+        refusals.iter().for_each(|it| assert!(it.refusal.is_some(), "{it}"));
     });
 }
 
