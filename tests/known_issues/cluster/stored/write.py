@@ -1,4 +1,4 @@
-"""Stores five servers' folders in which 0.3.0 took two values for a key: `write.py BINARY`."""
+"""Stores five servers' folders with an open trace of 0.3.0: `write.py BINARY NAME`."""
 
 import sys
 import time
@@ -9,9 +9,13 @@ sys.path.insert(0, str(HERE.parent))
 import kit  # noqa: E402
 
 
-def write():
-    cluster = kit.Cluster(5)
-    time.sleep(10)
+def open_trace(cluster):
+    chunks = {rank: b"chunk %d" % rank for rank in range(0, 512, 16)}
+    cluster.upload(cluster.open_trace("t", 512), chunks).must()
+    assert cluster.healthy()
+
+
+def two_values(cluster):
     trace = cluster.open_trace("t")
     cluster.upload(trace, {0: b"first"}).must()
     assert cluster.healthy()
@@ -23,9 +27,15 @@ def write():
     for i in away:
         cluster.start(i)
     assert all(map(cluster.ready, away)) and cluster.healthy()
+
+
+def write():
+    name, cluster = sys.argv[2], kit.Cluster(5)
+    time.sleep(10)
+    {"open-trace": open_trace, "two-values": two_values}[name](cluster)
     cluster.stop(*range(5))
     flags = "--numeric-owner --exclude=reserve* --exclude=in-use*"
-    kit.shell(f"tar -cJf {HERE}/two-values.tar.xz {flags} s0 s1 s2 s3 s4")
+    kit.shell(f"tar -cJf {HERE}/{name}.tar.xz {flags} s0 s1 s2 s3 s4")
     return True, "an archive", "that"
 
 
