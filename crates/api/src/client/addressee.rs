@@ -14,6 +14,7 @@ use crate::{ApiError, CLUSTER_HEADER, SERVERS_HEADER};
 /// So many of the addresses are named and asked.
 const MOST_SERVERS: usize = 32;
 const TIMEOUT: Duration = Duration::from_secs(1);
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(8);
 
 #[derive(Debug)]
 pub(super) struct Addressee {
@@ -42,28 +43,39 @@ impl Addressee {
         *cluster = cluster.take().or(reply.get(CLUSTER_HEADER).cloned());
     }
 
-    /// Turns to the cluster of `server`, unless another answers at one of the addresses.
-    pub fn settle_on(&self, agent: &Agent, server: &str) -> Result<(), ApiError> {
+    /// Turns to `own`, the cluster of `server`, unless another answers at one of the addresses. One
+    /// that is known is given up only if every address leads to the new one.
+    pub fn settle_on(
+        &self,
+        agent: &Agent,
+        (server, own): (&str, HeaderValue),
+        round_trip: Duration,
+    ) -> Result<(), ApiError> {
+        if self.cluster.lock().as_ref() == Some(&own) {
+            return Ok(());
+        }
+        let timeout = (2 * round_trip).clamp(TIMEOUT, LONGEST_TIMEOUT);
         let ask = |url: &str| {
             let request = agent.get(format!("{url}/healthz")).config();
-            let reply = request.timeout_global(Some(TIMEOUT)).build().call().ok()?;
+            let reply = request.timeout_global(Some(timeout)).build().call().ok()?;
             reply.headers().get(CLUSTER_HEADER).cloned()
         };
-        let (own, others) = std::thread::scope(|scope| {
+        let others = std::thread::scope(|scope| {
             let others = self.servers.iter().filter(|url| *url != server);
             let others = Vec::from_iter(others.map(|url| (url, scope.spawn(|| ask(url)))));
-            let own = ask(server);
-            let others = others.into_iter().filter_map(|(url, it)| Some((url, it.join().ok()??)));
-            (own, Vec::from_iter(others))
+            Vec::from_iter(others.into_iter().map(|(url, it)| (url, it.join().ok().flatten())))
         });
-        let own =
-            own.ok_or_else(|| ApiError::unavailable(format!("{server} answers too slowly")))?;
-        if let Some((other, _)) = others.iter().find(|(_, cluster)| *cluster != own) {
-            let cause = format!("{server} and {other} are servers of two different clusters");
-            return Err(ApiError::unavailable(cause)
-                .cure("take the address that is no longer your cluster's out of RIPPLECAST_URL"));
-        }
-        *self.cluster.lock() = Some(own);
-        Ok(())
+        let is_another = |it: &Option<HeaderValue>| it.as_ref().is_some_and(|it| *it != own);
+        let mut known = self.cluster.lock();
+        let cause = if let Some((other, _)) = others.iter().find(|(_, it)| is_another(it)) {
+            format!("{server} and {other} are servers of two different clusters")
+        } else if is_another(&known) && others.iter().any(|(_, it)| it.is_none()) {
+            format!("{server} is a server of another cluster than the one that answered before")
+        } else {
+            *known = Some(own);
+            return Ok(());
+        };
+        Err(ApiError::unavailable(cause)
+            .cure("take the address that is no longer your cluster's out of RIPPLECAST_URL"))
     }
 }

@@ -20,7 +20,7 @@ use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 
 use super::addressee::Addressee;
 use super::ending::Ending;
-use crate::{ApiError, ClientConfig, END_HEADER, ErrorKind, VERSION_HEADER};
+use crate::{ApiError, CLUSTER_HEADER, ClientConfig, END_HEADER, ErrorKind, VERSION_HEADER};
 
 const QUIET_BEFORE_PROBE: Duration = Duration::from_millis(1500);
 pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -145,12 +145,7 @@ impl Transport {
         take: &mut dyn FnMut(&[u8]) -> io::Result<()>,
     ) -> Result<(), Failure> {
         self.backups.lock().handle_request();
-        let mut outcome = self.send(server, backup.as_deref_mut(), call, take);
-        if matches!(&outcome, Err(Failure::Error(error)) if *error == crate::maybe_elsewhere()) {
-            self.addressee.settle_on(&self.agent, server).map_err(Failure::Error)?;
-            outcome = self.send(server, backup.as_deref_mut(), call, take);
-        }
-        match outcome {
+        match self.send(server, backup.as_deref_mut(), call, take) {
             // The refusal has brought this client up to date.
             Err(Failure::Error(error)) if error == ApiError::overtaken() => {
                 self.send(server, backup, call, take)
@@ -251,16 +246,24 @@ impl Transport {
         if let Some(authorization) = &self.authorization {
             request = request.header(header::AUTHORIZATION, authorization);
         }
-        if let Some((name, value)) = self.addressee.header() {
-            request = request.header(name, value);
-        }
         let request = request.body(()).map_err(|error| Failure::Error(ApiError::invalid(error)))?;
         let (agent, body, version) = (self.agent.clone(), call.body.clone(), self.version.clone());
-        let (news, addressee) = (news.clone(), self.addressee.clone());
+        let (news, addressee, server) = (news.clone(), self.addressee.clone(), server.to_owned());
         spawn(move || {
             // Nobody listens any more if the call was abandoned.
             let tell = |piece| news.send(News::Reply { is_backup, piece }).is_ok();
-            tell(Piece::End(exchange(&agent, request, &body, tell, &version, &addressee)));
+            let send = |cluster: &mut _| {
+                exchange(&agent, request.clone(), &body, tell, &version, (&addressee, cluster))
+            };
+            let (begun, mut cluster) = (Instant::now(), None);
+            let outcome = match (send(&mut cluster), cluster) {
+                (Err(Failure::Error(error)), Some(own)) if error == crate::maybe_elsewhere() => {
+                    let settled = addressee.settle_on(&agent, (&server, own), begun.elapsed());
+                    settled.map_err(Failure::Error).and_then(|()| send(&mut None))
+                }
+                (outcome, _) => outcome,
+            };
+            tell(Piece::End(outcome));
         })
     }
 
@@ -306,14 +309,18 @@ fn bearer(token: &str) -> Result<HeaderValue, ApiError> {
     Ok(value)
 }
 
+/// `cluster` gets the one that the reply names.
 fn exchange(
     agent: &Agent,
-    request: Request<()>,
+    mut request: Request<()>,
     body: &[u8],
     pieces: impl Fn(Piece) -> bool,
     version: &AtomicU64,
-    addressee: &Addressee,
+    (addressee, cluster): (&Addressee, &mut Option<HeaderValue>),
 ) -> Result<(), Failure> {
+    if let Some((name, value)) = addressee.header() {
+        request.headers_mut().insert(name, value);
+    }
     let reply = match *request.method() {
         Method::POST => agent.run(request.map(|()| body)),
         _ => agent.run(request),
@@ -321,6 +328,7 @@ fn exchange(
     let (head, body) = reply.map_err(silent)?.into_parts();
     let reached = head.headers.get(VERSION_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
     reached.into_iter().for_each(|reached| version.store(reached, Relaxed));
+    *cluster = head.headers.get(CLUSTER_HEADER).cloned();
     let mut body = body.into_reader();
     if !head.status.is_success() {
         let mut text = Vec::new();

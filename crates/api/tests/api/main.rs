@@ -1,5 +1,6 @@
 //! The client against scripted servers that fail in each way that a real one can.
 
+mod clusters;
 mod slow_link;
 
 use std::io::{BufRead, BufReader, Write};

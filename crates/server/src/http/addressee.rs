@@ -38,7 +38,7 @@ pub(super) async fn stamp(
     next: Next,
 ) -> Response {
     let mut response = next.run(request).await;
-    if let Some(cluster) = cluster(&server) {
+    if let Some(cluster) = cluster(&server).filter(|_| server.control.check_own_address().is_ok()) {
         response.headers_mut().insert(CLUSTER_HEADER, cluster.into());
     }
     response

@@ -257,3 +257,33 @@ async fn a_client_gets_no_answer_from_another_cluster_at_one_of_its_addresses() 
         server.stop().await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_server_that_refuses_all_at_a_lost_address_keeps_no_client_from_its_own_cluster() {
+    let folder = tempfile::tempdir().unwrap();
+    let keys = folder.path().join("access");
+    let admin = access::set_up(&keys, &["127.0.0.3".into()]).unwrap();
+    let secure = |config| Config { access: Some(keys.clone()), ..config };
+    let ours = start(secure(member(folder.path(), 0, None))).await;
+    ours.declare_new();
+    // On the same machine it has no vote, and on this address no other test can take its port.
+    let (machine, listen) = (Some("machine-0".into()), "127.0.0.3:0".into());
+    let lost = start(secure(Config { machine, listen, ..member(folder.path(), 1, Some(&ours)) }));
+    let lost = lost.await;
+    lost.stop().await;
+    let listen = lost.address.clone();
+    let theirs = start(secure(Config { listen, ..member(folder.path(), 2, None) })).await;
+    theirs.declare_new();
+    while theirs.control.check_own_address().is_ok() {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    block_in_place(|| {
+        let urls = format!("{},{}", ours.url().replace("127.0.0.1", "localhost"), theirs.url());
+        let ca_file = Some(keys.join(access::AUTHORITY_FILE));
+        let config = ClientConfig { ca_file, ..ClientConfig::new(urls, Some(admin)) };
+        Client::new(&config).unwrap().status().unwrap();
+    });
+    for server in [ours, theirs] {
+        server.stop().await;
+    }
+}
