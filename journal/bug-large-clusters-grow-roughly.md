@@ -9,5 +9,5 @@ build of a trace with no cuts gives the busiest server 107 to 192 peers, where t
 
 **Tried.** Nothing.
 
-**Expected failure.** None. The elections need many real machines. `ripplecast-seeded growth 0 --servers 300` is known to fail on
-its peers, but a test build had not ended after 280 s on a busy machine, and smaller clusters pass.
+**Expected failure.** `tests/known_issues/cluster/large-clusters-grow-roughly.py` shows the peers: 113 in a simulated cluster of 333. It took two minutes
+on a busy machine. The elections need many real machines, and have no test.

@@ -1,7 +1,7 @@
 # A restored cluster met the voters that came after its backup
 
 **Found by** a tester of the operator's tools (a model) that had not written the code. Another such tester found
-restore-over-keeps-later-log, which is the same with no added server: a backup that is unpacked over the folder of a server that has voted only since leaves its log there.
+[the same with no added server](bug-restore-over-keeps-later-log.md).
 
 **How it showed.** Three machines were restored, and two that had been added since were started on their old folders. If those came late, the
 logs were spliced: servers listed different traces, and confirmed ones were lost. If all started together, the restore was undone.

@@ -15,7 +15,7 @@ goes on, as if the others had been wiped, and they end with an error. If neither
 **What did not work.** Skipping terms at a restore made every trial win: see [restore-meets-later-servers](bug-restore-meets-later-servers.md). Messages name only
 the last 8 leaders, and at first that let a history which was further ahead overwrite the other. Now the one that cannot tell asks the sender to judge.
 
-**Not covered.** `--take-over` in a trial is an operator's word, and its folder wins as any take-over does. Two tried folders of three are a restore.
+**Not covered.** `--take-over` in a trial is an operator's word, and its folder [wins as any take-over does](bug-tried-take-over-wins.md). Two tried folders of three are a restore.
 Trials under earlier releases left no tags. The note of a commit is written with the next entry or after a second, so a history whose only
 change came in its last second may not show it.
 

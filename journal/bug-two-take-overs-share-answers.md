@@ -9,7 +9,6 @@ answered `why` about the later half's trace with their lost run's rank, until th
 
 **Fix.** They are kept under the run's tagged id, as its data on disk is.
 
-**Test.** None is kept. One on real servers got the lost run's answer with the old keys, and the right one with the new. But on a busy machine its
-halves sometimes did not meet within 30 s, for a reason that was not found.
+**Test.** `take_overs` in `crates/server`, which gets the lost run's answer with the old keys. At first it hung on a busy machine, for [another bug](bug-heir-is-not-found.md).
 
 **Cost.** None.

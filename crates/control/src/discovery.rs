@@ -255,11 +255,14 @@ impl Node {
     }
 
     pub fn hear_of_leader(&self, lead: Lead) {
+        let trusted = self.leader_amid_partings();
+        let (is_trusted, lead) = (trusted.is_some(), trusted.unwrap_or(lead));
         self.hear_of(&lead.contact);
         self.note_term(lead.term, &lead.contact);
         self.leader.send_if_modified(|known| {
             let rank = |lead: &Lead| (lead.term, lead.contact.id);
-            let newer = known.as_ref().map(rank) < Some(rank(&lead));
+            let order = Some(rank(&lead)).cmp(&known.as_ref().map(rank));
+            let newer = order.is_gt() || is_trusted && order.is_ne();
             if newer {
                 tracing::debug!(leader = %lead.contact.id, term = lead.term, "heard of a new leader");
                 *self.ousted.lock() = known.replace(lead).map(|old| old.contact.id);

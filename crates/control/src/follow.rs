@@ -17,6 +17,8 @@ use crate::Catalogue;
 use crate::catalogue::JOB_LEADERS;
 use crate::control::{Node, until};
 use crate::discovery::Lead;
+use crate::identity::Contact;
+use crate::raft::History;
 use crate::replica::Delta;
 
 /// How long a source waits for there to be news.
@@ -34,17 +36,26 @@ struct Follow {
     cluster: Option<ServerId>,
     have: u64,
     term: Option<u64>,
+    has_log: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct News {
+    delta: Delta,
+    lead: Option<Lead>,
+    /// The source's, for a follower with a log. Their connection may be older than a parting.
+    history: Option<(Contact, History)>,
 }
 
 impl Request for Follow {
     const NAME: &'static str = "control.follow";
     const LANE: Lane = Lane::Control;
     /// None from a server that has left that cluster for another.
-    type Reply = Option<(Delta, Option<Lead>)>;
+    type Reply = Option<News>;
 }
 
 pub(crate) fn register(node: &Arc<Node>) {
-    node.handle(|node, Follow { cluster, have, term }| async move {
+    node.handle(|node, Follow { cluster, have, term, has_log }| async move {
         let change =
             until(node.replica.catalogue.subscribe(), |c| (c.version > have).then_some(()));
         let is_newer = |lead: &Option<Lead>| (lead.as_ref().map(|it| it.term) > term).then_some(());
@@ -53,8 +64,9 @@ pub(crate) fn register(node: &Arc<Node>) {
             tokio::select! { biased; () = change => {}, () = election => {} }
         };
         timeout(WAIT, news).await.ok();
-        let news = (node.replica.since(have), node.leader.borrow().clone());
-        (node.cluster() == cluster).then_some(news)
+        let (delta, lead) = (node.replica.since(have), node.leader.borrow().clone());
+        let history = has_log.then(|| Some((node.contact.clone(), node.history()?))).flatten();
+        (node.cluster() == cluster).then_some(News { delta, lead, history })
     });
 }
 
@@ -70,10 +82,13 @@ pub(crate) async fn run(node: &Arc<Node>) {
         };
         let (source, is_relayed) = until(node.replica.catalogue.subscribe(), pick).await;
         let term = node.leader.borrow().as_ref().map(|lead| lead.term);
-        let request = Follow { cluster: node.cluster(), have: node.replica.version(), term };
+        let (have, has_log) = (node.replica.version(), node.history().is_some());
+        let request = Follow { cluster: node.cluster(), have, term, has_log };
         let news = node.net.call(source, &request, TIMEOUT).await;
         node.unanswered.lock().follow = news.is_err();
-        if let Ok(Some((delta, lead))) = news {
+        if let Ok(Some(News { delta, lead, history })) = news
+            && history.is_none_or(|(from, it)| node.check_history(&from, Some(&it)).is_ok())
+        {
             failures = 0;
             lead.into_iter().for_each(|lead| node.hear_of_leader(lead));
             node.catch_up(source, request.have, delta).await;

@@ -55,6 +55,7 @@ impl Node {
                 }
             }
             drop(catalogue);
+            self.outlast_other_histories().await;
             sleep(next.saturating_duration_since(Instant::now())).await;
         }
     }

@@ -89,6 +89,10 @@ pub(super) fn register(node: &Arc<Node>) {
             return Err(Unfit::InAnotherCluster);
         }
         let leader = lead.contact.id;
+        if node.net.address(leader).is_some_and(|known| known != lead.contact.address) {
+            // It may have moved in a history of which this server has not heard.
+            node.known.lock().hints.insert(leader, lead.contact.clone());
+        }
         node.hear_of_leader(lead);
         node.net.until_working().await;
         let control = Control(node.clone());

@@ -78,12 +78,13 @@ impl Lineage {
         self.stretches.iter().rfind(|it| it.last.leader_id == other.last.leader_id)
     }
 
+    fn holds(&self, wanted: &Stretch) -> bool {
+        self.of_same_leader(wanted).is_some_and(|it| it.tag == wanted.tag && it.last >= wanted.last)
+    }
+
     /// True only if it surely does not hold all of these entries.
     fn lacks(&self, wanted: &Stretch) -> bool {
-        Some(wanted.last) > self.forgotten
-            && self
-                .of_same_leader(wanted)
-                .is_none_or(|it| it.tag != wanted.tag || it.last < wanted.last)
+        Some(wanted.last) > self.forgotten && !self.holds(wanted)
     }
 }
 
@@ -102,16 +103,37 @@ pub(crate) struct History {
     pub(super) used: Option<Stretch>,
     /// Whether a majority has let its server in since that started.
     pub(super) has_joined: bool,
+    pub(super) has_joined_as_voter: bool,
+    /// The addresses of other histories that its server met before it last led a majority.
+    pub(super) outlasts: Vec<String>,
 }
 
 impl History {
     /// Whether Raft could not bring the two together without undoing what was confirmed in one.
-    pub(super) fn has_parted_from(&self, other: &Self) -> bool {
-        // A take-over is an operator's word on which of them counts.
-        self.reign == other.reign && (self.conflicts_with(other) || other.conflicts_with(self))
+    /// `earlier` are stretches that some log once had as [`Self::committed`].
+    pub(super) fn has_parted_from(&self, other: &Self, earlier: &[Stretch]) -> bool {
+        // Otherwise a take-over is an operator's word on which of them counts.
+        self.undoes_take_over(other)
+            || other.undoes_take_over(self)
+            || self.reign == other.reign
+                && (self.conflicts_with(other, earlier) || other.conflicts_with(self, earlier))
     }
 
-    fn conflicts_with(&self, other: &Self) -> bool {
+    /// Whether the majority that let this one in was put back to before the other's take-over.
+    fn undoes_take_over(&self, other: &Self) -> bool {
+        self.has_joined_as_voter && other.has_taken_over_all(self.reign, &self.voters)
+    }
+
+    /// Whether these voters of an earlier reign have all given up their logs for this one, which has
+    /// no majority without them. Only a server that has done so gets a vote after a take-over.
+    pub(super) fn has_taken_over_all(&self, reign: u64, voters: &BTreeSet<ServerId>) -> bool {
+        self.reign > reign
+            && voters.len() > 1
+            && voters.is_subset(&self.voters)
+            && 2 * voters.len() >= self.voters.len()
+    }
+
+    fn conflicts_with(&self, other: &Self, earlier: &[Stretch]) -> bool {
         // Such a log is dropped as a whole, which costs nothing unless a client has used it.
         if self.is_from_before_peers(other) {
             return self.used.is_some_and(|used| other.lineage.lacks(&used));
@@ -121,7 +143,9 @@ impl History {
         let is_undone = |it: Stretch| other.last >= it.last && other.lineage.lacks(&it);
         let is_mistakable =
             |it: Stretch| other.lineage.of_same_leader(&it).is_some_and(|same| same.tag != it.tag);
-        self.committed.is_some_and(is_undone) || self.lineage.last().is_some_and(is_mistakable)
+        let earlier = earlier.iter().copied().filter(|it| self.lineage.holds(it));
+        earlier.chain(self.committed).any(is_undone)
+            || self.lineage.last().is_some_and(is_mistakable)
     }
 
     /// Whether the other has told too little of itself to show what became of this one's commits.

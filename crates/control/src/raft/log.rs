@@ -318,11 +318,7 @@ impl Log {
     }
 
     /// None if it is empty.
-    pub(super) fn history(
-        &self,
-        has_joined: bool,
-        part: impl FnOnce(&Lineage) -> Lineage,
-    ) -> Option<History> {
+    pub(super) fn history(&self, part: impl FnOnce(&Lineage) -> Lineage) -> Option<History> {
         let image = &mut self.state.lock().image;
         let Standing { vote, last, membership } = image.standing();
         Some(History {
@@ -333,7 +329,9 @@ impl Log {
             committed: image.committed,
             used: image.lineage().last_used(),
             lineage: part(image.lineage()),
-            has_joined,
+            has_joined: false,
+            has_joined_as_voter: false,
+            outlasts: Vec::new(),
         })
     }
 

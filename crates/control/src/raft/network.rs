@@ -195,6 +195,10 @@ impl Link {
             Err(error) => {
                 if matches!(error, NetError::Replaced(_)) {
                     node.lost_touch.notify_one();
+                } else if let NetError::Parted { is_claimed } = error
+                    && let Some(address) = node.net.address(self.target)
+                {
+                    node.note_parting(&address, is_claimed);
                 }
                 Err(Unreachable::new(&error))
             }

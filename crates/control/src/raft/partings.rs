@@ -1,7 +1,7 @@
 //! Keeps servers apart whose logs are of two histories, since Raft would overwrite one with the other.
 //!
 //! They take none of each other's calls, and each keeps its log. A side goes on only if the other
-//! can have no majority. It then ends those of its voters that are on the other side.
+//! can have no majority. Its leader then ends those of its voters that are on the other side.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,13 +11,17 @@ use ripplecast_net::NetError;
 use ripplecast_trace::ServerId;
 use tokio::time::Instant;
 
-use super::History;
+use super::lineage::{Lineage, Stretch};
+use super::{History, Standing};
 use crate::Ended;
 use crate::control::Node;
+use crate::discovery::Lead;
 use crate::identity::Contact;
 
 /// Servers that have no leader call each other far more often.
 const HEARD_LASTS: Duration = Duration::from_secs(5);
+/// How long a majority's answer counts against another history.
+const CLAIM_LASTS: Duration = Duration::from_secs(2);
 const CURE: &str = "to keep the others' history, empty this folder or restore it from an untouched \
                     backup; to keep this one's, stop the others and start it with --take-over";
 
@@ -34,9 +38,17 @@ pub(crate) struct Partings {
     heard: BTreeMap<ServerId, Heard>,
     /// When another history was last met at each address. Only one of the two may see it.
     met: BTreeMap<String, Instant>,
+    /// What the two had committed as each peer was first refused. Later commits may hide the parting.
+    proofs: BTreeMap<ServerId, [Option<Stretch>; 2]>,
+    /// Those that had been met when this server last found that it leads a majority, and when.
+    outlasted: Option<(Vec<String>, Instant)>,
 }
 
 impl Partings {
+    fn proofs(&self) -> Vec<Stretch> {
+        self.proofs.values().flatten().flatten().copied().collect()
+    }
+
     pub(super) fn heard(&self) -> impl Iterator<Item = (&ServerId, &Heard)> + Clone {
         self.heard.iter().filter(|(_, it)| it.at.elapsed() < HEARD_LASTS)
     }
@@ -54,14 +66,48 @@ fn cause(address: &str) -> String {
 }
 
 /// Whether the first history has more right to this server than the server's own.
-fn claims(first: &History, server: ServerId, own: &History) -> bool {
-    first.has_joined && first.voters.contains(&server) || own.is_from_before_peers(first)
+fn claims(first: &History, server: &Contact, own: &History) -> bool {
+    // Having joined shows nothing: its peers may have been restored since.
+    first.outlasts.contains(&server.address) && first.voters.contains(&server.id)
+        || own.is_from_before_peers(first)
 }
 
 impl Node {
     /// What peers are told of this server's log. None without one.
     pub fn history(&self) -> Option<History> {
-        self.log.history(self.replica.is_current(), |lineage| lineage.excerpt())
+        self.history_with(Lineage::excerpt)
+    }
+
+    fn history_with(&self, part: impl FnOnce(&Lineage) -> Lineage) -> Option<History> {
+        let (has_joined, mut history) = (self.replica.is_current(), self.log.history(part)?);
+        history.has_joined = has_joined;
+        history.has_joined_as_voter = has_joined && history.voters.contains(&self.contact.id);
+        if let Some((addresses, at)) = &self.partings.lock().outlasted
+            && at.elapsed() < CLAIM_LASTS
+        {
+            history.outlasts.clone_from(addresses);
+        }
+        Some(history)
+    }
+
+    /// While other histories are about, a voter believes only its own log on who leads. Its cluster
+    /// may never reach the term of a leader that it has heard of from those.
+    pub fn leader_amid_partings(&self) -> Option<Lead> {
+        self.partings.lock().met().next()?;
+        let Standing { vote, membership, .. } = self.log.standing_in_memory();
+        let leader = vote.filter(|it| it.committed && self.raft().is_some())?.leader_id;
+        membership.voter_ids().find(|&id| id == self.contact.id)?;
+        let contact = membership.membership().get_node(&leader.node_id)?.clone();
+        Some(Lead { term: leader.term, contact })
+    }
+
+    /// While other histories are about, a leader keeps checking that the majority is on its side.
+    pub async fn outlast_other_histories(&self) {
+        self.leader_amid_partings().into_iter().for_each(|lead| self.hear_of_leader(lead));
+        let (met, begun) = (Vec::from_iter(self.partings.lock().met().cloned()), Instant::now());
+        if !met.is_empty() && self.leads_a_majority().await {
+            self.partings.lock().outlasted = Some((met, begun));
+        }
     }
 
     /// Refuses a server of this cluster whose log must not meet this one's.
@@ -72,9 +118,11 @@ impl Node {
             let (at, address, history) = (Instant::now(), from.address.clone(), theirs.clone());
             self.partings.lock().heard.insert(from.id, Heard { at, address, history });
         }
-        if own.has_parted_from(theirs) {
-            self.note_parting(&from.address, claims(theirs, self.contact.id, &own));
-            return Err(NetError::Parted { is_claimed: claims(&own, from.id, theirs) });
+        let proofs = self.partings.lock().proofs();
+        if own.has_parted_from(theirs, &proofs) {
+            self.partings.lock().proofs.entry(from.id).or_insert([own.committed, theirs.committed]);
+            self.note_parting(&from.address, claims(theirs, &self.contact, &own));
+            return Err(NetError::Parted { is_claimed: claims(&own, from, theirs) });
         }
         if self.came_after_backup(from.id, theirs) { Err(NetError::NotReady) } else { Ok(()) }
     }
@@ -88,11 +136,12 @@ impl Node {
     }
 
     fn whole_history(&self) -> Option<History> {
-        self.log.history(self.replica.is_current(), Clone::clone)
+        self.history_with(Clone::clone)
     }
 
     pub(super) fn has_parted_from(&self, theirs: &History) -> bool {
-        self.whole_history().is_some_and(|own| own.has_parted_from(theirs))
+        let proofs = self.partings.lock().proofs();
+        self.whole_history().is_some_and(|own| own.has_parted_from(theirs, &proofs))
     }
 
     pub fn note_parting(&self, address: &str, is_claimed: bool) {

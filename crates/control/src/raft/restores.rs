@@ -27,8 +27,9 @@ impl Node {
             return false;
         }
         let own = self.log.standing_in_memory();
-        let shared = own.membership.voter_ids().filter(|it| theirs.voters.contains(it)).count();
-        theirs.reign == reign(own.vote)
+        let (reign, voters) = (reign(own.vote), BTreeSet::from_iter(own.membership.voter_ids()));
+        let shared = voters.intersection(&theirs.voters).count();
+        (theirs.reign == reign || theirs.has_taken_over_all(reign, &voters))
             && own.membership.membership().get_node(&peer).is_none()
             && theirs.committed.map(|it| it.last) > own.last
             && shared > 1
@@ -55,26 +56,34 @@ impl Node {
     /// voters. It takes two of those, since one old disk must never cost the others their logs.
     pub async fn check_provenance(&self, card: &Card) -> Result<(), NetError> {
         let brought = card.log.as_ref().filter(|it| !it.has_joined);
-        let (id, Some(log), Some(raft)) = (card.contact.id, brought, self.raft()) else {
-            return Ok(());
-        };
+        let (id, Some(log)) = (card.contact.id, brought) else { return Ok(()) };
         let is_void = || {
             let own = self.log.standing_in_memory();
             card.member_of == self.cluster()
-                && log.reign <= reign(own.vote)
-                && (!self.replica.get().members.contains_key(&id) || self.has_parted_from(log))
+                && (log.reign <= reign(own.vote) && !self.replica.get().members.contains_key(&id)
+                    || self.has_parted_from(log))
                 && own.membership.membership().get_node(&id).is_none()
                 && own.membership.voter_ids().filter(|it| log.voters.contains(it)).count() > 1
         };
-        let leads = raft.server_metrics().borrow_watched().state.is_leader();
-        if !leads || !is_void() {
+        if !self.leads() || !is_void() {
             return Ok(());
         }
-        match timeout(CONFIRMATION_TIMEOUT, raft.ensure_linearizable(ReadPolicy::ReadIndex)).await {
-            Ok(Ok(_)) if is_void() => Err(NetError::Outdated),
-            Ok(Ok(_)) => Ok(()),
-            _ => Err(NetError::NotReady),
+        match self.leads_a_majority().await {
+            true if is_void() => Err(NetError::Outdated),
+            true => Ok(()),
+            false => Err(NetError::NotReady),
         }
+    }
+
+    fn leads(&self) -> bool {
+        self.raft().is_some_and(|raft| raft.server_metrics().borrow_watched().state.is_leader())
+    }
+
+    /// Whether a majority of the voters follows this server, after this call began.
+    pub(super) async fn leads_a_majority(&self) -> bool {
+        let Some(raft) = self.raft().filter(|_| self.leads()) else { return false };
+        let round = timeout(CONFIRMATION_TIMEOUT, raft.ensure_linearizable(ReadPolicy::ReadIndex));
+        matches!(round.await, Ok(Ok(_)))
     }
 
     pub fn give_up_later_log(&self) {

@@ -10,4 +10,5 @@ mod lifecycle;
 mod lost_tiles;
 mod recovery;
 mod strangers;
+mod take_overs;
 mod teams;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use ripplecast_control::Ended;
 use ripplecast_store::disk::SimDisk;
 use tokio::time::{sleep, timeout};
@@ -211,6 +212,65 @@ fn a_copy_that_led_alone_keeps_what_it_confirmed_and_so_does_its_cluster() {
                 "{is_joined} {restarts}"
             );
             world.forget_history();
+        });
+    }
+}
+
+#[test]
+fn a_server_that_ran_on_through_a_restore_ends_none_of_the_restored() {
+    for (old, later, is_paused) in [(3, 1, true), (3, 1, false), (5, 0, true)] {
+        on_each_seed(&[0, 1, 2, 3, 4][..old], async |world| {
+            stop_all(world);
+            let backups = copy_all(world);
+            (0..later).for_each(|_| _ = world.add_copy(SimDisk::new(0)));
+            restart(world, 1).await;
+            commit(world, 0, "later").await;
+            sleep(ms(2000)).await;
+            let stale = world.size() - 1;
+            if is_paused {
+                world.isolate(stale);
+            }
+            put_back(world, &backups[..stale]);
+            world.start_all();
+            commit(world, 0, "new").await;
+            world.network.heal();
+            sleep(ms(20_000)).await;
+            for index in 0..stale {
+                assert_eq!(world.get(index).unwrap().ended().now_or_never(), None);
+                assert!(has(world, index, "new").await && !has(world, index, "later").await);
+            }
+            if later == 0 {
+                refusal(world, stale).await;
+            }
+            world.forget_history();
+        });
+    }
+}
+
+#[test]
+fn a_restore_to_before_a_take_over_holds_against_a_later_voter() {
+    for starts_late in [true, false] {
+        on_each_seed(&[0, 1, 2], async |world| {
+            stop_all(world);
+            let backups = copy_all(world);
+            world.start(0, true);
+            ready(world, 0).await;
+            world.add_copy(SimDisk::new(0));
+            world.start_all();
+            sleep(ms(20_000)).await;
+            world.forget_history();
+            world.settle().await;
+            commit(world, 0, "later").await;
+            sleep(ms(2000)).await;
+            stop_all(world);
+            put_back(world, &backups);
+            (0..if starts_late { 3 } else { 4 }).for_each(|index| world.start(index, false));
+            commit(world, 0, "new").await;
+            world.start_all();
+            sleep(ms(20_000)).await;
+            world.forget_history();
+            world.settle().await;
+            assert!(has(world, 3, "new").await && !has(world, 3, "later").await);
         });
     }
 }

@@ -162,3 +162,20 @@ fn a_copy_that_noted_no_start_is_kept_out_once_its_server_has_noted_one() {
         ready(world, 2).await;
     });
 }
+
+#[test]
+fn servers_that_outlive_a_take_over_find_its_heir_at_a_new_address() {
+    on_each_seed(&[0, 1, 2], async |world| {
+        world.kill(2, SimDisk::restart);
+        let heir = world.add_copy(SimDisk::new(0));
+        world.swap_addresses(2, heir);
+        world.isolate(heir);
+        world.start(heir, true);
+        commit(world, heir, "kept").await;
+        sleep(ms(20_000)).await;
+        world.network.heal();
+        sleep(ms(20_000)).await;
+        assert!(has(world, 0, "kept").await && has(world, 1, "kept").await);
+        world.forget_history();
+    });
+}

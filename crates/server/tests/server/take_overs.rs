@@ -1,0 +1,54 @@
+//! Servers that give up their history while they run.
+
+use std::sync::Arc;
+
+use ripplecast_api::RunId;
+use ripplecast_server::{Config, Server, query};
+use ripplecast_synth::{Pattern, Spec};
+use serde_json::{Value, from_value, json, to_value};
+
+use crate::build::{ended, upload};
+use crate::common::{cluster, member, start};
+
+async fn stalls(server: &Arc<Server>, run: RunId) -> Value {
+    to_value(query::stalls(server, run, from_value(json!({})).unwrap()).await.unwrap()).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_answers_nothing_from_a_run_of_the_history_that_it_gave_up() {
+    let folder = tempfile::tempdir().unwrap();
+    let old = cluster(folder.path(), 2).await;
+    for server in &old {
+        server.control.until(|catalogue| (catalogue.voters.len() == 2).then_some(())).await;
+    }
+    for server in &old {
+        server.stop().await;
+    }
+    let ids = Vec::from_iter(old.into_iter().map(|server| server.id));
+
+    // Each takes over at a new address, where the other does not look for it.
+    let mut halves = Vec::new();
+    for index in 0..2 {
+        let heir = start(Config { take_over: true, ..member(folder.path(), index, None) }).await;
+        heir.control.until(|it| (!it.is_alive(ids[1 - index])).then_some(())).await;
+        let helper = start(member(folder.path(), 2 + index, Some(&heir))).await;
+        let spec =
+            Spec::new(Pattern::Split, 16, 4, 9).with_stall(3 + 7 * index as u32, 2, 300_000_000);
+        upload(&heir, &spec.in_memory());
+        let run = ended(&heir).await.recorded_run.unwrap();
+        heir.control.until(|catalogue| catalogue.jobs.is_empty().then_some(())).await;
+        let answer = stalls(&heir, run).await;
+        halves.push((heir, helper, run, answer));
+    }
+    let (later, later_helper, run, answer) = halves.pop().unwrap();
+    let (earlier, earlier_helper, lost_run, lost_answer) = halves.pop().unwrap();
+    assert!(run == lost_run && answer != lost_answer);
+
+    later.net.set_address(earlier.id, &earlier.address);
+    earlier.control.until(|catalogue| catalogue.is_alive(later_helper.id).then_some(())).await;
+    earlier.ready().await;
+    assert_eq!(stalls(&earlier, run).await, answer);
+    for server in [earlier, earlier_helper, later, later_helper] {
+        server.stop().await;
+    }
+}

@@ -1,0 +1,15 @@
+# A backup that was unpacked over the folders kept later chunks (the manual was corrected)
+
+**Found by** a tester of the operator's tools (a model) that had not written the code. 0.3.0 had it.
+
+**How it showed.** A trace was open in a backup and took a chunk afterwards. After `tar -xf` over the folders that chunk still read, and other bytes under its key got 409.
+The manual said that later packs are not used.
+
+**Cause.** Packs are disowned by their trace's id, which such a trace keeps.
+
+**What changed.** Only the manual: a restore begins with emptied folders, and it says what becomes of packs that are left. The servers do as before.
+
+**Why.** Those are chunks that were acknowledged for that very trace. An old `control/` beside newer packs is also what a server has whose catalogue alone was put back,
+and there, hiding them would lose confirmed data.
+
+**Test.** None, since no code changed.
