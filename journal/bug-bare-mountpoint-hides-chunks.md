@@ -1,4 +1,4 @@
-# Servers on bare mountpoints took uploads that then vanished (partly open)
+# Servers on bare mountpoints took uploads that then vanished
 
 **Found by** a tester of the operator's tools (a model) that had not written the code.
 
@@ -12,6 +12,8 @@
 
 **What did not work.** With only the first rule, 31 of 512 reads got 503 after the remount, since the newcomers still counted as possible holders. Releasing all of them once one old server was back left 7.
 
-**Left.** They still join, so after the remount they are listed as needed until they are forgotten, which loses nothing. Refusing to start would also keep out two machines that were really wiped.
+**After the remount** the newcomers stayed needed until someone forgot them. Now an old server's return to its folder dismisses those that ran there meanwhile.
+One that was held back from its first moment has nothing, and leaves at once. The first may have taken data, so it counts as a wiped disk, and leaves after a complete count.
+The test is `custody::servers_on_bare_mountpoints_leave_…`.
 
-**Expected failure.** `tests/known_issues/cluster/bare-mountpoint-hides-chunks.py`.
+**Cost.** They still join, since refusing to start would also keep out two machines that were really wiped. A returning server may take no new data until that count.

@@ -21,12 +21,14 @@ each pack misses a restore of the same cluster.
 **Tests.** `restores` in `crates/cli`. The two about restores fail on 0.3.0.
 
 **Cost.** Trace ids have ten digits or more, and are no longer consecutive. The catalogue keeps about 8 bytes for each leader
-that made a trace, and again for runs. Data of a lost history stays on disk until someone removes it. After a restore, though not a
-take-over, a lost run's short name can be given to a new run.
+that made a trace, and again for runs. Data of a lost history stays on disk until someone removes it.
 
-**Why the name stays.** A folder that is rolled back to a snapshot is, bit for bit, the folder as it was then. So a name that follows
+**Names.** A leader that starts in a copy of its folder now skips to the next million runs before anyone joins, as a take-over does.
+So a cluster that is restored as the manual says gives no lost run's name again. A cluster that is moved by copying skips too, since it looks the same.
+The test is `restores::a_restored_cluster_skips_...` in `crates/control`.
+
+**Where the name comes back:** after a snapshot is rolled back, a backup is unpacked over the folders or restored a second time, or in an embedded home. A folder that is rolled back to a snapshot is, bit for bit, the folder as it was then. So a name that follows
 from the folder is given twice, and only a clock or chance in every run's name could prevent it. That would end `run-1`, `run-2`, on which
-the manual and its users' scripts rely. Skipping numbers only in a folder that was copied would miss snapshots, and would change the names in every
-home that was merely moved.
+the manual and its users' scripts rely. An embedded home notes no starts, and scripts copy homes and count on the next name.
 
 **Expected failure.** `tests/known_issues/cluster/ids-come-back.py`. It shows the name that is given out again.

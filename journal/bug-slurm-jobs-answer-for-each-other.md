@@ -15,10 +15,8 @@ That left the first second, a first cluster that cannot call, and the addresses 
 the cluster that answered. A server with a secret takes the call if that is its own cluster, or all are addresses that it has or had. Otherwise the client asks at
 every address whose it is, and sends nothing to that server if two clusters answer. The server does not ask itself, since it would call whatever a client named.
 
-**What that broke.** A tester of the web view (a model) found four faults in it before any release. The client wanted a server's own cluster from `/healthz` within 1 s, so slow
-tunnels and proxies for `/v1/` alone failed: it now reads that from the refusal. A second server that was asked beside a paused one was refused, and the call waited 5 s: it now settles too.
-A server that refused everyone still named its cluster, and so kept clients from their own. And a known cluster was given up while it was silent: now only if every address leads to the new one.
-The tests are `clusters` in `crates/api`, and `access::a_server_that_refuses_all_...` in `crates/server`.
+**What that broke,** before any release: [tunnels](bug-several-tunnels-are-refused.md), [other names](bug-aliases-beside-refusing-server.md),
+[a second server's answer](bug-backup-call-is-refused.md) and [a known cluster](bug-known-cluster-is-given-up.md).
 
 **Left.** A client that reaches only the other cluster, and plain HTTP without `Ripplecast-Cluster`. Such a call is byte for byte one of the second job's own
 clients, so only the first cluster's calls tell. Watching drained addresses too would close for 14 days any cluster that is made of another's drained machines.

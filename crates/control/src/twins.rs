@@ -224,6 +224,11 @@ impl Node {
         has_moved && !self.replica.is_current()
     }
 
+    /// Whether this start is in a copy of the folder that last joined, and has not joined yet.
+    pub fn is_in_a_copy(&self) -> bool {
+        self.own_card().is_copy() == Some(true) && !self.replica.is_current()
+    }
+
     /// Ends this server or drops its log, if that is what a peer's refusal comes to.
     pub fn note_refusal(&self, error: &NetError) {
         if *error == NetError::Outdated {

@@ -221,6 +221,8 @@ pub enum Command {
     WithdrawThin {
         members_version: u64,
     },
+    /// The folders are copies, perhaps of a backup. It skips the runs' numbers that were used since.
+    SkipRuns,
 }
 
 impl Command {
@@ -279,6 +281,7 @@ impl Command {
             | Self::NoteThin { .. }
             | Self::WithdrawThin { .. }
             | Self::TakeOver { .. }
+            | Self::SkipRuns
             | Self::WithToken { .. }
             | Self::AsOf { .. } => None,
         }

@@ -232,6 +232,24 @@ impl Catalogue {
         })
     }
 
+    /// A server is back in a folder that had seemed lost, so those that ran there meanwhile are gone
+    /// as after a wipe. One that was held back from its first moment has nothing to be covered.
+    pub(super) fn dismiss_stand_ins(&mut self, returning: ServerId) {
+        let Some(member) = self.members.get(&returning).filter(|_| self.rules >= Rules::V4) else {
+            return;
+        };
+        let heirs = self.heirs(member).filter(|it| !it.alive || it.address == member.address);
+        for id in Vec::from_iter(heirs.map(|heir| heir.id)) {
+            let tenure = self.custody.tenures.get(&id);
+            let is_empty =
+                tenure.is_some_and(|it| it.state.takes_no_data && it.changed.epoch == it.joined);
+            if let Ok(heir) = self.member_mut(id) {
+                (heir.alive, heir.replaced) = (false, true);
+                heir.covered |= is_empty;
+            }
+        }
+    }
+
     /// Folders that turn up empty on several machines at once may be bare mountpoints, under which
     /// new data would vanish. Their servers get none until the old ones are back or forgotten.
     fn held_back(&self) -> Vec<ServerId> {

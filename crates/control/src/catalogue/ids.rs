@@ -52,6 +52,10 @@ impl Catalogue {
         self.version = (self.version + SKIPPED).max(reign * SKIPPED);
         self.members_version = self.version;
         self.note_all_lapses();
+        self.skip_runs();
+    }
+
+    pub(super) fn skip_runs(&mut self) {
         self.last_run.0 = (self.next_run_id().0 + SKIPPED / 2).next_multiple_of(SKIPPED);
     }
 

@@ -107,6 +107,7 @@ impl Catalogue {
             | Command::NoteThin { .. }
             | Command::WithdrawThin { .. }
             | Command::TakeOver { .. }
+            | Command::SkipRuns
             | Command::SetVoters(_)
             | Command::WithToken { .. }
             | Command::AsOf { .. } => [None, None],

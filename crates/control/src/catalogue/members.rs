@@ -75,6 +75,7 @@ impl Catalogue {
     /// Servers may come back on each other's addresses, and one that lost its disk has a new id.
     fn displace(&mut self, by: &Profile, unix_ms: u64) {
         let is_new = !self.members.contains_key(&by.id);
+        self.dismiss_stand_ins(by.id);
         for member in self.members.values_mut().filter(|member| member.id != by.id) {
             let same_address = member.address == by.address;
             let same_folder = (&member.profile.machine, &member.home) == (&by.machine, &by.home);

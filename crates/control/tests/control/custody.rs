@@ -186,3 +186,20 @@ fn a_server_that_took_no_data_is_not_waited_for_by_a_newer_trace() {
     set_alive(&mut catalogue, A, false);
     assert!(!catalogue.membership().members[0].changed.concerns(newer));
 }
+
+#[test]
+fn servers_on_bare_mountpoints_leave_once_the_old_ones_are_back() {
+    for order in [[1, 2], [2, 1]] {
+        let mut catalogue = cluster(5);
+        start(&mut catalogue, 12, 2, 2);
+        start(&mut catalogue, 11, 1, 1);
+        order.into_iter().for_each(|id| start(&mut catalogue, id, id, id));
+        // The first took data until the second came, so it waits for a count.
+        assert_eq!(Vec::from_iter(catalogue.needed().map(|it| it.id.0)), [12]);
+        assert!(catalogue.can_cover(&[A, B]));
+        let members_version = catalogue.members_version;
+        apply(&mut catalogue, Command::Cover { members_version }).unwrap();
+        let members = catalogue.membership().members;
+        assert!(members.len() == 5 && members.iter().all(|it| it.standing == Standing::Up));
+    }
+}

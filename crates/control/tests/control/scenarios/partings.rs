@@ -44,6 +44,14 @@ async fn refusal(world: &World, index: usize) -> (u64, u64) {
 
 /// Leaves the stopped folders of a trial, and gives those of the cluster.
 async fn try_a_backup(world: &Arc<World>, real_starts: usize, tried_starts: usize) -> Vec<SimDisk> {
+    let real = begin_trial(world, real_starts, tried_starts).await;
+    // Until then a follower may not have the trial's change, and rightly rejoins.
+    sleep(ms(3000)).await;
+    stop_all(world);
+    real
+}
+
+async fn begin_trial(world: &Arc<World>, real_starts: usize, tried_starts: usize) -> Vec<SimDisk> {
     let backups = copy_all(world);
     restart(world, real_starts).await;
     commit(world, 0, "real").await;
@@ -53,7 +61,6 @@ async fn try_a_backup(world: &Arc<World>, real_starts: usize, tried_starts: usiz
     put_back(world, &backups);
     restart(world, tried_starts).await;
     commit(world, 0, "tried").await;
-    stop_all(world);
     real
 }
 
@@ -271,6 +278,21 @@ fn a_restore_to_before_a_take_over_holds_against_a_later_voter() {
             world.forget_history();
             world.settle().await;
             assert!(has(world, 3, "new").await && !has(world, 3, "later").await);
+        });
+    }
+}
+
+#[test]
+fn a_trial_that_was_cut_short_is_refused_although_the_cluster_commits_more() {
+    for machines in [&[0, 1, 2][..], &[0, 1, 2, 3, 4]] {
+        on_each_seed(machines, async |world| {
+            let (last, real) = (world.size() - 1, begin_trial(world, 0, 1).await);
+            stop_all(world);
+            put_back(world, &real[..last]);
+            world.restore(last, &world.disk(last));
+            world.start_all();
+            refusal(world, last).await;
+            assert!(has(world, 0, "real").await && !has(world, 0, "tried").await);
         });
     }
 }

@@ -7,7 +7,7 @@ use tokio::time::{sleep, timeout};
 
 use super::histories::{commit, ready};
 use super::{has, on_each_seed};
-use crate::world::ms;
+use crate::world::{create, ms, seal};
 
 #[test]
 fn voters_that_came_after_a_backup_join_the_restored_cluster_without_their_logs() {
@@ -178,4 +178,27 @@ fn servers_that_outlive_a_take_over_find_its_heir_at_a_new_address() {
         assert!(has(world, 0, "kept").await && has(world, 1, "kept").await);
         world.forget_history();
     });
+}
+
+#[test]
+fn a_restored_cluster_skips_the_runs_numbers_once_and_a_restarted_one_does_not() {
+    for is_restored in [false, true] {
+        on_each_seed(&[0, 1, 2], async |world| {
+            sleep(ms(1000)).await;
+            for index in 0..3 {
+                world.kill(index, SimDisk::restart);
+                if is_restored {
+                    world.restore(index, &world.disk(index));
+                }
+            }
+            world.start_all();
+            ready(world, 0).await;
+            let control = world.get(0).unwrap();
+            let trace = control.propose(create("t")).await.unwrap().trace();
+            control.propose(seal(trace)).await.unwrap();
+            world.settle().await;
+            let runs = Vec::from_iter(world.newest().runs.keys().map(|run| run.0));
+            assert_eq!(runs, [if is_restored { 1_000_001 } else { 1 }]);
+        });
+    }
 }
