@@ -1,6 +1,6 @@
 # `cluster status` said "healthy" after chunks were lost
 
-**Found by** a tester (a model) that read the code and had not written it.
+**Found by** a model that read the code. Another then showed it on real processes.
 
 **How it showed.** Three of eight machines die, and status counts 112 unreachable chunks. After `cluster forget` of the three, 0.3.0 says healthy, with no problem, though the trace can never be built again.
 

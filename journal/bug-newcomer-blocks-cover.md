@@ -17,5 +17,7 @@ A server that has been down since before a trace was made does not count for tha
 what only the two had, and nothing on it can show otherwise: a mark that it has seen the other go down would survive the loss of a pack beside it.
 Results and manifests count as saved with two copies, so releasing it would need every run to wait for its slowest disk.
 [Withdrawing "thin"](bug-one-lost-store-never-heals.md) does not help, since no note is made for those. The server that stays needed blocks only what it may really hold.
+Two narrower ways were thought through, and neither was coded. Covering a server that is not thin is sound only while the cluster has no sealed trace and no run, which helps hardly anyone.
+Beyond that, the catalogue would have to know that every blob had three copies before the loss, which takes a count and a commit after every job.
 
 **Expected failure.** `tests/known_issues/cluster/newcomer-blocks-cover.py`.
