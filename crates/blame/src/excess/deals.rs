@@ -73,12 +73,17 @@ fn sum_ns(cells: &[Cell]) -> f32 {
 struct Sounding<'a> {
     phases: (Phase, Phase),
     logs: &'a BTreeMap<RankId, f32>,
-    /// Their mean, and the second largest.
+    /// Their mean, and the two largest.
     mean: f32,
+    most: f32,
     second: f32,
 }
 
 impl Sounding<'_> {
+    fn most_beside(&self, rank: RankId) -> f32 {
+        if self.logs.get(&rank) == Some(&self.most) { self.second } else { self.most }
+    }
+
     /// By how much each rank is lighter here than in another, as a logarithm.
     fn drops(&self, other: &Self) -> Vec<f32> {
         self.logs.iter().filter_map(|(rank, log)| Some(other.logs.get(rank)? - log)).collect()
@@ -157,6 +162,12 @@ impl<'a> Course<'a> {
                 && (!is_surrounded || pairs.any(|(a, b)| 4. * self.given_up(a, b)[1] >= rise));
         }
         let here = first.midpoint(end - 1);
+        // A deal leaves no rank far heavier than any other ever is, though a peer may get lighter by chance.
+        let others = self.all.iter().map(|own| own.most_beside(slow.rank)).fold(f32::MIN, f32::max);
+        let beyond = self.all[here].logs.get(&slow.rank).map_or(0., |log| log - others);
+        if beyond > SLOW_GAP.max(rise / 2.) {
+            return false;
+        }
         let level = |at: usize| Some(self.all[at].logs.get(&slow.rank)? - self.all[at].mean);
         let edge =
             |at: usize| Some((at, level(here)? - level(at)?)).filter(|own| 2. * own.1 > rise);
@@ -215,8 +226,8 @@ impl Excess {
         let all = own.map(|(&phases, logs)| {
             let sum: f64 = logs.values().map(|&own| f64::from(own)).sum();
             let top = |[most, next]: [f32; 2], &own: &f32| [most.max(own), next.max(most.min(own))];
-            let [_, second] = logs.values().fold([f32::MIN; 2], top);
-            Sounding { phases, logs, mean: (sum / logs.len() as f64) as f32, second }
+            let [most, second] = logs.values().fold([f32::MIN; 2], top);
+            Sounding { phases, logs, mean: (sum / logs.len() as f64) as f32, most, second }
         });
         let mut course = Course::new(all.collect());
         let first_deal = course.first_of_many_deals();

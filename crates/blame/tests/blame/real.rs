@@ -90,3 +90,14 @@ fn a_rank_that_is_slow_now_and_then_on_a_busy_machine_was_dealt_no_work() {
     let own = findings.iter().filter(|own| own.kind.is_fault() && own.ranks[0].0 == 3);
     assert_near(own.map(|own| own.gain_ns.0).sum(), 190 * MS, 20 * MS);
 }
+
+#[test]
+fn a_slow_ranks_slower_stretch_is_no_work_that_an_unsteady_peer_gave_up() {
+    let Some(built) = real("lammps-melt-4-flush", None) else { return };
+    let slower = built.under(&[("slow-compute", "rank=2,step=92..970,by=48%")]);
+    let found = slower.run.diagnose().unwrap();
+    let own = found.findings.iter().filter(|own| own.ranks.iter().map(|it| it.0).eq([2]));
+    let (gain_ns, cost_ns) =
+        (own.map(|own| own.gain_ns.0).max(), slower.total_ns() - built.total_ns());
+    assert!(gain_ns.is_some_and(|ns| 4 * ns > 3 * cost_ns), "{:#?}", found.findings);
+}
