@@ -25,11 +25,14 @@ scored again.
 A fault on the lightest ranks also raises the yardstick, so `lost_ns` can still fall: from 131 to 124 ms when loads of 100,
 100, 100, 104, 111 and 135 become 122, 142, 100, 104, 111 and 135. The later trace does not show that two ranks had been quicker.
 
+A stretch on a rank that is slow on and off anyway can share one finding with those other stretches, since a rank's losses are divided only at a gap between their sizes.
+In the 4-rank LAMMPS trace, `--slow-compute rank=3,step=1143..1508,by=146%` is reported for steps 1..2466. 0.3.0 kept that one apart, and joined others. No change was tried.
+
 **Test.** `books::stalls_of_a_rank_that_is_slow_anyway_are_a_finding_of_their_own`,
 `books::more_slow_ranks_add_to_the_lost_time_and_hide_none` and `books::the_slowest_rank_is_in_the_first_finding_and_gains_more_for_getting_slower`.
 
 **Cost.** None in speed. In seed 50086 of `diagnosed`, such stalls are now named apart, and their slow rank is priced
 10.3% too high. A finding that is behind another may have that one's ranks too.
 
-**Expected failure.** `fault-on-a-slow-rank.loss-falls.py`, in `tests/known_issues/answers`.
+**Expected failure.** `fault-on-a-slow-rank.loss-falls.py`, in `tests/known_issues/answers`, and `known_issues::fault_on_a_slow_rank`, in `crates/blame`.
 Prices that are far off have [an entry of their own](bug-diagnose-prices.md).

@@ -29,4 +29,7 @@
 | 2014042 | The estimate of drifting clocks moves the rank's wait out of its step |
 | 2014080, 2200553 | Polling loops put the ranks out of time. The wait is for ordinary work that began late, and a replay without the stall keeps the pauses as recorded |
 
+Two more show in 0.3.0 too, and were not tried. In 201750, a pipeline's ranks fall into several step groups, and the largest shows each stall a step later than the program does.
+In 7002181, a wait in a coupled job with frequent stalls has no unusual cause; that was not traced.
+
 **Expected failure.** `known_issues::judge_false_healthy`, in `crates/blame`.

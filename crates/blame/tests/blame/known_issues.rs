@@ -7,7 +7,7 @@ use ripplecast_judge::{Case, Mixed, Report};
 
 use crate::diagnosed::diagnosis;
 use crate::judged::reports;
-use crate::support::Built;
+use crate::support::{Built, real};
 
 const FIXED: &str = "fixed: remove it from the known issues";
 
@@ -46,7 +46,10 @@ fn judge_false_healthy() {
     let (healthy, usual) = ("and is healthy", "nothing that it waited for ran unusually long");
     let wait = "CannotTell why 30, FalseHealthy why 18 --rank 11";
     let echoed = "CannotTell why 18, CannotTell why 33, FalseHealthy why 21 --rank 45";
+    let (late, coupled) =
+        ("FalseHealthy why 2, FalseHealthy why 34", "FalseHealthy why 37 --rank 18");
     assert_misjudged(&[
+        (201750, late, late, healthy),
         (2013288, "FalseHealthy why 3", "FalseHealthy why 3", healthy),
         (2014042, "", "FalseHealthy why 7 --rank 16", "waited for nobody"),
         (2014080, echoed, echoed, usual),
@@ -54,6 +57,7 @@ fn judge_false_healthy() {
         (2100357, "", "FalseHealthy why 63", healthy),
         (2101925, "", "FalseHealthy stalls, FalseHealthy why 12", healthy),
         (2200553, wait, wait, usual),
+        (7002181, coupled, "", usual),
     ]);
 }
 
@@ -102,4 +106,13 @@ fn diagnose_prices() {
             (50086, &["--slow-compute rank=0,by=50%"]),
         ],
     );
+}
+
+#[test]
+fn fault_on_a_slow_rank() {
+    let Some(built) = real("lammps-melt-4-flush", None) else { return };
+    let slower = built.under(&[("slow-compute", "rank=3,step=1143..1508,by=146%")]);
+    let first = &slower.run.diagnose().unwrap().findings[0];
+    assert_eq!(Vec::from_iter(first.ranks.iter().map(|own| own.0)), [3]);
+    assert!(first.first_step.is_some_and(|own| own.0 < 1000), "{} is {FIXED}", first.text);
 }
