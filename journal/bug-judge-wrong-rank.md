@@ -27,7 +27,9 @@ Seeds 2100357 and 2014080 still have [a false "healthy"](bug-judge-false-healthy
 **Left.** In 2100799, five of 18 ranks are another model with more work. Without regions, they look like five slow ranks with about as many calls. With regions, they are compared with all 18, in the work
 that they share, and the one that is 3% slower than the other four does not stand out. Roles would have to follow the communicators, which the table of excess does not read.
 
-The records have two more kinds, which have no test and were not looked at again. In 6 of 173 faults planted in real traces, no finding of `diagnose`
-covered what `stalls` put first. And under 30% of scatter, `books.rs` allows 2.5% of clean runs to name a rank.
+The records say that in 6 of 173 faults planted in real traces, no finding of `diagnose` covered what `stalls` put first. Those recordings were not at hand.
+`benches/planted.py` now checks it: in four other traces it is so for 2 of 204 faults, and for 4 in 0.3.0. Each of those stalls gains 0.1 to 0.2% of the run, and is too slight for a finding.
+
+One more kind has no test, and was not looked at again. Under 30% of scatter, `books.rs` allows 2.5% of clean runs to name a rank.
 
 **Expected failure.** `known_issues::judge_wrong_rank`, in `crates/blame`.

@@ -7,6 +7,9 @@
 **How it shows.** In seeds 750000..750599, 10 of 392 ranges miss the true change, where 0.3.0 had 9. The worst ends 23% above it, or 19% below.
 The single figure is over 10% off in 72.
 
+Of the judge's own slower networks in seeds 740000..743999, 12 of 228 miss, where 0.3.0 had 11. The new one, 741984, ends 0.5% short. Its fit is the same,
+but 42 short waits, mostly in a reduce, [no longer make an edge](bug-chance-edge.md).
+
 The records have other predictions that were far off, which have no test and were not measured again. On 0.2.0, a few of the judge's `--remove-stall`, `--slow-compute` and
 `--delay` missed by 24 to 100%, and those of programs that pause between polls by up to 99%. And 570 s of FD4's unexplained time were never located.
 
