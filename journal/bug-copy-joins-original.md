@@ -19,6 +19,10 @@ A clone of a whole device has the same inodes, so a folder's mark also takes in 
 paused twin, reads the same bytes and meets the same silence as a disk that was moved after a crash. That has to be let in, so
 the clone is too. A copy whose twin has ended and not run since is a move.
 
+**Tried.** Taking the same inode as evidence only on the same machine. No scenario in `crates/control` failed for it, and by its rule the clone is refused. But so is every volume
+that is attached to another machine after a crash: that server would end until someone ran `forget`, or `--take-over` with two voters. That is an ordinary repair, which
+the manual allows, and a clone beside a paused twin is not. So it was not taken.
+
 **Test.** `histories::a_copy_does_not_displace_a_twin_...` and `a_server_moves_once_...` in `crates/control`, which fail with
 the check turned off; `restores::a_backup_is_refused_...` in `crates/cli`; `ripplecast-seeded histories`; and `device::tests` in `crates/server`.
 A clone needs root, so the control of the expected failure is what tries one.

@@ -8,6 +8,7 @@
 
 **Fix.** A probe's address is tried too, and believed once the leader answers there.
 
-**Test.** `restores::servers_that_outlive_a_take_over_find_its_heir_...` in `crates/control`, and the test that hung.
+**Test.** `restores::servers_that_outlive_a_take_over_find_its_heir_...` in `crates/control`, and the test that hung. On one or two shared cores that one then passed 67 of 70 times.
+The other three, all in the first batch, had not ended after 300 s. Where they stood was not recorded.
 
 **Cost.** None.

@@ -169,9 +169,13 @@ fn servers_that_outlive_a_take_over_find_its_heir_at_a_new_address() {
         world.kill(2, SimDisk::restart);
         let heir = world.add_copy(SimDisk::new(0));
         world.swap_addresses(2, heir);
+        (0..2).for_each(|index| world.join_at(index, Some(1 - index)));
         world.isolate(heir);
         world.start(heir, true);
         commit(world, heir, "kept").await;
+        // The heir knows other starts of theirs, so it sends them nothing but probes.
+        (0..2).for_each(|index| world.kill(index, SimDisk::restart));
+        (0..2).for_each(|index| world.start(index, false));
         sleep(ms(20_000)).await;
         world.network.heal();
         sleep(ms(20_000)).await;
