@@ -44,7 +44,10 @@ async fn a_server_answers_nothing_from_a_run_of_the_history_that_it_gave_up() {
     let (earlier, earlier_helper, lost_run, lost_answer) = halves.pop().unwrap();
     assert!(run == lost_run && answer != lost_answer);
 
-    later.net.set_address(earlier.id, &earlier.address);
+    // Only the leader probes, and on a busy machine that may be either.
+    for server in [&later, &later_helper] {
+        server.net.set_address(earlier.id, &earlier.address);
+    }
     earlier.control.until(|catalogue| catalogue.is_alive(later_helper.id).then_some(())).await;
     earlier.ready().await;
     assert_eq!(stalls(&earlier, run).await, answer);
