@@ -1,4 +1,4 @@
-# A chunk beyond its rank's declared count was refused when sent again
+# A chunk beyond its rank's declared count was refused when sent again (open)
 
 **Found by** a tester of the core (a model) that had not written the code. 0.3.0 has it too.
 
@@ -6,8 +6,8 @@
 
 **Cause.** A group's manifest is made once the group is whole, and kept while the trace stays open. Its list of leftovers lacks what came later, and a repeat was judged by that list alone.
 
-**Fix.** For a whole rank, a chunk that the list lacks is looked for on the group's servers.
+**Failed attempt.** A chunk that the list lacks was looked for on the group's servers. A server that wakes after the seal leaves a refused write on its own disk,
+which then passed for an acknowledged one: `faults::a_sealed_trace_takes_nothing_new_on_a_server_that_has_just_woken` failed. That is worse, so it was undone.
+Making every manifest again at the seal would only narrow the gap. The chunk is no part of the trace, and no client of ours sends one.
 
-**Test.** `variants::a_chunk_beyond_a_declaration_…` in `crates/store`.
-
-**Cost.** Refusing such a chunk takes one more round trip, and is 503 while those servers cannot tell.
+**Expected failure.** `known_issues::resend_beyond_declaration` in `crates/store`.

@@ -192,12 +192,7 @@ impl SealedTrace {
             }
             // Earlier releases listed none. The gap itself had certainly not been acknowledged.
             let is_gap = number == Some(manifest.chunks.len() as u32) && !manifest.declared;
-            // A whole rank's manifest may have been made long before the trace was sealed.
-            let tells = |listed: &&BTreeSet<Id>| match manifest.declared {
-                true => listed.contains(&id),
-                false => is_gap || owner.is_tagged() || !listed.is_empty(),
-            };
-            match leftovers.as_ref().filter(tells) {
+            match leftovers.as_ref().filter(|it| is_gap || owner.is_tagged() || !it.is_empty()) {
                 Some(leftovers) => check_among(id, leftovers)?,
                 None => unlisted.push(id),
             }
