@@ -7,8 +7,8 @@
 **Cause.** A communicator counted as the world if it had as many members. A trace does not give the order of any other, so the parity of rounds and MPICH's trees fell on the wrong members.
 Samples of such a communicator could also rule out the world's own tree.
 
-**Fix.** Both apply to the world alone. The recorder also gave the world's number to a profiling tool's reordered world, and now gives that one its own. Only recordings name their library, so other traces get no shapes.
+**Fix.** Both apply to the world alone. A world that a profiling tool reorders [gets neither](bug-reordered-world-is-split.md). Only recordings name their library, so other traces get no shapes.
 
-**Tests.** `habits::no_tree_or_rounds_are_assumed_in_another_communicator_than_the_world` in `crates/graph`, and `a_replaced_world_keeps_its_number_only_with_all_ranks_in_their_order` in `crates/agent`.
+**Tests.** `habits::no_tree_or_rounds_are_assumed_in_another_communicator_than_the_world` in `crates/graph`.
 
 **Cost.** A copy of the world and a persistent collective have numbers of their own, so they get no tree or rounds either.

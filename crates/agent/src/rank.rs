@@ -2,7 +2,7 @@
 //!
 //! The ring lies in the job's memory, where a stray write can reach it, so no word is trusted.
 
-use ripplecast_trace::setup::KEPT_RANKS;
+use ripplecast_trace::setup::{KEPT_RANKS, REORDERED_WORLD};
 use ripplecast_trace::{MAX_RANKS, Nanos, OffCpu, Op, RankId, SinkError, WriteError};
 
 use crate::calls::Calls;
@@ -268,6 +268,9 @@ impl<'a> Rank<'a> {
                 watch.spells.retain(|spell| record.aux != threads.leader || spell.last > time(at));
             }
             (record::WORLD, &[handle, ref ranks @ ..]) => {
+                if !ranks.is_sorted() {
+                    timeline.writer.count(REORDERED_WORLD, 1);
+                }
                 calls.communicators.replace_world(handle, ranks)
             }
             (record::COMM_FREE, &[handle]) => calls.communicators.free(handle),

@@ -39,7 +39,7 @@ pub(crate) fn recipe(mut spec: SurveySpec, survey: &Survey, window_calls: u64) -
         .then_some("long pauses between polls, which make a wait end only at the next poll");
     let (holding, caveat) = survey.holding.verdict(&survey.ranks, spec.reading.library);
     spec.reading.holding = holding;
-    let habits = Habits::of(spec.reading.library, &survey.samples, &rank_node);
+    let habits = Habits::of(spec.reading.library, survey, &rank_node);
     let region_keys: Vec<_> = survey.regions.keys().copied().collect();
     let (blocks, rank_blocks) = blocks(survey, &region_keys);
     let plan = GraphPlan {

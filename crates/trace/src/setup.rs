@@ -3,6 +3,7 @@
 pub const PROGRESS_THREAD: &str = "ranks whose MPI has a progress thread";
 pub const NO_SHARED_MEMORY: &str = "ranks whose MPI does not use shared memory";
 pub const OWN_REDUCES: &str = "large reduces with an operation of the program's own";
+pub const REORDERED_WORLD: &str = "ranks whose world a tool reordered";
 /// Such a rank is whole without any event.
 pub const KEPT_RANKS: &str = "ranks that a tool kept for itself";
 pub const OVERLAPPING_CALLS: &str = "not modelled: calls that overlapped on several threads";

@@ -119,7 +119,8 @@ pub(crate) struct Habits {
     collectives: BTreeMap<(Collective, bool, Moment), Shown>,
     /// The largest size at which the waiter left before the member's moment.
     apart: BTreeMap<Pair, u64>,
-    /// The job's ranks if they share a node, and else 0. The world's collectives then have a [shape].
+    /// The job's ranks if they share a node and no tool reordered them, and else 0.
+    /// The world's collectives then have a [shape].
     shaped_members: u32,
     /// The kinds of call in which a member was seen to do without one that its tree names.
     off_tree: BTreeSet<(Collective, bool, Moment)>,

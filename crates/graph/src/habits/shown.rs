@@ -5,12 +5,13 @@
 
 use std::collections::BTreeMap;
 
+use ripplecast_trace::setup::REORDERED_WORLD;
 use ripplecast_trace::{Collective, RankId};
 
 use super::{Call, Habits, Library, Moment, Pair, Reach, Shown, Side};
 use super::{HABIT_WAITS, SURELY_EAGER_BYTES, TELLING_NS, slow_transfer_ns};
 use crate::read::{Role, SPARSE};
-use crate::survey::Sample;
+use crate::survey::{Sample, Survey};
 
 /// In larger collectives, only the pairs with the root are noted.
 const PAIRED_MEMBERS: usize = 16;
@@ -54,13 +55,14 @@ impl Sample {
 }
 
 impl Habits {
-    /// `samples` are sorted.
-    pub fn of(library: Library, samples: &[Sample], rank_node: &[u32]) -> Self {
+    /// The survey's samples are sorted.
+    pub fn of(library: Library, survey: &Survey, rank_node: &[u32]) -> Self {
         let is_one_node = rank_node.windows(2).all(|two| two[0] == two[1]);
-        let shaped_members = if is_one_node { rank_node.len() as u32 } else { 0 };
+        let is_in_order = !survey.counters.contains_key(REORDERED_WORLD);
+        let shaped_members = if is_one_node && is_in_order { rank_node.len() as u32 } else { 0 };
         let habits = Self { library, shaped_members, ..Self::default() };
         let mut reader = Reader { habits, ..Reader::default() };
-        for halves in samples.chunk_by(|a, b| a.key == b.key) {
+        for halves in survey.samples.chunk_by(|a, b| a.key == b.key) {
             match halves {
                 [send, receive] if send.role.sends() && receive.role == Role::Recv => {
                     let [from, to] = [send, receive].map(|it| rank_node[it.rank as usize]);

@@ -286,6 +286,14 @@ fn no_tree_or_rounds_are_assumed_in_another_communicator_than_the_world() {
 }
 
 #[test]
+fn nor_in_a_world_that_one_rank_saw_reordered() {
+    let mut trace = started(Part::new(PartKind::Collective(Collective::Barrier)), 4, 4, 0);
+    assert_eq!(held(MPICH, &trace, (0, 2), 3), [2]);
+    trace.rank(3).count(setup::REORDERED_WORLD);
+    assert_eq!(held(MPICH, &trace, (0, 2), 3), [1, 2, 3]);
+}
+
+#[test]
 fn mpich_runs_a_non_blocking_broadcast_of_nothing_like_any_other() {
     let trace = started(part(Collective::Bcast, Some(0), 0), 3, 3, 0);
     let held = [MPICH, OPEN_MPI].map(|library| held(library, &trace, (0, 0), 3));
