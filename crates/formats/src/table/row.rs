@@ -200,7 +200,13 @@ impl Parser<'_> {
         let is_event = self.cell(Column::Request) != NO_EVENTS.as_bytes();
         match is_event {
             true => self.read_parts(op, quirk)?,
-            false => self.parts.clear(),
+            false if op == Op::Other && start_ns == end_ns => self.parts.clear(),
+            false => {
+                return Err(format!(
+                    "a row that says `{NO_EVENTS}` must have the op `other` and end when it \
+                     starts. If it is an event, take that word out of `request`"
+                ));
+            }
         }
         Ok(Some(Row {
             line,

@@ -199,6 +199,17 @@ fn line_endings_change_neither_the_header_nor_a_line_number() {
 }
 
 #[test]
+fn a_row_that_says_no_events_holds_none() {
+    let with = |cells: &str| table(format!("{CLEAN}2,0,{cells},no-events\n"));
+    assert!(with(",other,,5,5,,,,").is_ok());
+    for cells in
+        [",send,,5,5,0,0,0,8", ",barrier,,5,5,,,0,", ",compute,,5,9,,,,", ",other,,5,9,,,,"]
+    {
+        assert_refused(with(cells), &["line 14", "`no-events`", "`other`"]);
+    }
+}
+
+#[test]
 fn partial_keeps_what_is_there_and_counts_the_rest() {
     let text = CLEAN.replace("9000400,1,7", "9000400,2,7").replace("9551000,1,,4,8,\n", "955");
     let trace = table_with(text, &partial()).unwrap();

@@ -58,8 +58,10 @@ pub async fn export(
     let request = format!("{run} {query:?}");
     let write = move |opened: &Opened, run: &Run, out| {
         let export = Export { opened, run, trace, phases, ranks };
-        let context = export.context(format, &query)?;
-        let kept_ranks = context.kept_ranks.clone();
+        let mut context = export.context(format, &query)?;
+        let is_table = matches!(format, Format::Csv | Format::Parquet);
+        let kept_ranks = if is_table { export.kept_ranks()? } else { Vec::new() };
+        context.kept_ranks = kept_ranks.iter().map(|&(rank, _)| rank).collect();
         let mut writer = writer(format, context, out).map_err(unwritten)?;
         export.write_kept(&mut *writer, &kept_ranks).map_err(unwritten)?;
         export.write(writer, format)
@@ -93,10 +95,7 @@ impl Export<'_> {
         match format {
             Format::Goal => self.learn_messages(&mut context, query)?,
             Format::Perfetto => context.chain = self.chain(query).map_err(self.opened.failure())?,
-            Format::Csv | Format::Parquet => {
-                (context.is_continued, context.kept_ranks) =
-                    (self.is_continued()?, self.kept_ranks()?);
-            }
+            Format::Csv | Format::Parquet => context.is_continued = self.is_continued()?,
         }
         Ok(context)
     }
@@ -158,7 +157,8 @@ impl Export<'_> {
     }
 
     /// The ranks that are whole without any event. With no row, import would take them for missing.
-    fn kept_ranks(&self) -> Result<Vec<RankId>, ApiError> {
+    /// Each comes with its host, since the plan puts it on a neighbour's node.
+    fn kept_ranks(&self) -> Result<Vec<(RankId, Option<String>)>, ApiError> {
         let findings = build::summary(&self.opened.trace).map(|own| own.health.findings);
         let name = KEPT_RANKS.replace(' ', "_");
         if !findings.is_some_and(|all| all.iter().any(|finding| finding.name == name)) {
@@ -166,24 +166,31 @@ impl Export<'_> {
         }
         let read = async |rank| {
             let manifest = self.trace.rank(RankId(rank)).await?;
-            let count = if manifest.events == 0 { manifest.chunks.len() as u32 } else { 0 };
-            let last = self.trace.read(RankId(rank), count.saturating_sub(1)..count).await?;
-            Ok::<_, ApiError>(stream::iter(last.into_iter().map(Ok)))
+            let is_empty = manifest.declared && manifest.events == 0;
+            let count = if is_empty { manifest.chunks.len() as u32 } else { 0 };
+            let chunks = self.trace.read(RankId(rank), 0..count).await?;
+            Ok::<_, ApiError>(stream::iter(chunks.into_iter().map(Ok)))
         };
         let chunks = stream::iter(self.ranks.clone()).map(read).buffered(CHUNKS_AHEAD as usize);
-        let mut kept = Vec::new();
+        let (mut kept, mut hosts) = (Vec::new(), BTreeMap::new());
         self.decode_each(chunks.try_flatten(), |rank, body| {
+            hosts.entry(rank).or_insert_with(|| body.notes.host.clone());
             let says_so = body.notes.counters.iter().any(|(name, _)| name == KEPT_RANKS);
             kept.extend((says_so && body.first_event == 0 && body.is_empty()).then_some(rank));
         })?;
-        Ok(kept)
+        kept.dedup();
+        Ok(kept.into_iter().map(|rank| (rank, hosts.remove(&rank).flatten())).collect())
     }
 
-    fn write_kept(&self, writer: &mut dyn TimelineWriter, ranks: &[RankId]) -> io::Result<()> {
+    fn write_kept(
+        &self,
+        writer: &mut dyn TimelineWriter,
+        ranks: &[(RankId, Option<String>)],
+    ) -> io::Result<()> {
         let plan = &self.run.summary.plan;
         let (op, region, step, start) = (Op::Other, RegionKey::NONE, Step::NONE, plan.origin);
-        ranks.iter().try_for_each(|&rank| {
-            writer.rank(rank, &plan.node_of(rank).host)?;
+        ranks.iter().try_for_each(|(rank, host)| {
+            writer.rank(*rank, host.as_ref().unwrap_or(&plan.node_of(*rank).host))?;
             writer.event(Event { op, region, parts: &[], step, start, end: start })
         })
     }

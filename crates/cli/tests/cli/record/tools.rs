@@ -49,6 +49,33 @@ fn a_world_in_another_order_is_recorded_between_the_real_ranks() {
 }
 
 #[test]
+fn ranks_that_never_learn_of_the_other_order_are_in_the_same_world() {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if put_in_front(&site, mpi, "reversed", &["-DTOOL"], "reversed") {
+            build(&site, mpi, "reversed");
+            assert_eq!(record(&site, "t", &format!("{} ./rank", launcher(mpi, 4))), 6, "{mpi}");
+            let table = site.text("export t --output -");
+            let barriers = table.lines().filter(|row| row.contains(",barrier,"));
+            let comms = Vec::from_iter(barriers.map(|row| row.rsplit(',').nth(2).unwrap()));
+            assert_eq!(comms, ["0"; 12], "{mpi}");
+            assert!(site.text("traces t").contains("reordered"), "{mpi}");
+        }
+    }
+}
+
+#[test]
+fn a_rank_without_events_is_exported_with_its_own_node() {
+    let site = Site::embedded();
+    let table = "rank,node,step,op,region,start_ns,end_ns,peer,tag,comm,bytes,request\n\
+                 1,spare,,other,,0,0,,,,,no-events\n\
+                 0,first,0,compute,work,0,1000,,,,,\n";
+    std::fs::write(site.path("t.csv"), table).unwrap();
+    site.json("import t.csv --name t");
+    assert_eq!(site.text("export t --output -"), table);
+}
+
+#[test]
 fn a_rank_that_a_tool_keeps_for_itself_is_recorded_as_idle() {
     assert_world("-DSPARE=1", 4, "Send 3 0 4, Recv 2 0 4, Allgather -1 0 12");
 }
