@@ -10,7 +10,7 @@ if it was 20 us longer than the pair's shortest call of any kind. So a broadcast
 **Fix.** A call is compared with those of its own kind.
 
 **Left.** Where small messages really take over 1 ms, as under `--slow-comm by=50000%`, and go one way, the times are also those of a quick network and a clock that is ahead.
-The import takes them for that, and warns. See [one-way-clocks](bug-one-way-clocks.md).
+The import takes them for that, and warns. This is the remainder of [one-way-clocks](bug-one-way-clocks.md) seen from its other side, and has no expected failure of its own.
 
 **Test.** `clocks::a_call_of_a_slower_kind_is_not_taken_to_have_waited` in `crates/graph`.
 
