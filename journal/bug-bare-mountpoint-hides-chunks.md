@@ -1,4 +1,4 @@
-# Servers on bare mountpoints took uploads that then vanished
+# Servers on bare mountpoints took uploads that then vanished (partly open)
 
 **Found by** a tester of the operator's tools (a model) that had not written the code.
 
@@ -17,3 +17,5 @@ One that was held back from its first moment has nothing, and leaves at once. Th
 The test is `custody::servers_on_bare_mountpoints_leave_…`.
 
 **Cost.** They still join, since refusing to start would also keep out two machines that were really wiped. A returning server may take no new data until that count.
+
+**Left.** [Two stand-ins that both took data](bug-remounted-servers-are-held-back.md) stay needed. The expected failure is `tests/known_issues/cluster/bare-mountpoint-hides-chunks.py`.

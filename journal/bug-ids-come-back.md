@@ -24,7 +24,7 @@ each pack misses a restore of the same cluster.
 that made a trace, and again for runs. Data of a lost history stays on disk until someone removes it.
 
 **Names.** A leader that starts in a copy of its folder now skips to the next million runs before anyone joins, as a take-over does.
-So a cluster that is restored as the manual says gives no lost run's name again. A cluster that is moved by copying skips too, since it looks the same.
+So a plain restore gives no lost run's name again, though [some others do](bug-first-restore-repeats-names.md). A cluster that is moved by copying skips too, since it looks the same.
 The test is `restores::a_restored_cluster_skips_...` in `crates/control`.
 
 **Where the name comes back:** after a snapshot is rolled back, a backup is unpacked over the folders or restored a second time, or in an embedded home. A folder that is rolled back to a snapshot is, bit for bit, the folder as it was then. So a name that follows

@@ -254,7 +254,12 @@ impl Catalogue {
     /// new data would vanish. Their servers get none until the old ones are back or forgotten.
     fn held_back(&self) -> Vec<ServerId> {
         let replaced = self.needed().filter(|member| member.replaced);
-        let heirs: Vec<_> = replaced.flat_map(|member| self.heirs(member)).collect();
+        let joined =
+            |member: &Member| self.custody.tenures.get(&member.id).map_or(u64::MAX, |it| it.joined);
+        // One that was there before is back on its volume.
+        let newcomers =
+            |member| self.heirs(member).filter(move |heir| joined(heir) >= joined(member));
+        let heirs: Vec<_> = replaced.flat_map(|member| newcomers(member)).collect();
         let are_several = heirs.iter().any(|heir| heir.machine != heirs[0].machine);
         let was_held =
             |id: &ServerId| self.custody.tenures.get(id).is_some_and(|it| it.state.takes_no_data);

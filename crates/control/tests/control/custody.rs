@@ -203,3 +203,15 @@ fn servers_on_bare_mountpoints_leave_once_the_old_ones_are_back() {
         assert!(members.len() == 5 && members.iter().all(|it| it.standing == Standing::Up));
     }
 }
+
+#[test]
+fn a_server_that_is_back_on_its_volume_is_not_held_back_for_its_stand_in() {
+    let mut catalogue = cluster(5);
+    start(&mut catalogue, 12, 2, 2);
+    let members_version = catalogue.members_version;
+    apply(&mut catalogue, Command::Cover { members_version }).unwrap();
+    start(&mut catalogue, 11, 1, 1);
+    [2, 1].into_iter().for_each(|id| start(&mut catalogue, id, id, id));
+    let members = catalogue.membership().members;
+    assert_eq!(members.iter().find(|it| it.id == A).unwrap().standing, Standing::Up);
+}
