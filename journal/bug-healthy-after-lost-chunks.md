@@ -7,7 +7,7 @@
 **Cause.** Chunks were held against their seals only while servers were needed. Otherwise the count compares holders with each other, and they agree on what all of them lack.
 
 **Fix.** In every count, each group's first holder adds up its chunks. Where all servers answered and a trace's holders agree, that is held against the seal (`control/src/losses.rs`).
-A change is confirmed by a second count. Status then is not healthy, gives `lost_chunks`, and names the traces, until they are deleted or a disk with the chunks is back. The leader has the metric `lost_chunks`.
+A loss is confirmed by a second count. Status then is not healthy, gives `lost_chunks`, and names the traces, until they are deleted or a disk with the chunks is back. The leader has the metric `lost_chunks`.
 This also covers damage to every copy, and packs that were given up.
 
 They do not add to `under_replicated`. No copy of them can be made, and operators wait for that figure to reach 0 before they take the next machine away.

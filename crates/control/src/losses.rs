@@ -15,33 +15,44 @@ fn seal(trace: &Trace) -> Option<Seal> {
     postcard::from_bytes(&trace.seal).ok()
 }
 
+/// What the seals list beyond what was counted. Nothing is said of an owner without a count.
+fn losses(catalogue: &Catalogue, counted: impl Fn(Owner) -> Option<u64>) -> Losses {
+    let lost = |Seal { root, chunks, .. }: Seal| {
+        let lost = chunks.saturating_sub(counted(root.owner)?);
+        (lost > 0).then_some((root.owner, lost))
+    };
+    catalogue.traces.values().filter_map(|it| seal(it).and_then(lost)).collect()
+}
+
 impl Control {
     /// Counts the missing copies, and takes note of what has none.
     pub(crate) async fn count_with_losses(&self, store: &Store) -> Health {
-        let (health, losses) = self.count_losses(store).await;
-        if losses == *self.0.losses.lock() {
-            return health;
-        }
-        // One count can miss a chunk that is moving, or that of a trace which has just been deleted.
-        let (health, losses) = self.count_losses(store).await;
-        if losses.is_empty() || self.read().await.is_ok() {
-            *self.0.losses.lock() = losses;
-        }
-        health
-    }
-
-    async fn count_losses(&self, store: &Store) -> (Health, Losses) {
-        // First, so that every chunk of its seals was saved before the count.
+        // First, so that every chunk of its seals was saved before the counts.
         let catalogue = self.catalogue();
-        let health = store.health().await;
-        let known = self.0.losses.lock().clone();
-        let lost = |Seal { root, chunks, .. }: Seal| {
-            let counted = health.stock.as_ref().and_then(|stock| stock.chunks(root.owner));
-            let lost = counted.map(|counted| chunks.saturating_sub(counted));
-            lost.or(known.get(&root.owner).copied()).filter(|it| *it > 0).map(|it| (root.owner, it))
-        };
-        let losses = catalogue.traces.values().filter_map(|it| seal(it).and_then(lost)).collect();
-        (health, losses)
+        let mut health = store.health().await;
+        let mut known = self.0.losses.lock().clone();
+        // Twice, for traces whose repair ended during the first count.
+        for _ in 0..2 {
+            let earlier = health.stock.clone();
+            let suspected = losses(&catalogue, |owner| earlier.as_ref()?.chunks(owner));
+            // What cannot be counted now may have come back.
+            known.retain(|owner, lost| suspected.get(owner) == Some(lost));
+            if known == suspected {
+                break;
+            }
+            // One count can miss a chunk that is moving.
+            health = store.health().await;
+            known = losses(&catalogue, |owner| {
+                health.stock.as_ref()?.all_chunks(earlier.as_ref()?, owner)
+            });
+            // The read brings news of a trace that has just been deleted.
+            if !known.is_empty() && self.read().await.is_err() {
+                known.clear();
+                break;
+            }
+        }
+        *self.0.losses.lock() = known;
+        health
     }
 
     /// How many chunks this server last found to be lost, and the traces that lack them.

@@ -48,17 +48,25 @@ pub struct Health {
     pub stock: Option<Stock>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stock {
+    epoch: u64,
     chunks: BTreeMap<Owner, u64>,
     /// The owners whose holders differ.
     uneven: BTreeSet<Owner>,
 }
 
 impl Stock {
-    /// How many chunks there are of `owner`, unless repair or an upload is under way.
+    /// How many chunks of `owner` there are at least, unless repair or an upload is under way.
+    /// Servers look at different moments, so a chunk that moves between them can be missed.
     pub fn chunks(&self, owner: Owner) -> Option<u64> {
         (!self.uneven.contains(&owner)).then(|| self.chunks.get(&owner).copied().unwrap_or(0))
+    }
+
+    /// The same with none missed, if `earlier` ended before this count began. Where that found the
+    /// holders even, the first of them had everything by its end, and keeps it for the epoch.
+    pub fn all_chunks(&self, earlier: &Stock, owner: Owner) -> Option<u64> {
+        earlier.chunks(owner).filter(|_| earlier.epoch == self.epoch).and(self.chunks(owner))
     }
 }
 
@@ -88,8 +96,8 @@ pub(crate) struct Findings {
     is_backed: bool,
     /// Empty unless a server is down.
     chunks: Vec<(Group, u64)>,
-    /// The chunks of the groups whose first holder it is.
-    stock: BTreeMap<Owner, u64>,
+    /// The chunks of the groups whose first holder it is, and the epoch after they were counted.
+    stock: Stock,
 }
 
 impl Spread for Survey {
@@ -206,10 +214,11 @@ impl Store {
             })
             .collect();
         let mut comparisons = stream::iter(comparisons).buffer_unordered(256);
-        let mut is_even = was_sound;
+        let (mut is_even, mut stock) = (was_sound, Stock::default());
         while let Some((peer, differences)) = comparisons.next().await {
             is_even &= differences.is_empty();
             for Difference { held, their_records } in differences {
+                stock.uneven.insert(held.group.owner);
                 // A holder with more records than this one reports the difference itself.
                 if their_records <= held.digest.records || !held.holders.contains(&self.id()) {
                     let records = held.digest.records.saturating_sub(their_records).max(1);
@@ -223,10 +232,10 @@ impl Store {
         }
         let counted = if layout.down().is_empty() { &[] } else { &held[..] };
         let chunks = counted.iter().map(|it| (it.group, self.0.packs.chunks(it.group))).collect();
-        let mut stock = BTreeMap::new();
         for held in held.iter().filter(|it| it.holders.first() == Some(&self.id())) {
-            *stock.entry(held.group.owner).or_default() += self.0.packs.chunks(held.group);
+            *stock.chunks.entry(held.group.owner).or_default() += self.0.packs.chunks(held.group);
         }
+        stock.epoch = self.layout().epoch;
         let (epoch, doubt_age) = (layout.epoch, self.unsettled());
         let is_backed = is_even || self.0.repaired_epoch.load(Relaxed) == epoch;
         Findings { epoch, doubt_age, blind_to, missing, is_backed, chunks, stock }
@@ -257,7 +266,7 @@ impl Store {
         let (mut missing, mut silent, mut doubters) = (BTreeMap::new(), Vec::new(), Vec::new());
         let (mut agreed, mut chunks) = (layout.epoch > 0, BTreeMap::new());
         let (mut blind, mut are_backed) = (BTreeMap::<Owner, Vec<ServerId>>::new(), true);
-        let mut stock = Stock::default();
+        let (mut stock, mut is_steady) = (Stock { epoch: layout.epoch, ..Stock::default() }, true);
         for (server, reply) in replies {
             let Ok(findings) = reply else {
                 silent.push(server);
@@ -271,7 +280,9 @@ impl Store {
                 let most = chunks.entry(group).or_insert(0);
                 *most = count.max(*most);
             }
-            for (owner, count) in findings.stock {
+            is_steady &= findings.stock.epoch == layout.epoch;
+            stock.uneven.extend(findings.stock.uneven);
+            for (owner, count) in findings.stock.chunks {
                 *stock.chunks.entry(owner).or_default() += count;
             }
             for (copy @ (group, holder), records) in findings.missing {
@@ -326,7 +337,7 @@ impl Store {
             is_threefold,
             in_doubt,
             reachable_chunks,
-            stock: (is_all_told && machines > 0).then_some(stock),
+            stock: (is_all_told && is_steady && machines > 0).then_some(stock),
         };
         (health, agreed)
     }

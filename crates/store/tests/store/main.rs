@@ -7,5 +7,6 @@ mod known_issues;
 mod outages;
 mod power_loss;
 mod simulation;
+mod stock;
 mod variants;
 mod world;
