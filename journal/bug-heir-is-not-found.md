@@ -9,6 +9,8 @@
 **Fix.** A probe's address is tried too, and believed once the leader answers there.
 
 **Test.** `restores::servers_that_outlive_a_take_over_find_its_heir_...` in `crates/control`, and the test that hung. On one or two shared cores that one then passed 67 of 70 times.
-The other three, all in the first batch, had not ended after 300 s. Where they stood was not recorded.
+The other three had not ended after 300 s, and left no logs. A checker (a model) that had not written the code met such a hang once in 96 runs, 24 to a core, and it was the test's own:
+the test told only the later heir where the earlier one was, but that heir's helper had been elected, and only a leader probes. Telling only the follower hung in 4 of 4 runs.
+The test now tells both, and passed 96 of 96 runs under that load, one of them with the helper as leader.
 
 **Cost.** None.

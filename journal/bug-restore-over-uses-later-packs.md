@@ -1,4 +1,4 @@
-# A backup that was unpacked over the folders kept later chunks (the manual was corrected)
+# A backup that was unpacked over the folders keeps later chunks (open)
 
 **Found by** a tester of the operator's tools (a model) that had not written the code. 0.3.0 had it.
 
@@ -12,4 +12,4 @@ The manual said that later packs are not used.
 **Why.** Those are chunks that were acknowledged for that very trace. An old `control/` beside newer packs is also what a server has whose catalogue alone was put back,
 and there, hiding them would lose confirmed data.
 
-**Test.** None, since no code changed.
+**Expected failure.** `tests/known_issues/cluster/restore-over-uses-later-packs.py`. Its control empties the folders, as the manual says, and then the chunk is gone.

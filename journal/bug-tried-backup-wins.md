@@ -16,10 +16,11 @@ goes on, as if the others had been wiped, and they end with an error. If neither
 the last 8 leaders, and at first that let a history which was further ahead overwrite the other. Now the one that cannot tell asks the sender to judge.
 
 **Not covered.** `--take-over` in a trial is an operator's word, and its folder [wins as any take-over does](bug-tried-take-over-wins.md). Two tried folders of three are a restore.
-Trials under earlier releases left no tags. The note of a commit is written with the next entry or after a second, so a history whose only
-change came in its last second may not show it.
+Trials under earlier releases left no tags. The note of a commit is written with the next entry or after a second, so a history that
+lasted less than that [may not show it](bug-trial-beats-brief-history.md).
 
 **Tests.** `partings::a_tried_folder_is_refused_...` and `two_histories_without_a_majority_...` in `crates/control`. They fail with the comparison turned off.
+`a_trial_that_was_cut_short_...` kills the trial as its change is confirmed. A follower that had stored no note by then, and whose log is behind, rejoins the real cluster.
 
 **Cost.** One more synced write on each voter, a second after a burst of changes. Each Raft message and greeting carries up to about 300 more bytes, by its fields' sizes.
 The log's file and snapshots have a new part. Time was not measured.

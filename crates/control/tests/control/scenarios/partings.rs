@@ -3,16 +3,29 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use ripplecast_control::Ended;
+use futures::future::join_all;
+use ripplecast_control::{Control, Ended};
 use ripplecast_store::disk::SimDisk;
 use tokio::time::{sleep, timeout};
 
 use super::histories::{commit, cut_both_ways, ready};
 use super::{has, on_each_seed};
-use crate::world::{World, ms};
+use crate::world::{World, ms, on_virtual_clock};
+
+/// How often the cluster and the trial are started after the backup.
+const STARTS: [(usize, usize); 5] = [(0, 1), (1, 1), (1, 6), (1, 20), (20, 1)];
 
 fn stop_all(world: &World) {
     (0..world.size()).for_each(|index| world.kill(index, SimDisk::restart));
+}
+
+/// Also lets the world see their last catalogues, which it would take for a later history's.
+async fn end_all(world: &World) {
+    let running = Vec::from_iter((0..world.size()).filter_map(|index| world.get(index)));
+    stop_all(world);
+    join_all(running.iter().map(Control::stop)).await;
+    // The virtual clock moves only once every task waits.
+    sleep(ms(1)).await;
 }
 
 fn copy_all(world: &World) -> Vec<SimDisk> {
@@ -45,10 +58,21 @@ async fn refusal(world: &World, index: usize) -> (u64, u64) {
 /// Leaves the stopped folders of a trial, and gives those of the cluster.
 async fn try_a_backup(world: &Arc<World>, real_starts: usize, tried_starts: usize) -> Vec<SimDisk> {
     let real = begin_trial(world, real_starts, tried_starts).await;
-    // Until then a follower may not have the trial's change, and rightly rejoins.
-    sleep(ms(3000)).await;
-    stop_all(world);
+    // A follower stores word of a commit with a later entry. Until it has, the trial's entries are to
+    // it what those of any leader are that failed before it had a majority.
+    for name in ["tried-2", "tried-3"] {
+        commit(world, 0, name).await;
+        timeout(ms(60_000), reach_last_log(world)).await.expect("the last voter stores it");
+    }
+    end_all(world).await;
     real
+}
+
+async fn reach_last_log(world: &World) {
+    let end = world.get(world.leader().unwrap()).unwrap().log_end().await;
+    while world.get(world.size() - 1).unwrap().log_end().await < end {
+        sleep(ms(1)).await;
+    }
 }
 
 async fn begin_trial(world: &Arc<World>, real_starts: usize, tried_starts: usize) -> Vec<SimDisk> {
@@ -66,7 +90,7 @@ async fn begin_trial(world: &Arc<World>, real_starts: usize, tried_starts: usize
 
 #[test]
 fn a_tried_folder_is_refused_and_keeps_its_log_whichever_history_had_more_elections() {
-    for (real_starts, tried_starts) in [(0, 1), (1, 1), (1, 6), (1, 20), (20, 1)] {
+    for (real_starts, tried_starts) in STARTS {
         for machines in [&[0, 1, 2][..], &[0, 1, 2, 3, 4]] {
             on_each_seed(machines, async |world| {
                 let last = world.size() - 1;
@@ -283,16 +307,61 @@ fn a_restore_to_before_a_take_over_holds_against_a_later_voter() {
 }
 
 #[test]
-fn a_trial_that_was_cut_short_is_refused_although_the_cluster_commits_more() {
-    for machines in [&[0, 1, 2][..], &[0, 1, 2, 3, 4]] {
-        on_each_seed(machines, async |world| {
-            let (last, real) = (world.size() - 1, begin_trial(world, 0, 1).await);
-            stop_all(world);
-            put_back(world, &real[..last]);
-            world.restore(last, &world.disk(last));
-            world.start_all();
-            refusal(world, last).await;
-            assert!(has(world, 0, "real").await && !has(world, 0, "tried").await);
-        });
+fn a_trial_that_was_cut_short_never_wins_although_the_cluster_commits_more() {
+    for (real_starts, tried_starts) in STARTS {
+        for machines in [&[0, 1, 2][..], &[0, 1, 2, 3, 4]] {
+            on_each_seed(machines, async |world| {
+                let last = world.size() - 1;
+                let real = begin_trial(world, real_starts, tried_starts).await;
+                let has_led = world.leader() == Some(last);
+                end_all(world).await;
+                put_back(world, &real[..last]);
+                world.restore(last, &world.disk(last));
+                world.start_all();
+                let [cluster, tried] = [0, last].map(|index| world.get(index).unwrap());
+                let (real_end, end) = (cluster.log_end().await, tried.log_end().await);
+                // Only a follower whose log is behind may not know that it has confirmed anything.
+                if has_led || end > real_end || timeout(ms(30_000), tried.ended()).await.is_ok() {
+                    assert_eq!(refusal(world, last).await, end);
+                } else {
+                    assert!(has(world, last, "real").await && !has(world, last, "tried").await);
+                }
+                ready(world, 0).await;
+                assert!(has(world, 0, "real").await && !has(world, 0, "tried").await);
+            });
+        }
+    }
+}
+
+/// Expected failures, named for their bugs.
+mod known_issues {
+    use super::*;
+
+    /// About one try in a hundred shows it, and a seed does not fix which.
+    #[test]
+    #[should_panic(expected = "a confirmed trace is lost")]
+    fn trial_beats_brief_history() {
+        for seed in 0..3000 {
+            on_virtual_clock(seed, async {
+                let world = &World::new(seed, &[0, 1, 2]).await;
+                end_all(world).await;
+                let backups = copy_all(world);
+                world.start_all();
+                ready(world, 0).await;
+                commit(world, 0, "real").await;
+                end_all(world).await;
+                let real = copy_all(world);
+                put_back(world, &backups);
+                restart(world, 3).await;
+                end_all(world).await;
+                put_back(world, &real[..2]);
+                world.restore(2, &world.disk(2));
+                world.start_all();
+                sleep(ms(15_000)).await;
+                if let Ok(catalogue) = world.get(0).unwrap().read().await {
+                    assert!(catalogue.trace_named("real").is_some(), "a confirmed trace is lost");
+                }
+            });
+        }
     }
 }
