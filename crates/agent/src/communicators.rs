@@ -128,3 +128,18 @@ impl Communicators {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replaced_world_keeps_its_number_only_with_all_ranks() {
+        for (ranks, is_world) in [(&[0, 1, 2][..], true), (&[0, 2, 1], true), (&[0, 1], false)] {
+            let (live, made) = Default::default();
+            let mut all = Communicators { rank: RankId(0), ranks: 3, live, made };
+            all.replace_world(5, ranks);
+            assert_eq!(all.get(5).unwrap().id == CommId::WORLD, is_world, "{ranks:?}");
+        }
+    }
+}

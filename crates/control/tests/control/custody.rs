@@ -215,3 +215,19 @@ fn a_server_that_is_back_on_its_volume_is_not_held_back_for_its_stand_in() {
     let members = catalogue.membership().members;
     assert_eq!(members.iter().find(|it| it.id == A).unwrap().standing, Standing::Up);
 }
+
+/// An expected failure.
+#[test]
+fn known_issues_stand_ins_return_and_take_data() {
+    let mut catalogue = cluster(5);
+    for (stand_in, machine) in [(12, 2), (11, 1)] {
+        start(&mut catalogue, stand_in, machine, machine);
+        let members_version = catalogue.members_version;
+        apply(&mut catalogue, Command::Cover { members_version }).unwrap();
+    }
+    [2, 1].into_iter().for_each(|id| start(&mut catalogue, id, id, id));
+    [2, 1].into_iter().for_each(|machine| start(&mut catalogue, 10 + machine, machine, machine));
+    let members = catalogue.membership().members;
+    let takers = members.iter().filter(|it| it.id.0 > 10 && it.standing == Standing::Up).count();
+    assert_eq!(takers, 2, "if it is fixed, remove it from the known issues");
+}
