@@ -343,9 +343,12 @@ mod known_issues {
 
     /// It shows as "no recovery", or as a panic in Raft's task.
     #[test]
-    #[should_panic]
     fn two_later_voters_upset_a_restore() {
-        (0..300).for_each(|_| restore_beside_later_voters(&[(3, 2)]));
+        let tries = || (0..300).for_each(|_| restore_beside_later_voters(&[(3, 2)]));
+        let panic = std::panic::catch_unwind(tries).expect_err("it is fixed: make this a test");
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
+        assert!(text.starts_with("no recovery") || text == "a task panicked", "{text}");
     }
 
     /// About one try in a hundred shows it, and a seed does not fix which.
