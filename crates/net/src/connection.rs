@@ -192,3 +192,13 @@ impl Connection {
         Ok(())
     }
 }
+
+#[tokio::test]
+async fn a_stranger_cannot_make_a_server_read_a_long_greeting() {
+    for (length, is_read) in [(2_000, true), (5_000, false)] {
+        let (ours, theirs) = tokio::io::duplex(1 << 16);
+        let (mut ours, mut theirs): (Stream, Stream) = (Box::new(ours), Box::new(theirs));
+        greet(&mut theirs, &"x".repeat(length)).await.unwrap();
+        assert_eq!(greeting::<String>(&mut ours).await.is_ok(), is_read);
+    }
+}
