@@ -14,6 +14,7 @@ mod http;
 mod installed;
 mod judged;
 mod local_cluster;
+mod manual;
 mod own_work;
 mod questions;
 mod real_traces;
