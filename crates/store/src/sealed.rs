@@ -167,8 +167,9 @@ impl SealedTrace {
     }
 
     /// Fails unless each of these chunks and declarations, of one group, had arrived before the seal.
-    pub(crate) async fn check_known(&self, ids: Vec<Id>) -> Result<(), StoreError> {
-        let (owner, mut unlisted) = (self.seal.root.owner, Vec::new());
+    /// Gives those that lie beyond a rank's declared count, whose bytes the seal has not fixed.
+    pub(crate) async fn check_known(&self, ids: Vec<Id>) -> Result<Vec<Id>, StoreError> {
+        let (owner, mut unlisted, mut beyond) = (self.seal.root.owner, Vec::new(), Vec::new());
         let mut leftovers = None::<BTreeSet<Id>>;
         for id in ids {
             let Some(StoreError::Conflict { rank, number }) = id.key.conflict() else { continue };
@@ -182,6 +183,11 @@ impl SealedTrace {
             match kept {
                 Some(hash) if hash == id.hash => continue,
                 Some(_) => return Err(StoreError::Conflict { rank, number }),
+                // Its group's manifest may have been made long before the trace was sealed.
+                None if manifest.declared => {
+                    beyond.push(id);
+                    continue;
+                }
                 None => {}
             }
             if leftovers.is_none() {
@@ -191,16 +197,17 @@ impl SealedTrace {
                 leftovers = Some(manifest::leftovers(&bytes).into_iter().collect());
             }
             // Earlier releases listed none. The gap itself had certainly not been acknowledged.
-            let is_gap = number == Some(manifest.chunks.len() as u32) && !manifest.declared;
+            let is_gap = number == Some(manifest.chunks.len() as u32);
             match leftovers.as_ref().filter(|it| is_gap || owner.is_tagged() || !it.is_empty()) {
                 Some(leftovers) => check_among(id, leftovers)?,
                 None => unlisted.push(id),
             }
         }
+        unlisted.extend(&beyond);
         let keys = unlisted.iter().map(|id| id.key).collect();
         let seen = self.store.ask_witnesses(&self.store.layout(), owner, keys, &unlisted).await?;
         let stored = seen.0.into_keys().collect();
-        unlisted.into_iter().try_for_each(|id| check_among(id, &stored))
+        unlisted.into_iter().try_for_each(|id| check_among(id, &stored)).map(|()| beyond)
     }
 }
 

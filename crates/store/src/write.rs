@@ -155,6 +155,9 @@ impl Store {
 
     /// Saves part of an open trace of `ranks` ranks. Gives servers among which it is now
     /// on two machines. This server must have heard of the membership that the trace was made under.
+    ///
+    /// The trace must have been open at some time since the upload arrived, since what is written
+    /// here may be taken again after the seal.
     pub async fn upload(
         &self,
         owner: Owner,
@@ -163,6 +166,15 @@ impl Store {
         admission: Admission,
     ) -> Result<BTreeSet<ServerId>, StoreError> {
         let records = self.offload(move || upload.into_records(ranks)).await?;
+        self.choose_and_save(owner, records, admission).await
+    }
+
+    async fn choose_and_save(
+        &self,
+        owner: Owner,
+        records: Vec<Record>,
+        admission: Admission,
+    ) -> Result<BTreeSet<ServerId>, StoreError> {
         let (ids, mut pauses_ms) =
             (Vec::from_iter(records.iter().map(|it| it.id)), RESTART_PAUSES_MS.iter());
         loop {
@@ -196,8 +208,14 @@ impl Store {
         let (owner, ranks) = (trace.seal().root.owner, trace.seal().ranks);
         let mut records = self.offload(move || upload.into_records(ranks)).await?;
         records.sort_by_key(|record| record.id.group());
+        let mut beyond = BTreeSet::new();
         for same_group in records.chunk_by(|one, other| one.id.group() == other.id.group()) {
-            trace.check_known(same_group.iter().map(|record| record.id).collect()).await?;
+            beyond.extend(trace.check_known(same_group.iter().map(|it| it.id).collect()).await?);
+        }
+        if !beyond.is_empty() {
+            // They may be what a failed upload left, and must outrank any rival from now on.
+            let beyond = records.iter().filter(|it| beyond.contains(&it.id)).cloned().collect();
+            self.choose_and_save(owner, beyond, admission.clone()).await?;
         }
         self.replicate(owner, records, Some(admission)).await
     }

@@ -142,15 +142,17 @@ async fn upload_chunks(
     let mut bytes = Buffer::new(size_bytes);
     read_body(body, |piece| bytes.extend_from_slice(piece)).await?;
     // A body may take any time, so only now does the leader's word on the token cover all of it.
+    let mut confirmed = None;
     if by.token.is_some() {
-        server.control.read_paced().await?.check_token(&by)?;
+        confirmed.insert(server.control.read_paced().await?).check_token(&by)?;
     }
     let Batch { chunks, declarations } = Batch::decode(bytes.freeze())?;
     let reply =
         Acknowledgement { chunks: chunks.len() as u32, declarations: declarations.len() as u32 };
     let ranks = chunks.iter().map(|it| it.rank).chain(declarations.iter().map(|it| it.rank));
     let ranks: Vec<_> = ranks.collect();
-    let save = super::save::save(&server, &trace, Upload { chunks, declarations }, admission);
+    let upload = Upload { chunks, declarations };
+    let save = super::save::save(&server, &trace, confirmed, upload, admission);
     server.store.unless_cut_off(Owner::Trace(id), ranks, save).await?;
     server.control.catalogue().check_token(&by)?;
     Ok(Json(reply))

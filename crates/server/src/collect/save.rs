@@ -4,20 +4,35 @@
 //! one to an open trace only if the leader confirms, *after* it is stored, that the trace is still
 //! open and that the servers which stored it count as up. Whoever closes the trace or covers one of
 //! those servers later then finds it.
+//!
+//! The leader also confirms it *before*, so no disk gets a chunk that was first sent after the seal.
+//! A repeat of one beyond its rank's declared count is known only by being on the disks.
+
+use std::sync::Arc;
 
 use ripplecast_api::{ApiError, TraceState};
-use ripplecast_control::Trace;
+use ripplecast_control::{Catalogue, Trace};
 use ripplecast_store::{Admission, Owner, StoreError, Upload};
 
 use crate::Server;
 
+/// `confirmed` is the leader's catalogue, if that has been read since the whole upload arrived.
 pub(super) async fn save(
     server: &Server,
     trace: &Trace,
+    confirmed: Option<Arc<Catalogue>>,
     upload: Upload,
     admission: Admission,
 ) -> Result<(), ApiError> {
     let store = &server.store;
+    let catalogue = match confirmed {
+        None if trace.state == TraceState::Uploading => Some(server.control.read_paced().await?),
+        confirmed => confirmed,
+    };
+    let trace = match &catalogue {
+        Some(catalogue) => catalogue.trace(trace.id)?,
+        None => trace,
+    };
     if trace.state != TraceState::Uploading {
         return Ok(store.upload_again(&server.open_trace(trace).await?, upload, admission).await?);
     }

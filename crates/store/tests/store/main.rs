@@ -3,7 +3,6 @@
 mod cache;
 mod cases;
 mod history;
-mod known_issues;
 mod outages;
 mod power_loss;
 mod simulation;

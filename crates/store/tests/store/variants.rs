@@ -190,6 +190,28 @@ fn a_trace_that_was_cut_takes_again_what_it_had_beyond_a_gap_and_nothing_else() 
     });
 }
 
+#[test]
+fn a_chunk_beyond_a_declaration_is_taken_again_though_it_came_after_its_group_was_checked() {
+    simulate(async {
+        let (world, owner) =
+            (World::start(1, &[1, 2, 3]).await, Owner::Trace(Owner::join_id(1, 7)));
+        let store = world.store(1);
+        world.upload(owner, RANKS, whole(owner, 0..16)).await.unwrap();
+        assert!(matches!(store.seal(owner, RANKS, false).await, Ok(Sealing::Waiting(_))));
+        world.upload(owner, RANKS, single(chunk(owner, 1, 7, 0))).await.unwrap();
+        world.upload(owner, RANKS, whole(owner, 16..RANKS)).await.unwrap();
+        let Ok(Sealing::Sealed(seal)) = store.seal(owner, RANKS, false).await else { panic!() };
+        let trace = store.open_trace(&seal).await.unwrap();
+        let again = async |number, variant| {
+            let upload = single(chunk(owner, 1, number, variant));
+            store.upload_again(&trace, upload, store.admit(100).await?).await
+        };
+        assert_eq!(again(7, 0).await, Ok(()));
+        assert!(matches!(again(7, 1).await, Err(StoreError::Conflict { .. })));
+        assert!(matches!(again(8, 0).await, Err(StoreError::Sealed { .. })));
+    });
+}
+
 /// Two uploads of other bytes fail, and the vote that the later one left is damaged.
 async fn tie(world: &World, owner: Owner) {
     let send =
