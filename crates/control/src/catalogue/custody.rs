@@ -12,9 +12,13 @@ use serde::{Deserialize, Serialize};
 
 use super::{Catalogue, Member, Rules};
 
+const MOST_FORMER: usize = 1024;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Custody {
     tenures: BTreeMap<ServerId, Tenure>,
+    /// The latest servers that left the list, each with its `first_joined`.
+    former: Vec<(ServerId, u64)>,
     last_removal: Moment,
     /// Those of servers that left while needed or in doubt, until the next complete count.
     lost_machines: BTreeMap<String, Moment>,
@@ -28,6 +32,8 @@ pub(super) struct Custody {
 struct Tenure {
     /// The version at which it joined, or 0 if that was under an earlier release.
     joined: u64,
+    /// The same for the first time, if it has left the list and come back.
+    first_joined: u64,
     /// When `state` last changed, to or from one in which it takes data.
     changed: Moment,
     state: State,
@@ -64,13 +70,16 @@ impl Catalogue {
     pub(super) fn note_members(&mut self) {
         let (now, members, held_back) = (self.now(), self.members.clone(), self.held_back());
         let are_all_thin = self.makes_do_with_two_copies();
-        let Some(Custody { tenures, last_removal, .. }) = self.custody_mut() else { return };
-        if tenures.extract_if(.., |id, _| !members.contains_key(id)).count() > 0
-            || last_removal.epoch == 0
-        {
+        let Some(Custody { tenures, former, last_removal, .. }) = self.custody_mut() else {
+            return;
+        };
+        let left = Vec::from_iter(tenures.extract_if(.., |id, _| !members.contains_key(id)));
+        if !left.is_empty() || last_removal.epoch == 0 {
             // Earlier releases noted nothing, so their traces may have met anything.
             *last_removal = now;
         }
+        former.extend(left.into_iter().map(|(id, tenure)| (id, tenure.first_joined)));
+        former.drain(..former.len().saturating_sub(MOST_FORMER));
         for (id, tenure) in tenures.iter_mut() {
             if members[id].covered {
                 // All that it had has been counted on two other machines.
@@ -97,10 +106,12 @@ impl Catalogue {
                 None => {
                     let is_new = starts == now.epoch;
                     let joined = if is_new { starts } else { 0 };
+                    let earlier = former.extract_if(.., |it| it.0 == id).next();
                     tenures.insert(
                         id,
                         Tenure {
                             joined,
+                            first_joined: earlier.map_or(joined, |it| it.1),
                             changed: now,
                             state,
                             may_be_old: !is_new,
@@ -232,8 +243,20 @@ impl Catalogue {
         })
     }
 
+    /// Whether `server` first joined before `other` did. Both must be members.
+    pub(super) fn is_elder(&self, server: ServerId, other: ServerId) -> bool {
+        let first_joined = |id| self.custody.tenures.get(&id).map(|it| it.first_joined);
+        first_joined(server).zip(first_joined(other)).is_some_and(|(own, other)| own < other)
+    }
+
+    /// The needed servers in whose folder an elder is back, as when a volume is mounted over them.
+    pub fn needed_stand_ins(&self) -> impl Iterator<Item = &Arc<Member>> {
+        self.needed().filter(|it| self.heirs(it).any(|heir| self.is_elder(heir.id, it.id)))
+    }
+
     /// A server is back in a folder that had seemed lost, so those that ran there meanwhile are gone
-    /// as after a wipe. One that was held back from its first moment has nothing to be covered.
+    /// as after a wipe. One that was held back from its first moment has nothing to be covered, but
+    /// an elder stays listed: the one that returns may be its stand-in, on a bare mountpoint again.
     pub(super) fn dismiss_stand_ins(&mut self, returning: ServerId) {
         let Some(member) = self.members.get(&returning).filter(|_| self.rules >= Rules::V4) else {
             return;
@@ -243,9 +266,10 @@ impl Catalogue {
             let tenure = self.custody.tenures.get(&id);
             let is_empty =
                 tenure.is_some_and(|it| it.state.takes_no_data && it.changed.epoch == it.joined);
+            let may_leave = is_empty && !self.is_elder(id, returning);
             if let Ok(heir) = self.member_mut(id) {
                 (heir.alive, heir.replaced) = (false, true);
-                heir.covered |= is_empty;
+                heir.covered |= may_leave;
             }
         }
     }
@@ -256,9 +280,12 @@ impl Catalogue {
         let replaced = self.needed().filter(|member| member.replaced);
         let joined =
             |member: &Member| self.custody.tenures.get(&member.id).map_or(u64::MAX, |it| it.joined);
-        // One that was there before is back on its volume.
-        let newcomers =
-            |member| self.heirs(member).filter(move |heir| joined(heir) >= joined(member));
+        // One that was there before is back on its volume, unless it first came as a stand-in.
+        let newcomers = |member| {
+            self.heirs(member).filter(move |heir| {
+                joined(heir) >= joined(member) || self.is_elder(member.id, heir.id)
+            })
+        };
         let heirs: Vec<_> = replaced.flat_map(|member| newcomers(member)).collect();
         let are_several = heirs.iter().any(|heir| heir.machine != heirs[0].machine);
         let was_held =

@@ -76,6 +76,8 @@ impl Catalogue {
     fn displace(&mut self, by: &Profile, unix_ms: u64) {
         let is_new = !self.members.contains_key(&by.id);
         self.dismiss_stand_ins(by.id);
+        let elders =
+            Vec::from_iter(self.members.keys().copied().filter(|&it| self.is_elder(it, by.id)));
         for member in self.members.values_mut().filter(|member| member.id != by.id) {
             let same_address = member.address == by.address;
             let same_folder = (&member.profile.machine, &member.home) == (&by.machine, &by.home);
@@ -83,7 +85,8 @@ impl Catalogue {
                 let member = Arc::make_mut(member);
                 (member.alive, member.since_unix_ms) = (false, unix_ms);
             }
-            if is_new && (same_address || same_folder) {
+            if is_new && (same_address || same_folder) || same_folder && elders.contains(&member.id)
+            {
                 Arc::make_mut(member).replaced = true;
             }
         }

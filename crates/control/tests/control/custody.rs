@@ -30,6 +30,17 @@ fn drain(catalogue: &mut Catalogue, server: ServerId) -> Result<Outcome, ApiErro
     apply(catalogue, Command::Drain { by: Caller::admin(), server, draining: true })
 }
 
+fn cover(catalogue: &mut Catalogue) {
+    assert!(catalogue.can_cover(&[]));
+    let members_version = catalogue.members_version;
+    apply(catalogue, Command::Cover { members_version }).unwrap();
+}
+
+fn takers(catalogue: &Catalogue) -> Vec<u64> {
+    let members = catalogue.membership().members.into_iter();
+    Vec::from_iter(members.filter(|it| it.standing == Standing::Up).map(|it| it.id.0))
+}
+
 /// With a trace, and with B down.
 fn cluster(servers: u64) -> Catalogue {
     let mut catalogue = Catalogue::default();
@@ -166,10 +177,6 @@ fn a_drain_that_leaves_one_machine_is_refused_also_for_a_server_that_is_down() {
 #[test]
 fn folders_that_turn_up_empty_on_two_machines_get_no_data_until_their_old_servers_are_forgotten() {
     let mut catalogue = cluster(5);
-    let takers = |catalogue: &Catalogue| {
-        let members = catalogue.membership().members.into_iter();
-        Vec::from_iter(members.filter(|it| it.standing == Standing::Up).map(|it| it.id.0))
-    };
     start(&mut catalogue, 12, 2, 2);
     assert_eq!(takers(&catalogue), [1, 3, 4, 5, 12]);
     start(&mut catalogue, 11, 1, 1);
@@ -216,18 +223,52 @@ fn a_server_that_is_back_on_its_volume_is_not_held_back_for_its_stand_in() {
     assert_eq!(members.iter().find(|it| it.id == A).unwrap().standing, Standing::Up);
 }
 
-/// An expected failure.
-#[test]
-fn known_issues_stand_ins_return_and_take_data() {
+/// Machines 1 and 2 ran on bare mountpoints in turn, until their old servers had left the list.
+fn with_two_stand_ins() -> Catalogue {
     let mut catalogue = cluster(5);
     for (stand_in, machine) in [(12, 2), (11, 1)] {
         start(&mut catalogue, stand_in, machine, machine);
-        let members_version = catalogue.members_version;
-        apply(&mut catalogue, Command::Cover { members_version }).unwrap();
+        cover(&mut catalogue);
     }
-    [2, 1].into_iter().for_each(|id| start(&mut catalogue, id, id, id));
-    [2, 1].into_iter().for_each(|machine| start(&mut catalogue, 10 + machine, machine, machine));
-    let members = catalogue.membership().members;
-    let takers = members.iter().filter(|it| it.id.0 > 10 && it.standing == Standing::Up).count();
-    assert_eq!(takers, 2, "if it is fixed, remove it from the known issues");
+    assert_eq!(takers(&catalogue), [3, 4, 5, 11, 12]);
+    catalogue
+}
+
+#[test]
+fn stand_ins_that_start_again_take_no_data_until_the_old_servers_are_forgotten() {
+    for (order, new_port) in [([1, 2], 0), ([2, 1], 0), ([1, 2], 20)] {
+        let mut catalogue = with_two_stand_ins();
+        for _ in 0..2 {
+            for id in order {
+                set_alive(&mut catalogue, ServerId(10 + id), false);
+                start(&mut catalogue, id, id, id);
+            }
+            assert_eq!(takers(&catalogue), [3, 4, 5]);
+            assert_eq!(Vec::from_iter(catalogue.needed_stand_ins().map(|it| it.id.0)), [11, 12]);
+            for machine in order {
+                start(&mut catalogue, 10 + machine, machine, new_port + machine);
+                set_alive(&mut catalogue, ServerId(machine), false);
+                assert_eq!(takers(&catalogue), [3, 4, 5]);
+            }
+        }
+        for server in [A, B] {
+            apply(&mut catalogue, Command::DeclareLost { by: Caller::admin(), server }).unwrap();
+        }
+        assert_eq!(takers(&catalogue), [3, 4, 5, 11, 12]);
+    }
+}
+
+#[test]
+fn servers_that_once_left_for_their_stand_ins_still_take_data_after_the_next_remount() {
+    let mut catalogue = with_two_stand_ins();
+    for id in [1, 2] {
+        start(&mut catalogue, id, id, id);
+        cover(&mut catalogue);
+    }
+    [1, 2].into_iter().for_each(|machine| start(&mut catalogue, 10 + machine, machine, machine));
+    assert_eq!(takers(&catalogue), [3, 4, 5]);
+    [1, 2].into_iter().for_each(|id| start(&mut catalogue, id, id, id));
+    assert_eq!(takers(&catalogue), [1, 2, 3, 4, 5]);
+    cover(&mut catalogue);
+    assert_eq!(catalogue.members.len(), 5);
 }
