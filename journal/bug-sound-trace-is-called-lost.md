@@ -9,8 +9,8 @@ The second count confirmed nothing: its result was kept, whatever the first had 
 
 **Fix.** A trace is named only if two counts in a row, at one epoch, both found its holders even. By the end of the first, each first holder has all that any server has. It keeps that for the epoch, so the second misses nothing.
 For this, every difference marks a trace as uneven, whichever side has more, and a server whose epoch changed while it counted gives no figure.
-An earlier loss is also no longer repeated while it cannot be counted, since the chunks may have come back.
+An earlier loss was also dropped while it could not be counted, which was [a bug of its own](bug-lost-trace-is-called-healthy.md).
 
-**Test.** `stock::two_counts_miss_no_chunk_…` in `crates/store` joins servers on a simulated network. It fails if one count is trusted, as it was. Dropping an earlier loss has no test of its own.
+**Test.** `stock::two_counts_miss_no_chunk_…` in `crates/store` joins servers on a simulated network. It fails if one count is trusted, as it was. `a_loss_takes_two_even_counts_…` in `control/src/losses.rs` tests how counts are paired.
 
-**Cost.** While a server is down or silent, or the trace is under repair, a real loss is not named and the metric leaves it out. Status is not healthy then for those reasons. A new loss takes up to three counts. Not measured.
+**Cost.** While a server is down or silent, or the trace is under repair, a new loss is not named. It takes up to three counts. Not measured.

@@ -42,6 +42,7 @@ pub struct ClusterStatus {
     #[serde(default)]
     pub unreachable_chunks: u64,
     /// Chunks of sealed traces that no server has any more. No copy of them can be made.
+    /// While a trace cannot be checked, as `problems` then says, this server's last count stands.
     #[serde(default)]
     pub lost_chunks: u64,
     pub servers: Vec<ServerInfo>,

@@ -2,26 +2,98 @@
 //!
 //! No repair can make them, so no count of missing copies shows them. Their seal does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use ripplecast_store::{Health, Owner, Seal, Store};
+use ripplecast_store::{Health, Owner, Seal, Stock, Store};
+use tokio::time::{Instant, sleep};
 
 use crate::{Catalogue, Control, Trace};
 
-/// How many chunks each owner has lost.
-pub(crate) type Losses = BTreeMap<Owner, u64>;
+/// One to suspect a loss, one to confirm it, and one for traces whose repair ended meanwhile.
+const MOST_COUNTS: usize = 3;
+const RECOUNT_PERIOD: Duration = Duration::from_secs(1);
+const RECOUNT_PER_MEMBER: Duration = Duration::from_millis(500);
+
+/// A number of chunks for each owner.
+type Chunks = BTreeMap<Owner, u64>;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Losses {
+    /// As of the last count that could tell.
+    lost: Chunks,
+    /// Those of which the latest count could not tell.
+    unchecked: BTreeSet<Owner>,
+    begun: Option<Instant>,
+}
+
+/// What a server knows of lost chunks.
+#[derive(Default)]
+pub struct LossReport {
+    /// What the latest count found.
+    pub confirmed: LostChunks,
+    /// What an earlier one found, in traces that cannot be checked now.
+    pub earlier: LostChunks,
+    pub unchecked_traces: u64,
+}
+
+#[derive(Default)]
+pub struct LostChunks {
+    pub chunks: u64,
+    pub traces: Vec<String>,
+}
+
+impl LossReport {
+    pub fn chunks(&self) -> u64 {
+        self.confirmed.chunks + self.earlier.chunks
+    }
+}
 
 fn seal(trace: &Trace) -> Option<Seal> {
     postcard::from_bytes(&trace.seal).ok()
 }
 
-/// What the seals list beyond what was counted. Nothing is said of an owner without a count.
-fn losses(catalogue: &Catalogue, counted: impl Fn(Owner) -> Option<u64>) -> Losses {
-    let lost = |Seal { root, chunks, .. }: Seal| {
-        let lost = chunks.saturating_sub(counted(root.owner)?);
-        (lost > 0).then_some((root.owner, lost))
-    };
-    catalogue.traces.values().filter_map(|it| seal(it).and_then(lost)).collect()
+impl Losses {
+    /// Holds a count against the seals. Says whether it suspects a loss that it cannot confirm.
+    fn note(&mut self, sealed: &Chunks, stock: Option<&Stock>, earlier: Option<&Stock>) -> bool {
+        let mut suspects = false;
+        self.lost.retain(|owner, _| sealed.contains_key(owner));
+        self.unchecked.clear();
+        for (&owner, chunks) in sealed {
+            // One count can miss a chunk that is moving.
+            let is_exact =
+                stock.zip(earlier).is_some_and(|it| it.0.all_chunks(it.1, owner).is_some());
+            match stock.and_then(|it| it.chunks(owner)).map(|found| chunks.saturating_sub(found)) {
+                Some(0) => _ = self.lost.remove(&owner),
+                Some(lost) if is_exact || self.lost.get(&owner) == Some(&lost) => {
+                    self.lost.insert(owner, lost);
+                }
+                lost => {
+                    suspects |= lost.is_some();
+                    self.unchecked.insert(owner);
+                }
+            }
+        }
+        suspects
+    }
+
+    /// Gives the last of the counts that it took.
+    async fn recount<F: Future<Output = Health>>(
+        &mut self,
+        sealed: &Chunks,
+        mut count: impl FnMut() -> F,
+    ) -> Health {
+        let mut health = Health::default();
+        for _ in 0..MOST_COUNTS {
+            let earlier = std::mem::replace(&mut health, count().await).stock;
+            let suspects = self.note(sealed, health.stock.as_ref(), earlier.as_ref());
+            // With no copy missing, what stood in the way has probably passed.
+            if !suspects && (self.unchecked.is_empty() || health.under_replicated > 0) {
+                break;
+            }
+        }
+        health
+    }
 }
 
 impl Control {
@@ -29,43 +101,106 @@ impl Control {
     pub(crate) async fn count_with_losses(&self, store: &Store) -> Health {
         // First, so that every chunk of its seals was saved before the counts.
         let catalogue = self.catalogue();
-        let mut health = store.health().await;
-        let mut known = self.0.losses.lock().clone();
-        // Twice, for traces whose repair ended during the first count.
-        for _ in 0..2 {
-            let earlier = health.stock.clone();
-            let suspected = losses(&catalogue, |owner| earlier.as_ref()?.chunks(owner));
-            // What cannot be counted now may have come back.
-            known.retain(|owner, lost| suspected.get(owner) == Some(lost));
-            if known == suspected {
-                break;
-            }
-            // One count can miss a chunk that is moving.
-            health = store.health().await;
-            known = losses(&catalogue, |owner| {
-                health.stock.as_ref()?.all_chunks(earlier.as_ref()?, owner)
-            });
-            // The read brings news of a trace that has just been deleted.
-            if !known.is_empty() && self.read().await.is_err() {
-                known.clear();
-                break;
-            }
+        let seals = catalogue.traces.values().filter_map(|it| seal(it));
+        let sealed: Chunks = seals.map(|seal| (seal.root.owner, seal.chunks)).collect();
+        let known = self.0.losses.lock().lost.clone();
+        let mut losses =
+            Losses { lost: known.clone(), begun: Some(Instant::now()), ..Losses::default() };
+        let health = losses.recount(&sealed, || store.health()).await;
+        // The read brings news of a trace that has just been deleted.
+        let is_new = |owner: &Owner, lost: &u64| known.get(owner) != Some(lost);
+        if losses.lost.iter().any(|it| is_new(it.0, it.1)) && self.read().await.is_err() {
+            losses.unchecked.extend(losses.lost.keys());
+            losses.lost.retain(|owner, _| known.contains_key(owner));
         }
-        *self.0.losses.lock() = known;
+        let mut latest = self.0.losses.lock();
+        if losses.begun >= latest.begun {
+            *latest = losses;
+        }
         health
     }
 
-    /// How many chunks this server last found to be lost, and the traces that lack them.
-    pub fn lost_chunks(&self, catalogue: &Catalogue) -> (u64, Vec<String>) {
-        let (known, mut listed, mut names) = (self.0.losses.lock(), Losses::new(), Vec::new());
-        for trace in catalogue.traces.values() {
-            if let Some((&owner, &lost)) =
-                seal(trace).and_then(|seal| known.get_key_value(&seal.root.owner))
-            {
-                listed.insert(owner, lost);
-                names.push(trace.name.clone());
+    /// A server that knows of a loss keeps counting, so that it repeats none that ended long ago.
+    pub(crate) async fn watch_losses(self, store: Store) {
+        loop {
+            sleep(RECOUNT_PERIOD + RECOUNT_PER_MEMBER * self.catalogue().members.len() as u32)
+                .await;
+            if !self.0.losses.lock().lost.is_empty() {
+                self.count_with_losses(&store).await;
             }
         }
-        (listed.values().sum(), names)
+    }
+
+    /// What this server's counts have found to be lost.
+    pub fn lost_chunks(&self, catalogue: &Catalogue) -> LossReport {
+        let (known, mut report, mut listed) =
+            (self.0.losses.lock(), LossReport::default(), BTreeSet::new());
+        for trace in catalogue.traces.values() {
+            let Some(owner) = seal(trace).map(|seal| seal.root.owner) else { continue };
+            let is_unchecked = known.unchecked.contains(&owner);
+            report.unchecked_traces += u64::from(is_unchecked);
+            if let Some(&lost) = known.lost.get(&owner) {
+                let part = if is_unchecked { &mut report.earlier } else { &mut report.confirmed };
+                // Traces may share their chunks.
+                part.chunks += if listed.insert(owner) { lost } else { 0 };
+                part.traces.push(trace.name.clone());
+            }
+        }
+        report
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::executor::block_on;
+
+    use super::*;
+
+    const OWNER: Owner = Owner::Trace(1);
+
+    fn even(epoch: u64, chunks: u64) -> Health {
+        let stock = Stock { epoch, chunks: [(OWNER, chunks)].into(), uneven: [].into() };
+        Health { stock: Some(stock), ..Health::default() }
+    }
+
+    fn uneven(epoch: u64, under_replicated: u64) -> Health {
+        let stock = Stock { epoch, chunks: [].into(), uneven: [OWNER].into() };
+        Health { stock: Some(stock), under_replicated, ..Health::default() }
+    }
+
+    fn one_down() -> Health {
+        Health { under_replicated: 1, ..Health::default() }
+    }
+
+    /// Of a seal of 10 chunks, how many are lost and whether that was checked. It takes all `counts`.
+    fn after(losses: &mut Losses, counts: &[Health]) -> (u64, bool) {
+        let mut counts = counts.iter().cloned();
+        let count = || std::future::ready(counts.next().expect("it counts no more often"));
+        block_on(losses.recount(&[(OWNER, 10)].into(), count));
+        assert_eq!(counts.next(), None);
+        (losses.lost.values().sum(), losses.unchecked.is_empty())
+    }
+
+    #[test]
+    fn a_loss_takes_two_even_counts_in_a_row_at_one_epoch() {
+        let fresh = |counts: &[Health]| after(&mut Losses::default(), counts);
+        assert_eq!(fresh(&[even(1, 10)]), (0, true));
+        assert_eq!(fresh(&[even(1, 7), even(1, 10)]), (0, true));
+        assert_eq!(fresh(&[even(1, 7), even(1, 8)]), (2, true));
+        assert_eq!(fresh(&[uneven(1, 0), even(1, 7), even(1, 10)]), (0, true));
+        assert_eq!(fresh(&[even(1, 7), even(2, 7), even(2, 7)]), (3, true));
+        assert_eq!(fresh(&[even(1, 7), even(2, 7), even(3, 7)]), (0, false));
+        assert_eq!(fresh(&[even(1, 7), uneven(1, 0), even(1, 7)]), (0, false));
+        assert_eq!(fresh(&[one_down()]), (0, false));
+    }
+
+    #[test]
+    fn a_loss_stands_until_a_count_finds_the_chunks() {
+        let losses = &mut Losses::default();
+        assert_eq!(after(losses, &[even(1, 7), even(1, 7)]), (3, true));
+        assert_eq!(after(losses, &[one_down()]), (3, false));
+        assert_eq!(after(losses, &[uneven(2, 5)]), (3, false));
+        assert_eq!(after(losses, &[even(2, 7)]), (3, true));
+        assert_eq!(after(losses, &[even(3, 10)]), (0, true));
     }
 }

@@ -36,6 +36,7 @@ impl Control {
         });
         self.0.net.spawn_vital(Lane::Fast, self.clone().follow_members(store.clone()));
         self.0.net.spawn_vital(Lane::Fast, self.clone().count_after_changes(store.clone()));
+        self.0.net.spawn_vital(Lane::Fast, self.clone().watch_losses(store.clone()));
         if self.0.settings.founding != Founding::Alone {
             self.0.net.spawn_vital(Lane::Fast, self.clone().watch_disk(store.clone()));
         }

@@ -50,10 +50,10 @@ pub struct Health {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stock {
-    epoch: u64,
-    chunks: BTreeMap<Owner, u64>,
+    pub epoch: u64,
+    pub chunks: BTreeMap<Owner, u64>,
     /// The owners whose holders differ.
-    uneven: BTreeSet<Owner>,
+    pub uneven: BTreeSet<Owner>,
 }
 
 impl Stock {

@@ -240,6 +240,8 @@ fn reallocated(cluster: &mut Cluster) -> anyhow::Result<()> {
     let is_repaired = |it: &ClusterStatus| it.under_replicated == 0;
     let after = wait("the rest have their copies", || cluster.status().filter(is_repaired))?;
     ensure!(!after.healthy && after.lost_chunks > 0, "status hides the loss: {after:?}");
+    let is_loss = matches!(&after.problems[..], [only] if only.contains("lost or damaged"));
+    ensure!(is_loss, "the loss is not the only problem: {after:?}");
     for (name, Trace(id)) in [("open", open), ("sealed", sealed)] {
         client.delete::<serde_json::Value>(&format!("/v1/traces/{name}?id={id}"))?;
     }

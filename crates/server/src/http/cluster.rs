@@ -25,6 +25,13 @@ const MAJORITY_TIMEOUT: Duration = Duration::from_secs(2);
 const NO_MAJORITY: &str = "this server cannot reach a majority of the cluster's voters";
 const NEEDED: &str = "the servers that are down may hold the only copy of some data, so start them; \
     `ripplecast cluster forget SERVER` gives up one whose disk is gone for good";
+const LOST: &str = "chunks that are lost or damaged on every server";
+const LOST_CURE: &str =
+    "if no disk with them can be brought back, delete those traces and import them again";
+const LOST_EARLIER: &str = "chunks that were lost when this server last could count them";
+const STAND_INS: &str = "servers whose data may lie hidden under a mount";
+const STAND_INS_CURE: &str = "do not forget those, but move each hidden folder elsewhere, \
+    start its server there at another address, and drain it";
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -131,7 +138,10 @@ async fn status(
     };
     catalogue.check_token(&caller)?;
     let Unreachable { chunks, open_traces } = unreachable(&catalogue, &stored);
-    let (lost_chunks, incomplete) = server.control.lost_chunks(&catalogue);
+    let losses = server.control.lost_chunks(&catalogue);
+    let (lost, lost_earlier, unchecked) =
+        (&losses.confirmed, &losses.earlier, losses.unchecked_traces);
+    let stand_ins = Vec::from_iter(catalogue.needed_stand_ins().map(|it| it.id.to_string()));
     let missing_copies = stored.under_replicated;
     let missing_voters = catalogue.missing_log_copies() as u64;
     let machines = catalogue.machines_up();
@@ -146,12 +156,18 @@ async fn status(
         (down > 0).then(|| {
             format!("{down} of the {} servers cannot be reached", catalogue.members.len())
         }),
-        (lost_chunks > 0).then(|| loss(lost_chunks, &incomplete)),
+        (lost.chunks > 0)
+            .then(|| format!("{LOST}: {}; {LOST_CURE}", loss(lost.chunks, &lost.traces))),
+        (lost_earlier.chunks > 0).then(|| {
+            format!("{LOST_EARLIER}: {}", loss(lost_earlier.chunks, &lost_earlier.traces))
+        }),
         (chunks > 0).then(|| format!("chunks that no server that is up has: {chunks}")),
         (open_traces > 0).then(|| {
             format!("open traces that may have chunks only on servers that are down: {open_traces}")
         }),
         stored.reachable_chunks.is_some().then(|| NEEDED.into()),
+        (stored.reachable_chunks.is_some() && !stand_ins.is_empty())
+            .then(|| format!("{STAND_INS}: {}; {STAND_INS_CURE}", stand_ins.join(", "))),
         (!stored.silent.is_empty()).then(|| {
             format!("servers that count as up but do not answer: {}", stored.silent.len())
         }),
@@ -159,6 +175,8 @@ async fn status(
             .then(|| format!("copies of stored data still to be made: {missing_copies}")),
         (missing_voters > 0)
             .then(|| format!("copies of the Raft log still to be made: {missing_voters}")),
+        (unchecked > 0)
+            .then(|| format!("traces that cannot be checked for lost chunks now: {unchecked}")),
     ];
     let problems: Vec<_> = problems.into_iter().flatten().collect();
     let active: Vec<_> = catalogue.runs.values().filter(|run| !run.state.is_final()).collect();
@@ -189,7 +207,7 @@ async fn status(
         under_replicated: (missing_copies + missing_voters + COPIES as u64 * chunks + open_traces)
             .max(u64::from(!confirmed)),
         unreachable_chunks: chunks,
-        lost_chunks,
+        lost_chunks: losses.chunks(),
         servers,
         queue,
     }))
@@ -199,11 +217,7 @@ fn loss(chunks: u64, traces: &[String]) -> String {
     const NAMED: usize = 10;
     let mut names = Vec::from_iter(traces.iter().take(NAMED).map(|name| format!("{name:?}")));
     names.extend((traces.len() > NAMED).then(|| format!("{} more", traces.len() - NAMED)));
-    format!(
-        "chunks that are lost or damaged on every server: {chunks}, of {}; \
-         if no disk with them can be brought back, delete those traces and import them again",
-        names.join(", ")
-    )
+    format!("{chunks}, of {}", names.join(", "))
 }
 
 fn server_info(catalogue: &Catalogue, member: &Member) -> ServerInfo {

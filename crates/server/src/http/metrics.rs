@@ -54,7 +54,8 @@ async fn gather(server: &Server) -> Registry {
     let queued = catalogue.jobs.values().filter(|job| !job.admitted).count();
     let led = catalogue.jobs.values().filter(|job| job.leader == Some(server.id)).count();
     // Only the leader counts after every change of the members.
-    let lost = if leader == server.id { server.control.lost_chunks(&catalogue).0 } else { 0 };
+    let lost =
+        if leader == server.id { server.control.lost_chunks(&catalogue).chunks() } else { 0 };
     let gauges = [
         ("servers", "Members of the cluster", catalogue.members.len() as u64),
         ("servers_down", "Members that the leader cannot reach", down as u64),

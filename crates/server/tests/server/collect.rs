@@ -275,6 +275,51 @@ async fn status_and_metrics_show_chunks_that_no_server_has_until_they_are_back()
     shows(&servers, 0).await;
 }
 
+/// Three servers, each of which has the packs of a sealed trace in `aside`.
+async fn with_lost_trace(folder: &Path) -> Vec<Arc<Server>> {
+    let servers = cluster(folder, 3).await;
+    block_in_place(|| {
+        let uploader = begin(&client(&servers), false);
+        send(&uploader, 0..RANKS);
+        uploader.finish().unwrap();
+    });
+    let give_up = |index: usize| {
+        let data = folder.join(index.to_string());
+        std::fs::rename(data.join("store/packs"), data.join("aside")).unwrap();
+        std::fs::remove_dir_all(data.join("roll")).unwrap();
+    };
+    restart(folder, servers, || (0..3).for_each(give_up)).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_that_is_not_asked_again_still_learns_that_a_loss_has_ended() {
+    let folder = tempfile::tempdir().unwrap();
+    let servers = with_lost_trace(folder.path()).await;
+    let lost = |it: &Arc<Server>| it.control.lost_chunks(&it.control.catalogue()).chunks();
+    for server in servers.chunks(1) {
+        let status = || block_in_place(|| client(server).status()).unwrap();
+        eventually("the loss", async || status().lost_chunks > 0).await;
+    }
+    let data = folder.path().join("1");
+    std::fs::rename(data.join("aside"), data.join("store/packs")).unwrap();
+    eventually("its end", async || servers.iter().all(|it| lost(it) == 0)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_keeps_a_loss_while_a_server_is_away_and_says_that_it_cannot_check() {
+    let folder = tempfile::tempdir().unwrap();
+    let servers = with_lost_trace(folder.path()).await;
+    let status = || block_in_place(|| client(&servers[..1]).status()).unwrap();
+    let lost = u64::from(RANKS * CHUNKS);
+    eventually("the loss", async || status().lost_chunks == lost).await;
+    servers[2].stop().await;
+    let status = status();
+    assert_eq!((status.lost_chunks, status.healthy), (lost, false), "{status:?}");
+    let says = |words| status.problems.iter().any(|it| it.contains(words));
+    // Once that server is covered, the others can count again.
+    assert!(says("cannot be checked") != says("delete those traces"), "{status:?}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn packs_that_are_away_on_all_holders_at_the_start_are_unavailable_until_they_are_back() {
     let folder = tempfile::tempdir().unwrap();
