@@ -18,4 +18,9 @@ The test is `custody::servers_on_bare_mountpoints_leave_…`.
 
 **Cost.** They still join, since refusing to start would also keep out two machines that were really wiped. A returning server may take no new data until that count.
 
-**Left.** [Two stand-ins that both took data](bug-remounted-servers-are-held-back.md) stay needed. The expected failure is `tests/known_issues/cluster/bare-mountpoint-hides-chunks.py`.
+**Left.** [Two stand-ins that both took data](bug-remounted-servers-are-held-back.md) stay needed, since they may have both copies of something. On three machines uploads then get 503. Status gives the cure: start the hidden folders elsewhere, and drain them.
+
+**Failed attempt.** The catalogue [knows which server of a folder came first](bug-stand-ins-return-and-take-data.md), so those were no longer held back. Uploads on three machines then got 200.
+But the first may be the one on the bare mountpoint, and the catalogue sees the same starts either way. With three of seven servers like that, `forget` lost 8 of 256 acknowledged chunks, and none without the change. It was undone.
+
+**Expected failure.** `tests/known_issues/cluster/bare-mountpoint-hides-chunks.py`.

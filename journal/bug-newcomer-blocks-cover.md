@@ -20,4 +20,6 @@ Results and manifests count as saved with two copies, so releasing it would need
 Two narrower ways were thought through, and neither was coded. Covering a server that is not thin is sound only while the cluster has no sealed trace and no run, which helps hardly anyone.
 Beyond that, the catalogue would have to know that every blob had three copies before the loss, which takes a count and a commit after every job.
 
+**Failed attempt.** [Trusting restarted servers](bug-power-loss-stalls-open-traces.md) ended the wait, but gave "absent" for an acknowledged chunk and a key two values, so it was undone.
+
 **Expected failure.** `tests/known_issues/cluster/newcomer-blocks-cover.py`.

@@ -29,4 +29,7 @@ The machine had three times as much work as cores, and the new binary was a test
 **Left.** The wait remains if the machine that stays off is thin. The note is now [withdrawn](bug-one-lost-store-never-heals.md) once repair has made the third copy, so that is only
 if the power fails before then, or within seconds of it under load. While there are really two copies, the argument above leaves no other answer.
 
+**Failed attempt.** Restarted servers were trusted, in `may_hide_data` and `can_cover`. This expected failure then passed, as did those of three other waits.
+But 9 of the store's 59 tests failed: an acknowledged chunk was called absent, and a key took a second value. It was undone.
+
 **Expected failure.** `tests/known_issues/cluster/power-loss-stalls-open-traces.py`.

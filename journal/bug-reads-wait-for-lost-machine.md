@@ -11,6 +11,6 @@ It is a cost of the fix of [two-variants](bug-two-variants.md), and a case of [p
 
 **Why the live copies are not given out.** They may be what a failed upload left, which repair has spread, while the acknowledged bytes are only on the machine that is off, and were on one whose disk went back.
 The live disks are the same in both cases, and 0.3.0 stored nothing that tells them apart: its `under_replicated` was never written down. `variants::bytes_that_all_live_holders_have_…` in `crates/store` builds that state.
-A wait is better than other bytes. No fix was tried in code.
+A wait is better than other bytes. [Trusting restarted servers](bug-power-loss-stalls-open-traces.md) ended the wait, but gave "absent" for an acknowledged chunk and a key two values, so it was undone.
 
 **Expected failure.** `tests/known_issues/cluster/reads-wait-for-lost-machine.py`, on folders that 0.3.0 stored.

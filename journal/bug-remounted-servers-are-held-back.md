@@ -8,7 +8,7 @@
 
 **Fix.** One that joined before its stand-in is not held back.
 
-**Left,** as part of that bug. If both old servers had already left the list, they join anew, and nothing tells them from two more bare mountpoints.
+**Left,** as part of that bug. If both old servers had already left the list, they join anew, and nothing tells which of a folder's two servers is on the bare mountpoint.
 Either way the stand-ins stay needed, since data may lie hidden under both mounts.
 
 **Test.** `custody::a_server_that_is_back_on_its_volume_…` in `crates/control`.

@@ -16,6 +16,9 @@ what a failed upload left, and only the vote ranks them above a rival on a serve
 **Why the vote is not skipped on a full disk.** That would need proof that the bytes were acknowledged before, or that no rival can turn up. First-hand copies on two disks are none: both writes may have ended after their term,
 unseen by an upload of other bytes, which left a higher vote on a server that is away. Nor is hearing from every server, since a backup can bring such a vote back. The acknowledged bytes would then lose. A refusal loses nothing.
 
+**Failed attempt.** No vote was saved where two servers had the bytes and none had a rival. The expected failure then passed.
+But with one old disk the acknowledged bytes lost to a failed upload's, as `variants::a_repeat_of_what_every_holder_has_…` shows. It was undone, and the test stays as a guard.
+
 **The refusal's figures.** It once had no usage, limit or request. Writes that each fit can fail together, and the second look at the disk then found room, and so gave no figures. That error now carries them, with what is used as the limit.
 `outages::a_refusal_for_lack_of_room_has_figures_…` in `crates/store` failed before.
 

@@ -12,4 +12,8 @@ The manual said that later packs are not used.
 **Why.** Those are chunks that were acknowledged for that very trace. An old `control/` beside newer packs is also what a server has whose catalogue alone was put back,
 and there, hiding them would lose confirmed data.
 
+**Failed attempt.** A file in `roll/` held the next pack's number. Unpacking a backup put it back, and packs from that number on were left out. The expected failure then passed.
+But where only two of three servers had `store/` and `roll/` unpacked over them, and the catalogue was current, an acknowledged chunk that lay on both disks got 404, and other bytes under its key got 200.
+Today that chunk is read, and they get 409. A loss and a second value are worse than a chunk that outlives a restore, so it was undone.
+
 **Expected failure.** `tests/known_issues/cluster/restore-over-uses-later-packs.py`. Its control empties the folders, as the manual says, and then the chunk is gone.

@@ -323,3 +323,32 @@ fn with_two_holders_away_the_third_decides_unless_it_has_missed_an_upload() {
         });
     }
 }
+
+#[test]
+fn a_repeat_of_what_every_holder_has_outranks_a_rival_that_an_old_disk_brings_back() {
+    simulate(async {
+        let world = World::start(1, &[1, 2, 3]).await;
+        pause_ms(5000).await;
+        let empty = world.disk(1).snapshot();
+        (1..=2).for_each(|id| world.disk(id).set_capacity(0));
+        upload_at(&world.store(3), 0).await.unwrap_err();
+        pause_ms(100).await;
+        world.crash(3, SimDisk::clone);
+        world.set_standing(3, Standing::Down);
+        world.disk(1).set_capacity(1 << 30);
+        pause_ms(10).await;
+        upload_at(&world.store(1), 1).await.unwrap_err();
+        pause_ms(100).await;
+        let with_rival = world.disk(1).snapshot();
+        world.crash(1, |_| empty);
+        world.disk(2).set_capacity(1 << 30);
+        [1, 3].into_iter().for_each(|id| world.boot(id));
+        world.repaired().await;
+        assert_eq!(world.survivors().machines_with(&chunk(TRACE, 1, 0, 0).bytes), 3);
+        upload_at(&world.store(2), 0).await.unwrap();
+        world.crash(1, |_| with_rival);
+        world.boot(1);
+        world.repaired().await;
+        assert_first_stands(&world, 2).await;
+    });
+}
