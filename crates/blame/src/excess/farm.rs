@@ -62,9 +62,15 @@ impl Excess {
         let keeps_up = |(it, stalled_ns): &(Totals, f64)| {
             (it.busy_ns as f64 - stalled_ns) * (1. - 4. / it.calls as f64) <= 1.1 * busy_ns
         };
+        // Ranks in lockstep may differ by a message or by their polls, but not in their steps.
+        let differ = |of: fn(&Totals) -> u64| {
+            let all = || workers.values().map(|it| of(&it.0));
+            all().min() != all().max()
+        };
         let is_farm = own.calls.min(calls) as f32 >= SAME_ROLE * own.calls.max(calls) as f32
             && 2 * own.usual_ns.min(own.busy_ns) < busy_ns as i64 * workers.len() as i64
-            && workers.values().any(|it| it.0.calls * workers.len() as u64 != calls)
+            && differ(|it| it.calls)
+            && differ(|it| it.repeats)
             && workers.values().all(keeps_up);
         let plain = workers.iter().filter(|own| self.slowdowns.iter().all(|it| it.rank != *own.0));
         let [ns, tasks] = plain.fold([0.; 2], |[ns, tasks], (_, (own, stalled_ns))| {

@@ -3,6 +3,7 @@
 use ripplecast_blame::answer::{CauseKind, StallKind};
 use ripplecast_trace::{Step, TraceBuilder};
 
+use crate::diagnosed::diagnosis;
 use crate::frequent::scatter;
 use crate::job::Job;
 use crate::support::{Built, MS, US, assert_near, place, real};
@@ -65,6 +66,23 @@ fn a_worker_that_stalls_or_is_slow_is_named_though_the_others_make_up_for_it() {
     assert_eq!(slow.iter().map(|cause| cause.rank.0).collect::<Vec<_>>(), [2]);
     let clean = farm(|_, _, ns| ns).stalls();
     assert_eq!((clean.found, clean.slow_ranks.len()), (0, 0));
+}
+
+#[test]
+fn ranks_that_meet_at_rank_0_in_every_step_are_no_farm() {
+    for ranks in [4, 16] {
+        let built = Built::new(&Job::run(ranks, 40, |job| {
+            job.work("work", &[(2, 10, 200 * MS)]);
+            (1..ranks).for_each(|rank| job.message(rank, 0));
+            (1..ranks).for_each(|rank| job.message(0, rank));
+            if job.step == 39 {
+                job.message(3, 0);
+            }
+        }));
+        let found = diagnosis(&built);
+        assert_near(found.lost_ns.0, 200 * MS, MS);
+        assert_near(found.findings[0].gain_ns.0, 200 * MS, MS);
+    }
 }
 
 #[test]
