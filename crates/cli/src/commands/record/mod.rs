@@ -205,7 +205,9 @@ impl Record {
             Some(spool) => std::path::absolute(spool)?,
             None => {
                 let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-                let unique = format!("{}-{seconds}-{}", self.name, std::process::id());
+                // The linker splits its paths at colons.
+                let name = self.name.replace(':', "_");
+                let unique = format!("{name}-{seconds}-{}", std::process::id());
                 embedded::home()?.join("spool").join(unique)
             }
         };

@@ -62,3 +62,14 @@ fn open_mpis_list_of_variables_grows_wherever_it_is_set() {
         );
     }
 }
+
+#[test]
+fn a_name_may_have_every_sign_that_names_may_have() {
+    let site = Site::embedded();
+    if build(&site, "mpich", "steps") {
+        let name = "a-_.+=@,12:30";
+        let line = format!("record --name {name} -- {} ./steps 3", launcher("mpich", 2));
+        succeeded("record", site.command(&line).output().unwrap());
+        succeeded("steps", site.command(&format!("steps {name}")).output().unwrap());
+    }
+}
