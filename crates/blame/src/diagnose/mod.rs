@@ -70,7 +70,7 @@ impl Run {
         };
         let mut pricer = Pricer::new(self);
         let suspects = losses.iter().map(|own| {
-            Suspect::of(summary, &books, own, *CLAUSES.end()).with_absence(self, &books, own)
+            Suspect::of(self, &books, own, *CLAUSES.end())?.with_absence(self, &books, own)
         });
         let bottlenecks = overheads::bottlenecks(summary, excess, &ideal.account);
         let others = bottlenecks.iter().map(|own| own.suspect(summary));
@@ -82,7 +82,7 @@ impl Run {
         pricer
             .learn(suspects.iter().chain(&others).chain([&communication]).map(|own| &own.mend))?;
         let mut found = pricer.price_all(suspects.into_iter())?;
-        let mut mend = self.mend_all(&books, &losses, &found);
+        let mut mend = self.mend_all(&books, &losses, &found)?;
         let profiles = Vec::from_iter(losses.iter().map(|own| own.profile(summary.plan.phases())));
         pricer.look_behind((&mut found, &profiles), least_ns)?;
 
@@ -138,16 +138,16 @@ impl Run {
     }
 
     /// The mends of all the losses. If they are too many, each has its cost's share of the clauses.
-    fn mend_all(&self, books: &Books, losses: &[Loss], priced: &[Priced]) -> Scenario {
+    fn mend_all(&self, books: &Books, losses: &[Loss], priced: &[Priced]) -> Result<Scenario> {
         let all = priced.iter().fold(Scenario::default(), |all, own| all.and(&own.suspect.mend));
         if clauses(&all) <= MOST_CLAUSES {
-            return all;
+            return Ok(all);
         }
         let all_ns: f32 = losses.iter().map(|own| own.cost_ns).sum();
         let spare = (MOST_CLAUSES - losses.len() * CLAUSES.start()) as f32;
-        losses.iter().fold(Scenario::default(), |all, own| {
+        losses.iter().try_fold(Scenario::default(), |all, own| {
             let most = CLAUSES.start() + (spare * own.cost_ns / all_ns) as usize;
-            all.and(&Suspect::of(&self.summary, books, own, most.min(*CLAUSES.end())).mend)
+            Ok(all.and(&Suspect::of(self, books, own, most.min(*CLAUSES.end()))?.mend))
         })
     }
 
@@ -213,5 +213,5 @@ impl Run {
 }
 
 fn clauses(mend: &Scenario) -> usize {
-    mend.trim.len() + mend.slow_compute.len() + mend.slow_comm.len()
+    mend.clauses().count()
 }

@@ -13,10 +13,11 @@ use super::losses::Loss;
 use super::words;
 use crate::answer::{FindingKind, OffCpuCause};
 use crate::books::Books;
+use crate::excess::Overrun;
 use crate::mend::{self, Settings};
 use crate::stats::period;
 use crate::thresholds::{FEWEST, ONE_REGION};
-use crate::{Result, Run, Summary};
+use crate::{Removal, Result, Run};
 
 const MADE_UP: &str = ", and the other workers made up for it";
 
@@ -54,8 +55,8 @@ impl Suspect {
     }
 
     /// Its mend has at most so many `clauses`.
-    pub fn of(summary: &Summary, books: &Books, loss: &Loss, clauses: usize) -> Self {
-        let plan = &summary.plan;
+    pub fn of(run: &Run, books: &Books, loss: &Loss, clauses: usize) -> Result<Self> {
+        let (summary, plan) = (&*run.summary, &run.summary.plan);
         let phases = loss.phases.iter().flat_map(|own| own.clone().map(Phase));
         let steps = Vec::from_iter(phases.filter_map(|own| plan.step_of(own)).map(|step| step.0));
         let kind = match (loss.owners.is_empty(), loss.times >= FEWEST) {
@@ -106,14 +107,9 @@ impl Suspect {
                 suspect.text += MADE_UP;
                 mend
             }
-            _ => mend::scenario(
-                summary,
-                &Vec::from_iter(loss.overruns()),
-                &Vec::from_iter(loss.slowdowns().cloned()),
-                clauses,
-            ),
+            _ => mend_of(run, loss, clauses)?,
         };
-        suspect
+        Ok(suspect)
     }
 
     /// Says why its ranks were not running while they computed, if the trace does.
@@ -155,6 +151,24 @@ impl Suspect {
         self.region = self.region.filter(|_| self.region == other.region);
         self.mend = self.mend.and(&other.mend);
     }
+}
+
+/// No clause selects only the time outside the steps, so one for a loss there would also cut its ranks'
+/// longer pieces anywhere else. Those overruns are taken out event by event, unless they are too many.
+fn mend_of(run: &Run, loss: &Loss, clauses: usize) -> Result<Scenario> {
+    let is_outside = |own: &&Overrun| run.summary.plan.step_of(own.phase).is_none();
+    let are_few = loss.overruns().filter(is_outside).count() <= clauses / 2;
+    let (mut events, mut rest) = (Vec::new(), Vec::new());
+    for own in loss.overruns() {
+        let piece = if are_few && is_outside(&own) { run.locate(own)? } else { None };
+        match piece.and_then(|piece| Removal::of_piece(own, &piece)) {
+            Some(event) => events.push(event),
+            None => rest.push(own),
+        }
+    }
+    let slowdowns = Vec::from_iter(loss.slowdowns().cloned());
+    let shared = mend::scenario(&run.summary, &rest, &slowdowns, clauses - events.len());
+    Ok(shared.and(&Removal::scenario(&events)))
 }
 
 /// The key that has over a share of the sum.

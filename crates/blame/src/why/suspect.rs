@@ -212,9 +212,9 @@ impl Finding {
                 None
             };
             held.extend(found.filter(|_| is_held));
-            match found.zip(by_ns).filter(|(piece, ns)| work_ns(piece) >= ns - ns / 8) {
-                Some((Piece { event, gap, place, .. }, ns)) => {
-                    removal.push(Removal::Event { rank: own.rank, event, gap, by: Nanos(ns) });
+            match found.and_then(|piece| Some((Removal::of_piece(own, &piece)?, piece.place))) {
+                Some((event, place)) => {
+                    removal.push(event);
                     windows.push(place.window.0..place.window.0 + 1);
                 }
                 None => {
@@ -344,6 +344,14 @@ impl Finding {
 fn single_ns(own: &Overrun) -> Option<i64> {
     let Shortening::Trim { to_ns, .. } = own.by else { return None };
     Some((own.longest_ns - to_ns) as i64).filter(|&ns| ns as f32 >= 0.9 * own.excess_ns)
+}
+
+impl Removal {
+    /// Takes an overrun out of its longest piece, if nearly all of it lies there.
+    pub(crate) fn of_piece(own: &Overrun, piece: &Piece) -> Option<Self> {
+        let ns = single_ns(own).filter(|ns| work_ns(piece) >= ns - ns / 8)?;
+        Some(Self::Event { rank: own.rank, event: piece.event, gap: piece.gap, by: Nanos(ns) })
+    }
 }
 
 impl Run {

@@ -7,7 +7,7 @@ use std::iter::successors;
 
 use ripplecast_blame::answer::{Diagnosis, FindingKind};
 use ripplecast_judge::{Mark, Mixed};
-use ripplecast_trace::Nanos;
+use ripplecast_trace::{Nanos, OffCpu, Op, Part, PartKind, Step};
 
 use crate::job::Job;
 use crate::judged::for_each_seed;
@@ -227,4 +227,31 @@ fn a_stall_on_both_ranks_that_meet_apart_is_no_heavy_step() {
     })));
     assert_eq!(outline(&found), [(FindingKind::Stall, vec![4, 5], Some(20), None)]);
     assert_near(found.lost_ns.0, 90 * MS, MS);
+}
+
+#[test]
+fn a_stall_outside_the_steps_is_priced_without_its_ranks_longer_one() {
+    let away = |job: &mut Job, cause, ns: i64| {
+        let lost = Part { bytes: ns as u64, ..Part::new(PartKind::OffCpu(cause)) };
+        let end = job.now(2) + ns;
+        job.rank(2).call(Op::Other, &[], end).call(Op::OffCpu(cause), &[lost], end);
+        job.rank(2).call(Op::Resume, &[], end);
+    };
+    let built = Built::new(&Job::run(4, 40, |job| {
+        if job.step == 0 {
+            (0..4).for_each(|rank| _ = job.rank(rank).step(Step::NONE.0));
+            job.work("work", &[]);
+            away(job, OffCpu::Stopped, 60 * MS);
+            job.allreduce();
+            (0..4).for_each(|rank| _ = job.rank(rank).step(0));
+        }
+        job.work("work", &[]);
+        if job.step == 20 {
+            away(job, OffCpu::Stopped, 500 * MS);
+        }
+        job.allreduce();
+    }));
+    let found = diagnosis(&built).findings;
+    assert_near(found[0].gain_ns.0, 500 * MS, MS);
+    assert_near(found[1].gain_ns.0, 60 * MS, MS);
 }
