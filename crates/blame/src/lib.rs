@@ -28,6 +28,7 @@ mod thresholds;
 mod timelines;
 mod view;
 mod waits;
+mod wake;
 mod why;
 mod words;
 

@@ -1,6 +1,6 @@
 //! The table's entries as spells: what one owner lost in one step, or evenly in a stretch of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use ripplecast_sim::Activity;
@@ -61,6 +61,20 @@ pub(super) fn all<'a>(run: &Run, books: &'a Books, ideal: &Replay) -> [Vec<Spell
             .then(|| *calls.entry((own.rank, moment)).and_modify(|it| *it += 1).or_insert(0));
         hits.entry((own.owner, moment, turn.unwrap_or(0))).or_default().push(own);
     }
+    let phases = BTreeSet::from_iter(hits.values().map(|own| *own[0].phases.start()));
+    let key = |owner, phase| (owner, (plan.group_at(phase), Moment::Hit(phase, None)), 0);
+    for phase in phases {
+        let Some((origin, held)) = books.wake(plan, phase) else { continue };
+        let Some(mut whole) = hits.remove(&key(Some(origin), phase)) else { continue };
+        for part in held.chunk_by(|a, b| a.phases == b.phases) {
+            let ranks = BTreeSet::from_iter(part.iter().map(|own| own.rank));
+            if let Some(rest) = hits.get_mut(&key(None, *part[0].phases.start())) {
+                whole.extend(rest.extract_if(.., |own| ranks.contains(&own.rank)));
+            }
+        }
+        hits.insert(key(Some(origin), phase), whole);
+    }
+    hits.retain(|_, own| !own.is_empty());
     let hits = hits.into_iter().map(|((owner, moment, _), overruns)| {
         let mut ranks = BTreeMap::<RankId, f32>::new();
         overruns.iter().for_each(|own| *ranks.entry(own.rank).or_default() += own.excess_ns);

@@ -271,6 +271,7 @@ impl Run {
         if !finding.is_undecided() {
             let (piece, mut origin) = (&finding.piece, self.origin(finding));
             origin.recurrence = finding.recurrence(self, books);
+            why.removal.extend(self.without_wake(books, piece.rank(), piece.phase));
             if finding.is_located
                 && (finding.kind, piece.op, piece.gap) == (OriginKind::Compute, Op::Compute, false)
             {

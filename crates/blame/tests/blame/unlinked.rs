@@ -4,6 +4,7 @@ use ripplecast_blame::answer::{CauseKind, OffCpuCause, OriginKind, Verdict, Wait
 use ripplecast_sim::{MemoryGraph, Model, Scenario};
 use ripplecast_trace::{Collective, Function, OffCpu, Op, Part, PartKind, Step, Unmodelled};
 
+use crate::diagnosed::diagnosis;
 use crate::job::{CALL, FLIGHT, Job};
 use crate::support::{Built, MS, US, assert_near, chain, place};
 
@@ -142,6 +143,29 @@ fn calls_without_records_count_as_waiting_for_the_rank_that_overran_beside_them(
         assert_eq!(built.gain_of(&why), origin.gain_ns.0);
         assert_eq!((chain(&why).len(), why.chain[0].wait), (2, Some(WaitKind::Unlinked)));
         assert!(why.notes[0].starts_with("The trace does not link 3 calls"), "{:?}", why.notes);
+    }
+}
+
+#[test]
+fn a_stall_that_unlinked_calls_pass_on_from_step_to_step_is_taken_out_whole() {
+    for ranks in [4, 12] {
+        for built in Built::variants(&Job::run(ranks, 20, |job| {
+            job.work("work", &[(2, STEP, STALL)]);
+            let now = Vec::from_iter((0..ranks).map(|rank| job.now(rank)));
+            for rank in 0..ranks {
+                let near = [ranks - 1, 0, 1].map(|by| now[((rank + by) % ranks) as usize]);
+                let end = near.into_iter().max().unwrap() + CALL;
+                job.rank(rank).count("not modelled: one-sided operations");
+                job.rank(rank).call(Op::Unmodelled(Unmodelled::OneSided), &[], end);
+            }
+        })) {
+            assert_near(built.gain_of(&built.why(STEP)), STALL, MS);
+            let found = diagnosis(&built);
+            let first = &found.findings[0];
+            assert_eq!((first.ranks[0].0, first.ranks.len()), (2, 1), "{}", first.text);
+            assert_eq!((first.first_step, first.last_step), (Some(Step(STEP)), Some(Step(STEP))));
+            assert_near(first.gain_ns.0, STALL, MS);
+        }
     }
 }
 
