@@ -166,7 +166,9 @@ pub(crate) fn register(node: &Arc<Node>) {
         }
         let wants_standing = matches!(greeting.purpose, Purpose::Standing(_));
         let standing = if same && wants_standing { Some(node.log.standing().await) } else { None };
+        // Until it has joined, it may recall a leader of a lost history, whose term no real one reaches.
         let leader = node.leader.borrow().clone();
+        let leader = leader.filter(|_| node.replica.is_current() || node.leads());
         let leader = leader.map(|lead| Lead { contact: node.latest(lead.contact), ..lead });
         let voters = node.known.lock().identity.voters.clone();
         let voters = voters.into_iter().map(|voter| node.latest(voter)).collect();

@@ -21,6 +21,17 @@ pub(super) fn above(vote: Option<Vote>) -> Vote {
 }
 
 impl Node {
+    /// What Raft may be told of the vote in a peer's reply.
+    ///
+    /// A higher one in this server's name is from a time that its disk has forgotten. Raft would go on
+    /// as a candidate or even lead under it, with another log. So it only learns that this term is over.
+    pub(super) fn disown(&self, theirs: Vote) -> Vote {
+        let id = theirs.leader_id;
+        let is_forgotten =
+            id.node_id == self.contact.id && self.log.vote().is_none_or(|own| own.leader_id < id);
+        if is_forgotten { Vote::new(id.term + 1, ServerId::default()) } else { theirs }
+    }
+
     /// From here on, this server follows no leader and elects no candidate below `fence`.
     pub async fn adopt(&self, fence: Vote) {
         let _starting = self.raft_starting.lock().await;

@@ -73,18 +73,6 @@ impl From<AppendResult<Types>> for Appended {
     }
 }
 
-impl From<Appended> for AppendResult<Types> {
-    fn from(reply: Appended) -> Self {
-        match reply {
-            Appended::UpTo(last) => Ok(last),
-            Appended::Conflict(log_id, hint) => {
-                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
-            }
-            Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
-        }
-    }
-}
-
 macro_rules! message {
     ($name:literal, $request:ty, $reply:ty) => {
         impl Request for Signed<$request> {
@@ -205,6 +193,16 @@ impl Link {
         }
     }
 
+    fn for_raft(&self, reply: Appended) -> Result<AppendResult<Types>, RPCError<Types>> {
+        Ok(match reply {
+            Appended::UpTo(last) => Ok(last),
+            Appended::Conflict(log_id, hint) => {
+                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
+            }
+            Appended::HigherVote(vote) => Err(AppendError::HigherVote(self.node()?.disown(vote))),
+        })
+    }
+
     async fn ballot(
         &self,
         request: VoteRequest<Types>,
@@ -213,9 +211,10 @@ impl Link {
         if request.last_log_id < *self.node()?.floor.lock() {
             return Err(unreachable("this server has not caught up").into());
         }
-        Ok(self
-            .call(Ballot { request, trial }, if trial { HEARTBEAT_TIMEOUT } else { TIMEOUT })
-            .await?)
+        let time_limit = if trial { HEARTBEAT_TIMEOUT } else { TIMEOUT };
+        let mut reply = self.call(Ballot { request, trial }, time_limit).await?;
+        reply.vote = self.node()?.disown(reply.vote);
+        Ok(reply)
     }
 }
 
@@ -241,14 +240,14 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         if self.heartbeats {
-            return Ok(self.call(Heartbeat(request), HEARTBEAT_TIMEOUT).await?.into());
+            return self.for_raft(self.call(Heartbeat(request), HEARTBEAT_TIMEOUT).await?);
         }
         if !request.entries.is_empty() {
             // Else a learner could hold more than any voter after a power loss, and recovery
             // could set a floor that no candidate reaches.
             self.node()?.log.flushed().await;
         }
-        Ok(self.call(request, TIMEOUT).await?.into())
+        self.for_raft(self.call(request, TIMEOUT).await?)
     }
 
     async fn vote(
@@ -278,7 +277,9 @@ impl RaftNetworkV2<Types> for Link {
         tokio::select! {
             biased;
             closed = cancel => Err(closed.into()),
-            reply = self.call(install, SNAPSHOT_TIMEOUT) => Ok(reply?),
+            reply = self.call(install, SNAPSHOT_TIMEOUT) => {
+                Ok(SnapshotResponse::new(self.node()?.disown(reply?.vote)))
+            }
         }
     }
 

@@ -75,7 +75,7 @@ impl Node {
         }
     }
 
-    fn leads(&self) -> bool {
+    pub fn leads(&self) -> bool {
         self.raft().is_some_and(|raft| raft.server_metrics().borrow_watched().state.is_leader())
     }
 

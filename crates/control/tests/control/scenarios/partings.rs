@@ -136,11 +136,7 @@ fn two_histories_without_a_majority_wait_for_a_take_over() {
 
 #[test]
 fn a_restore_holds_although_later_voters_start_first() {
-    restore_beside_later_voters(&[(2, 1), (3, 1), (4, 1)]);
-}
-
-fn restore_beside_later_voters(sizes: &[(usize, usize)]) {
-    for &(old, later) in sizes {
+    for (old, later) in [(2, 1), (3, 1), (3, 2), (4, 1)] {
         for pause_ms in [0, 3000] {
             on_each_seed(&[0, 1, 2, 3][..old], async |world| {
                 stop_all(world);
@@ -160,6 +156,35 @@ fn restore_beside_later_voters(sizes: &[(usize, usize)]) {
                 assert!(!has(world, 0, "later").await && !has(world, old, "later").await);
             });
         }
+    }
+}
+
+#[test]
+fn a_later_voter_that_has_dropped_its_log_is_not_misled_by_one_that_has_not() {
+    for seed in 0..24 {
+        on_virtual_clock(seed, async {
+            let world = &World::new(seed, &[0, 1, 2]).await;
+            stop_all(world);
+            let backups = copy_all(world);
+            let [first, second] = [(); 2].map(|()| world.add_copy(SimDisk::new(0)));
+            restart(world, 3).await;
+            commit(world, 0, "later").await;
+            sleep(ms(2000)).await;
+            stop_all(world);
+            // Long enough to recall the last leader, and too short for an election.
+            world.start_all();
+            sleep(ms(700)).await;
+            put_back(world, &backups);
+            (0..3).for_each(|index| cut_both_ways(world, index, second));
+            world.start_all();
+            sleep(ms(20_000)).await;
+            ready(world, first).await;
+            world.network.heal();
+            sleep(ms(20_000)).await;
+            world.forget_history();
+            world.settle().await;
+            assert!(!has(world, first, "later").await && !has(world, second, "later").await);
+        });
     }
 }
 
@@ -340,16 +365,6 @@ fn a_trial_that_was_cut_short_never_wins_although_the_cluster_commits_more() {
 /// Expected failures, named for their bugs.
 mod known_issues {
     use super::*;
-
-    /// It shows as "no recovery", or as a panic in Raft's task.
-    #[test]
-    fn two_later_voters_upset_a_restore() {
-        let tries = || (0..300).for_each(|_| restore_beside_later_voters(&[(3, 2)]));
-        let panic = std::panic::catch_unwind(tries).expect_err("it is fixed: make this a test");
-        let text = panic.downcast_ref::<String>().map(String::as_str);
-        let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
-        assert!(text.starts_with("no recovery") || text == "a task panicked", "{text}");
-    }
 
     /// About one try in a hundred shows it, and a seed does not fix which.
     #[test]
