@@ -75,6 +75,7 @@ pub(crate) fn register(node: &Arc<Node>) {
                 0 => Some(node.newcomers.acquire().await),
                 _ => None,
             };
+            let is_proposal = ask.command.is_some();
             let outcome = match ask.command {
                 Some(command) => match room::check(&node, &recent, &command).await {
                     Ok(()) => commit(&node, &raft, ask.id, command).await?,
@@ -82,6 +83,10 @@ pub(crate) fn register(node: &Arc<Node>) {
                 },
                 None => confirm(&node, &raft).await.then_some(Ok(Outcome::Done))?,
             };
+            // A leader that has joined was let in after such a note.
+            if !node.replica.is_current() && is_proposal && !node.spread_commit_note().await {
+                return None;
+            }
             Some(Ok((outcome, node.replica.since(ask.have))))
         }
     });

@@ -78,7 +78,7 @@ impl Lineage {
         self.stretches.iter().rfind(|it| it.last.leader_id == other.last.leader_id)
     }
 
-    fn holds(&self, wanted: &Stretch) -> bool {
+    pub fn holds(&self, wanted: &Stretch) -> bool {
         self.of_same_leader(wanted).is_some_and(|it| it.tag == wanted.tag && it.last >= wanted.last)
     }
 
@@ -146,6 +146,20 @@ impl History {
         let earlier = earlier.iter().copied().filter(|it| self.lineage.holds(it));
         earlier.chain(self.committed).any(is_undone)
             || self.lineage.last().is_some_and(is_mistakable)
+    }
+
+    /// Whether this log, which has not parted from `one`, counts for that against `other`. It does
+    /// not if all that it shares with `one` is from before the two parted: it would count for either.
+    pub(super) fn sides_with(&self, one: &Self, other: &Self) -> bool {
+        let shared = |own: &Stretch| {
+            let same = one.lineage.of_same_leader(own).filter(|it| it.tag == own.tag)?;
+            Some(Stretch { last: own.last.min(same.last), ..*own })
+        };
+        match self.lineage.stretches.iter().rev().find_map(shared) {
+            Some(last) => !other.lineage.holds(&last),
+            // It may be too far ahead of `one` to have told.
+            None => self.lineage.forgotten.is_some(),
+        }
     }
 
     /// Whether the other has told too little of itself to show what became of this one's commits.

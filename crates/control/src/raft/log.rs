@@ -317,6 +317,24 @@ impl Log {
         }
     }
 
+    /// Durably notes entries that their leader has committed. False if the log lacks some.
+    pub(super) async fn store_committed(&self, stretch: Stretch) -> bool {
+        {
+            let mut state = self.state.lock();
+            if !state.image.lineage().holds(&stretch) {
+                return false;
+            }
+            if state.image.committed.is_none_or(|it| it.last < stretch.last) {
+                state.image.committed = Some(stretch);
+            }
+            state.has_unwritten_commit = true;
+            state.edits += 1;
+        }
+        self.edited.notify_one();
+        self.flushed().await;
+        true
+    }
+
     /// None if it is empty.
     pub(super) fn history(&self, part: impl FnOnce(&Lineage) -> Lineage) -> Option<History> {
         let image = &mut self.state.lock().image;

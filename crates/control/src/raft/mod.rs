@@ -9,6 +9,7 @@ mod lineage;
 mod log;
 mod machine;
 mod network;
+mod notes;
 mod ousting;
 mod partings;
 mod recovery;

@@ -91,6 +91,7 @@ message!("raft.install", Install, SnapshotResponse<Types>);
 message!("raft.transfer", TransferLeaderRequest<Types>, TransferLeaderResponse<Types>);
 
 pub(crate) fn register(node: &Arc<Node>) {
+    super::notes::register(node);
     super::ousting::register(node);
     node.handle(|node, Signed(from, request): Signed<AppendEntriesRequest<Types>>| async move {
         node.wake_raft(from).await?.append_entries(request).await.ok().map(Appended::from)

@@ -15,7 +15,7 @@ use super::lineage::{Lineage, Stretch};
 use super::{History, Standing};
 use crate::Ended;
 use crate::control::Node;
-use crate::discovery::Lead;
+use crate::discovery::{Lead, View};
 use crate::identity::Contact;
 
 /// Servers that have no leader call each other far more often.
@@ -160,10 +160,17 @@ impl Node {
         self.partings.lock().met().next().map(|it| ApiError::unavailable(cause(it)).cure(CURE))
     }
 
-    /// The servers whose history has most of its voters among these. What they knew of this server's
-    /// is gone, as if they had been wiped.
-    pub(super) fn outvoted_by(&self, ours: &BTreeSet<ServerId>) -> Vec<ServerId> {
-        let is_outvoted = |it: &History| 2 * it.voters.intersection(ours).count() > it.voters.len();
+    /// The servers whose history has most of its voters on this server's side, by these answers. What
+    /// they knew of this server's history is gone, as if they had been wiped.
+    pub(super) fn outvoted_by(&self, views: &[View]) -> Vec<ServerId> {
+        let Some(own) = self.whole_history() else { return Vec::new() };
+        let is_outvoted = |other: &History| {
+            let is_ours =
+                |view: &&View| view.history.as_ref().is_some_and(|it| it.sides_with(&own, other));
+            let ours = views.iter().filter(is_ours).map(|view| view.contact.id);
+            let ours = BTreeSet::from_iter(ours.chain([self.contact.id]));
+            2 * other.voters.intersection(&ours).count() > other.voters.len()
+        };
         let partings = self.partings.lock();
         let parted = partings.heard().filter(|(_, it)| partings.met().any(|at| *at == it.address));
         parted.filter(|(_, it)| is_outvoted(&it.history)).map(|(&id, _)| id).collect()

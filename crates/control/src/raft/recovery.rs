@@ -253,8 +253,7 @@ async fn ask_peers(
 /// Whether every majority of the voters has, beside this server, a member that answered.
 pub(super) fn is_enough(node: &Node, voters: &Membership, views: &[View]) -> bool {
     let me = node.contact.id;
-    let ours = views.iter().filter(|view| view.standing.is_some()).map(|view| view.contact.id);
-    let outvoted = node.outvoted_by(&ours.chain([me]).collect());
+    let outvoted = node.outvoted_by(views);
     // This server may now be at another voter's address, and so have asked itself.
     let others = voters.nodes().filter(|(id, _)| **id != me);
     let answered: BTreeSet<_> = others

@@ -135,6 +135,26 @@ fn two_histories_without_a_majority_wait_for_a_take_over() {
 }
 
 #[test]
+fn a_folder_from_before_two_histories_parted_gives_neither_a_majority() {
+    for (real_starts, tried_starts) in [(1, 3), (3, 1)] {
+        on_each_seed(&[0, 1, 2], async |world| {
+            end_all(world).await;
+            let untouched = world.disk(1).snapshot();
+            let real = try_a_backup(world, real_starts, tried_starts).await;
+            put_back(world, &[real[0].snapshot(), untouched, world.disk(2)]);
+            world.start_all();
+            sleep(ms(20_000)).await;
+            assert!((0..3).all(|index| !world.get(index).unwrap().is_ready()));
+            world.kill(2, |_| SimDisk::new(0));
+            world.start_all();
+            world.forget_history();
+            world.settle().await;
+            assert!(has(world, 1, "real").await && !has(world, 1, "tried").await);
+        });
+    }
+}
+
+#[test]
 fn a_restore_holds_although_later_voters_start_first() {
     for (old, later) in [(2, 1), (3, 1), (3, 2), (4, 1)] {
         for pause_ms in [0, 3000] {
@@ -362,35 +382,28 @@ fn a_trial_that_was_cut_short_never_wins_although_the_cluster_commits_more() {
     }
 }
 
-/// Expected failures, named for their bugs.
-mod known_issues {
-    use super::*;
-
-    /// About one try in a hundred shows it, and a seed does not fix which.
-    #[test]
-    #[should_panic(expected = "a confirmed trace is lost")]
-    fn trial_beats_brief_history() {
-        for seed in 0..3000 {
-            on_virtual_clock(seed, async {
-                let world = &World::new(seed, &[0, 1, 2]).await;
-                end_all(world).await;
-                let backups = copy_all(world);
-                world.start_all();
-                ready(world, 0).await;
-                commit(world, 0, "real").await;
-                end_all(world).await;
-                let real = copy_all(world);
-                put_back(world, &backups);
-                restart(world, 3).await;
-                end_all(world).await;
-                put_back(world, &real[..2]);
-                world.restore(2, &world.disk(2));
-                world.start_all();
-                sleep(ms(15_000)).await;
-                if let Ok(catalogue) = world.get(0).unwrap().read().await {
-                    assert!(catalogue.trace_named("real").is_some(), "a confirmed trace is lost");
-                }
-            });
-        }
+#[test]
+fn a_trial_does_not_beat_a_history_that_ended_as_it_confirmed_its_first_change() {
+    for seed in 0..400 {
+        on_virtual_clock(seed, async {
+            let world = &World::new(seed, &[0, 1, 2]).await;
+            end_all(world).await;
+            let backups = copy_all(world);
+            world.start_all();
+            ready(world, 0).await;
+            commit(world, 0, "real").await;
+            end_all(world).await;
+            let real = copy_all(world);
+            put_back(world, &backups);
+            restart(world, 3).await;
+            end_all(world).await;
+            put_back(world, &real[..2]);
+            world.restore(2, &world.disk(2));
+            world.start_all();
+            sleep(ms(15_000)).await;
+            if let Ok(catalogue) = world.get(0).unwrap().read().await {
+                assert!(catalogue.trace_named("real").is_some(), "a confirmed trace is lost");
+            }
+        });
     }
 }
