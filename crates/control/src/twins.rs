@@ -249,7 +249,9 @@ impl Node {
 
     /// Notes how far this start has come. If that fails, a later move may need an operator's word.
     pub async fn note_start(&self, stage: Stage) {
-        if self.settings.founding == Founding::Alone {
+        // A server that never has peers only needs to know its folder from a copy.
+        let is_new_folder = stage == Stage::Joined && self.own_card().is_copy() != Some(false);
+        if self.settings.founding == Founding::Alone && !is_new_folder {
             return;
         }
         let (mut starts, boot) = (self.starts.clone(), self.settings.profile.boot);

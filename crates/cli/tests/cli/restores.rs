@@ -178,7 +178,30 @@ fn a_survivor_shows_its_log_and_takes_over_without_using_a_lost_runs_name() {
     assert!(!metrics.contains("ripplecast_raft_log_take_over 0\n"));
     survivor.kill().and_then(|()| survivor.wait()).unwrap();
     site.up(3);
-    assert_eq!(site.json("run kept --jitter share=1%")["run"], "run-1000001");
+    assert!(number_of_next_run(&site) > 1_000_000);
+}
+
+fn number_of_next_run(site: &Site) -> u64 {
+    let run = site.json("run kept --jitter share=1% --fresh");
+    run["run"].as_str().unwrap().strip_prefix("run-").unwrap().parse().unwrap()
+}
+
+#[test]
+fn a_home_that_is_restored_again_and_again_gives_no_lost_runs_name_to_another() {
+    let site = Site::embedded();
+    import(&site, "kept", 2);
+    copy(&site.path("home"), &site.path("backup"));
+    let mut lost = vec![number_of_next_run(&site)];
+    assert_eq!(lost, [2]);
+    for round in 0..2 {
+        std::fs::rename(site.path("home"), site.path(&format!("lost-{round}"))).unwrap();
+        copy(&site.path("backup"), &site.path("home"));
+        let first = number_of_next_run(&site);
+        assert!(!lost.contains(&first), "{first} again");
+        assert_eq!(number_of_next_run(&site), first + 1);
+        lost.push(first);
+    }
+    assert_eq!(origin(&site, "kept"), 2);
 }
 
 #[test]

@@ -208,6 +208,7 @@ impl Catalogue {
             Command::Cover { members_version } => self.cover(members_version),
             Command::TakeOver { reign } => self.skip_lost_history(reign),
             Command::SkipRuns => self.skip_runs(),
+            Command::SkipRunsAtRandom { roll } => self.skip_runs_at_random(roll),
             Command::DeclareLost { by, server } => self.declare_lost(&by, server)?,
             Command::ChooseSteps { by, trace, steps } => self.choose_steps(&by, trace, steps)?,
             Command::DeriveTrace { by, derivation } => {

@@ -221,8 +221,13 @@ pub enum Command {
     WithdrawThin {
         members_version: u64,
     },
-    /// The folders are copies, perhaps of a backup. It skips the runs' numbers that were used since.
+    /// Skips to the next million of the runs' numbers. Only old logs have it.
     SkipRuns,
+    /// Skips the runs' numbers that a lost history may have used, and most likely those that any
+    /// other restore or take-over of this one has skipped to.
+    SkipRunsAtRandom {
+        roll: u64,
+    },
 }
 
 impl Command {
@@ -282,6 +287,7 @@ impl Command {
             | Self::WithdrawThin { .. }
             | Self::TakeOver { .. }
             | Self::SkipRuns
+            | Self::SkipRunsAtRandom { .. }
             | Self::WithToken { .. }
             | Self::AsOf { .. } => None,
         }

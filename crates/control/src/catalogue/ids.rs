@@ -14,6 +14,10 @@ use super::Catalogue;
 
 /// More than lost voters can have used, of versions in each second between two reigns and of runs.
 const SKIPPED: u64 = 1_000_000;
+/// How many numbers a skip of runs chooses from. A first one gives names of seven digits.
+const SPREAD: u64 = 8 * SKIPPED;
+/// No skip begins beyond this, so that a run's number and its tag always fit into an id.
+const LAST_SKIP: u64 = u64::MAX >> (Owner::TAG_BITS + 1);
 
 /// The first number that got each tag, in order. Earlier releases gave no tags.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +61,12 @@ impl Catalogue {
 
     pub(super) fn skip_runs(&mut self) {
         self.last_run.0 = (self.next_run_id().0 + SKIPPED / 2).next_multiple_of(SKIPPED);
+    }
+
+    pub(super) fn skip_runs_at_random(&mut self, roll: u64) {
+        if self.last_run.0 < LAST_SKIP {
+            self.last_run.0 = self.next_run_id().0 + SKIPPED + roll % SPREAD;
+        }
     }
 
     /// What a run's own data is stored under.

@@ -108,6 +108,7 @@ impl Catalogue {
             | Command::WithdrawThin { .. }
             | Command::TakeOver { .. }
             | Command::SkipRuns
+            | Command::SkipRunsAtRandom { .. }
             | Command::SetVoters(_)
             | Command::WithToken { .. }
             | Command::AsOf { .. } => [None, None],

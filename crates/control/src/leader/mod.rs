@@ -65,9 +65,9 @@ pub(crate) fn register(node: &Arc<Node>) {
                     return Some(Err(refusal));
                 }
                 // Before anyone is ready. With the same id each time, it is applied once.
-                if node.is_in_a_copy() && !node.settings.take_over {
-                    let id = node.settings.profile.boot;
-                    commit(&node, &raft, id, Command::SkipRuns).await?.ok();
+                if node.is_in_a_copy() {
+                    let (id, roll) = (node.settings.profile.boot, node.dice.roll());
+                    commit(&node, &raft, id, Command::SkipRunsAtRandom { roll }).await?.ok();
                 }
             }
             // Each of these gets the whole catalogue, and a rush of them would delay heartbeats.

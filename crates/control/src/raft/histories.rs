@@ -76,12 +76,19 @@ pub(super) async fn take_over(node: &Node, own: &Standing) -> Result<bool, ApiEr
     let reign = (reign(own.vote) + 1).max(unix_ms / 1000);
     let vote = Vote::new(reign * REIGN_TERMS, me);
     let id = |after| LogId::new(vote.leader_id.to_committed(), last.index + after);
-    let change = Change { unix_ms, command: Command::TakeOver { reign } };
-    let proposal = Proposal { id: node.dice.roll(), change: change.encode(node.tag(reign)).into() };
+    let proposal = |id, command| Proposal {
+        id,
+        change: Change { unix_ms, command }.encode(node.tag(reign)).into(),
+    };
+    let first = proposal(node.dice.roll(), Command::TakeOver { reign });
+    // With the id that a start in a copy gives it, so that this one skips once.
+    let skip =
+        proposal(node.settings.profile.boot, Command::SkipRunsAtRandom { roll: node.dice.roll() });
     let nodes = BTreeMap::from([(me, node.contact.clone())]);
     node.log.edit(Edit::Vote(vote));
-    node.log.edit(Edit::Append(Entry::new_normal(id(1), proposal)));
-    node.log.edit(Edit::Append(Entry::new_membership(id(2), nodes.into())));
+    node.log.edit(Edit::Append(Entry::new_normal(id(1), first)));
+    node.log.edit(Edit::Append(Entry::new_normal(id(2), skip)));
+    node.log.edit(Edit::Append(Entry::new_membership(id(3), nodes.into())));
     tracing::warn!("taking over as the only voter");
     Ok(true)
 }

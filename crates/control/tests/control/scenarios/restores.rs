@@ -202,7 +202,37 @@ fn a_restored_cluster_skips_the_runs_numbers_once_and_a_restarted_one_does_not()
             control.propose(seal(trace)).await.unwrap();
             world.settle().await;
             let runs = Vec::from_iter(world.newest().runs.keys().map(|run| run.0));
-            assert_eq!(runs, [if is_restored { 1_000_001 } else { 1 }]);
+            let expected = if is_restored { 1_000_001..9_000_002 } else { 1..2 };
+            assert!(matches!(runs[..], [run] if expected.contains(&run)), "{runs:?}");
+        });
+    }
+}
+
+#[test]
+fn each_restore_or_take_over_of_one_backup_gives_runs_other_numbers() {
+    for (is_copied, started, take_over) in [(true, 3, false), (true, 3, true), (false, 1, true)] {
+        on_each_seed(&[0, 1, 2], async |world| {
+            sleep(ms(1000)).await;
+            let backups = [0, 1, 2].map(|index| world.disk(index).snapshot());
+            let mut seen = vec![1];
+            for _ in 0..3 {
+                for (index, backup) in backups.iter().enumerate() {
+                    match is_copied {
+                        true => world.restore(index, backup),
+                        false => world.kill(index, |_| backup.snapshot()),
+                    }
+                }
+                (0..started).for_each(|index| world.start(index, take_over));
+                ready(world, 0).await;
+                let control = world.get(0).unwrap();
+                let trace = control.propose(create("t")).await.unwrap().trace();
+                control.propose(seal(trace)).await.unwrap();
+                let run = control.until(|it| it.runs.keys().next().copied());
+                let run = timeout(ms(120_000), run).await.expect("the build makes a run").0;
+                assert!(!seen.contains(&run), "{run} again, {is_copied} {take_over}");
+                seen.push(run);
+            }
+            world.forget_history();
         });
     }
 }
