@@ -104,6 +104,8 @@ pub(crate) struct History {
     /// Whether a majority has let its server in since that started.
     pub(super) has_joined: bool,
     pub(super) has_joined_as_voter: bool,
+    /// Whether it is an only voter's whose folder was moved or copied, and that has not led since.
+    pub(super) is_unproven: bool,
     /// The addresses of other histories that its server met before it last led a majority.
     pub(super) outlasts: Vec<String>,
 }
@@ -115,6 +117,8 @@ impl History {
         // Otherwise a take-over is an operator's word on which of them counts.
         self.undoes_take_over(other)
             || other.undoes_take_over(self)
+            || self.may_be_tried_take_over(other)
+            || other.may_be_tried_take_over(self)
             || self.reign == other.reign
                 && (self.conflicts_with(other, earlier) || other.conflicts_with(self, earlier))
     }
@@ -122,6 +126,12 @@ impl History {
     /// Whether the majority that let this one in was put back to before the other's take-over.
     fn undoes_take_over(&self, other: &Self) -> bool {
         self.has_joined_as_voter && other.has_taken_over_all(self.reign, &self.voters)
+    }
+
+    /// Whether its take-over was made in another folder. Even a log that has nothing to lose must not
+    /// give way to that, since it would then outrank its own peers'.
+    fn may_be_tried_take_over(&self, other: &Self) -> bool {
+        self.is_unproven && self.reign > other.reign
     }
 
     /// Whether these voters of an earlier reign have all given up their logs for this one, which has

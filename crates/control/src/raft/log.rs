@@ -349,6 +349,7 @@ impl Log {
             lineage: part(image.lineage()),
             has_joined: false,
             has_joined_as_voter: false,
+            is_unproven: false,
             outlasts: Vec::new(),
         })
     }

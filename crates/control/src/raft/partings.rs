@@ -82,6 +82,8 @@ impl Node {
         let (has_joined, mut history) = (self.replica.is_current(), self.log.history(part)?);
         history.has_joined = has_joined;
         history.has_joined_as_voter = has_joined && history.voters.contains(&self.contact.id);
+        let is_alone = history.voters.iter().eq([&self.contact.id]);
+        history.is_unproven = is_alone && self.is_moving() && !self.settings.take_over;
         if let Some((addresses, at)) = &self.partings.lock().outlasted
             && at.elapsed() < CLAIM_LASTS
         {

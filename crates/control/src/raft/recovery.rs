@@ -198,7 +198,9 @@ async fn ask_peers(
         // If it last followed another, it may have been sent only the start of the log.
         let awaits_rest = own.vote.is_some_and(|vote| vote.leader_id.node_id != me)
             && !logs.iter().any(|(id, last)| *id != me && *last >= own.last);
-        let is_in_doubt = (awaits_joins || awaits_rest)
+        // If a tried folder led, it would look like the survivor of a real take-over.
+        let is_disputed = node.is_moving() && node.parting().is_some();
+        let is_in_doubt = (awaits_joins || awaits_rest || is_disputed)
             && !node.settings.take_over
             && best.membership.voter_ids().eq([me]);
         if is_enough(node, &best.membership, &views) && !is_in_doubt {

@@ -155,6 +155,76 @@ fn a_folder_from_before_two_histories_parted_gives_neither_a_majority() {
 }
 
 #[test]
+fn a_folder_that_was_tried_with_a_take_over_is_refused_in_the_place_of_a_lost_one() {
+    for (servers, all_restart, has_join) in [3, 5, 7]
+        .into_iter()
+        .flat_map(|it| [(it, false, false), (it, false, true), (it, true, false), (it, true, true)])
+    {
+        on_each_seed(&Vec::from_iter(0..servers), async |world| {
+            let lost = world.leader().unwrap();
+            let other = (lost + 1) % servers;
+            end_all(world).await;
+            let backup = world.disk(lost).snapshot();
+            world.restore(lost, &backup);
+            world.start(lost, true);
+            ready(world, lost).await;
+            commit(world, lost, "tried").await;
+            end_all(world).await;
+            let tried = world.disk(lost).snapshot();
+            world.restore(lost, &backup);
+            world.forget_history();
+            restart(world, 1).await;
+            commit(world, 0, "real").await;
+            if all_restart {
+                end_all(world).await;
+            }
+            world.restore(lost, &tried);
+            world.join_at(lost, has_join.then_some(other));
+            world.start_all();
+            sleep(ms(30_000)).await;
+            let refused = world.get(lost).unwrap();
+            assert!(!refused.is_ready(), "{servers} {all_restart} {has_join}");
+            assert!(refused.last_known().await.trace_named("tried").is_some());
+            world.restore(lost, &backup);
+            world.start_all();
+            world.forget_history();
+            world.settle().await;
+            assert!(has(world, lost, "real").await && !has(world, other, "tried").await);
+        });
+    }
+}
+
+#[test]
+fn a_survivor_that_is_moved_keeps_its_take_over() {
+    for returns_first in [false, true] {
+        on_each_seed(&[0, 1, 2], async |world| {
+            world.kill(0, SimDisk::restart);
+            commit(world, 1, "lost").await;
+            end_all(world).await;
+            world.start(0, true);
+            ready(world, 0).await;
+            commit(world, 0, "new").await;
+            world.restore(0, &world.disk(0));
+            world.start(0, false);
+            if returns_first {
+                world.start(1, false);
+                sleep(ms(20_000)).await;
+                let refusal = world.get(0).unwrap().check_ready().unwrap_err();
+                assert!(refusal.cause.contains("histories"), "{refusal}");
+                stop_all(world);
+                world.start(0, true);
+            }
+            ready(world, 0).await;
+            world.start_all();
+            sleep(ms(20_000)).await;
+            world.forget_history();
+            world.settle().await;
+            assert!(has(world, 1, "new").await && !has(world, 1, "lost").await);
+        });
+    }
+}
+
+#[test]
 fn a_restore_holds_although_later_voters_start_first() {
     for (old, later) in [(2, 1), (3, 1), (3, 2), (4, 1)] {
         for pause_ms in [0, 3000] {
