@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use ripplecast_api::RunId;
+use ripplecast_control::Command;
 use ripplecast_server::{Config, Server, query};
 use ripplecast_synth::{Pattern, Spec};
 use serde_json::{Value, from_value, json, to_value};
@@ -12,6 +13,17 @@ use crate::common::{cluster, member, start};
 
 async fn stalls(server: &Arc<Server>, run: RunId) -> Value {
     to_value(query::stalls(server, run, from_value(json!({})).unwrap()).await.unwrap()).unwrap()
+}
+
+/// Makes the next run's number the same in every history, as it rarely is by chance.
+async fn align_runs(server: &Server) {
+    const TARGET: u64 = 15_000_000;
+    for skips_left in [2, 1] {
+        let catalogue = server.control.catalogue();
+        let next = (0..TARGET).find(|&it| !catalogue.run_is_deleted(RunId(it))).unwrap();
+        let roll = (TARGET - next) / skips_left - 1_000_000;
+        server.control.propose(Command::SkipRunsAtRandom { roll }).await.unwrap();
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -31,6 +43,7 @@ async fn a_server_answers_nothing_from_a_run_of_the_history_that_it_gave_up() {
     for index in 0..2 {
         let heir = start(Config { take_over: true, ..member(folder.path(), index, None) }).await;
         heir.control.until(|it| (!it.is_alive(ids[1 - index])).then_some(())).await;
+        align_runs(&heir).await;
         let helper = start(member(folder.path(), 2 + index, Some(&heir))).await;
         let spec =
             Spec::new(Pattern::Split, 16, 4, 9).with_stall(3 + 7 * index as u32, 2, 300_000_000);
