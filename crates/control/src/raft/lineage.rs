@@ -183,3 +183,47 @@ impl History {
         self.voters.len() == 1 && self.voters_since < other.voters_since
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use openraft::vote::RaftLeaderId;
+
+    use super::*;
+    use crate::raft::Vote;
+
+    fn stretch(term: u64, tag: u32) -> Stretch {
+        let leader = Vote::new(term, ServerId(1)).leader_id.to_committed();
+        Stretch { last: LogId::new(leader, 10 * term), tag, is_used: true }
+    }
+
+    fn history(stretches: &[Stretch], committed: Option<Stretch>) -> History {
+        History {
+            reign: 0,
+            last: stretches[stretches.len() - 1].last,
+            voters: [1, 2, 3].map(ServerId).into(),
+            voters_since: 0,
+            lineage: Lineage { stretches: stretches.to_vec(), forgotten: None },
+            committed,
+            used: None,
+            has_joined: false,
+            has_joined_as_voter: false,
+            is_unproven: false,
+            outlasts: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn a_later_commit_does_not_hide_a_parting_that_an_earlier_one_showed() {
+        let [shared, early, tried, late] = [1, 2, 3, 4].map(|term| stretch(term, 7));
+        let real = history(&[shared, early, late], Some(late));
+        let trial = history(&[shared, tried], Some(shared));
+        assert!(!real.has_parted_from(&trial, &[]));
+        assert!(real.has_parted_from(&trial, &[early]) && trial.has_parted_from(&real, &[early]));
+    }
+
+    #[test]
+    fn two_starts_of_one_leader_in_one_term_have_parted_with_no_commit_noted() {
+        let [one, other] = [7, 8].map(|tag| history(&[stretch(1, 1), stretch(2, tag)], None));
+        assert!(one.has_parted_from(&other, &[]) && !one.has_parted_from(&one, &[]));
+    }
+}
