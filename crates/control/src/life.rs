@@ -184,6 +184,8 @@ async fn take_part(node: &Arc<Node>) {
 
 /// Keeps the voters' addresses on disk, so that a restart needs no address to join.
 async fn remember_voters(node: &Node) {
+    // In a folder without a log, only this file's format keeps an earlier release out.
+    let mut may_be_old = node.was_member && !node.starts.has_noted_a_join();
     loop {
         let changed = |catalogue: &Arc<Catalogue>| {
             let members = catalogue.voters.iter().filter_map(|id| catalogue.members.get(id));
@@ -192,7 +194,7 @@ async fn remember_voters(node: &Node) {
             for twin in identity.voters.iter().filter(|voter| voter.place == TWIN) {
                 voters.iter_mut().filter(|it| it.id == twin.id).for_each(|it| it.place = TWIN);
             }
-            (identity.voters != voters && !voters.is_empty())
+            ((may_be_old || identity.voters != voters) && !voters.is_empty())
                 .then(|| Identity { voters, ..identity.clone() })
         };
         let mut identity = until(node.replica.catalogue.subscribe(), changed).await;
@@ -203,7 +205,10 @@ async fn remember_voters(node: &Node) {
             }
         }
         match save(node, identity).await {
-            Ok(()) => node.known.lock().callers.clear(),
+            Ok(()) => {
+                may_be_old = false;
+                node.known.lock().callers.clear();
+            }
             Err(error) => {
                 tracing::error!(%error, "cannot save the voters' addresses");
                 sleep(Duration::from_secs(1)).await;

@@ -49,6 +49,11 @@ impl Starts {
         Ok(starts.filter(|it| it.server == server).unwrap_or(Self { server, ..Self::default() }))
     }
 
+    /// Earlier releases noted none.
+    pub fn has_noted_a_join(&self) -> bool {
+        self.was.is_some()
+    }
+
     fn lacks(&self, boot: u64) -> bool {
         !self.joined.contains(&boot) && !self.tried.contains(&boot)
     }

@@ -236,3 +236,23 @@ fn each_restore_or_take_over_of_one_backup_gives_runs_other_numbers() {
         });
     }
 }
+
+#[test]
+fn an_upgrade_closes_a_folder_without_a_log_to_earlier_releases() {
+    on_each_seed(&[0, 0], async |world| {
+        sleep(ms(1000)).await;
+        world.kill(1, SimDisk::restart);
+        world.disk(1).remove("starts").unwrap();
+        let file = world.disk(1).open("identity").unwrap();
+        let mut record = file.read_at(0, file.size_bytes().unwrap() as usize / 2).unwrap();
+        record[0] = 1;
+        let checksum = crc32c::crc32c(&record[..16]);
+        record[16..20].copy_from_slice(&checksum.to_le_bytes());
+        file.truncate(0).unwrap();
+        file.append(&[&record, &record]).and_then(|()| file.sync()).unwrap();
+        world.start(1, false);
+        ready(world, 1).await;
+        sleep(ms(1000)).await;
+        assert_eq!(world.disk(1).open("identity").unwrap().read_at(0, 1).unwrap()[0], 2);
+    });
+}
