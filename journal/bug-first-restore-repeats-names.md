@@ -4,8 +4,8 @@
 
 **How it showed.** The next run got a lost one's name if the backup was of 0.3.0, was restored with `--take-over`, or the cluster had been moved or taken over since. The manual denied that.
 
-**Cause.** A folder of 0.3.0 does not note where it was, the flag turns the skip off, and every skip goes to the same next million.
+**Cause.** A folder of 0.3.0 does not note where it was, the flag turned the skip off, and every skip went to the same next million.
 
-**Fix.** None in the code. These cases are part of that open bug, and the manual lists them. A random million would cover the last, and was not tried.
+**Fix.** The skip is random, and is made with the flag too. A backup of 0.3.0 looks like any folder that is upgraded, and stays part of that open bug.
 
-**Test.** None of its own. That bug's expected failure shows the same symptom in an embedded home.
+**Test.** `restores::each_restore_or_take_over_...` in `crates/control`. It failed before.

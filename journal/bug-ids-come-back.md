@@ -23,12 +23,13 @@ each pack misses a restore of the same cluster.
 **Cost.** Trace ids have ten digits or more, and are no longer consecutive. The catalogue keeps about 8 bytes for each leader
 that made a trace, and again for runs. Data of a lost history stays on disk until someone removes it.
 
-**Names.** A leader that starts in a copy of its folder now skips to the next million runs before anyone joins, as a take-over does.
-So a plain restore gives no lost run's name again, though [some others do](bug-first-restore-repeats-names.md). A cluster that is moved by copying skips too, since it looks the same.
-The test is `restores::a_restored_cluster_skips_...` in `crates/control`.
+**Names.** A take-over, and a leader that starts in a copy of its folder, skip one to nine million runs at random before anyone joins. An embedded home now notes its folder once, and does the same.
+Two restores of one backup that make 100 runs each share a name with a chance of 1 in 40,000. A cluster or home that is moved by copying skips too, since it looks the same.
+Skips end after about 1,700 of them, so that a number always fits into an id. At first every skip went to the next million, which [a second one repeated](bug-first-restore-repeats-names.md).
+The tests are `restores::each_restore_or_take_over_...` in `crates/control` and `restores::a_home_that_is_restored_again_...` in `crates/cli`.
 
-**Where the name comes back:** after a snapshot is rolled back, a backup is unpacked over the folders or restored a second time, or in an embedded home. A folder that is rolled back to a snapshot is, bit for bit, the folder as it was then. So a name that follows
-from the folder is given twice, and only a clock or chance in every run's name could prevent it. That would end `run-1`, `run-2`, on which
-the manual and its users' scripts rely. An embedded home notes no starts, and scripts copy homes and count on the next name.
+**Where the name comes back:** after a snapshot is rolled back, a backup is unpacked over the folders, or one of an earlier release is restored. A folder that is rolled back to a snapshot is, bit for bit, the folder as it was then. So a name that follows
+from the folder is given twice, and only a clock or chance in the names after every start could prevent it. That would end `run-1`, `run-2`, on which
+the manual and its users' scripts rely. An earlier release's backup is likewise the same as its folder at an upgrade. Files that are unpacked over a folder might be told by their times, which was not tried.
 
-**Expected failure.** `tests/known_issues/cluster/ids-come-back.py`. It shows the name that is given out again.
+**Expected failure.** `tests/known_issues/cluster/ids-come-back.py`. It puts a home's files back in place, as a rollback does.

@@ -1,15 +1,21 @@
-# A tried folder can replace a history that lasted under a second (open)
+# A tried folder could replace a history that lasted under a second
 
 **Found by** a checker of the fault tests (a model) that had not written the code, in simulation. It was not tried on real processes.
 
-**Shows as** a lost trace. Three servers start after a backup, confirm a trace as soon as one is ready, and are all killed at once. At their next start one has the folder of
+**How it showed.** Three servers started after a backup, confirmed a trace as soon as one was ready, and were all killed at once. At their next start one had the folder of
 a trial of that backup, with more elections. In 7 of 600 tries the trial's catalogue won.
 
-**Cause.** [Two histories](bug-tried-backup-wins.md) are told apart by a note of what was committed, which a voter writes with its next entry or after a second. By reading: if neither voter that
-is left has stored one since the backup, their entries look like those of a leader that never had a majority, and Raft replaces them.
+**Causes.** [Two histories](bug-tried-backup-wins.md) are told apart by a note of what was committed, which a voter wrote only with its next entry or after a second.
+And a voter that saw no parting, since it had no such note or no entry since the backup, was counted by both sides for their majority.
 
-The same holds for the tried folder: in 1 of 768 trials that were killed as their change was confirmed, a follower's was not refused, and rejoined. That one did not hold the change.
+**Fix.** A leader that has not joined since its start confirms nothing, and so lets nobody join, until most voters have stored a note of its commit. A voter counts for a side only if
+the two share entries that the other side does not hold.
 
-**Tried.** Nothing, for lack of time. Writing a leader's first note at once would only narrow the gap. To close it, a leader would confirm nothing until a majority has stored that note.
+**What did not work.** The note alone: the trial still won, beside a voter that lagged.
 
-**Expected failure.** `partings::known_issues::trial_beats_brief_history` in `crates/control`.
+**Not covered.** A backup that was copied from running servers, which the manual rules out. If all are killed within a second of that copy, the last change may still have no note.
+And a voter from before the parting still counts against a history that has had eight leaders since, as that tells of no more.
+
+**Tests.** `partings::a_trial_does_not_beat_...` and `a_folder_from_before_two_histories_parted_...` in `crates/control`. Both failed before. The first's case passed on 6,000 other seeds.
+
+**Cost.** Each join at a cluster's start takes one more round trip and synced write, until the leader has joined. One real folder, one tried and one untouched now answer 503 until an operator chooses.

@@ -1,13 +1,19 @@
-# Two later voters that keep their folders can upset a restore (open)
+# Two later voters that kept their folders could upset a restore
 
-**Found by** a checker of the fault tests (a model) that had not written the code, in simulation. It was not tried on real processes.
+**Found by** a checker of the fault tests (a model) that had not written the code, in simulation.
 
-**Shows as** a failure of `partings::a_restore_holds_although_later_voters_start_first`, in 6 of 27 runs. Three servers are restored, and two that came after the backup keep their folders and start first.
-In one kind of failure the three work, and the two never become ready. In the other a debug assertion of the Raft library fails, "commit vote cannot fail", in a server that has won an election.
-What follows that in a release build is not known. With one later voter, the test passed 81 of 81 runs.
+**How it showed.** Three servers were restored, and two that came after the backup kept their folders and started first. In 6 of 27 runs of that test either the two never
+became ready, or a debug assertion of the Raft library failed, "commit vote cannot fail", in a server that had won an election.
 
-**Cause.** Not found. The two that stayed unready had dropped their catalogues, and still took one of themselves for the leader, at a higher term than the restored cluster's.
+**Causes.** Both came from what one later voter told the other, after that had dropped its log.
 
-**Tried.** Nothing, for lack of time. Emptying the later servers' folders too leaves no such log.
+- It named the lost history's leader. A server believes the highest term that it has heard of, and the restored cluster never reached that one.
+- It passed on the lost history's vote, which could be in a restored voter's name. When that voter got it in a reply, Raft took it for its own and went on as a candidate under the lower one.
 
-**Expected failure.** `partings::known_issues::two_later_voters_upset_a_restore` in `crates/control`. It is that test's case with two later voters, repeated until it fails.
+**Fix.** A server names a leader to others only once it has joined, or if it leads. And a higher vote in a server's own name reaches Raft only as the end of that term, in replies to ballots,
+entries, heartbeats and snapshots.
+
+**Tests.** The case is back in `partings::a_restore_holds_although_later_voters_start_first` in `crates/control`, which failed 2 of 12 runs before and none of 132 after.
+`a_later_voter_that_has_dropped_its_log_...` lines up the first cause, and failed 12 of 12 before.
+
+**Cost.** A server that reaches only peers which are still starting hears of the leader a little later. That was not measured.

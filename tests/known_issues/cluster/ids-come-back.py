@@ -1,6 +1,7 @@
-"""After a restore, the name of a run that was lost goes to another. The control has no restore."""
+"""After a rollback in place, a lost run's name goes to another. The control has no rollback."""
 
 import shutil
+from pathlib import Path
 
 import kit
 
@@ -11,8 +12,9 @@ def check():
     shutil.copytree("home", "backup")
     lost = kit.cli("run t --slow-compute by=10%").must()
     if not kit.CONTROL:
-        shutil.rmtree("home")
-        shutil.move("backup", "home")
+        for file in [it for it in Path("home").rglob("*") if it.is_file()]:
+            file.unlink()
+        shutil.copytree("backup", "home", dirs_exist_ok=True)
     other = kit.cli("run t --slow-compute by=50%").must()
     got = f"{lost['run']} and {other['run']}"
     return lost["run"] != other["run"], "two names for two different runs", got

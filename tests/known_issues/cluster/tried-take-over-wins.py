@@ -1,6 +1,6 @@
 """One folder of a backup is tried with `--take-over`, and later replaces that server's lost disk.
 
-The control replaces the disk with the untouched backup.
+It starts before the others, without `--join`. The control uses the untouched backup.
 """
 
 import shutil
@@ -23,9 +23,13 @@ def check():
         cluster.start(i, join=[0, 1, 2])
     assert all(map(cluster.ready, range(3))), "the servers did not start"
     cluster.open_trace("later")
+    cluster.stop(0, 1, 2)
     cluster.wipe(2)
     shutil.copytree(cluster.data(3), cluster.data(2))
-    cluster.start(2, join=[0, 1])
+    cluster.start(2, join=[])
+    cluster.ready(2, 15)
+    for i in range(2):
+        cluster.start(i)
 
     def look():
         return cluster.call("GET", "/v1/traces/later", on=[0, 1])
