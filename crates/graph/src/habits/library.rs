@@ -7,7 +7,7 @@ use ripplecast_trace::setup::{self, MPICH_SHORT_REDUCE_BYTES};
 use ripplecast_trace::{Collective, TraceHeader};
 use serde::{Deserialize, Serialize};
 
-use super::{Call, Moment, Reach, SURELY_EAGER_BYTES, TELLING_NS};
+use super::{Call, LargeBcast, Moment, Reach, SURELY_EAGER_BYTES, TELLING_NS};
 use crate::Survey;
 use crate::read::Role;
 use crate::survey::Sample;
@@ -34,6 +34,8 @@ const ELEMENT_BYTES: u64 = 8;
 /// Up to this, a send of Open MPI's on a node needs its receiver to be in MPI, but not its receive.
 const OPEN_MPI_FRAGMENT_BYTES: u64 = 4040;
 const MPICH_EAGER_BYTES: u64 = 8240;
+/// From so many members and bytes on, MPICH scatters a broadcast.
+const MPICH_SCATTERING: (u32, u64) = (8, 12_288);
 
 impl Library {
     /// The recorder names it.
@@ -101,10 +103,28 @@ impl Library {
     }
 
     /// Whether it runs such a call on a [binomial tree](super::Tree).
-    pub fn has_tree(self, Call { kind, bytes, .. }: Call) -> bool {
-        self.family == Family::Mpich
-            && (kind == Collective::Bcast
-                || kind == Collective::Reduce && bytes <= MPICH_SHORT_REDUCE_BYTES)
+    pub fn has_tree(self, Call { kind, members, bytes, .. }: Call, moment: Moment) -> bool {
+        match (self.family, kind) {
+            (Family::Mpich, Collective::Bcast) => true,
+            (Family::Mpich, Collective::Reduce) => bytes <= MPICH_SHORT_REDUCE_BYTES,
+            (Family::OpenMpi, Collective::Allreduce) => {
+                moment == Moment::Move && members == 2 && bytes <= OPEN_MPI_FRAGMENT_BYTES
+            }
+            _ => false,
+        }
+    }
+
+    pub fn large_bcast(self, call: Call) -> Option<LargeBcast> {
+        let Call { kind, has_request, members, bytes, .. } = call;
+        let is_known = self.family == Family::Mpich && kind == Collective::Bcast;
+        if !is_known || bytes <= MPICH_EAGER_BYTES {
+            None
+        } else if members < MPICH_SCATTERING.0 || bytes < MPICH_SCATTERING.1 {
+            Some(if has_request { LargeBcast::AtOnce } else { LargeBcast::InTurn })
+        } else {
+            // At just that size, the blocking call has a tree of another kind.
+            (has_request || bytes > MPICH_SCATTERING.1).then_some(LargeBcast::Scattered)
+        }
     }
 
     /// Whether such a call has rounds with partners 1, 2, 4 and so on places away, and eager messages.

@@ -14,7 +14,7 @@ use ripplecast_trace::{Collective, Op};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::library::Library;
-pub(crate) use self::shape::Tree;
+pub(crate) use self::shape::{LargeBcast, Tree};
 use crate::read::is_mpi;
 
 /// A wait, or a lead, of less than this may be chance or the error of a clock.
@@ -100,10 +100,11 @@ impl Shown {
     }
 }
 
-/// Two members of collectives of one kind and root.
+/// Two members of collectives of one kind, communicator and root.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Pair {
     pub series: (Collective, bool, Moment),
+    pub comm: u64,
     pub root: u32,
     /// `None` stands for all other members.
     pub waiter: Option<u32>,
@@ -124,6 +125,8 @@ pub(crate) struct Habits {
     shaped_members: u32,
     /// The kinds of call in which a member was seen to do without one that its tree names.
     off_tree: BTreeSet<(Collective, bool, Moment)>,
+    /// Likewise for the ways of large broadcasts, which then keep the small ones' tree.
+    off_large: BTreeSet<(LargeBcast, bool, Moment)>,
     /// On a node and between nodes, the largest send that ended before its receive was posted.
     early_send_bytes: [u64; 2],
     /// Whether any request may wait for a [`Moment::Move`].
@@ -140,6 +143,9 @@ impl Habits {
     /// `is_large` says that the call's share is over the eager limit.
     pub fn reach(&self, call: Call, moment: Moment, is_large: bool) -> Option<Reach> {
         (moment == Moment::Post || self.has_moves && call.has_request).then_some(())?;
+        if let Some(large) = self.large_bcast(call, moment) {
+            return (large == LargeBcast::Scattered).then_some(Reach::All);
+        }
         let reach = self.library.reach(call, moment, is_large)?;
         let shown = self.collectives.get(&(call.kind, call.has_request, moment));
         let by_default = moment == Moment::Post || self.library.needs_calls();
@@ -150,15 +156,28 @@ impl Habits {
         call.is_in_world && call.members == self.shaped_members
     }
 
+    fn has_tree(&self, call: Call, moment: Moment) -> bool {
+        self.has_shape(call)
+            && self.library.has_tree(call, moment)
+            && (moment == Moment::Post || call.has_request && self.library.needs_calls())
+            && !self.off_tree.contains(&(call.kind, call.has_request, moment))
+    }
+
+    fn large_bcast(&self, call: Call, moment: Moment) -> Option<LargeBcast> {
+        self.library.large_bcast(call).filter(|&large| {
+            self.has_tree(call, moment)
+                && !self.is_surely_eager(false, call.bytes)
+                && !self.off_large.contains(&(large, call.has_request, moment))
+        })
+    }
+
     /// The tree along which members wait for each other's `moment`, if it is known.
     pub fn tree(&self, call: Call, root: u32, moment: Moment) -> Option<Tree> {
-        let Call { kind, has_request, members, .. } = call;
-        let is_known = self.has_shape(call)
-            && root < members
-            && self.library.has_tree(call)
-            && (moment == Moment::Post || has_request && self.library.needs_calls())
-            && !self.off_tree.contains(&(kind, has_request, moment));
-        is_known.then_some(Tree { kind, members, root })
+        let (Call { kind, members, .. }, large) = (call, self.large_bcast(call, moment));
+        let is_known = self.has_tree(call, moment)
+            && (root < members || kind == Collective::Allreduce)
+            && large != Some(LargeBcast::Scattered);
+        is_known.then_some(Tree { kind, members, root, large })
     }
 
     /// Whether the moves of even ranks hold only even ones, and those of odd ranks odd ones.

@@ -4,50 +4,76 @@
 //! members in other ways. So these are for the world's collectives in a job on one node.
 
 use ripplecast_trace::Collective;
+use serde::{Deserialize, Serialize};
 
 use super::Moment;
+
+/// How a broadcast goes whose messages wait for their receivers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum LargeBcast {
+    /// Along the [`Tree`]. A member sends to one child after the other, the furthest first.
+    InTurn,
+    /// Along the tree, to all children at once.
+    AtOnce,
+    /// As a scatter and an allgather, so that all wait for all.
+    Scattered,
+}
 
 /// A binomial tree, in which a member's parent is at its place less the lowest bit.
 ///
 /// A reduce counts places from its root. The root of a broadcast hands its data to rank 0, and then
-/// takes its own place in a tree from there.
+/// takes its own place in a tree from there. An allreduce's result comes down from rank 0.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Tree {
     pub kind: Collective,
     pub members: u32,
     pub root: u32,
+    pub large: Option<LargeBcast>,
 }
 
 impl Tree {
-    /// Whether a member hands on what it gets.
-    pub fn is_inner(self, rank: u32) -> bool {
+    /// Whether a member hands on what it gets, or holds its parent until it has that.
+    pub fn is_awaited(self, rank: u32) -> bool {
         match self.place(rank) {
             0 => rank != self.root,
+            _ if self.large.is_some() => true,
             place => place.is_multiple_of(2) && place + 1 < self.members,
         }
     }
 
     /// The members whose `moment` a rank needs, apart from those that the flow of data names anyway.
     pub fn awaited(self, rank: u32, moment: Moment) -> impl Iterator<Item = u32> {
-        let (place, is_bcast) = (self.place(rank), self.kind == Collective::Bcast);
+        let (place, goes_down) = (self.place(rank), self.kind != Collective::Reduce);
         let parent = |&place: &u32| Some(place & place.checked_sub(1)?);
-        let ancestors = std::iter::successors(parent(&place).filter(|_| is_bcast), parent);
+        let ancestors = std::iter::successors(parent(&place).filter(|_| goes_down), parent);
         let subtree = match place {
-            _ if is_bcast => 0,
+            _ if goes_down => 0,
             0 if moment == Moment::Post => 0,
             0 => self.members,
             _ => 1 << place.trailing_zeros(),
         };
         let descendants = place + 1..self.members.min(place + subtree);
-        let ranks = ancestors.chain(descendants).map(move |it| (it + self.top()) % self.members);
+        let children = self.children(place).filter(move |_| self.large.is_some());
+        let in_turn = (self.large == Some(LargeBcast::InTurn)).then(|| ancestors.clone());
+        let served_first = in_turn.into_iter().flatten().flat_map(move |it| self.children(it));
+        let receivers = children.chain(served_first.filter(move |&it| it > place));
+        let ranks = ancestors
+            .chain(descendants)
+            .chain(receivers)
+            .map(move |it| (it + self.top()) % self.members);
         ranks.filter(move |&it| match moment {
             Moment::Post => it != self.root,
-            Moment::Move => self.is_inner(it),
+            Moment::Move => self.is_awaited(it),
         })
     }
 
+    fn children(self, place: u32) -> impl Iterator<Item = u32> {
+        let all = (0..place.trailing_zeros()).map(move |bit| place | 1 << bit);
+        all.take_while(move |&child| child < self.members)
+    }
+
     fn top(self) -> u32 {
-        if self.kind == Collective::Bcast { 0 } else { self.root }
+        if self.kind == Collective::Reduce { self.root } else { 0 }
     }
 
     fn place(self, rank: u32) -> u32 {

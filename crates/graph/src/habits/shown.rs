@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 
 use ripplecast_trace::setup::REORDERED_WORLD;
-use ripplecast_trace::{Collective, RankId};
+use ripplecast_trace::{Collective, CommId, RankId};
 
-use super::{Call, Habits, Library, Moment, Pair, Reach, Shown, Side};
+use super::{Call, Habits, Library, Moment, Pair, Reach, Shown, Side, Tree};
 use super::{HABIT_WAITS, SURELY_EAGER_BYTES, TELLING_NS, slow_transfer_ns};
 use crate::read::{Role, SPARSE};
 use crate::survey::{Sample, Survey};
@@ -115,6 +115,33 @@ impl Reader {
         }
     }
 
+    /// Rules out a shape that a member left too early for. With a shape, they are all ranks in order.
+    fn check_shape(&mut self, call: Call, root: u32, moment: Moment, members: &[&Sample]) {
+        let did_without = |waiter: &Sample, member: u32| {
+            call.bytes > 0 && waiter.left_before(members[member as usize].time_ns(moment))
+        };
+        let is_left = |tree: Tree| {
+            // Between two groups, some name no root.
+            members.iter().any(|waiter| {
+                waiter.peer != root
+                    || tree.awaited(waiter.rank, moment).any(|it| did_without(waiter, it))
+            })
+        };
+        let habits = &mut self.habits;
+        if let Some(large) = habits.large_bcast(call, moment) {
+            let leaves_early = |waiter: &&Sample| {
+                (0..call.members).any(|it| it != root && did_without(waiter, it))
+            };
+            let tree = habits.tree(call, root, moment);
+            if tree.map_or_else(|| members.iter().any(leaves_early), is_left) {
+                habits.off_large.insert((large, call.has_request, moment));
+            }
+        }
+        if habits.tree(call, root, moment).is_some_and(is_left) {
+            habits.off_tree.insert((call.kind, call.has_request, moment));
+        }
+    }
+
     fn collective(&mut self, kind: Collective, members: &[&Sample]) {
         let [first, _, ..] = members else { return };
         let (has_request, count) = (first.has_request, members.len() as u32);
@@ -128,25 +155,16 @@ impl Reader {
         let others = Vec::from_iter(members.iter().copied().filter(is_other).filter(takes_part));
         let Some(bytes) = others.iter().map(|it| it.bytes).max() else { return };
         let last_post_ns = members.iter().map(|it| it.posted_ns).max().unwrap_or(0);
+        let (comm, root_rank) = (first.comm, root.map_or(RankId::NONE.0, |it| it.rank));
+        let is_in_world = comm == CommId::WORLD.0;
         for moment in [Moment::Post, Moment::Move].into_iter().take(1 + usize::from(has_request)) {
             let series = (kind, has_request, moment);
-            let call =
-                Call { kind, has_request, members: count, is_in_world: first.is_in_world, bytes };
+            let call = Call { kind, has_request, members: count, is_in_world, bytes };
             let time_ns = |it: &Sample| it.time_ns(moment);
-            if let Some(tree) = root.and_then(|root| self.habits.tree(call, root.rank, moment)) {
-                // They are all ranks, in their order. Between two groups, some name no root.
-                let leaves_it = |waiter: &&Sample| {
-                    let mut awaited = tree.awaited(waiter.rank, moment);
-                    waiter.peer != tree.root
-                        || bytes > 0
-                            && awaited.any(|it| waiter.left_before(time_ns(members[it as usize])))
-                };
-                self.habits.off_tree.extend(members.iter().any(leaves_it).then_some(series));
-            }
+            self.check_shape(call, root_rank, moment, members);
             let mut note_apart = |waiter: Option<&Sample>, member: &Sample, bytes| {
-                let (root, waiter) =
-                    (root.map_or(RankId::NONE.0, |it| it.rank), waiter.map(|it| it.rank));
-                let pair = Pair { series, root, waiter, member: member.rank };
+                let waiter = waiter.map(|it| it.rank);
+                let pair = Pair { series, comm, root: root_rank, waiter, member: member.rank };
                 let free = self.habits.apart.entry(pair).or_default();
                 *free = u64::max(*free, bytes);
             };

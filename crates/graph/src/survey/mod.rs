@@ -96,7 +96,7 @@ pub(crate) struct Sample {
     /// How long the posting call took, if it posted nothing else.
     pub post_took_ns: Option<i64>,
     pub has_request: bool,
-    pub is_in_world: bool,
+    pub comm: u64,
     /// For a request, the start of the next call that makes progress. Otherwise its post.
     pub moved_ns: i64,
     /// The end of the last call before its post that closed anything.

@@ -1,6 +1,6 @@
 //! Follows a rank's sampled halves from the calls that post them to those that close them.
 
-use ripplecast_trace::{Collective, CommId};
+use ripplecast_trace::Collective;
 use rustc_hash::FxHashMap;
 
 use super::{Sample, Survey, SurveySpec};
@@ -171,7 +171,7 @@ fn posted(batch: &Batch, index: usize, call: &Call, rank: u32) -> Option<Sample>
         posted_ns: call.start_ns,
         post_took_ns: (call.kind.opens == 1).then_some(call.end_ns - call.start_ns),
         has_request: route.has_request,
-        is_in_world: route.comm == CommId::WORLD.0,
+        comm: route.comm,
         moved_ns: if route.has_request { UNMOVED } else { call.start_ns },
         left_wait_ns: i64::MIN,
         start_ns: 0,

@@ -253,11 +253,10 @@ impl<'a> Wait<'a> {
             Role::Collective(Collective::Gather | Collective::Reduce) => half.peer == member,
             _ => false,
         };
-        let pair = half.pair(Moment::Post, Some(self.rank), member);
         // Had the library such a habit, nobody would count as sparse or empty.
         (half.peer == SPARSE || is_empty) && self.window.recipe.habits.knows_library()
             || only_sends && half.bytes <= SURELY_EAGER_BYTES
-            || pair.is_some_and(|pair| self.window.recipe.habits.are_apart(pair, half.bytes))
+            || self.window.are_apart(half, Moment::Post, Some(self.rank), member)
     }
 
     fn last_entry(

@@ -106,7 +106,8 @@ impl Matched<'_> {
                 let instance = &self.collectives.all[number];
                 let last_ns = || instance.is_whole().then_some(instance.last.start_ns);
                 let root_ns = || instance.root.map(|root| root.half(self.tracks).start_ns);
-                let ready_ns = match self.tree(half, Moment::Move).filter(|it| it.is_inner(rank)) {
+                let ready_ns = match self.tree(half, Moment::Move).filter(|it| it.is_awaited(rank))
+                {
                     Some(tree) if tree.kind == Collective::Bcast => root_ns(),
                     Some(_) => last_ns(),
                     None => match self.reach(rank, half, Moment::Move)? {

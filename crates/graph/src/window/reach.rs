@@ -31,17 +31,22 @@ impl Awaited {
     }
 }
 
-impl Half {
-    /// Of a collective's half, whose own rank is the waiter unless it stands for all.
-    pub fn pair(&self, moment: Moment, waiter: Option<u32>, member: u32) -> Option<Pair> {
-        let Role::Collective(kind) = self.role else { return None };
-        let series = (kind, self.standing == Standing::Started, moment);
-        let root = if kind == Collective::Scan { RankId::NONE.0 } else { self.peer };
-        Some(Pair { series, root, waiter, member })
-    }
-}
-
 impl Matched<'_> {
+    /// Whether the waiter does without the member's `moment`, in collectives like that of `half`.
+    pub(super) fn are_apart(
+        &self,
+        half: &Half,
+        moment: Moment,
+        waiter: Option<u32>,
+        member: u32,
+    ) -> bool {
+        let Role::Collective(kind) = half.role else { return false };
+        let series = (kind, half.standing == Standing::Started, moment);
+        let root = if kind == Collective::Scan { RankId::NONE.0 } else { half.peer };
+        let comm = self.recipe.communicators[half.comm as usize].id;
+        self.recipe.habits.are_apart(Pair { series, comm, root, waiter, member }, half.bytes)
+    }
+
     fn call_of(&self, half: &Half) -> Option<Call> {
         let Role::Collective(kind) = half.role else { return None };
         let comm = &self.recipe.communicators[half.comm as usize];
@@ -102,10 +107,7 @@ impl Matched<'_> {
             let own = self.collectives.members(instance).filter_map(|member| {
                 let (rank, index, half) =
                     (member.rank, member.half as usize, member.half(self.tracks));
-                let is_apart = |waiter| {
-                    let pair = half.pair(moment, waiter, rank);
-                    pair.is_some_and(|pair| self.recipe.habits.are_apart(pair, half.bytes))
-                };
+                let is_apart = |waiter| self.are_apart(half, moment, waiter, rank);
                 let is_awaited = match self.reach(rank, half, moment)? {
                     Reach::Receivers => half.peer != rank && !is_apart(Some(half.peer)),
                     Reach::Root => half.peer == rank,
@@ -139,13 +141,10 @@ impl Matched<'_> {
         let (instance, is_root) = (&self.collectives.all[half.partner()?], half.peer == rank);
         let waits = match reach {
             Reach::Receivers => is_root,
-            Reach::Root => {
-                let pair = half.pair(moment, Some(rank), half.peer)?;
-                !is_root && !self.recipe.habits.are_apart(pair, half.bytes)
-            }
+            Reach::Root => !is_root && !self.are_apart(half, moment, Some(rank), half.peer),
             // A reduce's root has that edge already.
             Reach::All => {
-                moment == Moment::Move || !is_root || instance.group.kind == Collective::Scan
+                moment == Moment::Move || !is_root || instance.group.kind != Collective::Reduce
             }
         };
         waits.then_some(())?;
@@ -165,8 +164,9 @@ impl Wait<'_> {
         let (Some(number), LinkKind::Collective(group)) = (half.partner(), link.kind) else {
             return;
         };
+        let relay = Link { kind: LinkKind::Relay(group), ..link };
         for moment in [Moment::Post, Moment::Move] {
-            self.along_tree(edges, half, moment, Link { kind: LinkKind::Relay(group), ..link });
+            self.along_tree(edges, index, moment, [link, relay]);
             let Some(count) = window.awaited_count((self.rank, half), moment, self.call.end_ns)
             else {
                 continue;
@@ -177,8 +177,7 @@ impl Wait<'_> {
             let (entry, _) = window.awaited(&window.collectives.all[number], which)[last];
             let source = Source::Awaited(number, which, count as u32);
             if moment == Moment::Move {
-                let link = Link { kind: LinkKind::Relay(group), ..link };
-                self.edge(edges, source, entry, link, Firmness::Likely);
+                self.edge(edges, source, entry, relay, Firmness::Likely);
                 continue;
             }
             self.edge(edges, source, entry, link, Firmness::Likely);
@@ -190,9 +189,15 @@ impl Wait<'_> {
         }
     }
 
-    /// Adds the edges from the members that pass a half's data on.
-    fn along_tree(&mut self, edges: &mut impl Edges, half: &Half, moment: Moment, link: Link) {
-        let window = self.window;
+    /// Adds the edges from the members that pass a half's data on, or that must first take it.
+    fn along_tree(
+        &mut self,
+        edges: &mut impl Edges,
+        own: usize,
+        moment: Moment,
+        [link, relay]: [Link; 2],
+    ) {
+        let (window, half, mut sends) = (self.window, &self.track.halves[own], false);
         let (Some(tree), Some(number)) = (window.tree(half, moment), half.partner()) else {
             return;
         };
@@ -207,8 +212,15 @@ impl Wait<'_> {
                 Moment::Move => window.move_of(rank, index),
             };
             if let Some((source, entry)) = cause.filter(|(_, entry)| entry.start_ns < end_ns) {
-                self.edge(edges, source, entry, link, Firmness::Likely);
+                let takes = tree.large.is_some()
+                    && moment == Moment::Post
+                    && (rank > self.rank || self.rank == tree.root);
+                sends |= takes;
+                self.edge(edges, source, entry, if takes { link } else { relay }, Firmness::Likely);
             }
+        }
+        if sends && self.rank == tree.root && half.start_ns < end_ns {
+            self.edge(edges, Source::Half(self.rank, own), half.entry(), link, Firmness::Likely);
         }
     }
 }

@@ -63,6 +63,8 @@ fn a_large_rooted_collective_waits_for_its_receivers_unless_the_trace_shows_othe
     {
         for library in [OPEN_MPI, MPICH, UNKNOWN] {
             let held = |bytes, early| held(library, &rooted(kind, bytes, early), (late, 0), 1);
+            // MPICH's root sends to rank 1 only after rank 2.
+            let senders = if (kind, library) == (Bcast, MPICH) { &[0, 1] } else { senders };
             assert_eq!(held(LARGE, false), senders, "{kind:?}, {library}");
             assert_eq!([held(8, false), held(LARGE, true)], [[0; 0]; 2], "{kind:?}, {library}");
         }
@@ -263,6 +265,79 @@ fn a_member_that_is_away_holds_only_those_whose_data_it_has_yet_to_pass_on() {
     }
 }
 
+/// All enter at about one time, and leave together.
+fn together(own: Part, ranks: u32) -> TraceBuilder {
+    let mut trace = TraceBuilder::new(ranks).ranks_per_node(ranks);
+    (0..ranks).for_each(|rank| enter(trace.rank(rank), own, [100 + i64::from(rank), 140]));
+    trace
+}
+
+/// The held ranks are those of real jobs.
+#[test]
+fn under_mpich_a_large_broadcast_holds_those_that_send_to_a_late_member() {
+    for (ranks, root, bytes, late, blocking, away) in [
+        (6, 0, LARGE, 1, &[0][..], &[0][..]),
+        (6, 0, LARGE, 2, &[0, 1, 3], &[0, 3]),
+        (6, 0, LARGE, 3, &[2], &[2]),
+        (6, 3, LARGE, 4, &[0, 1, 2, 3, 5], &[0, 5]),
+        (6, 3, LARGE, 5, &[4], &[4]),
+        (8, 0, 10_000, 6, &[4, 5, 7], &[4, 7]),
+        (8, 3, 50_000, 7, &[0, 1, 2, 3, 4, 5, 6], &[0, 1, 2, 3, 4, 5, 6]),
+    ] {
+        let (own, case) = (part(Collective::Bcast, Some(root), bytes), (ranks, root, late));
+        assert_eq!(held(MPICH, &together(own, ranks), (late, 0), 1), blocking, "{case:?}");
+        let trace = started(own, ranks, ranks, late as u32);
+        assert_eq!(held(MPICH, &trace, (late, 2), 3), away, "{case:?}");
+    }
+}
+
+/// In a second broadcast, all but ranks 0 and 5 leave before rank 5 has come.
+#[test]
+fn a_large_broadcast_keeps_the_small_ones_tree_if_a_member_leaves_too_early_for_more() {
+    for (ranks, expected) in [(6, &[5][..]), (8, &[5, 6, 7])] {
+        let own = part(Collective::Bcast, Some(0), LARGE);
+        let mut trace = together(own, ranks);
+        for rank in 0..ranks {
+            let times_us =
+                [if rank == 5 { 900 } else { 200 }, if rank % 5 == 0 { 940 } else { 240 }];
+            enter(trace.rank(rank), own, times_us);
+        }
+        assert_eq!(held(MPICH, &trace, (4, 0), 1), [&[0], expected].concat());
+        assert_eq!(held(MPICH, &trace, (3, 0), 1), [0]);
+    }
+}
+
+#[test]
+fn of_two_ranks_under_open_mpi_the_first_sends_a_small_sum_back_when_it_moves() {
+    let own = part(Collective::Allreduce, None, 8);
+    for (library, away, expected) in [(OPEN_MPI, 0, &[1][..]), (OPEN_MPI, 1, &[]), (MPICH, 0, &[])]
+    {
+        let trace = started(own, 2, 2, away);
+        assert_eq!(held(library, &trace, (away as usize, 2), 3), expected, "{library} {away}");
+    }
+}
+
+/// In the world, the root is done before rank 3 comes, which gets its data from rank 2.
+#[test]
+fn two_ranks_that_are_apart_in_one_communicator_still_wait_in_another() {
+    let (own, mut trace) = (part(Collective::Bcast, Some(0), LARGE), TraceBuilder::new(4));
+    for rank in [0, 3] {
+        let entry_us = if rank == 0 { 100 } else { 10 };
+        enter(trace.rank(rank), Part { comm: CommId(7), ..own }, [entry_us, 120]);
+    }
+    for (rank, times_us) in (0..).zip([[200, 220], [190, 220], [190, 920], [900, 920]]) {
+        enter(trace.rank(rank), own, times_us);
+    }
+    for library in [OPEN_MPI, MPICH, UNKNOWN] {
+        let graph = build(&under(library, trace.finish()), None);
+        let ends_ns = [0, 2].map(|event| {
+            let after = replay(&graph, &|rank, at| i64::from((rank, at) == (3, event)) * DELAY_NS);
+            after[0][3].end
+        });
+        assert_eq!(ends_ns.map(|ns| ns > DELAY_NS), [true, false], "{library}");
+    }
+}
+
 /// It may have all ranks in any order.
 #[test]
 fn no_tree_or_rounds_are_assumed_in_another_communicator_than_the_world() {
@@ -375,7 +450,9 @@ fn moves_are_the_same_whatever_the_windows() {
 
 #[test]
 fn trees_and_rounds_on_one_node_are_the_same_whatever_the_windows() {
-    check_moves(8, || TraceBuilder::new(8).ranks_per_node(8));
+    for ranks in [2, 6, 8] {
+        check_moves(ranks, || TraceBuilder::new(ranks).ranks_per_node(ranks));
+    }
 }
 
 /// Ranks post large messages and collectives, and wait for them in any order some turns later.
