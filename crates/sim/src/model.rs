@@ -16,7 +16,7 @@ use crate::amend::Amendments;
 use crate::balance::Balance;
 use crate::digest::{draw, mix};
 use crate::effects::MAX_KERNEL_FACTOR;
-use crate::noise::restart::{self, Restart, Span};
+use crate::noise::restart::{Restart, Span};
 use crate::noise::{self, Pattern, Sharing};
 use crate::rerun::Probe;
 use crate::scenario::changes::{Change, Changes, Times};
@@ -173,15 +173,12 @@ impl Rules {
             && self.amendments_in(plan, window, shard).is_some()
     }
 
-    /// What one source's draws share in the segment that was recorded from `segment` on, and
-    /// what is added to each rank's key. So ranks keep their phases among themselves.
-    pub fn source_key(&self, source: usize, segment: Nanos) -> [i64; 2] {
+    /// What one source's draws share in the segment that was recorded from `segment` on.
+    pub fn source_key(&self, source: usize, segment: Nanos) -> i64 {
         let key = draw(draw(0, self.seed as i64), source as i64);
         match &self.patterns[source] {
-            Pattern::Random { .. } => [draw(key, segment.0), 0],
-            Pattern::Cycle(cycle) => {
-                [key, cycle.phase(restart::place_ns(&self.patterns, segment.0))]
-            }
+            Pattern::Random { .. } => draw(key, segment.0),
+            Pattern::Cycle(_) => key,
         }
     }
 
@@ -190,7 +187,7 @@ impl Rules {
     pub fn noise_keys<N: Narrow>(
         &self,
         (plan, ranks): (&GraphPlan, &[RankId]),
-        (source, [key, phase]): (usize, [i64; 2]),
+        (source, key): (usize, i64),
     ) -> (Lanes<i32>, Mask) {
         let Rule { selection, change: Change::Jitter { sharing, .. }, .. } = &self.rules[source]
         else {
@@ -207,7 +204,7 @@ impl Rules {
             Sharing::All => Lanes::splat(0),
         };
         let keys = mix(N::load(&owners, 1) + N::splat(key)) ^ N::splat(key >> 32);
-        ((keys + N::splat(phase)).lanes(), noisy)
+        (keys.lanes(), noisy)
     }
 }
 
@@ -258,7 +255,7 @@ impl Model {
                 .any(|(id, region)| region.has_compute && selection.has_region(RegionId(id)));
             if let Change::Jitter { pattern, sharing } = change {
                 let mut pattern = pattern.clone();
-                restarts.push(pattern.restart_among(sharing.owners(&plan, &selection), &plan));
+                restarts.push(pattern.restart_among(sharing.owners(&plan, &selection)));
                 patterns.push(pattern);
             }
             if *change == Change::Balance {

@@ -69,11 +69,6 @@ impl Cycle {
         Self { stacks: true, ..Self::new(&detours, self.period_ns).expect("longer ones fitted") }
     }
 
-    /// How far into its period it is at a time, in 2^32 parts.
-    pub fn phase(&self, ns: i64) -> i64 {
-        ((i128::from(ns % self.period_ns) << 32) / i128::from(self.period_ns)) as i64
-    }
-
     #[inline(always)]
     pub(super) fn offset_ns(&self, phase: u32) -> i64 {
         ((i128::from(phase) * i128::from(self.period_ns)) >> 32) as i64

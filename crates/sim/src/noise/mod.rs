@@ -5,7 +5,6 @@
 //! only added and multiplied, which gives the same bits on every processor.
 
 mod cycle;
-mod evenness;
 mod leap;
 mod mix;
 pub(crate) mod restart;

@@ -1,4 +1,4 @@
-//! How often a source of noise may restart, and where on its clock it then goes on.
+//! How often a source of noise may restart.
 //!
 //! A restart forgets where the job stood among the detours, which moves the run by up to about one
 //! detour. The rule keeps that within 1% of the time that the noise adds, as `benches/restarts.py`
@@ -8,7 +8,6 @@
 use ripplecast_tile::GraphPlan;
 use ripplecast_trace::RankId;
 
-use super::evenness::has_even_steps;
 use super::{Pattern, Sharing};
 use crate::scenario::select::Selection;
 
@@ -44,8 +43,9 @@ pub(crate) enum Restart {
     Random {
         detour_ns: i64,
     },
-    /// Repeating detours can delay even steps until they last whole periods, and then keep falling
-    /// into the same wait. Every restart would undo that, and any change of pace can bring it about.
+    /// Repeating detours can delay some rounds of work until they last whole periods, and then keep
+    /// falling into the same waits, even in a crowd. Every restart would undo that. Any change of pace
+    /// can bring it about, and a trace's cuts do not show whether it can happen.
     Never,
 }
 
@@ -88,7 +88,7 @@ impl Sharing {
 
 impl Pattern {
     /// Fits it to the number of ranks or nodes that have detours of their own.
-    pub fn restart_among(&mut self, owners: usize, plan: &GraphPlan) -> Restart {
+    pub fn restart_among(&mut self, owners: usize) -> Restart {
         let (detour_ns, share) = self.longest();
         let crowd = owners as f64 * share;
         let (is_crowded, least_ns) = (crowd >= CROWD, least_crowded_ns(detour_ns, crowd));
@@ -99,9 +99,6 @@ impl Pattern {
                 Restart::Crowded { detour_ns, least_ns }
             }
             Self::Random { .. } => Restart::Random { detour_ns },
-            Self::Cycle(_) if is_crowded && !has_even_steps(plan, detour_ns) => {
-                Restart::Crowded { detour_ns, least_ns }
-            }
             Self::Cycle(_) => Restart::Never,
         }
     }
@@ -119,18 +116,4 @@ impl Pattern {
             }
         }
     }
-}
-
-/// Where repeating noise stands at the start of a segment: at its recorded time, stretched by the
-/// largest share that any source takes. So a rare detour is seldom met twice, or missed.
-pub(crate) fn place_ns(patterns: &[Pattern], recorded_ns: i64) -> i64 {
-    let stretched = |pattern: &Pattern| match pattern {
-        Pattern::Random { .. } => 0,
-        Pattern::Cycle(cycle) => {
-            let free_ns = cycle.period_ns - cycle.busy_ns;
-            let ns = i128::from(recorded_ns) * i128::from(cycle.period_ns) / i128::from(free_ns);
-            ns.min(i64::MAX.into()) as i64
-        }
-    };
-    patterns.iter().map(stretched).fold(recorded_ns, i64::max)
 }

@@ -112,8 +112,9 @@ fn restarted_noise_gives_the_oracles_timeline_in_any_windows_and_partitions() {
     for (jitter, restarts) in [
         (vec!["node=1,share=2%,pattern=periodic"], false),
         (vec!["share=2%,pattern=coscheduled", "rank=3,share=5%"], false),
-        (vec!["node=1..7,share=20%,pattern=periodic", "rank=3,share=5%"], true),
-        (vec!["share=20%,pattern=periodic"], true),
+        (vec!["node=1..7,share=20%,pattern=periodic", "rank=3,share=5%"], false),
+        (vec!["share=20%,pattern=periodic"], false),
+        (vec!["node=1..7,share=20%", "rank=3,share=5%"], true),
         (vec!["share=20%,detour=1ms,shared=all", "rank=3,share=5%"], true),
         (vec!["share=20%,detour=3ms"], true),
         (vec!["share=20%,detour=20us"], true),
@@ -139,16 +140,13 @@ fn restarted_noise_gives_the_oracles_timeline_in_any_windows_and_partitions() {
 }
 
 #[test]
-fn a_restart_keeps_the_phases_of_ranks_and_goes_on_from_the_stretched_recorded_time() {
+fn repeating_detours_keep_their_period_through_the_whole_run() {
     let graph = scattered(512, 400, 420_000_000, 4_000_000);
     let model = model(&graph, "--jitter detour=1ms,period=50ms");
-    assert_eq!(model.segments().len(), 13);
-    for (segment, rank) in model.segments().zip((0..4).cycle().map(RankId)) {
-        let first_ns = |window| model.detours(0, rank, window).next().unwrap().start.0;
-        let window = WindowId(segment.start);
-        let place_ns = graph.plan.window_start(window).0 * 50 / 49;
-        let off_ns = (first_ns(window) + place_ns - first_ns(WindowId(0)) + 1) % 50_000_000;
-        assert!((0..=2).contains(&off_ns), "{off_ns}");
+    assert!(graph.plan.windows.len() > 10);
+    for (window, rank) in (0..graph.plan.windows.len() as u32).zip((0..4).cycle().map(RankId)) {
+        let first_ns = |window| model.detours(0, rank, WindowId(window)).next().unwrap().start;
+        assert_eq!(first_ns(window), first_ns(0));
     }
 }
 
@@ -197,16 +195,16 @@ fn a_crowd_keeps_one_clock_if_its_detours_dwarf_its_steps() {
     assert_eq!(segments("1s"), 1);
 }
 
-/// Coscheduled noise has one owner, so it is no crowd however many ranks share it. With their detours,
-/// four steps of 98 ms last seven periods.
+/// With their detours, four steps of 98 ms last seven periods.
 #[test]
-fn repeating_noise_of_few_owners_or_on_even_steps_has_the_exact_clocks_digests() {
+fn repeating_noise_has_the_exact_clocks_digests() {
     let (few, crowd) = (lockstep(4, 600, 105_000_000), scattered(256, 384, 720_000, 400_000));
     let even = [
         lockstep(256, 384, 720_000),
         lockstep(512, 200, 98_000_000),
         lockstep(512, 200, 105_000_000),
     ];
+    let slow_crowd = scattered(512, 200, 96_000_000, 4_000_000);
     for (graph, jitter, seeds) in [
         (&few, "rank=1,detour=1ms,period=57ms", 32),
         (&few, "share=2%,pattern=coscheduled", 8),
@@ -216,6 +214,9 @@ fn repeating_noise_of_few_owners_or_on_even_steps_has_the_exact_clocks_digests()
         (&even[0], "share=4%,detour=100us,pattern=periodic", 16),
         (&even[1], "detour=1ms,period=57ms", 8),
         (&even[2], "detour=1ms,period=57ms", 8),
+        (&crowd, "share=4%,detour=100us,pattern=periodic", 16),
+        (&slow_crowd, "detour=1ms,period=57ms", 8),
+        (&slow_crowd, "share=2%,pattern=periodic", 8),
     ] {
         let flags = format!("--jitter {jitter} --seeds {seeds}");
         assert_eq!(model(graph, &flags).segments().len(), 1, "{jitter}");
@@ -228,43 +229,38 @@ fn repeating_noise_of_few_owners_or_on_even_steps_has_the_exact_clocks_digests()
     }
 }
 
+/// The cuts of such steps look like those of steps that scatter, and yet they lock on to the period.
 #[test]
-fn steps_of_several_rounds_keep_one_clock_if_they_are_even_wherever_they_are_cut() {
-    let segments = |rounds_ms: &[i64], scatter_ns, window_events| {
-        let (mut trace, mut random, mut end_ns) =
-            (TraceBuilder::new(512), fastrand::Rng::with_seed(1), 0);
-        for (step, round_ms) in
-            (0..600).map(|it| (it / rounds_ms.len(), rounds_ms[it % rounds_ms.len()]))
-        {
-            let round_ns = round_ms * 1_000_000 + random.i64(0..=scatter_ns);
-            end_ns += round_ns;
-            for rank in 0..512 {
-                let work_ns = round_ns - 5_000 - if rank == 0 { 0 } else { 700_000 };
-                trace.rank(rank).step(step as u32).compute(work_ns).allreduce(end_ns);
+fn steps_of_many_unequal_rounds_keep_one_clock_with_or_without_marks() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let unequal = [(); 23].map(|()| [49, 49, 98][random.usize(..3)]);
+    for rounds_ms in [&unequal[..], &[49; 3], &[20, 50, 77], &[9, 30, 4, 60, 44], &[49; 23]] {
+        for step_rounds in [rounds_ms.len(), 1] {
+            let (mut trace, mut end_ns) = (TraceBuilder::new(512), 0);
+            for round in 0..600 {
+                let round_ns = rounds_ms[round % rounds_ms.len()] * 1_000_000;
+                end_ns += round_ns;
+                for rank in 0..512 {
+                    let work_ns = round_ns - 5_000 - if rank == 0 { 0 } else { 700_000 };
+                    let step = (round / step_rounds) as u32;
+                    trace.rank(rank).step(step).compute(work_ns).allreduce(end_ns);
+                }
             }
+            let graph = laid_out(&trace.finish(), None, 1);
+            let segments = |flags| model(&graph, flags).segments().len();
+            assert_eq!(segments("--jitter detour=1ms,period=57ms"), 1, "{rounds_ms:?}");
+            assert!(segments("--jitter detour=1ms,share=2%") > 4, "{rounds_ms:?}");
         }
-        let graph = laid_out(&trace.finish(), window_events, 1);
-        model(&graph, "--jitter detour=1ms,period=57ms").segments().len()
-    };
-    for rounds_ms in [&[49; 3][..], &[20, 50, 77], &[9, 30, 4, 60, 44], &[49; 23]] {
-        assert_eq!(segments(rounds_ms, 0, None), 1, "{rounds_ms:?}");
     }
-    assert_eq!(segments(&[20, 50, 77], 0, Some(5000)), 1);
-    assert!(segments(&[20, 50, 77], 4_000_000, None) > 4);
 }
 
 #[test]
 fn restarts_move_the_time_that_noise_adds_by_under_a_hundredth() {
     let (few, crowd) = (lockstep(4, 600, 105_000_000), lockstep(256, 384, 720_000));
-    let uneven = scattered(256, 384, 720_000, 400_000);
-    let slow_crowd = scattered(512, 200, 96_000_000, 4_000_000);
     for (graph, jitter, seeds) in [
         (&few, "share=2%", 256),
         (&few, "share=2%,shared=all", 256),
         (&crowd, "share=4%,detour=100us", 32),
-        (&uneven, "share=4%,detour=100us,pattern=periodic", 16),
-        (&slow_crowd, "detour=1ms,period=57ms", 8),
-        (&slow_crowd, "share=2%,pattern=periodic", 8),
     ] {
         let flags = format!("--jitter {jitter} --seeds {seeds}");
         assert!(model(graph, &flags).segments().len() > 4, "{jitter}");
