@@ -27,6 +27,16 @@ Under Open MPI they stayed at 247 of 2,018 and 73 of 1,822.
 
 Open MPI skips a broadcast for a count of 0, but runs one of an empty datatype like any other. The recorder now gives that one no size, so its members wait for the root. The counts above are from before that.
 
+**Two more shapes** came of leads from the project's own records. Over 8,240 bytes, MPICH's broadcast makes each parent wait for its children, and a blocking one serves them in turn.
+From 8 members and 12,288 bytes on, it holds all for all. And of two ranks in Open MPI's small `MPI_Iallreduce`, rank 1 waits for rank 0's move. The rules were read off jobs of 2 to 4, 6 to 9 and 12 ranks,
+and scored once on new recordings. No other call's count changed.
+
+| Call | Ranks, root and bytes | Missed holds, before and now | False holds, before and now |
+|---|---|---|---|
+| MPICH's broadcasts | 5, 2, 16,000 and 100,000 | 33 and 0 of 136 | 13 and 0 of 104 |
+| | 10, 0, 10,000 and 40,000 | 462 and 0 of 688 | 16 and 2 of 392 |
+| Open MPI's allreduces | 2, none, 64 to 50,000 | 2 and 0 of 34 | 0 of 2 |
+
 **Left.**
 
 - Jobs on several nodes, and [other communicators](bug-reordered-world-gets-wrong-rounds.md). A trace does not give a member's place, and libraries group members by node.
@@ -34,6 +44,7 @@ Open MPI skips a broadcast for a count of 0, but runs one of an empty datatype l
 - Open MPI's trees, which it picks by size and number of members, and its chain in `MPI_Iscan`.
 
 **Tests.** In `habits` of `crates/graph`: `under_mpich_a_late_inner_rank_holds_its_subtree_...`, `a_member_that_is_away_holds_only_...`,
+`under_mpich_a_large_broadcast_holds_...`, `of_two_ranks_under_open_mpi_...`,
 `mpich_runs_a_non_blocking_broadcast_of_nothing_...` and `trees_and_rounds_on_one_node_are_the_same_whatever_the_windows`. In `crates/cli`, `record::calls::a_share_of_nothing_is_marked`.
 
 **Cost.** Such recordings get other digests, and their windows with a tree are not built from templates.

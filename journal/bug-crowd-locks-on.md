@@ -10,8 +10,8 @@ With steps of 105 ms it was 0.9% ± 0.1. At 18 other lengths and leads it was un
 **Fix.** Repeating noise keeps one clock in a crowd too, if the recorded steps mostly differ by under a third of a detour. Steps that scatter more cannot lock.
 The rule reads only the recording, so a further change meets the same detours. Steps that only a change makes even, as `--balance` might, still restart.
 
-**Not taken.** One clock for all repeating noise. Real traces showed under 0.4% with restarts, and it took 1.4 to 4 times as long on generated ones, on one busy machine.
+**Taken [only later](bug-even-steps-of-three-rounds-restart.md).** One clock for all repeating noise. Real traces showed under 0.4% with restarts, and it took 1.4 to 4 times as long on generated ones, on one busy machine.
 
-**Tests.** `noise::repeating_noise_of_few_owners_or_on_even_steps_has_the_exact_clocks_digests`. The two tests that restarted periodic noise on even steps now do so on scattered ones.
+**Tests.** `noise::repeating_noise_has_the_exact_clocks_digests`.
 
 **Cost.** Such runs take as long as with `--noise-clock exact`, and get its digest.

@@ -1,18 +1,17 @@
-# Periodic noise restarted on even steps of several rounds (partly open)
+# Periodic noise restarted on even steps of several rounds
 
 **Found by** a tester (a model) that had not written the code, when it checked the fix of [crowd-locks-on](bug-crowd-locks-on.md).
 
 **It showed** as 3.2% more added time than with `--noise-clock exact`, on 512 ranks with steps of exactly 147 ms, each three rounds of work and an allreduce.
 
-**Cause.** The time between two fixed cuts was divided by whole steps. A cut may fall at any collective of a step, so even steps looked uneven.
+**Cause.** Whether steps could lock on to the period was judged from the times between fixed cuts. A cut may fall at any collective of a step, so even steps looked uneven.
 
-**Fix.** Steps also count as even if they are so between cuts at the same place in their steps, which the counts of events tell, or if the time for each event is. The first serves a few rounds of any lengths, and the second many equal ones.
+**What did not work.** Comparing cuts at like places in their steps, or the time for each event. With 23 rounds of 49 or 98 ms in a step, noise still added 2.6% too much, over 32 seeds.
 
-**Test.** `noise::steps_of_several_rounds_keep_one_clock_if_they_are_even_wherever_they_are_cut`, in `crates/sim`.
+**Fix.** Repeating noise never restarts. That case now adds 648.9 ms on both clocks, where it added 665.6.
 
-**Cost.** Such runs take as long as with `--noise-clock exact`, and get its digest.
+**Tests.** `noise::steps_of_many_unequal_rounds_keep_one_clock_with_or_without_marks` and `noise::repeating_noise_has_the_exact_clocks_digests`, in `crates/sim`.
 
-**Left.** Even steps still restart if they have so many unequal rounds that no three cuts fall at one place.
-On 512 ranks with 23 rounds of 49 or 98 ms in a step, noise added 2.6% more than with one clock, over 32 seeds. With 47 such rounds, or 23 of 5 to 90 ms, the error was under 0.1%.
-
-**Expected failure.** `tests/known_issues/answers/even-steps-of-three-rounds-restart.py`.
+**Cost.** Repeating noise on hundreds of ranks takes as long as with `--noise-clock exact`, and gets its digest. On 200 million events of `ocean`, that took about a quarter more CPU time.
+A large cluster loses far more, since one [relay](../docs/relay.md#limits) sets the pace: by its rates, 12 to 40 s for the hour that took 0.7 s on 300 machines. That was not measured.
+Such a run of 0.3.0 [keeps only its summaries](bug-upgrade-loses-detail.md).

@@ -9,7 +9,11 @@
 **Fix.** Those limits are checked only when a scenario is submitted. The flags that `diagnose` prints hold the run's own changes too, so `run`
 refused them. Clauses that take time out now have room beyond the 256, up to 1,024 in all.
 
-**Left.** `run` can still refuse the flags for a run that has over 768 clauses, or 8 of `--balance`. Closing that takes a way to name a run as the base of another.
+**Left.** `run` can still refuse the flags for a run that has over 768 clauses, or 8 of `--balance`.
+
+No fix is possible while scenarios have a limit. A finding's flags are the run's own and at least one more, so they pass any limit that the run just meets. More room for mends
+only moves that point, as it did from 256 to 1,024, since a mended run can be diagnosed in turn. So would naming a run as the base of another. The limits bound a run's memory, and the refusal names them.
+`diagnose` itself still prices such findings.
 
 **Tests.** `a_run_with_the_most_changes_answers_questions` and `the_mends_of_a_run_with_the_most_changes_can_be_run` in `crates/cli`.
 

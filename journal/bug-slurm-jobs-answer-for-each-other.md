@@ -28,3 +28,4 @@ clients, so only the first cluster's calls tell. Watching drained addresses too 
 a command whose several addresses are not those that the servers advertise makes one more round of calls, of up to 1 s if one is silent. That was not measured.
 
 **Expected failure.** `tests/known_issues/cluster/slurm-jobs-answer-for-each-other.py`. Its client has only the address of a drained server.
+The control, which has a second address, must get the first cluster's trace each time.

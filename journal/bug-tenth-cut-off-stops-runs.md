@@ -9,5 +9,8 @@ Questions have no spare tiles, and wait more often. No result changes.
 
 **Tried.** Spare tiles, earlier, which left about 6% of such cuts by calculation. Nothing since.
 
+**No fix is possible with a fixed number of copies.** A tenth of 30 machines can hold all three copies of a chunk, or a majority of five voters. The others then lack the trace, or could
+contradict what the cut-off majority commits. To go on through any such cut, 300 machines would need 61 voters and 31 copies of everything. That was not tried.
+
 **Expected failure.** `tests/known_issues/cluster/tenth-cut-off-stops-runs.py`, for the voters. The tiles have none: one seed on
 300 servers takes over two minutes and 1.9 GiB, and `outage 2`, which used to show a long wait, now lost 1.2 s.

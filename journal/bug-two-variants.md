@@ -36,6 +36,8 @@ Both values can still be read by their hashes.
 | A rank that was whole in two ways was sealed as either | Each rank could come from another job | The seal waits, and says why | `a_rank_that_is_whole_in_two_ways_…` |
 | This release's own traces took both leftovers of two failed uploads, if the later one's vote was damaged | It took any tie for an earlier release's | The first to be acknowledged gets a vote | `variants::of_two_values_that_nothing_ranks_…` |
 
-The price is that bytes which 0.3.0 refused in a race, and left on one disk, now also end a cut rank. They cannot be told from acknowledged ones.
+The price is that bytes which 0.3.0 refused in a race, and left on one disk, now also end a cut rank. They cannot be told from acknowledged ones:
+a value that two machines acknowledged also has one copy, once either disk is lost. On folders with such bytes, 0.3.0 sealed 10,010 bytes and this release seals 10,005.
+The chunk that is left out can still be read by its hash.
 
-**Expected failure.** `tests/known_issues/cluster/two-variants.py`, on folders that 0.3.0 wrote.
+**Expected failures.** `two-variants.py` and `two-variants.cut.py` in `tests/known_issues/cluster`, on folders that 0.3.0 wrote.

@@ -29,10 +29,31 @@ def two_values(cluster):
     assert all(map(cluster.ready, away)) and cluster.healthy()
 
 
+def refused_value(cluster):
+    trace = cluster.open_trace("t")
+
+    def holders():
+        urls = cluster.call("GET", f"/v1/uploads/{trace}/holders/0").must()
+        return {i for i in range(5) if f"http://{cluster.address(i)}" in urls}
+
+    cluster.upload(trace, {0: b"first"}).must()
+    assert cluster.healthy()
+    before = holders()
+    away = max(before)
+    cluster.kill(away)
+    (stand_in,) = kit.until(lambda: holders() - before, 30)
+    cluster.upload(trace, {1: b"first", 2: bytes(10_000)}).must()
+    assert cluster.upload(trace, {0: b"other"}).status == 409
+    cluster.start(away)
+    assert cluster.ready(away)
+    cluster.kill(stand_in)
+
+
 def write():
     name, cluster = sys.argv[2], kit.Cluster(5)
     time.sleep(10)
-    {"open-trace": open_trace, "two-values": two_values}[name](cluster)
+    scenes = {"open-trace": open_trace, "two-values": two_values, "refused-value": refused_value}
+    scenes[name](cluster)
     cluster.stop(*range(5))
     flags = "--numeric-owner --exclude=reserve* --exclude=in-use*"
     kit.shell(f"tar -cJf {HERE}/{name}.tar.xz {flags} s0 s1 s2 s3 s4")
