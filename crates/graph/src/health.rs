@@ -86,6 +86,14 @@ pub struct Finding {
     pub affects_answers: bool,
 }
 
+impl Finding {
+    /// The name under which a counter of the trace is reported.
+    pub fn name_of(counter: &str) -> String {
+        let words = counter.split(|letter: char| !letter.is_alphanumeric());
+        Vec::from_iter(words.filter(|word| !word.is_empty())).join("_").to_lowercase()
+    }
+}
+
 /// What a build found out about its trace.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
@@ -266,9 +274,7 @@ impl Findings {
                 Some(("defect", what)) => (format!("A defect of the trace: {what}"), true),
                 _ => (format!("Noted while reading: {name}"), false),
             };
-            let words =
-                name.split(|letter: char| !letter.is_alphanumeric()).filter(|w| !w.is_empty());
-            let name = words.collect::<Vec<_>>().join("_").to_lowercase();
+            let name = Finding::name_of(name);
             self.add(&name, count, matters, format!("{what} ({}).", words::count(count)));
         }
         let text = format!(

@@ -3,7 +3,11 @@
 use std::collections::BTreeMap;
 use std::fmt::Write;
 
-use crate::support::{Site, int};
+use ripplecast_api::upload::Uploader;
+use ripplecast_trace::setup::OVERLAPPING_CALLS;
+use ripplecast_trace::{ChunkSink, TraceBuilder};
+
+use crate::support::{Site, eventually, int};
 
 const HEADER: &str = "rank,node,step,op,region,start_ns,end_ns,peer,tag,comm,bytes,request\n";
 
@@ -155,6 +159,37 @@ fn the_first_steps_import_with_their_own_times() {
         let trace = site.json(&format!("import x.csv --name x{first} --partial"));
         assert_eq!(int(&trace["health"]["repaired"]), 0);
         assert_eq!(times(&text(&site, &format!("x{first}"), "y.csv")), times(&excerpt));
+    }
+}
+
+/// In each step, rank 0's first send really went to the receive that is recorded second.
+#[test]
+fn a_table_says_that_threads_raced_and_so_keeps_its_times() {
+    let mut trace = TraceBuilder::new(2);
+    for (step, at) in (1..9).zip((0..).step_by(1000)) {
+        let sender = trace.rank(0).step(step).compute_until(at + 100).ssend(1, at + 200);
+        sender.tag(1).send(1, at + 300).tag(0).ssend(1, at + 900);
+        let receiver = trace.rank(1).step(step).compute_until(at + 50).tag(1).recv(0, at + 400);
+        receiver.tag(0).recv(0, at + 500).compute(100).recv(0, at + 800);
+        trace.rank(1).count(OVERLAPPING_CALLS);
+    }
+    let site = Site::cluster(2);
+    let (trace, uploader) = (trace.finish(), Uploader::new(site.client(), "t"));
+    uploader.begin(&trace.header()).unwrap();
+    for own in trace.declarations() {
+        trace.chunks(own.rank).into_iter().for_each(|chunk| uploader.chunk(chunk).unwrap());
+        uploader.declare(own).unwrap();
+    }
+    uploader.finish().unwrap();
+    eventually("the trace is built", || site.json("traces t")["state"] == "ready");
+    site.text("run t --slow-compute rank=1,by=100%");
+    for (name, what) in [("a", "t"), ("b", "t --steps 3..5"), ("c", "run-2")] {
+        let table = text(&site, what, "x.csv");
+        let partial = if what.contains("--steps") { " --partial" } else { "" };
+        let trace = site.json(&format!("import x.csv --name {name}{partial}"));
+        assert_eq!(int(&trace["health"]["repaired"]), 0);
+        assert_eq!(text(&site, name, "y.csv"), table);
+        assert_eq!(table.matches("overlaps=8").count(), 1);
     }
 }
 

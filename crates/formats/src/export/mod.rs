@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 
 pub use self::pairing::{Pairing, Unpaired};
 use crate::calls::has_root;
-use crate::table::cells::{CONTINUED, NO_EVENTS};
+use crate::table::cells::{CONTINUED, NO_EVENTS, OVERLAPS};
 
 const BUFFER_BYTES: usize = 256 << 10;
 
@@ -69,6 +69,8 @@ pub struct Context {
     pub unpaired: Unpaired,
     /// For tables, whether to say that some of the first calls have their other side before the first row.
     pub is_continued: bool,
+    /// For tables, how many calls of the trace overlapped on several threads. Its rows do not show that.
+    pub overlaps: u64,
     /// For tables, the ranks that are whole without any event, in order. An event of theirs is only a row that says so.
     pub kept_ranks: Vec<RankId>,
     /// Drawn as flow arrows by Perfetto.
@@ -135,9 +137,15 @@ impl Context {
     /// Takes each row's `request` cell.
     fn mark_row(&mut self, rank: RankId, request: &mut String) {
         if self.kept_ranks.binary_search(&rank).is_ok() {
-            NO_EVENTS.clone_into(request);
-        } else if std::mem::take(&mut self.is_continued) {
-            request.extend([if request.is_empty() { "" } else { " " }, CONTINUED]);
+            return NO_EVENTS.clone_into(request);
+        }
+        let mut add =
+            |item: &str| request.extend([if request.is_empty() { "" } else { " " }, item]);
+        if let overlaps @ 1.. = std::mem::take(&mut self.overlaps) {
+            add(&format!("{OVERLAPS}{overlaps}"));
+        }
+        if std::mem::take(&mut self.is_continued) {
+            add(CONTINUED);
         }
     }
 

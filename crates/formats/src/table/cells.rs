@@ -37,6 +37,9 @@ pub(crate) const NO_MESSAGE: &str = "no-message";
 /// The `request` item of a first row, if calls in the table have their other side before it.
 pub(crate) const CONTINUED: &str = "continued";
 
+/// Begins a `request` item of a first row: how many calls of the recording overlapped on threads.
+pub(crate) const OVERLAPS: &str = "overlaps=";
+
 /// The `request` cell of the only row of a rank that is whole without any event.
 pub(crate) const NO_EVENTS: &str = "no-events";
 

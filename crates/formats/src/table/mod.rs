@@ -61,6 +61,8 @@ struct Table<'a> {
     cut_off: bool,
     /// Whether a row says that calls before the table have their other side in it.
     is_continued: bool,
+    /// How many calls overlapped on several threads, if a row says so.
+    overlaps: u64,
     /// Reading the text counts as the first half of the progress, and sending it as the second.
     bytes: u64,
     rows: u64,
@@ -85,9 +87,9 @@ fn read<'a>(path: &'a Path, job: &Job<'_>) -> Result<Table<'a>, ImportError> {
         refuse!("{} is empty; an event table starts with a header", path.display());
     };
     let header = Header::take_from(&mut first).map_err(|fault| fault.of(path))?;
-    let (names, spill, cut_off, is_continued, lengths) = Default::default();
+    let (names, spill, cut_off, is_continued, overlaps, rows, lengths) = Default::default();
     let mut table =
-        Table { path, header, names, spill, cut_off, is_continued, bytes, rows: 0, lengths };
+        Table { path, header, names, spill, cut_off, is_continued, overlaps, bytes, rows, lengths };
 
     let at_once = rayon::current_num_threads().min(MAX_BLOCKS_AT_ONCE);
     let mut batch = vec![first];
@@ -104,6 +106,7 @@ fn read<'a>(path: &'a Path, job: &Job<'_>) -> Result<Table<'a>, ImportError> {
             table.lengths.append(rows.lengths);
             table.cut_off |= rows.cut_off;
             table.is_continued |= rows.is_continued;
+            table.overlaps = table.overlaps.max(rows.overlaps);
             table.spill.append(rows.bins)?;
             job.advance(block.text.len() as u64 / 2, bytes);
         }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 
 use rayon::prelude::*;
-use ripplecast_trace::setup::KEPT_RANKS;
+use ripplecast_trace::setup::{KEPT_RANKS, OVERLAPPING_CALLS};
 use ripplecast_trace::words::{count, near_names};
 use ripplecast_trace::{Event, Nanos, Part, PartKind, RankId, RankWriter, RegionKey, Step};
 use rustc_hash::{FxHashMap, FxHasher};
@@ -256,6 +256,7 @@ impl Context<'_> {
                 visits => (JOINED_VISITS, visits.map_or(0, |visits| visits.seams)),
             },
             (WRONG_UNIT, if rank.0 == 0 { self.table.lengths.doubtful() } else { 0 }),
+            (OVERLAPPING_CALLS, if rank.0 == 0 { self.table.overlaps } else { 0 }),
             (RANKS_CUT_OFF, u64::from(rank.0 == 0 && self.table.cut_off)),
         ];
         counters.iter().filter(|c| c.1 > 0).for_each(|&(name, total)| writer.count(name, total));
@@ -277,6 +278,9 @@ pub(super) fn convert(table: &Table<'_>, job: &Job<'_>) -> Result<Imported, Impo
     let mut wholes = BTreeMap::new();
     for checkers in (0..BINS).into_par_iter().with_max_len(1).map(check).collect::<Vec<_>>() {
         wholes.extend(checkers?);
+    }
+    if let Some(first) = wholes.values_mut().next().filter(|_| table.overlaps > 0) {
+        table.overlaps.hash(&mut first.content);
     }
 
     let ranks = wholes.iter().map(|(rank, whole)| rank.0.max(whole.highest_peer) + 1).max();

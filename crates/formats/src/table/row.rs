@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::Fault;
-use super::cells::{self, COLUMNS, CONTINUED, Column, NO_EVENTS, NO_MESSAGE};
+use super::cells::{self, COLUMNS, CONTINUED, Column, NO_EVENTS, NO_MESSAGE, OVERLAPS};
 use super::header::Header;
 use super::lines::{Block, Place, Records};
 use super::mentions::Mention;
@@ -50,6 +50,7 @@ pub(super) struct Rows {
     pub count: u64,
     pub cut_off: bool,
     pub is_continued: bool,
+    pub overlaps: u64,
     pub lengths: Lengths,
 }
 
@@ -103,7 +104,9 @@ pub(super) fn parse(
         let row = row.ok_or_else(|| Fault { line, cause: "`rank` is empty".to_owned() })?;
         rows.bins.push(&row, &parser.parts);
         rows.count += 1;
-        rows.is_continued |= parser.request_cell().1;
+        let (_, overlaps, is_continued) = parser.request_cell();
+        rows.is_continued |= is_continued;
+        rows.overlaps = rows.overlaps.max(overlaps);
         let times = [Column::Start, Column::End].map(|column| parser.cell(column));
         if row.length_ns > 0 || times[0] != times[1] {
             let is_brief = row.length_ns < BRIEF_NS;
@@ -334,15 +337,23 @@ impl Parser<'_> {
         Ok(())
     }
 
-    /// The `request` cell without a last item [`CONTINUED`], and whether it has one.
-    fn request_cell(&self) -> (&[u8], bool) {
+    /// The `request` cell without its last items [`OVERLAPS`] and [`CONTINUED`], and what they say.
+    fn request_cell(&self) -> (&[u8], u64, bool) {
         let cell = self.cell(Column::Request);
-        cell.strip_suffix(CONTINUED.as_bytes()).map_or((cell, false), |rest| (rest, true))
+        let (cell, is_continued) =
+            cell.strip_suffix(CONTINUED.as_bytes()).map_or((cell, false), |rest| (rest, true));
+        let cell = cell.trim_ascii_end();
+        let digits = cell.iter().rev().take_while(|byte| byte.is_ascii_digit()).count();
+        let (rest, count) = cell.split_at(cell.len() - digits);
+        let counted = |rest| Some((rest, str::from_utf8(count).ok()?.parse().ok()?));
+        let (cell, overlaps) =
+            rest.strip_suffix(OVERLAPS.as_bytes()).and_then(counted).unwrap_or((cell, 0));
+        (cell, overlaps, is_continued)
     }
 
     /// The items of the `request` cell, also as a data frame writes a list.
     fn items(&self) -> impl Iterator<Item = &[u8]> + Clone {
-        let (cell, _) = self.request_cell();
+        let (cell, ..) = self.request_cell();
         // "3,0" is one number where commas are decimal marks, and a comma lists only in brackets.
         let lists =
             cell.starts_with(b"[") || cell.starts_with(b"(") || self.header.separator == b',';

@@ -13,9 +13,10 @@ use ripplecast_api::queries::{ExportFormat, ExportQuery, StallsQuery};
 use ripplecast_api::{ApiError, RunId};
 use ripplecast_blame::{BlameError, Retimed, Run, Timed};
 use ripplecast_formats::export::{Arrow, Context, Format, Pairing, TimelineWriter, writer};
+use ripplecast_graph::Finding;
 use ripplecast_store::SealedTrace;
 use ripplecast_tile::Phase;
-use ripplecast_trace::setup::KEPT_RANKS;
+use ripplecast_trace::setup::{KEPT_RANKS, OVERLAPPING_CALLS};
 use ripplecast_trace::{Chunk, ChunkBody, Event, Nanos, Op, RankId, RegionKey, Step};
 
 use super::chunks::seek;
@@ -89,6 +90,7 @@ impl Export<'_> {
         let mut context = Context {
             ranks: plan.ranks(),
             origin: plan.origin,
+            overlaps: self.counted(OVERLAPPING_CALLS),
             regions: regions.collect(),
             ..Context::default()
         };
@@ -156,12 +158,17 @@ impl Export<'_> {
         Ok(before.finish().has_any_among(&self.ranks))
     }
 
+    /// The total of one of the trace's counters.
+    fn counted(&self, counter: &str) -> u64 {
+        let findings = build::summary(&self.opened.trace).map(|own| own.health.findings);
+        let name = Finding::name_of(counter);
+        findings.iter().flatten().find(|own| own.name == name).map_or(0, |own| own.count)
+    }
+
     /// The ranks that are whole without any event. With no row, import would take them for missing.
     /// Each comes with its host, since the plan puts it on a neighbour's node.
     fn kept_ranks(&self) -> Result<Vec<(RankId, Option<String>)>, ApiError> {
-        let findings = build::summary(&self.opened.trace).map(|own| own.health.findings);
-        let name = KEPT_RANKS.replace(' ', "_");
-        if !findings.is_some_and(|all| all.iter().any(|finding| finding.name == name)) {
+        if self.counted(KEPT_RANKS) == 0 {
             return Ok(Vec::new());
         }
         let read = async |rank| {
