@@ -20,6 +20,9 @@ const MAX_DRIFT: i64 = 1 << (DRIFT_BITS - 9);
 /// Fewer bounds than this on either side say nothing about drift.
 const DRIFT_BOUNDS: usize = 8;
 const SWEEPS: usize = 12;
+/// If so many bounds are still broken after those, clocks move together, up to so many ranks in a row.
+const RING_BOUNDS: u64 = 8;
+const RING_PASSES: usize = 256;
 /// Ranks with one clock leave a meeting within about this of each other.
 const EXIT_SPREAD_NS: i64 = 20_000;
 /// A smaller change of offset over the whole trace may be noise.
@@ -73,7 +76,37 @@ pub(super) fn lines(evidence: &Evidence, ranks: u32) -> Option<Vec<Line>> {
             break;
         }
     }
-    best.1.filter(|lines| !lines.iter().all(Line::is_zero))
+    // A few broken bounds may be bad timestamps, which no clock should be moved for.
+    let closed = best.1.as_ref().filter(|_| best.0.0 >= RING_BOUNDS);
+    let closed = closed.and_then(|lines| close_rings(evidence, lines));
+    closed.or(best.1).filter(|lines| !lines.iter().all(Line::is_zero))
+}
+
+/// Puts clocks forward by the least that leaves no bound broken, if offsets alone can do that.
+///
+/// Where messages go round one way, the last rank to be placed may have no room between its
+/// neighbours, and no single clock can move to make any.
+fn close_rings(evidence: &Evidence, lines: &[Line]) -> Option<Vec<Line>> {
+    let mut lines = lines.to_vec();
+    for _ in 0..RING_PASSES {
+        let old = lines.clone();
+        let mut hold = |rank: u32, end_ns: i64, cause_ns: i64| {
+            let (old, new) = (&old[rank as usize], &mut lines[rank as usize]);
+            let early_ns = cause_ns.saturating_sub(old.apply(end_ns));
+            new.offset_ns = new.offset_ns.max(old.offset_ns.saturating_add(early_ns));
+        };
+        for it in &evidence.messages {
+            hold(it.to, it.received_ns, old[it.from as usize].apply(it.sent_ns));
+        }
+        for members in &evidence.meetings {
+            let last_ns = members.iter().map(|it| old[it.rank as usize].apply(it.posted_ns)).max();
+            members.iter().for_each(|it| hold(it.rank, it.end_ns, last_ns.unwrap_or(i64::MIN)));
+        }
+        if lines == old {
+            return (evidence.violations(&lines).0 == 0).then_some(lines);
+        }
+    }
+    None
 }
 
 /// The two most extreme values with their ranks, so that a rank can leave itself out.
