@@ -16,12 +16,18 @@
 
 **Cost.** Speed was not measured.
 
-**Left.**
+**Left,** each with a change that was tried and undone. Fresh seeds are 9100000..9100999, where 9 of 1,087 costly faults are missed and 47 mispriced.
 
 - In 40587, one of two peers stalls in most steps, so the stalls pass for its load. Bounding a load's scatter by that of its calmest quarter of neighbours
-  mended it, and was undone, since it [hid slow ranks in a real trace](bug-delay-hides-slow-ranks.md).
-- In 40211 and 40540, one rank has two faults at once, and so has a finding apart from the ranks that have one. The trace shows only their sum.
+  mended it, and [hid slow ranks in a real trace](bug-delay-hides-slow-ranks.md). Doing so only among two peers mends it too, and changes no fresh score:
+  9100804, where two ranks of four stall often, is still missed. So it would be a rule for one seed.
+- In 40211 and 40540, one rank has two faults at once, and so has a finding apart from the ranks that have one. The trace shows only their sum. Five of the nine fresh misses are of this kind.
+  A hidden finding was made to name the ranks that hide it. Both seeds are then mispriced instead, by 14 and 46%, and fresh seeds have 6 misses and 48 wrong prices.
+  But unrelated faults are joined too: in 40540, a stall of rank 18 alone gets ranks 8..15. Doing so only where the ranks fill a node changes no fresh score.
 - In 40519 and 40468, `stalls` names the ranks. But the jobs poll, and a replay keeps their pauses as recorded, so it gives back nothing of 0.7 ms, and 0.14 of 0.9 ms.
+  Such a fault was priced behind `communication`. That lists the ranks of 40519, 14% too cheap and under an answer that still finds no fault. It changes neither 40468 nor any fresh score.
   A finding's gain must be what its flags give in a replay, so this needs a model of the pauses.
+
+In the farm of 9100988, three faults share a rank, and only that rank is named. That was not traced.
 
 **Expected failure.** `known_issues::diagnose_misses`, in `crates/blame`.

@@ -2,7 +2,7 @@
 
 **Partly open.**
 
-**Found by** the project's own records, with the judge. Two more seeds came from 600 fresh ones, and miss in 0.3.0 too.
+**Found by** the project's own records, with the judge. Two more seeds came from 600 fresh ones, and miss in 0.3.0 too. Those from 9000000 on came from 3,000 more.
 
 **How it showed,** with each seed's cause and fix:
 
@@ -14,22 +14,28 @@
 | 2008457 | A clean rank, for 1.2% of a step | Of two peers, one was the level in nearly all steps, and its scatter of about nothing was taken for both | Among up to three, a region scatters at least as the noisiest one's neighbouring steps show |
 | 2015234 | A clean rank's send, under drift | The errors of estimated clocks lie in calls | A slight excess in calls is then no rank's |
 | 2014080 | Slow transfers | The stall that polling loops echoed was looked for in 16 steps only | The search goes back while long steps follow each other. The answer is "cannot tell", with the culprit as its candidate: no edge ties an overslept poll to a stall |
+| 2100799 | Four ranks of a coupled job's heavier model | It had the other model's regions, or none, and about as many pieces of work | Over a quarter of a role are compared among themselves if all have more work, and their calls differ from the others' by a quarter |
+| 9001429 | Three ranks, for the first found step | Each rank guesses by itself where that step begins, and theirs took in one more of the program's | More pieces of the usual length are no overrun there |
 
-Seeds 2100357 and 2014080 still have [a false "healthy"](bug-judge-false-healthy.md).
-
-**Scores.** With the fixes of that entry and of [`diagnose`](bug-diagnose-misses.md), on fresh seeds 7000000..7002999: no wrong rank before or after, 2 and 1 false "healthy",
+**Scores.** With the first six fixes, and the first ones of [false "healthy"](bug-judge-false-healthy.md) and of [`diagnose`](bug-diagnose-misses.md), on fresh seeds 7000000..7002999: no wrong rank before or after, 2 and 1 false "healthy",
 26 and 24 "cannot tell". No seed got worse. Of 12 real traces, ten give the same words, one a stall's size that differs by 0.7%, and one another step for its slow transfers.
 
-**Tests.** The five seeds that are right run in `judged::seeds_that_were_once_missed_are_right`.
+With the later fixes of both entries, `why` was also asked about three steps and two waits of each trace, chosen without regard to the fault.
+On seeds 9000000..9002999, which helped to choose the fixes, wrong ranks fell from 2 to 1, and false "healthy" from 3 to 2.
 
-**Cost.** With estimated clocks, a rank that freezes inside a call for under 0.8 ms is not named. Speed was not measured.
+The 2,148 answers about the 12 real traces kept their words.
 
-**Left.** In 2100799, five of 18 ranks are another model with more work. Without regions, they look like five slow ranks with about as many calls. With regions, they are compared with all 18, in the work
-that they share, and the one that is 3% slower than the other four does not stand out. Roles would have to follow the communicators, which the table of excess does not read.
+**Tests.** The seeds that are right run in `judged::seeds_that_were_once_missed_are_right`. Models are also in `books::ranks_with_more_work_and_more_calls_are_compared_with_each_other_unless_most_are_slow`.
+
+**Cost.** With estimated clocks, a rank that freezes inside a call for under 0.8 ms is not named. Ranks that are all equally slow, and are just those that make far more calls, are not called slow.
+Nor is a rank named for further iterations in the first found step. Speed was not measured.
+
+**Left.** In 9000920, a lighter model fills just half of one of two nodes, and so is that node's middle. The other node, and then the rest of the first, are called slow.
+Its ranks poll, so their calls do not tell the models apart.
 
 The records say that in 6 of 173 faults planted in real traces, no finding of `diagnose` covered what `stalls` put first. Those recordings were not at hand.
 `benches/planted.py` now checks it: in four other traces it is so for 2 of 204 faults, and for 4 in 0.3.0. Each of those stalls gains 0.1 to 0.2% of the run, and is too slight for a finding.
 
-One more kind has no test, and was not looked at again. Under 30% of scatter, `books.rs` allows 2.5% of clean runs to name a rank.
+**Tried, and undone.** Under 30% of scatter, 8 of 600 clean runs in `books.rs` name a rank. With `KNOWN_ERROR` at 1 none does, but a rank that is a tenth slower is then named in 300 of 600 runs, down from 472.
 
 **Expected failure.** `known_issues::judge_wrong_rank`, in `crates/blame`.

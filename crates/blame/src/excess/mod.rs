@@ -10,6 +10,7 @@ mod crowded;
 mod deals;
 mod epoch;
 mod farm;
+mod models;
 mod network;
 mod noise;
 mod norms;

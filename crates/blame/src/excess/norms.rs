@@ -14,7 +14,7 @@ use super::ahead::are_alike;
 use super::epoch::{Epoch, Track};
 use super::peers::RoleRow;
 use super::spells::{self, Spell};
-use super::{Load, roles};
+use super::{Load, models, roles};
 use crate::stats::{self, ByRegion, quantile};
 use crate::thresholds::{
     DEVIATIONS, FEWEST, SLOW_CALLS_SHARE, SLOW_GAP, SLOW_SHARE, USUAL_PARTS, USUAL_STEP_SHARE,
@@ -56,6 +56,7 @@ struct Loads {
     epochs: u32,
     repeats: u64,
     pieces: u64,
+    calls: u64,
     /// In [`PARTS`].
     errors: u64,
     leasts: u64,
@@ -158,8 +159,9 @@ impl Survey {
             let [errors, leasts] = [load.error, load.least].map(|own| (own.min(1.) * PARTS) as u64);
             let (role, repeats, pieces) =
                 ((epoch.windows.start, role), load.repeats as u64, load.pieces.into());
-            self.loads
-                .insert(track.rank, Loads { role, epochs: 1, repeats, pieces, errors, leasts });
+            let calls = load.calls.into();
+            let own = Loads { role, epochs: 1, repeats, pieces, calls, errors, leasts };
+            self.loads.insert(track.rank, own);
         }
     }
 
@@ -195,7 +197,7 @@ impl Survey {
             let add = |own: &mut Loads| {
                 (own.epochs, own.repeats) = (own.epochs + it.epochs, own.repeats + it.repeats);
                 (own.pieces, own.errors) = (own.pieces + it.pieces, own.errors + it.errors);
-                own.leasts += it.leasts;
+                (own.calls, own.leasts) = (own.calls + it.calls, own.leasts + it.leasts);
             };
             self.loads.entry(rank).and_modify(add).or_insert(it);
         }
@@ -274,11 +276,12 @@ impl Survey {
                 error: error / (own.epochs as f32 * rows / own.repeats as f32).sqrt(),
                 least: norm.least,
                 repeats: (own.repeats / u64::from(own.epochs)) as usize,
+                calls: (own.calls / u64::from(own.epochs)) as u32,
                 pieces: (own.pieces / u64::from(own.epochs)) as u32,
                 ..Load::default()
             });
         }
-        for (rank, pace) in roles::slow_ranks(plan, &loads) {
+        for (rank, pace) in roles::slow_ranks(plan, &models::apart(&loads)) {
             ranks[rank.index()].pace = pace;
         }
         let mut rows = BTreeMap::<_, Vec<_>>::new();

@@ -18,7 +18,7 @@ use super::pages::Pages;
 use super::peers::{Peers, Profile, Role};
 use super::series::Series;
 use super::uneven::Uneven;
-use super::{Excess, Load, Overrun, pieces, roles, screen};
+use super::{Excess, Load, Overrun, models, pieces, roles, screen};
 use crate::thresholds::{DEVIATIONS, SLOW_GAP, SLOW_SHARE};
 use crate::{Result, Run};
 
@@ -181,7 +181,7 @@ impl<'a> Reading<'a> {
         for load in loads.iter_mut() {
             light.get(&load.rank).into_iter().for_each(|own| load.clone_from(&own.1));
         }
-        let mut slow = roles::slow_ranks(plan, loads);
+        let mut slow = roles::slow_ranks(plan, &models::apart(loads));
         if !self.epoch.has_rows() {
             roles::idle_ranks(loads).for_each(|rank| _ = slow.remove(&rank));
         }

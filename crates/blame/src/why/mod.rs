@@ -3,6 +3,7 @@
 //! [`search`] finds the origin, [`wave`] its victims and [`chain`] the waits between them. Where
 //! there is no origin, [`causes`] says what there is instead.
 
+mod beside;
 mod causes;
 mod chain;
 mod doubts;
@@ -84,12 +85,18 @@ impl Run {
         if is_beside {
             found = self.stall_meanwhile(&search.books, target)?;
         }
+        if is_beside && found.is_none() {
+            found = self.stall_felt_elsewhere(&mut search)?;
+        }
         let mut doubted = None;
         if is_beside && found.is_none() && self.summary.plan.clocks_are_estimated {
+            // A slight overrun must not displace the ranks that are always slow.
+            let has_slow = !self.summary.always_slow(&search.books).is_empty();
+            let slight_ns = if has_slow { target.duration_ns() / ORIGIN_PARTS } else { 0 };
             // The slack that seems to absorb a stall is then an estimate too.
             let is_own = |own: &Finding| {
                 (own.piece.phase, own.kind) == (target.phase, OriginKind::Compute)
-                    && own.excess_ns >= search.notable_ns().max(target.duration_ns() / ORIGIN_PARTS)
+                    && own.excess_ns >= search.notable_ns().max(slight_ns)
             };
             // So is a rank's compute, unless it overruns again and again.
             match search.tried.iter().position(is_own) {

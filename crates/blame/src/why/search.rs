@@ -71,6 +71,8 @@ pub(super) struct Search<'a> {
     pub tried: Vec<Finding>,
     /// The calls that were slow, if that was so in the steps around too.
     pub network: Vec<Share>,
+    /// By how much polling loops overslept on the path before the span.
+    overslept_ns: i64,
     pub notes: Vec<String>,
 }
 
@@ -106,9 +108,20 @@ impl<'a> Search<'a> {
     pub fn new(run: &'a Run, target: &'a Target) -> Result<Self> {
         let (path, is_whole) = follow(run, &target.legs)?;
         let books = run.books()?;
-        let (shares, seen, tried, network, notes) = Default::default();
-        let mut search =
-            Self { run, target, books, path, is_whole, shares, seen, tried, network, notes };
+        let (shares, seen, tried, network, overslept_ns, notes) = Default::default();
+        let mut search = Self {
+            run,
+            target,
+            books,
+            path,
+            is_whole,
+            shares,
+            seen,
+            tried,
+            network,
+            overslept_ns,
+            notes,
+        };
         search.shares = search.look_up(&search.path)?;
         search.try_all(&search.shares.clone())?;
         let best_ns = search.tried.first().map_or(0, |own| own.gain_ns);
@@ -129,11 +142,12 @@ impl<'a> Search<'a> {
             let earlier = search.earlier()?;
             let mut shares = search.look_up(&earlier)?;
             shares.retain(|heading, _| !search.seen.contains(heading));
+            search.overslept_ns = shares.get(&Heading::Overslept).map_or(0, |own| own.ns);
             // Of a rank's stalls, the latest is the one that sets this step apart from the last.
             let mut owners = BTreeSet::new();
             let latest = shares.iter().rev().filter(|own| match own.0 {
                 Heading::Incident(owner, ..) => {
-                    2 * own.1.ns >= target.excess_ns() && owners.insert(owner)
+                    4 * own.1.ns >= target.excess_ns() && owners.insert(owner)
                 }
                 _ => false,
             });
@@ -238,17 +252,37 @@ impl<'a> Search<'a> {
 
     /// The ranks that lost so much outside calls, in the target's step or so many before it.
     fn stalled_before(&self, steps: u32, least_ns: i64) -> BTreeSet<RankId> {
+        self.stalls_before(steps).filter(|own| own.1 >= least_ns).map(|own| own.0).collect()
+    }
+
+    /// What ranks lost outside calls, in each of those steps.
+    fn stalls_before(&self, steps: u32) -> impl Iterator<Item = (RankId, i64)> {
         let (summary, last) = (&*self.run.summary, self.target.phase.0);
         let own = last.saturating_sub(steps).max(summary.group().start_up.0)..=last;
         let from_ns = summary.phase_start(Phase(*own.start())).0;
-        let is_meanwhile = |phase: &u32| {
+        let is_meanwhile = move |phase: &u32| {
             !summary.group().phases().contains(&Phase(*phase))
                 && summary.outline.phases[*phase as usize].end.0 > from_ns
                 && summary.phase_start(Phase(*phase)).0 < self.target.span_ns.end
         };
         let phases = own.chain((0..summary.plan.phases() as u32).filter(is_meanwhile));
         let all = phases.flat_map(|phase| Incident::all_in(&self.books, Phase(phase)));
-        all.filter(|own| own.1.outside_calls_ns() >= least_ns).filter_map(|own| own.0).collect()
+        all.filter_map(|(owner, own)| Some((owner?, own.outside_calls_ns())))
+    }
+
+    /// The ranks that stalled for about so long shortly before: at once, or else in all. A rank falls
+    /// behind by all its stalls, until one that ran ahead waits for it.
+    fn stalled_as_long(&self, ns: i64) -> BTreeSet<RankId> {
+        let at_once = self.stalled_before(EARLIER_STEPS, ns / 2);
+        if !at_once.is_empty() {
+            return at_once;
+        }
+        let mut sums_ns = BTreeMap::<RankId, i64>::new();
+        for (rank, ns) in self.stalls_before(EARLIER_STEPS) {
+            *sums_ns.entry(rank).or_default() += ns;
+        }
+        sums_ns.retain(|&rank, sum_ns| *sum_ns >= ns / 2 && self.books.stands_out(rank));
+        sums_ns.into_keys().collect()
     }
 
     /// Who stalled shortly before an unusually long wait that its path's causes do not explain. A
@@ -262,11 +296,17 @@ impl<'a> Search<'a> {
         let known_ns: i64 = causes.iter().map(|own| own.excess_ns.0).sum();
         let is_open =
             2 * unusual_ns > wait_ns.max(2 * self.notable_ns()) && 4 * known_ns < unusual_ns;
-        let ranks = is_open.then(|| self.stalled_before(EARLIER_STEPS, unusual_ns / 2))?;
+        let mut ranks = if is_open { self.stalled_as_long(unusual_ns) } else { BTreeSet::new() };
+        // Polling loops that overslept have put the ranks out of time, maybe in most steps. Waits of
+        // under half a step are common without that.
+        let may_echo = (summary.lengths.usual_ns / 2..=self.overslept_ns).contains(&wait_ns);
+        if ranks.is_empty() && 4 * known_ns < wait_ns && may_echo {
+            ranks = self.stalled_before_echo(wait_ns);
+        }
         let first = *ranks.first()?;
         self.notes.push(format!(
-            "The wait is unusually long, and its chain leads to no stall. The candidates, such as \
-             rank {first}, stalled for about as long shortly before."
+            "The wait is long, and its chain leads to no stall. The candidates, such as \
+             rank {first}, stalled shortly before."
         ));
         Some(ranks)
     }
@@ -282,14 +322,17 @@ impl<'a> Search<'a> {
         steps
     }
 
+    /// The ranks whose stalls may have set off an echo of this length.
+    fn stalled_before_echo(&self, echo_ns: i64) -> BTreeSet<RankId> {
+        let least_ns = least_ns(self.run.summary.lengths.usual_ns).max(echo_ns / ECHO);
+        self.stalled_before(self.unsettled_steps(), least_ns)
+    }
+
     /// Polling loops that overslept, if they are most of the loss and some ranks had stalled before.
     /// A back-off turns a longer wait into a longer pause, which lengthens the next wait in turn.
     pub fn echo(&self) -> Option<Finding> {
         let share = self.shares.get(&Heading::Overslept)?;
-        let ranks = self.stalled_before(
-            self.unsettled_steps(),
-            least_ns(self.run.summary.lengths.usual_ns).max(share.ns / ECHO),
-        );
+        let ranks = self.stalled_before_echo(share.ns);
         let is_most = share.ns >= self.notable_ns().max(self.target.excess_ns() / 4);
         (is_most && !ranks.is_empty()).then(|| Finding {
             kind: OriginKind::Transfer,

@@ -304,8 +304,8 @@ impl Finding {
         Ok(found.is_some())
     }
 
-    /// All the steps in which its rank lost about as much, if they are several.
-    pub fn recurrence(&self, run: &Run, books: &Books) -> Option<Recurrence> {
+    /// By the first phase of each row in which its rank lost about as much: where, and how much.
+    pub fn like_ones(&self, books: &Books) -> BTreeMap<u32, (Phase, f32)> {
         let (mut steps, (overruns, slowdowns)) =
             (BTreeMap::<u32, (Phase, f32)>::new(), books.excess.faults());
         let mut add =
@@ -321,6 +321,12 @@ impl Finding {
         }
         let like = self.excess_ns as f32 / OTHER_KIND..self.excess_ns as f32 * OTHER_KIND;
         steps.retain(|_, own| like.contains(&own.1));
+        steps
+    }
+
+    /// All the steps in which its rank lost about as much, if they are several.
+    pub fn recurrence(&self, run: &Run, books: &Books) -> Option<Recurrence> {
+        let steps = self.like_ones(books);
         // Its rank's losses of that size may be another kind than this one.
         let row = books.overruns_near(self.piece.phase).first().map(|own| own.row.clone());
         let row = row.unwrap_or(self.piece.phase..=self.piece.phase);

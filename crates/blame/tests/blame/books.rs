@@ -180,6 +180,27 @@ fn a_rank_that_is_a_tenth_slower_mostly_shows_through_three_tenths_of_scatter() 
 }
 
 #[test]
+fn ranks_with_more_work_and_more_calls_are_compared_with_each_other_unless_most_are_slow() {
+    let named = |slow: &[u32], slow_ns: i64| {
+        let mut named = slow_ranks(&Built::new(&Job::run(18, 40, |job| {
+            for rank in 0..18 {
+                let more_ns = MS / 2 * i64::from(rank >= 13);
+                let ns = 10 * MS + more_ns + slow_ns * i64::from(slow.contains(&rank));
+                job.rank(rank).compute(ns);
+            }
+            (13..18).for_each(|rank| job.message(rank, 13 + (rank - 12) % 5));
+            job.allreduce();
+        })));
+        named.sort_unstable();
+        named
+    };
+    assert_eq!(named(&[], 0), [0; 0]);
+    assert_eq!(named(&[15], MS / 2), [15]);
+    let most = named(&[14, 15, 16], 5 * MS);
+    assert!([14, 15, 16].iter().all(|rank| most.contains(rank)), "{most:?}");
+}
+
+#[test]
 fn a_rank_that_loses_more_in_bursts_comes_before_one_that_is_always_slow() {
     let [bursts, built] = [0, 4 * MS].map(|slow_ns| {
         Built::new(&job(8, 60, |rank, step| {

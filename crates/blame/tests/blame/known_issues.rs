@@ -34,30 +34,21 @@ fn assert_misjudged(seeds: &[Judged]) {
 #[test]
 fn judge_wrong_rank() {
     assert_misjudged(&[(
-        2100799,
-        "FalseHealthy stalls",
-        "WrongRank stalls, WrongRank why 6, WrongRank why 22, WrongRank why 35",
-        "slow ranks [17, 15, 16, 14, 13]",
+        9000920,
+        "WrongRank stalls",
+        "WrongRank stalls",
+        "slow ranks [13, 8, 10,",
     )]);
 }
 
 #[test]
 fn judge_false_healthy() {
-    let (healthy, usual) = ("and is healthy", "nothing that it waited for ran unusually long");
-    let wait = "CannotTell why 30, FalseHealthy why 18 --rank 11";
-    let echoed = "CannotTell why 18, CannotTell why 33, FalseHealthy why 21 --rank 45";
-    let (late, coupled) =
-        ("FalseHealthy why 2, FalseHealthy why 34", "FalseHealthy why 37 --rank 18");
+    let healthy = "and is healthy";
     assert_misjudged(&[
-        (201750, late, late, healthy),
-        (2013288, "FalseHealthy why 3", "FalseHealthy why 3", healthy),
-        (2014042, "", "FalseHealthy why 7 --rank 16", "waited for nobody"),
-        (2014080, echoed, echoed, usual),
         (2100117, "", "FalseHealthy why 36", healthy),
-        (2100357, "", "FalseHealthy why 63", healthy),
         (2101925, "", "FalseHealthy stalls, FalseHealthy why 12", healthy),
-        (2200553, wait, wait, usual),
-        (7002181, coupled, "", usual),
+        (9000598, "FalseHealthy why 16", "FalseHealthy why 16", healthy),
+        (9001536, "FalseHealthy stalls", "FalseHealthy stalls", "stalls: none"),
     ]);
 }
 
