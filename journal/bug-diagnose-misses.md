@@ -29,5 +29,6 @@
   A finding's gain must be what its flags give in a replay, so this needs a model of the pauses.
 
 In the farm of 9100988, three faults share a rank, and only that rank is named. That was not traced.
+In 9100430, a slower network has its right price but no steps, probably since `across_groups` keeps the span of the output server's group. No change was tried for either.
 
 **Expected failure.** `known_issues::diagnose_misses`, in `crates/blame`.
