@@ -14,7 +14,10 @@
 
 **Cause.** A server waits for a majority, and a client for a server, long enough that load and elections fail no call.
 
-**Tried.** No fix. Three tries to show the other rows failed: small runs beside a paused Raft leader lost 1.0 s, no server's hung
+**Tried.** A server that gives up on a majority after 1.9 s, in place of 8. Calls then failed with "cannot reach a majority" where the voters were only slow, in the fault test
+`scenarios::slow_disks_and_slow_links_still_elect_and_finish` of `crates/control`. So it was not kept: a server cannot tell a cut from a slow majority.
+
+No fix was tried for the other rows. Three tries to show them failed: small runs beside a paused Raft leader lost 1.0 s, no server's hung
 syncs cost them over 2 s, and `ripplecast-seeded delays 48..54 --servers 64`, with a slow leader, lost at most 1.0 s.
 
 **Expected failure.** `tests/known_issues/cluster/one-fault-costs-seconds.py`, for the first row: 503 after 8.0 s.
