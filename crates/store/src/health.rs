@@ -23,6 +23,7 @@ use crate::store::ASK_TIMEOUT;
 use crate::{COPIES, Owner, Standing, Store};
 
 const COMPARE_TIMEOUT: Duration = Duration::from_millis(1500);
+const MATCH_TIMEOUT: Duration = Duration::from_millis(500);
 const SURVEY_TIMEOUT: Duration = Duration::from_millis(2500);
 /// While many servers join, no count may find them all at one epoch.
 const RECOUNT_WITHIN: Duration = Duration::from_secs(1);
@@ -52,7 +53,7 @@ pub struct Health {
 pub struct Stock {
     pub epoch: u64,
     pub chunks: BTreeMap<Owner, u64>,
-    /// The owners whose holders differ.
+    /// The owners whose holders differ, or whose manifests are still to be read.
     pub uneven: BTreeSet<Owner>,
 }
 
@@ -88,8 +89,8 @@ struct Survey;
 pub(crate) struct Findings {
     epoch: u64,
     doubt_age: Option<Duration>,
-    /// The owners of which it cannot read a pack.
-    blind_to: Vec<Owner>,
+    /// The owners of which it cannot read a pack, each with whether it was thin at its start.
+    blind_to: Vec<(Owner, bool)>,
     /// The records that a holder lacks. No holder stands for the copies that have no machine.
     missing: Vec<((Group, Option<ServerId>), u64)>,
     /// All that it had as this epoch began is on all its holders.
@@ -196,7 +197,8 @@ impl Store {
 
     async fn survey(&self) -> Findings {
         let layout = self.layout();
-        let (blind_to, was_sound) = (self.blind_to(), self.is_sound());
+        let blind_to = self.blind_to().into_iter().map(|it| (it, self.was_thin_at_start(it)));
+        let (blind_to, was_sound) = (blind_to.collect(), self.is_sound());
         let (mut held, mut missing) = (self.held(&layout), Vec::new());
         held.retain(Held::has_any);
         for held in &held {
@@ -231,14 +233,30 @@ impl Store {
             self.0.repair_wanted.notify_one();
         }
         let counted = if layout.down().is_empty() { &[] } else { &held[..] };
-        let chunks = counted.iter().map(|it| (it.group, self.0.packs.chunks(it.group))).collect();
-        for held in held.iter().filter(|it| it.holders.first() == Some(&self.id())) {
-            *stock.chunks.entry(held.group.owner).or_default() += self.0.packs.chunks(held.group);
+        let own = || held.iter().filter(|it| it.holders.first() == Some(&self.id()));
+        self.match_manifests(counted.iter().chain(own()).map(|it| it.group)).await;
+        let chunks = counted.iter().map(|it| (it.group, self.0.packs.chunks(it.group).0)).collect();
+        for held in own() {
+            let (count, is_matched) = self.0.packs.chunks(held.group);
+            *stock.chunks.entry(held.group.owner).or_default() += count;
+            stock.uneven.extend((!is_matched).then_some(held.group.owner));
         }
         stock.epoch = self.layout().epoch;
         let (epoch, doubt_age) = (layout.epoch, self.unsettled());
         let is_backed = is_even || self.0.repaired_epoch.load(Relaxed) == epoch;
         Findings { epoch, doubt_age, blind_to, missing, is_backed, chunks, stock }
+    }
+
+    /// Holds those groups that have changed against their manifests, unless the disk is slow.
+    async fn match_manifests(&self, groups: impl Iterator<Item = Group>) {
+        let changed = groups.filter(|it| !self.0.packs.chunks(*it).1);
+        let changed =
+            Vec::from_iter(changed.filter_map(|it| Some((self.0.packs.log(it.owner)?, it.number))));
+        if !changed.is_empty() {
+            let work =
+                move || changed.iter().for_each(|(log, number)| log.match_manifests(*number));
+            tokio::time::timeout(MATCH_TIMEOUT, self.offload(work)).await.ok();
+        }
     }
 
     /// Has every server compare its groups with their holders, and adds up what is missing.
@@ -265,14 +283,16 @@ impl Store {
         let took = begun.elapsed();
         let (mut missing, mut silent, mut doubters) = (BTreeMap::new(), Vec::new(), Vec::new());
         let (mut agreed, mut chunks) = (layout.epoch > 0, BTreeMap::new());
-        let (mut blind, mut are_backed) = (BTreeMap::<Owner, Vec<ServerId>>::new(), true);
+        let (mut blind, mut are_backed) = (BTreeMap::<Owner, Vec<_>>::new(), true);
         let (mut stock, mut is_steady) = (Stock { epoch: layout.epoch, ..Stock::default() }, true);
         for (server, reply) in replies {
             let Ok(findings) = reply else {
                 silent.push(server);
                 continue;
             };
-            findings.blind_to.iter().for_each(|it| blind.entry(*it).or_default().push(server));
+            for &(owner, was_thin) in &findings.blind_to {
+                blind.entry(owner).or_default().push((server, was_thin));
+            }
             agreed &= findings.epoch == layout.epoch;
             are_backed &= findings.is_backed;
             doubters.extend(findings.doubt_age.map(|age| (server, age)));
@@ -296,8 +316,7 @@ impl Store {
             // As for an inventory. What a seal lists can never be taken for absent.
             let counts = |id: &ServerId| self.is_importing(owner) && layout.has_changed(*id, owner);
             let doubters = Vec::from_iter(doubters.iter().map(|it| it.0).filter(counts));
-            let unheard = [&servers[..], &layout.down()].concat();
-            self.may_hide_data(&layout, Some(owner), &unheard, &doubters)
+            self.may_hide_data(&layout, Some(owner), &layout.down(), servers, &doubters)
         });
         let unknown = !agreed || !silent.is_empty() || is_dark;
         let machines = layout.machines(layout.with(|it| it == Standing::Up));
@@ -306,7 +325,7 @@ impl Store {
             && machines >= self.quorum();
         let mut in_doubt: Vec<_> = doubters.iter().map(|(server, _)| *server).collect();
         in_doubt.sort_unstable();
-        let hidden = self.may_hide_data(&layout, None, &layout.down(), &in_doubt);
+        let hidden = self.may_hide_data(&layout, None, &layout.down(), &[], &in_doubt);
         // Nothing says which blobs have all their copies on servers that are down.
         let is_unsure = unknown || hidden || !blind.is_empty();
         let under_replicated = missing.values().sum::<u64>().max(is_unsure.into());

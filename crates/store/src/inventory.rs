@@ -42,15 +42,18 @@ pub(crate) enum Trust {
     Full,
     /// It may have lost something.
     InDoubt,
-    /// It may have more than it can tell.
-    Blind,
+    /// It may have more than it can tell, in packs from before its start.
+    Blind {
+        was_thin: bool,
+    },
 }
 
 /// Who has told all that it has of an owner.
 pub(crate) struct Attendance {
     owner: Owner,
     silent: BTreeSet<ServerId>,
-    blind: Vec<ServerId>,
+    /// Each with whether it was thin at its start.
+    blind: Vec<(ServerId, bool)>,
     doubters: Vec<ServerId>,
 }
 
@@ -73,7 +76,7 @@ impl Attendance {
         match trust {
             Trust::Full => {}
             Trust::InDoubt => self.doubters.push(server),
-            Trust::Blind => self.blind.push(server),
+            Trust::Blind { was_thin } => self.blind.push((server, was_thin)),
         }
     }
 }
@@ -164,7 +167,7 @@ impl Store {
 
     pub(crate) fn trust(&self, owner: Owner) -> Trust {
         if self.is_blind_to(owner) {
-            Trust::Blind
+            Trust::Blind { was_thin: self.was_thin_at_start(owner) }
         } else if self.doubt().is_some() && self.layout().has_changed(self.id(), owner) {
             Trust::InDoubt
         } else {
@@ -172,19 +175,23 @@ impl Store {
         }
     }
 
-    /// Whether the silent servers may have the only copies of something acknowledged.
+    /// Whether the silent and blind servers may have the only copies of something acknowledged.
     pub(crate) fn may_hide_data(
         &self,
         layout: &Layout,
         owner: Option<Owner>,
         silent: &[ServerId],
+        blind: &[(ServerId, bool)],
         doubters: &[ServerId],
     ) -> bool {
+        // What a blind server has taken since its start is in packs that it can tell of.
+        let unheard = || blind.iter().copied().chain(silent.iter().map(|&id| (id, true)));
+        let is_thin = |owner| unheard().any(|(id, may_be)| may_be && layout.is_thin(id, owner));
         // Of the two others that wrote each upload, at most one is on an old disk.
-        let are_backed = owner.is_some_and(|it| !silent.iter().any(|&id| layout.is_thin(id, it)));
-        let doubters = if are_backed { &[] } else { doubters };
-        silent.first().is_some_and(|&first| {
-            layout.machines(silent.iter().chain(doubters).copied()) >= self.quorum()
+        let doubters = if owner.is_none_or(is_thin) { doubters } else { &[] };
+        unheard().next().is_some_and(|(first, _)| {
+            layout.machines(unheard().map(|it| it.0).chain(doubters.iter().copied()))
+                >= self.quorum()
                 || layout.has_lost_other_than(first, owner)
         })
     }
@@ -194,8 +201,8 @@ impl Store {
         layout: &Layout,
         Attendance { owner, silent, blind, doubters }: &Attendance,
     ) -> Result<(), StoreError> {
-        let unheard: Vec<_> = silent.iter().chain(blind).copied().collect();
-        if !self.may_hide_data(layout, Some(*owner), &unheard, doubters) {
+        let unheard: Vec<_> = silent.iter().copied().collect();
+        if !self.may_hide_data(layout, Some(*owner), &unheard, blind, doubters) {
             return Ok(());
         }
         let away = silent.iter().min_by_key(|server| layout.is_live(**server));
@@ -204,7 +211,7 @@ impl Store {
                 "server {} cannot read a pack, which its log names; \
                  bring that back, or if it is gone for good, stop that server, remove the pack's \
                  file in `roll/`, start it, and send again whatever the trace then lacks",
-                blind[0]
+                blind[0].0
             ))
         };
         Err(away.map_or_else(unreadable, |&server| StoreError::Away(server)))

@@ -23,7 +23,7 @@ use crate::record::{GROUP_RANKS, Group};
 use crate::seal::Progress;
 use crate::sweep::Leases;
 use crate::write::Gate;
-use crate::{Cache, Health, Owner, StoreError};
+use crate::{Cache, Health, Moment, Owner, StoreError};
 
 /// How long a server may take over a question that needs no fsync.
 pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -69,6 +69,8 @@ pub(crate) struct Shared {
     pub is_deleted: OnceLock<Box<dyn Fn(Owner) -> bool + Send + Sync>>,
     is_unlisted: OnceLock<Box<dyn Fn(Owner) -> bool + Send + Sync>>,
     is_foreign: OnceLock<Box<dyn Fn(Owner) -> bool + Send + Sync>>,
+    /// This server's note in the first membership, which covers the packs of all earlier starts.
+    thin_at_start: OnceLock<Option<Moment>>,
     is_importing: OnceLock<Box<dyn Fn(Owner) -> bool + Send + Sync>>,
     /// Bytes of uploads from clients.
     pub uploads: Arc<Semaphore>,
@@ -123,6 +125,7 @@ impl Store {
             is_deleted: OnceLock::new(),
             is_unlisted: OnceLock::new(),
             is_foreign: OnceLock::new(),
+            thin_at_start: OnceLock::new(),
             is_importing: OnceLock::new(),
             uploads: budget(),
             arrivals: budget(),
@@ -169,10 +172,16 @@ impl Store {
         self.0.layout.send_if_modified(|layout| {
             let newer = membership.epoch > layout.epoch;
             if newer {
+                let own = membership.members.iter().find(|it| it.id == self.id());
+                self.0.thin_at_start.get_or_init(|| own.map(|it| it.thin));
                 *layout = Arc::new(Layout::new(membership, layout));
             }
             newer
         });
+    }
+
+    pub(crate) fn was_thin_at_start(&self, owner: Owner) -> bool {
+        self.0.thin_at_start.get().copied().flatten().is_none_or(|note| note.concerns(owner))
     }
 
     /// Says, once, how to tell that an owner is gone for good. Its data is then freed.

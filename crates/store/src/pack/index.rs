@@ -3,7 +3,7 @@
 //! Only a *sound* record counts as a copy: it has been fsynced, and its last read was good. Any
 //! other stays listed, and keeps its pack on the disk, until there is a sound one in its stead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::record::{Digest, Entry, Id, Key};
 
@@ -55,6 +55,8 @@ struct GroupIndex {
     digest: Digest,
     pending_records: u64,
     readable_chunks: u64,
+    /// How many of those its manifests list, until the next change.
+    listed_chunks: Option<u64>,
 }
 
 #[derive(Default)]
@@ -103,6 +105,7 @@ impl Index {
         let add = |total: &mut u64, amount: i64| *total = total.wrapping_add_signed(sign * amount);
         add(&mut group.pending_records, place.is_pending().into());
         add(&mut self.pending_records, place.is_pending().into());
+        group.listed_chunks = None;
         let is_chunk = matches!(id.key, Key::Chunk { .. });
         add(&mut group.readable_chunks, (is_chunk && place.state == State::Readable).into());
         if !place.is_sound() {
@@ -115,9 +118,29 @@ impl Index {
         group.digest.sum = group.digest.sum.wrapping_add(term);
     }
 
-    /// How many of a group's chunks can be read.
-    pub fn chunks(&self, group: u32) -> u64 {
-        self.groups.get(&group).map_or(0, |group| group.readable_chunks)
+    /// How many of a group's chunks can be read, and whether that leaves out all known leftovers.
+    pub fn chunks(&self, number: u32) -> (u64, bool) {
+        let Some(group) = self.groups.get(&number) else { return (0, true) };
+        match group.listed_chunks {
+            Some(listed) => (listed, true),
+            None => (group.readable_chunks, self.manifests(number).is_empty()),
+        }
+    }
+
+    /// A group's manifests, if all can be read: any of them may be the one that a seal names.
+    pub fn manifests(&self, group: u32) -> Vec<Id> {
+        let places = self.places(group, Some(Key::Manifest { group }));
+        let ids = places.map(|(entry, place)| (place.state == State::Readable).then_some(entry.id));
+        ids.collect::<Option<_>>().unwrap_or_default()
+    }
+
+    /// Takes note of the chunks that a group's manifests list. If that is unknown, all count.
+    pub fn note_listed(&mut self, group: u32, listed: Option<BTreeSet<Id>>) {
+        let Some(group) = self.groups.get_mut(&group) else { return };
+        let is_readable =
+            |id: &Id| group.places.get(id).is_some_and(|it| it.state == State::Readable);
+        let count = listed.map(|ids| ids.into_iter().filter(is_readable).count() as u64);
+        group.listed_chunks = count.or(Some(group.readable_chunks));
     }
 
     /// A group's records in order: all of them, or the variants of one key.
@@ -155,6 +178,16 @@ impl Index {
 
     pub fn groups(&self) -> Vec<u32> {
         self.groups.keys().copied().collect()
+    }
+
+    /// Marks the readable records that reach beyond a pack's `end` as unreadable, and gives them.
+    pub fn note_end(&mut self, pack: u32, end: u64) -> Vec<Id> {
+        let mut cut = self.in_pack(pack);
+        cut.retain(|(_, it)| {
+            it.state == State::Readable && u64::from(it.offset) + u64::from(it.bytes) > end
+        });
+        cut.iter().for_each(|&(id, it)| self.update(id, Place { state: State::Unreadable, ..it }));
+        cut.into_iter().map(|it| it.0).collect()
     }
 
     pub fn in_pack(&self, pack: u32) -> Vec<(Id, Place)> {

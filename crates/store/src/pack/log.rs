@@ -15,10 +15,10 @@ use super::format::frame_head;
 use super::index::{Index, Place, State};
 use super::recovery::Reading;
 use super::{EXTENSION, Folder, Queue};
-use crate::Owner;
 use crate::cache::reserve_bytes;
 use crate::disk::DiskFile;
 use crate::record::{Entry, Id, Record};
+use crate::{Owner, RankManifest, manifest};
 
 const PACK_BYTES: u64 = 64 << 20;
 
@@ -40,12 +40,14 @@ pub struct Log {
     pub(super) readings: Mutex<BTreeMap<u32, Reading>>,
     /// The packs that have lost frames, and would look short at the next start.
     pub(super) shrunk: Mutex<BTreeSet<u32>>,
+    /// Held while manifests are read, so that a disk that hangs keeps only one thread.
+    matching: Mutex<()>,
 }
 
 impl Log {
     pub(super) fn new(owner: Owner, folder: Arc<Folder>) -> Self {
-        let (index, tail, queue, readings, shrunk) = Default::default();
-        Self { owner, folder, index, tail, queue, readings, shrunk }
+        let (index, tail, queue, readings, shrunk, matching) = Default::default();
+        Self { owner, folder, index, tail, queue, readings, shrunk, matching }
     }
 
     pub(super) fn name(&self, pack: u32) -> String {
@@ -63,6 +65,20 @@ impl Log {
         ids.iter().map(read).collect()
     }
 
+    /// Tells the index which of a group's chunks are part of its trace.
+    pub fn match_manifests(&self, group: u32) {
+        let Some(_turn) = self.matching.try_lock() else { return };
+        let ids = self.index.read().manifests(group);
+        let decode = |bytes: Option<Bytes>| manifest::decode::<RankManifest>(&bytes?).ok();
+        let ranks: Option<Vec<_>> =
+            self.read(&ids).ok().and_then(|it| it.into_iter().map(decode).collect());
+        let listed = ranks.map(|it| it.iter().flatten().flat_map(manifest::chunk_ids).collect());
+        let mut index = self.index.write();
+        if index.manifests(group) == ids {
+            index.note_listed(group, listed);
+        }
+    }
+
     /// Notes in the index how the read went.
     pub(super) fn read_one(
         &self,
@@ -78,6 +94,14 @@ impl Log {
             let read = file.and_then(|file| {
                 open.insert((place.pack, file)).1.read_at(place.offset.into(), place.bytes as usize)
             });
+            // Where the file is gone or ends early, so are the records after that.
+            let end = match read.as_ref().map_err(io::Error::kind) {
+                Err(io::ErrorKind::NotFound) => Some(0),
+                Err(io::ErrorKind::UnexpectedEof) => {
+                    open.as_ref().and_then(|it| it.1.size_bytes().ok())
+                }
+                _ => None,
+            };
             let (state, outcome) = match read {
                 Ok(bytes) if id.names(&bytes) => (State::Readable, Ok(Some(bytes.into()))),
                 // A device or a mount that has lost touch with its blocks gives these, for a while.
@@ -102,8 +126,13 @@ impl Log {
                 if place.state == State::Readable {
                     let (file, key) = (self.name(place.pack), id.key);
                     tracing::warn!(file, ?key, ?state, "a copy is damaged, at least for now");
-                    self.folder.damaged_records.fetch_add(1, Relaxed);
-                    self.folder.newly_damaged.lock().push((self.owner, id));
+                    let mut damaged = end.map_or(Vec::new(), |end| index.note_end(place.pack, end));
+                    damaged.push(id);
+                    self.folder.damaged_records.fetch_add(damaged.len() as u64, Relaxed);
+                    self.folder
+                        .newly_damaged
+                        .lock()
+                        .extend(damaged.iter().map(|&id| (self.owner, id)));
                 }
                 return outcome;
             }

@@ -135,8 +135,8 @@ impl Packs {
         self.logs.read().values().any(|log| log.queue.lock().committing)
     }
 
-    pub fn chunks(&self, group: Group) -> u64 {
-        self.log(group.owner).map_or(0, |log| log.index.read().chunks(group.number))
+    pub fn chunks(&self, group: Group) -> (u64, bool) {
+        self.log(group.owner).map_or((0, true), |log| log.index.read().chunks(group.number))
     }
 
     pub fn digest(&self, group: Group) -> Digest {

@@ -1,7 +1,7 @@
 //! Disks that fail for a while, and writes that are slow.
 
 use ripplecast_common::{ApiError, ErrorKind};
-use ripplecast_store::disk::{Outage, SimDisk};
+use ripplecast_store::disk::{Disk, Outage, SimDisk};
 use ripplecast_store::{Owner, Standing, StoreError, Upload};
 use ripplecast_trace::{Chunk, RankId};
 
@@ -336,4 +336,46 @@ fn a_disk_counts_as_failed_for_as_long_as_it_fails_writes() {
         assert_eq!(store.disk_failure().await, None);
         upload_at(&store, 0).await.unwrap();
     });
+}
+
+#[test]
+fn lost_packs_are_made_good_though_their_server_has_since_taken_one_of_two_copies() {
+    simulate(async {
+        let world = World::start_with(1, &[1, 2, 3], true).await;
+        upload_at(&world.store(1), 0).await.unwrap();
+        world.repaired().await;
+        world.crash(1, |_| SimDisk::new(1 << 30));
+        world.crash(2, SimDisk::clone);
+        world.boot(1);
+        pause_ms(100).await;
+        let (store, later) = (world.store(3), single(chunk(TRACE, 2, 0, 0)));
+        store.upload(TRACE, RANKS, later, store.admit(100).await.unwrap()).await.unwrap();
+        world.boot(2);
+        world.stores().iter().for_each(|store| store.importing_when(|_| true));
+        world.repaired().await;
+        assert_eq!(store.read_back(TRACE, RankId(3), 0, None).await, Ok(None));
+    });
+}
+
+#[test]
+fn one_read_that_finds_a_pack_gone_or_short_has_all_its_records_replaced() {
+    for is_gone in [true, false] {
+        simulate(async {
+            let (world, sent) = (World::start(1, &[1, 2, 3]).await, whole(TRACE, 0..RANKS));
+            world.upload(TRACE, RANKS, sent.clone()).await.unwrap();
+            // Between the first two scrubs.
+            pause_ms(3000).await;
+            let disk = world.disk(1);
+            for name in disk.list().unwrap() {
+                match is_gone {
+                    true => disk.remove(&name).unwrap(),
+                    false => disk.open(&name).unwrap().truncate(10).unwrap(),
+                }
+            }
+            world.store(1).read_back(TRACE, RankId(1), 0, None).await.unwrap().unwrap();
+            world.repaired().await;
+            let survivors = world.survivors();
+            assert!(sent.chunks.iter().all(|it| survivors.machines_with(&it.bytes) == 3));
+        });
+    }
 }

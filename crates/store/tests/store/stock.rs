@@ -1,8 +1,8 @@
 //! The count of chunks that seals are held against.
 
-use ripplecast_store::{Owner, Stock};
+use ripplecast_store::{Owner, Sealing, Stock};
 
-use crate::history::{RANKS, whole};
+use crate::history::{RANKS, chunk, single, whole};
 use crate::world::{World, simulate};
 
 #[test]
@@ -37,4 +37,20 @@ fn two_counts_miss_no_chunk_that_moves_to_a_new_server() {
         });
     }
     assert!(missed_by_one > 0, "no count met a chunk on its way");
+}
+
+#[test]
+fn chunks_beyond_a_gap_or_a_declaration_are_not_counted() {
+    simulate(async {
+        let (world, owner) = (World::start(1, &[1, 2, 3]).await, Owner::Trace(1));
+        let store = world.store(1);
+        world.upload(owner, RANKS, whole(owner, 0..16)).await.unwrap();
+        assert!(matches!(store.seal(owner, RANKS, false).await, Ok(Sealing::Waiting(_))));
+        for (rank, number) in [(1, 7), (17, 0), (17, 2)] {
+            world.upload(owner, RANKS, single(chunk(owner, rank, number, 0))).await.unwrap();
+        }
+        let Ok(Sealing::Sealed(seal)) = store.seal(owner, RANKS, true).await else { panic!() };
+        world.repaired().await;
+        assert_eq!(store.health().await.stock.unwrap().chunks(owner), Some(seal.chunks));
+    });
 }
