@@ -25,7 +25,7 @@ another has just restarted, and no untouched holder is left, its uploads and its
 
 **Left.** An open trace in which an earlier release took two values keeps both, and its declared hash chooses as before, among up to 13 chunks. No fix is possible:
 both got 200, so refusing either breaks the promise that an acknowledged chunk is taken again, and the disks do not say which came first or was meant.
-Both values can still be read by their hashes.
+Both values can still be read by their hashes. Taking only the value with more first-hand copies was tried: on the folders of 0.3.0, bytes that had been acknowledged then got 409, so it was undone.
 
 **A second look,** by a model that had not written the fix, upheld that, and found four places that still chose in silence or took both. None does now.
 

@@ -249,9 +249,9 @@ impl Catalogue {
         first_joined(server).zip(first_joined(other)).is_some_and(|(own, other)| own < other)
     }
 
-    /// The needed servers in whose folder an elder is back, as when a volume is mounted over them.
-    pub fn needed_stand_ins(&self) -> impl Iterator<Item = &Arc<Member>> {
-        self.needed().filter(|it| self.heirs(it).any(|heir| self.is_elder(heir.id, it.id)))
+    /// The needed servers in whose folder another has started. Either may be on a bare mountpoint.
+    pub fn needed_with_heirs(&self) -> impl Iterator<Item = &Arc<Member>> {
+        self.needed().filter(|it| self.heirs(it).next().is_some())
     }
 
     /// A server is back in a folder that had seemed lost, so those that ran there meanwhile are gone

@@ -244,7 +244,7 @@ fn stand_ins_that_start_again_take_no_data_until_the_old_servers_are_forgotten()
                 start(&mut catalogue, id, id, id);
             }
             assert_eq!(takers(&catalogue), [3, 4, 5]);
-            assert_eq!(Vec::from_iter(catalogue.needed_stand_ins().map(|it| it.id.0)), [11, 12]);
+            assert_eq!(Vec::from_iter(catalogue.needed_with_heirs().map(|it| it.id.0)), [11, 12]);
             for machine in order {
                 start(&mut catalogue, 10 + machine, machine, new_port + machine);
                 set_alive(&mut catalogue, ServerId(machine), false);
@@ -271,4 +271,13 @@ fn servers_that_once_left_for_their_stand_ins_still_take_data_after_the_next_rem
     assert_eq!(takers(&catalogue), [1, 2, 3, 4, 5]);
     cover(&mut catalogue);
     assert_eq!(catalogue.members.len(), 5);
+}
+
+/// An expected failure. Here servers 1 and 2 are on the bare mountpoints, and 11 and 12 on the volumes.
+#[test]
+fn known_issues_elder_stand_ins_hold_back_volumes() {
+    let mut catalogue = with_two_stand_ins();
+    [1, 2].into_iter().for_each(|id| start(&mut catalogue, id, id, id));
+    [1, 2].into_iter().for_each(|machine| start(&mut catalogue, 10 + machine, machine, machine));
+    assert_eq!(takers(&catalogue), [3, 4, 5], "if it is fixed, remove it from the known issues");
 }

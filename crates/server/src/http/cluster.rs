@@ -29,9 +29,9 @@ const LOST: &str = "chunks that are lost or damaged on every server";
 const LOST_CURE: &str =
     "if no disk with them can be brought back, delete those traces and import them again";
 const LOST_EARLIER: &str = "chunks that were lost when this server last could count them";
-const STAND_INS: &str = "servers whose data may lie hidden under a mount";
-const STAND_INS_CURE: &str = "do not forget those, but move each hidden folder elsewhere, \
-    start its server there at another address, and drain it";
+const DISPLACED: &str = "servers in whose folder another has started";
+const DISPLACED_CURE: &str = "mount any volume that is missing; if a mount hides a folder with data, \
+    move that elsewhere, start its server there at another address, and drain it";
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -141,7 +141,7 @@ async fn status(
     let losses = server.control.lost_chunks(&catalogue);
     let (lost, lost_earlier, unchecked) =
         (&losses.confirmed, &losses.earlier, losses.unchecked_traces);
-    let stand_ins = Vec::from_iter(catalogue.needed_stand_ins().map(|it| it.id.to_string()));
+    let displaced = Vec::from_iter(catalogue.needed_with_heirs().map(|it| it.id.to_string()));
     let missing_copies = stored.under_replicated;
     let missing_voters = catalogue.missing_log_copies() as u64;
     let machines = catalogue.machines_up();
@@ -166,8 +166,8 @@ async fn status(
             format!("open traces that may have chunks only on servers that are down: {open_traces}")
         }),
         stored.reachable_chunks.is_some().then(|| NEEDED.into()),
-        (stored.reachable_chunks.is_some() && !stand_ins.is_empty())
-            .then(|| format!("{STAND_INS}: {}; {STAND_INS_CURE}", stand_ins.join(", "))),
+        (stored.reachable_chunks.is_some() && !displaced.is_empty())
+            .then(|| format!("{DISPLACED}: {}; {DISPLACED_CURE}", displaced.join(", "))),
         (!stored.silent.is_empty()).then(|| {
             format!("servers that count as up but do not answer: {}", stored.silent.len())
         }),

@@ -1,0 +1,15 @@
+# Volumes are held back if their machines first ran without them (open)
+
+**Found by** a tester of the store (a model) that had not written the code. It came with the fix of [stand-ins-return-and-take-data](bug-stand-ins-return-and-take-data.md).
+
+**How it showed.** Two of three machines first ran on bare mountpoints, and got their volumes one at a time. Later both booted bare once, and were remounted. Uploads then got 503.
+While they were bare, status advised draining the real servers.
+
+**Cause.** The first server of a folder is taken for the volume.
+
+**What changed.** Only the advice, which no longer guesses which of the two is the volume.
+
+**Why the wait stays.** The catalogue sees the very starts of that other bug, with the roles swapped. Without that fix this case heals, and the other loses acknowledged chunks.
+Telling them apart would need each server to report what its folder is mounted on, which was not tried. `forget` of the two bare servers ends the wait, as it did on real ones.
+
+**Expected failure.** `custody::known_issues_elder_stand_ins_hold_back_volumes` in `crates/control`.
