@@ -18,6 +18,9 @@ Ranks that are 50% and 80% slower gained 187 and 120 ms, the first behind the se
 one led with 320 ms behind it. But both lose those 320 ms, and its flags mend both. So a hidden slow rank's finding that would be listed clearly ahead of the
 slower ranks' now names them too. They keep their own finding for what they lose beyond it. One finding for both was not made, since it would not say what the slower one alone costs.
 
+A rank's losses are divided at gaps between their sizes. In the 4-rank LAMMPS trace, ten steps at an odd pace bridged the gap, so `--slow-compute rank=3,step=1143..1508,by=146%` was reported for steps 1..2466.
+Stretches that are alike now count with the mean of their steps. That mended four planted faults, two of them in seeds that nothing was adjusted to.
+
 **Left.** There is still a bar for "slow", so a rank that crosses it moves `lost_ns` by all its excess. The recordings in which these
 were first seen were not at hand, so the prices that were far off there, and that of a slow output server, were not
 scored again.
@@ -25,10 +28,10 @@ scored again.
 A fault on the lightest ranks also raises the yardstick, so `lost_ns` can still fall: from 131 to 124 ms when loads of 100,
 100, 100, 104, 111 and 135 become 122, 142, 100, 104, 111 and 135. The later trace does not show that two ranks had been quicker.
 
-A stretch on a rank that is slow on and off anyway can share one finding with those other stretches, since a rank's losses are divided only at a gap between their sizes.
-In the 4-rank LAMMPS trace, `--slow-compute rank=3,step=1143..1508,by=146%` is reported for steps 1..2466. 0.3.0 kept that one apart, and joined others. No change was tried.
+A stretch on a rank that is slow on and off anyway still shares one finding with those other stretches, if part of it is about their size.
+So `--slow-compute rank=3,step=689..1380,by=64%` is reported for steps 1..2466.
 
-**Test.** `books::stalls_of_a_rank_that_is_slow_anyway_are_a_finding_of_their_own`,
+**Test.** `real::a_far_slower_stretch_of_an_unsteady_rank_is_a_finding_of_its_own`, `books::stalls_of_a_rank_that_is_slow_anyway_are_a_finding_of_their_own`,
 `books::more_slow_ranks_add_to_the_lost_time_and_hide_none` and `books::the_slowest_rank_is_in_the_first_finding_and_gains_more_for_getting_slower`.
 
 **Cost.** None in speed. In seed 50086 of `diagnosed`, such stalls are now named apart, and their slow rank is priced

@@ -23,9 +23,16 @@ about as much and one is nearly as heavy. Without that last condition, faults th
 Of 245 random jobs whose loads are dealt out, drift or are balanced once, each judged in one epoch and in three, 197 of the 490 had a false finding before and 124 after. No planted
 fault that was named before was lost.
 
-**Cost.** Speed was not measured.
+**A deal keeps the total.** A stretch of any size is moved work if, at its ends, most loads change and their sum changes by under a third of that rank's.
+Of 600 answers on random jobs with deals, to which nothing was adjusted, 194 named an innocent rank before and 117 after. The test is `moving::a_deal_may_give_one_rank_far_more_than_any_other`.
 
-**Left.** Where under two thirds of the ranks move by a few percent, or the heaviest has no peer near it, a rank that a deal gave more work is called slow.
+**Failed attempt.** Ranks that are level with their peers for most of a run can be slow throughout beside others' lightest loads. Asking that they exceed the peers' level too took 26 false findings
+off 1,300 answers, but lost ranks that were 8 to 17% slower under a travelling load.
+
+**Cost.** Speed was not measured. A slow rank that had less work until a deal evened that out now looks as if it was dealt more.
+Of 1,068 planted faults, 107 went unnamed for 100 before, and of 1,071 in other seeds 54 for 56.
+
+**Left.** Where under two thirds of the ranks move by a few percent, or the total changes with a deal and the heaviest has no peer near it, a rank that a deal gave more work is called slow.
 Excusing a stretch that lasts from just one deal to the next mended 8 of them, and was not kept.
 
 A load that drifts between deals has stalls in its last steps before one, in about half of 350 random jobs: [what was tried](bug-drifting-loads-stand-out.md).

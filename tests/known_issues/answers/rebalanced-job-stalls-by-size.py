@@ -1,6 +1,6 @@
-"""The heaviest rank of a small job that is balanced once is called slow until then.
+"""The heaviest rank of a small job that is balanced once is called slow, if few loads moved.
 
-Eight ranks have loads of 8.5 to 11.5 ms in 100 of 300 steps, and of 10 ms in the others.
+Two of eight ranks have loads of 8.5 and 11.5 ms in 100 of 300 steps. All others are of 10 ms.
 The control is balanced from the start.
 """
 
@@ -8,7 +8,7 @@ import random
 
 from kit import MS, lockstep, main
 
-LOADS = [11.5, 8.5, 10.2, 9.8, 10.3, 9.7, 10.1, 9.9]
+LOADS = [11.5, 8.5, 10, 10, 10, 10, 10, 10]
 
 
 def check(home, control):

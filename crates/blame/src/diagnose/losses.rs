@@ -285,14 +285,29 @@ fn repeated<'a, T>(series: Vec<T>, spell: impl Fn(&T) -> &Spell<'a>) -> Vec<Vec<
     }
 }
 
+/// Divides spells at the gaps between their sizes. Stretches that are alike count with the mean of
+/// their steps, so that a few steps at an odd pace bridge no gap.
+fn sorts(spells: Vec<Spell>) -> Vec<Vec<Spell>> {
+    if spells[0].slowdowns.is_empty() {
+        return chains(spells, (|own| own.size, OTHER_KIND), |_, _| true);
+    }
+    let mean = |all: &[Spell]| {
+        let steps: usize = all.iter().map(|own| own.phases.len()).sum();
+        all.iter().map(|own| own.size * own.phases.len() as f32).sum::<f32>() / steps as f32
+    };
+    let alike = chains(spells, (|own| own.size, ALIKE), |_, _| true);
+    let alike = alike.into_iter().map(|own| (mean(&own), own)).collect();
+    let all = chains(alike, (|own| own.0, OTHER_KIND), |_, _| true);
+    all.into_iter().map(|own| own.into_iter().flat_map(|it| it.1).collect()).collect()
+}
+
 /// Each owner's spells, divided at the gaps between their sizes. Those that are not notable by
 /// themselves go with the next smaller ones.
 fn by_owner<'a>(spells: Vec<Spell<'a>>, is_notable: impl Fn(&Loss) -> bool) -> Vec<Loss<'a>> {
     let mut found = Vec::new();
     for own in split_by(spells, |own| (own.owner, own.moment.0, own.is_throughout())) {
         let mut slight = Vec::new();
-        let sorts = chains(own, (|own| own.size, OTHER_KIND), |_, _| true);
-        for mut sort in sorts.into_iter().flat_map(|own| repeated(own, |it| it)) {
+        for mut sort in sorts(own).into_iter().flat_map(|own| repeated(own, |it| it)) {
             sort.append(&mut slight);
             match Loss::of(sort) {
                 loss if is_notable(&loss) || loss.times >= FEWEST => found.push(loss),

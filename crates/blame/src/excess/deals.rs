@@ -73,17 +73,14 @@ fn sum_ns(cells: &[Cell]) -> f32 {
 struct Sounding<'a> {
     phases: (Phase, Phase),
     logs: &'a BTreeMap<RankId, f32>,
-    /// Their mean, and the two largest.
+    /// Their mean, and the second largest.
     mean: f32,
-    most: f32,
     second: f32,
+    /// All their compute together.
+    total_ns: f64,
 }
 
 impl Sounding<'_> {
-    fn most_beside(&self, rank: RankId) -> f32 {
-        if self.logs.get(&rank) == Some(&self.most) { self.second } else { self.most }
-    }
-
     /// By how much each rank is lighter here than in another, as a logarithm.
     fn drops(&self, other: &Self) -> Vec<f32> {
         self.logs.iter().filter_map(|(rank, log)| Some(other.logs.get(rank)? - log)).collect()
@@ -96,6 +93,7 @@ struct Course<'a> {
     /// The standard deviation of a rank's change between two, where no work moved.
     error: f32,
     given_up: FxHashMap<(usize, usize), [f32; 2]>,
+    most_moved: FxHashMap<(usize, usize), bool>,
 }
 
 impl<'a> Course<'a> {
@@ -104,7 +102,8 @@ impl<'a> Course<'a> {
             let [below, above] = deviations(&mut own[0].drops(&own[1])).1;
             below.midpoint(above)
         });
-        Self { error: median(each), all, given_up: FxHashMap::default() }
+        let (given_up, most_moved) = Default::default();
+        Self { error: median(each), all, given_up, most_moved }
     }
 
     /// How much lighter ranks are in one sounding than in another: the one that is most so, and all
@@ -125,6 +124,18 @@ impl<'a> Course<'a> {
     /// Whether some rank is clearly lighter in one sounding than in another.
     fn has_lighter(&mut self, here: usize, there: usize) -> bool {
         self.given_up(here, there)[0] > (ERRORS * self.error).clamp(SLOW_SHARE, SLOW_GAP / 2.)
+    }
+
+    /// Whether a rank has more in one sounding than in another because the same work was dealt out
+    /// anew: most loads differ, and their sum hardly does.
+    fn was_dealt(&mut self, rank: RankId, here: usize, there: usize) -> bool {
+        let (own, other, least) = (&self.all[here], &self.all[there], DEVIATIONS * self.error);
+        let [ns, was_ns] = [own, other].map(|it| it.logs[&rank].exp());
+        3. * (own.total_ns - other.total_ns).abs() < f64::from(ns - was_ns)
+            && *self.most_moved.entry((here, there)).or_insert_with(|| {
+                let moved = own.drops(other).iter().filter(|it| it.abs() > least).count();
+                moved >= FEWEST && 2 * moved > own.logs.len()
+            })
     }
 
     /// If again and again some ranks get lighter just as others get heavier, the sounding after the first time.
@@ -162,21 +173,25 @@ impl<'a> Course<'a> {
                 && (!is_surrounded || pairs.any(|(a, b)| 4. * self.given_up(a, b)[1] >= rise));
         }
         let here = first.midpoint(end - 1);
-        // A deal leaves no rank far heavier than any other ever is, though a peer may get lighter by chance.
-        let others = self.all.iter().map(|own| own.most_beside(slow.rank)).fold(f32::MIN, f32::max);
-        let beyond = self.all[here].logs.get(&slow.rank).map_or(0., |log| log - others);
-        if beyond > SLOW_GAP.max(rise / 2.) {
-            return false;
-        }
         let level = |at: usize| Some(self.all[at].logs.get(&slow.rank)? - self.all[at].mean);
-        let edge =
-            |at: usize| Some((at, level(here)? - level(at)?)).filter(|own| 2. * own.1 > rise);
+        // The nearest sounding beyond an edge and the nearest within it, each with how far it rose.
+        let edge = |there: usize| {
+            let top = level(here)?;
+            let by = Some(top - level(there)?).filter(|by| 2. * by > rise)?;
+            let is_up = |&at: &usize| level(at).is_some_and(|own| 4. * (top - own) < by);
+            let within = (there..here).find(is_up).or_else(|| (here..there).rfind(is_up));
+            let within = within.unwrap_or(here);
+            Some((there, by, (within, level(within)? - level(there)?)))
+        };
         let edges = [(0..first).rev().find_map(edge), (end..count).find_map(edge)];
-        // One that is larger than the loads' usual movement needs a peer that gave up about as much,
-        // and one that is nearly as heavy.
+        // One that is larger than the loads' usual movement needs a deal, or else a peer that gave up
+        // about as much and one that is nearly as heavy.
         let own = &self.all[here];
         let has_like = own.logs.get(&slow.rank).is_some_and(|log| 4. * (log - own.second) < rise);
-        let is_given = |(there, by): (usize, f32)| match self.given_up(here, there) {
+        let is_given = |(there, by, (within, at_edge))| match self.given_up(here, there) {
+            _ if self.was_dealt(slow.rank, within, there) => true,
+            // An unsteady peer may be lighter by chance, but not from just the same step on.
+            _ if 4. * self.given_up(within, there)[1] < at_edge => false,
             [_, all] if slow.is_ordinary => 4. * all >= by,
             [most, _] => has_like && ALIKE * most >= by,
         };
@@ -226,8 +241,9 @@ impl Excess {
         let all = own.map(|(&phases, logs)| {
             let sum: f64 = logs.values().map(|&own| f64::from(own)).sum();
             let top = |[most, next]: [f32; 2], &own: &f32| [most.max(own), next.max(most.min(own))];
-            let [most, second] = logs.values().fold([f32::MIN; 2], top);
-            Sounding { phases, logs, mean: (sum / logs.len() as f64) as f32, most, second }
+            let [_, second] = logs.values().fold([f32::MIN; 2], top);
+            let total_ns = logs.values().map(|&own| f64::from(own).exp()).sum();
+            Sounding { phases, logs, mean: (sum / logs.len() as f64) as f32, second, total_ns }
         });
         let mut course = Course::new(all.collect());
         let first_deal = course.first_of_many_deals();

@@ -10,7 +10,7 @@ use ripplecast_tile::{GraphPlan, RegionId};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
-use super::ahead::are_alike;
+use super::ahead::{are_alike, lone};
 use super::epoch::{Epoch, Track};
 use super::peers::RoleRow;
 use super::spells::{self, Spell};
@@ -238,7 +238,7 @@ impl Survey {
     pub fn norms(self, plan: &GraphPlan) -> Norms {
         let mut ranks = vec![Norm { pace: 1., ..Norm::default() }; plan.ranks() as usize];
         let (leasts, rises, mut loads) = (self.leasts(), self.rises(plan), Vec::new());
-        let roles = Vec::from_iter(leasts.keys());
+        let (roles, mut ahead) = (Vec::from_iter(leasts.keys()), BTreeMap::new());
         for ((rank, activity, region), all, bins) in self.series() {
             let norm = &mut ranks[rank.index()];
             if let Some(region) = region {
@@ -261,6 +261,9 @@ impl Survey {
             let is_shared = |own: f32| beside.iter().any(|it| it.0 != rank && are_alike(own, it.1));
             let was_slowed = norm.moves.is_none() && rise(&all, low).is_some_and(is_shared);
             let usual = if was_slowed { low } else { spells::usual(&all, reach, Some(1.)) };
+            if norm.moves.is_none() && usual > low * (1. + reach) {
+                ahead.insert(rank, low);
+            }
             // Where epochs scatter, their mean says more than their middle one.
             let like = all.iter().filter(|it| (it.level / usual).ln().abs() <= reach / 2.);
             let [sum, rows] = like.fold([0.; 2], |[sum, rows], it| {
@@ -281,8 +284,13 @@ impl Survey {
                 ..Load::default()
             });
         }
-        for (rank, pace) in roles::slow_ranks(plan, &models::apart(&loads)) {
-            ranks[rank.index()].pace = pace;
+        let slow = roles::slow_ranks(plan, &models::apart(&loads));
+        let lone = lone(plan, &slow);
+        for (rank, pace) in slow {
+            match ahead.get(&rank).filter(|_| lone.contains(&rank)) {
+                Some(&low) => ranks[rank.index()].share = low,
+                None => ranks[rank.index()].pace = pace,
+            }
         }
         let mut rows = BTreeMap::<_, Vec<_>>::new();
         self.rows.into_iter().for_each(|(first, row)| rows.entry(first).or_default().push(row));

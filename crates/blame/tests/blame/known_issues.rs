@@ -102,8 +102,8 @@ fn diagnose_prices() {
 #[test]
 fn fault_on_a_slow_rank() {
     let Some(built) = real("lammps-melt-4-flush", None) else { return };
-    let slower = built.under(&[("slow-compute", "rank=3,step=1143..1508,by=146%")]);
-    let first = &slower.run.diagnose().unwrap().findings[0];
-    assert_eq!(Vec::from_iter(first.ranks.iter().map(|own| own.0)), [3]);
-    assert!(first.first_step.is_some_and(|own| own.0 < 1000), "{} is {FIXED}", first.text);
+    let slower = built.under(&[("slow-compute", "rank=3,step=689..1380,by=64%")]);
+    let findings = slower.run.diagnose().unwrap().findings;
+    let first = findings.iter().find(|own| own.ranks.iter().map(|it| it.0).eq([3])).unwrap();
+    assert!(first.first_step.is_some_and(|own| own.0 < 600), "{} is {FIXED}", first.text);
 }

@@ -49,7 +49,8 @@ fn an_even_start_makes_no_faults_of_the_deals_that_follow() {
 
 #[test]
 fn a_load_that_travels_for_a_few_steps_makes_no_rank_always_slow() {
-    for (ranks, size, offset) in [(16, 0.12, 0.012), (32, 0.12, 0.021)] {
+    let larger = (0..8).map(|at| (32, 0.14, f64::from(at) / 256.));
+    for (ranks, size, offset) in [(16, 0.12, 0.012), (32, 0.12, 0.021)].into_iter().chain(larger) {
         let built = loaded([ranks, 12], 50 * US, |rank, step| {
             let place = f64::from(rank) / f64::from(ranks) - f64::from(step) / 24. + offset;
             1. + size * (TAU * place).sin()
@@ -65,5 +66,53 @@ fn loads_that_drift_a_little_between_deals_have_no_stalls() {
             1. + 0.06 * drawn([seed, rank, step / 50]) * f64::from(step % 50) / 50.
         });
         assert_eq!(built.stalls().found, 0, "{seed}");
+    }
+}
+
+/// A rank's part of the same work, which is dealt out among eight with differences of up to `most`.
+fn dealt([seed, rank, deal]: [u32; 3], most: f64) -> f64 {
+    let load = |rank| 1. + most * drawn([seed, rank, deal]);
+    8. * load(rank) / (0..8).map(load).sum::<f64>()
+}
+
+#[test]
+fn a_rank_that_always_has_more_work_gets_no_second_finding_for_its_deals() {
+    let slow = |steps| (FindingKind::Slow, vec![0], steps);
+    for (seed, pace) in (0..6).flat_map(|seed| [(seed, 1.), (seed, 1.6)]) {
+        let built = loaded([8, 360], 100 * US, |rank, step| {
+            let load = dealt([seed, rank, step / 30], 0.14) + 0.6 * f64::from(rank == 0);
+            if rank == 0 && (125..145).contains(&step) { pace * load } else { load }
+        });
+        let expected = [slow([0, 359]), slow([125, 144])];
+        let count = 1 + usize::from(pace > 1.);
+        assert_eq!(faults(&built.run.diagnose().unwrap()), expected[..count], "{seed}");
+    }
+}
+
+#[test]
+fn a_deal_may_give_one_rank_far_more_than_any_other() {
+    let built = loaded([8, 360], 30 * US, |rank, step| {
+        let more = if rank == 3 { 0.7 } else { -0.1 };
+        dealt([1, rank, step / 30], 0.1) + more * f64::from(step / 30 == 5)
+    });
+    for epochs in [1, 3] {
+        let run = Run::alone_in_epochs(built.local.replayer.clone(), epochs);
+        assert_eq!(faults(&run.diagnose().unwrap()), [], "in {epochs}");
+    }
+}
+
+#[test]
+fn a_light_rank_that_alone_is_slowed_past_its_peers_is_named_with_its_steps() {
+    for [first, last] in [[96, 287], [10, 150], [160, 319], [60, 250]] {
+        let built = loaded([16, 320], 50 * US, |rank, step| match rank {
+            5 if (first..=last).contains(&step) => 1.04,
+            5 => 0.85,
+            _ => 1.,
+        });
+        for epochs in [1, 2, 3, 10] {
+            let run = Run::alone_in_epochs(built.local.replayer.clone(), epochs);
+            let expected = [(FindingKind::Slow, vec![5], [first, last])];
+            assert_eq!(faults(&run.diagnose().unwrap()), expected, "in {epochs}");
+        }
     }
 }

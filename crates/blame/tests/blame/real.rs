@@ -2,6 +2,7 @@
 
 use ripplecast_blame::answer::{FindingKind, OriginKind, StallsQuery, Verdict};
 
+use crate::sizes::faults;
 use crate::support::{MS, assert_near, chain, place, real};
 
 #[test]
@@ -100,4 +101,25 @@ fn a_slow_ranks_slower_stretch_is_no_work_that_an_unsteady_peer_gave_up() {
     let (gain_ns, cost_ns) =
         (own.map(|own| own.gain_ns.0).max(), slower.total_ns() - built.total_ns());
     assert!(gain_ns.is_some_and(|ns| 4 * ns > 3 * cost_ns), "{:#?}", found.findings);
+}
+
+#[test]
+fn a_fault_makes_no_moved_work_of_an_unsteady_peers_stretches() {
+    let Some(built) = real("lammps-melt-4-flush", None) else { return };
+    let before_ns = built.run.diagnose().unwrap().lost_ns.0;
+    for fault in ["rank=2,step=92..970,by=48%", "rank=0,step=1868..2501,by=133%"] {
+        let slower = built.under(&[("slow-compute", fault)]);
+        let cost_ns = slower.total_ns() - built.total_ns();
+        assert_near(slower.run.diagnose().unwrap().lost_ns.0 - before_ns, cost_ns, cost_ns / 4);
+    }
+}
+
+#[test]
+fn a_far_slower_stretch_of_an_unsteady_rank_is_a_finding_of_its_own() {
+    let Some(built) = real("lammps-melt-4-flush", None) else { return };
+    for (first, last, by) in [(1143, 1508, 146), (2041, 2397, 62)] {
+        let fault = format!("rank=3,step={first}..{last},by={by}%");
+        let found = faults(&built.under(&[("slow-compute", &fault)]).run.diagnose().unwrap());
+        assert!(found.iter().any(|own| own.1 == [3] && own.2 == [first, last]), "{found:?}");
+    }
 }
