@@ -12,7 +12,7 @@
 | 2100440, and the fresh 7001726 | A slower network under a solver | The graph kept the time in edges, and `why` looked only at calls' residuals | A stretch of slow transfers counts the edges on the path too |
 | 2013581, 2014136 | A slower network | Its steps were judged by the one in the middle of the stretch, which had more work too | By the one of middle length |
 | 2101249 | A small stall under clock offsets | The estimate of the clocks gave it slack. `why` doubted that, and `stalls` did not | `stalls` lists it last, as undecided |
-| 9002873 | The same | `why` doubted the slack only for a stall of 3% of the step | For any notable stall, unless some rank is always slow |
+| 9002873 | The same | `why` doubted the slack only for a stall of 3% of the step | For one of 3% of what the step took too long, unless some rank is always slow |
 | 201750 | A stall in a pipeline that fell into several step groups | The largest group shows it a step later | It is the origin if that step of a group with the same marks lost the time |
 | 2013288 | One of six stalls in a farm that is too even to be known as one | The worker was not last in that found step | With found steps, it is the origin if most like stalls of its rank lengthen theirs |
 | 2100357 | A stall in the last found step | The loss came after that step's end | The search takes in shut-down, if that lost time |
@@ -38,6 +38,6 @@ A trace whose estimated clocks left many calls to be shifted may get other times
 | 9001536 | A stall of 6% in the first step of a tree of four ranks is not in the books. `why` names the rank, and `stalls` lists nothing. Not traced further | A bar of 0.5% | No change |
 
 Also undone: candidates for a wait of any length after loops overslept. In 3,000 fresh programs, nine healthy waits became undecided, eight of which were at most 5% longer than without the fault.
-And doubting the slack for any notable stall beside slow ranks too: under drift, a slow rank's hiccup of 71 us became the origin of a step.
+And doubting the slack for any notable stall: under drift, a slow rank's hiccup of 71 us became the origin of a step, and so did 0.6 ms in a step that a filling pipeline made 28 ms longer.
 
 **Expected failure.** `known_issues::judge_false_healthy`, in `crates/blame`.

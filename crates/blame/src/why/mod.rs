@@ -90,13 +90,13 @@ impl Run {
         }
         let mut doubted = None;
         if is_beside && found.is_none() && self.summary.plan.clocks_are_estimated {
-            // A slight overrun must not displace the ranks that are always slow.
+            // A slight overrun must not displace what made the step long, or ranks that are always slow.
             let has_slow = !self.summary.always_slow(&search.books).is_empty();
-            let slight_ns = if has_slow { target.duration_ns() / ORIGIN_PARTS } else { 0 };
+            let lost_ns = if has_slow { target.duration_ns() } else { target.excess_ns() };
             // The slack that seems to absorb a stall is then an estimate too.
             let is_own = |own: &Finding| {
                 (own.piece.phase, own.kind) == (target.phase, OriginKind::Compute)
-                    && own.excess_ns >= search.notable_ns().max(slight_ns)
+                    && own.excess_ns >= search.notable_ns().max(lost_ns / ORIGIN_PARTS)
             };
             // So is a rank's compute, unless it overruns again and again.
             match search.tried.iter().position(is_own) {

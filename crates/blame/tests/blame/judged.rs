@@ -124,3 +124,10 @@ fn ranks_that_stall_one_after_another_are_named_and_removed_together() {
     assert_near(origin.gain_ns.0, lost_ns, lost_ns / 100);
     assert_near(built.gain_of(&why), lost_ns, lost_ns / 100);
 }
+
+#[test]
+fn under_drift_a_slight_stall_does_not_explain_the_step_in_which_a_pipeline_fills() {
+    let (seed, case) = (9200546, Case::simulated(9200546));
+    let (table, _) = trial::disguised(seed, &case, &Report::default());
+    assert!(Built::new(&table.import().unwrap()).why(0).origin.is_none());
+}
