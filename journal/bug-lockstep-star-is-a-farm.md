@@ -6,8 +6,11 @@
 
 **Cause.** A farm's workers had to differ in their numbers of calls, and one extra message, or a loop of polls, was enough for that.
 
-**Fix.** They must also differ in what is then dealt anew: their steps, or without steps the pieces of their main region.
+**Failed attempt.** To demand that they differ in their steps too [lost farms that work in rounds](bug-farm-in-rounds-loses-its-faults.md).
+
+**Fix.** Where the workers have nearly the same number of steps or tasks, the run is also replayed without its faults. In a farm that gives little back, since each worker keeps its tasks.
+If it gives about as much as dealing anew, the others did wait, and it is no farm.
 
 **Test.** `shapes::ranks_that_meet_at_rank_0_in_every_step_are_no_farm` in `blame`. The recorded job now gives 600 ms.
 
-**Cost.** None seen: 600 new random programs of `diagnosed`, with 30 faults in farms, and 800 of `judged` get the same marks as before.
+**Cost.** One more replay for such a run. The 30 faults in farms among 600 new random programs of `diagnosed` have the same counts of marks as before.

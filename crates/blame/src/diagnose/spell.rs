@@ -63,13 +63,17 @@ pub(super) fn all<'a>(run: &Run, books: &'a Books, ideal: &Replay) -> [Vec<Spell
     }
     let phases = BTreeSet::from_iter(hits.values().map(|own| *own[0].phases.start()));
     let key = |owner, phase| (owner, (plan.group_at(phase), Moment::Hit(phase, None)), 0);
+    let steps_ns = crate::wake::steps_ns(&run.summary);
     for phase in phases {
-        let Some((origin, held)) = books.wake(plan, phase) else { continue };
+        let step_ns = steps_ns[plan.group_at(phase)];
+        let Some((origin, held)) = books.wake(&run.summary, phase, step_ns) else { continue };
         let Some(mut whole) = hits.remove(&key(Some(origin), phase)) else { continue };
-        for part in held.chunk_by(|a, b| a.phases == b.phases) {
+        for part in held.chunk_by(|a, b| (a.owner, &a.phases) == (b.owner, &b.phases)) {
             let ranks = BTreeSet::from_iter(part.iter().map(|own| own.rank));
-            if let Some(rest) = hits.get_mut(&key(None, *part[0].phases.start())) {
-                whole.extend(rest.extract_if(.., |own| ranks.contains(&own.rank)));
+            if let Some(rest) = hits.get_mut(&key(part[0].owner, *part[0].phases.start())) {
+                whole.extend(rest.extract_if(.., |own| {
+                    own.activity == Activity::Calls && ranks.contains(&own.rank)
+                }));
             }
         }
         hits.insert(key(Some(origin), phase), whole);

@@ -107,7 +107,7 @@ impl Suspect {
                 suspect.text += MADE_UP;
                 mend
             }
-            _ => mend_of(run, loss, clauses)?,
+            _ => mend_of(run, books, loss, clauses)?,
         };
         Ok(suspect)
     }
@@ -155,14 +155,20 @@ impl Suspect {
 
 /// No clause selects only the time outside the steps, so one for a loss there would also cut its ranks'
 /// longer pieces anywhere else. Those overruns are taken out event by event, unless they are too many.
-fn mend_of(run: &Run, loss: &Loss, clauses: usize) -> Result<Scenario> {
+fn mend_of(run: &Run, books: &Books, loss: &Loss, clauses: usize) -> Result<Scenario> {
     let is_outside = |own: &&Overrun| run.summary.plan.step_of(own.phase).is_none();
     let are_few = loss.overruns().filter(is_outside).count() <= clauses / 2;
     let (mut events, mut rest) = (Vec::new(), Vec::new());
+    // A piece is found by its length, which may be another's too.
+    let place = |it: &Overrun| (it.rank, it.window, it.region, it.activity, it.longest_ns as i64);
+    let is_alone = |own: &Overrun| {
+        books.overruns_near(own.phase).iter().filter(|it| place(it) == place(own)).count() == 1
+    };
     for own in loss.overruns() {
-        let piece = if are_few && is_outside(&own) { run.locate(own)? } else { None };
-        match piece.and_then(|piece| Removal::of_piece(own, &piece)) {
-            Some(event) => events.push(event),
+        let is_exact = are_few && is_outside(&own) && is_alone(own);
+        let found = if is_exact { run.events_of(own)? } else { None };
+        match found.filter(|found| events.len() + found.len() <= clauses / 2) {
+            Some(found) => events.extend(found),
             None => rest.push(own),
         }
     }

@@ -9,9 +9,10 @@ use ripplecast_sim::Activity;
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
-use super::{Excess, Overrun, Slowdown};
+use super::{Epoch, Excess, Overrun, Slowdown};
 use crate::stats::median;
-use crate::thresholds::{FEWEST, SAME_ROLE};
+use crate::thresholds::{CLOSE, FEWEST, SAME_ROLE};
+use crate::{Result, Run};
 
 /// All that one rank did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -62,21 +63,37 @@ impl Excess {
         let keeps_up = |(it, stalled_ns): &(Totals, f64)| {
             (it.busy_ns as f64 - stalled_ns) * (1. - 4. / it.calls as f64) <= 1.1 * busy_ns
         };
-        // Ranks in lockstep may differ by a message or by their polls, but not in their steps.
-        let differ = |of: fn(&Totals) -> u64| {
-            let all = || workers.values().map(|it| of(&it.0));
-            all().min() != all().max()
-        };
         let is_farm = own.calls.min(calls) as f32 >= SAME_ROLE * own.calls.max(calls) as f32
             && 2 * own.usual_ns.min(own.busy_ns) < busy_ns as i64 * workers.len() as i64
-            && differ(|it| it.calls)
-            && differ(|it| it.repeats)
+            && workers.values().any(|it| it.0.calls * workers.len() as u64 != calls)
             && workers.values().all(keeps_up);
         let plain = workers.iter().filter(|own| self.slowdowns.iter().all(|it| it.rank != *own.0));
         let [ns, tasks] = plain.fold([0.; 2], |[ns, tasks], (_, (own, stalled_ns))| {
             [ns + own.busy_ns as f64 - stalled_ns, tasks + own.repeats as f64]
         });
         is_farm.then_some(Farm { workers, task_ns: ns / tasks.max(1.) })
+    }
+
+    /// The table of a run that `seems` to be a farm.
+    ///
+    /// Ranks in lockstep around a master look like a farm that works in rounds. But they wait for
+    /// one that is late, so a replay without their faults gives about as much back as dealing anew.
+    pub(super) fn into_farm(mut self, run: &Run, seems: &Farm) -> Result<Self> {
+        let repeats = || seems.workers.values().map(|own| own.0.repeats);
+        let spread = repeats().max().unwrap_or(0) - repeats().min().unwrap_or(0);
+        let in_lockstep = (spread < FEWEST as u64).then(|| self.clone());
+        // The steps that were found in a farm are each worker's own tasks, and say nothing of the others'.
+        if run.summary.plan.steps_are_found && Epoch::all(run).iter().any(Epoch::has_rows) {
+            self = run.table(false)?.sorted();
+        }
+        self.farm = self.find_farm();
+        let (Some(farm), Some(in_lockstep)) = (&self.farm, in_lockstep) else { return Ok(self) };
+        let (overruns, slowdowns) = self.faults();
+        let dealt_ns = (1. - farm.kept(overruns, slowdowns)) * run.summary.outline.total().0 as f64;
+        let (overruns, slowdowns) = in_lockstep.faults();
+        let mends = overruns.map(Overrun::amendment).chain(slowdowns.map(Slowdown::amendment));
+        let replayed_ns = run.replay(mends.collect(), false)?.gain_ns;
+        Ok(if f64::from(CLOSE) * replayed_ns as f64 > dealt_ns { in_lockstep } else { self })
     }
 }
 

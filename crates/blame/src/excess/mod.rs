@@ -287,12 +287,8 @@ impl Excess {
     /// The table of the whole run.
     pub(crate) fn whole(run: &Run) -> Result<Self> {
         let mut all = run.table(true)?.sorted();
-        // The steps that were found in a farm are each worker's own tasks, and say nothing of the others'.
-        if all.find_farm().is_some() {
-            if run.summary.plan.steps_are_found && Epoch::all(run).iter().any(Epoch::has_rows) {
-                all = run.table(false)?.sorted();
-            }
-            all.farm = all.find_farm();
+        if let Some(farm) = all.find_farm() {
+            all = all.into_farm(run, &farm)?;
         } else if let lost = all.lost_from_steps(run)
             && !lost.is_empty()
         {

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use ripplecast_sim::{Activity, Shortening};
-use ripplecast_tile::{Phase, RegionId, WorkKind};
+use ripplecast_tile::{Phase, RegionId, WindowId, WorkKind};
 use ripplecast_trace::{Nanos, Op, RankId, Unmodelled};
 
 use crate::answer::{OriginKind, Recurrence, WaitKind};
@@ -20,6 +20,8 @@ use crate::{Removal, Result, Run, mend};
 /// So many overruns are taken out event by event, and the others by so many clauses.
 const MOST_EVENTS: usize = 128;
 const MOST_CLAUSES: usize = 64;
+/// An overrun's other pieces are looked for so many windows from its longest.
+const NEAR_WINDOWS: u32 = 4;
 
 pub(super) fn activity_of(piece: &Piece) -> Activity {
     if piece.gap { Activity::Compute } else { Activity::of(WorkKind::of(piece.op)) }
@@ -361,15 +363,40 @@ impl Removal {
 }
 
 impl Run {
-    /// An overrun's longest piece.
-    pub(crate) fn locate(&self, own: &Overrun) -> Result<Option<Piece>> {
-        let view = self.view(own.window)?;
+    /// The pieces in a window that have an overrun's rank, phase, region and activity.
+    fn pieces_like(&self, own: &Overrun, window: WindowId) -> Result<Vec<Piece>> {
+        let view = self.view(window)?;
         let calls = view
             .calls(own.rank)?
             .filter(|call| (call.phase, call.action.region) == (own.phase, own.region));
         let pieces = calls.flat_map(|call| [Piece::gap_before(&call), view.own_part(&call).0]);
-        let alike = pieces.filter(|piece| activity_of(piece) == own.activity);
+        Ok(pieces.filter(|piece| activity_of(piece) == own.activity).collect())
+    }
+
+    /// An overrun's longest piece.
+    pub(crate) fn locate(&self, own: &Overrun) -> Result<Option<Piece>> {
+        let alike = self.pieces_like(own, own.window)?.into_iter();
         // Without steps, the window may hold longer ones.
         Ok(alike.min_by_key(|piece| work_ns(piece).abs_diff(own.longest_ns as i64)))
+    }
+
+    /// Takes an overrun out of the events that have it, if those are found and make up nearly all of it.
+    pub(crate) fn events_of(&self, own: &Overrun) -> Result<Option<Vec<Removal>>> {
+        let Shortening::Trim { over_ns, to_ns } = own.by else { return Ok(None) };
+        if let Some(event) = self.locate(own)?.and_then(|piece| Removal::of_piece(own, &piece)) {
+            return Ok(Some(vec![event]));
+        }
+        let (mut events, mut left_ns) = (Vec::new(), own.excess_ns as i64);
+        let windows = self.summary.windows_of(&own.phases);
+        for window in windows.filter(|it| it.abs_diff(own.window.0) <= NEAR_WINDOWS) {
+            for piece in self.pieces_like(own, WindowId(window))? {
+                if work_ns(&piece) > over_ns.max(to_ns) as i64 {
+                    let (event, gap, by) = (piece.event, piece.gap, work_ns(&piece) - to_ns as i64);
+                    events.push(Removal::Event { rank: own.rank, event, gap, by: Nanos(by) });
+                    left_ns -= by;
+                }
+            }
+        }
+        Ok((8 * left_ns.abs() < own.excess_ns as i64).then_some(events))
     }
 }

@@ -255,3 +255,30 @@ fn a_stall_outside_the_steps_is_priced_without_its_ranks_longer_one() {
     assert_near(found[0].gain_ns.0, 500 * MS, MS);
     assert_near(found[1].gain_ns.0, 60 * MS, MS);
 }
+
+#[test]
+fn equally_long_stalls_outside_the_steps_are_all_mended() {
+    let built = Built::new(&Job::run(8, 1, |job| {
+        for round in 0..60 {
+            let step = if round < 59 { Step::NONE.0 } else { 0 };
+            (0..8).for_each(|rank| _ = job.rank(rank).step(step));
+            job.work("work", &[(2, 0, 100 * MS * i64::from([5, 13, 22, 37, 51].contains(&round)))]);
+            job.allreduce();
+        }
+    }));
+    assert_near(diagnosis(&built).gain_ns.0, 500 * MS, MS);
+}
+
+#[test]
+fn two_stalls_in_start_up_are_priced_without_a_later_one() {
+    let built = Built::new(&Job::run(8, 40, |job| {
+        if job.step < 4 {
+            (0..8).for_each(|rank| _ = job.rank(rank).step(Step::NONE.0));
+        }
+        job.work("work", &[(2, 0, 100 * MS), (2, 1, 100 * MS), (2, 20, 600 * MS)]);
+        job.allreduce();
+    }));
+    let found = diagnosis(&built).findings;
+    assert_near(found[0].gain_ns.0, 600 * MS, MS);
+    assert_near(found[1].gain_ns.0, 200 * MS, MS);
+}

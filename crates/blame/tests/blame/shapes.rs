@@ -70,12 +70,12 @@ fn a_worker_that_stalls_or_is_slow_is_named_though_the_others_make_up_for_it() {
 
 #[test]
 fn ranks_that_meet_at_rank_0_in_every_step_are_no_farm() {
-    for ranks in [4, 16] {
+    for (ranks, more_from) in [(4, 39), (16, 39), (8, 0)] {
         let built = Built::new(&Job::run(ranks, 40, |job| {
             job.work("work", &[(2, 10, 200 * MS)]);
             (1..ranks).for_each(|rank| job.message(rank, 0));
             (1..ranks).for_each(|rank| job.message(0, rank));
-            if job.step == 39 {
+            if job.step >= more_from {
                 job.message(3, 0);
             }
         }));
@@ -83,6 +83,29 @@ fn ranks_that_meet_at_rank_0_in_every_step_are_no_farm() {
         assert_near(found.lost_ns.0, 200 * MS, MS);
         assert_near(found.findings[0].gain_ns.0, 200 * MS, MS);
     }
+}
+
+#[test]
+fn a_farm_that_works_in_rounds_has_its_slow_worker_priced() {
+    let rounds = |pace: i64| {
+        Built::new(&Job::run(5, 10, |job| {
+            (0..5).for_each(|rank| _ = job.rank(rank).step(Step::NONE.0));
+            for task in 0..200 {
+                let worker = (1..5).min_by_key(|&worker| job.now(worker)).unwrap();
+                job.message(worker, 0);
+                job.message(0, worker);
+                let ns =
+                    (10 * MS + scatter(job.step, task) * US) * if worker == 2 { pace } else { 1 };
+                job.rank(worker).region("task").compute(ns).region("talk");
+            }
+            job.allreduce();
+        }))
+    };
+    let (slow, clean) = (rounds(4), rounds(1));
+    assert_eq!(slow.run.summary.plan.groups[0].steps.len(), 10);
+    let (first, cost_ns) = (&diagnosis(&slow).findings[0], slow.total_ns() - clean.total_ns());
+    assert_eq!(Vec::from_iter(first.ranks.iter().map(|it| it.0)), [2], "{}", first.text);
+    assert_near(first.gain_ns.0, cost_ns, cost_ns / 4);
 }
 
 #[test]

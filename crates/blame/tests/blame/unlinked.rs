@@ -148,11 +148,12 @@ fn calls_without_records_count_as_waiting_for_the_rank_that_overran_beside_them(
 
 #[test]
 fn a_stall_that_unlinked_calls_pass_on_from_step_to_step_is_taken_out_whole() {
-    for ranks in [4, 12] {
+    for (ranks, every) in [(4, 1), (12, 1), (8, 2)] {
         for built in Built::variants(&Job::run(ranks, 20, |job| {
             job.work("work", &[(2, STEP, STALL)]);
+            let has_halos = job.step % every == STEP % every;
             let now = Vec::from_iter((0..ranks).map(|rank| job.now(rank)));
-            for rank in 0..ranks {
+            for rank in (0..ranks).filter(|_| has_halos) {
                 let near = [ranks - 1, 0, 1].map(|by| now[((rank + by) % ranks) as usize]);
                 let end = near.into_iter().max().unwrap() + CALL;
                 job.rank(rank).count("not modelled: one-sided operations");
@@ -166,6 +167,24 @@ fn a_stall_that_unlinked_calls_pass_on_from_step_to_step_is_taken_out_whole() {
             assert_eq!((first.first_step, first.last_step), (Some(Step(STEP)), Some(Step(STEP))));
             assert_near(first.gain_ns.0, STALL, MS);
         }
+    }
+}
+
+#[test]
+fn a_fault_in_the_step_after_a_stall_is_not_taken_out_with_it() {
+    let built = Built::new(&Job::run(6, 20, |job| {
+        job.work("work", &[(2, STEP, STALL)]);
+        for rank in 0..6 {
+            let end = job.now(rank) + MS + STALL * i64::from(job.step == STEP + 1);
+            job.rank(rank).count("not modelled: MPI-IO calls");
+            job.rank(rank).call(Op::Unmodelled(Unmodelled::FileIo), &[], end);
+        }
+        job.allreduce();
+    }));
+    let found = diagnosis(&built).findings;
+    for step in [STEP, STEP + 1] {
+        let own = found.iter().find(|it| it.first_step == Some(Step(step))).expect("a finding");
+        assert_near(own.gain_ns.0, STALL, MS);
     }
 }
 
