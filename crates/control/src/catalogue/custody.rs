@@ -236,9 +236,12 @@ impl Catalogue {
 
     /// The new servers in a member's folder. Its address may pass to any machine, and says nothing.
     fn heirs(&self, member: &Member) -> impl Iterator<Item = &Arc<Member>> {
+        self.later_in_folder(member).filter(|_| member.replaced)
+    }
+
+    fn later_in_folder(&self, member: &Member) -> impl Iterator<Item = &Arc<Member>> {
         self.members.values().filter(move |other| {
-            member.replaced
-                && other.starts > member.starts
+            other.starts > member.starts
                 && (&other.profile.machine, &other.home) == (&member.profile.machine, &member.home)
         })
     }
@@ -251,7 +254,7 @@ impl Catalogue {
 
     /// The needed servers in whose folder another has started. Either may be on a bare mountpoint.
     pub fn needed_with_heirs(&self) -> impl Iterator<Item = &Arc<Member>> {
-        self.needed().filter(|it| self.heirs(it).next().is_some())
+        self.needed().filter(|it| self.later_in_folder(it).next().is_some())
     }
 
     /// A server is back in a folder that had seemed lost, so those that ran there meanwhile are gone

@@ -281,3 +281,12 @@ fn known_issues_elder_stand_ins_hold_back_volumes() {
     [1, 2].into_iter().for_each(|machine| start(&mut catalogue, 10 + machine, machine, machine));
     assert_eq!(takers(&catalogue), [3, 4, 5], "if it is fixed, remove it from the known issues");
 }
+
+#[test]
+fn a_stand_in_is_named_though_it_counted_as_up_at_another_address_at_the_remount() {
+    let mut catalogue = cluster(5);
+    start(&mut catalogue, 12, 2, 22);
+    start(&mut catalogue, 2, 2, 2);
+    set_alive(&mut catalogue, ServerId(12), false);
+    assert_eq!(Vec::from_iter(catalogue.needed_with_heirs().map(|it| it.id.0)), [12]);
+}
