@@ -22,6 +22,7 @@
 
 With the later fixes of both entries, `why` was also asked about three steps and two waits of each trace, chosen without regard to the fault.
 On seeds 9000000..9002999, which helped to choose the fixes, wrong ranks fell from 2 to 1, and false "healthy" from 3 to 2.
+On fresh seeds 9200000..9200999, the judge finds no wrong answer before or after.
 
 The 2,148 answers about the 12 real traces kept their words.
 
@@ -31,7 +32,8 @@ The 2,148 answers about the 12 real traces kept their words.
 Nor is a rank named for further iterations in the first found step. Speed was not measured.
 
 **Left.** In 9000920, a lighter model fills just half of one of two nodes, and so is that node's middle. The other node, and then the rest of the first, are called slow.
-Its ranks poll, so their calls do not tell the models apart.
+Its ranks poll, so their calls do not tell the models apart. Calling no node slow if half of the other nodes' ranks take just as long mends that seed,
+and changed no answer in 395 fresh programs. It was not kept, since its checks on real traces were not finished.
 
 The records say that in 6 of 173 faults planted in real traces, no finding of `diagnose` covered what `stalls` put first. Those recordings were not at hand.
 `benches/planted.py` now checks it: in four other traces it is so for 2 of 204 faults, and for 4 in 0.3.0. Each of those stalls gains 0.1 to 0.2% of the run, and is too slight for a finding.
