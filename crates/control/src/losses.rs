@@ -11,7 +11,9 @@ use tokio::time::{Instant, sleep};
 use crate::{Catalogue, Control, Trace};
 
 /// One to suspect a loss, one to confirm it, and one for traces whose repair ended meanwhile.
-const MOST_COUNTS: usize = 3;
+const USUAL_COUNTS: usize = 3;
+/// Repairs end one after another, and whoever is told that the last has ended wants the whole loss.
+const MOST_COUNTS: usize = 10;
 const RECOUNT_PERIOD: Duration = Duration::from_secs(1);
 const RECOUNT_PER_MEMBER: Duration = Duration::from_millis(500);
 
@@ -84,11 +86,13 @@ impl Losses {
         mut count: impl FnMut() -> F,
     ) -> Health {
         let mut health = Health::default();
-        for _ in 0..MOST_COUNTS {
+        for counts in 1..=MOST_COUNTS {
             let earlier = std::mem::replace(&mut health, count().await).stock;
             let suspects = self.note(sealed, health.stock.as_ref(), earlier.as_ref());
             // With no copy missing, what stood in the way has probably passed.
-            if !suspects && (self.unchecked.is_empty() || health.under_replicated > 0) {
+            let is_done = !suspects && (self.unchecked.is_empty() || health.under_replicated > 0);
+            let is_repaired = health.under_replicated == 0 && health.stock.is_some();
+            if is_done || counts >= USUAL_COUNTS && !is_repaired {
                 break;
             }
         }
@@ -189,9 +193,19 @@ mod tests {
         assert_eq!(fresh(&[even(1, 7), even(1, 8)]), (2, true));
         assert_eq!(fresh(&[uneven(1, 0), even(1, 7), even(1, 10)]), (0, true));
         assert_eq!(fresh(&[even(1, 7), even(2, 7), even(2, 7)]), (3, true));
-        assert_eq!(fresh(&[even(1, 7), even(2, 7), even(3, 7)]), (0, false));
-        assert_eq!(fresh(&[even(1, 7), uneven(1, 0), even(1, 7)]), (0, false));
+        let all = |count: fn(u64) -> Health| Vec::from_iter((1..=MOST_COUNTS as u64).map(count));
+        assert_eq!(fresh(&all(|at| even(at, 7))), (0, false));
+        assert_eq!(
+            fresh(&all(|at| if at % 2 == 0 { even(1, 7) } else { uneven(1, 0) })),
+            (0, false)
+        );
         assert_eq!(fresh(&[one_down()]), (0, false));
+    }
+
+    #[test]
+    fn a_repair_that_ends_in_the_third_count_has_its_loss_confirmed() {
+        let counts = [uneven(1, 0), uneven(1, 0), even(1, 7), even(1, 7)];
+        assert_eq!(after(&mut Losses::default(), &counts), (3, true));
     }
 
     #[test]
