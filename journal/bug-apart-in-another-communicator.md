@@ -6,8 +6,8 @@
 
 **Cause.** A pair that a sampled collective shows to be independent was noted by kind, root and size, and not by communicator. Each communicator has a tree of its own.
 
-**Fix.** The communicator is part of the note.
+**Fix.** The communicator's set of members is part of the note. Its id was tried first, and [failed for copies](bug-copied-communicator-false-hold.md).
 
 **Test.** `habits::two_ranks_that_are_apart_in_one_communicator_still_wait_in_another`, in `crates/graph`.
 
-**Cost.** A copy of a communicator no longer learns from the original, and keeps the default edges unless its own calls rule them out. Such traces get other digests.
+**Cost.** A communicator with other members keeps the default edges unless its own calls rule them out. Such traces get other digests.

@@ -59,6 +59,8 @@ impl Groups {
 pub(crate) struct Communicator {
     pub id: u64,
     pub members: u32,
+    /// A hash of their ranks, in any order. Copies of a communicator have the same.
+    pub member_set: u64,
     pub nodes: u32,
     pub collectives: u32,
 }

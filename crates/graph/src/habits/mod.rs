@@ -100,11 +100,11 @@ impl Shown {
     }
 }
 
-/// Two members of collectives of one kind, communicator and root.
+/// Two members of collectives of one kind, set of members and root.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Pair {
     pub series: (Collective, bool, Moment),
-    pub comm: u64,
+    pub member_set: u64,
     pub root: u32,
     /// `None` stands for all other members.
     pub waiter: Option<u32>,

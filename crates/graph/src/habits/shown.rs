@@ -11,6 +11,7 @@ use ripplecast_trace::{Collective, CommId, RankId};
 use super::{Call, Habits, Library, Moment, Pair, Reach, Shown, Side, Tree};
 use super::{HABIT_WAITS, SURELY_EAGER_BYTES, TELLING_NS, slow_transfer_ns};
 use crate::read::{Role, SPARSE};
+use crate::recipe::Communicator;
 use crate::survey::{Sample, Survey};
 
 /// In larger collectives, only the pairs with the root are noted.
@@ -56,7 +57,12 @@ impl Sample {
 
 impl Habits {
     /// The survey's samples are sorted.
-    pub fn of(library: Library, survey: &Survey, rank_node: &[u32]) -> Self {
+    pub fn of(
+        library: Library,
+        survey: &Survey,
+        rank_node: &[u32],
+        comms: &[Communicator],
+    ) -> Self {
         let is_one_node = rank_node.windows(2).all(|two| two[0] == two[1]);
         let is_in_order = !survey.counters.contains_key(REORDERED_WORLD);
         let shaped_members = if is_one_node && is_in_order { rank_node.len() as u32 } else { 0 };
@@ -70,7 +76,11 @@ impl Habits {
                 }
                 [first, ..] if let Role::Collective(kind) = first.role => {
                     let is_member = |it: &&Sample| it.role == first.role && it.peer != SPARSE;
-                    reader.collective(kind, &Vec::from_iter(halves.iter().filter(is_member)));
+                    reader.collective(
+                        kind,
+                        &Vec::from_iter(halves.iter().filter(is_member)),
+                        comms,
+                    );
                 }
                 _ => {}
             }
@@ -142,8 +152,9 @@ impl Reader {
         }
     }
 
-    fn collective(&mut self, kind: Collective, members: &[&Sample]) {
+    fn collective(&mut self, kind: Collective, members: &[&Sample], comms: &[Communicator]) {
         let [first, _, ..] = members else { return };
+        let Ok(comm) = comms.binary_search_by_key(&first.comm, |it| it.id) else { return };
         let (has_request, count) = (first.has_request, members.len() as u32);
         let is_rooted = matches!(
             kind,
@@ -155,8 +166,8 @@ impl Reader {
         let others = Vec::from_iter(members.iter().copied().filter(is_other).filter(takes_part));
         let Some(bytes) = others.iter().map(|it| it.bytes).max() else { return };
         let last_post_ns = members.iter().map(|it| it.posted_ns).max().unwrap_or(0);
-        let (comm, root_rank) = (first.comm, root.map_or(RankId::NONE.0, |it| it.rank));
-        let is_in_world = comm == CommId::WORLD.0;
+        let root_rank = root.map_or(RankId::NONE.0, |it| it.rank);
+        let (member_set, is_in_world) = (comms[comm].member_set, first.comm == CommId::WORLD.0);
         for moment in [Moment::Post, Moment::Move].into_iter().take(1 + usize::from(has_request)) {
             let series = (kind, has_request, moment);
             let call = Call { kind, has_request, members: count, is_in_world, bytes };
@@ -164,7 +175,8 @@ impl Reader {
             self.check_shape(call, root_rank, moment, members);
             let mut note_apart = |waiter: Option<&Sample>, member: &Sample, bytes| {
                 let waiter = waiter.map(|it| it.rank);
-                let pair = Pair { series, comm, root: root_rank, waiter, member: member.rank };
+                let pair =
+                    Pair { series, member_set, root: root_rank, waiter, member: member.rank };
                 let free = self.habits.apart.entry(pair).or_default();
                 *free = u64::max(*free, bytes);
             };

@@ -43,8 +43,8 @@ impl Matched<'_> {
         let Role::Collective(kind) = half.role else { return false };
         let series = (kind, half.standing == Standing::Started, moment);
         let root = if kind == Collective::Scan { RankId::NONE.0 } else { half.peer };
-        let comm = self.recipe.communicators[half.comm as usize].id;
-        self.recipe.habits.are_apart(Pair { series, comm, root, waiter, member }, half.bytes)
+        let member_set = self.recipe.communicators[half.comm as usize].member_set;
+        self.recipe.habits.are_apart(Pair { series, member_set, root, waiter, member }, half.bytes)
     }
 
     fn call_of(&self, half: &Half) -> Option<Call> {

@@ -338,6 +338,21 @@ fn two_ranks_that_are_apart_in_one_communicator_still_wait_in_another() {
     }
 }
 
+/// In the second copy, the root is done before rank 3 comes.
+#[test]
+fn two_ranks_that_are_apart_in_one_copy_of_a_communicator_are_so_in_all() {
+    let (own, mut trace) = (part(Collective::Bcast, Some(0), LARGE), TraceBuilder::new(4));
+    for (rank, times_us) in (0..).zip([[200, 220], [190, 220], [190, 920], [900, 920]]) {
+        let entry_us = if rank == 0 { 100 } else { 10 };
+        enter(trace.rank(rank), Part { comm: CommId(7), ..own }, [entry_us, 120]);
+        enter(trace.rank(rank), Part { comm: CommId(8), ..own }, times_us);
+    }
+    for library in [OPEN_MPI, MPICH, UNKNOWN] {
+        let holds_root = [2, 3].map(|late| held(library, &trace, (late, 0), 1).contains(&0));
+        assert_eq!(holds_root, [true, false], "{library}");
+    }
+}
+
 /// It may have all ranks in any order.
 #[test]
 fn no_tree_or_rounds_are_assumed_in_another_communicator_than_the_world() {
