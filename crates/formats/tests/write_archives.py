@@ -5,6 +5,7 @@ write_archives.py eight FOLDER   what tests/data/eight holds: calls as Score-P 8
 write_archives.py long FOLDER    files of many chunks, and a receive that stays open for long
 write_archives.py gaps FOLDER    Score-P 8.1's records of nothing, and calls that it has none for
 write_archives.py tau FOLDER     TAU's names, and calls for which TAU or EZTrace write no record
+write_archives.py race FOLDER    calls of two threads that overlap
 """
 
 import importlib
@@ -211,6 +212,28 @@ def tau(job: Job) -> None:
         rank.mpi_send(6, 0, job.world, 0, 1 << 20)
 
 
+def race(job: Job) -> None:
+    world, main = job.world, job.ranks[0]
+    worker = job.trace.event_writer("worker", group=job.processes[0])
+    # Each receive ends first, and may be the reply to what the other thread's call gave.
+    with job.visit(worker, "MPI_Ssend", 1, 9):
+        worker.mpi_send(1, 1, world, 0, 8)
+    with job.visit(main, "MPI_Recv", 2, 5):
+        main.mpi_recv(5, 1, world, 0, 8)
+    with job.visit(main, "MPI_Barrier", 10, 19):
+        main.mpi_collective_begin(10)
+        main.mpi_collective_end(19, otf2.CollectiveOp.BARRIER, world, NO_ROOT, 0, 0)
+    with job.visit(main, "MPI_Isend", 20, 29):
+        main.mpi_isend(20, 1, world, 0, 8, 7)
+    with job.visit(main, "MPI_Request_free", 29, 30):
+        pass
+    for start in (12, 22):
+        with job.visit(worker, "MPI_Recv", start, start + 3):
+            worker.mpi_recv(start + 3, 1, world, 0, 8)
+    with job.visit(job.ranks[1], "work", 0, 1):
+        pass
+
+
 def long(job: Job) -> None:
     rank, polls, test = job.ranks[0], 270_000, job.region("MPI_Test")
     with job.visit(rank, "MPI_Irecv", 0, 1):
@@ -225,7 +248,7 @@ def long(job: Job) -> None:
 
 
 def main() -> None:
-    archives = ((odd, 4), (eight, 3), (long, 2), (gaps, 2), (tau, 1))
+    archives = ((odd, 4), (eight, 3), (long, 2), (gaps, 2), (tau, 1), (race, 2))
     write, ranks = next(one for one in archives if one[0].__name__ == sys.argv[1])
     with otf2.writer.open(sys.argv[2], archive_name="job", timer_resolution=10**6) as trace:
         write(Job(trace, ranks))

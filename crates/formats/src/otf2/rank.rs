@@ -1,8 +1,10 @@
 //! Lays one rank's calls, regions and steps on one line of time with no gaps.
 //!
 //! The main thread gives the regions and steps. MPI calls of other threads join its line in the
-//! order in which they end, so that none waits for a call that it let happen.
+//! order in which they end, so that none waits for a call that it let happen. Sends and
+//! collectives are still posted when their calls began, so that none comes after a reply to it.
 
+use ripplecast_trace::setup::OVERLAPPING_CALLS;
 use ripplecast_trace::{Nanos, Op, RankId, RankWriter, RegionKey, Step, Unmodelled};
 use rustc_hash::FxHashMap;
 
@@ -52,6 +54,7 @@ pub(super) fn convert(
         region: RegionKey::NONE,
         step: Step::NONE,
         end: NEVER,
+        call_end: NEVER,
         next_step: job.options.first_step.unwrap_or(1),
         steps: 0,
         step_depth: 0,
@@ -90,15 +93,22 @@ pub(super) fn convert(
                 workers.iter().map(|w| w.call.start).chain(main.first).min().unwrap_or(NEVER);
         }
         while let Some(index) = (0..workers.len()).min_by_key(|&index| workers[index].call.end) {
-            let worker = &mut workers[index];
-            if item != Item::End && worker.call.end > main.now {
+            let end = workers[index].call.end;
+            if item != Item::End && end > main.now {
                 break;
             }
+            let call = (item == Item::Call).then_some(&mut main.call);
+            line.post_early(&mut workers, call, Some(index), end)?;
+            let worker = &mut workers[index];
             line.stream.counters.add("calls on other threads, merged into their rank");
             line.worker_call(&mut worker.call, (item == Item::Call).then_some(&main.call))?;
             if !next_call(worker, &mut line.stream.counters) {
                 close(workers.remove(index), &mut line.stream.counters)?;
             }
+        }
+        if !workers.is_empty() {
+            let call = (item == Item::Call).then_some(&mut main.call);
+            line.post_early(&mut workers, call, None, main.now)?;
         }
         match item {
             Item::Enter(region) => line.enter(region, main.now)?,
@@ -193,6 +203,8 @@ struct Line<'a> {
     step: Step,
     /// The end of the last event.
     end: Nanos,
+    /// That of the last MPI call.
+    call_end: Nanos,
     next_step: u32,
     steps: u64,
     step_depth: usize,
@@ -221,15 +233,56 @@ impl Line<'_> {
         if matches!(own.function.op, Op::Test | Op::Probe) {
             own.start = own.end;
         }
-        // The main thread's time in a call is no compute, though it can no longer be that call's.
-        if let Some(call) = call.filter(|call| call.start < own.start) {
-            self.emit(Op::Compute, call.start)?;
-            self.emit(Op::Unmodelled(Unmodelled::Other), own.start)?;
-        }
+        self.cut_short(call, own.start)?;
         self.call(own)
     }
 
+    /// The main thread's time in a `call` is no compute, though it can no longer be that call's.
+    fn cut_short(&mut self, call: Option<&Call>, until: Nanos) -> Result<(), ImportError> {
+        let Some(call) = call.filter(|call| call.start < until) else { return Ok(()) };
+        self.emit(Op::Compute, call.start)?;
+        self.emit(Op::Unmodelled(Unmodelled::Other), until)
+    }
+
+    /// Posts the sends and collectives that the line would pass on its way to `until`.
+    /// It goes there for the worker `next`, or else for the main thread, which may be in a `call`.
+    fn post_early(
+        &mut self,
+        workers: &mut [Thread<'_>],
+        mut call: Option<&mut Call>,
+        next: Option<usize>,
+        until: Nanos,
+    ) -> Result<(), ImportError> {
+        let calls = workers.iter().enumerate().map(|(index, worker)| (Some(index), &worker.call));
+        let mut posts: Vec<_> = calls
+            .chain(call.as_deref().map(|call| (None, call)))
+            .filter_map(|(thread, call)| Some((call.gives_at().filter(|&at| at < until)?, thread)))
+            .collect();
+        posts.sort_unstable();
+        posts.pop_if(|(_, thread)| *thread == next);
+        for (time, thread) in posts {
+            if let Some(index) = thread {
+                self.cut_short(call.as_deref(), workers[index].call.start)?;
+            }
+            let own = thread.map(|index| &mut workers[index].call).or(call.as_deref_mut());
+            let own = own.expect("the post is of a call");
+            if let Some(flush) = own.flush.take_if(|flush| flush.before_call) {
+                self.emit(Op::Compute, flush.start)?;
+                self.emit(Op::Flush, flush.stop)?;
+            }
+            self.emit(Op::Compute, time)?;
+            let span = self.advance(self.end);
+            self.stream.post_early(own, span)?;
+        }
+        Ok(())
+    }
+
     fn call(&mut self, call: &Call) -> Result<(), ImportError> {
+        if call.function.op != Op::Flush
+            && call.start < std::mem::replace(&mut self.call_end, call.end)
+        {
+            self.stream.counters.add(OVERLAPPING_CALLS);
+        }
         let (mut end, mut flush_after) = (call.end, None);
         match call.flush {
             Some(flush) if flush.before_call => {

@@ -23,6 +23,8 @@ const MAX_HELD_PARTS: usize = 1 << 19;
 const MAX_OPEN_REQUESTS: usize = 1 << 18;
 /// Common libraries send up to this much without waiting for the receive.
 const EAGER_BYTES: u64 = 4096;
+/// From here on, numbers stand for the requests of blocking calls that are posted early.
+const FRESH_REQUESTS: u64 = 0xf1 << 56;
 const UNAWAITED: &str =
     "not modelled: large or synchronous sends with no record of their completion";
 const NEVER_COMPLETED: &str = "defect: receives or collectives with no record of their completion";
@@ -80,6 +82,7 @@ pub(super) struct Stream<'a> {
     probing: Option<u64>,
     /// The request that the previous call opened, if that was one send.
     last_send: Option<u64>,
+    fresh_request: u64,
     /// Calls of `MPI_Request_free` whose request is not known.
     frees: u64,
     /// The receives that those are taken to have freed, and the latest event.
@@ -105,6 +108,7 @@ impl<'a> Stream<'a> {
             numbers,
             probing,
             last_send,
+            fresh_request: FRESH_REQUESTS,
             frees: 0,
             freed: Vec::new(),
             last: None,
@@ -127,7 +131,7 @@ impl<'a> Stream<'a> {
     #[inline(always)]
     pub fn call(&mut self, call: &Call, span: Span) -> Result<(), ImportError> {
         let before = self.slots.len();
-        let last_send = self.last_send.take();
+        let last_send = std::mem::replace(&mut self.last_send, call.early_send);
         if let Some(first) = call.acts.first() {
             self.settle_probe(Some(first));
         }
@@ -161,6 +165,36 @@ impl<'a> Stream<'a> {
             return self.write(op_of(call.function, &self.parts), span);
         }
         self.held.push_back(Held { function: call.function, span, slots });
+        self.release(false)
+    }
+
+    /// Adds an event that posts a call's sends and collectives, and leaves their completion in it.
+    pub fn post_early(&mut self, call: &mut Call, span: Span) -> Result<(), ImportError> {
+        let (before, op) = (self.slots.len(), call.function.op);
+        for mut act in std::mem::take(&mut call.acts) {
+            if !act.gives() {
+                call.acts.push(act);
+                continue;
+            }
+            match &mut act {
+                Act::Part(part @ Part { request: None, .. }) => {
+                    if matches!(op, Op::Isend | Op::Issend) && waits(part) {
+                        self.counters.add(UNAWAITED);
+                    }
+                    self.fresh_request += 1;
+                    part.request = Some(self.fresh_request);
+                    call.acts.push(Act::Part(Part::complete(self.fresh_request)));
+                }
+                Act::Part(part) if matches!(op, Op::Isend | Op::Ibsend) => {
+                    call.early_send = part.request;
+                }
+                _ => {}
+            }
+            self.act(act);
+        }
+        call.function = MpiCall::LOCAL;
+        let slots = (self.slots.len() - before) as u32;
+        self.held.push_back(Held { function: MpiCall::LOCAL, span, slots });
         self.release(false)
     }
 
@@ -203,7 +237,7 @@ impl<'a> Stream<'a> {
         let slot = match act {
             Act::Part(part @ Part { request: None, .. }) => Slot::Known(part),
             Act::Part(part @ Part { request: Some(request), .. }) => match part.kind {
-                kind if kind.sends() => {
+                _ if act.gives() => {
                     let number = self.start(request, None, None, waits(&part));
                     Slot::Known(Part { request: Some(number), ..part })
                 }
@@ -369,6 +403,19 @@ impl<'a> Stream<'a> {
         Ok(self
             .writer
             .push(Event { op, region, parts: &self.parts, step, start, end }, self.sink)?)
+    }
+}
+
+impl Act {
+    /// Whether it begins what another rank's call cannot end without.
+    pub fn gives(&self) -> bool {
+        match *self {
+            Self::Part(Part { kind, .. }) => {
+                kind.sends() || matches!(kind, PartKind::Collective(_) | PartKind::SparseAlltoall)
+            }
+            Self::Post { collective, .. } => collective,
+            _ => false,
+        }
     }
 }
 

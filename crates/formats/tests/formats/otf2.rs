@@ -111,6 +111,17 @@ fn other_tracers_names_are_read_and_their_gaps_counted() {
 }
 
 #[test]
+fn what_overlapping_calls_give_is_posted_before_any_reply() {
+    let Some((calls, counts)) = calls_of("race") else { return };
+    let ops = Vec::from_iter(calls.split(", ").filter_map(|call| call.split(' ').next()));
+    let expected =
+        "issend recv wait ibarrier unmodelled recv wait isend unmodelled recv other other";
+    assert_eq!(ops.join(" "), expected);
+    assert!(calls.ends_with("freed:request=0"), "{calls}");
+    assert_eq!(counts, [("calls that overlapped".to_owned(), 3)]);
+}
+
+#[test]
 fn a_receive_that_stays_open_for_long_is_matched_at_its_end() {
     let dir = TempDir::new().unwrap();
     let path = dir.path().join("long");

@@ -1,0 +1,15 @@
+# OTF2 archives whose threads overlap in MPI were refused for a cycle (mostly fixed)
+
+**Found by** a developer (a model), who looked for [threads-export-moves-ssend](bug-threads-export-moves-ssend.md) in the other importer.
+
+**It showed** in 24 archives with the measured calls of real jobs under MPICH: two ranks, each with two or three threads. Of these, 12 were refused for a cycle, and 3 had calls moved. It took no race: `MPI_Ssend` or `MPI_Sendrecv` with a tag for each thread was enough. The format's library wrote the archives, not a tracer.
+
+**Cause.** A rank's calls were laid out in the order of their ends, so a send or a collective could come after the reply to it. And the importer did not count overlaps, so a synchronous send's edge was taken as certain.
+
+**Fix.** As in the recorder, a send or a collective that another thread's call or region would pass is posted at its call's start, and completed at its end. Overlaps are counted. All 24 archives now import with no call moved. Twelve archives of real tracers export the same bytes as before.
+
+**Test.** `otf2::what_overlapping_calls_give_is_posted_before_any_reply`, in `crates/formats`.
+
+**Cost.** Such a call becomes two events, and a call that waits during the post starts after it. The report warns of the overlaps. In those jobs, up to 27 of 400 synchronous sends lost their edge, since receives are still posted late.
+
+**Still open.** A blocking receive goes behind an `MPI_Irecv` that another thread made during it. If both are for one sender and tag, they swap messages, and the archive can be refused or have calls moved. No fix was tried, for lack of time. Posting each receive at its start would not do, since the later of two threads may get the first message: it needs the recorder's queue of receives. `tests/known_issues/answers/otf2-threads-overlap.py` shows it.
