@@ -14,7 +14,7 @@ the two share entries that the other side does not hold.
 **What did not work.** The note alone: the trial still won, beside a voter that lagged.
 
 **Not covered.** A backup that was copied from running servers, which the manual rules out. If all are killed within a second of that copy, the last change may still have no note.
-And a voter from before the parting still counts against a history that has had eight leaders since, as that tells of no more.
+A voter from before the parting still counted against a history that had had eight leaders since, which was [fixed later](bug-untouched-folder-backs-the-trial.md).
 
 **Tests.** `partings::a_trial_does_not_beat_...` and `a_folder_from_before_two_histories_parted_...` in `crates/control`. Both failed before. The first's case passed on 6,000 other seeds.
 

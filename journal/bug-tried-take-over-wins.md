@@ -7,7 +7,7 @@
 **Cause.** A take-over is an operator's word that the other voters' history is over, and that word went with every copy of the folder.
 
 **Fix.** An only voter whose folder was moved or copied, and that has not led since, outranks no log from before its take-over. The two count as [two histories](bug-tried-backup-wins.md),
-and it does not lead while it meets the other. `--take-over` gives the word again.
+and once it has met the other it does not lead [until it is restarted](bug-refused-take-over-wins-later.md). `--take-over` gives the word again.
 
 **What did not work.** Sparing only logs with a client's change that the trial lacks. Three servers that started together then still did not recover. By reading, a voter that had missed
 the change gave way, and then outranked its peer.

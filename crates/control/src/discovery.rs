@@ -92,6 +92,8 @@ pub(crate) struct View {
     seats: BTreeSet<ServerId>,
     pub standing: Option<Standing>,
     pub history: Option<History>,
+    /// The addresses at which it has just met another history.
+    pub parted_from: Vec<String>,
     pub is_damaged: bool,
     /// With a standing, the members that are in the place of one of its voters.
     pub successors: Vec<Contact>,
@@ -194,6 +196,7 @@ pub(crate) fn register(node: &Arc<Node>) {
             seats,
             standing,
             history: node.history().filter(|_| same),
+            parted_from: node.parted_from(),
             is_damaged: node.is_damaged(),
             successors,
         })

@@ -117,8 +117,8 @@ impl History {
         // Otherwise a take-over is an operator's word on which of them counts.
         self.undoes_take_over(other)
             || other.undoes_take_over(self)
-            || self.may_be_tried_take_over(other)
-            || other.may_be_tried_take_over(self)
+            || self.may_be_tried_take_over(other.reign)
+            || other.may_be_tried_take_over(self.reign)
             || self.reign == other.reign
                 && (self.conflicts_with(other, earlier) || other.conflicts_with(self, earlier))
     }
@@ -130,8 +130,8 @@ impl History {
 
     /// Whether its take-over was made in another folder. Even a log that has nothing to lose must not
     /// give way to that, since it would then outrank its own peers'.
-    fn may_be_tried_take_over(&self, other: &Self) -> bool {
-        self.is_unproven && self.reign > other.reign
+    pub(super) fn may_be_tried_take_over(&self, reign: u64) -> bool {
+        self.is_unproven && self.reign > reign
     }
 
     /// Whether these voters of an earlier reign have all given up their logs for this one, which has
@@ -160,13 +160,15 @@ impl History {
 
     /// Whether this log, which has not parted from `one`, counts for that against `other`. It does
     /// not if all that it shares with `one` is from before the two parted: it would count for either.
-    pub(super) fn sides_with(&self, one: &Self, other: &Self) -> bool {
+    /// Where `other` has told too little to show that, this one must have been found to part from it.
+    pub(super) fn sides_with(&self, one: &Self, other: &Self, has_parted: bool) -> bool {
         let shared = |own: &Stretch| {
             let same = one.lineage.of_same_leader(own).filter(|it| it.tag == own.tag)?;
             Some(Stretch { last: own.last.min(same.last), ..*own })
         };
         match self.lineage.stretches.iter().rev().find_map(shared) {
-            Some(last) => !other.lineage.holds(&last),
+            Some(last) if has_parted => !other.lineage.holds(&last),
+            Some(last) => other.lineage.lacks(&last),
             // It may be too far ahead of `one` to have told.
             None => self.lineage.forgotten.is_some(),
         }

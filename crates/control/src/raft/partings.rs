@@ -106,7 +106,7 @@ impl Node {
     /// While other histories are about, a leader keeps checking that the majority is on its side.
     pub async fn outlast_other_histories(&self) {
         self.leader_amid_partings().into_iter().for_each(|lead| self.hear_of_leader(lead));
-        let (met, begun) = (Vec::from_iter(self.partings.lock().met().cloned()), Instant::now());
+        let (met, begun) = (self.parted_from(), Instant::now());
         if !met.is_empty() && self.leads_a_majority().await {
             self.partings.lock().outlasted = Some((met, begun));
         }
@@ -157,24 +157,38 @@ impl Node {
         }
     }
 
+    pub fn parted_from(&self) -> Vec<String> {
+        self.partings.lock().met().cloned().collect()
+    }
+
+    /// Since this server started. Silence does not show that the other history has ended.
+    pub(super) fn has_met_other_history(&self) -> bool {
+        !self.partings.lock().met.is_empty()
+    }
+
     /// Why this server cannot join, if another history is in the way.
     pub fn parting(&self) -> Option<ApiError> {
-        self.partings.lock().met().next().map(|it| ApiError::unavailable(cause(it)).cure(CURE))
+        let is_held = self.history().is_some_and(|own| own.is_unproven);
+        let partings = self.partings.lock();
+        let address = partings.met().next().or(partings.met.keys().next().filter(|_| is_held));
+        address.map(|it| ApiError::unavailable(cause(it)).cure(CURE))
     }
 
     /// The servers whose history has most of its voters on this server's side, by these answers. What
     /// they knew of this server's history is gone, as if they had been wiped.
     pub(super) fn outvoted_by(&self, views: &[View]) -> Vec<ServerId> {
         let Some(own) = self.whole_history() else { return Vec::new() };
-        let is_outvoted = |other: &History| {
-            let is_ours =
-                |view: &&View| view.history.as_ref().is_some_and(|it| it.sides_with(&own, other));
+        let is_outvoted = |Heard { address, history: other, .. }: &Heard| {
+            let is_ours = |view: &&View| {
+                let has_parted = view.parted_from.contains(address);
+                view.history.as_ref().is_some_and(|it| it.sides_with(&own, other, has_parted))
+            };
             let ours = views.iter().filter(is_ours).map(|view| view.contact.id);
             let ours = BTreeSet::from_iter(ours.chain([self.contact.id]));
             2 * other.voters.intersection(&ours).count() > other.voters.len()
         };
         let partings = self.partings.lock();
         let parted = partings.heard().filter(|(_, it)| partings.met().any(|at| *at == it.address));
-        parted.filter(|(_, it)| is_outvoted(&it.history)).map(|(&id, _)| id).collect()
+        parted.filter(|(_, it)| is_outvoted(it)).map(|(&id, _)| id).collect()
     }
 }

@@ -199,7 +199,7 @@ async fn ask_peers(
         let awaits_rest = own.vote.is_some_and(|vote| vote.leader_id.node_id != me)
             && !logs.iter().any(|(id, last)| *id != me && *last >= own.last);
         // If a tried folder led, it would look like the survivor of a real take-over.
-        let is_disputed = node.is_moving() && node.parting().is_some();
+        let is_disputed = node.is_moving() && node.has_met_other_history();
         let is_in_doubt = (awaits_joins || awaits_rest || is_disputed)
             && !node.settings.take_over
             && best.membership.voter_ids().eq([me]);
@@ -214,7 +214,11 @@ async fn ask_peers(
         };
         let Some(view) = next else { break };
         let is_behind = |view: &View| view.standing.as_ref().is_some_and(|it| it.vote < fence);
-        views.extend(view.filter(|view| !is_behind(view)));
+        // Without a log, this server sees no parting. With that one's vote it would outdate all others.
+        let may_be_tried = |view: &View| {
+            view.history.as_ref().is_some_and(|it| it.may_be_tried_take_over(reign(own.vote)))
+        };
+        views.extend(view.filter(|view| !is_behind(view) && !may_be_tried(view)));
         let Some(View { contact, standing: Some(standing), .. }) = views.last() else { continue };
         logs.insert(contact.id, standing.last);
         if standing.vote > best.vote {

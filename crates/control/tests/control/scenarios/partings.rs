@@ -136,7 +136,7 @@ fn two_histories_without_a_majority_wait_for_a_take_over() {
 
 #[test]
 fn a_folder_from_before_two_histories_parted_gives_neither_a_majority() {
-    for (real_starts, tried_starts) in [(1, 3), (3, 1)] {
+    for (real_starts, tried_starts) in [(1, 3), (3, 1), (10, 16), (16, 10), (20, 1), (1, 20)] {
         on_each_seed(&[0, 1, 2], async |world| {
             end_all(world).await;
             let untouched = world.disk(1).snapshot();
@@ -185,6 +185,13 @@ fn a_folder_that_was_tried_with_a_take_over_is_refused_in_the_place_of_a_lost_on
             let refused = world.get(lost).unwrap();
             assert!(!refused.is_ready(), "{servers} {all_restart} {has_join}");
             assert!(refused.last_known().await.trace_named("tried").is_some());
+            if all_restart {
+                (0..servers)
+                    .filter(|&it| it != lost)
+                    .for_each(|it| world.kill(it, SimDisk::restart));
+                sleep(ms(30_000)).await;
+                assert!(!refused.is_ready(), "it leads while the others are off: {servers}");
+            }
             world.restore(lost, &backup);
             world.start_all();
             world.forget_history();
