@@ -9,7 +9,8 @@ The tried one led, and on their return they dropped their logs. A confirmed trac
 
 **Fix.** It is held back for as long as it runs, and goes on giving the reason. Silence does not show that the other history has ended.
 
-**Not covered.** The meeting is not stored. If the tried server is restarted with no `--join` and no voter in reach, it leads. That is part of [tried-take-over-wins](bug-tried-take-over-wins.md). Storing it was not tried.
+**Not covered.** The meeting is not stored. If the tried server is restarted with no `--join` and no voter in reach, it leads, as it did on 3 and on 7 real servers.
+That is part of [tried-take-over-wins](bug-tried-take-over-wins.md). Storing it was not tried.
 
 **Test.** `partings::a_folder_that_was_tried_with_a_take_over_...` in `crates/control` stops the real servers for 30 s. It failed before.
 
