@@ -14,24 +14,27 @@
 | 2008457 | A clean rank, for 1.2% of a step | Of two peers, one was the level in nearly all steps, and its scatter of about nothing was taken for both | Among up to three, a region scatters at least as the noisiest one's neighbouring steps show |
 | 2015234 | A clean rank's send, under drift | The errors of estimated clocks lie in calls | A slight excess in calls is then no rank's |
 | 2014080 | Slow transfers | The stall that polling loops echoed was looked for in 16 steps only | The search goes back while long steps follow each other. The answer is "cannot tell", with the culprit as its candidate: no edge ties an overslept poll to a stall |
-| 2100799 | Four ranks of a coupled job's heavier model | It had the other model's regions, or none, and about as many pieces of work | Over a quarter of a role are compared among themselves if all have more work, and their calls differ from the others' by a quarter |
-| 9001429 | Three ranks, for the first found step | Each rank guesses by itself where that step begins, and theirs took in one more of the program's | More pieces of the usual length are no overrun there |
 
 **Scores.** With the first six fixes, and the first ones of [false "healthy"](bug-judge-false-healthy.md) and of [`diagnose`](bug-diagnose-misses.md), on fresh seeds 7000000..7002999: no wrong rank before or after, 2 and 1 false "healthy",
 26 and 24 "cannot tell". No seed got worse. Of 12 real traces, ten give the same words, one a stall's size that differs by 0.7%, and one another step for its slow transfers.
 
 With the later fixes of both entries, `why` was also asked about three steps and two waits of each trace, chosen without regard to the fault.
 On seeds 9000000..9002999, which helped to choose the fixes, wrong ranks fell from 2 to 1, and false "healthy" from 3 to 2.
-On fresh seeds 9200000..9200999, the judge finds no wrong answer before or after.
+On fresh seeds 9200000..9200999, the judge finds no wrong answer before or after. Two of those fixes were then undone, which brings back one of the two wrong ranks.
 
 The 2,148 answers about the 12 real traces kept their words.
 
-**Tests.** The seeds that are right run in `judged::seeds_that_were_once_missed_are_right`. Models are also in `books::ranks_with_more_work_and_more_calls_are_compared_with_each_other_unless_most_are_slow`.
+**Tests.** The seeds that are right run in `judged::seeds_that_were_once_missed_are_right`.
 
-**Cost.** With estimated clocks, a rank that freezes inside a call for under 0.8 ms is not named. Ranks that are all equally slow, and are just those that make far more calls, are not called slow.
-Nor is a rank named for further iterations in the first found step. Speed was not measured.
+**Cost.** With estimated clocks, a rank that freezes inside a call for under 0.8 ms is not named. Speed was not measured.
 
-**Left.** In 9000920, a lighter model fills just half of one of two nodes, and so is that node's middle. The other node, and then the rest of the first, are called slow.
+**Left.** In 2100799, five of 18 ranks are another model with more work, and have the others' regions, or none. Telling models apart by their calls
+mended that, but [hid slow nodes](bug-slow-inner-node-is-another-model.md), and was undone.
+
+In 9001429, three ranks are named for the first found step. Each rank guesses by itself where that begins, and theirs took in one more of the program's.
+Excusing that [hid stalls](bug-first-found-step-hides-stall.md), and was undone.
+
+In 9000920, a lighter model fills just half of one of two nodes, and so is that node's middle. The other node, and then the rest of the first, are called slow.
 Its ranks poll, so their calls do not tell the models apart. Calling no node slow if half of the other nodes' ranks take just as long mends that seed,
 and changed no answer in 395 fresh programs. It was not kept, since its checks on real traces were not finished.
 

@@ -13,16 +13,15 @@ Its own steps look the same either way.
 **Fix.** `excess/ahead.rs`: it was slowed if another rank of its node was, in the same steps and by about as much. It is then examined again from its own lowest level.
 The survey of a long run does the same within each epoch, and between epochs compares the paces alone.
 
-It was also slowed if it then lies so far above its peers that it alone on its node would be slow throughout, which it plainly is not.
-
 **Failed attempt.** Without that step in the survey, epochs that had both levels hid the rank in 12 of the test's 40 cases.
 
-**Test.** `sizes::a_light_rank_that_is_slowed_with_its_node_to_its_peers_pace_is_named` and `moving::a_light_rank_that_alone_is_slowed_past_its_peers_is_named_with_its_steps`, in one to ten epochs.
+Taking any such rank for slowed, if it alone on its node would be slow throughout, gave it its steps. That [overstated slight faults](bug-slightly-slow-rank-called-far-slower.md), and was undone.
 
-**Cost.** The shards of such ranks are read once more. Speed was not measured. A rank that is 2 to 6% slow, and ran ahead for an eighth of the run, is now slow in its other steps by all the difference.
+**Test.** `sizes::a_light_rank_that_is_slowed_with_its_node_to_its_peers_pace_is_named`, in one to ten epochs.
 
-**Left.** A light rank that is slowed alone, and no further than its peers' pace, is not named. The trace is that of a rank which ran ahead, and real traces have those.
-One that gets a little past them is still slow throughout if another rank of its node is called so.
+**Cost.** The shards of such ranks are read once more. Speed was not measured.
+
+**Left.** A light rank that is slowed alone is not named. The trace is that of a rank which ran ahead, and real traces have those.
 
 A limit of the same code has no test, and was not shown: a stretch must stand out from its rank's scatter within one epoch, and ranks without steps have only "throughout"
 judged over the whole run.

@@ -30,7 +30,7 @@ Of 600 answers on random jobs with deals, to which nothing was adjusted, 194 nam
 off 1,300 answers, but lost ranks that were 8 to 17% slower under a travelling load.
 
 **Cost.** Speed was not measured. A slow rank that had less work until a deal evened that out now looks as if it was dealt more.
-Of 1,068 planted faults, 107 went unnamed for 100 before, and of 1,071 in other seeds 54 for 56.
+Of 1,068 planted faults, 107 went unnamed for 100 before, and of 1,071 in other seeds 54 for 56. [A fault can pass for a deal](bug-fault-passes-for-a-deal.md).
 
 **Left.** Where under two thirds of the ranks move by a few percent, or the total changes with a deal and the heaviest has no peer near it, a rank that a deal gave more work is called slow.
 Excusing a stretch that lasts from just one deal to the next mended 8 of them, and was not kept.

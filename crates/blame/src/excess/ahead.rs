@@ -1,9 +1,8 @@
 //! Tells a light rank that was slowed to its peers' pace from one that ran ahead of them for a while.
 //!
-//! Its own steps look the same either way. It was slowed if another rank of its node was, by as much,
-//! or if it then does not quite keep up, so that it alone on its node would pass for slow throughout.
+//! Its own steps look the same either way. It was slowed if another rank of its node was, by as much.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use ripplecast_sim::Activity;
 use ripplecast_tile::GraphPlan;
@@ -15,13 +14,6 @@ use crate::thresholds::{ALIKE, CLOSE};
 /// Whether one cause can have slowed two ranks to these paces.
 pub(super) fn are_alike(a: f32, b: f32) -> bool {
     ALIKE * (a.min(b) - 1.) > a.max(b) - 1.
-}
-
-/// Those of some `slow` ranks that share their node with no other.
-pub(super) fn lone(plan: &GraphPlan, slow: &BTreeMap<RankId, f32>) -> BTreeSet<RankId> {
-    let mut nodes = BTreeMap::<_, Vec<_>>::new();
-    slow.keys().for_each(|&rank| nodes.entry(plan.rank_node[rank.index()]).or_default().push(rank));
-    nodes.into_values().filter(|own| own.len() == 1).flatten().collect()
 }
 
 /// The stretches of slow compute on each node.

@@ -10,7 +10,6 @@ mod crowded;
 mod deals;
 mod epoch;
 mod farm;
-mod models;
 mod network;
 mod noise;
 mod norms;

@@ -90,13 +90,6 @@ impl Noise {
         }
     }
 
-    /// The standard error of a rank's load, from a few `rows` that `scatter` so. What changes too
-    /// slowly for neighbours to show it does not average out.
-    pub fn load_error(&self, scatter: f32, rows: usize) -> f32 {
-        let drift = self.scatter.hypot(self.wander).powi(2) - (ALIKE * self.flutter).powi(2);
-        (1.5 * scatter / (rows.max(1) as f32).sqrt()).max(drift.max(0.).sqrt())
-    }
-
     /// The least share by which work is slow for a stretch, or throughout.
     pub fn least_share(&self, activity: Activity) -> f32 {
         match activity {

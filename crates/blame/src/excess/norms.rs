@@ -10,11 +10,11 @@ use ripplecast_tile::{GraphPlan, RegionId};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
-use super::ahead::{are_alike, lone};
+use super::ahead::are_alike;
 use super::epoch::{Epoch, Track};
 use super::peers::RoleRow;
 use super::spells::{self, Spell};
-use super::{Load, models, roles};
+use super::{Load, roles};
 use crate::stats::{self, ByRegion, quantile};
 use crate::thresholds::{
     DEVIATIONS, FEWEST, SLOW_CALLS_SHARE, SLOW_GAP, SLOW_SHARE, USUAL_PARTS, USUAL_STEP_SHARE,
@@ -56,7 +56,6 @@ struct Loads {
     epochs: u32,
     repeats: u64,
     pieces: u64,
-    calls: u64,
     /// In [`PARTS`].
     errors: u64,
     leasts: u64,
@@ -159,9 +158,8 @@ impl Survey {
             let [errors, leasts] = [load.error, load.least].map(|own| (own.min(1.) * PARTS) as u64);
             let (role, repeats, pieces) =
                 ((epoch.windows.start, role), load.repeats as u64, load.pieces.into());
-            let calls = load.calls.into();
-            let own = Loads { role, epochs: 1, repeats, pieces, calls, errors, leasts };
-            self.loads.insert(track.rank, own);
+            self.loads
+                .insert(track.rank, Loads { role, epochs: 1, repeats, pieces, errors, leasts });
         }
     }
 
@@ -197,7 +195,7 @@ impl Survey {
             let add = |own: &mut Loads| {
                 (own.epochs, own.repeats) = (own.epochs + it.epochs, own.repeats + it.repeats);
                 (own.pieces, own.errors) = (own.pieces + it.pieces, own.errors + it.errors);
-                (own.calls, own.leasts) = (own.calls + it.calls, own.leasts + it.leasts);
+                own.leasts += it.leasts;
             };
             self.loads.entry(rank).and_modify(add).or_insert(it);
         }
@@ -238,7 +236,7 @@ impl Survey {
     pub fn norms(self, plan: &GraphPlan) -> Norms {
         let mut ranks = vec![Norm { pace: 1., ..Norm::default() }; plan.ranks() as usize];
         let (leasts, rises, mut loads) = (self.leasts(), self.rises(plan), Vec::new());
-        let (roles, mut ahead) = (Vec::from_iter(leasts.keys()), BTreeMap::new());
+        let roles = Vec::from_iter(leasts.keys());
         for ((rank, activity, region), all, bins) in self.series() {
             let norm = &mut ranks[rank.index()];
             if let Some(region) = region {
@@ -261,9 +259,6 @@ impl Survey {
             let is_shared = |own: f32| beside.iter().any(|it| it.0 != rank && are_alike(own, it.1));
             let was_slowed = norm.moves.is_none() && rise(&all, low).is_some_and(is_shared);
             let usual = if was_slowed { low } else { spells::usual(&all, reach, Some(1.)) };
-            if norm.moves.is_none() && usual > low * (1. + reach) {
-                ahead.insert(rank, low);
-            }
             // Where epochs scatter, their mean says more than their middle one.
             let like = all.iter().filter(|it| (it.level / usual).ln().abs() <= reach / 2.);
             let [sum, rows] = like.fold([0.; 2], |[sum, rows], it| {
@@ -279,18 +274,12 @@ impl Survey {
                 error: error / (own.epochs as f32 * rows / own.repeats as f32).sqrt(),
                 least: norm.least,
                 repeats: (own.repeats / u64::from(own.epochs)) as usize,
-                calls: (own.calls / u64::from(own.epochs)) as u32,
                 pieces: (own.pieces / u64::from(own.epochs)) as u32,
                 ..Load::default()
             });
         }
-        let slow = roles::slow_ranks(plan, &models::apart(&loads));
-        let lone = lone(plan, &slow);
-        for (rank, pace) in slow {
-            match ahead.get(&rank).filter(|_| lone.contains(&rank)) {
-                Some(&low) => ranks[rank.index()].share = low,
-                None => ranks[rank.index()].pace = pace,
-            }
+        for (rank, pace) in roles::slow_ranks(plan, &loads) {
+            ranks[rank.index()].pace = pace;
         }
         let mut rows = BTreeMap::<_, Vec<_>>::new();
         self.rows.into_iter().for_each(|(first, row)| rows.entry(first).or_default().push(row));

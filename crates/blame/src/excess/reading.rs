@@ -9,7 +9,7 @@ use ripplecast_sim::{Activity, Shortening};
 use ripplecast_tile::ShardId;
 use ripplecast_trace::RankId;
 
-use super::ahead::{Stretches, lone};
+use super::ahead::Stretches;
 use super::deals::Soundings;
 use super::epoch::{Epoch, Track};
 use super::network::Traffic;
@@ -18,7 +18,7 @@ use super::pages::Pages;
 use super::peers::{Peers, Profile, Role};
 use super::series::Series;
 use super::uneven::Uneven;
-use super::{Excess, Load, Overrun, models, pieces, roles, screen};
+use super::{Excess, Load, Overrun, pieces, roles, screen};
 use crate::thresholds::{DEVIATIONS, SLOW_GAP, SLOW_SHARE};
 use crate::{Result, Run};
 
@@ -87,23 +87,23 @@ impl<'a> Reading<'a> {
         let (epoch, peers) = (self.epoch, self.peers()?);
         let (mut all, mut survey) = <(Survey, Survey)>::default();
         let of_shard = |tracks: &[Track]| {
-            let (mut survey, mut found, mut loads) = <(Survey, Excess, Vec<_>)>::default();
+            let (mut survey, mut found, mut ahead) = <(Survey, Excess, Vec<_>)>::default();
             let each =
                 side_by_side(tracks).map(|own| of_rank(epoch, own, &peers, Known::of(None), false));
             for (track, (own, load)) in tracks.iter().zip(each.collect::<Vec<_>>()) {
                 survey.add(epoch, track, &load);
                 found.slowdowns.extend(own.slowdowns);
-                loads.push(load);
+                ahead.extend(load.ran_ahead.then_some(load));
             }
-            (survey, found, loads)
+            (survey, found, ahead)
         };
-        let (mut found, mut loads) = (Excess::default(), Vec::new());
+        let (mut found, mut ahead) = (Excess::default(), Vec::new());
         for own in self.pass(None, of_shard)? {
             survey.append(own.0);
             found.append(own.1);
-            loads.extend(own.2);
+            ahead.extend(own.2);
         }
-        let light = self.light(&peers, &found, &loads)?;
+        let light = self.light(&peers, &found, &ahead)?;
         survey.mend_shares(|rank| light.get(&rank).map(|own| own.1.share));
         for role in &peers.roles {
             role.usual_row(epoch).into_iter().for_each(|row| survey.add_row(role.first, row));
@@ -164,19 +164,14 @@ impl<'a> Reading<'a> {
         Ok(each.into_iter().flatten().collect())
     }
 
-    /// The ranks that seemed to run ahead of their peers, but are light and were slowed.
+    /// The ranks that seemed to run ahead of their peers, but are light and were slowed with their nodes.
     fn light(&self, peers: &Peers, found: &Excess, loads: &[Load]) -> Result<Examined> {
-        let plan = &self.run.summary.plan;
-        let (stretches, lone) = (
-            Stretches::of(plan, found),
-            lone(plan, &roles::slow_ranks(plan, &models::apart(loads))),
-        );
+        let stretches = Stretches::of(&self.run.summary.plan, found);
         let ahead = loads.iter().filter(|own| own.ran_ahead && !own.moves).map(|own| own.rank);
-        let ahead =
-            ahead.filter(|&rank| lone.contains(&rank) || stretches.beside(rank).next().is_some());
+        let ahead = ahead.filter(|&rank| stretches.beside(rank).next().is_some());
         let known = Known { is_light: true, ..Known::of(None) };
         let mut light = self.again(peers, ahead.map(|rank| (rank, known)).collect())?;
-        light.retain(|rank, own| lone.contains(rank) || stretches.bear_out(&own.0));
+        light.retain(|_, own| stretches.bear_out(&own.0));
         Ok(light)
     }
 
@@ -186,7 +181,7 @@ impl<'a> Reading<'a> {
         for load in loads.iter_mut() {
             light.get(&load.rank).into_iter().for_each(|own| load.clone_from(&own.1));
         }
-        let mut slow = roles::slow_ranks(plan, &models::apart(loads));
+        let mut slow = roles::slow_ranks(plan, loads);
         if !self.epoch.has_rows() {
             roles::idle_ranks(loads).for_each(|rank| _ = slow.remove(&rank));
         }

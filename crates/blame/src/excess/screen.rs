@@ -83,7 +83,7 @@ pub(super) fn calm(epoch: &Epoch, track: &Track, role: &Role, activity: Activity
     (is_in_step && is_even && found.iter().all(is_plain)).then(|| {
         let error = match found.len() >= USUAL_PARTS * FEWEST {
             true => found.iter().map(|own| own[1] * own[1]).sum::<f32>().sqrt() / usual_ns,
-            false => noise.load_error(noise.scatter, found.len()),
+            false => 1.5 * noise.scatter / count.sqrt(),
         };
         let share = usual_ns / regions.iter().map(|own| own.1.base).sum::<f32>();
         Load { share, error, usual_ns, ..Load::new(track, found.len()) }

@@ -3,11 +3,12 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use ripplecast_blame::answer::{FindingKind, Verdict, WaitsQuery};
-use ripplecast_trace::{MemoryTrace, RankId};
+use ripplecast_trace::{Collective, MemoryTrace, RankId, Step, TraceBuilder};
 
 use crate::diagnosed::diagnosis;
 use crate::job::Job;
 use crate::judged::for_each_seed;
+use crate::sizes::faults;
 use crate::support::{Built, MS, US, assert_near, place};
 
 /// Every rank computes for as long as it is told in each step, and then all meet.
@@ -180,24 +181,44 @@ fn a_rank_that_is_a_tenth_slower_mostly_shows_through_three_tenths_of_scatter() 
 }
 
 #[test]
-fn ranks_with_more_work_and_more_calls_are_compared_with_each_other_unless_most_are_slow() {
-    let named = |slow: &[u32], slow_ns: i64| {
-        let mut named = slow_ranks(&Built::new(&Job::run(18, 40, |job| {
-            for rank in 0..18 {
-                let more_ns = MS / 2 * i64::from(rank >= 13);
-                let ns = 10 * MS + more_ns + slow_ns * i64::from(slow.contains(&rank));
+fn slow_ranks_are_named_though_they_have_more_neighbours_than_the_others() {
+    for ranks in [24, 32] {
+        let inner = 8..ranks - 8;
+        let built = Built::new(&Job::run(ranks, 40, |job| {
+            for rank in 0..ranks {
+                let ns = if inner.contains(&rank) { 20 * MS } else { 10 * MS };
                 job.rank(rank).compute(ns);
             }
-            (13..18).for_each(|rank| job.message(rank, 13 + (rank - 12) % 5));
+            let pairs = (8..ranks).flat_map(|rank| [(rank - 8, rank), (rank, rank - 8)]);
+            let sent = Vec::from_iter(pairs.map(|(from, to)| (from, to, job.send(from, to))));
+            sent.into_iter().for_each(|(from, to, arrival)| job.recv(to, from, arrival));
             job.allreduce();
-        })));
-        named.sort_unstable();
-        named
-    };
-    assert_eq!(named(&[], 0), [0; 0]);
-    assert_eq!(named(&[15], MS / 2), [15]);
-    let most = named(&[14, 15, 16], 5 * MS);
-    assert!([14, 15, 16].iter().all(|rank| most.contains(rank)), "{most:?}");
+        }));
+        let expected = [(FindingKind::Slow, Vec::from_iter(inner), [0, 39])];
+        assert_eq!(faults(&built.run.diagnose().unwrap()), expected);
+    }
+}
+
+#[test]
+fn a_stall_in_a_short_piece_of_the_first_found_step_is_named() {
+    let pieces =
+        [(50, Collective::Allreduce), (2, Collective::Barrier), (2, Collective::Allreduce)];
+    let mut trace = TraceBuilder::new(8);
+    (0..8).for_each(|rank| _ = trace.rank(rank).step(Step::NONE.0));
+    for step in 1..=12 {
+        for (piece, (work_ms, kind)) in (0..).zip(pieces) {
+            let enter = |rank| {
+                let stall_ms = 40 * i64::from((rank, step, piece) == (5, 1, 1));
+                let ns = (work_ms + stall_ms) * MS + scatter_ns([rank, step, piece], work_ms * US);
+                trace.rank(rank).compute(ns).bytes([8, 0, 64][piece as usize]).now_ns()
+            };
+            let end_ns = (0..8).map(enter).max().unwrap() + 20 * US;
+            (0..8).for_each(|rank| _ = trace.rank(rank).collective(kind, None, end_ns));
+        }
+    }
+    let built = Built::new(&trace.finish());
+    assert_eq!(stalled_steps(&built), [1]);
+    assert_eq!(built.why(1).origin.map(|own| own.rank), Some(RankId(5)));
 }
 
 #[test]

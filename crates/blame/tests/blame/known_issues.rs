@@ -33,12 +33,16 @@ fn assert_misjudged(seeds: &[Judged]) {
 
 #[test]
 fn judge_wrong_rank() {
-    assert_misjudged(&[(
-        9000920,
-        "WrongRank stalls",
-        "WrongRank stalls",
-        "slow ranks [13, 8, 10,",
-    )]);
+    assert_misjudged(&[
+        (
+            2100799,
+            "FalseHealthy stalls",
+            "WrongRank stalls, WrongRank why 6, WrongRank why 22, WrongRank why 35",
+            "slow ranks [17, 15, 16, 14, 13]",
+        ),
+        (9000920, "WrongRank stalls", "WrongRank stalls", "slow ranks [13, 8, 10,"),
+        (9001429, "", "WrongRank stalls", "because rank 5 on node 1"),
+    ]);
 }
 
 #[test]

@@ -49,8 +49,7 @@ fn an_even_start_makes_no_faults_of_the_deals_that_follow() {
 
 #[test]
 fn a_load_that_travels_for_a_few_steps_makes_no_rank_always_slow() {
-    let larger = (0..8).map(|at| (32, 0.14, f64::from(at) / 256.));
-    for (ranks, size, offset) in [(16, 0.12, 0.012), (32, 0.12, 0.021)].into_iter().chain(larger) {
+    for (ranks, size, offset) in [(16, 0.12, 0.012), (32, 0.12, 0.021)] {
         let built = loaded([ranks, 12], 50 * US, |rank, step| {
             let place = f64::from(rank) / f64::from(ranks) - f64::from(step) / 24. + offset;
             1. + size * (TAU * place).sin()
@@ -102,17 +101,25 @@ fn a_deal_may_give_one_rank_far_more_than_any_other() {
 }
 
 #[test]
-fn a_light_rank_that_alone_is_slowed_past_its_peers_is_named_with_its_steps() {
-    for [first, last] in [[96, 287], [10, 150], [160, 319], [60, 250]] {
-        let built = loaded([16, 320], 50 * US, |rank, step| match rank {
-            5 if (first..=last).contains(&step) => 1.04,
-            5 => 0.85,
-            _ => 1.,
+fn a_slightly_slow_rank_is_not_measured_against_the_steps_in_which_it_had_little_work() {
+    let built = loaded([8, 100], 30 * US, |rank, step| match (rank, step) {
+        (5, ..25) => 0.4,
+        (5, _) => 1.04,
+        _ => 1.,
+    });
+    let found = built.run.diagnose().unwrap();
+    assert_eq!(faults(&found), [(FindingKind::Slow, vec![5], [0, 99])]);
+}
+
+#[test]
+fn a_travelling_load_hides_no_far_slower_rank_in_a_short_job() {
+    for slow in 0..8 {
+        let built = loaded([8, 23], 80 * US, |rank, step| {
+            let load = 1. + 0.18 * (TAU * (f64::from(rank) / 8. - f64::from(step) / 24.)).sin();
+            if rank == slow { 1.45 * load } else { load }
         });
-        for epochs in [1, 2, 3, 10] {
-            let run = Run::alone_in_epochs(built.local.replayer.clone(), epochs);
-            let expected = [(FindingKind::Slow, vec![5], [first, last])];
-            assert_eq!(faults(&run.diagnose().unwrap()), expected, "in {epochs}");
-        }
+        let found = faults(&built.run.diagnose().unwrap());
+        let is_named = found.iter().any(|own| own.0 == FindingKind::Slow && own.1 == [slow]);
+        assert!(is_named, "rank {slow}: {found:?}");
     }
 }

@@ -42,7 +42,6 @@ pub(crate) struct Epoch {
     pub shards: Vec<ShardId>,
     /// No smaller excess counts.
     pub least_ns: f32,
-    pub steps_are_found: bool,
 }
 
 /// One rank's work of one activity, in one region and row.
@@ -165,7 +164,6 @@ impl Epoch {
             windows: windows.clone(),
             shards,
             least_ns: LEAST_NS.max((total_ns / SLIGHT_PARTS) as f32),
-            steps_are_found: plan.steps_are_found,
         };
         if steps < FEWEST {
             let count = by_tiles.max((2 * largest.events * together).div_ceil(EPOCH_CELLS));

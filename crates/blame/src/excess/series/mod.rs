@@ -577,7 +577,7 @@ impl<'a> Series<'a> {
         load.usual_ns = self.rows.iter().filter(|row| row.counts).map(|row| row.expected_ns).sum();
         load.error = match plain().count() >= USUAL_PARTS * FEWEST {
             true => squares.sqrt() / (mean * expected_ns),
-            false => self.noise.load_error(self.scatter, load.repeats),
+            false => 1.5 * self.scatter / (load.repeats.max(1) as f32).sqrt(),
         };
         load
     }

@@ -24,9 +24,8 @@ impl Series<'_> {
         let is_start_up = |at: usize| {
             row.number == 1
                 && self.epoch.phases_of(0..=0).start() == self.epoch.phases.start()
-                && (self.expected[at].ns <= OWN_WORK_SHARE * self.cells[at].ns
-                    && self.usual_longest_ns(self.cells[at].region) == 0.
-                    || self.may_begin_earlier(at))
+                && self.expected[at].ns <= OWN_WORK_SHARE * self.cells[at].ns
+                && self.usual_longest_ns(self.cells[at].region) == 0.
         };
         for at in row.cells.clone() {
             let (cell, own) = (&self.cells[at], &self.expected[at]);
@@ -81,15 +80,5 @@ impl Series<'_> {
             spread::gather((self.epoch, self.track.rank), (cells, bar_ns), &mut entries);
         }
         found.append(&mut entries);
-    }
-
-    /// Whether a cell of the first step has only more pieces than expected, and no longer ones.
-    /// Where the first of found steps begins is a guess, which each rank makes by itself.
-    fn may_begin_earlier(&self, at: usize) -> bool {
-        let (cell, own) = (&self.cells[at], &self.expected[at]);
-        let longer_ns = cell.pieces as f32 * (cell.longest_ns - own.longest_ns);
-        self.epoch.steps_are_found
-            && self.activity == Activity::Compute
-            && cell.ns - own.ns > (2. * longer_ns).max(own.longest_ns / 2.)
     }
 }
