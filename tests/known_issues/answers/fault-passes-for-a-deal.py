@@ -1,4 +1,4 @@
-"""A rank that is twice as slow for just one deal is not named, if the job's work fell by about as much.
+"""A rank that is twice as slow for just one deal is not named, if the job's work fell as much.
 
 Loads of 16 ranks are dealt every 30 steps, and are 6% less in steps 60 to 89, in which rank 3 is
 twice as slow. In the control the total stays.

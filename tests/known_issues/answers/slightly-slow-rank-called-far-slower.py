@@ -1,4 +1,4 @@
-"""A rank that never computes over 15% longer than its peers is said to compute far longer than they.
+"""A rank that never computes over 15% longer than its peers is said to compute far longer.
 
 Rank 5 of 8 has 40% of the others' work in the first 25 of 100 steps. In the control it has not.
 """
