@@ -10,6 +10,6 @@
 
 **Test.** `otf2::what_overlapping_calls_give_is_posted_before_any_reply`, in `crates/formats`.
 
-**Cost.** Such a call becomes two events, and a call that waits during the post starts after it. The report warns of the overlaps. In those jobs, up to 27 of 400 synchronous sends lost their edge, since receives are still posted late.
+**Cost.** Such a call becomes two events, and its post [may show too early](bug-otf2-early-post-erases-wait.md). The report warns of the overlaps. In those jobs, up to 27 of 400 synchronous sends lost their edge, since receives are still posted late.
 
 **Still open.** A blocking receive goes behind an `MPI_Irecv` that another thread made during it. If both are for one sender and tag, they swap messages, and the archive can be refused or have calls moved. No fix was tried, for lack of time. Posting each receive at its start would not do, since the later of two threads may get the first message: it needs the recorder's queue of receives. `tests/known_issues/answers/otf2-threads-overlap.py` shows it.

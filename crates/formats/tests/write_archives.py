@@ -230,6 +230,11 @@ def race(job: Job) -> None:
     for start in (12, 22):
         with job.visit(worker, "MPI_Recv", start, start + 3):
             worker.mpi_recv(start + 3, 1, world, 0, 8)
+    # This receive has long waited when the send begins.
+    with job.visit(main, "MPI_Recv", 30, 39):
+        main.mpi_recv(39, 1, world, 0, 8)
+    with job.visit(worker, "MPI_Send", 37, 41):
+        worker.mpi_send(37, 1, world, 0, 8)
     with job.visit(job.ranks[1], "work", 0, 1):
         pass
 

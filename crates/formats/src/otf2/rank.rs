@@ -2,7 +2,7 @@
 //!
 //! The main thread gives the regions and steps. MPI calls of other threads join its line in the
 //! order in which they end, so that none waits for a call that it let happen. Sends and
-//! collectives are still posted when their calls began, so that none comes after a reply to it.
+//! collectives are posted by the time their calls began, so that none comes after a reply to it.
 
 use ripplecast_trace::setup::OVERLAPPING_CALLS;
 use ripplecast_trace::{Nanos, Op, RankId, RankWriter, RegionKey, Step, Unmodelled};
@@ -260,9 +260,16 @@ impl Line<'_> {
             .collect();
         posts.sort_unstable();
         posts.pop_if(|(_, thread)| *thread == next);
+        // A post within a call that waits would turn the wait so far into fixed time.
+        let waiting = next
+            .map(|index| &workers[index].call)
+            .or(call.as_deref())
+            .filter(|call| next.is_none() || !matches!(call.function.op, Op::Test | Op::Probe));
+        let latest = waiting.map_or(until, |call| call.start);
         for (time, thread) in posts {
+            let time = time.min(latest);
             if let Some(index) = thread {
-                self.cut_short(call.as_deref(), workers[index].call.start)?;
+                self.cut_short(call.as_deref(), workers[index].call.start.min(time))?;
             }
             let own = thread.map(|index| &mut workers[index].call).or(call.as_deref_mut());
             let own = own.expect("the post is of a call");

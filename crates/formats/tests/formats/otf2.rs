@@ -114,11 +114,11 @@ fn other_tracers_names_are_read_and_their_gaps_counted() {
 fn what_overlapping_calls_give_is_posted_before_any_reply() {
     let Some((calls, counts)) = calls_of("race") else { return };
     let ops = Vec::from_iter(calls.split(", ").filter_map(|call| call.split(' ').next()));
-    let expected =
-        "issend recv wait ibarrier unmodelled recv wait isend unmodelled recv other other";
+    let expected = "issend recv wait ibarrier unmodelled recv wait \
+        isend unmodelled recv other other isend recv wait";
     assert_eq!(ops.join(" "), expected);
-    assert!(calls.ends_with("freed:request=0"), "{calls}");
-    assert_eq!(counts, [("calls that overlapped".to_owned(), 3)]);
+    assert!(calls.contains("freed:request=0"), "{calls}");
+    assert_eq!(counts, [("calls that overlapped".to_owned(), 4)]);
 }
 
 #[test]
