@@ -6,11 +6,13 @@
 
 **Cause.** A farm's workers had to differ in their numbers of calls, and one extra message, or a loop of polls, was enough for that.
 
-**Failed attempt.** To demand that they differ in their steps too [lost farms that work in rounds](bug-farm-in-rounds-loses-its-faults.md).
+**Failed attempts.** To demand that they differ in their steps too [lost farms that work in rounds](bug-farm-in-rounds-loses-its-faults.md). To let a replay decide wherever their steps are about equal priced 12 of 400 random farms worse.
 
-**Fix.** Where the workers have nearly the same number of steps or tasks, the run is also replayed without its faults. In a farm that gives little back, since each worker keeps its tasks.
+**Fix.** Where no worker makes fewer calls than most, the run is also replayed without the workers' faults. In a farm that gives little back, since each worker keeps its tasks.
 If it gives about as much as dealing anew, the others did wait, and it is no farm.
+
+**Left.** A job in lockstep in which some ranks make fewer calls than most is still taken for a farm. `tests/known_issues/answers/lockstep-star-is-a-farm.py` is the expected failure.
 
 **Test.** `shapes::ranks_that_meet_at_rank_0_in_every_step_are_no_farm` in `blame`. The recorded job now gives 600 ms.
 
-**Cost.** One more replay for such a run. The 30 faults in farms among 600 new random programs of `diagnosed` have the same counts of marks as before.
+**Cost.** One more replay for such a run. Of 800 random farms, 17 get another answer than before: one a better price, and four a worse one, by one to three tasks.

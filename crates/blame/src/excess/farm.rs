@@ -76,12 +76,14 @@ impl Excess {
 
     /// The table of a run that `seems` to be a farm.
     ///
-    /// Ranks in lockstep around a master look like a farm that works in rounds. But they wait for
-    /// one that is late, so a replay without their faults gives about as much back as dealing anew.
+    /// Ranks in lockstep around a master look like a farm that works in rounds. But none does less
+    /// than most, and they wait for one that is late, so a replay without their faults gives about
+    /// as much back as dealing anew.
     pub(super) fn into_farm(mut self, run: &Run, seems: &Farm) -> Result<Self> {
-        let repeats = || seems.workers.values().map(|own| own.0.repeats);
-        let spread = repeats().max().unwrap_or(0) - repeats().min().unwrap_or(0);
-        let in_lockstep = (spread < FEWEST as u64).then(|| self.clone());
+        let calls = || seems.workers.values().map(|own| own.0.calls);
+        let fewest = calls().min();
+        let none_did_less = 2 * calls().filter(|&it| Some(it) == fewest).count() > calls().len();
+        let in_lockstep = none_did_less.then(|| self.clone());
         // The steps that were found in a farm are each worker's own tasks, and say nothing of the others'.
         if run.summary.plan.steps_are_found && Epoch::all(run).iter().any(Epoch::has_rows) {
             self = run.table(false)?.sorted();
@@ -92,6 +94,7 @@ impl Excess {
         let dealt_ns = (1. - farm.kept(overruns, slowdowns)) * run.summary.outline.total().0 as f64;
         let (overruns, slowdowns) = in_lockstep.faults();
         let mends = overruns.map(Overrun::amendment).chain(slowdowns.map(Slowdown::amendment));
+        let mends = mends.filter(|own| farm.workers.contains_key(&own.rank));
         let replayed_ns = run.replay(mends.collect(), false)?.gain_ns;
         Ok(if f64::from(CLOSE) * replayed_ns as f64 > dealt_ns { in_lockstep } else { self })
     }

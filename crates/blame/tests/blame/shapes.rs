@@ -109,6 +109,34 @@ fn a_farm_that_works_in_rounds_has_its_slow_worker_priced() {
 }
 
 #[test]
+fn a_farm_stays_one_if_its_slow_worker_ends_each_round_or_its_master_stalls() {
+    let tasks = 48;
+    for master_ns in [0, 600 * MS] {
+        let built = Built::new(&Job::run(9, 20, |job| {
+            let mut workers = Vec::from_iter(1..9);
+            for task in 0..tasks + 8 {
+                let worker = workers.iter().copied().min_by_key(|&it| job.now(it)).unwrap();
+                job.message(worker, 0);
+                let deal_ns = 2 * US + master_ns * i64::from((job.step, task) == (3, tasks / 2));
+                job.rank(0).compute(deal_ns);
+                job.message(0, worker);
+                let ns = 10 * MS + scatter(job.step, task) * US / 2;
+                if task < tasks {
+                    let pace = if worker == 2 { 4 } else { 1 };
+                    job.rank(worker).region("task").compute(pace * ns).region("talk");
+                } else {
+                    workers.retain(|&it| it != worker);
+                }
+            }
+            job.allreduce();
+        }));
+        let found = diagnosis(&built).findings;
+        let mut own = found.iter().filter(|it| it.text.contains("made up for it"));
+        assert_eq!(own.next().map(|it| it.ranks[0].0), Some(2), "{master_ns}: {found:?}");
+    }
+}
+
+#[test]
 fn the_fill_of_a_pipeline_is_no_stall() {
     let pipeline = |stalls: &'static [(u32, u32, i64)]| {
         Job::run(24, 20, move |job| {
