@@ -22,3 +22,4 @@ Under load the leader spaces those out, to a minute. Not measured. The catalogue
 
 **Left.** If the packs go while there really are only two copies, as always with two machines, and the other keeper restarts too, nothing shows that its disk is not old. The trace then waits for the packs.
 The refusal gives the cure: stop the server that lost them, remove their files in its `roll/`, and start it. `tests/known_issues/cluster/one-lost-store-never-heals.py` is the expected failure, and reads the chunk again with `--cure`.
+A restart of the third server is enough to keep the count from ending: [lost-store-beside-one-restart](bug-lost-store-beside-one-restart.md).
