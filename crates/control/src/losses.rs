@@ -163,12 +163,12 @@ mod tests {
     const OWNER: Owner = Owner::Trace(1);
 
     fn even(epoch: u64, chunks: u64) -> Health {
-        let stock = Stock { epoch, chunks: [(OWNER, chunks)].into(), uneven: [].into() };
+        let stock = Stock { epoch, chunks: [(OWNER, chunks)].into(), ..Stock::default() };
         Health { stock: Some(stock), ..Health::default() }
     }
 
     fn uneven(epoch: u64, under_replicated: u64) -> Health {
-        let stock = Stock { epoch, chunks: [].into(), uneven: [OWNER].into() };
+        let stock = Stock { epoch, uneven: [OWNER].into(), ..Stock::default() };
         Health { stock: Some(stock), under_replicated, ..Health::default() }
     }
 

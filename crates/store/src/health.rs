@@ -15,12 +15,13 @@ use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use crate::layout::Layout;
 use crate::pack::Log;
-use crate::record::{Group, Id, mix};
+use crate::record::{Group, Id, Key, mix};
 use crate::repair::{Difference, Held};
 use crate::spread::Spread;
 use crate::store::ASK_TIMEOUT;
-use crate::{COPIES, Owner, Standing, Store};
+use crate::{BlobRef, COPIES, Owner, Standing, Store};
 
 const COMPARE_TIMEOUT: Duration = Duration::from_millis(1500);
 const MATCH_TIMEOUT: Duration = Duration::from_millis(500);
@@ -55,13 +56,16 @@ pub struct Stock {
     pub chunks: BTreeMap<Owner, u64>,
     /// The owners whose holders differ, or whose manifests are still to be read.
     pub uneven: BTreeSet<Owner>,
+    /// The owners whose seal's root its first holder lacks. Only the root leads to their chunks.
+    pub rootless: BTreeSet<Owner>,
 }
 
 impl Stock {
     /// How many chunks of `owner` there are at least, unless repair or an upload is under way.
     /// Servers look at different moments, so a chunk that moves between them can be missed.
     pub fn chunks(&self, owner: Owner) -> Option<u64> {
-        (!self.uneven.contains(&owner)).then(|| self.chunks.get(&owner).copied().unwrap_or(0))
+        let found = self.chunks.get(&owner).filter(|_| !self.rootless.contains(&owner));
+        (!self.uneven.contains(&owner)).then(|| found.copied().unwrap_or(0))
     }
 
     /// The same with none missed, if `earlier` ended before this count began. Where that found the
@@ -201,6 +205,14 @@ impl Store {
         let (blind_to, was_sound) = (blind_to.collect(), self.is_sound());
         let (mut held, mut missing) = (self.held(&layout), Vec::new());
         held.retain(Held::has_any);
+        // Before the comparisons, so that they show whatever only this holder lacks.
+        let own = || held.iter().filter(|it| it.holders.first() == Some(&self.id()));
+        let roots = self.roots();
+        let sealed = BTreeSet::from_iter(roots.iter().map(|it| it.owner));
+        let is_unlisted = |it: &Group| sealed.contains(&it.owner) && self.lacks_manifest(*it);
+        let unlisted = BTreeSet::from_iter(own().map(|it| it.group).filter(is_unlisted));
+        let rootless = roots.iter().filter(|it| self.lacks_root(&layout, it)).map(|it| it.owner);
+        let mut stock = Stock { rootless: rootless.collect(), ..Stock::default() };
         for held in &held {
             let homeless = layout.wanted_copies.saturating_sub(held.holders.len()) as u64;
             missing.push(((held.group, None), homeless * held.digest.records));
@@ -216,7 +228,7 @@ impl Store {
             })
             .collect();
         let mut comparisons = stream::iter(comparisons).buffer_unordered(256);
-        let (mut is_even, mut stock) = (was_sound, Stock::default());
+        let mut is_even = was_sound;
         while let Some((peer, differences)) = comparisons.next().await {
             is_even &= differences.is_empty();
             for Difference { held, their_records } in differences {
@@ -233,10 +245,9 @@ impl Store {
             self.0.repair_wanted.notify_one();
         }
         let counted = if layout.down().is_empty() { &[] } else { &held[..] };
-        let own = || held.iter().filter(|it| it.holders.first() == Some(&self.id()));
         self.match_manifests(counted.iter().chain(own()).map(|it| it.group)).await;
         let chunks = counted.iter().map(|it| (it.group, self.0.packs.chunks(it.group).0)).collect();
-        for held in own() {
+        for held in own().filter(|it| !unlisted.contains(&it.group)) {
             let (count, is_matched) = self.0.packs.chunks(held.group);
             *stock.chunks.entry(held.group.owner).or_default() += count;
             stock.uneven.extend((!is_matched).then_some(held.group.owner));
@@ -245,6 +256,18 @@ impl Store {
         let (epoch, doubt_age) = (layout.epoch, self.unsettled());
         let is_backed = is_even || self.0.repaired_epoch.load(Relaxed) == epoch;
         Findings { epoch, doubt_age, blind_to, missing, is_backed, chunks, stock }
+    }
+
+    /// Whether it is the first holder of a seal's root, and cannot read it.
+    fn lacks_root(&self, layout: &Layout, root: &BlobRef) -> bool {
+        let id = Id { key: Key::Blob, hash: root.hash };
+        let group = Group { owner: root.owner, number: id.group() };
+        self.0.packs.entries(group, Some(id.key)).iter().all(|it| it.id != id)
+            && layout.holders(group).first() == Some(&self.id())
+    }
+
+    fn lacks_manifest(&self, group: Group) -> bool {
+        self.0.packs.entries(group, Some(Key::Manifest { group: group.number })).is_empty()
     }
 
     /// Holds those groups that have changed against their manifests, unless the disk is slow.
@@ -302,6 +325,7 @@ impl Store {
             }
             is_steady &= findings.stock.epoch == layout.epoch;
             stock.uneven.extend(findings.stock.uneven);
+            stock.rootless.extend(findings.stock.rootless);
             for (owner, count) in findings.stock.chunks {
                 *stock.chunks.entry(owner).or_default() += count;
             }

@@ -23,7 +23,7 @@ use crate::record::{GROUP_RANKS, Group};
 use crate::seal::Progress;
 use crate::sweep::Leases;
 use crate::write::Gate;
-use crate::{Cache, Health, Moment, Owner, StoreError};
+use crate::{BlobRef, Cache, Health, Moment, Owner, StoreError};
 
 /// How long a server may take over a question that needs no fsync.
 pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -72,6 +72,7 @@ pub(crate) struct Shared {
     /// This server's note in the first membership, which covers the packs of all earlier starts.
     thin_at_start: OnceLock<Option<Moment>>,
     is_importing: OnceLock<Box<dyn Fn(Owner) -> bool + Send + Sync>>,
+    roots: OnceLock<Box<dyn Fn() -> Vec<BlobRef> + Send + Sync>>,
     /// Bytes of uploads from clients.
     pub uploads: Arc<Semaphore>,
     /// Bytes of copies from other servers.
@@ -127,6 +128,7 @@ impl Store {
             is_foreign: OnceLock::new(),
             thin_at_start: OnceLock::new(),
             is_importing: OnceLock::new(),
+            roots: OnceLock::new(),
             uploads: budget(),
             arrivals: budget(),
             gates: Mutex::default(),
@@ -214,6 +216,15 @@ impl Store {
 
     pub(crate) fn is_importing(&self, owner: Owner) -> bool {
         self.0.is_importing.get().is_some_and(|is_importing| is_importing(owner))
+    }
+
+    /// Says, once, how to list the roots of the sealed traces, so that a count misses a lost one.
+    pub fn list_roots_with(&self, roots: impl Fn() -> Vec<BlobRef> + Send + Sync + 'static) {
+        self.0.roots.get_or_init(|| Box::new(roots));
+    }
+
+    pub(crate) fn roots(&self) -> Vec<BlobRef> {
+        self.0.roots.get().map_or_else(Vec::new, |roots| roots())
     }
 
     /// Waits until it has been told of the membership at this epoch, or of a later one.

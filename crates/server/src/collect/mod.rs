@@ -45,6 +45,12 @@ pub(crate) fn register(server: &Arc<Server>) {
 });
     let catalogue = server.control.watch();
     server.store.foreign_when(move |owner| !catalogue.borrow().has_issued(owner));
+    let catalogue = server.control.watch();
+    server.store.list_roots_with(move || {
+        let catalogue = catalogue.borrow().clone();
+        let seals = catalogue.traces.values().flat_map(|it| postcard::from_bytes::<Seal>(&it.seal));
+        seals.map(|seal| seal.root).collect()
+    });
     server.control.govern(&server.store);
     server.spawn(retire_when_drained(server.clone()));
     server.spawn(seal::seal_whole_traces(server.clone()));

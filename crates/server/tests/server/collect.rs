@@ -1,6 +1,7 @@
 //! Uploads through HTTP, as a client makes them.
 
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -273,6 +274,41 @@ async fn status_and_metrics_show_chunks_that_no_server_has_until_they_are_back()
     let data = folder.path().join("1");
     std::fs::rename(data.join("aside"), data.join("store/packs")).unwrap();
     shows(&servers, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_counts_the_chunks_behind_a_lost_manifest_or_root() {
+    let folder = tempfile::tempdir().unwrap();
+    let servers = cluster(folder.path(), 3).await;
+    block_in_place(|| {
+        let uploader = begin(&client(&servers), false);
+        send(&uploader, 0..RANKS);
+        uploader.finish().unwrap();
+    });
+    let status = || block_in_place(|| client(&servers).status()).unwrap();
+    eventually("three copies", async || status().healthy).await;
+    let (store, catalogue) = (&servers[0].store, servers[0].control.read().await.unwrap());
+    let seal = postcard::from_bytes(&catalogue.traces.values().next().unwrap().seal).unwrap();
+    let read = async || store.open_trace(&seal).await?.rank(RankId(0)).await;
+    let manifest = postcard::to_allocvec(&*read().await.unwrap()).unwrap();
+    let root = store.get(&seal.root).await.unwrap().to_vec();
+    for (bytes, lost) in [(manifest, ripplecast_store::GROUP_RANKS), (root, RANKS)] {
+        let packs = (0..3).map(|index| folder.path().join(format!("{index}/store/packs")));
+        for path in packs.flat_map(|it| it.read_dir().unwrap()).map(|it| it.unwrap().path()) {
+            let stored = std::fs::read(&path).unwrap_or_default();
+            if let Some(at) = stored.windows(bytes.len()).rposition(|it| it == bytes) {
+                let file = std::fs::File::options().write(true).open(path).unwrap();
+                file.write_all_at(&[!bytes[0]], at as u64).unwrap();
+            }
+        }
+        assert!(read().await.is_err());
+        eventually("the loss", async || {
+            let it = status();
+            let is_named = it.problems.iter().any(|it| it.contains("delete those traces"));
+            it.lost_chunks == u64::from(lost * CHUNKS) && is_named
+        })
+        .await;
+    }
 }
 
 /// Three servers, each of which has the packs of a sealed trace in `aside`.
