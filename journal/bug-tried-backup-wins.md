@@ -20,7 +20,7 @@ Trials under earlier releases left no tags. The note of a commit is written with
 lasted less than that [may not show it](bug-trial-beats-brief-history.md).
 
 **Tests.** `partings::a_tried_folder_is_refused_...` and `two_histories_without_a_majority_...` in `crates/control`. They fail with the comparison turned off.
-`a_trial_that_was_cut_short_...` kills the trial as its change is confirmed. A follower that had stored no note by then, and whose log is behind, rejoins the real cluster.
+`a_trial_that_was_cut_short_...` kills the trial as its change is confirmed. A follower that had stored no note by then, and whose log is behind, rejoins the real cluster. That was seen once in 768 trials, and is allowed only where the real cluster has restarted.
 
 **Cost.** One more synced write on each voter, a second after a burst of changes. Each Raft message and greeting carries up to about 300 more bytes, by its fields' sizes.
 The log's file and snapshots have a new part. Time was not measured.

@@ -447,7 +447,9 @@ fn a_trial_that_was_cut_short_never_wins_although_the_cluster_commits_more() {
                 let [cluster, tried] = [0, last].map(|index| world.get(index).unwrap());
                 let (real_end, end) = (cluster.log_end().await, tried.log_end().await);
                 // Only a follower whose log is behind may not know that it has confirmed anything.
-                if has_led || end > real_end || timeout(ms(30_000), tried.ended()).await.is_ok() {
+                let must_refuse =
+                    has_led || end > real_end || (real_starts, tried_starts) == (0, 1);
+                if must_refuse || timeout(ms(30_000), tried.ended()).await.is_ok() {
                     assert_eq!(refusal(world, last).await, end);
                 } else {
                     assert!(has(world, last, "real").await && !has(world, last, "tried").await);
