@@ -12,7 +12,7 @@ from kit import MS
 def farm(workers, rounds, tasks):
     now, rows = [0] * (workers + 1), []
 
-    def event(rank, op, end, peer=""):
+    def event(step, rank, op, end, peer=""):
         rest = {"compute": ",,,", "barrier": ",,0,0"}.get(op, f"{peer},0,0,8")
         region = "task" if op == "compute" and rank else "deal"
         rows.append(f"{rank},{rank},{step},{op},{region},{now[rank]},{end},{rest},\n")
@@ -22,18 +22,18 @@ def farm(workers, rounds, tasks):
         free, left = sorted((now[it], it) for it in range(1, workers + 1)), tasks
         while free:
             at, rank = heapq.heappop(free)
-            event(rank, "send", at + 300, 0)
-            event(0, "recv", max(now[0], at + 1000) + 300, rank)
-            event(0, "compute", now[0] + 2000)
-            event(rank, "recv", now[0] + 1300, 0)
-            event(0, "send", now[0] + 300, rank)
+            event(step, rank, "send", at + 300, 0)
+            event(step, 0, "recv", max(now[0], at + 1000) + 300, rank)
+            event(step, 0, "compute", now[0] + 2000)
+            event(step, rank, "recv", now[0] + 1300, 0)
+            event(step, 0, "send", now[0] + 300, rank)
             if left:
                 left -= 1
-                event(rank, "compute", now[rank] + 10 * MS)
+                event(step, rank, "compute", now[rank] + 10 * MS)
                 heapq.heappush(free, (now[rank], rank))
         end = max(now) + 5000
         for rank in range(workers + 1):
-            event(rank, "barrier", end)
+            event(step, rank, "barrier", end)
     return rows
 
 

@@ -11,6 +11,8 @@ import sys
 
 import kit
 
+DEPENDS_ON_TIMING = True
+
 
 def check():
     cluster = kit.Cluster(3)
