@@ -57,4 +57,4 @@ pub use vector::InstructionSet;
 pub use work::{Piece, ReadTiles, Work, lanes_where};
 
 /// Goes up whenever the same trace and scenario would give another timeline.
-pub const MODEL_VERSION: u32 = 4;
+pub const MODEL_VERSION: u32 = 5;

@@ -15,7 +15,7 @@ use crate::column::take;
 use crate::packed::{push_all, take_all};
 use crate::{Detail, Inlet, Inputs, Outlet, Program, ShardId, Tile, Wiring};
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 const HEAD_BYTES: usize = 9;
 const CUT_SHORT: TileError = TileError::Damaged("it is cut short");
 const UNREADABLE: TileError = TileError::Damaged("it does not decompress");

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use crate::support::{Site, eventually, int, succeeded};
 
-const RELEASES: [&str; 3] = ["0.1.0", "0.2.0", "0.3.0"];
+const RELEASES: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
 
 /// A site with both stored copies, and what the release said about the one called `name`.
 fn stored(release: &str, name: &str) -> (Site, Value) {
@@ -21,7 +21,11 @@ fn stored(release: &str, name: &str) -> (Site, Value) {
     let tar = Command::new("tar").args(["-xJf", &archive, "-C"]).arg(site.path("")).status();
     assert!(tar.unwrap().success());
     let said = std::fs::read(site.path(&format!("{name}.json"))).unwrap();
-    (site, serde_json::from_slice(&said).unwrap())
+    let mut said: Value = serde_json::from_slice(&said).unwrap();
+    if let Some(fields) = said.as_object_mut() {
+        fields.insert("release".to_owned(), release.into());
+    }
+    (site, said)
 }
 
 /// What the `--json` of earlier releases printed for a fraction. They read the reply's digits into a
@@ -40,7 +44,9 @@ fn keeps(now: &Value, then: &Value) -> bool {
         (Value::Array(now), Value::Array(then)) => {
             now.len() >= then.len() && now.iter().zip(then).all(|(now, then)| keeps(now, then))
         }
-        (Value::Number(now), _) if now.is_f64() => *then == as_reprinted(now.as_f64().unwrap()),
+        (Value::Number(number), _) if number.is_f64() => {
+            now == then || *then == as_reprinted(number.as_f64().unwrap())
+        }
         _ => now == then,
     }
 }
@@ -85,7 +91,7 @@ fn assert_old_waits_are_kept(site: &Site, said: &Value, is_asked: fn(&str) -> bo
         }
         // Release 0.3.0 did not store where waiting began, and passed an overrun of rank 6 on to
         // rank 7, which it had waited for. See journal/bug-waits-blames-innocent-rank.md.
-        if run == "run-16" {
+        if run == "run-16" && text(&said["release"]) < "0.4.0" {
             for (rank, moved_ns) in [(6, 8_437_140), (7, -8_437_140)] {
                 ranks[rank]["caused_ns"] = (int(&ranks[rank]["caused_ns"]) + moved_ns).into();
             }

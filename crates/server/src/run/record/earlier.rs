@@ -11,12 +11,14 @@ impl Released for Publication {
     type V1 = v1::Publication;
     type V2 = v2::Publication;
     type V3 = v3::Publication;
+    type V4 = v3::Publication;
 }
 
 impl Released for Manifest {
     type V1 = v1::Manifest;
     type V2 = v2::Manifest;
     type V3 = v3::Manifest;
+    type V4 = v3::Manifest;
 }
 
 impl From<v1::Publication> for Publication {

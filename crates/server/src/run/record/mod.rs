@@ -20,7 +20,7 @@ use super::tallies::Packed;
 use crate::Server;
 use crate::upgrade::layouts::Released;
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 const CHECKPOINT_KIND: u32 = u32::from_be_bytes(*b"ckpt");
 
 /// One try at one stretch. It is unique within a run, over all attempts.

@@ -1,6 +1,6 @@
 //! The layouts of release 0.3.0. Those that it kept are in `v1` and `v2`.
 
-mod plan;
+pub(super) mod plan;
 mod results;
 mod summaries;
 

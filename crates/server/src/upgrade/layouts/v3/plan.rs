@@ -11,7 +11,7 @@ use super::v2::plan::{StepGroup, Window};
 use super::v2::summaries::Evidence;
 
 /// Two paths, and the algorithms of the collectives.
-type Network = ([([i64; 4], u64, bool, i64); 2], [u32; 10]);
+pub(crate) type Network = ([([i64; 4], u64, bool, i64); 2], [u32; 10]);
 
 #[derive(Deserialize)]
 pub(crate) struct Graph {
