@@ -1,6 +1,6 @@
 //! Runs side by side: two of them, several seeds, and the search for a tolerable latency.
 
-use ripplecast_sim::Scenario;
+use ripplecast_scenario::Scenario;
 use ripplecast_trace::{Nanos, Step};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};

@@ -21,7 +21,7 @@ pub use compare::{
 pub use ripplecast_common::{
     ApiError, ErrorKind, Progress, Refusal, RunId, RunState, TraceId, TraceState, check_trace_name,
 };
-pub use ripplecast_sim::Scenario;
+pub use ripplecast_scenario::Scenario;
 pub use runs::{
     Effort, PredictionRange, Protocol, RunInfo, RunList, RunRequest, RunSummary, StallAt,
     StepTimes, VariantSummary, Wait,

@@ -1,7 +1,7 @@
 //! Asking a published run a question. Every answer comes from exactly one run, and names it.
 
-pub use ripplecast_blame::answer::*;
 use ripplecast_trace::Step;
+pub use ripplecast_wire::*;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 

@@ -1,6 +1,6 @@
 //! Submitting a run, and what the cluster says about it.
 
-use ripplecast_sim::Scenario;
+use ripplecast_scenario::Scenario;
 use ripplecast_trace::{Nanos, RankId, ServerId, Step};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};

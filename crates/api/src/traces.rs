@@ -1,6 +1,6 @@
 //! What the cluster says about a trace.
 
-use ripplecast_tile::Evidence;
+use ripplecast_trace::evidence::Evidence;
 use ripplecast_trace::{Nanos, Step, StepChoice};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;

@@ -5,7 +5,6 @@
 
 mod absence;
 mod account;
-pub mod answer;
 mod books;
 mod diagnose;
 mod excess;
@@ -15,7 +14,6 @@ mod memo;
 mod mend;
 mod path;
 mod read_ahead;
-mod removal;
 mod retime;
 mod rhythm;
 mod run;
@@ -35,10 +33,11 @@ mod words;
 pub use absence::Chunks;
 pub use account::Account;
 pub use memo::Memo;
-pub use removal::Removal;
 pub use retime::{Retimed, Retimer, Timed};
 pub use ripplecast_sim::DETAIL_BYTES_PER_EVENT;
 use ripplecast_sim::SimError;
+pub use ripplecast_wire as answer;
+pub use ripplecast_wire::Removal;
 pub use run::{Cache, Run, path_bytes};
 pub use summary::Summary;
 pub use tasks::{Cluster, Outcome, PART_EVENTS, Pending, Task};

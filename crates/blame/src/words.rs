@@ -1,14 +1,13 @@
 //! Answers as sentences. Every figure in one is also a field of its answer.
 
 use std::collections::BTreeMap;
-use std::fmt;
 
 use ripplecast_trace::words::{count, counted, time};
 use ripplecast_trace::{Nanos, Op, RankId, Step};
 
 use crate::answer::{
-    Cause, CauseKind, ChainEntry, OffCpuCause, Origin, OriginKind, Reach, Recurrence, Unexplained,
-    Verdict, WaitKind, Why,
+    Cause, CauseKind, ChainEntry, OffCpuCause, Origin, OriginKind, Reach, Unexplained, Verdict,
+    WaitKind, Why,
 };
 
 /// The most ranks that a sentence names.
@@ -153,16 +152,6 @@ fn spread(first: u32, last: u32, period: Option<u32>) -> String {
     let every =
         period.map(|period| format!(", one in every {},", count(period))).unwrap_or_default();
     format!("from step {first} to {last}{every}")
-}
-
-/// "in 6 steps from step 5 to 55, one in every 10, for 180 ms in all".
-impl fmt::Display for Recurrence {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let &Self { steps, first_step, last_step, period, excess_ns, .. } = self;
-        let all = if steps == last_step.0 - first_step.0 + 1 { "all " } else { "" };
-        let (steps, when) = (counted(steps, "step"), spread(first_step.0, last_step.0, period));
-        write!(f, "in {all}{steps} {when} for {} in all", time(excess_ns))
-    }
 }
 
 fn undecided(lost: &Unexplained, candidates: &[RankId]) -> String {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::replay::task;
 use crate::scenario::changes::Changes;
-use crate::{Costs, Keeps, Model, Scenario, SimError, Source, Task, run_task};
+use crate::{Costs, Keeps, Model, Scenario, SimError, Source, Task, Variants, run_task};
 
 /// About so many events are replayed in each try, from at most so many places in the trace.
 const SAMPLED_EVENTS: u64 = 1_000_000;
@@ -130,7 +130,7 @@ impl Calibration {
         let network = self.network(plan.network);
         let valued = |&one: &Evidence| match one.parameter {
             Parameter::Rounds => one,
-            parameter => Evidence { value: parameter.of(network.path(one.off_node)), ..one },
+            parameter => Evidence { value: network.path(one.off_node).value_of(parameter), ..one },
         };
         // The run's error says how well the costs describe the transfers.
         let evidence = plan.evidence.iter().filter(|one| !one.is_poor()).map(valued).collect();

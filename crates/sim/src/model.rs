@@ -22,7 +22,7 @@ use crate::rerun::Probe;
 use crate::scenario::changes::{Change, Changes, Times};
 use crate::scenario::limits;
 use crate::scenario::select::Selection;
-use crate::scenario::{Costs, NoiseClock, Scenario, ScenarioError, refuse};
+use crate::scenario::{Costs, NoiseClock, Scenario, ScenarioError, Variants, refuse};
 use crate::vector::{InstructionSet, Lanes, Narrow, Single};
 
 /// The most variants that share one pass over the graph.
@@ -488,7 +488,8 @@ fn fit_notes(plan: &GraphPlan, changes: &Changes) -> impl Iterator<Item = String
         // What the scenario sets outright comes out the same from any fit.
         Costs::Model => {
             parameter == Parameter::Rounds
-                || parameter.of(fitted.path(off_node)) != parameter.of(blank.path(off_node))
+                || fitted.path(off_node).value_of(parameter)
+                    != blank.path(off_node).value_of(parameter)
         }
         Costs::Anchored if !off_node || !changes.changes_off_node_path() => false,
         Costs::Anchored => match parameter {

@@ -12,7 +12,7 @@ use crate::balance::Balance;
 use crate::model::{MAX_VARIANTS, Model, Rule, Rules};
 use crate::noise::Pattern;
 use crate::scenario::changes::Change;
-use crate::scenario::{Costs, Scenario, ScenarioError};
+use crate::scenario::{Costs, Scenario, ScenarioError, Variants};
 
 type Made<T> = Result<T, ScenarioError>;
 

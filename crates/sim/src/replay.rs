@@ -11,7 +11,7 @@ use ripplecast_trace::Nanos;
 
 use crate::{
     Checkpoint, Keeps, Model, Outline, PhaseOutline, Read, Scenario, SimError, Task, Totals,
-    WindowDetail, WindowOutline, run_task,
+    Variants, WindowDetail, WindowOutline, run_task,
 };
 
 /// Fewer events than this are not worth a thread.

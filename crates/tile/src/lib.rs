@@ -13,7 +13,6 @@ pub mod column;
 mod contract;
 mod detail;
 pub mod edges;
-mod evidence;
 mod inputs;
 mod loggps;
 pub mod packed;
@@ -34,7 +33,6 @@ pub use codec::{Decoder, Part, TileError};
 pub use collective::{Algorithm, Algorithms, Rounds};
 pub use column::Durations;
 pub use detail::{Detail, Lengths};
-pub use evidence::{Evidence, Parameter};
 pub use inputs::Inputs;
 pub use loggps::{LogGps, Network};
 pub use plan::{
@@ -43,6 +41,7 @@ pub use plan::{
 };
 pub use program::Program;
 pub use range::{End, Rival};
+pub use ripplecast_trace::evidence::{Evidence, Parameter};
 pub use slots::Filled;
 pub use template::{TileTemplate, TileTimes, WindowTemplate, encode_window};
 pub use tile::{

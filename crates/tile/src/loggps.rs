@@ -4,6 +4,7 @@
 //! nanosecond however many rounds it has.
 
 use ripplecast_trace::Collective;
+use ripplecast_trace::evidence::Parameter;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -43,6 +44,17 @@ pub struct LogGps {
 }
 
 impl LogGps {
+    pub fn value_of(&self, parameter: Parameter) -> u64 {
+        match parameter {
+            Parameter::Latency => self.latency_ns as u64,
+            Parameter::Overhead => self.overhead_ns as u64,
+            Parameter::PerByte => self.per_byte_fs as u64,
+            Parameter::EagerLimit => self.eager_bytes,
+            Parameter::Crowding => self.crowding_fs as u64,
+            Parameter::Rounds => 0,
+        }
+    }
+
     pub fn transfer_ns(&self, bytes: u64) -> i64 {
         nearest_ns(self.transfer_fs(bytes))
     }

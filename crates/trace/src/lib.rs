@@ -9,6 +9,7 @@ mod chunk;
 mod codec;
 mod cpu;
 mod event;
+pub mod evidence;
 mod function;
 mod ids;
 mod mpi;

@@ -53,9 +53,9 @@ impl Run {
         if let Some(target) = &target {
             self.fill(&mut why, target, whole)?;
         }
-        let Some(rank) = rank else { return Ok(why.in_words()) };
+        let Some(rank) = rank else { return Ok(in_words(why)) };
         self.note_own_calls(&mut why, phase, rank)?;
-        let mut why = why.in_words();
+        let mut why = in_words(why);
         if let Some(stall) = self.own_stall(&why, phase, rank)? {
             why.answer = format!("{stall} {}", why.answer);
         }
@@ -335,21 +335,10 @@ impl Run {
     }
 }
 
-impl Why {
-    fn in_words(mut self) -> Self {
-        self.excess_ns = (self.duration_ns - self.usual_ns).max(Nanos::ZERO);
-        self.chain_length = self.chain.len() as u32;
-        self.chain_summary = words::chain(&self.chain);
-        self.answer = words::answer(&self);
-        self
-    }
-
-    /// Keeps one page of the chain.
-    #[must_use]
-    pub fn page(mut self, offset: Option<u32>, limit: Option<u32>) -> Self {
-        self.chain_offset = offset.unwrap_or(0).min(self.chain_length);
-        self.chain.drain(..self.chain_offset as usize);
-        self.chain.truncate(limit.map_or(usize::MAX, |limit| limit as usize));
-        self
-    }
+fn in_words(mut why: Why) -> Why {
+    why.excess_ns = (why.duration_ns - why.usual_ns).max(Nanos::ZERO);
+    why.chain_length = why.chain.len() as u32;
+    why.chain_summary = words::chain(&why.chain);
+    why.answer = words::answer(&why);
+    why
 }

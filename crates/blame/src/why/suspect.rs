@@ -214,7 +214,7 @@ impl Finding {
                 None
             };
             held.extend(found.filter(|_| is_held));
-            match found.and_then(|piece| Some((Removal::of_piece(own, &piece)?, piece.place))) {
+            match found.and_then(|piece| Some((removal_of(own, &piece)?, piece.place))) {
                 Some((event, place)) => {
                     removal.push(event);
                     windows.push(place.window.0..place.window.0 + 1);
@@ -354,12 +354,10 @@ fn single_ns(own: &Overrun) -> Option<i64> {
     Some((own.longest_ns - to_ns) as i64).filter(|&ns| ns as f32 >= 0.9 * own.excess_ns)
 }
 
-impl Removal {
-    /// Takes an overrun out of its longest piece, if nearly all of it lies there.
-    pub(crate) fn of_piece(own: &Overrun, piece: &Piece) -> Option<Self> {
-        let ns = single_ns(own).filter(|ns| work_ns(piece) >= ns - ns / 8)?;
-        Some(Self::Event { rank: own.rank, event: piece.event, gap: piece.gap, by: Nanos(ns) })
-    }
+/// Takes an overrun out of its longest piece, if nearly all of it lies there.
+fn removal_of(own: &Overrun, piece: &Piece) -> Option<Removal> {
+    let ns = single_ns(own).filter(|ns| work_ns(piece) >= ns - ns / 8)?;
+    Some(Removal::Event { rank: own.rank, event: piece.event, gap: piece.gap, by: Nanos(ns) })
 }
 
 impl Run {
@@ -383,7 +381,7 @@ impl Run {
     /// Takes an overrun out of the events that have it, if those are found and make up nearly all of it.
     pub(crate) fn events_of(&self, own: &Overrun) -> Result<Option<Vec<Removal>>> {
         let Shortening::Trim { over_ns, to_ns } = own.by else { return Ok(None) };
-        if let Some(event) = self.locate(own)?.and_then(|piece| Removal::of_piece(own, &piece)) {
+        if let Some(event) = self.locate(own)?.and_then(|piece| removal_of(own, &piece)) {
             return Ok(Some(vec![event]));
         }
         let (mut events, mut left_ns) = (Vec::new(), own.excess_ns as i64);

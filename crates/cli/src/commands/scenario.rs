@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use clap::Args;
 use ripplecast_api::{Scenario, StallAt};
-use ripplecast_sim::Clause;
+use ripplecast_sim::{Clause, Variants};
 use ripplecast_trace::{RankId, Step};
 
 const MAX_FILE_BYTES: u64 = 1 << 20;

@@ -92,7 +92,7 @@ pub(crate) fn network(
                 false => Evidence { parameter: limit.parameter, ..latency },
             };
             let limit = Evidence { fitted: doubt.is_none(), doubt, ..limit };
-            let valued = |one: Evidence| Evidence { value: one.parameter.of(path), ..one };
+            let valued = |one: Evidence| Evidence { value: path.value_of(one.parameter), ..one };
             evidence.extend([latency, overhead, per_byte, limit].map(valued));
         }
     }

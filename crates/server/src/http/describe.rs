@@ -8,6 +8,7 @@ use ripplecast_api::{
     TraceState, VariantSummary,
 };
 use ripplecast_control::{Catalogue, JobId, Run, Trace};
+use ripplecast_sim::Variants;
 
 use crate::run::{Spec, summary as run_summary};
 use crate::{Server, build, upgrade};

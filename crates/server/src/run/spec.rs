@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ripplecast_api::{ApiError, ErrorKind, RunId, RunRequest, RunState};
 use ripplecast_control::{Caller, Command, MAX_VALUE_BYTES, Needs, Run, Submission, Trace};
-use ripplecast_sim::{Calibration, Costs, MODEL_VERSION, Model, Protocol, Scenario};
+use ripplecast_sim::{Calibration, Costs, MODEL_VERSION, Model, Protocol, Scenario, Variants};
 use ripplecast_tile::GraphPlan;
 use serde::{Deserialize, Serialize};
 

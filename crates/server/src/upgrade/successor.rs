@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use ripplecast_api::{ApiError, Finding, RunId, RunRequest, RunState, Scenario};
 use ripplecast_control::{Caller, Catalogue, JobId, Run};
-use ripplecast_sim::Digest;
+use ripplecast_sim::{Digest, Variants};
 
 use super::{LONGEST_WAIT, scenario};
 use crate::run::{self, Gives, Spec};

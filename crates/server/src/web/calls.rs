@@ -8,7 +8,7 @@ use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use ripplecast_api::queries::{Reply, StepsQuery, Waits, WaitsQuery};
 use ripplecast_api::{ApiError, RunId};
-use ripplecast_sim::{ClauseKind, Scenario};
+use ripplecast_sim::ClauseKind;
 use ripplecast_trace::NodeId;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -170,7 +170,7 @@ struct ScenarioKinds {
 )]
 async fn scenario_kinds(Auth(caller): Auth) -> Answer<ScenarioKinds> {
     caller.may_read()?;
-    Ok(Json(ScenarioKinds { kinds: Scenario::kinds() }))
+    Ok(Json(ScenarioKinds { kinds: ClauseKind::all() }))
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@ use ripplecast_tile::{LogGps, Network};
 use ripplecast_tile::WorkKind;
 use serde::Serialize;
 
-use super::clause::{Reader, missing};
+use super::reader::{Reader, missing};
 use super::select::Selector;
 use super::units::{self, duration_ns, length_ns, percent, whole};
 use super::{Costs, NoiseClock, Scenario, ScenarioError, detours, refuse};
@@ -142,7 +142,7 @@ pub(super) enum Meaning {
 }
 
 /// In the order of a [`Scenario`]'s lists of clauses.
-pub(super) const KINDS: [Kind; 9] = {
+pub(super) const KINDS: [Kind; Scenario::CLAUSE_FLAGS.len()] = {
     use Parser::{BothPaths, OffNode, Rule};
     [
         Kind::new("jitter", "OS jitter", "share=2%,detour=1ms", Rule(jitter)),

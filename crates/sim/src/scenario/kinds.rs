@@ -4,9 +4,9 @@
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::Scenario;
+use super::Clause;
 use super::changes::KINDS;
-use super::clause::{Clause, Reader, Setting};
+use super::reader::{Reader, Setting};
 
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct ClauseKind {
@@ -21,8 +21,8 @@ pub struct ClauseKind {
 /// Clauses that read settings which their kind's example does not.
 const OTHER_FORMS: [(&str, &str); 1] = [("shorten", "by=3ms,rank=0,event=0")];
 
-impl Scenario {
-    pub fn kinds() -> Vec<ClauseKind> {
+impl ClauseKind {
+    pub fn all() -> Vec<Self> {
         let described = KINDS.iter().map(|kind| {
             let read = |text: &str| {
                 let clause = text.parse().expect("the example is well formed");
@@ -44,10 +44,11 @@ impl Scenario {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Scenario;
 
     #[test]
     fn every_flag_is_described_with_the_settings_that_it_reads() {
-        let kinds = Scenario::kinds();
+        let kinds = ClauseKind::all();
         assert_eq!(kinds.len(), Scenario::CLAUSE_FLAGS.len());
         for (kind, flag) in kinds.iter().zip(Scenario::CLAUSE_FLAGS) {
             let (mut by_flag, text) = (Scenario::default(), kind.example.to_string());

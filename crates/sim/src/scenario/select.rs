@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
 
+use ripplecast_scenario::{has_blank_value, read_values};
 use ripplecast_tile::{GraphPlan, Phase, RegionId, ShardId};
 use ripplecast_trace::words::near_names;
 use ripplecast_trace::{RankId, Step};
 use serde::Serialize;
 
-use super::clause::{Reader, has_blank_value, read_values};
+use super::reader::Reader;
 use super::{ScenarioError, refuse, units};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]

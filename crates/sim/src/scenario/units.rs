@@ -2,17 +2,13 @@
 //! things.
 
 use std::ops::RangeInclusive;
-use std::str::FromStr;
 
+pub(super) use ripplecast_scenario::whole;
 use ripplecast_trace::MAX_TIME;
 
 use super::{ScenarioError, refuse};
 
 const HOUR_NS: f64 = 3600e9;
-
-pub(super) fn whole<T: FromStr>(text: &str) -> Result<T, ScenarioError> {
-    text.trim().parse().or_else(|_| refuse(format!("{text:?} is not a whole number in range")))
-}
 
 fn scaled(text: &str, units: &[(&str, f64)], example: &str) -> Result<f64, ScenarioError> {
     let number = |&(unit, factor): &(&str, f64)| {

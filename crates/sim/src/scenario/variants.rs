@@ -13,16 +13,32 @@ const MAX_CLAUSES: usize = 1024;
 
 type Read<T> = Result<T, ScenarioError>;
 
-impl Scenario {
+/// What only the parser can tell of a scenario.
+pub trait Variants {
     /// Finds all that is wrong with it, short of selectors that match nothing in a trace.
-    pub fn check(&self) -> Read<()> {
-        self.identity().map(drop)
-    }
+    fn check(&self) -> Read<()>;
 
     /// A hash that is equal for scenarios that say the same, whatever units they say it in. A sweep's
     /// setting and values count as they are written, since they name the rows of its result.
-    pub fn identity(&self) -> Read<String> {
-        self.check_size()?;
+    fn identity(&self) -> Read<String>;
+
+    /// Whether it asks for no change at all.
+    fn is_as_recorded(&self) -> bool;
+
+    /// The first seed of the first sweep value, whose timeline is the run's.
+    fn first_variant(&self) -> Read<Scenario>;
+
+    /// Each sweep value's scenario with the first seed, and neither `seeds` nor `sweep`.
+    fn each_value(&self) -> Read<impl Iterator<Item = Read<Scenario>>>;
+}
+
+impl Variants for Scenario {
+    fn check(&self) -> Read<()> {
+        self.identity().map(drop)
+    }
+
+    fn identity(&self) -> Read<String> {
+        check_size(self)?;
         let mut hash = blake3::Hasher::new();
         hash.update(&encode(&(self.draws().count(), &self.sweep)));
         for value in self.each_value()? {
@@ -31,56 +47,15 @@ impl Scenario {
         Ok(hash.finalize().to_string())
     }
 
-    /// The most that reading one with so much text takes: a short line of detours becomes five numbers,
-    /// in several copies.
-    pub fn reading_bytes(text_bytes: usize) -> u64 {
-        text_bytes as u64 * 32
-    }
-
-    /// Whether it asks for no change at all.
-    pub fn is_as_recorded(&self) -> bool {
+    fn is_as_recorded(&self) -> bool {
         self.first_variant().and_then(|own| Changes::read(&own)) == Changes::read(&Self::default())
     }
 
-    /// These limits hold for what users submit. A question adds clauses of its own to a run's.
-    fn check_size(&self) -> Read<()> {
-        let clauses = self.clauses().count();
-        if clauses > MAX_CLAUSES {
-            return refuse(format!("it has {clauses} clauses; the limit is {MAX_CLAUSES}"));
-        }
-        let changes = self.clauses().filter(|&(flag, clause)| !is_mend(flag, clause)).count();
-        if changes > MAX_CHANGES {
-            return refuse(format!(
-                "it has {changes} clauses besides those that take time out; the limit is {MAX_CHANGES}"
-            ));
-        }
-        if self.variant_count() * self.balance.len() > MAX_BALANCES {
-            return refuse(format!(
-                "a run takes {MAX_BALANCES} --balance clauses, counting each seed and sweep value"
-            ));
-        }
-        Ok(())
-    }
-
-    /// Seeds times sweep values.
-    pub fn variant_count(&self) -> usize {
-        let values = self.sweep.as_ref().map_or(1, |sweep| sweep.values.len());
-        self.seeds.unwrap_or(1) as usize * values
-    }
-
-    /// The seeds with which each sweep value is run.
-    pub fn draws(&self) -> impl Iterator<Item = u64> + Clone + use<> {
-        let first = self.seed.unwrap_or(0);
-        (0..u64::from(self.seeds.unwrap_or(1))).map(move |draw| first.wrapping_add(draw))
-    }
-
-    /// The first seed of the first sweep value, whose timeline is the run's.
-    pub fn first_variant(&self) -> Read<Self> {
+    fn first_variant(&self) -> Read<Self> {
         self.each_value()?.next().expect("a scenario has a variant")
     }
 
-    /// Each sweep value's scenario with the first seed, and neither `seeds` nor `sweep`.
-    pub(crate) fn each_value(&self) -> Read<impl Iterator<Item = Read<Self>>> {
+    fn each_value(&self) -> Read<impl Iterator<Item = Read<Self>>> {
         let (count, seeds) = (self.variant_count(), self.seeds.unwrap_or(1) as usize);
         if !(1..=MAX_VARIANTS).contains(&count) {
             return refuse(format!(
@@ -91,7 +66,7 @@ impl Scenario {
             let seed = Some(self.seed.unwrap_or(0));
             let mut own = Self { seed, seeds: None, sweep: None, ..self.clone() };
             if let Some(Sweep { setting, values }) = &self.sweep {
-                own.set(setting, &values[at])?;
+                set(&mut own, setting, &values[at])?;
             }
             if seeds > 1 && own.jitter.is_empty() {
                 return refuse("without noise every seed gives the same run; add --jitter");
@@ -99,17 +74,37 @@ impl Scenario {
             Ok(own)
         }))
     }
+}
 
-    fn set(&mut self, setting: &str, value: &str) -> Read<()> {
-        let Some((flag, key)) = setting.split_once('.') else {
-            return refuse(format!("cannot sweep {setting:?}; name a setting, as in jitter.share"));
-        };
-        let clauses = self.clauses_mut(flag)?;
-        let mut clause = clauses.pop().unwrap_or_default();
-        clause.0.insert(key.to_owned(), value.to_owned());
-        clauses.push(clause);
-        Ok(())
+/// These limits hold for what users submit. A question adds clauses of its own to a run's.
+fn check_size(scenario: &Scenario) -> Read<()> {
+    let clauses = scenario.clauses().count();
+    if clauses > MAX_CLAUSES {
+        return refuse(format!("it has {clauses} clauses; the limit is {MAX_CLAUSES}"));
     }
+    let changes = scenario.clauses().filter(|&(flag, clause)| !is_mend(flag, clause)).count();
+    if changes > MAX_CHANGES {
+        return refuse(format!(
+            "it has {changes} clauses besides those that take time out; the limit is {MAX_CHANGES}"
+        ));
+    }
+    if scenario.variant_count() * scenario.balance.len() > MAX_BALANCES {
+        return refuse(format!(
+            "a run takes {MAX_BALANCES} --balance clauses, counting each seed and sweep value"
+        ));
+    }
+    Ok(())
+}
+
+fn set(scenario: &mut Scenario, setting: &str, value: &str) -> Read<()> {
+    let Some((flag, key)) = setting.split_once('.') else {
+        return refuse(format!("cannot sweep {setting:?}; name a setting, as in jitter.share"));
+    };
+    let clauses = scenario.clauses_mut(flag)?;
+    let mut clause = clauses.pop().unwrap_or_default();
+    clause.0.insert(key.to_owned(), value.to_owned());
+    clauses.push(clause);
+    Ok(())
 }
 
 /// Whether it takes time out, as those of `diagnose` do.

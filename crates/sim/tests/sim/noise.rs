@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ripplecast_sim::{
-    InstructionSet, MemoryGraph, Model, Outline, Protocol, Scenario, Task, run_task,
+    InstructionSet, MemoryGraph, Model, Outline, Protocol, Scenario, Task, Variants, run_task,
 };
 use ripplecast_synth::{Pattern, Spec};
 use ripplecast_tile::WindowId;

@@ -1,6 +1,6 @@
 //! Scenarios as users write them, and what they are told when they get one wrong.
 
-use ripplecast_sim::{Clause, Model, Protocol, Scenario, Sweep};
+use ripplecast_sim::{Clause, Model, Protocol, Scenario, Sweep, Variants};
 use ripplecast_synth::Pattern;
 use ripplecast_trace::{
     ChunkSink, Event, MemoryTrace, Nanos, Op, RankId, RankWriter, Step, TraceBuilder,

@@ -1,5 +1,8 @@
 //! `why` and `stalls`: where lost time began, and which waits carried it.
 
+use std::fmt;
+
+use ripplecast_trace::words::{count, counted, time};
 use ripplecast_trace::{Nanos, NodeId, OffCpu, RankId, Step};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -342,4 +345,28 @@ pub struct Stalls {
     pub slow_ranks: Vec<Cause>,
     /// Sentences on those, and on long steps that are listed last or not at all.
     pub notes: Vec<String>,
+}
+
+impl Why {
+    /// Keeps one page of the chain.
+    #[must_use]
+    pub fn page(mut self, offset: Option<u32>, limit: Option<u32>) -> Self {
+        self.chain_offset = offset.unwrap_or(0).min(self.chain_length);
+        self.chain.drain(..self.chain_offset as usize);
+        self.chain.truncate(limit.map_or(usize::MAX, |limit| limit as usize));
+        self
+    }
+}
+
+/// "in 6 steps from step 5 to 55, one in every 10, for 180 ms in all".
+impl fmt::Display for Recurrence {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let &Self { steps, first_step, last_step, period, excess_ns, .. } = self;
+        let all = if steps == last_step.0 - first_step.0 + 1 { "all " } else { "" };
+        write!(f, "in {all}{} from step {first_step} to {last_step}", counted(steps, "step"))?;
+        if let Some(period) = period {
+            write!(f, ", one in every {},", count(period))?;
+        }
+        write!(f, " for {} in all", time(excess_ns))
+    }
 }

@@ -4,12 +4,14 @@
 
 mod diagnosis;
 mod interval;
+mod removal;
 mod views;
 mod waits;
 mod why;
 
 pub use diagnosis::{Diagnosis, DiagnosisQuery, Finding, FindingKind};
 pub use interval::Interval;
+pub use removal::Removal;
 pub use views::{
     Bar, BarKind, GroupSteps, HeatMap, HeatMapQuery, HeatRow, RankTimeline, StepTime, Steps,
     StepsQuery, Timelines, TimelinesQuery,

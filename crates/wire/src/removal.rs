@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use ripplecast_sim::{Clause, Scenario, Shorten};
+use ripplecast_scenario::{Clause, Scenario, Shorten};
 use ripplecast_trace::{Nanos, RankId};
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +18,7 @@ pub enum Removal {
 }
 
 impl Removal {
-    pub(crate) fn of_clauses(mend: &Scenario) -> Vec<Self> {
+    pub fn of_clauses(mend: &Scenario) -> Vec<Self> {
         let clause = |(flag, own): (&str, &Clause)| Self::Clause {
             flag: flag.to_owned(),
             settings: own.0.clone(),
@@ -26,7 +26,7 @@ impl Removal {
         mend.clauses().map(clause).collect()
     }
 
-    pub(crate) fn scenario(all: &[Self]) -> Scenario {
+    pub fn scenario(all: &[Self]) -> Scenario {
         let mut mends = Scenario::default();
         all.iter().for_each(|removal| removal.add_to(&mut mends));
         mends

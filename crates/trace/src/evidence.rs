@@ -1,10 +1,9 @@
 //! What each fitted LogGPS parameter rests on, and the sentences that answers use to say so.
 
-use ripplecast_trace::{Collective, Nanos, words};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::LogGps;
+use crate::{Collective, Nanos, words};
 
 /// A fit that misses a quarter of its calls by more than this does not describe the trace.
 const POOR_PERCENT: u32 = 50;
@@ -24,19 +23,6 @@ pub enum Parameter {
     /// How often a kind of collective crosses the network, on its largest communicator.
     #[serde(rename = "rounds")]
     Rounds,
-}
-
-impl Parameter {
-    pub fn of(self, path: &LogGps) -> u64 {
-        match self {
-            Self::Latency => path.latency_ns as u64,
-            Self::Overhead => path.overhead_ns as u64,
-            Self::PerByte => path.per_byte_fs as u64,
-            Self::EagerLimit => path.eager_bytes,
-            Self::Crowding => path.crowding_fs as u64,
-            Self::Rounds => 0,
-        }
-    }
 }
 
 /// One parameter of one path, checked against the trace that it came from.
