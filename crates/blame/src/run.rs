@@ -116,6 +116,10 @@ impl Run {
         Self { least_epochs, ..Self::alone(replayer) }
     }
 
+    pub fn replayer(&self) -> &Replayer {
+        &self.replayer
+    }
+
     /// The same run, by the steps of the group at an index into the plan's.
     pub fn of_group(&self, index: usize) -> Self {
         let (summary, replayer) = (self.summary.of_group(index).clone(), self.replayer.clone());

@@ -40,6 +40,7 @@ fn register(server: &Arc<Server>) {
     build::register(server);
     run::register(server);
     query::register(server);
+    http::accept_questions(server);
     upgrade::register(server);
     http::arrival::register(server);
     memory::crashes::register(server);

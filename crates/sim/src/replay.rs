@@ -46,8 +46,19 @@ impl Replayer {
         outline: Arc<Outline>,
         source: Arc<dyn Source>,
     ) -> Result<Self, SimError> {
+        Self::with_source(plan, scenario, outline, |_| source)
+    }
+
+    /// The same with a source that needs the run's model.
+    pub fn with_source(
+        plan: Arc<GraphPlan>,
+        scenario: &Scenario,
+        outline: Arc<Outline>,
+        source: impl FnOnce(&Arc<Model>) -> Arc<dyn Source>,
+    ) -> Result<Self, SimError> {
         let scenario = scenario.first_variant()?;
-        Ok(Self { model: Arc::new(Model::new(plan, &scenario)?), scenario, outline, source })
+        let model = Arc::new(Model::new(plan, &scenario)?);
+        Ok(Self { source: source(&model), model, scenario, outline })
     }
 
     /// The same run, read through another source that stands in front of its own.

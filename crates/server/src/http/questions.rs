@@ -23,19 +23,12 @@ use utoipa_axum::routes;
 use super::describe::{self, find_run};
 use super::{Answer, Failure, Routes};
 use crate::auth::{Auth, Caller};
+use crate::query::Question;
+use crate::web::TopWaits;
 use crate::{Server, query, upgrade};
 
 pub(super) fn routes() -> Routes {
-    Routes::new()
-        .routes(routes!(diagnose))
-        .routes(routes!(steps))
-        .routes(routes!(stalls))
-        .routes(routes!(why))
-        .routes(routes!(waits))
-        .routes(routes!(heat_map))
-        .routes(routes!(timelines))
-        .routes(routes!(compare))
-        .routes(routes!(export))
+    question_routes().routes(routes!(compare)).routes(routes!(export))
 }
 
 pub(crate) async fn named_run(
@@ -48,7 +41,7 @@ pub(crate) async fn named_run(
 }
 
 /// The same for a question that needs more than the run's summaries.
-pub(crate) async fn detailed_run(
+async fn detailed_run(
     server: &Arc<Server>,
     caller: &Caller,
     name: &str,
@@ -58,97 +51,70 @@ pub(crate) async fn detailed_run(
     Ok(run)
 }
 
-pub(crate) async fn answer(
+async fn answer(
     server: &Arc<Server>,
-    run: RunId,
-    query: query::Query,
+    (caller, name): (&Caller, &str),
+    question: impl Question,
 ) -> Result<Response, Failure> {
-    let json = query::answer(server, run, query).await?;
+    let run = match question.needs_detail() {
+        true => detailed_run(server, caller, name).await?,
+        false => named_run(server, caller, name).await?,
+    };
+    let json = query::answer(server, run, question).await?;
     Ok(([(CONTENT_TYPE, "application/json")], json).into_response())
 }
 
-macro_rules! question {
-    ($doc:literal, $name:ident, $path:literal, $query:ident, $answer:ident, $ask:expr) => {
-        #[doc = $doc]
-        #[utoipa::path(
-            get, path = $path, tag = "questions",
-            params(("run" = String, Path, description = "A run's id, or a trace's name"), $query),
-            responses((status = OK, description = "The answer", body = Reply<$answer>))
-        )]
-        async fn $name(
-            State(server): State<Arc<Server>>,
-            Auth(caller): Auth,
-            Path(name): Path<String>,
-            Query(query): Query<$query>,
-        ) -> Result<Response, Failure> {
-            let query = $ask(query);
-            let run = match query {
-                query::Query::Steps(StepsQuery { ranks: None, .. }) => {
-                    named_run(&server, &caller, &name).await?
-                }
-                _ => detailed_run(&server, &caller, &name).await?,
-            };
-            answer(&server, run, query).await
+/// Gives each [`Question`] its address and its description. `as` names one that takes another's parameters.
+macro_rules! questions {
+    ($($(#[$doc:meta])* $name:ident, $path:literal: $query:ident $(as $question:ident)? -> $answer:ident;)*) => {
+        $(
+            $(#[$doc])*
+            #[utoipa::path(
+                get, path = $path, tag = "questions",
+                params(("run" = String, Path, description = "A run's id, or a trace's name"), $query),
+                responses((status = OK, description = "The answer", body = Reply<$answer>))
+            )]
+            async fn $name(
+                State(server): State<Arc<Server>>,
+                Auth(caller): Auth,
+                Path(name): Path<String>,
+                Query(query): Query<$query>,
+            ) -> Result<Response, Failure> {
+                $(let query = $question(query);)?
+                answer(&server, (&caller, &name), query).await
+            }
+        )*
+
+        fn question_routes() -> Routes {
+            Routes::new()$(.routes(routes!($name)))*
+        }
+
+        /// Takes the questions that other servers forward.
+        pub(crate) fn accept_questions(server: &Arc<Server>) {
+            $(query::accept::<questions!(@first $($question)? $query)>(server);)*
         }
     };
+    (@first $first:ident $($rest:ident)?) => { $first };
 }
 
-question!(
-    "What made the run slow, and what mending each would gain.",
-    diagnose,
-    "/v1/runs/{run}/diagnose",
-    DiagnosisQuery,
-    Diagnosis,
-    query::Query::Diagnose
-);
-question!(
-    "How long each step took.",
-    steps,
-    "/v1/runs/{run}/steps",
-    StepsQuery,
-    Steps,
-    query::Query::Steps
-);
-question!(
-    "Unusual steps and waits, worst first.",
-    stalls,
-    "/v1/runs/{run}/stalls",
-    StallsQuery,
-    Stalls,
-    query::Query::Stalls
-);
-question!(
-    "The origin of a slow step or a long wait.",
-    why,
-    "/v1/runs/{run}/why",
-    WhyQuery,
-    Why,
-    query::Query::Why
-);
-question!(
-    "Who waited, and who made them.",
-    waits,
-    "/v1/runs/{run}/waits",
-    WaitsQuery,
-    Waits,
-    query::Query::Waits
-);
-question!(
-    "Waiting by node or rank over time.",
-    heat_map,
-    "/v1/runs/{run}/heat-map",
-    HeatMapQuery,
-    HeatMap,
-    query::Query::HeatMap
-);
-question!(
-    "What some ranks did over time.",
-    timelines,
-    "/v1/runs/{run}/timelines",
-    TimelinesQuery,
-    Timelines,
-    query::Query::Timelines
-);
+questions! {
+    /// What made the run slow, and what mending each would gain.
+    diagnose, "/v1/runs/{run}/diagnose": DiagnosisQuery -> Diagnosis;
+    /// How long each step took.
+    steps, "/v1/runs/{run}/steps": StepsQuery -> Steps;
+    /// Unusual steps and waits, worst first.
+    stalls, "/v1/runs/{run}/stalls": StallsQuery -> Stalls;
+    /// The origin of a slow step or a long wait.
+    why, "/v1/runs/{run}/why": WhyQuery -> Why;
+    /// Who waited, and who made them.
+    waits, "/v1/runs/{run}/waits": WaitsQuery -> Waits;
+    /// As `waits`, but lists only the ranks, nodes and regions that waited most or caused most waiting.
+    top_waits, "/v1/runs/{run}/top-waits": WaitsQuery as TopWaits -> Waits;
+    /// Waiting by node or rank over time.
+    heat_map, "/v1/runs/{run}/heat-map": HeatMapQuery -> HeatMap;
+    /// What some ranks did over time.
+    timelines, "/v1/runs/{run}/timelines": TimelinesQuery -> Timelines;
+}
 
 /// How a run differs from another of the same trace.
 #[utoipa::path(
@@ -178,7 +144,7 @@ async fn compare(
             format!("{} is a run of {}, and {} of {}", base.run, base.trace, run.run, run.trace);
         return Err(ApiError::invalid(cause).cure("compare two runs of one trace").into());
     }
-    let steps = |run| query::steps(&server, run, StepsQuery { group, ..StepsQuery::default() });
+    let steps = |run| query::ask(&server, run, StepsQuery { group, ..StepsQuery::default() });
     let (before_steps, after_steps) = tokio::try_join!(steps(base.run), steps(run.run))?;
     let (Some(mut before), Some(mut after)) = (base.summary, run.summary) else {
         return Err(ApiError::unavailable("a run was published during the comparison").into());

@@ -10,14 +10,9 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use ripplecast_api::queries::{
-    HeatMapQuery, Reply, StallsQuery, StepsQuery, TimelinesQuery, WaitsQuery,
-};
 use ripplecast_api::{ApiError, Refusal};
 use ripplecast_blame::{BlameError, Cache, DETAIL_BYTES_PER_EVENT, Memo, Run, Summary};
-use ripplecast_trace::{RankId, Step};
 use rustc_hash::FxHashMap;
-use serde::Serialize;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
@@ -55,20 +50,6 @@ const KEPT_PART: u64 = 32;
 const WORKING_BYTES: u64 = 128 * MIB;
 const WORKING_BYTES_PER_EVENT: u64 = 64;
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(super) enum Question {
-    Diagnosis,
-    Steps(StepsQuery),
-    Stalls(StallsQuery),
-    /// By step group, step and rank.
-    Why(usize, Step, Option<RankId>),
-    Waits(WaitsQuery),
-    HeatMap(HeatMapQuery),
-    Timelines(TimelinesQuery),
-    /// A share of a question, by the hash of its encoding.
-    Task(blake3::Hash),
-}
-
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Work {
     /// Reads stored totals, and may re-simulate some of those that a run took from the recording.
@@ -89,7 +70,8 @@ pub(super) enum Work {
 
 /// A run that can be re-simulated, unless its model is an older one.
 pub(super) type MaybeRun<'a> = Result<&'a Run, BlameError>;
-type Key = (u64, Question);
+/// A run's key, and the hash of a question or of a share of one.
+type Key = (u64, blake3::Hash);
 type Kept = Arc<dyn Any + Send + Sync>;
 
 pub(super) struct Desk {
@@ -141,7 +123,7 @@ impl Desk {
         asked.retain(|_, cell| cell.strong_count() > 0);
         asked.get(key).and_then(Weak::upgrade).unwrap_or_else(|| {
             let cell = Arc::default();
-            asked.insert(key.clone(), Arc::downgrade(&cell));
+            asked.insert(*key, Arc::downgrade(&cell));
             cell
         })
     }
@@ -157,26 +139,10 @@ impl Drop for Leaving {
 }
 
 impl Opened {
-    pub async fn ask<T: Clone + Serialize + Send + Sync + 'static>(
-        self,
-        question: Question,
-        work: Work,
-        answer: impl FnOnce(&Self, MaybeRun) -> Result<T, BlameError> + Send + 'static,
-    ) -> Result<Reply<T>, ApiError> {
-        let sized = move |opened: &Self, run: MaybeRun| {
-            let answer = answer(opened, run)?;
-            // An answer takes about as much room as its JSON.
-            let bytes = serde_json::to_vec(&answer).map_or(0, |json| json.len());
-            Ok((answer, bytes))
-        };
-        let opened = Arc::new(self);
-        Ok(opened.reply(opened.once(question, work, sized).await?))
-    }
-
     /// What `make` gives with its size in bytes, unless that is kept or being made already.
-    pub async fn once<T: Clone + Send + Sync + 'static>(
+    pub(super) async fn once<T: Clone + Send + Sync + 'static>(
         self: &Arc<Self>,
-        question: Question,
+        question: blake3::Hash,
         work: Work,
         make: impl FnOnce(&Self, MaybeRun) -> Result<(T, usize), BlameError> + Send + 'static,
     ) -> Result<T, ApiError> {
@@ -186,7 +152,7 @@ impl Opened {
             if let Some(kept) = self.desk.answers.peek(&key) {
                 return Ok(Kept::clone(&kept));
             }
-            let (ticket, key) = (self.admit(work).await?, key.clone());
+            let ticket = self.admit(work).await?;
             let (done, _leaving) = self.clone().start(ticket, move |opened, run| {
                 let (made, bytes) = make(opened, run).map_err(opened.failure())?;
                 opened.desk.answers.get(&key, || Ok((Arc::new(made) as Kept, bytes)))
@@ -197,7 +163,7 @@ impl Opened {
         Ok(kept.expect("a question has one type of answer").clone())
     }
 
-    pub async fn admit(&self, work: Work) -> Result<Ticket, ApiError> {
+    pub(super) async fn admit(&self, work: Work) -> Result<Ticket, ApiError> {
         let plan = &self.summary.plan;
         let window_events = plan.windows.iter().map(|window| window.events).max().unwrap_or(0);
         let weight = plan.windows.iter().map(|window| window.weight()).max().unwrap_or(0);
@@ -264,7 +230,7 @@ impl Opened {
     ///
     /// A shared pool would let a thread that is filling a cache entry take up another question
     /// that waits for the same entry.
-    pub fn start<T: Send + 'static>(
+    pub(super) fn start<T: Send + 'static>(
         self: Arc<Self>,
         ticket: Ticket,
         work: impl FnOnce(&Self, MaybeRun) -> Result<T, ApiError> + Send + 'static,
@@ -277,16 +243,12 @@ impl Opened {
             let rows = &self.run.graph.placement.rows;
             let mut holders = rows.iter().flat_map(|row| &row.cells).flat_map(|cell| &cell.holders);
             let is_spread = holders.any(|&holder| holder != self.server.id);
-            let run = self.replayer.as_ref().ok().map(|replayer| {
-                Run::new(
-                    self.summary.clone(),
-                    replayer.clone(),
-                    self.desk.cache.clone(),
-                    self.run.key,
-                )
-                .until(abandoned)
-                .of_trace(self.clone())
-                .on(is_spread.then(|| Arc::new(Holders(self.clone())) as _))
+            let replayer = self.detail.is_ok().then(|| self.replayer()).transpose()?;
+            let run = replayer.map(|replayer| {
+                Run::new(self.summary.clone(), replayer, self.desk.cache.clone(), self.run.key)
+                    .until(abandoned)
+                    .of_trace(self.clone())
+                    .on(is_spread.then(|| Arc::new(Holders(self.clone())) as _))
             });
             let result = stopping::on_own_threads(("query", ticket.threads), has_left, || {
                 let _runtime = self.runtime.enter();

@@ -34,7 +34,7 @@ pub async fn export(
     query: ExportQuery,
 ) -> Result<impl Stream<Item = Result<Bytes, ApiError>> + Send + 'static + use<>, ApiError> {
     let opened = Arc::new(Opened::new(server, run).await?);
-    opened.replayer.as_ref().map_err(ApiError::clone)?;
+    opened.detail.clone()?;
     let summary = &opened.summary;
     let phases = summary.phases_in_all_groups(query.steps).map_err(opened.failure())?;
     let ranks = summary.ranks(query.ranks).map_err(opened.failure())?;

@@ -13,22 +13,23 @@ use ripplecast_store::{Owner, Pin};
 use tokio::runtime::Handle;
 
 use super::desk::Desk;
+use super::questions::Question;
 use super::tiles::Overlapped;
 use crate::run::{self, PublishedRun};
 use crate::{Server, build, upgrade};
 
 const SUMMARY_BYTES_PER_ITEM: usize = 128;
 
-pub(super) struct Opened {
+pub struct Opened {
     pub server: Arc<Server>,
-    pub desk: Arc<Desk>,
+    pub(super) desk: Arc<Desk>,
     pub trace: Arc<Trace>,
     /// The run that was asked about. If that is an earlier release's, `run` may be its successor.
     asked: RunId,
     pub run: Arc<PublishedRun>,
     pub summary: Arc<Summary>,
-    /// Or the reason why the run gives no detail.
-    pub replayer: Result<Replayer, ApiError>,
+    /// Whether the run gives detail, or else why not.
+    pub detail: Result<(), ApiError>,
     pub runtime: Handle,
     _pins: [Pin; 3],
 }
@@ -48,13 +49,18 @@ impl Opened {
             let summary = Summary::new(plan.clone(), run.outline.clone());
             Ok::<_, Infallible>((summary, items * SUMMARY_BYTES_PER_ITEM))
         });
-        let (server, replayer, runtime) = (server.clone(), run.replayer(server), Handle::current());
+        let (server, detail, runtime) =
+            (server.clone(), run.check_detail(server), Handle::current());
+        Ok(Self { server, desk, trace, asked, run, summary, detail, runtime, _pins: pins })
+    }
+
+    /// It builds the run's model, so only work that has been admitted asks for it.
+    pub(super) fn replayer(&self) -> Result<Replayer, ApiError> {
         let overlapped = |source| {
-            let (server, graph, runtime) = (server.clone(), run.graph.clone(), runtime.clone());
-            Arc::new(Overlapped { source, server, graph, runtime }) as _
+            let (server, graph) = (self.server.clone(), self.run.graph.clone());
+            Arc::new(Overlapped { source, server, graph, runtime: self.runtime.clone() }) as _
         };
-        let replayer = replayer.map(|own| own.through(overlapped));
-        Ok(Self { server, desk, trace, asked, run, summary, replayer, runtime, _pins: pins })
+        Ok(self.run.replayer(&self.server)?.through(overlapped))
     }
 
     /// The same for a server that saw the run published in this `version` of the catalogue.
@@ -65,7 +71,7 @@ impl Opened {
             server.control.reach(version).await?;
         }
         let opened = Self::new(server, id).await?;
-        opened.replayer.as_ref().map_err(Clone::clone)?;
+        opened.detail.clone()?;
         Ok(opened)
     }
 
@@ -80,9 +86,17 @@ impl Opened {
         Reply { run: self.asked, trace: self.trace.name.clone(), partial, body }
     }
 
+    pub(super) async fn reply_to<Q: Question>(
+        self,
+        question: Q,
+    ) -> Result<Reply<Q::Answer>, ApiError> {
+        let Reply { run, trace, partial, body: () } = self.reply(());
+        Ok(Reply { run, trace, partial, body: question.answer(self).await? })
+    }
+
     /// Words a failure for the user.
     pub fn failure(&self) -> impl Fn(BlameError) -> ApiError {
-        |error| match (error, &self.replayer) {
+        |error| match (error, &self.detail) {
             (BlameError::Invalid(cause), _) => ApiError::invalid(cause),
             (BlameError::Sim(error), _) => run::failure(error),
             (BlameError::NeedsDetail, Err(refusal)) => refusal.clone(),
@@ -103,7 +117,7 @@ impl Stored for Opened {
         take: &(dyn Fn(Totals) + Sync),
     ) -> Result<(), BlameError> {
         self.run.totals(&self.server, stretches, with_heat, take).map_err(|error| {
-            match self.replayer.as_ref().err() == Some(&error) {
+            match self.detail.as_ref().err() == Some(&error) {
                 true => BlameError::NeedsDetail,
                 false => run::source_failure(error).into(),
             }

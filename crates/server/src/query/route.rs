@@ -3,16 +3,11 @@
 //! Every server chooses the same one, so an answer is computed and kept once. Any other gives the
 //! same answer more slowly: the second holder is next, and the server that was asked is last.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use ripplecast_api::queries::{
-    DiagnosisQuery, HeatMapQuery, Interval, StallsQuery, StepsQuery, TimelinesQuery, WaitsQuery,
-    WhyQuery,
-};
 use ripplecast_api::{ApiError, ErrorKind, RunId};
 use ripplecast_net::{Lane, Payload, Request, hedge};
 use ripplecast_schedule::Link;
@@ -21,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::opened::Opened;
+use super::questions::Question;
 use super::shares;
 use crate::calls::NO_TIMEOUT;
 use crate::{Server, memory};
@@ -29,123 +25,58 @@ use crate::{Server, memory};
 /// link it is asked sooner.
 const HEDGE_DELAY: Duration = Duration::from_millis(1_500);
 
-/// In a run of so many events, a list of more ranks is put together by the server that was asked for it.
-const FORWARDED_RANKS: usize = 16_384;
-const LARGE_EVENTS: u64 = 250_000_000;
-
-/// A question as its client put it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Query {
-    Diagnose(DiagnosisQuery),
-    Steps(StepsQuery),
-    Stalls(StallsQuery),
-    Why(WhyQuery),
-    Waits(WaitsQuery),
-    /// As `Waits`, with only the largest entries.
-    TopWaits(WaitsQuery),
-    HeatMap(HeatMapQuery),
-    Timelines(TimelinesQuery),
-}
-
 /// Asks for a reply in JSON.
 #[derive(Serialize, Deserialize)]
-struct Forward {
+struct Forward<Q> {
     run: RunId,
     /// Of a catalogue in which the run is published.
     version: u64,
-    query: Query,
+    question: Q,
 }
 
-impl Request for Forward {
-    const NAME: &'static str = "query.forward";
+impl<Q: Question> Request for Forward<Q> {
+    const NAME: &'static str = Q::NAME;
     const LANE: Lane = Lane::Bulk;
     const CANCELLABLE: bool = true;
     type Reply = Result<Payload, ApiError>;
 }
 
-pub(super) fn register(server: &Arc<Server>) {
-    server.handle(|server, _, Forward { run, version, query }| async move {
-        Opened::for_peer(&server, run, version).await?;
-        query.answer_here(&server, run).await.map(Payload)
+/// Takes such questions from other servers.
+pub(crate) fn accept<Q: Question>(server: &Arc<Server>) {
+    server.handle(|server, _, Forward::<Q> { run, version, question }| async move {
+        json(Opened::for_peer(&server, run, version).await?, question).await.map(Payload)
     });
 }
 
-impl Query {
-    async fn answer_here(self, server: &Arc<Server>, run: RunId) -> Result<Bytes, ApiError> {
-        match self {
-            Self::Diagnose(query) => json(super::diagnose(server, run, query).await?).await,
-            Self::Steps(query) => json(super::steps(server, run, query).await?).await,
-            Self::Stalls(query) => json(super::stalls(server, run, query).await?).await,
-            Self::Why(query) => json(super::why(server, run, query).await?).await,
-            Self::Waits(query) => json(super::waits(server, run, query).await?).await,
-            Self::TopWaits(query) => {
-                json(crate::web::largest_waits(server, run, query).await?).await
-            }
-            Self::HeatMap(query) => json(super::heat_map(server, run, query).await?).await,
-            Self::Timelines(query) => json(super::timelines(server, run, query).await?).await,
-        }
-    }
-
-    /// The windows in whose middle it needs detail. None if it does not fit the trace.
-    fn windows(&self, opened: &Opened) -> Option<Range<u32>> {
-        let summary = &opened.summary;
-        let of_steps = |group, ranks, steps| {
-            let summary = summary.select(group, ranks).ok()?;
-            Some(summary.windows_of(&summary.phases(steps).ok()?))
-        };
-        let one = |own| Some(Interval { first: own, last: own });
-        match *self {
-            // It needs none, so it stays clear of the server that `stalls` and `waits` go to.
-            Self::Diagnose(_) => Some(0..1),
-            Self::Stalls(_) => of_steps(None, 0..0, None),
-            Self::Steps(StepsQuery { steps, ranks, group }) => {
-                of_steps(group, summary.ranks(ranks).ok()?, steps)
-            }
-            Self::Why(WhyQuery { step, rank, group, .. }) => {
-                let ranks = rank.map_or(Ok(0..0), |rank| summary.ranks(one(rank.0))).ok()?;
-                of_steps(group, ranks, one(step.0))
-            }
-            // Such an answer is larger than the few tiles that it needs.
-            Self::Waits(WaitsQuery { ranks, whole_path: None | Some(false), .. })
-                if summary.plan.events() > LARGE_EVENTS
-                    && summary.ranks(ranks).ok()?.len() > FORWARDED_RANKS =>
-            {
-                None
-            }
-            Self::Waits(WaitsQuery { steps, group, .. })
-            | Self::TopWaits(WaitsQuery { steps, group, .. })
-            | Self::HeatMap(HeatMapQuery { steps, group, .. }) => of_steps(group, 0..0, steps),
-            Self::Timelines(TimelinesQuery { from_ns, to_ns, .. }) => {
-                Some(summary.windows_near(&(from_ns.0..to_ns.0)))
-            }
-        }
-    }
-}
-
-async fn json(reply: impl Serialize + Send + 'static) -> Result<Bytes, ApiError> {
+async fn json(opened: Opened, question: impl Question) -> Result<Bytes, ApiError> {
+    let reply = opened.reply_to(question).await?;
     let text = tokio::task::spawn_blocking(move || serde_json::to_vec(&reply)).await;
     Ok(text.map_err(ApiError::internal)?.map_err(ApiError::internal)?.into())
 }
 
 /// The reply to a question, in JSON.
-pub async fn answer(server: &Arc<Server>, run: RunId, query: Query) -> Result<Bytes, ApiError> {
+pub async fn answer<Q: Question>(
+    server: &Arc<Server>,
+    run: RunId,
+    question: Q,
+) -> Result<Bytes, ApiError> {
     let opened = Opened::new(server, run).await?;
-    let windows = query.windows(&opened).filter(|own| !own.is_empty() && opened.replayer.is_ok());
+    let windows =
+        question.windows(&opened.summary).filter(|own| !own.is_empty() && opened.detail.is_ok());
     let mut holders = windows.map_or(Vec::new(), |own| shares::holders(&opened.run.graph, &own));
     holders.retain(|&id| is_fit(server, id));
     holders.sort_by_key(|&id| link(server, id) >= Link::Slow);
-    let may_hedge = !matches!(query, Query::Diagnose(_));
-    let request = Forward { run, version: server.control.catalogue().version, query };
+    let request = Forward { run, version: server.control.catalogue().version, question };
     let ask = |id: ServerId| {
         let request = &request;
         async move {
             match id == server.id {
-                true => request.query.clone().answer_here(server, run).await,
+                true => json(Opened::new(server, run).await?, request.question.clone()).await,
                 false => Ok(server.net.call(id, request, NO_TIMEOUT).await??.0),
             }
         }
     };
-    let hedged = if may_hedge { holders.len().saturating_sub(1) } else { 0 };
+    let hedged = if Q::MAY_HEDGE { holders.len().saturating_sub(1) } else { 0 };
     holders.extend((!holders.contains(&server.id)).then_some(server.id));
     let outcome = ask_in_turn(
         (&holders, hedged),

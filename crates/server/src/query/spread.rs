@@ -19,7 +19,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::desk::{Question, Work};
+use super::desk::Work;
 use super::opened::Opened;
 use super::route;
 use super::shares::{self, Share};
@@ -49,7 +49,7 @@ impl Request for Perform {
     type Reply = Result<Payload, ApiError>;
 }
 
-pub(super) fn register(server: &Arc<Server>) {
+pub(crate) fn register(server: &Arc<Server>) {
     server.handle(|server, _, Perform { run, version, task, as_leader }| async move {
         let opened = Opened::for_peer(&server, run, version).await?;
         let gathering = Gathering { opened: Arc::new(opened), has_memory: false };
@@ -99,7 +99,7 @@ enum News<'a> {
 impl Gathering {
     /// Does an encoded task, unless it is known or under way already.
     async fn here(&self, task: Bytes) -> Result<Bytes, ApiError> {
-        let question = Question::Task(blake3::hash(&task));
+        let question = blake3::hash(&task);
         let task: Task = blocking(move || decode(&task)).await?;
         let plan = &self.opened.summary.plan;
         let events = task.events(plan);

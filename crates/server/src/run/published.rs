@@ -12,7 +12,9 @@ use ripplecast_api::{ApiError, RunId, RunState, RunSummary};
 use ripplecast_control::{Catalogue, Run, Trace};
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_schedule::Link;
-use ripplecast_sim::{Checkpoint, Outline, Read, Replayer, Scenario, SimError, Source, Task};
+use ripplecast_sim::{
+    Checkpoint, Model, Outline, Read, Replayer, Scenario, SimError, Source, Task,
+};
 use ripplecast_store::{BlobRef, CacheKey, Owner};
 use ripplecast_tile::{GraphPlan, WindowId};
 use ripplecast_trace::{Nanos, ServerId};
@@ -124,8 +126,8 @@ impl PublishedRun {
         record::load_any(server, blob).await
     }
 
-    /// Must be called on the server's runtime. The replayer's own calls block, so must not be.
-    pub fn replayer(self: &Arc<Self>, server: &Arc<Server>) -> Result<Replayer, ApiError> {
+    /// Fails if the run keeps only its summaries.
+    pub fn check_detail(&self, server: &Server) -> Result<(), ApiError> {
         if self.is_former {
             let cause = format!(
                 "{} is from an earlier release or graph, whose timeline this one does not give \
@@ -137,14 +139,17 @@ impl PublishedRun {
             return Err(ApiError::conflict(cause)
                 .cure(format!("`ripplecast run {again}` makes a new run, which gives detail")));
         }
-        let source = Arc::new(ClusterSource {
-            server: server.clone(),
-            run: self.clone(),
-            model: ripplecast_sim::Model::new(self.plan.clone(), &self.scenario)
-                .map_err(failure)?,
-            runtime: Handle::current(),
-        });
-        Replayer::new(self.plan.clone(), &self.scenario, self.outline.clone(), source)
+        Ok(())
+    }
+
+    /// Must be called on the server's runtime. The replayer's own calls block, so must not be.
+    pub fn replayer(self: &Arc<Self>, server: &Arc<Server>) -> Result<Replayer, ApiError> {
+        self.check_detail(server)?;
+        let source = |model: &Arc<Model>| {
+            let (server, run, model) = (server.clone(), self.clone(), model.clone());
+            Arc::new(ClusterSource { server, run, model, runtime: Handle::current() }) as _
+        };
+        Replayer::with_source(self.plan.clone(), &self.scenario, self.outline.clone(), source)
             .map_err(failure)
     }
 }
@@ -180,7 +185,7 @@ pub(super) fn register(server: &Arc<Server>) {
 struct ClusterSource {
     server: Arc<Server>,
     run: Arc<PublishedRun>,
-    model: ripplecast_sim::Model,
+    model: Arc<Model>,
     runtime: Handle,
 }
 

@@ -49,7 +49,7 @@ impl Removals {
     async fn find(&self, server: &Arc<Server>) -> Result<Vec<Removal>, ApiError> {
         let Self { recorded, step, rank, group, .. } = *self;
         let question = WhyQuery { step, rank, group, offset: None, limit: Some(1) };
-        let why = query::why(server, recorded, question).await?.body;
+        let why = query::ask(server, recorded, question).await?.body;
         match why.verdict {
             _ if !why.removal.is_empty() => Ok(why.removal),
             Verdict::Origin | Verdict::Undecided => Err(ApiError::invalid(format!(

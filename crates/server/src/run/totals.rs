@@ -77,7 +77,7 @@ impl PublishedRun {
         self: &Arc<Self>,
         server: &Arc<Server>,
     ) -> Result<Arc<Self>, ApiError> {
-        self.replayer(server)?;
+        self.check_detail(server)?;
         let recorded = server.control.catalogue().trace(self.graph.trace)?.recorded_run;
         let recorded =
             recorded.ok_or_else(|| ApiError::unavailable("the trace is being built again"))?;

@@ -1,30 +1,31 @@
 //! Calls made for the pages. Their replies do not grow with the number of ranks or steps.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use axum::response::Response;
+use ripplecast_api::ApiError;
 use ripplecast_api::queries::{Reply, StepsQuery, Waits, WaitsQuery};
-use ripplecast_api::{ApiError, RunId};
+use ripplecast_blame::Summary;
 use ripplecast_sim::ClauseKind;
 use ripplecast_trace::NodeId;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
 use super::step_chart::{self, DEFAULT_COLUMNS, MAX_COLUMNS, StepChart, StepChartQuery};
 use crate::auth::Auth;
-use crate::http::{Answer, Failure, Routes, answer, detailed_run, named_run};
+use crate::http::{Answer, Routes, named_run};
+use crate::query::{Opened, Question};
 use crate::{Server, build, query, run};
 
 /// How many ranks, nodes and regions the top of a list has.
 const TOP: usize = 12;
 
 pub(crate) fn routes() -> Routes {
-    let charts = Routes::new().routes(routes!(step_chart)).routes(routes!(top_waits));
-    charts.routes(routes!(names)).routes(routes!(scenario_kinds))
+    Routes::new().routes(routes!(step_chart)).routes(routes!(names)).routes(routes!(scenario_kinds))
 }
 
 /// Step times in columns, with the spread of seeds.
@@ -45,7 +46,7 @@ async fn step_chart(
     }
     let id = named_run(&server, &caller, &name).await?;
     let Reply { run, trace, partial, body } =
-        query::steps(&server, id, StepsQuery { steps, ranks: None, group }).await?;
+        query::ask(&server, id, StepsQuery { steps, ranks: None, group }).await?;
     let published = run::open(&server, id).await?;
     let durations =
         if body.group == 0 { published.variant_steps(&server).await? } else { Vec::new() };
@@ -64,37 +65,30 @@ async fn step_chart(
     Ok(Json(Reply { run, trace, partial, body: server.compute(chart).await }))
 }
 
-/// As `waits`, but lists only the ranks, nodes and regions that waited most or caused most waiting.
-#[utoipa::path(
-    get, path = "/v1/runs/{run}/top-waits", tag = "questions",
-    params(("run" = String, Path, description = "A run's id, or a trace's name"), WaitsQuery),
-    responses((status = OK, description = "The answer", body = Reply<Waits>))
-)]
-async fn top_waits(
-    State(server): State<Arc<Server>>,
-    Auth(caller): Auth,
-    Path(name): Path<String>,
-    Query(query): Query<WaitsQuery>,
-) -> Result<Response, Failure> {
-    let id = detailed_run(&server, &caller, &name).await?;
-    answer(&server, id, query::Query::TopWaits(query)).await
-}
+/// As `waits`, with only the largest entries.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct TopWaits(pub WaitsQuery);
 
-pub(crate) async fn largest_waits(
-    server: &Arc<Server>,
-    run: RunId,
-    query: WaitsQuery,
-) -> Result<Reply<Waits>, ApiError> {
-    let mut reply = query::waits(server, run, query).await?;
-    let waits = &mut reply.body;
-    keep_top(&mut waits.ranks, |rank| [rank.waiting.waiting_ns, rank.waiting.caused_ns]);
-    keep_top(&mut waits.nodes, |node| [node.waiting.waiting_ns, node.waiting.caused_ns]);
-    keep_top(&mut waits.regions, |region| [region.waiting_ns, region.caused_ns]);
-    if let Some(path) = &mut waits.critical_path {
-        path.ranks.truncate(TOP);
-        path.regions.truncate(TOP);
+impl Question for TopWaits {
+    const NAME: &'static str = "query.top-waits";
+    type Answer = Waits;
+
+    fn windows(&self, summary: &Arc<Summary>) -> Option<Range<u32>> {
+        let summary = summary.select(self.0.group, 0..0).ok()?;
+        Some(summary.windows_of(&summary.phases(self.0.steps).ok()?))
     }
-    Ok(reply)
+
+    async fn answer(self, opened: Opened) -> Result<Waits, ApiError> {
+        let mut waits = self.0.answer(opened).await?;
+        keep_top(&mut waits.ranks, |rank| [rank.waiting.waiting_ns, rank.waiting.caused_ns]);
+        keep_top(&mut waits.nodes, |node| [node.waiting.waiting_ns, node.waiting.caused_ns]);
+        keep_top(&mut waits.regions, |region| [region.waiting_ns, region.caused_ns]);
+        if let Some(path) = &mut waits.critical_path {
+            path.ranks.truncate(TOP);
+            path.regions.truncate(TOP);
+        }
+        Ok(waits)
+    }
 }
 
 /// Keeps, in their order, the items that are among the largest by either measure.

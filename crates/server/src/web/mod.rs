@@ -6,5 +6,5 @@ mod calls;
 mod pages;
 mod step_chart;
 
-pub(crate) use self::calls::{largest_waits, routes};
+pub(crate) use self::calls::{TopWaits, routes};
 pub use self::pages::pages;

@@ -6,13 +6,16 @@ use ripplecast_api::RunId;
 use ripplecast_control::Command;
 use ripplecast_server::{Config, Server, query};
 use ripplecast_synth::{Pattern, Spec};
-use serde_json::{Value, from_value, json, to_value};
+use serde_json::{Value, to_value};
 
 use crate::build::{ended, upload};
 use crate::common::{cluster, member, start};
 
 async fn stalls(server: &Arc<Server>, run: RunId) -> Value {
-    to_value(query::stalls(server, run, from_value(json!({})).unwrap()).await.unwrap()).unwrap()
+    to_value(
+        query::ask(server, run, ripplecast_api::queries::StallsQuery::default()).await.unwrap(),
+    )
+    .unwrap()
 }
 
 /// Makes the next run's number the same in every history, as it rarely is by chance.

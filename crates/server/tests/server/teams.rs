@@ -44,7 +44,7 @@ async fn teams_give_the_digest_and_totals_of_one_partition_even_if_one_of_them_s
     let scenario: Scenario = serde_json::from_str(r#"{"slow_comm": ["by=20%"]}"#).unwrap();
     let alone = submit(&asker, &scenario, Some(1)).await;
     let digest = published(&asker, alone).await.digest;
-    let waits = async |run| query::waits(&asker, run, WaitsQuery::default()).await.unwrap().body;
+    let waits = async |run| query::ask(&asker, run, WaitsQuery::default()).await.unwrap().body;
     let expected = waits(alone).await;
 
     let spread = submit(&asker, &scenario, None).await;

@@ -1,0 +1,244 @@
+//! Each question that a run can be asked: where it is best answered, what that takes, and how.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use ripplecast_api::ApiError;
+use ripplecast_api::queries::{
+    Diagnosis, DiagnosisQuery, HeatMap, HeatMapQuery, Interval, Stalls, StallsQuery, Steps,
+    StepsQuery, Timelines, TimelinesQuery, Waits, WaitsQuery, Why, WhyQuery,
+};
+use ripplecast_blame::{BlameError, Summary};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::desk::{MaybeRun, Work};
+use super::opened::Opened;
+
+const WAITS_BYTES_PER_LINE: usize = 160;
+/// In a run of so many events, a list of more ranks is put together by the server that was asked for it.
+const FORWARDED_RANKS: usize = 16_384;
+const LARGE_EVENTS: u64 = 250_000_000;
+
+/// A question as its client put it. Routing, forwarding and keeping its answer follow from this.
+pub trait Question: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// Its name between servers, and among kept answers.
+    const NAME: &'static str;
+    /// Whether a second server is asked too, if the first is late.
+    const MAY_HEDGE: bool = true;
+    type Answer: Serialize + Send + 'static;
+
+    /// Whether it needs more than the summaries that a run of an earlier release keeps.
+    fn needs_detail(&self) -> bool {
+        true
+    }
+
+    /// The windows whose holder should answer. None if any server will do.
+    fn windows(&self, summary: &Arc<Summary>) -> Option<Range<u32>>;
+
+    fn answer(self, opened: Opened) -> impl Future<Output = Result<Self::Answer, ApiError>> + Send;
+}
+
+fn windows_of(
+    summary: &Arc<Summary>,
+    (group, ranks): (Option<u32>, Range<u32>),
+    steps: Option<Interval>,
+) -> Option<Range<u32>> {
+    let summary = summary.select(group, ranks).ok()?;
+    Some(summary.windows_of(&summary.phases(steps).ok()?))
+}
+
+impl Question for DiagnosisQuery {
+    const NAME: &'static str = "query.diagnose";
+    const MAY_HEDGE: bool = false;
+    type Answer = Diagnosis;
+
+    /// It needs no detail, so it stays clear of the server that `stalls` and `waits` go to.
+    fn windows(&self, _: &Arc<Summary>) -> Option<Range<u32>> {
+        Some(0..1)
+    }
+
+    async fn answer(self, opened: Opened) -> Result<Diagnosis, ApiError> {
+        let work = Work::Sweep { events: opened.summary.plan.events() };
+        opened.ask(&self, work, |_, run| run?.diagnose()).await
+    }
+}
+
+impl Question for StepsQuery {
+    const NAME: &'static str = "query.steps";
+    type Answer = Steps;
+
+    fn needs_detail(&self) -> bool {
+        self.ranks.is_some()
+    }
+
+    fn windows(&self, summary: &Arc<Summary>) -> Option<Range<u32>> {
+        windows_of(summary, (self.group, summary.ranks(self.ranks).ok()?), self.steps)
+    }
+
+    async fn answer(self, opened: Opened) -> Result<Steps, ApiError> {
+        let ranks = opened.summary.ranks(self.ranks).map_err(opened.failure())?;
+        let opened = opened.of_group(self.group, ranks.clone())?;
+        let summary = &opened.summary;
+        if !summary.is_within(&ranks) {
+            let phases = summary.phases(self.steps).map_err(opened.failure())?;
+            let work = Work::Detail { events: summary.events_in(summary.windows_of(&phases)) };
+            opened.ask(&self, work, move |_, run| run?.steps_of(self.steps, ranks)).await
+        } else if opened.detail.is_ok() {
+            opened.ask(&self, Work::Path { events: 0 }, move |_, run| run?.steps(self.steps)).await
+        } else {
+            summary.steps(self.steps).map_err(opened.failure())
+        }
+    }
+}
+
+impl Question for StallsQuery {
+    const NAME: &'static str = "query.stalls";
+    type Answer = Stalls;
+
+    fn windows(&self, summary: &Arc<Summary>) -> Option<Range<u32>> {
+        windows_of(summary, (None, 0..0), None)
+    }
+
+    async fn answer(self, opened: Opened) -> Result<Stalls, ApiError> {
+        let answer = move |opened: &Opened, run: MaybeRun| {
+            let mut stalls = match &opened.detail {
+                Ok(()) => run?.stalls(&self)?,
+                Err(refusal) => {
+                    opened.summary.stalls(&self, &format!("Not explained: {refusal}."))?
+                }
+            };
+            stalls.notes.extend(opened.summary.group_note());
+            Ok(stalls)
+        };
+        opened.of_group(self.group, 0..0)?.ask(&self, Work::Path { events: 0 }, answer).await
+    }
+}
+
+fn only(number: u32) -> Option<Interval> {
+    Some(Interval { first: number, last: number })
+}
+
+fn ranks_of(query: &WhyQuery, summary: &Summary) -> Result<Range<u32>, BlameError> {
+    query.rank.map_or(Ok(0..0), |rank| summary.ranks(only(rank.0)))
+}
+
+impl Question for WhyQuery {
+    const NAME: &'static str = "query.why";
+    type Answer = Why;
+
+    fn windows(&self, summary: &Arc<Summary>) -> Option<Range<u32>> {
+        windows_of(summary, (self.group, ranks_of(self, summary).ok()?), only(self.step.0))
+    }
+
+    async fn answer(self, opened: Opened) -> Result<Why, ApiError> {
+        let ranks = ranks_of(&self, &opened.summary).map_err(opened.failure())?;
+        let opened = opened.of_group(self.group, ranks)?;
+        let group = opened.summary.group_index as u32;
+        let answer = move |opened: &Opened, run: MaybeRun| {
+            let mut why = Why { group, ..run?.why(self.step, self.rank)? };
+            why.notes.extend(opened.summary.group_note());
+            Ok(why)
+        };
+        // All pages of a chain share one answer.
+        let whole = Self { group: Some(group), offset: None, limit: None, ..self };
+        Ok(opened
+            .ask(&whole, Work::Path { events: 0 }, answer)
+            .await?
+            .page(self.offset, self.limit))
+    }
+}
+
+impl Question for WaitsQuery {
+    const NAME: &'static str = "query.waits";
+    type Answer = Waits;
+
+    fn windows(&self, summary: &Arc<Summary>) -> Option<Range<u32>> {
+        // Such an answer is larger than the few tiles that it needs.
+        let is_large = self.whole_path != Some(true)
+            && summary.plan.events() > LARGE_EVENTS
+            && summary.ranks(self.ranks).ok()?.len() > FORWARDED_RANKS;
+        windows_of(summary, (self.group, 0..0), self.steps).filter(|_| !is_large)
+    }
+
+    async fn answer(self, opened: Opened) -> Result<Waits, ApiError> {
+        let opened = opened.of_group(self.group, 0..0)?;
+        let events = opened.summary.waits_events(&self, &opened).map_err(opened.failure())?;
+        let answer = move |opened: &Opened, run: MaybeRun| {
+            let mut waits = opened.summary.waits(&self, opened, run.ok())?;
+            if let Some(note) = self.steps.and_then(|_| opened.summary.group_note()) {
+                waits.notes.push(format!("{note} Only the ranks of these steps are counted."));
+            }
+            let refusal = opened.detail.as_ref().err();
+            waits
+                .notes
+                .extend(refusal.map(|refusal| format!("There is no critical path: {refusal}.")));
+            let lines = waits.ranks.len() + waits.nodes.len() + waits.regions.len();
+            Ok((waits, WAITS_BYTES_PER_LINE * lines))
+        };
+        let work = match self.whole_path {
+            Some(true) => Work::Detail { events },
+            _ => Work::Path { events },
+        };
+        Arc::new(opened).once(key_of(&self), work, answer).await
+    }
+}
+
+impl Question for HeatMapQuery {
+    const NAME: &'static str = "query.heat-map";
+    type Answer = HeatMap;
+
+    fn windows(&self, summary: &Arc<Summary>) -> Option<Range<u32>> {
+        windows_of(summary, (self.group, 0..0), self.steps)
+    }
+
+    async fn answer(self, opened: Opened) -> Result<HeatMap, ApiError> {
+        let opened = opened.of_group(self.group, 0..0)?;
+        if self.by_rank != Some(true) {
+            let answer = move |opened: &Opened, run: MaybeRun| {
+                opened.summary.node_heat(&self, opened, run.ok())
+            };
+            return opened.ask(&self, Work::Totals, answer).await;
+        }
+        let events = opened.summary.rank_heat_events(&self).map_err(opened.failure())?;
+        opened.ask(&self, Work::Path { events }, move |_, run| run?.rank_heat(&self)).await
+    }
+}
+
+impl Question for TimelinesQuery {
+    const NAME: &'static str = "query.timelines";
+    type Answer = Timelines;
+
+    fn windows(&self, summary: &Arc<Summary>) -> Option<Range<u32>> {
+        Some(summary.windows_near(&(self.from_ns.0..self.to_ns.0)))
+    }
+
+    async fn answer(self, opened: Opened) -> Result<Timelines, ApiError> {
+        let windows = self.windows(&opened.summary).unwrap_or_default();
+        let work = Work::Detail { events: opened.summary.events_in(windows) };
+        opened.ask(&self.clone(), work, move |_, run| run?.timelines(&self)).await
+    }
+}
+
+/// What tells a question from all others about its run.
+fn key_of<Q: Question>(question: &Q) -> blake3::Hash {
+    blake3::hash(&postcard::to_stdvec(&(Q::NAME, question)).expect("a question is plain data"))
+}
+
+impl Opened {
+    /// What `answer` gives, unless that is kept or being worked out already.
+    async fn ask<Q: Question<Answer: Clone + Sync>>(
+        self,
+        question: &Q,
+        work: Work,
+        answer: impl FnOnce(&Self, MaybeRun) -> Result<Q::Answer, BlameError> + Send + 'static,
+    ) -> Result<Q::Answer, ApiError> {
+        let sized = move |opened: &Self, run: MaybeRun| {
+            let answer = answer(opened, run)?;
+            // An answer takes about as much room as its JSON.
+            let bytes = serde_json::to_vec(&answer).map_or(0, |json| json.len());
+            Ok((answer, bytes))
+        };
+        Arc::new(self).once(key_of(question), work, sized).await
+    }
+}
