@@ -10,8 +10,8 @@ use ripplecast_store::disk::{Disk, DiskFile};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// Version 1 has the same layout. The releases that wrote it refuse a file of this one.
-const FORMAT_VERSION: u32 = 2;
+/// Earlier versions have the same layout. The releases that wrote them refuse a file of this one.
+const FORMAT_VERSION: u32 = 3;
 const HEADER_BYTES: usize = 20;
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {

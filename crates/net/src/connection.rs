@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 use crate::wire::{Kind, Message, Packet};
 use crate::{MAX_FRAME_BYTES, NetError, Stream};
 
-pub(crate) const PROTOCOL_VERSION: u32 = 4;
+pub(crate) const PROTOCOL_VERSION: u32 = 5;
 /// Small, because a server in a large cluster has thousands of connections.
 pub(crate) const BUFFER_BYTES: usize = 16 << 10;
 const MAX_QUEUED_BYTES: usize = 2 * MAX_FRAME_BYTES;

@@ -22,6 +22,7 @@ mod stored;
 mod v1;
 mod v2;
 mod v3;
+mod v4;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
@@ -281,6 +282,7 @@ enum Rules {
     V2,
     V3,
     V4,
+    V5,
 }
 
 impl Catalogue {

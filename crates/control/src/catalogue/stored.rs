@@ -9,10 +9,12 @@ use ripplecast_common::ApiError;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Catalogue, Change, Outcome, Rules, v1, v2, v3};
+use super::{Catalogue, Change, Outcome, Rules, v1, v2, v3, v4};
 use crate::records;
 
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
+/// The first whose changes have tags, and whose snapshots have a heading.
+const FIRST_TAGGED: u8 = 4;
 /// Version 1 begins with the number of changes applied, which in a snapshot is never zero.
 const SNAPSHOT_MARK: u8 = 0;
 
@@ -27,10 +29,10 @@ impl Change {
         records::encode(&(self, VERSION, tag))
     }
 
-    /// A change and its tag, unless an earlier release made it.
+    /// A change and its tag, unless a release without tags made it.
     pub(crate) fn tagged(encoded: &[u8]) -> Option<(Self, u32)> {
         let (change, version, tag): (_, u8, _) = records::decode(encoded).ok()?;
-        (version == VERSION).then_some((change, tag))
+        (version >= FIRST_TAGGED).then_some((change, tag))
     }
 }
 
@@ -43,9 +45,10 @@ impl Catalogue {
                 self.rules = self.rules.max(if *version == 2 { Rules::V2 } else { Rules::V3 });
                 Ok(self.apply_by_present_rules(&change))
             }
-            (change, [VERSION, tag @ ..]) => {
+            (change, [version @ (4 | VERSION), tag @ ..]) => {
                 self.tag = records::decode(tag)?;
-                Ok(self.apply(&change))
+                self.rules = self.rules.max(if *version == 4 { Rules::V4 } else { Rules::V5 });
+                Ok(self.apply_by_present_rules(&change))
             }
             (_, [version, ..]) => Err(too_new(*version)),
         }
@@ -56,9 +59,9 @@ impl Catalogue {
         records::encode(&(SNAPSHOT_MARK, VERSION, records::encode(heading), self, beside))
     }
 
-    /// The part of a snapshot that is read without the catalogue. Earlier releases wrote none.
+    /// The part of a snapshot that is read without the catalogue. Releases before 0.4.0 wrote none.
     pub(crate) fn heading_of<T: DeserializeOwned>(snapshot: &[u8]) -> Option<T> {
-        let rest = snapshot.strip_prefix(&[SNAPSHOT_MARK, VERSION])?;
+        let [SNAPSHOT_MARK, FIRST_TAGGED..=VERSION, rest @ ..] = snapshot else { return None };
         records::decode(postcard::from_bytes(rest).ok()?).ok()
     }
 
@@ -67,6 +70,10 @@ impl Catalogue {
             [SNAPSHOT_MARK, VERSION, rest @ ..] => {
                 let (_heading, catalogue, beside): (Vec<u8>, _, _) = records::decode(rest)?;
                 return Ok((catalogue, beside));
+            }
+            [SNAPSHOT_MARK, 4, rest @ ..] => {
+                let (_heading, old, beside): (Vec<u8>, v4::Catalogue, _) = records::decode(rest)?;
+                return Ok((old.into(), beside));
             }
             [SNAPSHOT_MARK, 3, rest @ ..] => records::decode(rest)?,
             [SNAPSHOT_MARK, 2, rest @ ..] => records::decode(&v2::convert(rest)?)?,

@@ -135,15 +135,12 @@ impl From<Catalogue> for super::Catalogue {
             retired: old.retired,
             last_trace: old.last_trace,
             last_run: old.last_run,
-            trace_tags: Default::default(),
-            run_tags: Default::default(),
-            tag: 0,
             turns: old.turns,
             spent_keys: old.spent_keys,
             reusing_keys: old.reusing_keys,
             happened: old.happened,
-            custody: Arc::default(),
             rules: old.rules,
+            ..Self::default()
         }
     }
 }
