@@ -83,6 +83,10 @@ impl Disk for Timed<SimDisk> {
         instantly(|| self.0.list())
     }
 
+    fn birth(&self, name: &str) -> io::Result<u64> {
+        instantly(|| self.0.birth(name))
+    }
+
     fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
         instantly(|| self.0.create(name)).map(|file| self.file(file))
     }

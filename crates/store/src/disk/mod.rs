@@ -38,6 +38,11 @@ pub trait Disk: Send + Sync + 'static {
     fn sync_names(&self) -> io::Result<()>;
     /// A reserve counts as free for the disk that may use it.
     fn space(&self) -> io::Result<Space>;
+    /// Tells a file from copies of it, and stays when it is renamed. A clone of the whole device
+    /// has the same.
+    fn birth(&self, _name: &str) -> io::Result<u64> {
+        Ok(0)
+    }
     /// How long the next piece of work is to take in virtual time. A real disk takes its own.
     fn simulated_delay(&self) -> Option<Duration> {
         None

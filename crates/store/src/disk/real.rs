@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, IoSlice, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -129,6 +129,14 @@ impl Disk for RealDisk {
             }
             _ => Err(error),
         })
+    }
+
+    /// Its inode, and its time of birth where the file system keeps one.
+    fn birth(&self, name: &str) -> io::Result<u64> {
+        let found = fs::metadata(self.folder.join(name))?;
+        let born =
+            found.created().ok().and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
+        Ok(found.ino().rotate_left(32) ^ born.unwrap_or_default().as_nanos() as u64)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {

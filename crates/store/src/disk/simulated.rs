@@ -45,6 +45,8 @@ struct State {
     life: u64,
     changes_left: Option<u32>,
     outage: Option<Outage>,
+    /// How often its files have been copied one by one.
+    copies: u64,
 }
 
 impl State {
@@ -82,6 +84,7 @@ impl SimDisk {
             life: 0,
             changes_left: None,
             outage: None,
+            copies: 0,
         };
         Self { state: Arc::new(Mutex::new(state)), life: 0 }
     }
@@ -156,10 +159,18 @@ impl SimDisk {
         state.names.values().map(|&file| state.contents[file].bytes.len() as u64).sum()
     }
 
-    /// A separate disk with the same contents, as a backup would give.
+    /// A separate disk with the same contents, as a snapshot of the device would give.
     #[must_use]
     pub fn snapshot(&self) -> Self {
         Self { state: Arc::new(Mutex::new(self.state.lock().clone())), life: 0 }.restart()
+    }
+
+    /// A separate disk with copies of the files, as `cp` or `tar` would give.
+    #[must_use]
+    pub fn copy(&self) -> Self {
+        let copy = self.snapshot();
+        copy.state.lock().copies += 1;
+        copy
     }
 
     fn access(&self) -> io::Result<MutexGuard<'_, State>> {
@@ -178,6 +189,10 @@ impl SimDisk {
 }
 
 impl Disk for SimDisk {
+    fn birth(&self, _name: &str) -> io::Result<u64> {
+        Ok(self.access()?.copies)
+    }
+
     fn list(&self) -> io::Result<Vec<String>> {
         let state = self.access()?;
         let names = state.names.keys().filter(|_| state.outage != Some(Outage::MissingFiles));
