@@ -253,6 +253,6 @@ fn an_upgrade_closes_a_folder_without_a_log_to_earlier_releases() {
         world.start(1, false);
         ready(world, 1).await;
         sleep(ms(1000)).await;
-        assert_eq!(world.disk(1).open("identity").unwrap().read_at(0, 1).unwrap()[0], 2);
+        assert_eq!(world.disk(1).open("identity").unwrap().read_at(0, 1).unwrap()[0], 3);
     });
 }
