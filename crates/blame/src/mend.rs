@@ -77,7 +77,10 @@ impl Settings {
     pub fn scale(self, activity: Activity, kept: f64, to: &mut Scenario) {
         let own = self.by(kept);
         match activity {
-            Activity::Calls => to.slow_comm.push(own.set("kind", "residual").0),
+            Activity::Calls => {
+                to.slow_io.push(own.0.clone());
+                to.slow_comm.push(own.set("kind", "residual").0);
+            }
             _ => to.slow_compute.push(own.0),
         }
     }

@@ -99,7 +99,7 @@ impl Need {
             Some(LinkKind::Rendezvous | LinkKind::Synchronous) => WaitKind::LateReceiver,
             Some(LinkKind::Buffers) => WaitKind::FullBuffers,
             Some(LinkKind::Progress | LinkKind::Pull) => WaitKind::NoProgress,
-            Some(LinkKind::Collective(_)) | None => WaitKind::Collective,
+            Some(LinkKind::Collective(_) | LinkKind::File) | None => WaitKind::Collective,
             Some(LinkKind::Relay(_)) => WaitKind::CollectiveRelay,
         }
     }

@@ -79,6 +79,9 @@ pub struct Scenario {
     #[serde(alias = "slow-compute")]
     pub slow_compute: Vec<Clause>,
     #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "clause::clauses")]
+    #[serde(alias = "slow-io")]
+    pub slow_io: Vec<Clause>,
+    #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "clause::clauses")]
     pub delay: Vec<Clause>,
     #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "clause::clauses")]
     pub shorten: Vec<Clause>,
@@ -106,10 +109,11 @@ pub struct Scenario {
 
 impl Scenario {
     /// The flags that take clauses.
-    pub const CLAUSE_FLAGS: [&str; 9] = [
+    pub const CLAUSE_FLAGS: [&str; 10] = [
         "jitter",
         "slow-comm",
         "slow-compute",
+        "slow-io",
         "delay",
         "shorten",
         "trim",
@@ -127,6 +131,7 @@ impl Scenario {
             jitter,
             slow_comm,
             slow_compute,
+            slow_io,
             delay,
             shorten,
             trim,
@@ -135,8 +140,18 @@ impl Scenario {
             loggp,
             ..
         } = self;
-        let lists =
-            [jitter, slow_comm, slow_compute, delay, shorten, trim, balance, network, loggp];
+        let lists = [
+            jitter,
+            slow_comm,
+            slow_compute,
+            slow_io,
+            delay,
+            shorten,
+            trim,
+            balance,
+            network,
+            loggp,
+        ];
         Self::CLAUSE_FLAGS.into_iter().zip(lists)
     }
 
@@ -145,6 +160,7 @@ impl Scenario {
             jitter,
             slow_comm,
             slow_compute,
+            slow_io,
             delay,
             shorten,
             trim,
@@ -153,8 +169,18 @@ impl Scenario {
             loggp,
             ..
         } = self;
-        let lists =
-            [jitter, slow_comm, slow_compute, delay, shorten, trim, balance, network, loggp];
+        let lists = [
+            jitter,
+            slow_comm,
+            slow_compute,
+            slow_io,
+            delay,
+            shorten,
+            trim,
+            balance,
+            network,
+            loggp,
+        ];
         let wanted = flag.replace('_', "-");
         match Self::CLAUSE_FLAGS.into_iter().zip(lists).find(|(name, _)| *name == wanted) {
             Some((_, list)) => Ok(list),

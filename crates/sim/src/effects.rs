@@ -88,7 +88,10 @@ impl Effects {
             let [ranks, steps, regions] = selection.limits();
             let scales = matches!(
                 change,
-                Change::SlowComm { .. } | Change::SlowCompute { .. } | Change::Balance
+                Change::SlowComm { .. }
+                    | Change::SlowCompute { .. }
+                    | Change::SlowIo { .. }
+                    | Change::Balance
             );
             // Noise is only ever drawn for the ranks that have it.
             if scales || matches!(change, Change::Jitter { .. }) && (steps || regions) {
@@ -177,11 +180,12 @@ fn effect(rules: &Rules, holding: &[usize], class: Class, mut noise: u32) -> Eff
             _ if !rule.selection.has_region(class.region) => {}
             Change::Jitter { .. } => noise |= 1 << index,
             Change::SlowCompute { factor } if class.kind == WorkKind::Compute => work *= factor,
+            Change::SlowIo { factor } if class.kind == WorkKind::File => work *= factor,
             Change::SlowComm { factor, kind } => {
                 let slows = |own| kind.is_none_or(|kind| kind == own);
                 let slows = [CommKind::PointToPoint, CommKind::Collective].map(slows);
                 let slows_work = match class.kind {
-                    _ if kind == Some(CommKind::Residual) => Kinds::CALLS.has(class.kind),
+                    _ if kind == Some(CommKind::Residual) => Kinds::CALLS_BUT_FILES.has(class.kind),
                     WorkKind::PointToPoint | WorkKind::Poll => slows[0],
                     WorkKind::Collective => slows[1],
                     WorkKind::OtherCall => kind.is_none(),

@@ -67,9 +67,9 @@ impl Rule {
     /// The least and the most that it scales any time by.
     pub fn factors(&self) -> [f64; 2] {
         match self.change {
-            Change::SlowCompute { factor } | Change::SlowComm { factor, .. } => {
-                [factor.min(1.), factor.max(1.)]
-            }
+            Change::SlowCompute { factor }
+            | Change::SlowIo { factor }
+            | Change::SlowComm { factor, .. } => [factor.min(1.), factor.max(1.)],
             Change::Balance => [*self.balance.bounds().start(), *self.balance.bounds().end()],
             _ => [1.; 2],
         }

@@ -25,7 +25,9 @@ impl Kinds {
         .and(Self::of(WorkKind::Collective))
         .and(Self::of(WorkKind::OtherCall))
         .and(Self::of(WorkKind::Poll));
-    pub const CALLS: Self = Self::TRANSFERS.and(Self::of(WorkKind::LocalCall));
+    /// The calls whose own time `--slow-comm kind=residual` scales.
+    pub const CALLS_BUT_FILES: Self = Self::TRANSFERS.and(Self::of(WorkKind::LocalCall));
+    pub const CALLS: Self = Self::CALLS_BUT_FILES.and(Self::of(WorkKind::File));
 
     pub const fn of(kind: WorkKind) -> Self {
         Self(1 << kind as u16)

@@ -145,6 +145,7 @@ impl Network {
 
     fn cost_fs(&self, tuned_for: &Self, link: &Link) -> i128 {
         let fs = match link.kind {
+            LinkKind::File => 0,
             // Two members swap plain messages, as do the peers of a sparse all-to-all.
             LinkKind::Collective(Group { kind: Collective::Alltoall, members: 2, .. }) => {
                 self.cost_fs(tuned_for, &Link { kind: LinkKind::Message, ..*link })

@@ -92,6 +92,9 @@ pub enum LinkKind {
     Progress,
     /// A member of a rooted collective waited for an inner rank of its tree.
     Relay(Group),
+    /// A collective file call ends after the entries of the members that it waited for. The edge
+    /// costs nothing on any network, so all the call's own time is its residual.
+    File,
 }
 
 /// Why a call waited. Time in which it waited for several things counts as the first of them here.
@@ -138,6 +141,7 @@ impl WaitKind {
             LinkKind::Message | LinkKind::Probe => Self::LateSender,
             LinkKind::Rendezvous | LinkKind::Synchronous | LinkKind::Buffers => Self::LateReceiver,
             LinkKind::Collective(group) => Self::of_collective(group.kind),
+            LinkKind::File => Self::Collective,
             LinkKind::Pull | LinkKind::Progress | LinkKind::Relay(_) => Self::Progress,
         }
     }
@@ -159,6 +163,8 @@ pub enum WorkKind {
     Poll,
     /// The tracer's own time.
     Tracer,
+    /// A call of MPI-IO, independent or collective, or a wait for one.
+    File,
 }
 
 impl WorkKind {
@@ -167,7 +173,8 @@ impl WorkKind {
             Op::Compute => Self::Compute,
             Op::Flush => Self::Tracer,
             Op::OffCpu(_) => Self::OffCpu,
-            Op::Other | Op::Unmodelled(ripplecast_trace::Unmodelled::FileIo) => Self::LocalCall,
+            _ if op.is_file_call() => Self::File,
+            Op::Other => Self::LocalCall,
             Op::Unmodelled(_) | Op::Resume => Self::OtherCall,
             Op::Collective(_) | Op::Icollective(_) | Op::Named(_) => Self::Collective,
             Op::Test | Op::Probe => Self::Poll,
@@ -234,7 +241,7 @@ pub struct Link {
 
 impl Link {
     pub fn is_collective(&self) -> bool {
-        matches!(self.kind, LinkKind::Collective(_) | LinkKind::Relay(_))
+        matches!(self.kind, LinkKind::Collective(_) | LinkKind::Relay(_) | LinkKind::File)
     }
 }
 

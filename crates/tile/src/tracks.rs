@@ -117,7 +117,7 @@ impl Tracks {
         let edge_of = |link: &Link| {
             let item =
                 Item::of_kind(Code::Edge, WaitKind::of(link.kind), link.is_collective().into());
-            (item, matches!(link.kind, LinkKind::Collective(_)))
+            (item, matches!(link.kind, LinkKind::Collective(_) | LinkKind::File))
         };
         let mut cuts = vec![false; tile.slots() as usize];
         schedule.cuts.iter().for_each(|cut| cuts[cut.last as usize] = true);

@@ -221,6 +221,14 @@ impl Op {
         WORDS.iter().map(|&(_, op)| op).chain(Function::ALL.iter().copied().map(Self::Named))
     }
 
+    /// Whether it is a call of MPI-IO, independent or collective.
+    pub fn is_file_call(self) -> bool {
+        match self {
+            Self::Named(function) => function.is_on_file(),
+            _ => self == Self::Unmodelled(Unmodelled::FileIo),
+        }
+    }
+
     /// Its name in event tables, answers and exports.
     pub fn word(self) -> &'static str {
         match self {

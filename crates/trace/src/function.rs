@@ -68,6 +68,10 @@ functions! {
 }
 
 impl Function {
+    pub fn is_on_file(self) -> bool {
+        self.word().starts_with("file_")
+    }
+
     /// Reads `win_fence` or `MPI_Win_fence`, in any case.
     pub fn named(name: &str) -> Option<Self> {
         let lower = name.to_ascii_lowercase();

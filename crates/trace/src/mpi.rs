@@ -208,7 +208,7 @@ impl MpiCall {
         match self.op {
             Op::Unmodelled(family) => family,
             Op::Named(function) if function.word().starts_with("win_") => Unmodelled::OneSided,
-            Op::Named(function) if function.word().starts_with("file_") => Unmodelled::FileIo,
+            Op::Named(function) if function.is_on_file() => Unmodelled::FileIo,
             _ => Unmodelled::Other,
         }
     }

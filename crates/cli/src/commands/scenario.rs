@@ -26,6 +26,9 @@ pub struct ScenarioFlags {
     /// Compute takes longer, or with a negative share less: rank=17,by=50%
     #[arg(long, value_name = "SETTINGS")]
     slow_compute: Vec<String>,
+    /// File calls (MPI_File_*) take longer, or with a negative share less: region=restart,by=50%
+    #[arg(long, value_name = "SETTINGS")]
+    slow_io: Vec<String>,
     /// Lengthen the first selected compute block of each selected step: rank=7,step=8,for=300ms
     #[arg(long, value_name = "SETTINGS")]
     delay: Vec<String>,
@@ -35,7 +38,7 @@ pub struct ScenarioFlags {
     /// Take time out of one event or of compute: rank=7,event=1234,by=300ms[,part=gap] or rank=7,by=30%
     #[arg(long, value_name = "SETTINGS")]
     shorten: Vec<String>,
-    /// Cut selected compute blocks that are too long: rank=0,region=write,over=10ms,to=2ms[,of=work|calls|tracer|off-cpu]
+    /// Cut selected compute blocks that are too long: rank=0,region=write,over=10ms,to=2ms[,of=work|calls|io|tracer|off-cpu]
     #[arg(long, value_name = "SETTINGS")]
     trim: Vec<String>,
     /// In each step, the selected ranks' compute takes the mean of theirs: region=physics
@@ -75,10 +78,11 @@ impl ScenarioFlags {
                 .with_context(|| path.display().to_string())?;
             scenario.inline_files(|file| read_text(&path.with_file_name("").join(file)))?;
         }
-        let flags: [(&str, &[String]); 14] = [
+        let flags: [(&str, &[String]); 15] = [
             ("jitter", &self.jitter),
             ("slow-comm", &self.slow_comm),
             ("slow-compute", &self.slow_compute),
+            ("slow-io", &self.slow_io),
             ("delay", &self.delay),
             ("shorten", &self.shorten),
             ("trim", &self.trim),

@@ -6,6 +6,7 @@
 
 mod batch;
 mod buffered;
+mod files;
 mod loose;
 mod polling;
 mod repeats;
@@ -19,6 +20,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::batch::{Batch, Call, Half, Kind};
+use self::files::FileCalls;
 pub(crate) use self::loose::{Fates, Nameless};
 use self::polling::Polling;
 use self::repeats::Repeats;
@@ -203,6 +205,7 @@ pub(crate) struct Reader<'a> {
     ahead: Lookahead,
     requests: Requests,
     polling: Polling,
+    files: FileCalls,
     pub counters: Vec<Counter>,
     /// By channel, with all bits flipped for the sending side.
     counter_of: FxHashMap<u64, u32>,
@@ -237,6 +240,7 @@ impl<'a> Reader<'a> {
             ahead,
             requests,
             polling,
+            files: FileCalls::default(),
             counters,
             counter_of,
             reserved,
@@ -317,6 +321,7 @@ impl<'a> Reader<'a> {
         if self.has_polls || self.polling.is_holding() {
             self.polling.merge(&mut self.batch);
         }
+        self.files.mark(&mut self.batch);
         Ok(true)
     }
 

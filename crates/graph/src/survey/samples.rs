@@ -161,7 +161,9 @@ fn posted(batch: &Batch, index: usize, call: &Call, rank: u32) -> Option<Sample>
     let half = batch.halves[index];
     let route = &batch.routes[half.route as usize];
     let is_scan = route.role == Role::Collective(Collective::Scan);
-    (!half.detached && !matches!(route.role, Role::Probe | Role::Void)).then(|| Sample {
+    // The length of a file call says nothing of the network.
+    let is_timed = !matches!(route.role, Role::Probe | Role::Void) && !call.kind.op.is_file_call();
+    (!half.detached && is_timed).then(|| Sample {
         key: key(route.channel, half.number),
         role: route.role,
         rank,

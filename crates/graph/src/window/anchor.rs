@@ -391,13 +391,13 @@ impl Anchor<'_, '_> {
                 Role::Send if window.is_eager(half) => continue,
                 Role::Send | Role::Recv if window.awaits_move(half) => return None,
                 Role::Send | Role::Recv => {}
-                Role::Collective(kind) if synchronises(kind) && is_plain(half) => {
+                Role::Collective(pattern) if synchronises(pattern) && is_plain(half) => {
                     let number = half.partner().filter(|_| half.peer != SPARSE)?;
                     let instance = &window.collectives.all[number];
                     let last_ns = instance.last.start_ns;
                     (instance.is_whole() && !instance.ends_empty() && last_ns < end_ns)
                         .then_some(())?;
-                    let link = drafter.link(window.collective_link(half, kind));
+                    let link = drafter.link(window.collective_link(half, pattern, kind.op));
                     add(drafter, layout.slot(window, Source::Last(number)), last_ns, link);
                     continue;
                 }
@@ -443,8 +443,9 @@ impl Anchor<'_, '_> {
         let (tally, residual_ns) = (&mut self.drafter.draft.tally, wait.excess_ns());
         tally.dropped += wait.dropped;
         // Copying into a buffer, and writing a file, are no transfers between ranks.
-        let transfers =
-            !matches!(kind.op, Op::Bsend | Op::Ibsend | Op::Named(_)) && kind.closes > 0;
+        let transfers = !matches!(kind.op, Op::Bsend | Op::Ibsend | Op::Named(_))
+            && !kind.op.is_file_call()
+            && kind.closes > 0;
         if transfers && wait.is_far_over() && off_cpu_ns < residual_ns / 2 {
             tally.unexplained += 1;
             *tally.unexplained_ns.entry((kind.region, kind.op)).or_default() += residual_ns as u128;

@@ -138,7 +138,7 @@ impl ShardTemplate {
         // What a call may take over its cost, for each link, is at least this.
         let hop_ns = |(link, &cost_ns): (&Link, &i64)| match link.kind {
             LinkKind::Collective(Group { kind: Collective::Scan, .. }) => cost_ns,
-            LinkKind::Collective(_) | LinkKind::Pull => 0,
+            LinkKind::Collective(_) | LinkKind::File | LinkKind::Pull => 0,
             _ => cost_ns,
         };
         let hops_ns: Vec<_> = tile.links.iter().zip(&link_ns).map(hop_ns).collect();

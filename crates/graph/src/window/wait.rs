@@ -95,8 +95,12 @@ impl Half {
 }
 
 impl Matched<'_> {
+    /// `op` is that of the call that closes the half.
     #[inline]
-    pub(super) fn collective_link(&self, half: &Half, kind: Collective) -> Link {
+    pub(super) fn collective_link(&self, half: &Half, kind: Collective, op: Op) -> Link {
+        if op.is_file_call() {
+            return Link { kind: LinkKind::File, off_node: false, bytes: 0, queued_bytes: 0 };
+        }
         let comm = &self.recipe.communicators[half.comm as usize];
         let kind = LinkKind::Collective(Group { kind, members: comm.members, nodes: comm.nodes });
         Link { kind, off_node: comm.nodes > 1, bytes: half.bytes, queued_bytes: 0 }
@@ -212,7 +216,8 @@ impl<'a> Wait<'a> {
                 None => {}
                 Some((_, Role::Void)) => self.lacks_partner = true,
                 Some((index, Role::Collective(kind))) => {
-                    let link = self.window.collective_link(&track.halves[index], kind);
+                    let link =
+                        self.window.collective_link(&track.halves[index], kind, self.kind.op);
                     self.close_collective(edges, index, kind, link);
                     self.reach_out(edges, index, link);
                 }

@@ -42,6 +42,8 @@ pub(crate) enum Trimmed {
     Calls,
     Tracer,
     OffCpu,
+    /// The residuals of file calls.
+    Io,
 }
 
 impl Trimmed {
@@ -52,6 +54,7 @@ impl Trimmed {
             Self::Calls => Some(Kinds::CALLS),
             Self::Tracer => Some(Kinds::of(WorkKind::Tracer)),
             Self::OffCpu => Some(Kinds::of(WorkKind::OffCpu)),
+            Self::Io => Some(Kinds::of(WorkKind::File)),
             Self::Compute => None,
         }
     }
@@ -76,6 +79,7 @@ pub(crate) enum Change {
     ShortenCompute { share: f64 },
     Trim { of: Trimmed, over_ns: i64, to_ns: i64 },
     Balance,
+    SlowIo { factor: f64 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -148,6 +152,7 @@ pub(super) const KINDS: [Kind; Scenario::CLAUSE_FLAGS.len()] = {
         Kind::new("jitter", "OS jitter", "share=2%,detour=1ms", Rule(jitter)),
         Kind::new("slow-comm", "Slower communication", "by=20%", Rule(slow_comm)),
         Kind::new("slow-compute", "Slower compute", "by=10%", Rule(slow_compute)),
+        Kind::new("slow-io", "Slower file calls", "by=50%", Rule(slow_io)),
         Kind::new("delay", "A delay", "for=300ms,rank=0", Rule(delay)),
         Kind::new("shorten", "Time taken out", "by=10%,rank=0", Rule(shorten)),
         Kind::new("trim", "Long work cut", "to=2ms", Rule(trim)),
@@ -252,6 +257,10 @@ fn slow_compute(reader: &mut Reader<'_>) -> Read<Change> {
     Ok(Change::SlowCompute { factor: factor(reader)? })
 }
 
+fn slow_io(reader: &mut Reader<'_>) -> Read<Change> {
+    Ok(Change::SlowIo { factor: factor(reader)? })
+}
+
 fn delay(reader: &mut Reader<'_>) -> Read<Change> {
     Ok(Change::Delay { ns: reader.need("for", "300ms", length_ns)? })
 }
@@ -291,6 +300,7 @@ fn trim(reader: &mut Reader<'_>) -> Read<Change> {
         ("compute", Trimmed::Compute),
         ("work", Trimmed::Work),
         ("calls", Trimmed::Calls),
+        ("io", Trimmed::Io),
         ("tracer", Trimmed::Tracer),
         ("off-cpu", Trimmed::OffCpu),
     ];

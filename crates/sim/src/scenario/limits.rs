@@ -34,7 +34,9 @@ fn too_long() -> Checked {
 /// The factor of a rule that slows work down or speeds it up.
 pub(crate) fn slow_down(rule: &Rule) -> Option<f64> {
     match rule.change {
-        Change::SlowComm { factor, .. } | Change::SlowCompute { factor } => Some(factor),
+        Change::SlowComm { factor, .. }
+        | Change::SlowCompute { factor }
+        | Change::SlowIo { factor } => Some(factor),
         _ => None,
     }
 }
@@ -51,13 +53,15 @@ pub(crate) fn check_overlaps(plan: &GraphPlan, rules: &Rules) -> Checked {
         set.iter().map(|&at| libm::log(slow[at].1.max(least))).sum::<f64>()
             > libm::log(MAX_FACTOR) + 1e-9
     };
-    let kinds =
-        [None, Some(CommKind::PointToPoint), Some(CommKind::Collective), Some(CommKind::Residual)];
+    let comm_kinds = [CommKind::PointToPoint, CommKind::Collective, CommKind::Residual];
     type Axis<'a> = (usize, &'a dyn Fn(&Rule, u32) -> bool);
     let axes: [Axis<'_>; 4] = [
-        (kinds.len(), &|rule, at| match (&rule.change, kinds[at as usize]) {
-            (Change::SlowComm { kind, .. }, Some(own)) => kind.is_none_or(|kind| kind == own),
-            (Change::SlowCompute { .. }, None) => true,
+        // Compute, file calls, and then each kind of communication.
+        (2 + comm_kinds.len(), &|rule, at| match (&rule.change, at as usize) {
+            (Change::SlowCompute { .. }, 0) | (Change::SlowIo { .. }, 1) => true,
+            (Change::SlowComm { kind, .. }, at @ 2..) => {
+                kind.is_none_or(|kind| kind == comm_kinds[at - 2])
+            }
             _ => false,
         }),
         (plan.regions.len(), &|rule, at| rule.selection.has_region(RegionId(at))),

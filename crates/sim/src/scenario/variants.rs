@@ -110,7 +110,9 @@ fn set(scenario: &mut Scenario, setting: &str, value: &str) -> Read<()> {
 /// Whether it takes time out, as those of `diagnose` do.
 fn is_mend(flag: &str, clause: &Clause) -> bool {
     match flag {
-        "slow-compute" | "slow-comm" => clause.0.get("by").is_some_and(|by| by.starts_with('-')),
+        "slow-compute" | "slow-comm" | "slow-io" => {
+            clause.0.get("by").is_some_and(|by| by.starts_with('-'))
+        }
         _ => Scenario::MENDS.contains(&flag),
     }
 }

@@ -4,6 +4,7 @@ mod composition;
 mod damage;
 mod difference;
 mod engine;
+mod files;
 mod known_issues;
 mod model_costs;
 mod noise;

@@ -470,6 +470,7 @@ impl Oracle<'_> {
         match link.kind {
             LinkKind::Message => crossing(if large { 3 } else { 1 }),
             LinkKind::Probe | LinkKind::Collective(_) => Some(self.network.cost_ns(link)),
+            LinkKind::File => Some(0),
             LinkKind::Synchronous => crossing(1),
             LinkKind::Rendezvous if large || synchronous => crossing(1),
             LinkKind::Pull if large || synchronous => crossing(2),
@@ -522,6 +523,7 @@ impl Oracle<'_> {
                 _ if action.events == 0 => 0,
                 Op::Compute => self.compute((id, phase), recorded, &mut rank.left),
                 Op::Flush | Op::OffCpu(_) | Op::Other => recorded,
+                op if op.is_file_call() => recorded,
                 op if self.case.model_costs && !keeps => {
                     let leads = matches!(op, Op::Collective(_)) && action.edges == 0;
                     let sends = i64::from(action.sends) + i64::from(leads);
