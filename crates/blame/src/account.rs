@@ -27,15 +27,18 @@ pub struct Account {
     /// The same for the waiting of calls whose last cause was there.
     pub direct_ns: Vec<i64>,
     pub region_direct_ns: Vec<i64>,
+    /// The waiting that began in calls whose partners the trace does not hold, and so on no rank.
+    pub unlinked_ns: i64,
 }
 
 impl Account {
     fn columns(&mut self) -> [&mut Vec<i64>; 5] {
-        let Self { path_ns, caused_ns, region_caused_ns, direct_ns, region_direct_ns } = self;
+        let Self { path_ns, caused_ns, region_caused_ns, direct_ns, region_direct_ns, .. } = self;
         [path_ns, caused_ns, region_caused_ns, direct_ns, region_direct_ns]
     }
 
     pub fn merge(&mut self, mut other: Self) {
+        self.unlinked_ns += other.unlinked_ns;
         for (own, other) in self.columns().into_iter().zip(other.columns()) {
             own.resize(own.len().max(other.len()), 0);
             own.iter_mut().zip(other).for_each(|(own, other)| *own += *other);
@@ -69,10 +72,12 @@ const NO_WAIT: Charged = Charged {
 };
 
 /// A rank and a region, in that order.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Root(u64);
 
 impl Root {
+    const UNLINKED: Self = Self(u64::MAX);
+
     fn new(rank: RankId, region: RegionId) -> Self {
         Self(u64::from(rank.0) << 32 | u64::from(region.0))
     }
@@ -170,8 +175,12 @@ impl<'a> Accountant<'a> {
                 self.earlier = 0;
             }
             self.log.reserve(own.len());
-            for wait in own.iter().filter(|wait| wait.cause != RankId::NONE) {
-                self.charge(wait, &mut passed);
+            for wait in own {
+                if wait.is_unlinked {
+                    self.note(wait, Root::UNLINKED);
+                } else if wait.cause != RankId::NONE {
+                    self.charge(wait, &mut passed);
+                }
             }
         }
         self.follow_path(&waits, batch.span_ns);
@@ -256,7 +265,10 @@ impl<'a> Accountant<'a> {
             _ => share,
         };
         let mut book = |root: Root, ns: i64| {
-            if let Some(sum_ns) = account.region_caused_ns.get_mut(root.region()).filter(|_| counts)
+            if root == Root::UNLINKED && counts {
+                account.unlinked_ns += ns;
+            } else if let Some(sum_ns) =
+                account.region_caused_ns.get_mut(root.region()).filter(|_| counts)
             {
                 *sum_ns += ns;
                 account.caused_ns[root.rank()] += ns;
@@ -285,9 +297,22 @@ impl<'a> Accountant<'a> {
             *sum_ns += length_ns;
             account.direct_ns[wait.cause.index()] += length_ns;
         }
-        let before = std::mem::replace(&mut lasts[wait.rank.index()], log.len() as u32);
-        let &Wait { until_ns, cause, phase, window, .. } = wait;
-        log.push(Charged { until_ns, length_ns, root, cause, phase, window, before });
+        self.note(wait, root);
+    }
+
+    #[inline(always)]
+    fn note(&mut self, wait: &Wait, root: Root) {
+        let before = std::mem::replace(&mut self.lasts[wait.rank.index()], self.log.len() as u32);
+        let &Wait { start_ns, until_ns, cause, phase, window, .. } = wait;
+        self.log.push(Charged {
+            until_ns,
+            length_ns: until_ns - start_ns,
+            root,
+            cause,
+            phase,
+            window,
+            before,
+        });
     }
 
     /// From the last of some waits back to their span's start, always on to the rank that was waited

@@ -30,6 +30,8 @@ pub struct Wait {
     pub until_ns: i64,
     pub cause: RankId,
     pub cause_region: RegionId,
+    /// Whether it is all of a call whose partners the trace does not hold. It has no cause then.
+    pub is_unlinked: bool,
 }
 
 impl Wait {
@@ -45,6 +47,8 @@ pub struct Probe {
     phases: RangeInclusive<Phase>,
     /// It gets times on their segment's clock.
     pub(crate) on_wait: Option<OnWait>,
+    /// Whether that also gets the calls whose partners the trace does not hold.
+    pub(crate) with_unlinked: bool,
 }
 
 impl fmt::Debug for Probe {
@@ -56,7 +60,7 @@ impl fmt::Debug for Probe {
 impl Probe {
     /// Totals count only what happens in these phases.
     pub fn of_phases(phases: RangeInclusive<Phase>) -> Self {
-        Self { phases, on_wait: None }
+        Self { phases, on_wait: None, with_unlinked: false }
     }
 
     /// No waiting is counted.
@@ -65,7 +69,7 @@ impl Probe {
     }
 
     pub(crate) fn of_segment_waits(on_wait: OnWait) -> Self {
-        Self { on_wait: Some(on_wait), ..Self::blind() }
+        Self { on_wait: Some(on_wait), with_unlinked: true, ..Self::blind() }
     }
 
     /// Every wait of a run goes to `on_wait`, on the run's clock, and none into totals.
@@ -77,12 +81,13 @@ impl Probe {
             )
         };
         let starts_ns = Vec::from_iter(run.model().segments().flat_map(start_ns));
-        Self::of_segment_waits(Arc::new(move |waits| {
+        let probe = Self::of_segment_waits(Arc::new(move |waits| {
             for &(mut wait) in waits {
                 wait.shift(starts_ns[wait.window.index()]);
                 on_wait(wait);
             }
-        }))
+        }));
+        Self { with_unlinked: false, ..probe }
     }
 
     pub(crate) fn counts(&self, phase: Phase) -> bool {

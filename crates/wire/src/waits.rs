@@ -122,6 +122,9 @@ pub struct Waits {
     /// Summed over all ranks.
     pub compute_ns: Nanos,
     pub total: Waiting,
+    /// The waiting that began in calls whose partners the trace does not hold. No rank or region
+    /// caused it, so `total.caused_ns` is less than `total.waiting_ns` by this.
+    pub unlinked_ns: Nanos,
     /// Ascending by rank.
     pub ranks: Vec<RankWaits>,
     /// Ascending by node.

@@ -12,6 +12,7 @@ use std::ops::{Range, RangeInclusive};
 use parking_lot::Mutex;
 use ripplecast_sim::{RankTotals, RegionTotals, Totals, TotalsPlan, WaitKind};
 use ripplecast_tile::{Phase, RegionId};
+use ripplecast_trace::words::time;
 use ripplecast_trace::{Nanos, RankId};
 
 use crate::answer::{NodeWaits, RankWaits, RegionWaits, Waiting, Waits, WaitsQuery};
@@ -135,12 +136,21 @@ impl Summary {
         let (steps, span_ns) =
             (&self.group().steps[self.step_indices(query.steps)?], self.span_ns(&phases));
         let total = sum(sums.ranks.iter());
+        let unlinked_ns = Nanos(-sums.moved_ns[0].iter().sum::<i64>());
+        if unlinked_ns.0 > total.waits.total().0 / 100 {
+            notes.push(format!(
+                "{} of the waiting began in calls whose partners the trace does not hold, such as \
+                 one-sided ones, and is charged to no rank. `stalls` may tell who held those up.",
+                time(unlinked_ns)
+            ));
+        }
         let mut waits = Waits {
             first_step: steps.first().copied(),
             last_step: steps.last().copied(),
             elapsed_ns: Nanos(span_ns.end - span_ns.start),
             compute_ns: total.busy,
-            total: waiting(&total, 0),
+            total: waiting(&total, -unlinked_ns.0),
+            unlinked_ns,
             ranks: listed.clone().map(|rank| self.rank_waits(RankId(rank), &sums)).collect(),
             nodes: self.node_waits(listed, &sums),
             regions: self.region_waits(&sums),

@@ -13,7 +13,7 @@ pub(super) fn followed(summary: &Summary, phases: &RangeInclusive<Phase>) -> Ran
 }
 
 /// By rank and by region: how much more of the waiting in some phases began there than was for calls
-/// made there. Each adds up to zero.
+/// made there. Each adds up to less than zero by the waiting that began in unlinked calls.
 pub(super) fn moved_ns<'a>(
     summary: &Summary,
     run: Option<&'a Run>,

@@ -304,3 +304,36 @@ fn a_split_collective_that_waits_in_its_begin_names_the_late_member() {
         assert_eq!(place(&built.why_rank(STEP, 0)), Some((2, STEP)));
     }
 }
+
+#[test]
+fn waiting_that_began_in_a_call_without_partners_is_charged_to_no_rank() {
+    // The ranks take a lock in turn, and one holds it too long.
+    for (holder, unlinked_ns, own_ns) in [(2, 2 * STALL, 0), (3, 0, 3 * STALL)] {
+        let totals = |stall_ns: i64| {
+            Built::variants(&Job::run(4, 9, |job| {
+                job.work("work", &[]);
+                let mut free_ns = job.now(0);
+                for rank in 0..4 {
+                    let held_ns = MS + stall_ns * i64::from((rank, job.step) == (holder, STEP));
+                    let own = job.rank(rank).call(
+                        Op::Unmodelled(Unmodelled::OneSided),
+                        &[],
+                        free_ns + US,
+                    );
+                    free_ns = own.compute(held_ns).now_ns();
+                }
+                job.allreduce();
+            }))
+            .map(|built| {
+                let stored = (&*built.run.summary, &built.local.totals);
+                built.run.summary.waits(&Default::default(), &stored, Some(&built.run)).unwrap()
+            })
+        };
+        for (clean, stalled) in totals(0).iter().zip(totals(STALL)) {
+            assert_near(clean.ranks[3].waiting.caused_ns.0, 0, 100 * US);
+            assert_near((stalled.unlinked_ns - clean.unlinked_ns).0, unlinked_ns, 10 * MS);
+            assert_near(stalled.ranks[3].waiting.caused_ns.0, own_ns, 10 * MS);
+            assert_eq!(stalled.total.caused_ns + stalled.unlinked_ns, stalled.total.waiting_ns);
+        }
+    }
+}

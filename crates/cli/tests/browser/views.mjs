@@ -92,7 +92,7 @@ test('waits lists the rank that caused most', async () => {
   const { ranks } = await command('waits ring');
   const most = ranks.reduce((best, rank) => (rank.caused_ns > best.caused_ns ? rank : best));
   assert.equal(await text(region('By rank').locator('td').first()), `${most.rank} on node ${most.node}`);
-  assert.match(await text(region('Efficiency')), /Parallel efficiency\n\d+\.\d%/);
+  assert.match(await text(region('Efficiency')), /Parallel efficiency of MPI\n\d+\.\d%/);
   await page.locator('#steps').fill('8-12');
   await press('Enter');
   assert.equal(await page.locator('#steps:focus:user-invalid').count(), 1);

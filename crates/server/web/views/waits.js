@@ -63,7 +63,7 @@ function pathCard({ elapsed_ns, efficiency, critical_path: path, notes: sentence
   const sampled = path.length_ns < elapsed_ns && sentences.length > 0;
   return card('Efficiency and the critical path', sampled && link(hereWith({ whole_path: true }), 'Follow the whole path'), h('div', { class: 'stack' },
     terms('figures', [
-      ['Parallel efficiency', share(efficiency.parallel)], ['Load balance', share(efficiency.load_balance)],
+      ['Parallel efficiency of MPI', share(efficiency.parallel)], ['Load balance', share(efficiency.load_balance)],
       ['Serialisation', share(efficiency.serialisation)], ['Transfer', share(efficiency.transfer)],
       ['Compute on the path', share(path.compute_ns, path.length_ns)], ['Hops on the path', count(path.hops)],
     ]),

@@ -6,7 +6,8 @@
 use std::hint::cold_path;
 
 use ripplecast_tile::program::{Code, Instruction, LANES, Mask, lanes_of};
-use ripplecast_tile::{Phase, Wiring};
+use ripplecast_tile::{Phase, Wiring, WorkKind};
+use ripplecast_trace::RankId;
 
 use super::accounts::{Accounts, Ledger, Waiting};
 use super::alone::Passage;
@@ -112,6 +113,8 @@ struct Kernel<'a, W> {
     /// How many of the classes count as busy: those of compute, if there are totals.
     computes: u32,
     until: u32,
+    /// Whether every piece of work is [`Self::interrupted`], so that a probe gets the unlinked calls.
+    logs_unlinked: bool,
 }
 
 /// Some lanes of the bundle at an index.
@@ -133,10 +136,16 @@ impl<'a, W: Word> Kernel<'a, W> {
         let posts = *posts_end as usize;
         let computes =
             if ledger.has_totals && accounts.counts_waiting { prices.computes } else { 0 };
+        let logs_unlinked = ledger.probe.as_ref().is_some_and(|probe| probe.with_unlinked)
+            && accounts.counts_waiting
+            && wiring.classes.iter().any(|class| class.kind == WorkKind::OtherCall);
+        if logs_unlinked {
+            bundles.iter_mut().for_each(|own| own.quiet_ns = Lanes::splat(-latest_ns::<W>()));
+        }
         #[rustfmt::skip]
         let kernel = Self {
             wiring, rules, ledger, slots, link_ns, by_kind, prices, accounts, passages, overflow,
-            detours, posts, sources, computes, until,
+            detours, posts, sources, computes, until, logs_unlinked,
         };
         (kernel, bundles)
     }
@@ -362,8 +371,32 @@ impl<'a, W: Word> Kernel<'a, W> {
             row.bundle.busy_ns.add(end - start, row.mask);
         }
         end.store_all(&mut row.bundle.clock, row.mask);
-        noise::quiet_ns::<V>(detours, row.mask).store_all(&mut row.bundle.quiet_ns, row.mask);
+        if self.logs_unlinked {
+            cold_path();
+            self.log_unlinked(row.bundle, work, [start.lanes(), end.lanes()]);
+        } else {
+            noise::quiet_ns::<V>(detours, row.mask).store_all(&mut row.bundle.quiet_ns, row.mask);
+        }
         true
+    }
+
+    #[inline(never)]
+    fn log_unlinked(&self, bundle: &Bundle<W>, work: Instruction, [start, end]: [Lanes<W>; 2]) {
+        let class = self.wiring.classes[work.operand as usize];
+        let on_wait = self.ledger.probe.as_ref().and_then(|probe| probe.on_wait.as_ref());
+        let Some(on_wait) = on_wait.filter(|_| class.kind == WorkKind::OtherCall) else { return };
+        for lane in lanes_of(work.mask).filter(|&lane| end.get(lane) > start.get(lane)) {
+            on_wait(&[Wait {
+                rank: self.slots.naming.split(bundle.origin.get(lane)).0,
+                phase: Phase(bundle.phase.0[lane] as u32),
+                window: self.accounts.window,
+                start_ns: self.slots.zero_ns + start.get(lane),
+                until_ns: self.slots.zero_ns + end.get(lane),
+                cause: RankId::NONE,
+                cause_region: class.region,
+                is_unlinked: true,
+            }]);
+        }
     }
 
     #[inline(always)]
@@ -421,6 +454,7 @@ impl<'a, W: Word> Kernel<'a, W> {
                         until_ns: zero_ns + to.get(lane),
                         cause,
                         cause_region,
+                        is_unlinked: false,
                     };
                 }
                 on_wait(&waits[..late.count_ones() as usize]);
