@@ -7,21 +7,22 @@ use std::ops::Range;
 
 use fastrand::Rng;
 
-use crate::fault::WORK;
+use crate::fault::ONCE_A_STEP;
 use crate::generate::pick;
 use crate::score::{Ask, Trouble};
-use crate::{Execution, Fault, Machine, Program, Scale, Shape, Size, Truth, execute, generate};
+use crate::{Execution, Family, Fault, Machine, Program, Scale, Shape, Size, Truth};
+use crate::{execute, generate};
 
 /// A wait that is asked about has grown by at least this much.
 const LEAST_WAIT_NS: i64 = 1_000_000;
 /// Pauses from this length on can themselves make a step late.
 const LONG_PAUSE_NS: i64 = 100_000;
-/// The regions whose compute block a rank visits once a step.
-const ONCE_A_STEP: [&str; 4] = [WORK, "advect", "mix", "transform"];
 
 pub struct Case {
     pub program: Program,
     pub machine: Machine,
+    /// Where the fault is drawn from, if it is none of the usual ones.
+    pub family: Option<Family>,
     /// None in a control.
     pub fault: Option<Fault>,
     pub undisturbed: Execution,
@@ -32,11 +33,14 @@ pub struct Case {
 
 impl Case {
     pub fn simulated(seed: u64) -> Self {
-        Self::draw(seed, Self::scale(seed), Size::of(seed))
+        Self::undisturbed(seed).with_fault(seed, Size::of(seed))
     }
 
     pub(crate) fn undisturbed(seed: u64) -> Self {
-        Self::control(seed, Self::scale(seed))
+        let (family, scale) = (Family::of(seed), Self::scale(seed));
+        let mut program = generate(seed, family.map_or(scale.clone(), |it| it.scale(scale)));
+        let family = family.filter(|family| family.prepare(seed, &mut program));
+        Self { family, ..Self::control(seed, program) }
     }
 
     fn scale(seed: u64) -> Scale {
@@ -51,33 +55,34 @@ impl Case {
 
     /// For a busy machine: always a fault, on a rank, and far larger than the machine's own.
     pub fn real(seed: u64) -> Self {
-        Self::draw(seed, Scale::REAL, Size::Huge)
+        Self::control(seed, generate(seed, Scale::REAL)).with_fault(seed, Size::Huge)
     }
 
-    fn control(seed: u64, scale: Scale) -> Self {
-        let (program, machine) = (generate(seed, scale), Machine::draw(seed));
+    fn control(seed: u64, program: Program) -> Self {
+        let machine = Machine::draw(seed);
         let undisturbed = execute(&program, &machine, None);
         let hit = (0..undisturbed.steps(&program.groups[0].ranks).len()).collect();
         let disturbed = undisturbed.clone();
-        Self { program, machine, fault: None, undisturbed, disturbed, hit }
+        Self { program, machine, family: None, fault: None, undisturbed, disturbed, hit }
     }
 
-    fn draw(seed: u64, scale: Scale, size: Size) -> Self {
-        let mut case = Self::control(seed, scale);
+    fn with_fault(mut self, seed: u64, size: Size) -> Self {
         let rng = &mut Rng::with_seed(seed ^ 0x6661_756c);
         if size != Size::Huge && rng.u32(..10) == 0 {
-            return case;
+            return Self { family: None, ..self };
         }
         // Not every kind can cost every program time, but a single stall can.
         loop {
-            let mut fault = Some(case.draw_fault(rng, size));
+            let of_family = self.family.map(|family| family.draw(rng, &self));
+            let mut fault = of_family.or_else(|| Some(self.draw_fault(rng, size)));
             while let Some(planted) = fault {
-                case.disturbed = execute(&case.program, &case.machine, Some(&planted));
-                if let Some(hit) = case.clear_loss(&planted, size) {
-                    return Self { fault: Some(planted), hit, ..case };
+                self.disturbed = execute(&self.program, &self.machine, Some(&planted));
+                if let Some(hit) = self.clear_loss(&planted, size) {
+                    return Self { fault: Some(planted), hit, ..self };
                 }
                 fault = larger(planted, size);
             }
+            self.family = None;
         }
     }
 
@@ -137,7 +142,7 @@ impl Case {
     /// The steps that the fault clearly lengthened, if its cost dwarfs the program's own unevenness.
     fn clear_loss(&self, fault: &Fault, size: Size) -> Option<Vec<usize>> {
         let (before_ns, after_ns) = (self.undisturbed.total_ns(), self.disturbed.total_ns());
-        let (loss_ns, slow) = (after_ns - before_ns, matches!(fault, Fault::Slow { .. }));
+        let (loss_ns, slow) = (after_ns - before_ns, self.trouble(fault) == Trouble::Slow);
         let least = size.least();
         let for_whole_run = slow || self.program.shape == Shape::Farm;
         if loss_ns < least.ns || for_whole_run && loss_ns < before_ns / least.run_parts {
@@ -167,7 +172,7 @@ impl Case {
             let is_unlike = is_small
                 && self.program.shape == Shape::Solver
                 && !self.oversleeps()
-                && !fault.culprits().is_empty();
+                && matches!(self.trouble(fault), Trouble::Stall | Trouble::Slow);
             let own_ns = if is_unlike { 0 } else { uneven.max()? };
             let bar_ns = least.ns.max(usual_ns / least.step_parts).max(3 * own_ns);
             let is_hit = |(number, step): &(usize, Range<i64>)| match length(step) - before[*number]
@@ -185,8 +190,12 @@ impl Case {
         };
         let everywhere =
             |step| hits.iter().all(|hit| hit.iter().any(|(_, other)| meets(step, other)));
-        let hit: Vec<_> =
+        let mut hit: Vec<_> =
             hits[0].iter().filter(|(_, step)| everywhere(step)).map(|hit| hit.0).collect();
+        // A drift's early steps are the usual ones.
+        if self.family == Some(Family::AllDrift) {
+            hit.retain(|&step| 2 * step >= self.program.groups[0].steps as usize);
+        }
         (!hit.is_empty()).then_some(hit)
     }
 
@@ -208,15 +217,23 @@ impl Case {
         self.program.shape != Shape::Farm && self.program.groups.len() == 1
     }
 
+    fn trouble(&self, fault: &Fault) -> Trouble {
+        match (self.family, fault) {
+            (Some(Family::AllStall | Family::AllTurnSlow | Family::AllDrift), _) => {
+                Trouble::AllRanks
+            }
+            (Some(Family::MoreWork), _) | (_, Fault::Slow { .. }) => Trouble::Slow,
+            // Writes that are always as slow make no step unusual.
+            (_, Fault::FileSystem { steps, .. }) if steps.start == 0 => Trouble::None,
+            (_, Fault::Network { .. } | Fault::FileSystem { .. }) => Trouble::Network,
+            (_, Fault::Stall { .. } | Fault::Pace { .. }) => Trouble::Stall,
+        }
+    }
+
     /// The truth, for a trace that has the program's step marks or lacks them.
     pub fn truth(&self, marked: bool) -> Truth {
         let (program, group) = (&self.program, &self.program.groups[0].ranks);
-        let trouble = match self.fault {
-            None => Trouble::None,
-            Some(Fault::Stall { .. }) => Trouble::Stall,
-            Some(Fault::Slow { .. }) => Trouble::Slow,
-            Some(Fault::Network { .. }) => Trouble::Network,
-        };
+        let trouble = self.fault.as_ref().map_or(Trouble::None, |fault| self.trouble(fault));
         let quarters =
             if matches!(trouble, Trouble::None | Trouble::Slow) { [1, 2, 3] } else { [0, 2, 4] };
         let place = |quarter| self.hit.get(self.hit.len().saturating_sub(1) * quarter / 4).copied();
@@ -243,11 +260,14 @@ impl Case {
         Truth {
             trouble,
             culprits: self.fault.as_ref().map_or(Vec::new(), |fault| fault.culprits().to_vec()),
-            wait: if marked && trouble == Trouble::Stall { self.clear_wait() } else { None },
+            wait: if marked && trouble == Trouble::Stall && self.family.is_none() {
+                self.clear_wait()
+            } else {
+                None
+            },
             ask,
             beside,
-            uneven: all.clone().filter(|rank| self.oversleeps() || serves(rank)).collect(),
-            busier: all.filter(serves).chain(self.busier_group()).collect(),
+            uneven: all.filter(|rank| self.oversleeps() || serves(rank)).collect(),
             noisy: false,
         }
     }
@@ -268,20 +288,13 @@ impl Case {
         let ranks = self.program.groups.iter().flat_map(|group| &group.ranks);
         ranks.filter_map(grown).max().map(|(_, wait)| wait)
     }
-
-    /// The ranks of a group that by design computes 5% more than another.
-    fn busier_group(&self) -> Vec<u32> {
-        let work = |ranks: &[u32]| self.program.compute_ns(ranks[0]);
-        let groups = self.program.groups.iter().map(|group| &group.ranks);
-        let least_ns = groups.clone().map(|ranks| work(ranks)).min().unwrap_or(0);
-        groups.filter(|ranks| 20 * work(ranks) >= 21 * least_ns).flatten().copied().collect()
-    }
 }
 
 impl fmt::Display for Case {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Program { shape, features, .. } = &self.program;
         write!(f, "{shape:?} on {} ranks [{}], ", self.program.ranks(), features.join(" "))?;
+        self.family.map_or(Ok(()), |family| write!(f, "{family:?}: "))?;
         match &self.fault {
             Some(fault) => write!(f, "{fault}")?,
             None => write!(f, "no fault")?,
@@ -303,6 +316,11 @@ fn larger(fault: Fault, size: Size) -> Option<Fault> {
             .then(|| Fault::Stall { ranks, region, visits, extra_ns: 2 * extra_ns }),
         Fault::Slow { ranks, percent } => (percent < if size == Size::Huge { 400 } else { 200 })
             .then(|| Fault::Slow { ranks, percent: 2 * percent }),
+        Fault::Pace { ranks, region, steps, percent, rising } => (percent < 200)
+            .then(|| Fault::Pace { ranks, region, steps, percent: 2 * percent, rising }),
+        Fault::FileSystem { extra_ns, steps } => {
+            (extra_ns < 200_000_000).then(|| Fault::FileSystem { extra_ns: 2 * extra_ns, steps })
+        }
         Fault::Network { extra_latency_ns, bandwidth_percent, steps } => (extra_latency_ns
             < 2_000_000
             && (extra_latency_ns > 0 || bandwidth_percent > 1))

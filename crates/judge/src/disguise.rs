@@ -59,7 +59,7 @@ impl Disguise {
                     numbers.iter().zip(std::mem::take(&mut table.ranks)).collect();
                 ranks.sort_by_key(|&(number, _)| number);
                 table.ranks = ranks.into_iter().map(|(_, rows)| rows).collect();
-                let named = [&mut truth.culprits, &mut truth.uneven, &mut truth.busier];
+                let named = [&mut truth.culprits, &mut truth.uneven];
                 let waiting = truth.wait.as_mut().map(|(_, rank)| rank);
                 named
                     .into_iter()

@@ -3,7 +3,8 @@
 //! A seed gives a [`Program`] and a [`Machine`]. [`execute`] runs the one on the other, with or
 //! without a [`Fault`], and gives an event table. None of this shares code with the graph, the
 //! engine or the pattern generator, so a wrong idea of MPI there is not repeated here.
-//! A [`trial`] plants a fault, asks the `ripplecast` binary, and scores what it says.
+//! A [`trial`] plants a fault, asks the `ripplecast` binary, and scores what it says. The
+//! [`Checker`] needs no planted fault: it holds each claim of an answer to the exported rows.
 //!
 //! ```
 //! # use ripplecast_judge::{Machine, Scale, execute, generate};
@@ -12,12 +13,16 @@
 //! assert_eq!(trace.header().ranks, program.ranks());
 //! ```
 
+mod answers;
 mod case;
+mod check;
 mod counts;
 mod disguise;
 mod execute;
+mod family;
 mod fault;
 mod generate;
+mod json;
 mod machine;
 mod mixed;
 mod product;
@@ -28,10 +33,13 @@ mod size;
 mod table;
 pub mod trial;
 
+pub use answers::Answers;
 pub use case::Case;
+pub use check::{Checker, Claim, FalseClaim, Rows};
 pub use counts::Counts;
 pub use disguise::Disguise;
 pub use execute::{Execution, execute};
+pub use family::Family;
 pub use fault::Fault;
 pub use generate::{Scale, Shape, generate};
 pub use machine::Machine;
@@ -39,6 +47,6 @@ pub use mixed::{Mark, Marked, Mixed};
 pub use product::Product;
 pub use program::Program;
 pub use real::{Interpreter, Mpi};
-pub use score::{Answers, Outcome, Report, Truth, examine};
+pub use score::{Outcome, Report, Truth, examine};
 pub use size::Size;
 pub use table::Table;

@@ -9,7 +9,9 @@ use anyhow::{Context, Result};
 use clap::Parser;
 use rayon::prelude::*;
 use ripplecast_judge::trial::{self, Trial};
-use ripplecast_judge::{Case, Counts, Disguise, Interpreter, Mpi, Product, examine};
+use ripplecast_judge::{
+    Case, Checker, Counts, Disguise, Interpreter, Mixed, Mpi, Product, examine,
+};
 
 #[derive(Parser)]
 #[command(about)]
@@ -27,8 +29,17 @@ enum Command {
         #[arg(value_parser = seeds)]
         seeds: Range<u64>,
     },
-    /// Writes a seed's event tables and its listing for a real MPI, and prints its truth
+    /// Writes a seed's event tables and its listing for a real MPI, and prints its truth.
+    /// mixed.csv has the faults that `diagnose` is scored on
     Show { seed: u64, folder: PathBuf },
+    /// Checks the claims about any trace: those of `diagnose`, `stalls`, and `why` for some steps
+    Check {
+        ripplecast: PathBuf,
+        trace: PathBuf,
+        /// For `import`
+        #[arg(allow_hyphen_values = true)]
+        flags: Vec<String>,
+    },
     /// Scores the answers about any trace against a truth in JSON, and prints a report in JSON
     Examine { ripplecast: PathBuf, trace: PathBuf, truth: String },
 }
@@ -53,6 +64,15 @@ fn main() -> Result<ExitCode> {
             seeds.map(run).inspect(print_flaws).collect()
         }
         Command::Show { seed, folder } => return show(seed, folder).map(|()| ExitCode::SUCCESS),
+        Command::Check { ripplecast, trace, flags } => {
+            let (product, trace) = (Product::start(&ripplecast)?, trace.canonicalize()?);
+            let words = ["import", trace.to_str().context("the path is not UTF-8")?, "--name", "t"];
+            product
+                .ask(&Vec::from_iter(words.into_iter().chain(flags.iter().map(String::as_str))))?;
+            let rejected = Checker::all(&product.about("t"))?;
+            rejected.iter().for_each(|claim| println!("{claim}"));
+            return Ok(u8::from(!rejected.is_empty()).into());
+        }
         Command::Examine { ripplecast, trace, truth } => {
             let truth = serde_json::from_str(&truth).context("the truth does not parse")?;
             let product = Product::start(&ripplecast)?;
@@ -82,6 +102,9 @@ fn show(seed: u64, folder: PathBuf) -> Result<()> {
     case.undisturbed.table.save(&folder.join("undisturbed.csv"))?;
     case.disturbed.table.save(&folder.join("disturbed.csv"))?;
     table.save(&folder.join("disguised.csv"))?;
+    let mixed = Mixed::draw(seed);
+    mixed.execution.table.save(&folder.join("mixed.csv"))?;
+    println!("mixed.csv: {mixed}");
     std::fs::write(
         folder.join("real.listing"),
         trial::real_listing(seed, &Case::real(seed), true),

@@ -1,52 +1,99 @@
 //! Jobs with up to three faults at once, and the scoring of what `diagnose` says of them.
 //!
-//! A fault's cost is found by executing the program without it, and with the others still there.
+//! A fault's cost is found by executing the program without it, and with the others still there. A
+//! finding's is found by executing the program with the lengths that its own scenario leaves.
+//! Whether what it says is true is for the [`Checker`](crate::Checker) to say.
 
 use std::fmt;
 
+use anyhow::Result;
 use fastrand::Rng;
 use serde_json::Value;
 
-use crate::{Case, Execution, Fault, Shape, execute};
+use crate::check::RANK_FAULTS;
+use crate::execute::execute_changed;
+use crate::json::{int, list, numbers, words};
+use crate::{Answers, Case, Execution, Family, Fault, Shape, execute};
 
-/// A fault must be found if it costs one part in so many of the run.
+/// A fault must be found, and a finding be priced, if it costs one part in so many of the run.
 const COSTLY_PARTS: i64 = 50;
-const FAULT_KINDS: [&str; 3] = ["stall", "recurring", "slow"];
+/// A late fault must be found if it costs one part in so many of the steps since it began.
+const LATE_PARTS: i64 = 10;
+/// `lost_ns` must have this much of what all faults cost. A drift loses some to its usual steps.
+const LEAST_LOST_PERCENT: i64 = 70;
 
 pub struct Mixed {
     case: Case,
+    /// One of the case's family comes first.
     pub faults: Vec<Fault>,
     pub execution: Execution,
 }
 
+/// Those after `Innocent` are misses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Mark {
-    /// A costly fault has a finding whose gain is within a tenth of its true cost.
+    /// Every culprit of a costly fault is in some finding.
+    Found,
+    /// A finding's gain is within a tenth of what really making its change gives back.
     Priced,
     /// A job without faults has none reported.
     Clean,
-    /// A costly fault has a finding, with another gain.
+    /// Beside the planted faults, one is reported on other ranks alone. It may well be true.
+    Innocent,
     Mispriced,
+    /// `lost_ns` leaves out much of what the faults cost.
+    Understated,
+    /// A throttled node is not in `exclude`, or one with more work is.
+    Misexcluded,
+    /// The first fault that is reported is none of the planted ones.
+    NotFirst,
     Missed,
-    /// A reported fault names none of the planted ranks.
-    Invented,
+    /// A job without faults has one reported.
+    FalseAlarm,
+}
+
+impl Mark {
+    pub fn is_miss(self) -> bool {
+        self > Self::Innocent
+    }
 }
 
 /// One mark, for the planted fault or the finding in `about`.
 #[derive(Debug)]
 pub struct Marked {
     pub mark: Mark,
-    /// `compute`, `network`, or `farm` for any fault in a task farm.
+    /// `farm`; `calls` for a fault in them, or a price beside a slower network; `polling` for a job
+    /// with long pauses between polls; or else `compute`.
     pub class: &'static str,
     pub about: String,
+}
+
+fn is_of_ranks(finding: &Value) -> bool {
+    RANK_FAULTS.iter().any(|kind| finding["kind"] == *kind)
+}
+
+/// Ordinary communication and output have no steps.
+fn is_fault(finding: &Value) -> bool {
+    let is_of_calls = finding["kind"] == "communication" || finding["kind"] == "io";
+    is_of_ranks(finding)
+        || finding["kind"] == "slowdown"
+        || is_of_calls && !finding["first_step"].is_null()
+}
+
+fn is_near(gain_ns: i64, true_ns: i64) -> bool {
+    10 * (gain_ns - true_ns).abs() <= true_ns
 }
 
 impl Mixed {
     /// Every sixth seed has no fault, and the others one to three.
     pub fn draw(seed: u64) -> Self {
-        let (case, rng) = (Case::undisturbed(seed), &mut Rng::with_seed(seed ^ 0x6d69_7865));
+        let (mut case, rng) = (Case::undisturbed(seed), &mut Rng::with_seed(seed ^ 0x6d69_7865));
         let count = if seed.is_multiple_of(6) { 0 } else { rng.u32(1..=3) };
-        let faults: Vec<_> = (0..count).map(|_| case.draw_any_fault(rng)).collect();
+        case.family = case.family.filter(|_| count > 0);
+        let mut faults: Vec<_> = (0..count).map(|_| case.draw_any_fault(rng)).collect();
+        if let Some(family) = case.family {
+            faults[0] = family.draw(rng, &case);
+        }
         Self { execution: execute(&case.program, &case.machine, &faults), case, faults }
     }
 
@@ -57,78 +104,184 @@ impl Mixed {
         self.execution.total_ns() - without.total_ns()
     }
 
-    /// Takes the reply of `diagnose`.
-    pub fn score(&self, diagnosis: &Value) -> Vec<Marked> {
-        let findings = diagnosis["findings"].as_array().map_or(&[][..], Vec::as_slice);
-        let is_fault = |finding: &Value| FAULT_KINDS.iter().any(|kind| finding["kind"] == *kind);
-        let names = |finding: &Value, rank: &u32| {
-            finding["ranks"].as_array().is_some_and(|ranks| ranks.iter().any(|own| own == rank))
-        };
-        let covers = |finding: &Value, fault: &Fault| match fault {
-            Fault::Network { .. } => {
-                finding["kind"] == "communication" && !finding["first_step"].is_null()
+    fn is_costly(&self, bit: usize, cost_ns: i64) -> bool {
+        match (&self.faults[bit], self.case.family.filter(|_| bit == 0)) {
+            (Fault::Pace { ranks, steps, .. }, Some(Family::Late)) => {
+                let began_ns = self.execution.steps(ranks)[steps.start as usize].start;
+                cost_ns > (self.execution.total_ns() - began_ns) / LATE_PARTS
             }
-            _ => is_fault(finding) && fault.culprits().iter().all(|rank| names(finding, rank)),
-        };
-        let class = |is_network: bool| match self.case.program.shape {
+            _ => cost_ns > self.execution.total_ns() / COSTLY_PARTS,
+        }
+    }
+
+    /// Whether a finding is of the right sort for a fault, and names one of its ranks if it has any.
+    fn is_about(&self, finding: &Value, fault: &Fault) -> bool {
+        let ranks = numbers(&finding["ranks"]);
+        let names_one = fault.culprits().iter().any(|rank| ranks.contains(rank));
+        match fault {
+            Fault::Network { .. } => finding["kind"] == "communication" && is_fault(finding),
+            Fault::FileSystem { .. } => finding["kind"] == "io",
+            // More work is rightly called uneven, if that does not name many ranks besides.
+            _ if finding["kind"] == "imbalance" => {
+                self.case.family == Some(Family::MoreWork)
+                    && names_one
+                    && ranks.len() <= 2 * fault.culprits().len()
+            }
+            _ => is_fault(finding) && names_one,
+        }
+    }
+
+    fn marked(&self, mark: Mark, is_of_calls: bool, about: String) -> Marked {
+        let has_network = self.faults.iter().any(|fault| matches!(fault, Fault::Network { .. }));
+        let class = match self.case.program.shape {
             Shape::Farm => "farm",
-            _ if is_network => "network",
+            _ if is_of_calls || mark == Mark::Mispriced && has_network => "calls",
+            _ if self.case.oversleeps() => "polling",
             _ => "compute",
         };
-        let mut marks = Vec::new();
-        for (bit, fault) in (0..).zip(&self.faults) {
-            let cost_ns = self.cost_ns(1 << bit);
-            if cost_ns <= self.execution.total_ns() / COSTLY_PARTS {
-                continue;
-            }
-            // Faults that hide each other may be one finding, which is then priced as all of them.
-            let mark = |finding: &Value| {
-                let covered = (0..).zip(&self.faults).filter(|(_, own)| covers(finding, own));
-                let covered: u32 = covered.map(|(bit, _)| 1 << bit).sum();
-                let mut sets =
-                    (0..=covered).filter(|set| set & !covered == 0 && set >> bit & 1 == 1);
-                let gain_ns = finding["gain_ns"].as_i64().unwrap_or(0);
-                let is_near = |cost_ns: i64| 10 * (gain_ns - cost_ns).abs() <= cost_ns;
-                if sets.any(|set| is_near(self.cost_ns(set))) {
-                    Mark::Priced
-                } else {
-                    Mark::Mispriced
+        Marked { mark, class, about }
+    }
+
+    /// Takes the reply of `diagnose` about the execution's table.
+    pub fn score(&self, answers: &dyn Answers, diagnosis: &Value) -> Result<Vec<Marked>> {
+        let findings = list(&diagnosis["findings"]);
+        let mut marks =
+            Vec::from_iter((0..self.faults.len()).flat_map(|bit| self.of_fault(bit, findings)));
+        let has_costly = !marks.is_empty();
+        let mut mark =
+            |mark, about: &Value| marks.push(self.marked(mark, false, about.to_string()));
+        for (place, finding) in findings.iter().filter(|it| is_fault(it)).enumerate() {
+            match self.faults.iter().any(|fault| self.is_about(finding, fault)) {
+                true => {}
+                false if self.faults.is_empty() => mark(Mark::FalseAlarm, &finding["text"]),
+                false if place == 0 && has_costly && !self.has_ordinary_cost() => {
+                    mark(Mark::NotFirst, &finding["text"])
                 }
-            };
-            let mark = findings.iter().filter(|own| covers(own, fault)).map(mark).min();
-            marks.push(Marked {
-                mark: mark.unwrap_or(Mark::Missed),
-                class: class(matches!(fault, Fault::Network { .. })),
-                about: format!("{fault}, which costs {cost_ns} ns"),
-            });
+                false => mark(Mark::Innocent, &finding["text"]),
+            }
         }
-        let culprits: Vec<_> = self.faults.iter().flat_map(Fault::culprits).collect();
-        let is_invented =
-            |own: &&Value| is_fault(own) && !culprits.iter().any(|rank| names(own, rank));
-        let marked = |mark, about| Marked { mark, class: class(false), about };
-        marks.extend(
-            findings
-                .iter()
-                .filter(is_invented)
-                .map(|own| marked(Mark::Invented, own["text"].to_string())),
-        );
-        if self.faults.is_empty() && marks.is_empty() {
-            marks.push(marked(Mark::Clean, String::new()));
+        if self.faults.is_empty() && !findings.iter().any(is_fault) {
+            mark(Mark::Clean, &Value::Null);
+        }
+        if self.is_understated(int(&diagnosis["lost_ns"])) {
+            mark(Mark::Understated, &diagnosis["answer"]);
+        }
+        if has_costly && self.excluded().is_some_and(|hosts| hosts != words(&diagnosis["exclude"]))
+        {
+            mark(Mark::Misexcluded, &diagnosis["exclude"]);
+        }
+        if self.case.program.shape != Shape::Farm {
+            marks.extend(self.prices(answers, findings)?);
+        }
+        Ok(marks)
+    }
+
+    /// Whether it is found. One that the executor cannot mend as a finding does is also priced here.
+    fn of_fault(&self, bit: usize, findings: &[Value]) -> Vec<Marked> {
+        let (fault, cost_ns) = (&self.faults[bit], self.cost_ns(1 << bit));
+        if !self.is_costly(bit, cost_ns) {
+            return Vec::new();
+        }
+        let found: Vec<_> = findings.iter().filter(|it| self.is_about(it, fault)).collect();
+        let is_named = |rank: &u32| found.iter().any(|it| numbers(&it["ranks"]).contains(rank));
+        let is_found = !found.is_empty() && fault.culprits().iter().all(is_named);
+        let is_of_calls = fault.culprits().is_empty();
+        let marked =
+            |mark| self.marked(mark, is_of_calls, format!("{fault}, which costs {cost_ns} ns"));
+        let mut marks = vec![marked(if is_found { Mark::Found } else { Mark::Missed })];
+        let is_ordinary = matches!(fault, Fault::FileSystem { steps, .. } if steps.start == 0);
+        if is_found && !is_ordinary && (is_of_calls || self.case.program.shape == Shape::Farm) {
+            // Faults that hide each other may be one finding, which is then priced as all of them.
+            let is_priced = |finding: &&Value| {
+                let its = (0..).zip(&self.faults).filter(|(_, own)| self.is_about(finding, own));
+                let its: u32 = its.map(|(bit, _)| 1 << bit).sum();
+                let mut sets = (0..=its).filter(|set| set & !its == 0 && set >> bit & 1 == 1);
+                let gain_ns = finding["farm_gain_ns"].as_i64().unwrap_or(int(&finding["gain_ns"]));
+                sets.any(|set| is_near(gain_ns, self.cost_ns(set)))
+            };
+            marks.push(marked(if found.iter().any(is_priced) {
+                Mark::Priced
+            } else {
+                Mark::Mispriced
+            }));
         }
         marks
+    }
+
+    /// Writes that are always slow are the job's ordinary output, and no lost time.
+    fn has_ordinary_cost(&self) -> bool {
+        matches!(self.faults.first(), Some(Fault::FileSystem { steps, .. }) if steps.start == 0)
+    }
+
+    fn is_understated(&self, lost_ns: i64) -> bool {
+        let cost_ns = self.cost_ns(!u32::from(self.has_ordinary_cost()));
+        cost_ns > self.execution.total_ns() / COSTLY_PARTS
+            && 100 * lost_ns < LEAST_LOST_PERCENT * cost_ns
+            && self.case.program.shape != Shape::Farm
+    }
+
+    /// What `exclude` must be, where one node's fault is the only one.
+    fn excluded(&self) -> Option<Vec<String>> {
+        let ([fault], machine) = (&self.faults[..], &self.case.machine) else { return None };
+        let node = machine.node(*fault.culprits().first()?);
+        let on_node = (0..self.case.program.ranks()).filter(|&rank| machine.node(rank) == node);
+        match self.case.family? {
+            Family::MoreWork => Some(Vec::new()),
+            Family::Throttled if on_node.eq(fault.culprits().iter().copied()) => {
+                Some(vec![node.to_string()])
+            }
+            _ => None,
+        }
+    }
+
+    /// Marks each finding that changes compute, and is said to gain much or really does.
+    fn prices(&self, answers: &dyn Answers, findings: &[Value]) -> Result<Vec<Marked>> {
+        let total_ns = self.execution.total_ns();
+        let priced = |finding: &Value| is_of_ranks(finding) || finding["kind"] == "slowdown";
+        let mut marks = Vec::new();
+        for finding in findings.iter().filter(|it| priced(it)) {
+            let Some(after_ns) = self.executed_ns(answers, finding)? else { continue };
+            let ahead = finding["behind"].as_u64().map(|at| &findings[at as usize]);
+            let before_ns = ahead.map(|it| self.executed_ns(answers, it)).transpose()?;
+            // Mended calls cannot be executed, so nothing that is behind them is priced.
+            let Some(before_ns) = before_ns.unwrap_or(Some(total_ns)) else { continue };
+            let (gain_ns, true_ns) = (int(&finding["gain_ns"]), before_ns - after_ns);
+            if gain_ns.max(true_ns) > total_ns / COSTLY_PARTS {
+                let mark = if is_near(gain_ns, true_ns) { Mark::Priced } else { Mark::Mispriced };
+                marks.push(self.marked(
+                    mark,
+                    false,
+                    format!("{} really gains {true_ns} ns", finding["text"]),
+                ));
+            }
+        }
+        Ok(marks)
+    }
+
+    /// The program's time with the compute that a finding's scenario leaves. None if that is the same.
+    fn executed_ns(&self, answers: &dyn Answers, finding: &Value) -> Result<Option<i64>> {
+        let mended = answers.rows(&words(&finding["scenario"]))?;
+        let changes = |(rank, rows): (u32, &Vec<usize>)| {
+            let change = |&row: &usize| {
+                let recorded = self.execution.table.times(rank, row as u64);
+                mended.of(rank)[row].length_ns() - (recorded.end - recorded.start)
+            };
+            rows.iter().map(change).collect()
+        };
+        let changes_ns: Vec<Vec<i64>> = (0..).zip(&self.execution.work_rows).map(changes).collect();
+        let Case { program, machine, .. } = &self.case;
+        let is_changed = changes_ns.iter().flatten().any(|&change_ns| change_ns != 0);
+        Ok(is_changed
+            .then(|| execute_changed(program, machine, &self.faults, &changes_ns).total_ns()))
     }
 }
 
 impl fmt::Display for Mixed {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let program = &self.case.program;
-        write!(
-            f,
-            "{:?} on {} ranks [{}]",
-            program.shape,
-            program.ranks(),
-            program.features.join(" ")
-        )?;
+        let (shape, features) = (program.shape, program.features.join(" "));
+        write!(f, "{shape:?} on {} ranks [{features}]", program.ranks())?;
+        self.case.family.map_or(Ok(()), |family| write!(f, " {family:?}"))?;
         self.faults.iter().try_for_each(|fault| write!(f, "; {fault}"))
     }
 }

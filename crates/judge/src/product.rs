@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::{Answers, Table};
+use crate::{Answers, Rows, Table};
 
 pub struct Product {
     binary: PathBuf,
@@ -74,9 +74,19 @@ impl Product {
 
 struct About<'a>(&'a Product, &'a str);
 
+impl About<'_> {
+    fn run(&self, scenario: &[String]) -> Result<Value> {
+        Ok(self.0.run(&[&["run".to_owned(), self.1.to_owned()], scenario].concat())?.0)
+    }
+}
+
 impl Answers for About<'_> {
-    fn steps(&self) -> Result<Value> {
-        self.0.ask(&["steps", self.1])
+    fn steps(&self, group: u32) -> Result<Value> {
+        self.0.ask(&["steps", self.1, &format!("--group={group}")])
+    }
+
+    fn diagnose(&self) -> Result<Value> {
+        self.0.ask(&["diagnose", self.1])
     }
 
     fn stalls(&self) -> Result<Value> {
@@ -87,6 +97,17 @@ impl Answers for About<'_> {
         let (step, rank) = (format!("--step={step}"), rank.map(|rank| format!("--rank={rank}")));
         let words: Vec<_> = ["why", self.1, &step].into_iter().chain(rank.as_deref()).collect();
         self.0.ask(&words)
+    }
+
+    fn total_ns(&self, scenario: &[String]) -> Result<i64> {
+        self.run(scenario)?["total_ns"].as_i64().context("a run with no total")
+    }
+
+    fn rows(&self, scenario: &[String]) -> Result<Rows> {
+        let run = self.run(scenario)?["run"].as_str().context("a run with no name")?.to_owned();
+        let file = tempfile::Builder::new().suffix(".csv").tempfile_in(self.0.folder())?;
+        self.0.ask(&["export", &run, "--output", &file.path().to_string_lossy()])?;
+        Rows::read(std::fs::File::open(file.path())?)
     }
 }
 

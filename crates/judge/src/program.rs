@@ -35,10 +35,25 @@ impl Program {
         self.code[rank as usize].iter().any(|it| it.region == region)
     }
 
-    /// The sum of the compute blocks in a rank's list.
-    pub(crate) fn compute_ns(&self, rank: u32) -> i64 {
-        let length = |it: &Instruction| if let Call::Compute(ns) = it.call { ns } else { 0 };
-        self.code[rank as usize].iter().map(length).sum()
+    /// Ends every so many steps of the first group with a collective write.
+    pub(crate) fn add_output(&mut self, every: u32) {
+        let members = self.groups[0].ranks.clone();
+        let comm = self.communicators.len();
+        let write = Collective { pattern: Pattern::WriteAll, comm, root: members[0], bytes: 4096 };
+        for &rank in &members {
+            let mut step = None;
+            for instruction in std::mem::take(&mut self.code[rank as usize]) {
+                let code = &mut self.code[rank as usize];
+                if let Call::Step(next) = instruction.call
+                    && std::mem::replace(&mut step, next).is_some_and(|s| s % every == every - 1)
+                {
+                    code.push(Instruction { call: Call::Collective(write, None), region: "save" });
+                }
+                code.push(instruction);
+            }
+        }
+        self.communicators.push(Communicator { members, first_group: None });
+        self.features.push("output");
     }
 }
 

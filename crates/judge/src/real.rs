@@ -71,7 +71,7 @@ pub fn listing(program: &Program, fault: Option<&Fault>, marks: bool) -> String 
         Some(Fault::Slow { ranks, percent }) => {
             ranks.iter().for_each(|&rank| line(rank.into(), "slow", "", vec![(*percent).into()]));
         }
-        Some(Fault::Network { .. }) | None => {}
+        Some(Fault::Network { .. } | Fault::Pace { .. } | Fault::FileSystem { .. }) | None => {}
     }
     for (rank, code) in (0..).zip(&program.code) {
         for Instruction { call, region } in code {

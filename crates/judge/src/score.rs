@@ -1,6 +1,7 @@
-//! Asks `stalls` and `why` about a trace, and holds each answer against the truth.
+//! Asks `stalls` and `why` about a trace, and holds each answer against the planted fault.
 //!
-//! docs/accuracy.md states these rules. A trace counts as its worst answer.
+//! A trace counts as its worst answer. The [`Checker`] says whether each answer's claims are true,
+//! so ranks that really are slower than their stated peers may be called so, planted or not.
 
 use std::ops::Range;
 
@@ -9,6 +10,11 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::generate::START_UP;
+use crate::json::{int, list};
+use crate::{Answers, Checker, FalseClaim};
+
+/// The kinds of cause whose `rank` is blamed. In the others it is only where the path lost most.
+const BLAMING_CAUSES: [&str; 3] = ["several_delays", "many_small_delays", "bottleneck"];
 
 /// From best to worst.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -32,6 +38,9 @@ pub enum Trouble {
     Stall,
     /// Time is lost throughout.
     Slow,
+    /// The culprits are a whole group, so none is to blame alone.
+    AllRanks,
+    /// Time is lost in calls, by no rank's doing.
     Network,
 }
 
@@ -61,9 +70,6 @@ pub struct Truth {
     /// the culprit.
     #[serde(default)]
     pub uneven: Vec<u32>,
-    /// Ranks that have more work by design. They may be called slow beside the culprit.
-    #[serde(default)]
-    pub busier: Vec<u32>,
     /// A real machine adds delays of its own, so any rank may be listed after the culprit.
     pub noisy: bool,
 }
@@ -73,6 +79,7 @@ pub struct Report {
     pub outcome: Outcome,
     /// The answers that were not right.
     pub complaints: Vec<String>,
+    pub false_claims: Vec<FalseClaim>,
     /// The steps that `why` was asked about, and the gain of each answer's origin.
     pub gains: Vec<(u32, Option<i64>)>,
 }
@@ -86,13 +93,6 @@ impl Report {
     }
 }
 
-/// Answers about one trace, as the command line gives them in JSON.
-pub trait Answers {
-    fn steps(&self) -> Result<Value>;
-    fn stalls(&self) -> Result<Value>;
-    fn why(&self, step: u32, rank: Option<u32>) -> Result<Value>;
-}
-
 pub fn examine(trace: &impl Answers, truth: &Truth) -> Report {
     let mut report = Report::default();
     if let Err(error) = ask(trace, truth, &mut report) {
@@ -102,13 +102,19 @@ pub fn examine(trace: &impl Answers, truth: &Truth) -> Report {
 }
 
 fn ask(trace: &impl Answers, truth: &Truth, report: &mut Report) -> Result<()> {
-    let (outcome, answer) = truth.of_stalls(&trace.stalls()?);
+    let (mut checker, stalls) = (Checker::new(trace)?, trace.stalls()?);
+    checker.stalls(&stalls)?;
+    let (outcome, answer) = truth.of_stalls(&stalls);
     report.add(outcome, format!("stalls: {answer}"));
-    let steps = trace.steps()?;
+    let mut checked_why = |step, rank| {
+        let why = trace.why(step, rank)?;
+        checker.why(&why).map(|()| why)
+    };
+    let steps = trace.steps(0)?;
     let asked = truth.ask.steps(list(&steps["steps"]));
     let beside = Ask::During(truth.beside.clone()).steps(list(&steps["steps"]));
     for step in beside.into_iter().filter(|step| !asked.contains(step)) {
-        let why = trace.why(step, None)?;
+        let why = checked_why(step, None)?;
         let named = if why["origin"].is_object() { &why["origin"] } else { &why["causes"][0] };
         if truth.of_why(&why) == Outcome::WrongRank
             && !blames_start_up(&why)
@@ -118,27 +124,24 @@ fn ask(trace: &impl Answers, truth: &Truth, report: &mut Report) -> Result<()> {
         }
     }
     for step in asked {
-        let why = trace.why(step, None)?;
+        let why = checked_why(step, None)?;
         if !blames_start_up(&why) {
             report.add(truth.of_why(&why), format!("why --step {step}: {}", why["answer"]));
         }
         report.gains.push((step, why["origin"]["gain_ns"].as_i64()));
     }
     if let Some((step, rank)) = truth.wait {
-        let why = trace.why(step, Some(rank))?;
+        let why = checked_why(step, Some(rank))?;
         report
             .add(truth.of_why(&why), format!("why --step {step} --rank {rank}: {}", why["answer"]));
     }
+    report.false_claims = checker.take_rejected();
     Ok(())
 }
 
 /// A generated program's start-up really holds the others up, so naming it is not scored.
 fn blames_start_up(answer: &Value) -> bool {
     answer["origin"]["region"] == START_UP
-}
-
-pub(crate) fn list(value: &Value) -> &[Value] {
-    value.as_array().map_or(&[], Vec::as_slice)
 }
 
 /// A rank, given as a number or as an object that has one.
@@ -152,11 +155,10 @@ fn ranks(value: &Value) -> Vec<u32> {
 
 impl Ask {
     fn steps(&self, steps: &[Value]) -> Vec<u32> {
-        let int = |step: &Value, key: &str| step[key].as_i64().unwrap_or(0);
         let covering = |time: &Range<i64>| {
             let covered = |step: &&Value| {
-                let start_ns = int(step, "start_ns");
-                time.end.min(start_ns + int(step, "duration_ns")) - time.start.max(start_ns)
+                let start_ns = int(&step["start_ns"]);
+                time.end.min(start_ns + int(&step["duration_ns"])) - time.start.max(start_ns)
             };
             steps.iter().max_by_key(covered).filter(|step| covered(step) > 0)
         };
@@ -167,7 +169,7 @@ impl Ask {
                 (1..4).filter_map(|quarter| steps.get(steps.len() * quarter / 4)).collect()
             }
         };
-        let mut numbers: Vec<_> = found.into_iter().map(|step| int(step, "step") as u32).collect();
+        let mut numbers: Vec<_> = found.into_iter().map(|step| int(&step["step"]) as u32).collect();
         numbers.dedup();
         numbers
     }
@@ -181,14 +183,18 @@ impl Truth {
 
     /// The outcome of an answer that admits lost time and blames no rank.
     fn nobody(&self) -> Outcome {
-        if self.culprits.is_empty() { Outcome::Right } else { Outcome::CannotTell }
+        let is_nobodys = self.culprits.is_empty() || self.trouble == Trouble::AllRanks;
+        if is_nobodys { Outcome::Right } else { Outcome::CannotTell }
     }
 
     fn is_planted(&self, origin: &Value) -> bool {
         let others = origin["companions"].as_u64().unwrap_or(0) as usize;
         let is_culprit = rank(origin).is_some_and(|rank| self.culprits.contains(&rank));
-        is_culprit && others < self.culprits.len()
-            || self.trouble == Trouble::Network && origin["kind"] == "transfer"
+        let is_with_most =
+            self.trouble != Trouble::AllRanks || 2 * (others + 1) >= self.culprits.len();
+        is_culprit && others < self.culprits.len() && is_with_most
+            || self.trouble == Trouble::Network
+                && (origin["kind"] == "transfer" || origin["kind"] == "io")
     }
 
     fn is_minor(&self, origin: &Value) -> bool {
@@ -202,13 +208,26 @@ impl Truth {
         if is_right { Outcome::Right } else { Outcome::WrongRank }
     }
 
-    /// For ranks that are called slow, slowest first. None if they are all slow by design.
-    fn of_slow(&self, slow: &[u32]) -> Option<Outcome> {
-        let mut blamed =
-            slow.iter().filter(|rank| self.culprits.contains(rank) || !self.busier.contains(rank));
-        let is_right = self.culprits.contains(blamed.next()?)
-            && (self.noisy || blamed.all(|rank| self.culprits.contains(rank)));
-        Some(if is_right { Outcome::Right } else { Outcome::WrongRank })
+    /// Whether the ranks that are called slow name the fault.
+    fn is_among_slow(&self, slow: &[u32]) -> bool {
+        self.trouble != Trouble::AllRanks && slow.iter().any(|rank| self.culprits.contains(rank))
+    }
+
+    /// For lost time that has no single origin.
+    fn of_causes(&self, causes: &[Value]) -> Outcome {
+        let blames = |cause: &&Value| BLAMING_CAUSES.iter().any(|kind| cause["kind"] == *kind);
+        let is_culprit =
+            |cause: &Value| rank(cause).is_some_and(|rank| self.culprits.contains(&rank));
+        match self.trouble {
+            Trouble::None | Trouble::Network => Outcome::Right,
+            Trouble::AllRanks if causes.iter().any(|cause| cause["kind"] == "all_ranks") => {
+                Outcome::Right
+            }
+            Trouble::AllRanks => Outcome::CannotTell,
+            _ if causes.iter().find(blames).is_some_and(is_culprit) => Outcome::Right,
+            _ if causes.first().is_some_and(|cause| blames(&cause)) => Outcome::WrongRank,
+            _ => Outcome::CannotTell,
+        }
     }
 
     fn of_why(&self, why: &Value) -> Outcome {
@@ -217,10 +236,9 @@ impl Truth {
         match why["verdict"].as_str().unwrap_or("") {
             "origin" => self.of_origin(&why["origin"]),
             "healthy" | "imbalance" => self.all_clear(),
-            "always_slow" => self.of_slow(&causes).unwrap_or(self.all_clear()),
-            "no_single_origin" if causes.is_empty() || self.culprits.is_empty() => self.nobody(),
-            "no_single_origin" if has_culprit(&causes[..1]) => Outcome::Right,
-            "no_single_origin" => Outcome::WrongRank,
+            "always_slow" if self.is_among_slow(&causes) => Outcome::Right,
+            "always_slow" => self.all_clear(),
+            "no_single_origin" => self.of_causes(list(&why["causes"])),
             _ if candidates.is_empty() || self.culprits.is_empty() || has_culprit(&candidates) => {
                 Outcome::CannotTell
             }
@@ -232,10 +250,6 @@ impl Truth {
         let stalls: Vec<_> =
             list(&reply["stalls"]).iter().filter(|it| !blames_start_up(it)).collect();
         let slow = ranks(&reply["slow_ranks"]);
-        let called_slow = match self.of_slow(&slow) {
-            Some(Outcome::WrongRank) if self.noisy && self.trouble != Trouble::Slow => None,
-            outcome => outcome,
-        };
         let is_false = |origin: &Value| {
             origin.is_object() && !self.is_planted(origin) && !self.is_minor(origin)
         };
@@ -243,18 +257,18 @@ impl Truth {
             return (Outcome::WrongRank, stall["answer"].to_string());
         }
         let leads = self.trouble == Trouble::Slow || stalls.is_empty();
-        match (called_slow, stalls.first()) {
-            (Some(outcome), _) if leads || outcome != Outcome::Right => {
-                (outcome, format!("slow ranks {slow:?}"))
+        match stalls.first() {
+            _ if leads && self.is_among_slow(&slow) => {
+                (Outcome::Right, format!("slow ranks {slow:?}"))
             }
-            (_, Some(worst)) if worst["origin"].is_object() => {
+            Some(worst) if worst["origin"].is_object() => {
                 (self.of_origin(&worst["origin"]), worst["answer"].to_string())
             }
-            (_, Some(worst)) if worst["verdict"] == "undecided" => {
+            Some(worst) if worst["verdict"] == "undecided" => {
                 (self.of_why(worst), worst["answer"].to_string())
             }
-            (_, Some(worst)) => (self.nobody(), worst["answer"].to_string()),
-            (_, None) => (self.all_clear(), "none".to_owned()),
+            Some(worst) => (self.nobody(), worst["answer"].to_string()),
+            None => (self.all_clear(), "none".to_owned()),
         }
     }
 }
@@ -275,13 +289,30 @@ mod tests {
             beside: Vec::new(),
             wait: None,
             uneven: vec![9],
-            busier: vec![9],
             noisy: false,
         }
     }
 
     fn origin(rank: u32) -> Value {
         json!({"verdict": "origin", "origin": {"rank": rank, "kind": "compute", "companions": 0}})
+    }
+
+    fn lost_to(kind: &str, rank: u32) -> Value {
+        json!({"verdict": "no_single_origin", "causes": [{"kind": kind, "rank": rank}]})
+    }
+
+    #[test]
+    fn when_all_ranks_lose_time_none_is_to_blame_alone() {
+        let all = truth(Trouble::AllRanks, &[0, 1, 2, 3]);
+        for (why, outcome) in [
+            (lost_to("all_ranks", 2), Right),
+            (lost_to("more_work", 2), CannotTell),
+            (origin(3), WrongRank),
+            (json!({"verdict": "always_slow", "causes": [{"rank": 3}]}), FalseHealthy),
+            (json!({"verdict": "healthy"}), FalseHealthy),
+        ] {
+            assert_eq!(all.of_why(&why), outcome, "{why}");
+        }
     }
 
     #[test]
@@ -298,16 +329,10 @@ mod tests {
             (json!({"verdict": "healthy"}), FalseHealthy, Right),
             (json!({"verdict": "imbalance"}), FalseHealthy, Right),
             (json!({"verdict": "always_slow", "causes": [{"rank": 9}]}), FalseHealthy, Right),
-            (
-                json!({"verdict": "always_slow", "causes": [{"rank": 3}, {"rank": 4}]}),
-                WrongRank,
-                WrongRank,
-            ),
-            (
-                json!({"verdict": "no_single_origin", "causes": [{"rank": 4}, {"rank": 3}]}),
-                WrongRank,
-                Right,
-            ),
+            (json!({"verdict": "always_slow", "causes": [{"rank": 3}, {"rank": 4}]}), Right, Right),
+            (lost_to("several_delays", 4), WrongRank, Right),
+            (lost_to("several_delays", 3), Right, Right),
+            (lost_to("slow_transfers", 3), CannotTell, Right),
             (json!({"verdict": "undecided", "candidates": [2, 3]}), CannotTell, CannotTell),
             (json!({"verdict": "undecided", "candidates": [2, 4]}), WrongRank, CannotTell),
         ] {

@@ -1,6 +1,7 @@
 //! An event table, in the form that `ripplecast import` reads.
 
 use std::fmt::Write as _;
+use std::ops::Range;
 use std::path::Path;
 
 use ripplecast_formats::{ImportOptions, import};
@@ -85,6 +86,17 @@ impl Table {
             }
         }
         text
+    }
+
+    /// Gives a row the step and times that a run has for it.
+    pub fn retime(&mut self, rank: u32, row: u64, step: Option<u32>, times: Range<i64>) {
+        let row = &mut self.ranks[rank as usize].rows[row as usize];
+        (row.step, row.start_ns, row.end_ns) = (step, times.start, times.end);
+    }
+
+    pub fn times(&self, rank: u32, row: u64) -> Range<i64> {
+        let row = &self.ranks[rank as usize].rows[row as usize];
+        row.start_ns..row.end_ns
     }
 
     pub fn save(&self, path: &Path) -> std::io::Result<()> {

@@ -4,8 +4,9 @@ use std::fmt;
 
 use anyhow::{Context, Result};
 
+use crate::json::list;
 use crate::real::listing;
-use crate::score::{Ask, list};
+use crate::score::Ask;
 use crate::{
     Case, Disguise, Fault, Interpreter, Outcome, Product, Report, Shape, Table, Truth, examine,
     execute,
@@ -155,6 +156,9 @@ pub fn simulated(product: &Product, seed: u64) -> Trial {
             }
             fault => fault,
         };
+        if throughout.scenario().is_empty() {
+            return Ok(());
+        }
         let true_ns =
             execute(&case.program, &case.machine, Some(&throughout)).total_ns() - clean_ns;
         product.import(&case.undisturbed.table, undisturbed)?;

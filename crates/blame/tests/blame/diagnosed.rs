@@ -1,16 +1,11 @@
-//! `diagnose` on random programs with up to three faults, and on jobs whose faults are plain.
-//!
-//! `RIPPLECAST_DIAGNOSED=0..599` scores those seeds, and prints the counts and every miss.
+//! `diagnose` on jobs whose faults are plain.
 
-use std::collections::BTreeMap;
 use std::iter::successors;
 
 use ripplecast_blame::answer::{Diagnosis, FindingKind};
-use ripplecast_judge::{Mark, Mixed};
 use ripplecast_trace::{Nanos, OffCpu, Op, Part, PartKind, Step};
 
 use crate::job::Job;
-use crate::judged::for_each_seed;
 use crate::support::{Built, MS, US, assert_near, real};
 
 /// A diagnosis, all of whose gains are what its scenarios give back.
@@ -26,39 +21,6 @@ pub fn diagnosis(built: &Built) -> Diagnosis {
         assert_eq!(recorded - built.under(&flags).total_ns(), gain.0, "{words:?}");
     }
     diagnosis
-}
-
-#[test]
-fn costly_faults_are_found_and_priced_and_none_is_invented() {
-    // The single seeds are task farms, but for a coupled job whose network is slow beside a stall,
-    // and the last two, which were once missed.
-    let seeds = std::env::var("RIPPLECAST_DIAGNOSED")
-        .unwrap_or("0..11,35,61,81,97,101,196,30101,40439,40507".into());
-    let counts = parking_lot::Mutex::new(BTreeMap::<_, u32>::new());
-    let failures = parking_lot::Mutex::new(0);
-    for_each_seed(&seeds, |seed| {
-        let job = Mixed::draw(seed);
-        let found = diagnosis(&Built::new(&job.execution.table.import().unwrap()));
-        for own in job.score(&serde_json::to_value(&found).unwrap()) {
-            *counts.lock().entry((own.class, own.mark)).or_default() += 1;
-            // A slower network's price, and so that of what it hides, is often off by over a tenth.
-            let has_network = job.faults.iter().any(|fault| fault.culprits().is_empty());
-            let worst = if has_network { Mark::Mispriced } else { Mark::Clean };
-            *failures.lock() += u32::from(own.mark > worst);
-            if own.mark > Mark::Clean {
-                let lines =
-                    found.findings.iter().map(|own| format!("\n    {} {}", own.gain_ns, own.text));
-                let (lines, total) = (String::from_iter(lines), found.total_ns);
-                println!(
-                    "seed {seed} {} {:?}: {}\n  of {total} ns in {job}{lines}",
-                    own.class, own.mark, own.about
-                );
-            }
-        }
-    });
-    let counts = counts.into_inner();
-    println!("{counts:?}");
-    assert_eq!(failures.into_inner(), 0);
 }
 
 /// A finding's kind, ranks, first step and period.

@@ -1,14 +1,20 @@
 //! Random programs under the judge's rules, without a cluster.
 //!
-//! `RIPPLECAST_JUDGED=0..1999,5217` scores those seeds instead of the usual blocks.
+//! `RIPPLECAST_JUDGED=0..1999,5217` scores `stalls` and `why` on those seeds instead of the usual
+//! blocks, and `RIPPLECAST_DIAGNOSED` does so for `diagnose`. Both print every miss.
 
-use anyhow::Result;
-use ripplecast_judge::{Answers, Case, Counts, Outcome, Report, Size, Table, examine, trial};
-use ripplecast_trace::{RankId, Step};
-use serde_json::{Value, to_value};
+use std::collections::BTreeMap;
 
+use ripplecast_judge::{Answers, Case, Checker, Counts, FalseClaim, Mark, Marked, Mixed, Outcome};
+use ripplecast_judge::{Report, Size, examine, trial};
+use serde_json::Value;
+
+use crate::in_memory::InMemory;
 use crate::support::{Built, assert_near};
 
+/// The single seeds are task farms, but for a coupled job whose network is slow beside a stall, and
+/// the last two, which were once missed.
+const DIAGNOSED: &str = "0..11,35,61,81,97,101,196,30101,40439,40507";
 const BLOCKS: [&str; 2] = ["0..39", "1000000..1000059"];
 const ONCE_MISSED: &str = "\
     765,1224,2786,4077,5217,5493,10203,13828,14871,14885,15152,26773,28631,29429,29493,30366,\
@@ -24,39 +30,70 @@ const UNDECIDED: &str = "\
     517,25778,2000006,2001157,2002402,2002956,2003414,2003898,2006770,2007346,2007575,2008747,\
     2012466,2014080,2101249,2200553,9002873";
 
-impl Answers for Built {
-    fn steps(&self) -> Result<Value> {
-        Ok(to_value(self.run.summary.steps(None)?)?)
-    }
-
-    fn stalls(&self) -> Result<Value> {
-        Ok(to_value(self.run.stalls(&Default::default())?)?)
-    }
-
-    fn why(&self, step: u32, rank: Option<u32>) -> Result<Value> {
-        let summary = self.run.summary.select(None, rank.map_or(0..0, |rank| rank..rank + 1))?;
-        Ok(to_value(self.run.of_group(summary.group_index).why(Step(step), rank.map(RankId))?)?)
-    }
-}
-
 /// What the judge says of a seed's trace as it is, and in its disguise.
 pub fn reports(seed: u64, case: &Case) -> [Report; 2] {
-    let built = |it: &Table| Built::new(&it.import().unwrap());
-    let plain = examine(&built(&case.disturbed.table), &case.truth(true));
+    let plain = examine(&InMemory::new(&case.disturbed.table), &case.truth(true));
     let (table, truth) = trial::disguised(seed, case, &plain);
-    [plain, examine(&built(&table), &truth)]
+    [plain, examine(&InMemory::new(&table), &truth)]
 }
 
 fn score(seed: u64) -> Outcome {
     let case = Case::simulated(seed);
     let [plain, disguised] = reports(seed, &case);
     let outcome = plain.outcome.max(disguised.outcome);
+    print_false_claims(&format!("{seed}"), &plain.false_claims);
+    print_false_claims(&format!("{seed} {:?}", trial::disguise_of(seed)), &disguised.false_claims);
     if outcome != Outcome::Right {
         let (plain, disguised) = (plain.complaints.join("\n  "), disguised.complaints.join("\n  "));
         let disguise = trial::disguise_of(seed);
         println!("seed {seed} {outcome:?}: {case}\n  {plain}\n {disguise:?}:\n  {disguised}");
     }
     outcome
+}
+
+fn print_false_claims(seed: &str, claims: &[FalseClaim]) {
+    claims.iter().for_each(|claim| println!("seed {seed} FalseClaim {claim}"));
+}
+
+/// The diagnosis of a job, its marks, and the claims of it that the checker rejects.
+pub fn diagnosed(job: &Mixed) -> (Value, Vec<Marked>, Vec<FalseClaim>) {
+    let answers = InMemory::new(&job.execution.table);
+    let (diagnosis, mut checker) = (answers.diagnose().unwrap(), Checker::new(&answers).unwrap());
+    checker.diagnosis(&diagnosis).unwrap();
+    let marks = job.score(&answers, &diagnosis).unwrap();
+    (diagnosis, marks, checker.take_rejected())
+}
+
+#[test]
+fn costly_faults_are_found_and_priced_and_clean_jobs_have_none() {
+    let counts = parking_lot::Mutex::new((BTreeMap::<_, u32>::new(), 0));
+    for_each_seed(&std::env::var("RIPPLECAST_DIAGNOSED").unwrap_or(DIAGNOSED.into()), |seed| {
+        let job = Mixed::draw(seed);
+        let (diagnosis, marks, false_claims) = diagnosed(&job);
+        print_false_claims(&seed.to_string(), &false_claims);
+        let (counts, failures) = &mut *counts.lock();
+        for own in &marks {
+            *counts.entry((own.class, own.mark)).or_default() += 1;
+            // A slower network's price, and so that of what it hides, is often off by over a
+            // tenth. A replay keeps the pauses between polls, so it may miss what they add.
+            let loose = [("calls", Mark::Mispriced), ("polling", Mark::Understated)];
+            let is_loose = loose.contains(&(own.class, own.mark));
+            *failures += u32::from(own.mark.is_miss() && !is_loose);
+        }
+        let printed = Vec::from_iter(marks.iter().filter(|own| own.mark >= Mark::Innocent));
+        printed
+            .iter()
+            .for_each(|own| println!("seed {seed} {} {:?}: {}", own.class, own.mark, own.about));
+        if !printed.is_empty() {
+            println!("  of {} ns in {job}", diagnosis["total_ns"]);
+            let findings = diagnosis["findings"].as_array().unwrap().iter();
+            findings
+                .for_each(|own| println!("    {} {} {}", own["gain_ns"], own["kind"], own["text"]));
+        }
+    });
+    let (counts, failures) = counts.into_inner();
+    println!("{counts:?}");
+    assert_eq!(failures, 0);
 }
 
 /// Takes seeds such as `0..99,512` side by side.

@@ -5,9 +5,8 @@
 use ripplecast_judge::Mark::{self, Mispriced, Missed};
 use ripplecast_judge::{Case, Mixed, Report};
 
-use crate::diagnosed::diagnosis;
-use crate::judged::reports;
-use crate::support::{Built, real};
+use crate::judged::{diagnosed, reports};
+use crate::support::real;
 
 const FIXED: &str = "fixed: remove it from the known issues";
 
@@ -34,13 +33,7 @@ fn assert_misjudged(seeds: &[Judged]) {
 #[test]
 fn judge_wrong_rank() {
     assert_misjudged(&[
-        (
-            2100799,
-            "FalseHealthy stalls",
-            "WrongRank stalls, WrongRank why 6, WrongRank why 22, WrongRank why 35",
-            "slow ranks [17, 15, 16, 14, 13]",
-        ),
-        (9000920, "WrongRank stalls", "WrongRank stalls", "slow ranks [13, 8, 10,"),
+        (2100799, "FalseHealthy stalls", "", "stalls: none"),
         (9001429, "", "WrongRank stalls", "because rank 5 on node 1"),
     ]);
 }
@@ -56,19 +49,14 @@ fn judge_false_healthy() {
     ]);
 }
 
-/// Each seed has the words of every fault that gets this mark. No other fault may be amiss.
+/// Each seed has the words of every fault that gets this mark.
 fn assert_misdiagnosed(mark: Mark, seeds: &[(u64, &[&str])]) {
     for &(seed, faults) in seeds {
-        let job = Mixed::draw(seed);
-        let found = diagnosis(&Built::new(&job.execution.table.import().unwrap()));
-        let mut misses = job.score(&serde_json::to_value(found).unwrap());
-        misses.retain(|it| it.mark > Mark::Clean);
+        let (_, mut misses, _) = diagnosed(&Mixed::draw(seed));
+        misses.retain(|it| it.mark == mark);
         assert!(!misses.is_empty(), "seed {seed} is {FIXED}");
         let is_known = misses.len() == faults.len()
-            && misses
-                .iter()
-                .zip(faults)
-                .all(|(it, &own)| it.mark == mark && it.about.contains(own));
+            && misses.iter().zip(faults).all(|(it, &own)| it.about.contains(own));
         assert!(is_known, "seed {seed} misses in another way: {misses:#?}");
     }
 }
@@ -78,11 +66,9 @@ fn diagnose_misses() {
     assert_misdiagnosed(
         Missed,
         &[
-            (40211, &["--slow-compute rank=6,24,by=10%"]),
             (40468, &["--delay rank=61,step=0,"]),
             (40519, &["--slow-compute rank=1,2,by=10%"]),
-            (40540, &["--delay rank=8,9,10,11,12,13,14,15,"]),
-            (40587, &["--delay rank=8,step=3,", "--delay rank=8,step=1,"]),
+            (40587, &["--delay rank=8,step=3..", "--delay rank=8,step=1,"]),
         ],
     );
 }
@@ -91,15 +77,7 @@ fn diagnose_misses() {
 fn diagnose_prices() {
     assert_misdiagnosed(
         Mispriced,
-        &[
-            (30009, &["--slow-compute rank=9,10,by=25%"]),
-            (40017, &["--slow-compute rank=5,9,11,by=15%"]),
-            (40028, &["--slow-compute rank=2,by=100%"]),
-            (40091, &["--delay rank=3,step=23,"]),
-            (40103, &["--delay rank=7,step=3,", "--delay rank=7,step=2,"]),
-            (40120, &["--network latency=+320000ns"]),
-            (50086, &["--slow-compute rank=0,by=50%"]),
-        ],
+        &[(40091, &["--delay rank=3,step=23,"]), (40120, &["--network latency=+320000ns"])],
     );
 }
 

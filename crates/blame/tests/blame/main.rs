@@ -5,6 +5,7 @@ mod carriers;
 mod decoys;
 mod diagnosed;
 mod frequent;
+mod in_memory;
 mod job;
 mod judged;
 mod known_issues;

@@ -20,6 +20,8 @@ pub struct Execution {
     pub table: Table,
     /// When a planted stall went on.
     pub stalls: Vec<Range<i64>>,
+    /// By rank, the rows that are the program's compute blocks, and no pauses between polls.
+    pub(crate) work_rows: Vec<Vec<usize>>,
 }
 
 impl Execution {
@@ -80,10 +82,22 @@ pub fn execute<'a>(
     machine: &Machine,
     faults: impl IntoIterator<Item = &'a Fault>,
 ) -> Execution {
-    let faults = &Vec::from_iter(faults.into_iter().cloned());
+    execute_changed(program, machine, &Vec::from_iter(faults.into_iter().cloned()), &[])
+}
+
+/// Also adds `changes_ns[rank][n]` to the length of each rank's `n`th compute block.
+pub(crate) fn execute_changed(
+    program: &Program,
+    machine: &Machine,
+    faults: &[Fault],
+    changes_ns: &[Vec<i64>],
+) -> Execution {
     let mut network = Network::new(program, machine, faults);
     let mut processes: Vec<_> =
         (0..program.ranks()).map(|rank| Process::new(rank, program, machine, faults)).collect();
+    for (process, changes_ns) in processes.iter_mut().zip(changes_ns) {
+        process.changes_ns = changes_ns;
+    }
     let mut ready: BinaryHeap<_> = (0..program.ranks()).map(|rank| Reverse((0, rank))).collect();
     while let Some(Reverse((_, rank))) = ready.pop() {
         if processes[rank as usize].begin_call(&mut network) {
@@ -97,9 +111,11 @@ pub fn execute<'a>(
     }
     assert!(processes.iter().all(Process::has_ended), "the program deadlocks");
     let stalls = processes.iter().flat_map(|process| process.stalls.clone()).collect();
+    let work_rows = processes.iter().map(|process| process.work_rows.clone()).collect();
     let rows =
         |(rank, process): (u32, Process)| RankRows { node: machine.node(rank), rows: process.rows };
-    Execution { table: Table { ranks: (0..).zip(processes).map(rows).collect() }, stalls }
+    let table = Table { ranks: (0..).zip(processes).map(rows).collect() };
+    Execution { table, stalls, work_rows }
 }
 
 #[cfg(test)]

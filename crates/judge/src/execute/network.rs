@@ -259,7 +259,8 @@ impl<'a> Network<'a> {
             }
             Pattern::Allreduce => Some(latest(0..count)? + rounds * hop(0, count - 1, bytes)),
             Pattern::WriteAll => {
-                Some(latest(0..count)? + rounds * hop(0, count - 1, bytes) + WRITE_NS)
+                let extra_ns: i64 = self.faults.iter().map(|it| it.extra_write_ns(own.step)).sum();
+                Some(latest(0..count)? + rounds * hop(0, count - 1, bytes) + WRITE_NS + extra_ns)
             }
         }
     }

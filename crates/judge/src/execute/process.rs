@@ -7,6 +7,7 @@ use std::ops::Range;
 use fastrand::Rng;
 
 use super::network::{Caller, Handle, Intent, Network, place};
+use crate::fault::Block;
 use crate::program::{ANY_PEER, Call, Collective, Instruction, LAST_PEER, Message, Mode};
 use crate::program::{Pattern, Polling, Program};
 use crate::table::{Item, NO_PEER, Row};
@@ -20,6 +21,8 @@ pub(super) struct Process<'a> {
     program: &'a Program,
     machine: &'a Machine,
     faults: &'a [Fault],
+    /// What to add to each of its compute blocks, in their order.
+    pub changes_ns: &'a [i64],
     next: usize,
     now_ns: i64,
     step: Option<u32>,
@@ -36,6 +39,7 @@ pub(super) struct Process<'a> {
     /// Draws for the open call, so that its number of polls does not move later draws.
     call_draws: Rng,
     pub rows: Vec<Row>,
+    pub work_rows: Vec<usize>,
     pub stalls: Vec<Range<i64>>,
 }
 
@@ -47,6 +51,7 @@ impl<'a> Process<'a> {
             program,
             machine,
             faults,
+            changes_ns: &[],
             next: 0,
             now_ns: 0,
             step: None,
@@ -59,6 +64,7 @@ impl<'a> Process<'a> {
             call_draws: draws.clone(),
             draws,
             rows: Vec::new(),
+            work_rows: Vec::new(),
             stalls: Vec::new(),
         }
     }
@@ -290,13 +296,12 @@ impl<'a> Process<'a> {
         let length_ns =
             (length_ns as f64 * (1.0 + self.program.scatter * self.call_draws.f64())) as i64;
         let visits = self.visits.entry(region).or_default();
-        let block = (region, std::mem::replace(visits, *visits + 1));
-        let extra_ns = self
-            .faults
-            .iter()
-            .map(|fault| fault.extra_ns(self.rank, block, length_ns))
-            .sum::<i64>();
-        let end_ns = self.now_ns + length_ns + extra_ns;
+        let visit = std::mem::replace(visits, *visits + 1);
+        let block = Block { rank: self.rank, step: self.step, region, visit, length_ns };
+        let extra_ns = self.faults.iter().map(|fault| fault.extra_ns(block)).sum::<i64>();
+        let change_ns = self.changes_ns.get(self.work_rows.len()).copied().unwrap_or(0);
+        let end_ns = self.now_ns + length_ns + extra_ns + change_ns;
+        self.work_rows.push(self.rows.len());
         if extra_ns > 0 && matches!(self.faults, [Fault::Stall { .. }]) {
             self.stalls.push(end_ns - extra_ns..end_ns);
         }

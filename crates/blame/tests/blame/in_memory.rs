@@ -1,0 +1,71 @@
+//! Answers the judge's questions about one of its tables, without a server.
+
+use anyhow::Result;
+use ripplecast_judge::{Answers, Rows, Table};
+use ripplecast_trace::{Nanos, RankId, Step};
+use serde_json::{Value, to_value};
+
+use crate::support::Built;
+
+pub struct InMemory<'a> {
+    table: &'a Table,
+    built: Built,
+}
+
+impl<'a> InMemory<'a> {
+    pub fn new(table: &'a Table) -> Self {
+        Self { table, built: Built::new(&table.import().unwrap()) }
+    }
+
+    fn under(&self, scenario: &[String]) -> Built {
+        self.built.under(&Vec::from_iter(scenario.chunks(2).map(|it| (&it[0][2..], &*it[1]))))
+    }
+}
+
+impl Answers for InMemory<'_> {
+    fn steps(&self, group: u32) -> Result<Value> {
+        Ok(to_value(self.built.run.summary.of_group(group as usize).steps(None)?)?)
+    }
+
+    fn diagnose(&self) -> Result<Value> {
+        Ok(to_value(self.built.run.diagnose()?)?)
+    }
+
+    fn stalls(&self) -> Result<Value> {
+        Ok(to_value(self.built.run.stalls(&Default::default())?)?)
+    }
+
+    fn why(&self, step: u32, rank: Option<u32>) -> Result<Value> {
+        let run = &self.built.run;
+        let summary = run.summary.select(None, rank.map_or(0..0, |rank| rank..rank + 1))?;
+        Ok(to_value(run.of_group(summary.group_index).why(Step(step), rank.map(RankId))?)?)
+    }
+
+    /// As the server's export does it: the table's events, at the run's times.
+    fn rows(&self, scenario: &[String]) -> Result<Rows> {
+        let (run, mut table) = (self.under(scenario).run, self.table.clone());
+        let (phases, ranks) = (run.summary.phases_in_all_groups(None)?, run.summary.ranks(None)?);
+        for own in run.retimer(phases, ranks).next_batch(usize::MAX)?.into_iter().flatten() {
+            let (rank, mut row) = (own.rank.0, own.first_event);
+            for timed in own.entries {
+                let step = run.summary.plan.step_of(timed.phase).map(|step| step.0);
+                let first_start = Nanos(self.table.times(rank, row).start);
+                for within in 0..timed.events {
+                    let recorded = self.table.times(rank, row);
+                    let times = timed.event(
+                        within,
+                        Nanos(recorded.start)..Nanos(recorded.end),
+                        first_start,
+                    );
+                    table.retime(rank, row, step, times.start.0..times.end.0);
+                    row += 1;
+                }
+            }
+        }
+        Rows::read(table.csv().as_bytes())
+    }
+
+    fn total_ns(&self, scenario: &[String]) -> Result<i64> {
+        Ok(self.under(scenario).total_ns())
+    }
+}

@@ -1,0 +1,17 @@
+//! What the judge asks about a trace.
+
+use anyhow::Result;
+use serde_json::Value;
+
+use crate::Rows;
+
+/// Answers about one trace, as the command line gives them in JSON.
+pub trait Answers {
+    fn steps(&self, group: u32) -> Result<Value>;
+    fn diagnose(&self) -> Result<Value>;
+    fn stalls(&self) -> Result<Value>;
+    fn why(&self, step: u32, rank: Option<u32>) -> Result<Value>;
+    /// The export of the run with these flags. With none, that is the recording.
+    fn rows(&self, scenario: &[String]) -> Result<Rows>;
+    fn total_ns(&self, scenario: &[String]) -> Result<i64>;
+}

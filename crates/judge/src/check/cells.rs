@@ -1,0 +1,179 @@
+//! Sums the rows into cells: one rank's time of one kind, in one region and step.
+
+use std::collections::{BTreeMap, HashMap};
+use std::iter::Sum;
+use std::ops::Add;
+
+use super::rows::{Name, Row, Rows};
+
+/// A rank without steps is always in start-up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Phase {
+    StartUp,
+    Step(u32),
+    ShutDown,
+}
+
+/// What a sum may be. The rows do not say which pauses between polls are waiting, nor how much of a
+/// call is, so those count towards `most` alone. All other compute is exact.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Bounds {
+    pub least: i64,
+    pub most: i64,
+}
+
+impl Bounds {
+    fn up_to(most: i64) -> Self {
+        Self { least: 0, most }
+    }
+
+    pub fn times(self, count: usize) -> Self {
+        Self { least: self.least * count as i64, most: self.most * count as i64 }
+    }
+
+    /// The product rounds medians down to 12 bits.
+    pub fn admit(self, value: i64) -> bool {
+        (self.least - self.least / 2000..=self.most).contains(&value)
+    }
+
+    /// The lower of the two middle ones, where there are two.
+    pub fn median(all: impl Iterator<Item = Self>) -> Self {
+        let (mut least, mut most): (Vec<_>, Vec<_>) = all.map(|it| (it.least, it.most)).unzip();
+        let middle = |all: &mut Vec<i64>| match all.len() {
+            0 => 0,
+            count => *all.select_nth_unstable((count - 1) / 2).1,
+        };
+        Self { least: middle(&mut least), most: middle(&mut most) }
+    }
+}
+
+impl Add for Bounds {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { least: self.least + other.least, most: self.most + other.most }
+    }
+}
+
+impl Sum for Bounds {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), Add::add)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Cell {
+    /// The lengths of the pieces of compute that are surely work.
+    pub pieces_ns: Vec<i64>,
+    /// Those of the pieces between polls.
+    pub pauses_ns: Vec<i64>,
+    calls_ns: i64,
+    files_ns: i64,
+    tracer_ns: i64,
+    off_cpu_ns: i64,
+}
+
+impl Cell {
+    pub fn work_ns(&self) -> i64 {
+        self.pieces_ns.iter().sum()
+    }
+
+    /// Takes the `time` of an answer's evidence. None if there is no such kind.
+    pub fn time(&self, kind: &str) -> Option<Bounds> {
+        let (work_ns, pauses_ns) = (self.work_ns(), self.pauses_ns.iter().sum());
+        Some(match kind {
+            "compute" => {
+                Bounds { least: (work_ns - self.off_cpu_ns).max(0), most: work_ns + pauses_ns }
+            }
+            "polling" => Bounds::up_to(pauses_ns),
+            "calls" => Bounds::up_to(self.calls_ns + pauses_ns),
+            "files" => Bounds::up_to(self.files_ns),
+            "off_cpu" => Bounds::up_to(self.off_cpu_ns),
+            "tracer" => Bounds { least: self.tracer_ns, most: self.tracer_ns },
+            _ => return None,
+        })
+    }
+
+    pub fn pieces(&self) -> Bounds {
+        let count = self.pieces_ns.len() as i64;
+        Bounds { least: count, most: count + self.pauses_ns.len() as i64 }
+    }
+}
+
+/// By region and phase, the cell of each rank that has a row there.
+#[derive(Debug, Default)]
+pub(super) struct Cells(pub BTreeMap<(Name, Phase), HashMap<u32, Cell>>);
+
+impl Cells {
+    pub fn new(rows: &Rows) -> Self {
+        let mut cells = Self::default();
+        for (rank, own) in (0..).zip(&rows.ranks) {
+            let mut phase = Phase::StartUp;
+            let mut first = 0;
+            for stay in own.chunk_by(|one, next| (one.region, one.step) == (next.region, next.step))
+            {
+                phase = match stay[0].step {
+                    Some(step) => Phase::Step(step),
+                    None if phase == Phase::StartUp => phase,
+                    None => Phase::ShutDown,
+                };
+                let cell = cells.0.entry((stay[0].region, phase)).or_default().entry(rank);
+                add_stay(cell.or_default(), rows, own, first..first + stay.len());
+                first += stay.len();
+            }
+        }
+        cells
+    }
+
+    pub fn get(&self, rank: u32, region: Name, phase: Phase) -> Option<&Cell> {
+        self.0.get(&(region, phase))?.get(&rank)
+    }
+
+    /// The phases in which any rank has a row in a region.
+    pub fn phases(&self, region: Name) -> impl Iterator<Item = Phase> {
+        self.0.range((region, Phase::StartUp)..=(region, Phase::ShutDown)).map(|(key, _)| key.1)
+    }
+
+    /// Over those of `peers` that have a row there.
+    pub fn median(
+        &self,
+        peers: &[u32],
+        region: Name,
+        phase: Phase,
+        measure: impl Fn(&Cell) -> Bounds,
+    ) -> Bounds {
+        let Some(cells) = self.0.get(&(region, phase)) else { return Bounds::default() };
+        Bounds::median(peers.iter().filter_map(|peer| cells.get(peer)).map(measure))
+    }
+}
+
+/// Adds consecutive rows of one region and step. A piece of compute ends at a call, or with the stay.
+fn add_stay(cell: &mut Cell, rows: &Rows, own: &[Row], stay: std::ops::Range<usize>) {
+    let (mut piece_ns, last) = (0, stay.end - 1);
+    for at in stay {
+        let (row, is_compute) = (&own[at], rows.is_compute(&own[at]));
+        piece_ns += row.gap_ns + if is_compute { row.length_ns() } else { 0 };
+        if piece_ns > 0 && (!is_compute || at == last) {
+            let pieces =
+                if is_pause(rows, own, at) { &mut cell.pauses_ns } else { &mut cell.pieces_ns };
+            pieces.push(std::mem::take(&mut piece_ns));
+        }
+        cell.off_cpu_ns += rows.off_cpu(row).map(|(_, ns)| ns).sum::<i64>();
+        match rows.text(row.op) {
+            "compute" => {}
+            "flush" => cell.tracer_ns += row.length_ns(),
+            op if op.starts_with("file_") => cell.files_ns += row.length_ns(),
+            _ => cell.calls_ns += row.length_ns(),
+        }
+    }
+}
+
+/// Whether the compute in this row, or in its gap, follows a failed poll or lies between two polls.
+fn is_pause(rows: &Rows, own: &[Row], at: usize) -> bool {
+    let is_call = |row: &&Row| !rows.is_compute(row);
+    let is_poll = |row: &Row| matches!(rows.text(row.op), "test" | "probe");
+    own[..at].iter().rfind(is_call).is_some_and(|before| {
+        is_poll(before)
+            && (before.parts.is_empty() || own[at..].iter().find(is_call).is_some_and(is_poll))
+    })
+}

@@ -1,0 +1,203 @@
+//! The claims of `diagnose`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use serde_json::Value;
+
+use super::cells::{Bounds, Cell, Cells, Phase};
+use super::mend::Change;
+use super::{Checker, Claim};
+use crate::json::{int, list, numbers, ranges, words};
+
+/// The kinds that say of each of their ranks that it took longer than its reference.
+pub(crate) const RANK_FAULTS: [&str; 3] = ["stall", "recurring", "slow"];
+
+/// A scenario's flags, each with its value.
+fn clauses(scenario: &Value) -> Vec<Vec<String>> {
+    words(scenario).chunks(2).map(<[String]>::to_vec).collect()
+}
+
+impl Checker<'_> {
+    pub fn diagnosis(&mut self, diagnosis: &Value) -> Result<()> {
+        if diagnosis.get("bound").is_none() {
+            return Ok(());
+        }
+        let total_ns = self.rows.total_ns();
+        let said_ns = int(&diagnosis["total_ns"]);
+        self.hold(Claim::Time, said_ns == total_ns, || {
+            format!("the run took {total_ns}, not {said_ns}")
+        });
+        self.sentence(diagnosis, "answer");
+        let findings = list(&diagnosis["findings"]);
+        for finding in findings.iter().filter(|it| it["kind"] != "hang") {
+            self.finding(finding, findings)?;
+            self.alone(finding, diagnosis)?;
+        }
+        let mended_ns = self.answers.total_ns(&words(&diagnosis["scenario"]))?;
+        self.gain(diagnosis, "gain_ns", total_ns - mended_ns);
+        let left_ns = (int(&diagnosis["lost_ns"]) - int(&diagnosis["gain_ns"])).max(0);
+        self.gain(diagnosis, "unexplained_ns", left_ns);
+        self.all_that_is_lost(diagnosis)?;
+        for host in words(&diagnosis["exclude"]) {
+            self.excluded(&host, diagnosis);
+        }
+        Ok(())
+    }
+
+    fn finding(&mut self, finding: &Value, all: &[Value]) -> Result<()> {
+        let (ranks, text) = (numbers(&finding["ranks"]), &finding["text"]);
+        self.sentence(finding, "text");
+        self.evidence(finding);
+        let hosts = BTreeSet::from_iter(ranks.iter().filter_map(|&rank| self.host(rank)));
+        let is_placed = hosts == BTreeSet::from_iter(words(&finding["hosts"]))
+            && hosts.len() == list(&finding["nodes"]).len();
+        self.hold(Claim::Place, is_placed, || format!("its hosts are {hosts:?}: {text}"));
+        let steps = ranges(&finding["steps"]);
+        self.cause(
+            finding,
+            &ranks,
+            |step| steps.is_empty() || step.is_some_and(|it| steps.contains(&it)),
+            1,
+        );
+
+        let ahead = finding["behind"].as_u64().and_then(|at| all.get(at as usize));
+        let before = ahead.map(|it| self.answers.rows(&words(&it["scenario"]))).transpose()?;
+        let after = self.answers.rows(&words(&finding["scenario"]))?;
+        let before_ns = before.as_ref().unwrap_or(&self.rows).total_ns();
+        self.gain(finding, "gain_ns", before_ns - after.total_ns());
+
+        let changes = self.changes(before.as_ref(), &after);
+        let is_named = |change: &Change| {
+            let is_then = match change.phase {
+                Phase::Step(step) => steps.is_empty() || steps.contains(&step),
+                // A level holds throughout, and a finding outside the steps has none.
+                _ => steps.is_empty() || finding["kind"] != "stall",
+            };
+            is_then && (ranks.contains(&change.rank) || finding["kind"] == "imbalance")
+        };
+        self.scope(&changes, is_named, text);
+        let is_of_ranks = RANK_FAULTS.iter().any(|kind| finding["kind"] == *kind);
+        if is_of_ranks || finding["kind"] == "slowdown" {
+            let is_shown = !list(&finding["evidence"]).is_empty();
+            self.hold(Claim::Spent, is_shown, || format!("it has no evidence: {text}"));
+        }
+        if is_of_ranks {
+            self.taken_as_stated(finding, &changes);
+            self.each_is_above_its_peers(&ranks, finding, &changes);
+        }
+        Ok(())
+    }
+
+    /// Its cost with all other findings mended.
+    fn alone(&mut self, finding: &Value, diagnosis: &Value) -> Result<()> {
+        let (all, findings) = (clauses(&diagnosis["scenario"]), list(&diagnosis["findings"]));
+        let own = |finding: &Value| {
+            let ahead = finding["behind"].as_u64().and_then(|at| findings.get(at as usize));
+            let theirs = ahead.map_or(Vec::new(), |it| clauses(&it["scenario"]));
+            Vec::from_iter(
+                clauses(&finding["scenario"]).into_iter().filter(|it| !theirs.contains(it)),
+            )
+        };
+        let is_mended = |finding: &Value| own(finding).iter().all(|clause| all.contains(clause));
+        if !is_mended(finding) {
+            self.gain(finding, "alone_ns", int(&finding["gain_ns"]));
+            return Ok(());
+        }
+        let others = findings.iter().filter(|it| !std::ptr::eq(*it, finding) && is_mended(it));
+        let others = BTreeSet::from_iter(others.flat_map(own));
+        let left_ns = self.answers.total_ns(&Vec::from_iter(others.into_iter().flatten()))?;
+        let mended_ns = int(&diagnosis["total_ns"]) - int(&diagnosis["gain_ns"]);
+        self.gain(finding, "alone_ns", left_ns - mended_ns);
+        Ok(())
+    }
+
+    /// "Nothing else exceeds the bound": scans every cell of the replay that `lost_ns` is of.
+    fn all_that_is_lost(&mut self, diagnosis: &Value) -> Result<()> {
+        let mended = self.answers.rows(&words(&diagnosis["lost_scenario"]))?;
+        self.gain(diagnosis, "lost_ns", self.rows.total_ns() - mended.total_ns());
+        let bound = &diagnosis["bound"];
+        let (share, least_ns) = (bound["share"].as_f64().unwrap_or(0.0), int(&bound["least_ns"]));
+        let (left, mut worst) = (Cells::new(&mended), None);
+        let peer_groups: Vec<_> = list(&diagnosis["peers"]).iter().map(ranges).collect();
+        for (&(region, phase), cells) in
+            left.0.iter().filter(|(key, _)| matches!(key.1, Phase::Step(_)))
+        {
+            for peers in &peer_groups {
+                let compute = |cell: &Cell| cell.time("compute").unwrap_or_default();
+                let reference_ns = self.cells.median(peers, region, phase, compute).most as f64;
+                let pieces = self.cells.median(peers, region, phase, Cell::pieces).least.max(1);
+                for (rank, cell) in peers.iter().filter_map(|rank| Some((*rank, cells.get(rank)?)))
+                {
+                    let more_work = (cell.pieces().most as f64 / pieces as f64).max(1.0);
+                    let most_ns = ((1.0 + share) * reference_ns * more_work) as i64 + least_ns;
+                    let over_ns = compute(cell).least - most_ns;
+                    worst = worst.max(Some((over_ns, rank, region, phase)).filter(|_| over_ns > 0));
+                }
+            }
+        }
+        if let Some((over_ns, rank, region, phase)) = worst {
+            let region = self.rows.text(region);
+            self.reject(
+                Claim::Bound,
+                format!("rank {rank} is {over_ns} ns over {bound} in {region:?}, {phase:?}"),
+            );
+        }
+        let stepping = (0..)
+            .zip(&self.rows.ranks)
+            .filter(|(_, rows)| rows.iter().any(|row| row.step.is_some()));
+        let compared = BTreeSet::from_iter(peer_groups.iter().flatten());
+        let left_out: Vec<u32> =
+            stepping.map(|it| it.0).filter(|rank| !compared.contains(rank)).collect();
+        self.hold(Claim::Bound, left_out.is_empty(), || {
+            format!("ranks {left_out:?} have no peers")
+        });
+        Ok(())
+    }
+
+    /// A host is to be excluded only if most of its ranks are in findings, and were off their
+    /// processors or slower in most of their work. More work in one region is no fault of the host's.
+    fn excluded(&mut self, host: &str, diagnosis: &Value) {
+        let ranks: Vec<u32> =
+            (0..).zip(&self.rows.hosts).filter(|it| it.1 == host).map(|it| it.0).collect();
+        let is_slow = |rank: &&u32| {
+            let is_its =
+                |it: &&Value| numbers(&it["ranks"]).contains(rank) && it["kind"] != "imbalance";
+            let mut findings = list(&diagnosis["findings"]).iter().filter(is_its);
+            findings.any(|it| {
+                !it["cause"].is_null() || self.is_slower_throughout(**rank, it, diagnosis)
+            })
+        };
+        let slow = ranks.iter().filter(is_slow).count();
+        self.hold(Claim::Exclude, slow > 0 && 4 * slow >= 3 * ranks.len(), || {
+            format!("{slow} of the {} ranks of {host} are slower in all their work", ranks.len())
+        });
+    }
+
+    fn is_slower_throughout(&self, rank: u32, finding: &Value, diagnosis: &Value) -> bool {
+        let mut peer_groups = list(&diagnosis["peers"]).iter().map(ranges);
+        let peers = peer_groups.find(|peers| peers.contains(&rank)).unwrap_or_default();
+        let steps = ranges(&finding["steps"]);
+        // By region: its work and its peers', in the finding's steps. Then the same in all other steps.
+        let (mut during, mut otherwise) = (BTreeMap::<_, [i64; 2]>::new(), [0, 0]);
+        for (&(region, phase), cells) in &self.cells.0 {
+            let Some(cell) = cells.get(&rank) else { continue };
+            let work = |cell: &Cell| Bounds { least: cell.work_ns(), most: cell.work_ns() };
+            let median_ns = self.cells.median(&peers, region, phase, work).most;
+            let sums = match phase {
+                Phase::Step(step) if !steps.is_empty() && !steps.contains(&step) => &mut otherwise,
+                Phase::Step(_) => during.entry(region).or_default(),
+                _ if steps.is_empty() => during.entry(region).or_default(),
+                _ => continue,
+            };
+            *sums = [sums[0] + cell.work_ns(), sums[1] + median_ns];
+        }
+        let pace = |[own_ns, peers_ns]: [i64; 2]| own_ns as f64 / peers_ns.max(1) as f64;
+        let all = during.values().fold([0, 0], |sum, it| [sum[0] + it[0], sum[1] + it[1]]);
+        let is_slower = |sums: &&[i64; 2]| pace(**sums) - 1.0 >= (pace(all) - 1.0) / 3.0;
+        let slower: Vec<_> = during.values().filter(|sums| sums[1] > 0).filter(is_slower).collect();
+        let was_faster = otherwise[1] > 0 && pace(otherwise) - 1.0 < (pace(all) - 1.0) / 2.0;
+        let is_most = 5 * slower.iter().map(|sums| sums[1]).sum::<i64>() >= 4 * all[1];
+        pace(all) > 1.0 && is_most && (slower.len() >= 2 || was_faster)
+    }
+}
