@@ -23,6 +23,8 @@ const SPIN: Duration = Duration::from_micros(100);
 pub struct Clock {
     samples: PathBuf,
     reported: usize,
+    /// By the last comparison.
+    offset: Option<Nanos>,
 }
 
 impl Clock {
@@ -41,7 +43,12 @@ impl Clock {
             // Without it, `report` falls back on the time of day and says so.
             let _ = std::thread::Builder::new().spawn(work);
         }
-        Self { samples, reported: 0 }
+        Self { samples, reported: 0, offset: None }
+    }
+
+    /// What the reference clock is ahead of this host's.
+    pub fn offset(&self) -> Nanos {
+        self.offset.unwrap_or_else(|| time_of_day().offset)
     }
 
     /// Gives `writer` the comparisons that are new.
@@ -57,6 +64,7 @@ impl Clock {
         for sample in samples.skip(self.reported) {
             writer.clock_sample(sample);
             self.reported += 1;
+            self.offset = Some(sample.offset);
         }
         if last && self.reported == 0 {
             writer.clock_sample(time_of_day());

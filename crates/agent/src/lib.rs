@@ -16,6 +16,7 @@ mod known_issues;
 mod launch;
 mod linkage;
 mod lost;
+mod posts;
 mod process;
 #[cfg(test)]
 mod races;
@@ -32,6 +33,7 @@ mod threads;
 mod timeline;
 mod upload;
 mod watch;
+mod whereabouts;
 #[allow(dead_code, reason = "each side uses a part")]
 #[path = "../../recorder/src/wire.rs"]
 mod wire;

@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use ripplecast_trace::{Nanos, RankId};
+use ripplecast_trace::{Nanos, RankId, RankReport};
 
 use crate::clock::Clock;
 use crate::cores::{self, Cores};
@@ -20,12 +20,15 @@ use crate::rank::{Error, Hello, Rank, records};
 use crate::source::Source;
 use crate::spool::Arrival;
 use crate::upload::Upload;
+use crate::whereabouts::Whereabouts;
 use crate::wire::{Ring, VERSION, stage};
 use crate::{launch, signals, variable};
 
 const UPLOAD_EVERY: Duration = Duration::from_millis(250);
 /// An unfinished chunk is saved after an eighth of the job's age, within these limits.
 const SAVE_EVERY: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(30)];
+/// A rank that has been at one place for so long is saved sooner.
+const STUCK: Duration = Duration::from_secs(2);
 /// Events this young are not saved, since another call may yet change them.
 const UNSETTLED: Nanos = Nanos(1_000_000_000);
 
@@ -142,16 +145,16 @@ fn serve(
     let mut cores = Cores::new();
     let [began, mut saved, mut uploaded] = [Instant::now(); 3];
     let mut next_thread_count = UPLOAD_EVERY / 2;
-    loop {
-        // A rank that has just written was running.
-        if source.is_silent {
-            rank.watch.look(now());
-        }
+    let (mut whereabouts, slots) = (Whereabouts::new(&hello), &source.ring.slots);
+    let ended = loop {
+        let woken = now();
+        rank.watch.look(woken, source.is_silent);
         loop {
             let mut used = 0;
             for record in records(&source.words) {
                 used += 1 + record.words.len();
                 rank.take(&record)?;
+                whereabouts.take(&record, &rank);
             }
             source.words.drain(..used);
             if !source.take() {
@@ -159,11 +162,23 @@ fn serve(
             }
         }
         if rank.ended || !source.open {
-            break;
+            break woken;
         }
         let save_every = (began.elapsed() / 8).clamp(SAVE_EVERY[0], SAVE_EVERY[1]);
-        if source.is_drained() && saved.elapsed() > save_every {
+        // A job that stands still may be killed together with its agents.
+        let is_stuck = || {
+            let lasted = Duration::from_nanos(whereabouts.lasted(slots, woken).0 as u64);
+            lasted > STUCK && saved.elapsed() > lasted / 3
+        };
+        if source.is_drained()
+            && saved.elapsed() > SAVE_EVERY[0]
+            && (saved.elapsed() > save_every || is_stuck())
+        {
             clock.report(&mut rank.timeline.writer, false);
+            let (report, at) =
+                (whereabouts.report(&rank, slots, woken, false), woken + clock.offset());
+            let next_by = Some(at + Nanos(2 * save_every.as_nanos() as i64));
+            rank.timeline.writer.report(RankReport { at, next_by, ..report });
             rank.timeline.save(now() - UNSETTLED)?;
             sync_soon();
             saved = Instant::now();
@@ -179,8 +194,13 @@ fn serve(
         if let Some(core) = source.wait(cores.review()) {
             cores.borrow(core);
         }
-    }
+    };
     clock.report(&mut rank.timeline.writer, true);
+    // A rank that has given its agent up goes on, and nobody knows where.
+    if source.ring.abandoned.load(Relaxed) == 0 {
+        let report = whereabouts.report(&rank, slots, ended, true);
+        rank.timeline.writer.report(RankReport { at: ended + clock.offset(), ..report });
+    }
     rank.count_untraced_threads();
     // A rank that was cut off stays undeclared, so that only `--partial` can seal its trace.
     match rank.ended {

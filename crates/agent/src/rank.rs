@@ -53,7 +53,7 @@ fn text(words: &[u64]) -> String {
 }
 
 /// A time, kept where no difference of two can overflow.
-fn time(word: u64) -> Nanos {
+pub fn time(word: u64) -> Nanos {
     Nanos((word % (1 << 62)) as i64)
 }
 
@@ -130,8 +130,8 @@ pub struct Rank<'a> {
     pub timeline: Timeline<'a>,
     start: Nanos,
     process: u32,
-    calls: Calls,
-    sites: Sites,
+    pub calls: Calls,
+    pub sites: Sites,
     threads: Threads,
     /// When the rank's current run of empty polls began.
     polling_since: Option<Nanos>,
@@ -236,7 +236,10 @@ impl<'a> Rank<'a> {
     }
 
     pub fn take(&mut self, record: &Record) -> Result<(), Error> {
-        if !matches!(record.kind, record::CALL | record::SITE | record::USAGE | record::BEGUN) {
+        if !matches!(
+            record.kind,
+            record::CALL | record::SITE | record::USAGE | record::BEGUN | record::JOINED
+        ) {
             self.end_polling()?;
         }
         let Self { timeline, calls, sites, threads, watch, ended, .. } = self;
@@ -299,7 +302,7 @@ impl<'a> Rank<'a> {
                 timeline.call(Op::Other, site, time(at), time(at))?;
                 *ended = true;
             }
-            (record::HELLO, _) => {}
+            (record::HELLO | record::JOINED, _) => {}
             _ => return Err(Error::Damaged),
         }
         Ok(())

@@ -13,6 +13,8 @@ use rustc_hash::FxHashMap;
 pub struct Site {
     /// Such as `MPI_Send`.
     pub call: String,
+    /// The function that makes the call.
+    pub caller: String,
     /// If events keep that name.
     pub function: Option<Function>,
     /// What the call is taken for if a trace cannot describe it.
@@ -51,7 +53,15 @@ impl Sites {
         let function = Function::named(call);
         let family = MpiCall::named(call).unwrap_or(MpiCall::UNKNOWN).family();
         let peeks = call.starts_with("MPI_Request_get_status");
-        self.sites.push_mut(Site { call: call.to_owned(), function, family, peeks, region, before })
+        self.sites.push_mut(Site {
+            call: call.to_owned(),
+            caller: name,
+            function,
+            family,
+            peeks,
+            region,
+            before,
+        })
     }
 }
 

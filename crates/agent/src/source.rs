@@ -20,7 +20,7 @@ const PATIENCE: Duration = Duration::from_millis(500);
 const PIECE_WORDS: u64 = 1 << 12;
 
 pub struct Source {
-    ring: &'static Ring,
+    pub ring: &'static Ring,
     socket: UnixStream,
     /// Taken from the ring, and not yet used. It may end within a record.
     pub words: Vec<u64>,

@@ -12,6 +12,7 @@ use ripplecast_trace::{Nanos, OffCpu};
 
 /// Enough for any stretch in which a rank's state keeps changing to be judged by its end.
 const MAX_SPELLS: usize = 1024;
+const LATEST_LOOKS: usize = 25;
 /// A thread counts as busy from this many ticks of 10 ms.
 const BUSY_TICKS: u64 = 5;
 
@@ -31,6 +32,8 @@ pub struct Watch {
     schedstat: Option<File>,
     /// The main thread's time on a core and its turns there, at the last look.
     progress: Option<(u64, u64)>,
+    /// The main thread's state at the latest looks.
+    states: VecDeque<OffCpu>,
     pub spells: VecDeque<Spell>,
     /// The threads that have been seen to compute.
     pub busy: BTreeSet<u32>,
@@ -57,7 +60,14 @@ impl Watch {
         Self { stat: open("stat"), schedstat: open("schedstat"), threads, ..Self::default() }
     }
 
-    pub fn look(&mut self, now: Nanos) {
+    /// The state that most of the latest looks found. A running thread counts as preempted.
+    pub fn usual_state(&self) -> Option<OffCpu> {
+        let looks = |state: &&OffCpu| self.states.iter().filter(|it| it == state).count();
+        self.states.iter().max_by_key(looks).copied()
+    }
+
+    /// A rank that has just written was running, so only a silent one has spells.
+    pub fn look(&mut self, now: Nanos, is_silent: bool) {
         let mut buffer = [0; 128];
         let state = match read(self.stat.as_ref(), &mut buffer).bytes().next() {
             Some(b'R') => OffCpu::Preempted,
@@ -66,6 +76,11 @@ impl Watch {
             Some(b'S') => OffCpu::Sleeping,
             _ => return,
         };
+        self.states.truncate(LATEST_LOOKS - 1);
+        self.states.push_front(state);
+        if !is_silent {
+            return;
+        }
         let counts = read(self.schedstat.as_ref(), &mut buffer).split_whitespace();
         let mut counts = counts.map(|count| count.parse::<u64>().ok());
         let progress = counts.next().flatten().zip(counts.nth(1).flatten());

@@ -274,6 +274,11 @@ pub(crate) fn find(
             last_step: Some(step),
             label: format!("trimmed to step {step}, since {lacks}"),
         })),
+        // A job may hang in its first step, and its reports still show where.
+        None if cut_off.iter().any(|rank| rank.has_report) => Ok(Some(Defect {
+            last_step: None,
+            label: format!("no step is complete, since {lacks}"),
+        })),
         None => Err(BuildError::refused(
             format!("the trace has no complete step: {lacks}"),
             "record a longer run, or mark shorter steps",

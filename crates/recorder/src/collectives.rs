@@ -33,6 +33,12 @@ pub struct Layout {
     pub sent: Option<Block>,
 }
 
+impl Layout {
+    pub fn is_rooted(&self) -> bool {
+        matches!(self.kind, part::BCAST | part::REDUCE | part::GATHER | part::SCATTER)
+    }
+}
+
 pub struct NeighbourLayout {
     pub comm: usize,
     pub sent: Block,
@@ -169,13 +175,14 @@ unsafe fn between_groups(call: &mut Call, layout: &Layout, comm: Handle, root: O
 }
 
 pub unsafe fn collective(call: &mut Call, layout: &Layout) {
-    let rooted = matches!(layout.kind, part::BCAST | part::REDUCE | part::GATHER | part::SCATTER);
+    let rooted = layout.is_rooted();
     let root = if rooted { call.int(layout.comm - 1) } else { ANY };
     let comm = call.handle(layout.comm);
     unsafe {
         if call.run() {
             if comm != call.mpi.world && call.mpi.comm_is_inter.number(comm) != 0 {
                 if exchange_between_groups(call, layout, comm) {
+                    call.joined(comm);
                     return call.emit_with_request(verb::SENDRECV, layout.comm + 1);
                 }
                 if !alltoall_between_groups(call, layout, comm) {
@@ -256,6 +263,7 @@ pub unsafe fn neighbours(call: &mut Call, layout: &NeighbourLayout) {
                     call.part(kind, comm, peer, tag, block_bytes(call, block, index));
                 }
             }
+            call.joined(comm);
         }
         call.emit_with_request(verb::SENDRECV, layout.comm + 1);
     }

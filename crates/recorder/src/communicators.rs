@@ -120,6 +120,7 @@ pub unsafe fn open(call: &mut Call, object: Object, comm: usize, new: usize) {
         if call.run() {
             let new = object.behind(call, new);
             session::write(record::COMM, 0, &[new, call.handle(comm), 0]);
+            call.joined(call.handle(comm));
             call.part(part::SYNC, new, ANY, 0, 0);
         }
     }

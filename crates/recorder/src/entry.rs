@@ -16,7 +16,7 @@ use crate::handover::{self, Side};
 use crate::mpi::{Handle, Mpi};
 use crate::table::Family;
 use crate::usage::Meter;
-use crate::wire::{mode, record, verb};
+use crate::wire::{Slot, mode, record, verb};
 use crate::{collectives, communicators, linker, point, session, stubs, sys, world};
 
 type Word = usize;
@@ -143,6 +143,7 @@ pub struct Scratch {
     meter: Meter,
     /// Known from the first reading of the meter.
     thread: u32,
+    pub slot: Option<&'static Slot>,
     record: Vec<u64>,
     pub requests: Vec<Handle>,
     statuses: Vec<[u64; 4]>,
@@ -182,6 +183,7 @@ thread_local! {
             clock: Clock::new(),
             meter: Meter::new(),
             thread: 0,
+            slot: None,
             record: Vec::new(),
             requests: Vec::new(),
             statuses: Vec::new(),
@@ -256,7 +258,8 @@ unsafe extern "C-unwind" fn dispatch(entry: &'static Entry, arguments: Arguments
         let scratch = &mut *thread.scratch.get();
         scratch.record.clear();
         scratch.record.extend([0; 5]);
-        let mut call = Call { entry, mpi, caller, arguments, scratch, code: 0, failed: false };
+        let mut call =
+            Call { entry, mpi, caller, site: 0, arguments, scratch, code: 0, failed: false };
         call.record();
         call.code
     }
@@ -288,6 +291,8 @@ pub struct Call<'a> {
     pub entry: &'static Entry,
     pub mpi: &'static Mpi,
     caller: Word,
+    /// Known once the call is about to be made.
+    pub site: u32,
     pub arguments: Arguments,
     pub scratch: &'a mut Scratch,
     code: c_int,
@@ -342,6 +347,7 @@ impl Call<'_> {
     /// Makes the call. If it fails, its arguments may be anything, and must not be looked at.
     #[inline(always)]
     pub unsafe fn run(&mut self) -> bool {
+        self.site = session::site(self.entry, self.caller);
         let mut start_ns = self.scratch.start_ns();
         if handover::is_due(start_ns) {
             start_ns = self.hand_over(Side::Before, start_ns);
@@ -350,6 +356,10 @@ impl Call<'_> {
         if self.mpi.is_concurrent && self.entry.family.posts() {
             session::begun(start_ns);
         }
+        if self.scratch.slot.is_none() {
+            self.scratch.slot = session::slot(self.scratch.thread);
+        }
+        self.announce(start_ns);
         self.code = unsafe { self.entry.call(&self.arguments) };
         let mut end_ns = self.scratch.clock.now_ns();
         if end_ns >= self.scratch.meter.due_ns {
@@ -363,6 +373,7 @@ impl Call<'_> {
 
     /// Records a call that waits for nothing as an instant, and then makes it.
     pub unsafe fn emit_then_run(&mut self, verb: u8) {
+        self.site = session::site(self.entry, self.caller);
         let now_ns = self.scratch.start_ns();
         self.scratch.record[2..4].fill(now_ns);
         self.emit(verb, mode::BLOCKING, 0);
@@ -383,7 +394,7 @@ impl Call<'_> {
         let (_, [_, end_ns]) = meter.change(clock, woken_ns);
         let how = u64::from(*thread) << 32 | u64::from(verb::FLUSH);
         let mut words = [session::header(record::CALL, 4, 0), how, now_ns, end_ns, 0];
-        session::call(self.entry, self.caller, &mut words, false);
+        session::call(self.site, &mut words, false);
         end_ns
     }
 
@@ -439,6 +450,13 @@ impl Call<'_> {
         self.scratch.record.extend([bytes << 8 | u64::from(kind), address, handle]);
     }
 
+    /// Counts a collective on `comm`, unless the call's parts will.
+    pub fn joined(&self, comm: Handle) {
+        if self.scratch.record.len() == 5 {
+            session::write(record::JOINED, 0, &[comm]);
+        }
+    }
+
     /// Emits the call, with the request that it made if it is not a blocking one. That argument is
     /// at `position`, or after an info there.
     #[inline(always)]
@@ -460,7 +478,8 @@ impl Call<'_> {
         words[1] = u64::from(self.scratch.thread) << 32 | u64::from(mode) << 8 | u64::from(verb);
         words[4] = handle;
         let idle = words.len() == 5 && matches!(verb, verb::TEST | verb::PROBE);
-        session::call(self.entry, self.caller, words, idle);
+        session::call(self.site, words, idle);
+        self.scratch.slot.inspect(|slot| slot.leave(idle));
         if handover::is_due(words[3]) {
             let now_ns = self.scratch.clock.now_ns();
             self.hand_over(Side::After, now_ns);

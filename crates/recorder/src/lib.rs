@@ -16,6 +16,7 @@ mod lock;
 mod mpi;
 mod point;
 mod session;
+mod slot;
 mod spawn;
 mod stubs;
 mod sys;

@@ -23,7 +23,7 @@ const WAKE_WORDS: u64 = RING_WORDS as u64 / 4;
 const PIECE_WORDS: u64 = RING_WORDS as u64 / 16;
 
 pub struct Link {
-    ring: &'static Ring,
+    pub ring: &'static Ring,
     /// A byte on it wakes the agent, and each side sees the other's death as its closing.
     socket: UnixStream,
     written: u64,

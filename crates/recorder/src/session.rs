@@ -13,7 +13,7 @@ use crate::entry::{Arguments, Entry};
 use crate::link::Link;
 use crate::lock::BiasedLock;
 use crate::mpi::Mpi;
-use crate::wire::{VERSION, mark, record, verb};
+use crate::wire::{Slot, VERSION, mark, record, verb};
 use crate::{handover, linker, stubs, sys};
 
 /// Polls that find nothing are one event while they follow each other this closely.
@@ -30,6 +30,8 @@ struct Session {
     rank: i32,
     /// The thread that started MPI.
     main_thread: u32,
+    /// How many threads have been given a slot.
+    threads: usize,
     /// Numbers by (caller, entry).
     sites: HashMap<(usize, usize), u32, BuildHasherDefault<AddressHasher>>,
     /// A run of polls that may yet grow.
@@ -142,31 +144,47 @@ impl Session {
     }
 }
 
-/// Writes a call's record, after filling in its site. An `idle` one is a poll that found nothing.
+/// The number of a call's site. The agent learns of a new one before the call, which may never end.
 #[inline]
-pub fn call(entry: &'static Entry, caller: usize, words: &mut [u64], idle: bool) {
-    let key = (caller, std::ptr::from_ref(entry) as usize);
-    let mut known = true;
-    with(|session| match session.sites.get(&key) {
-        Some(&site) => session.call(site, words, idle),
-        None => {
-            known = false;
-            true
-        }
+pub fn site(entry: &'static Entry, caller: usize) -> u32 {
+    let (key, mut known) = ((caller, std::ptr::from_ref(entry) as usize), None);
+    with(|session| {
+        known = session.sites.get(&key).copied();
+        true
     });
-    if !known {
-        first_call(entry, key, words, idle);
-    }
+    known.unwrap_or_else(|| first_site(entry, key))
 }
 
 #[cold]
-fn first_call(entry: &Entry, key: (usize, usize), words: &mut [u64], idle: bool) {
+fn first_site(entry: &Entry, key: (usize, usize)) -> u32 {
     // Outside our lock, because this takes the linker's.
-    let place = linker::place(key.0);
+    let (place, mut site) = (linker::place(key.0), 0);
     with(|session| {
-        (session.sites.contains_key(&key) || session.new_site(entry, key, place))
-            && session.call(session.sites[&key], words, idle)
+        let is_written = session.sites.contains_key(&key) || session.new_site(entry, key, place);
+        site = session.sites[&key];
+        is_written
     });
+    site
+}
+
+/// Writes a call's record. An `idle` one is a poll that found nothing.
+#[inline]
+pub fn call(site: u32, words: &mut [u64], idle: bool) {
+    with(|session| session.call(site, words, idle));
+}
+
+/// A slot for a thread that has none yet.
+#[cold]
+pub fn slot(thread: u32) -> Option<&'static Slot> {
+    let mut slot = None;
+    with(|session| {
+        let [main, others @ ..] = &session.link.ring.slots;
+        session.threads += 1;
+        let is_main = thread == session.main_thread;
+        slot = Some(if is_main { main } else { &others[session.threads % others.len()] });
+        true
+    });
+    slot
 }
 
 /// As [`Link::offer_core`]. A rank's line of time follows its main thread, and a run of polls is one
@@ -248,6 +266,7 @@ unsafe fn begin(link: Link, start_ns: impl FnOnce() -> u64) -> Result<(), String
         link,
         rank,
         main_thread,
+        threads: 0,
         sites: HashMap::default(),
         polls: None,
         is_polling: false,

@@ -4,7 +4,7 @@
 
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 
-pub const VERSION: u64 = 4;
+pub const VERSION: u64 = 5;
 /// 4 MiB, or about 65,000 calls.
 pub const RING_WORDS: usize = 1 << 19;
 /// About 500 calls. An agent gets through fewer than this too quickly for a rank to notice.
@@ -37,7 +37,34 @@ pub struct Ring {
     /// for an agent that held the rank's standard error.
     pub said_bytes: AtomicU32,
     pub said: [AtomicU8; 3832],
+    /// The first is for the thread that started MPI. Other threads take the rest in turn.
+    pub slots: [Slot; 64],
     pub words: [AtomicU64; RING_WORDS],
+}
+
+/// The call that a thread is in, or its run of empty polls. A record comes only once a call has ended.
+#[repr(C)]
+pub struct Slot {
+    /// Bits of [`slot`], or 0 outside MPI.
+    pub state: AtomicU32,
+    pub site: AtomicU32,
+    /// When the call or the run began, and when the run's last poll did.
+    pub since_ns: AtomicU64,
+    pub last_ns: AtomicU64,
+    pub polls: AtomicU64,
+    /// The call's parts as far as its arguments tell them, or those of all the run's polls.
+    /// `DONE` stands for a request that it waits for.
+    pub count: AtomicU64,
+    pub parts: [[AtomicU64; 3]; 41],
+}
+
+pub mod slot {
+    pub const IN_CALL: u32 = 1;
+    pub const POLLING: u32 = 2;
+    /// It returns when any one of its parts has ended.
+    pub const ANY: u32 = 4;
+    /// It has more parts than fit.
+    pub const OVERFLOW: u32 = 8;
 }
 
 pub mod stage {
@@ -75,6 +102,8 @@ pub mod record {
     pub const COMM_RENAME: u8 = 10;
     /// The world's handle, then the real ranks of the world that a profiling tool gives the program.
     pub const WORLD: u8 = 11;
+    /// The handle of a communicator on which a collective was made whose parts do not name it.
+    pub const JOINED: u8 = 12;
 }
 
 /// The least time between two readings of a thread's usage.

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::open::OpenChunk;
-use crate::{DecodeError, Event, MAX_CHUNK_EVENTS, MAX_TIME, Nanos, RankId, Shape, Step, codec};
+use crate::{
+    DecodeError, Event, MAX_CHUNK_EVENTS, MAX_TIME, Nanos, RankId, RankReport, Shape, Step, codec,
+};
 
 /// The BLAKE3 hash of a chunk's bytes, or of a rank's chunk hashes in order, cut to 128 bits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -79,6 +81,9 @@ pub struct Notes {
     pub clock: Vec<ClockSample>,
     /// Amounts to add to named counters of the health report.
     pub counters: Vec<(String, u64)>,
+    /// What the rank was doing when the chunk was saved. The codec writes it ahead of the rest.
+    #[serde(skip)]
+    pub report: Option<Box<RankReport>>,
 }
 
 /// A decoded chunk, in columns of one entry per event.

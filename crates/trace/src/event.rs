@@ -215,6 +215,20 @@ pub struct Event<'a> {
     pub end: Nanos,
 }
 
+impl Event<'_> {
+    /// The recorder reads a thread's clocks around every event of this length.
+    pub const MEASURED: Nanos = Nanos(2_000_000);
+
+    /// How long the thread ran the program's own code in a compute block, to within a few
+    /// milliseconds. It holds if the trace [is a recording](crate::TraceHeader::is_recording).
+    pub fn cpu_time(&self) -> Option<Nanos> {
+        let length = self.end - self.start;
+        let absences = self.parts.iter().filter(|part| matches!(part.kind, PartKind::OffCpu(_)));
+        let ran_ns = absences.fold(length.0 as u64, |ns, part| ns.saturating_sub(part.bytes));
+        (self.op == Op::Compute && length >= Self::MEASURED).then_some(Nanos(ran_ns as i64))
+    }
+}
+
 impl Op {
     /// Every op.
     pub fn all() -> impl Iterator<Item = Self> {

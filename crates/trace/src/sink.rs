@@ -21,6 +21,15 @@ pub struct TraceHeader {
 }
 
 impl TraceHeader {
+    /// What stands before a recording's identity in `source`, since release 0.4.
+    pub const BEFORE_IDENTITY: &str = ", recording ";
+
+    /// Whether the recorder of 0.4 or later made it. Then a compute block with no absence is known
+    /// to have run.
+    pub fn is_recording(&self) -> bool {
+        self.source.starts_with("recorded under ") && self.source.contains(Self::BEFORE_IDENTITY)
+    }
+
     /// What is wrong with it. Work on a trace grows with its ranks, even if none has a chunk.
     pub fn check(&self) -> Result<(), String> {
         if (1..=MAX_RANKS).contains(&self.ranks) {

@@ -9,7 +9,7 @@ use rustc_hash::FxHashSet;
 use crate::open::OpenChunk;
 use crate::{
     Chunk, ChunkHash, ChunkSink, ClockSample, Event, MAX_TIME, Nanos, Notes, OffCpu, Op, Part,
-    PartKind, RankDeclaration, RankHasher, RankId, RegionKey, SinkError, Step,
+    PartKind, RankDeclaration, RankHasher, RankId, RankReport, RegionKey, SinkError, Step,
 };
 
 const CHUNK_EVENTS: usize = 8192;
@@ -105,6 +105,11 @@ impl RankWriter {
     pub fn clock_sample(&mut self, sample: ClockSample) {
         self.notes.clock.push(sample);
         self.note_bytes += size_of::<ClockSample>();
+    }
+
+    /// Goes with the next chunk, in place of any earlier one.
+    pub fn report(&mut self, report: RankReport) {
+        self.notes.report = Some(Box::new(report));
     }
 
     /// Adds to a named counter of the trace's health report.

@@ -4,7 +4,7 @@ use ripplecast_trace::{Nanos, NodeId, RankId, Step};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::OffCpuCause;
+use super::{Hang, OffCpuCause};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -28,12 +28,14 @@ pub enum FindingKind {
     Communication,
     /// The tracer writing out its buffers.
     Tracer,
+    /// The job stopped making progress. It comes first, and its ranks are those that others wait for.
+    Hang,
 }
 
 impl FindingKind {
     /// Whether a healthy job has none.
     pub fn is_fault(self) -> bool {
-        matches!(self, Self::Stall | Self::Recurring | Self::Slow)
+        matches!(self, Self::Stall | Self::Recurring | Self::Slow | Self::Hang)
     }
 }
 
@@ -62,6 +64,9 @@ pub struct Finding {
     /// Null unless another finding hides it. Then it is that one's index in `findings`.
     pub behind: Option<u32>,
     /// The arguments that make `ripplecast run TRACE` mend it, and those that it is behind.
+    /// Null for a hang, which lies after the run's last step and has no gain.
+    #[serde(with = "null_if_empty")]
+    #[schema(value_type = Option<Vec<String>>)]
     pub scenario: Vec<String>,
 }
 
@@ -85,4 +90,18 @@ pub struct Diagnosis {
     pub exclude: Vec<String>,
     /// Sentences on what was left out.
     pub notes: Vec<String>,
+    /// The details of the first finding, if that is a hang.
+    pub hang: Option<Hang>,
+}
+
+mod null_if_empty {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(words: &[String], to: S) -> Result<S::Ok, S::Error> {
+        Some(words).filter(|words| !words.is_empty()).serialize(to)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Vec<String>, D::Error> {
+        Option::deserialize(from).map(Option::unwrap_or_default)
+    }
 }

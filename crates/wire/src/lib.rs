@@ -3,6 +3,7 @@
 //! Times count from the start of the run. A `step` that is null means start-up or shut-down.
 
 mod diagnosis;
+mod hang;
 mod interval;
 mod removal;
 mod views;
@@ -10,6 +11,7 @@ mod waits;
 mod why;
 
 pub use diagnosis::{Diagnosis, DiagnosisQuery, Finding, FindingKind};
+pub use hang::{Hang, HangLink, RankPlace, RankState};
 pub use interval::Interval;
 pub use removal::Removal;
 pub use views::{

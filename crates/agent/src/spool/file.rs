@@ -17,9 +17,10 @@ use serde::{Deserialize, Serialize};
 use crate::process::warn;
 use crate::timeline::Store;
 
-const MAGIC: &[u8] = b"ripplecast spool 2\n";
-/// Of releases before 0.4. It has the same frames, but for the last kind.
-const FIRST_MAGIC: &[u8] = b"ripplecast spool 1\n";
+/// With the dash, no flipped bit makes it an earlier version's.
+const MAGIC: &[u8] = b"ripplecast-spool 3\n";
+/// These have the same frames. Version 2 has no chunk with a report, and version 1 no fallback either.
+const EARLIER_MAGICS: [&[u8]; 2] = [b"ripplecast spool 1\n", b"ripplecast spool 2\n"];
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Frame {
@@ -154,7 +155,7 @@ impl Frames {
         let bad = |cause: String| io::Error::new(ErrorKind::InvalidData, cause);
         if self.position == 0 {
             match self.read(0, MAGIC.len())? {
-                Some(magic) if magic == MAGIC || magic == FIRST_MAGIC => {
+                Some(magic) if magic == MAGIC || EARLIER_MAGICS.contains(&&magic[..]) => {
                     self.position = MAGIC.len() as u64
                 }
                 Some(_) => return Err(bad("it is not a spool file of this release".to_owned())),

@@ -19,8 +19,6 @@ use crate::launch;
 const CLAIM: &str = "ripplecast-recording";
 /// Says that two jobs raced for the folder, and either may have ranks in it.
 const MIXED: &str = "ripplecast-mixed";
-/// In a header's source.
-pub(super) const BEFORE_IDENTITY: &str = ", recording ";
 /// How long a claim may be empty before its writer counts as dead.
 const CLAIM_PATIENCE: Duration = Duration::from_secs(30);
 
@@ -119,7 +117,8 @@ impl Arrival {
             };
             let (line, claim) = claim(&folder, &kind).map_err(failed)?;
             if let Some((identity, _)) = line.split_once(' ').filter(|line| may_be_own(line.1)) {
-                let source = format!("recorded under {mpi}{BEFORE_IDENTITY}{identity}");
+                let source =
+                    format!("recorded under {mpi}{}{identity}", TraceHeader::BEFORE_IDENTITY);
                 let header = TraceHeader { ranks, source, ..TraceHeader::default() };
                 let file = match RankFile::create(&folder, rank, &header) {
                     Err(error) if error.kind() == ErrorKind::AlreadyExists => None,

@@ -121,7 +121,7 @@ impl Spool {
 
     /// None if a release before 0.4 has recorded it.
     pub fn identity(&self) -> Option<&str> {
-        Some(self.header.source.rsplit_once(job::BEFORE_IDENTITY)?.1)
+        Some(self.header.source.rsplit_once(TraceHeader::BEFORE_IDENTITY)?.1)
     }
 
     fn endings(&self) -> impl Iterator<Item = Option<Frame>> {

@@ -217,6 +217,15 @@ impl<'a> Timeline<'a> {
         self.now
     }
 
+    /// The step, and the innermost of the program's own regions, that the rank is in.
+    pub fn place(&self) -> (Step, RegionKey) {
+        (self.step, self.open.last().copied().unwrap_or(RegionKey::NONE))
+    }
+
+    pub fn path_of(&self, region: RegionKey) -> &str {
+        self.paths.get(&region).map_or("", String::as_str)
+    }
+
     /// Notes time that was lost in the event that reaches `lost.at`.
     pub fn lose(&mut self, lost: Lost) {
         self.lost.push_back(lost);

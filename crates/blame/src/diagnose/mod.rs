@@ -134,6 +134,7 @@ impl Run {
             exclude: self.sick_hosts(&findings),
             findings,
             notes,
+            hang: None,
         })
     }
 

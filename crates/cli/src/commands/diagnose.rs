@@ -1,7 +1,7 @@
 //! `diagnose`: what made a whole run slow.
 
 use clap::Args;
-use ripplecast_api::queries::{Diagnosis, DiagnosisQuery, Reply};
+use ripplecast_api::queries::{Diagnosis, DiagnosisQuery, FindingKind, Reply};
 
 use crate::output::units::time;
 use crate::output::{Output, Table, Text};
@@ -30,13 +30,13 @@ impl Diagnose {
         output.show(&ask(&Session::open()?, &self.run)?, |text, reply| {
             let Diagnosis { findings, notes, .. } = &reply.body;
             list(text, &reply.body, findings.len());
-            if !findings.is_empty() {
+            if findings.iter().any(|finding| !finding.scenario.is_empty()) {
                 text.line(format!(
                     "To predict each, add its flags to `ripplecast run {}`:",
                     reply.trace
                 ));
             }
-            for (number, finding) in (1..).zip(findings) {
+            for (number, finding) in (1..).zip(findings).filter(|it| !it.1.scenario.is_empty()) {
                 let words: Vec<_> = finding.scenario.iter().map(|word| quoted(word)).collect();
                 text.line(match words.join(" ") {
                     flags if flags.len() <= MOST_FLAG_BYTES => format!("  {number}  {flags}"),
@@ -68,11 +68,20 @@ fn list(text: &mut Text, diagnosis: &Diagnosis, most: usize) {
     let mut table = Table::new(&[">", ">gain", ">share", "finding"]);
     for (number, finding) in (1..).zip(diagnosis.findings.iter().take(most)) {
         let share = 100. * finding.gain_ns.0 as f64 / diagnosis.total_ns.0 as f64;
-        table.row(&[&number, &time(finding.gain_ns), &format!("{share:.1}%"), &finding.text]);
+        match finding.kind {
+            FindingKind::Hang => table.row(&[&number, &"-", &"-", &finding.text]),
+            _ => table.row(&[
+                &number,
+                &time(finding.gain_ns),
+                &format!("{share:.1}%"),
+                &finding.text,
+            ]),
+        }
     }
     if !diagnosis.findings.is_empty() {
         text.table(&table);
     }
+    diagnosis.hang.iter().for_each(|hang| text.hang(hang));
     if !diagnosis.exclude.is_empty() {
         text.line(format!(
             "To avoid the slow nodes in Slurm: --exclude={}",

@@ -3,6 +3,7 @@
 //! Answers go to stdout, and progress and errors to stderr. All of it passes through here, so no
 //! name from a trace can drive a terminal or forge a line, and a closed pipe is never a crash.
 
+mod hang;
 pub mod progress;
 mod table;
 pub mod units;

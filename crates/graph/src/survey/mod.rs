@@ -71,6 +71,8 @@ pub(crate) struct RankSurvey {
     pub cut_off: bool,
     /// Whether its writer said that it is whole without any event.
     pub is_kept: bool,
+    /// Whether it says where it was at its end.
+    pub has_report: bool,
     pub nameless: Nameless,
     /// Ranks that it sends to, and how often.
     pub peers: Vec<(u32, u32)>,

@@ -134,6 +134,7 @@ impl<'a> Surveyor<'a> {
         let notes = std::mem::take(&mut body.notes);
         self.rank.host = self.rank.host.take().or(notes.host);
         self.rank.clock.extend(notes.clock);
+        self.rank.has_report |= notes.report.is_some();
         self.shared.paths.extend(notes.regions);
         for (name, amount) in notes.counters {
             self.rank.cut_off |= name == "defect: ranks cut off" && amount > 0;

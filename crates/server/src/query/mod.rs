@@ -7,6 +7,7 @@
 mod chunks;
 mod desk;
 mod export;
+mod hang;
 mod lengths;
 mod opened;
 mod pipe;

@@ -60,7 +60,7 @@ impl Question for DiagnosisQuery {
 
     async fn answer(self, opened: Opened) -> Result<Diagnosis, ApiError> {
         let work = Work::Sweep { events: opened.summary.plan.events() };
-        opened.ask(&self, work, |_, run| run?.diagnose()).await
+        opened.ask(&self, work, |opened, run| super::hang::lead(opened, run?.diagnose()?)).await
     }
 }
 

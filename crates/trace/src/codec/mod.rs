@@ -21,6 +21,8 @@ use crate::{ChunkBody, Nanos, Notes, Op, Part, RegionKey, Shape, Step, with_newe
 /// The version of a chunk that lists its shapes, and of one that has them in columns.
 const LISTED: u8 = 2;
 const IN_COLUMNS: u8 = 3;
+/// The version of a chunk with a report. Its outline starts with that, and one of those two versions.
+const REPORTING: u8 = 4;
 /// A chunk with more shapes has them in columns.
 const FEW_SHAPES: usize = 1 << 8;
 const ZSTD_LEVEL: i32 = 1;
@@ -38,7 +40,7 @@ const MAX_FIRST_EVENT: u64 = 1 << 48;
 
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
-    #[error("the chunk has format version {0}, and this release reads {LISTED} and {IN_COLUMNS}")]
+    #[error("the chunk has format version {0}, and this release reads {LISTED} to {REPORTING}")]
     Version(u8),
     #[error("the chunk is damaged: {0}")]
     Damaged(&'static str),
@@ -98,7 +100,11 @@ pub(crate) fn encode(columns: Columns<'_>) -> Result<Bytes, TooLarge> {
     let length_codes = times::fit(&lengths_ns, shape, shapes.len());
     let parts: usize = shapes.iter().map(|shape| shape.parts.len()).sum();
     let has_columns = shapes.len() > FEW_SHAPES && parts <= columns::MAX_PARTS;
-    let mut plain = Vec::new();
+    let (mut plain, mut version) = (Vec::new(), if has_columns { IN_COLUMNS } else { LISTED });
+    if let Some(report) = &notes.report {
+        append(&(report, version), &mut plain);
+        version = REPORTING;
+    }
     append(&(notes, first_event, origin), &mut plain);
     if has_columns {
         columns::write_shapes(&shapes, &mut plain);
@@ -122,7 +128,6 @@ pub(crate) fn encode(columns: Columns<'_>) -> Result<Bytes, TooLarge> {
     let gaps = times::write(&gaps_ns, shape, &gap_codes);
     let lengths = times::write(&lengths_ns, shape, &length_codes);
     let sizes = [plain.len(), packed.len(), gaps.len()].map(|size| size as u32);
-    let version = if has_columns { IN_COLUMNS } else { LISTED };
     let head = postcard::to_stdvec(&(version, sizes)).expect("numbers serialise");
     Ok([head, packed, gaps, lengths].concat().into())
 }
@@ -144,8 +149,8 @@ pub(crate) fn decode(bytes: &[u8], body: &mut ChunkBody) -> Result<(), DecodeErr
 #[inline(always)]
 fn decode_columns(bytes: &[u8], body: &mut ChunkBody) -> Result<(), DecodeError> {
     use DecodeError::Damaged;
-    let (&version, rest) = bytes.split_first().ok_or(Damaged("it is empty"))?;
-    if version != LISTED && version != IN_COLUMNS {
+    let (&(mut version), rest) = bytes.split_first().ok_or(Damaged("it is empty"))?;
+    if !(LISTED..=REPORTING).contains(&version) {
         return Err(DecodeError::Version(version));
     }
     let (sizes, rest) =
@@ -161,7 +166,13 @@ fn decode_columns(bytes: &[u8], body: &mut ChunkBody) -> Result<(), DecodeError>
     if size.ok() != Some(plain_bytes) {
         return Err(Damaged("it does not decompress"));
     }
-    let mut sequence = plain.as_slice();
+    let (mut sequence, mut report) = (plain.as_slice(), None);
+    if version == REPORTING {
+        (report, version) = take(&mut sequence)
+            .filter(|&(_, layout)| layout == LISTED || layout == IN_COLUMNS)
+            .map(|(report, layout)| (Some(report), layout))
+            .ok_or(Damaged("its report does not parse"))?;
+    }
     let (head, (steps, gap_codes, length_codes)) =
         read_outline(version, &mut sequence, &mut body.shapes)
             .ok_or(Damaged("its outline does not parse"))?;
@@ -198,7 +209,7 @@ fn decode_columns(bytes: &[u8], body: &mut ChunkBody) -> Result<(), DecodeError>
         times::read(gaps, &body.shape, &gap_codes, &mut body.start)?;
     }
     accumulate(origin, &mut body.start, &mut body.end)?;
-    (body.notes, body.first_event) = (notes, first_event);
+    (body.notes, body.first_event) = (Notes { report, ..notes }, first_event);
     Ok(())
 }
 

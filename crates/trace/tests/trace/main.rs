@@ -235,6 +235,26 @@ fn another_version_and_an_oversized_outline_are_named() {
 }
 
 #[test]
+fn a_report_comes_back_with_either_layout_and_with_no_events() {
+    use ripplecast_trace::RankReport;
+    for events in [0, 3, 300] {
+        let (trace, mut writer) = (MemoryTrace::default(), RankWriter::new(RankId(0), "host"));
+        for at in 0..events {
+            let (parts, start) = (&[Part::complete(at)], Nanos(at as i64));
+            let (op, region, step) = (Op::Wait, RegionKey::NONE, Step(1));
+            writer.push(Event { op, region, parts, step, start, end: start }, &trace).unwrap();
+        }
+        let report = RankReport { call: "MPI_Recv".into(), ..RankReport::new(Nanos(7)) };
+        writer.report(report.clone());
+        writer.finish(&trace).unwrap();
+        let bytes = &trace.chunks(RankId(0))[0].bytes;
+        let body = ChunkBody::decode(bytes).unwrap();
+        assert_eq!((bytes[0], body.len() as u64), (4, events));
+        assert_eq!((body.notes.report.as_deref(), &body.encode()), (Some(&report), bytes));
+    }
+}
+
+#[test]
 fn parts_hold_every_rank_once() {
     for (ranks, first) in [(10, 0), (10, 1), (2, 0), (65_536, 1)] {
         let part = |index| format!("{index}/7").parse::<TracePart>().unwrap().ranks(ranks);

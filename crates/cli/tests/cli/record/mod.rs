@@ -2,6 +2,7 @@
 
 mod calls;
 mod complete;
+mod hangs;
 mod harmless;
 mod jobs;
 mod kept;

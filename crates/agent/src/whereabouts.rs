@@ -1,0 +1,238 @@
+//! Makes a rank's reports: where it is, since when, and how long it has stayed there before.
+//!
+//! The library's slots show the calls that have not ended. A rank's *place* is a call's site, a run
+//! of polls there, or outside MPI the site that it left last, each within the region that is open.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
+
+use ripplecast_trace::{Doing, Nanos, OffCpu, RankReport, RegionKey};
+use rustc_hash::FxHashMap;
+
+use crate::posts::Posts;
+use crate::rank::{Call, Hello, Rank, RawPart, Record, time};
+use crate::wire::{Slot, mark, record, slot, verb};
+
+/// Another thread's wait is not the rank's if the rank has gone on for so long since it began.
+const LEFT_BEHIND: Nanos = Nanos(1_000_000_000);
+/// A running thread whose polls are further apart than this may be working between them.
+const TIGHT_POLLS_NS: u64 = 100_000;
+/// A master may wait for each of this many workers. They take at most half of a chunk's outline.
+const MOST_NEEDS: usize = 1 << 16;
+/// The site before the first call.
+const INIT: u32 = u32::MAX;
+
+pub struct Whereabouts {
+    posts: Posts,
+    main_thread: u32,
+    /// When the rank last ended a call other than an empty poll, and when it last began a step.
+    moved: Nanos,
+    stepped: Nanos,
+    /// The last call, with the main thread's empty polls, and when it ended.
+    left: (u32, Nanos),
+    /// The current run of empty polls: when it began, and its sites.
+    polling: (Nanos, Vec<u32>),
+    region: RegionKey,
+    /// When it was last in each of the regions that it has been through since its last call.
+    marked: BTreeMap<RegionKey, Nanos>,
+    longest_at: FxHashMap<(u8, u32, RegionKey), Nanos>,
+    longest: Nanos,
+}
+
+/// A copy of a slot that is in use.
+struct Wait {
+    is_main: bool,
+    state: u32,
+    site: u32,
+    since: Nanos,
+    last: Nanos,
+    polls: u64,
+    parts: Vec<RawPart>,
+}
+
+impl Wait {
+    fn read(slot: &Slot, is_main: bool) -> Option<Self> {
+        let since = time(slot.since_ns.load(Acquire));
+        let state = Some(slot.state.load(Acquire)).filter(|&state| state != 0)?;
+        let parts = slot.parts.iter().take(slot.count.load(Acquire) as usize);
+        let parts = parts.map(|words| RawPart::from(&words.each_ref().map(|it| it.load(Relaxed))));
+        let (site, polls) = (slot.site.load(Relaxed), slot.polls.load(Relaxed).max(1));
+        let (parts, last) = (parts.collect(), time(slot.last_ns.load(Acquire)));
+        // If the thread has gone on meanwhile, this shows it as moving, and the rest is not used.
+        let since = since.max(time(slot.since_ns.load(Acquire)));
+        Some(Self { is_main, state, site, since, last, polls, parts })
+    }
+
+    fn pause_ns(&self) -> u64 {
+        (self.last - self.since).0.max(0) as u64 / (self.polls - 1).max(1)
+    }
+
+    fn doing(&self, now: Nanos) -> Doing {
+        let silence = now - self.last - RankReport::SETTLED;
+        match (self.state & slot::IN_CALL != 0, silence.0.max(0) as u64 / 2 > self.pause_ns()) {
+            (_, false) if self.state & slot::POLLING != 0 => Doing::Polling,
+            (true, _) => Doing::InCall,
+            (false, _) => Doing::OutsideMpi,
+        }
+    }
+}
+
+impl Whereabouts {
+    pub fn new(hello: &Hello) -> Self {
+        Self {
+            posts: Posts::new(hello),
+            main_thread: hello.main_thread,
+            moved: hello.start,
+            stepped: hello.start,
+            left: (INIT, hello.start),
+            polling: (hello.start, Vec::new()),
+            region: RegionKey::NONE,
+            marked: BTreeMap::new(),
+            longest_at: FxHashMap::default(),
+            longest: Nanos::ZERO,
+        }
+    }
+
+    /// Takes a record that `rank` has just taken.
+    #[inline]
+    pub fn take(&mut self, record: &Record, rank: &Rank) {
+        match (record.kind, record.words) {
+            (record::CALL, &[how, start, end, handle, ref parts @ ..])
+                if how as u8 != verb::FLUSH =>
+            {
+                let (verb, mode, parts) = (how as u8, (how >> 8) as u8, parts.as_chunks().0);
+                let call = Call { verb, mode, start: time(start), end: time(end), handle, parts };
+                self.posts.call(&call, &rank.calls.communicators);
+                self.call((how >> 32) as u32, record.aux, &call);
+            }
+            (record::MARK, &[at, ..]) => {
+                self.marked.insert(self.region, time(at));
+                if matches!(record.aux, mark::NEXT_STEP | mark::STEP) {
+                    self.come_back(time(at));
+                    self.end_polling(time(at));
+                    self.stepped = time(at);
+                }
+                self.region = rank.timeline.place().1;
+            }
+            (record::COMM, &[handle, ..]) => self.posts.create_comm(handle, self.moved),
+            (record::COMM_FREE, &[handle]) => self.posts.rename_comm(handle, None),
+            (record::COMM_RENAME, &[old, new]) => self.posts.rename_comm(old, Some(new)),
+            (record::JOINED, &[handle]) => _ = self.posts.join(handle, self.moved),
+            _ => {}
+        }
+    }
+
+    fn call(&mut self, thread: u32, site: u32, call: &Call) {
+        let is_idle = call.is_empty_poll();
+        if !is_idle || thread == self.main_thread {
+            self.come_back(call.start);
+            self.left = (site, call.end);
+        }
+        if is_idle {
+            let (since, sites) = &mut self.polling;
+            *since = if sites.is_empty() { call.start } else { *since };
+            sites.extend((!sites.contains(&site)).then_some(site));
+        } else {
+            self.end_polling(call.start);
+            self.stayed(Doing::InCall, (site, call.start), call.end);
+            self.moved = call.end;
+        }
+    }
+
+    /// Ends a stay outside MPI. Only one that has ended is a precedent.
+    fn come_back(&mut self, at: Nanos) {
+        let region = self.region;
+        while let Some(visit) = self.marked.pop_first() {
+            self.region = visit.0;
+            self.stayed(Doing::OutsideMpi, self.left, visit.1);
+        }
+        self.region = region;
+        self.stayed(Doing::OutsideMpi, self.left, at);
+    }
+
+    fn end_polling(&mut self, at: Nanos) {
+        while let Some(site) = self.polling.1.pop() {
+            self.stayed(Doing::Polling, (site, self.polling.0), at);
+        }
+    }
+
+    fn stayed(&mut self, doing: Doing, (site, since): (u32, Nanos), until: Nanos) {
+        let since = if doing == Doing::InCall { since } else { since.max(self.stepped) };
+        let longest = self.longest_at.entry((doing as u8, site, self.region)).or_default();
+        *longest = (*longest).max(until - since);
+        self.longest = self.longest.max(*longest);
+    }
+
+    /// The rank's waits, with the one that speaks for it first, and the calls of its other threads.
+    fn waits(&self, slots: &[Slot], now: Nanos) -> [Vec<Wait>; 2] {
+        let all = slots.iter().enumerate().filter_map(|(at, slot)| Wait::read(slot, at == 0));
+        let (mut own, others): (Vec<_>, _) = all.partition(|wait| {
+            let is_current = wait.since >= self.stepped.max(self.moved - LEFT_BEHIND);
+            wait.doing(now) != Doing::OutsideMpi && (wait.is_main || is_current)
+        });
+        own.sort_by_key(|wait| (!wait.is_main, std::cmp::Reverse(wait.since)));
+        [own, others]
+    }
+
+    /// What the rank is doing, and at which site since when.
+    fn place(&self, [own, others]: &[Vec<Wait>; 2], now: Nanos) -> (Doing, u32, Nanos) {
+        let Some(wait) = own.first() else {
+            // Polls that follow each other closely have no record until their run ends.
+            let polled = others.iter().find(|wait| wait.is_main && wait.last > self.left.1);
+            let (site, since) = polled.map_or(self.left, |wait| (wait.site, wait.last));
+            return (Doing::OutsideMpi, site, since.max(self.stepped));
+        };
+        match wait.doing(now) {
+            Doing::Polling => (Doing::Polling, wait.site, wait.since.max(self.stepped)),
+            doing => (doing, wait.site, wait.last),
+        }
+    }
+
+    /// How long the rank has been at its place.
+    pub fn lasted(&self, slots: &[Slot], now: Nanos) -> Nanos {
+        (now - self.place(&self.waits(slots, now), now).2).max(Nanos::ZERO)
+    }
+
+    /// Its times are on this host's clock. The rank must have taken all records.
+    pub fn report(&self, rank: &Rank, slots: &[Slot], now: Nanos, is_last: bool) -> RankReport {
+        let (comms, mut report) = (&rank.calls.communicators, RankReport::new(now));
+        report.step = rank.timeline.place().0;
+        if rank.ended {
+            let (call, counts) = ("MPI_Finalize".into(), self.posts.counts(Some(&[]), comms));
+            return RankReport { doing: Doing::Finalized, call, counts, ..report };
+        }
+        let waits = self.waits(slots, now);
+        let (doing, site, since) = self.place(&waits, now);
+        (report.doing, report.lasted) = (doing, (now - since).max(Nanos::ZERO));
+        (report.call, report.caller) = match rank.sites.get(site) {
+            Some(site) => (site.call.clone(), site.caller.clone()),
+            None if site == INIT => ("MPI_Init".into(), String::new()),
+            None => Default::default(),
+        };
+        report.region = rank.timeline.path_of(self.region).to_owned();
+        report.off_cpu = rank.watch.usual_state().filter(|&state| state != OffCpu::Preempted);
+        report.longest_here = self.longest_at.get(&(doing as u8, site, self.region)).copied();
+        report.longest = self.longest;
+        if report.lasted < RankReport::SETTLED && !is_last {
+            report.counts = self.posts.counts(None, comms);
+            return report;
+        }
+        let ([own, others], mut posted) = (&waits, Vec::new());
+        for (at, wait) in own.iter().chain(others).enumerate() {
+            let pending = self.posts.pending(&wait.parts, wait.state & slot::OVERFLOW != 0, comms);
+            posted.extend(pending.posted);
+            if at < own.len() {
+                report.needs.extend(pending.needs);
+                report.entered = pending.entered.filter(|_| own.len() == 1);
+            }
+        }
+        report.needs.truncate(MOST_NEEDS);
+        report.counts = self.posts.counts(Some(&posted), comms);
+        if let Some(first) = own.first() {
+            report.needs_any = first.state & slot::ANY != 0 || own.len() > 1;
+            let is_loose = doing == Doing::Polling && first.pause_ns() > TIGHT_POLLS_NS;
+            report.may_work = !first.is_main || is_loose && report.off_cpu.is_none();
+        }
+        report
+    }
+}

@@ -1,0 +1,162 @@
+//! Real jobs that stand still and are killed. `diagnose` names the ranks that the others wait for.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::process::Stdio;
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+
+use super::{build, launcher, script};
+use crate::support::{Site, eventually, int};
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kill {
+    /// As a time limit does.
+    Terminate,
+    Launcher,
+    Ranks,
+    /// As the end of a control group does, so that nothing more is saved.
+    RanksAndAgents,
+}
+
+fn signal(process: &str, signal: Signal) {
+    // Once one rank has died, the launcher may be quicker with the others.
+    let _ = kill_process(Pid::from_raw(process.trim().parse().unwrap()).unwrap(), signal);
+}
+
+/// An agent detaches, so it is found by the lock that it holds on its file.
+fn agent_of(site: &Site, rank: u32) -> String {
+    let inode = site.path(&format!("spool/rank-{rank}.spool")).metadata().unwrap().ino();
+    let locks = fs::read_to_string("/proc/locks").unwrap();
+    let lock = locks.lines().find(|line| line.contains(&format!(":{inode} "))).unwrap();
+    lock.split_whitespace().nth(4).unwrap().to_owned()
+}
+
+/// The diagnosis of programs/hangs.c. None if the MPI is not installed.
+fn killed(site: Site, mpi: &str, how: &str, kill: Kill) -> Option<Value> {
+    build(&site, mpi, "hangs").then_some(())?;
+    // The launcher does not see a rank die, as Slurm by default does not mind it.
+    script(&site, "rank", "./hangs $1; exec sleep 600");
+    let program = if how == "dies" { "./rank" } else { "./hangs" };
+    script(&site, "job", &format!("echo $$ > launcher; exec {} {program} {how}", launcher(mpi, 4)));
+    let mut record = site.command("record --name t --partial --spool spool -- ./job");
+    let mut record = record.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    let read = |name: &str| fs::read_to_string(site.path(name)).unwrap_or_default();
+    let ranks = || [0, 1, 2, 3].map(|rank| read(&format!("stuck-{rank}")));
+    eventually("all ranks stand still", || ranks().iter().all(|id| !id.is_empty()));
+    // A hang is a standstill of 2 s or more.
+    std::thread::sleep(Duration::from_secs(if kill == Kill::RanksAndAgents { 5 } else { 3 }));
+    match kill {
+        Kill::Terminate => signal(&record.id().to_string(), Signal::TERM),
+        Kill::Launcher => signal(&read("launcher"), Signal::KILL),
+        Kill::Ranks => ranks().iter().for_each(|id| signal(id, Signal::KILL)),
+        Kill::RanksAndAgents => {
+            let agents = [0, 1, 2, 3].map(|rank| agent_of(&site, rank));
+            agents.iter().chain(&ranks()).for_each(|id| signal(id, Signal::KILL));
+        }
+    }
+    record.wait().unwrap();
+    eprintln!("{how}: {}", site.text("diagnose t"));
+    Some(site.json("diagnose t"))
+}
+
+/// Returns the details of the hang that leads the diagnosis.
+fn hang_of(diagnosis: &Value, ranks: &[u32], is_deadlock: bool) -> Value {
+    let (first, hang) = (&diagnosis["findings"][0], &diagnosis["hang"]);
+    let found = json!([first["kind"], first["ranks"], first["scenario"], hang["is_deadlock"]]);
+    assert_eq!(found, json!(["hang", ranks, null, is_deadlock]), "{diagnosis:#}");
+    assert_eq!(int(&hang["waiting"]) as usize, 4 - ranks.len(), "{hang:#}");
+    hang.clone()
+}
+
+/// Each link as its rank, its call and the rank that it waits for.
+fn chain(hang: &Value) -> Vec<String> {
+    let link = |it: &Value| {
+        format!(
+            "{} {} {}",
+            it["place"]["rank"],
+            it["place"]["call"].as_str().unwrap(),
+            it["waits_for"]
+        )
+    };
+    hang["chain"].as_array().unwrap().iter().map(link).collect()
+}
+
+fn side_by_side<T: Sync>(cases: &[T], check: impl Fn(&T) + Sync) {
+    std::thread::scope(|scope| cases.iter().for_each(|case| drop(scope.spawn(|| check(case)))));
+}
+
+#[test]
+fn a_rank_outside_mpi_is_named_however_the_others_wait_and_however_the_job_is_killed() {
+    let cases = [
+        ("openmpi", "requests", Kill::Terminate, &["0 MPI_Waitall", "MPI_Waitall 2"][..]),
+        ("mpich", "polls", Kill::Launcher, &["0 MPI_Test", "MPI_Test 2"]),
+        ("openmpi", "threads", Kill::Ranks, &["0 MPI_Waitall", "MPI_Waitall 2"]),
+        ("openmpi", "wildcard", Kill::Launcher, &["MPI_Recv 0", "0 MPI_Recv 2"]),
+        ("openmpi", "pairs", Kill::RanksAndAgents, &["MPI_Allreduce 2"]),
+        ("mpich", "file", Kill::Terminate, &["MPI_File_"]),
+    ];
+    for cases in cases.chunks(3) {
+        side_by_side(cases, |&(mpi, how, kill, links)| {
+            let Some(diagnosis) = killed(Site::embedded(), mpi, how, kill) else { return };
+            let hang = hang_of(&diagnosis, &[2], false);
+            let place = &hang["places"][0];
+            let found =
+                json!([place["state"], place["region_path"], place["step"], place["cause"]]);
+            assert_eq!(found, json!(["outside_mpi", "ice", 4, "sleeping"]), "{how}");
+            let chain = chain(&hang);
+            let fits = chain.iter().zip(links).all(|(link, part)| link.contains(part));
+            assert!(fits && chain.len() == links.len(), "{how}: {chain:?}");
+        });
+    }
+}
+
+#[test]
+fn a_deadlock_is_given_with_its_cycle_even_before_the_first_step() {
+    let cases = [
+        ("sends", &[0, 1][..], &["0 MPI_Send 1", "1 MPI_Send 0"][..]),
+        ("tags", &[1, 2], &["1 MPI_Recv 2", "2 MPI_Recv 1"]),
+        ("mismatch", &[2], &["2 MPI_Barrier 0", "0 MPI_Allreduce 2"]),
+        (
+            "at_once",
+            &[0, 1, 2, 3],
+            &["0 MPI_Recv 3", "3 MPI_Recv 2", "2 MPI_Recv 1", "1 MPI_Recv 0"],
+        ),
+    ];
+    side_by_side(&cases, |&(how, ranks, cycle)| {
+        let Some(diagnosis) = killed(Site::embedded(), "openmpi", how, Kill::Ranks) else { return };
+        assert_eq!(chain(&hang_of(&diagnosis, ranks, true)), cycle);
+    });
+}
+
+#[test]
+fn a_rank_that_has_died_or_finalized_or_been_stopped_is_named() {
+    let cases = [
+        ("dies", Kill::Terminate, json!(["died", null])),
+        ("finalize", Kill::Ranks, json!(["finalized", null])),
+        ("stopped", Kill::Ranks, json!(["outside_mpi", "stopped"])),
+    ];
+    side_by_side(&cases, |(how, kill, expected)| {
+        let Some(diagnosis) = killed(Site::embedded(), "openmpi", how, *kill) else { return };
+        let place = &hang_of(&diagnosis, &[2], false)["places"][0];
+        let cause = if *how == "dies" { &Value::Null } else { &place["cause"] };
+        assert_eq!(&json!([place["state"], cause]), expected);
+    });
+}
+
+#[test]
+fn on_a_cluster_a_hung_job_has_a_hang_and_a_healthy_one_that_was_killed_has_none() {
+    side_by_side(&["requests", "healthy"], |&how| {
+        let Some(diagnosis) = killed(Site::cluster(3), "openmpi", how, Kill::Terminate) else {
+            return;
+        };
+        match how {
+            "healthy" => {
+                assert!(diagnosis["hang"].is_null() && diagnosis["findings"][0]["kind"] != "hang")
+            }
+            _ => drop(hang_of(&diagnosis, &[2], false)),
+        }
+    });
+}

@@ -1,0 +1,104 @@
+/* Four ranks make three healthy steps, and then stand still in the way that ARGV[1] names.
+   Each rank writes its process to the file "stuck-RANK" just before it does. */
+#include <mpi.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+
+#define WORLD MPI_COMM_WORLD
+#define IS(name) (strcmp(how, name) == 0)
+#define RECV(from, tag) MPI_Recv(&in, 1, MPI_INT, from, tag, WORLD, MPI_STATUS_IGNORE)
+
+static int rank, left, right, in, out;
+static char large[1 << 22];
+
+static void about_to_stand(void) {
+    char name[20];
+    sprintf(name, "stuck-%d", rank);
+    FILE *file = fopen(name, "w");
+    fprintf(file, "%d", getpid());
+    fclose(file);
+}
+
+static void stand(void) {
+    MPI_Pcontrol(7004, "ice");
+    for (;;) pause();
+}
+
+static void *halo(void *polls) {
+    MPI_Request requests[4];
+    int from[2], done[4] = {0};
+    MPI_Irecv(from, 1, MPI_INT, left, 1, WORLD, requests);
+    MPI_Irecv(from + 1, 1, MPI_INT, right, 2, WORLD, requests + 1);
+    MPI_Isend(&out, 1, MPI_INT, right, 1, WORLD, requests + 2);
+    MPI_Isend(&out, 1, MPI_INT, left, 2, WORLD, requests + 3);
+    if (!polls) MPI_Waitall(4, requests, MPI_STATUSES_IGNORE);
+    while (polls && !(done[0] && done[1] && done[2] && done[3])) {
+        for (int at = 0; at < 4; at++) MPI_Test(requests + at, done + at, MPI_STATUS_IGNORE);
+        usleep(200);
+    }
+    return 0;
+}
+
+static void *listen_for_ever(void *unused) {
+    int word;
+    MPI_Recv(&word, 1, MPI_INT, MPI_ANY_SOURCE, 99, WORLD, MPI_STATUS_IGNORE);
+    return unused;
+}
+
+static void sum(MPI_Comm comm) { MPI_Allreduce(&out, &in, 1, MPI_INT, MPI_SUM, comm); }
+
+int main(int argc, char **argv) {
+    const char *how = argv[1];
+    int provided;
+    MPI_Init_thread(&argc, &argv, IS("threads") ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &provided);
+    MPI_Comm_rank(WORLD, &rank);
+    left = (rank + 3) % 4, right = (rank + 1) % 4;
+    if (IS("at_once")) about_to_stand(), RECV(left, 7);
+    MPI_Comm pair;
+    MPI_Comm_split(WORLD, rank / 2, 0, &pair);
+    pthread_t thread;
+    if (IS("threads")) pthread_create(&thread, 0, listen_for_ever, 0);
+    for (int step = 1; step <= 3; step++) MPI_Pcontrol(7001), usleep(1000), halo(0), sum(pair), sum(WORLD);
+    MPI_Pcontrol(7001);
+    about_to_stand();
+    if (IS("healthy")) {
+        for (;;) MPI_Pcontrol(7001), usleep(5000), halo(0), sum(WORLD);
+    } else if (IS("requests") || IS("polls")) {
+        if (rank == 2) stand();
+        for (;;) halo(IS("polls") ? "" : 0);
+    } else if (IS("threads")) {
+        if (rank == 2) stand();
+        for (;;) pthread_create(&thread, 0, halo, 0), pthread_join(thread, 0);
+    } else if (IS("pairs")) {
+        if (rank == 2) stand();
+        sum(pair);
+    } else if (IS("wildcard")) {
+        if (rank == 2) stand();
+        if (rank != 0) MPI_Send(&out, 1, MPI_INT, 0, 3, WORLD), RECV(0, 4);
+        while (rank == 0) RECV(MPI_ANY_SOURCE, MPI_ANY_TAG);
+    } else if (IS("file")) {
+        MPI_File file;
+        MPI_File_open(WORLD, "data", MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file);
+        if (rank == 2) stand();
+        MPI_File_write_at_all(file, 4 * rank, &out, 1, MPI_INT, MPI_STATUS_IGNORE);
+        MPI_File_close(&file);
+    } else if (IS("sends")) {
+        if (rank < 2) MPI_Send(large, sizeof large, MPI_CHAR, 1 - rank, 5, WORLD);
+    } else if (IS("tags")) {
+        if (rank == 1) MPI_Send(&out, 1, MPI_INT, 2, 5, WORLD), RECV(2, 5);
+        if (rank == 2) RECV(1, 6);
+    } else if (IS("mismatch")) {
+        if (rank == 2) MPI_Barrier(WORLD);
+    } else if (IS("finalize")) {
+        if (rank == 2) return MPI_Finalize();
+    } else if (IS("stopped")) {
+        if (rank == 2) raise(SIGSTOP);
+    } else if (IS("dies")) {
+        if (rank == 2) raise(SIGKILL);
+    }
+    sum(WORLD);
+    stand();
+}

@@ -1,0 +1,218 @@
+use ripplecast_trace::{CommId, Counter, Need};
+
+use super::*;
+
+const MS: i64 = 1_000_000;
+const END: Nanos = Nanos(1_000_000 * MS);
+const WORLD: Counter = Counter::Collectives(CommId::WORLD);
+
+/// A rank that has entered 5 collectives, and has never taken over 20 ms.
+fn outside(lasted_ms: i64) -> RankReport {
+    let (lasted, longest) = (Nanos(lasted_ms * MS), Nanos(20 * MS));
+    let (longest_here, counts) = (Some(longest), vec![(WORLD, 5)]);
+    RankReport { lasted, longest, longest_here, counts, ..RankReport::new(END) }
+}
+
+fn needing(needs: impl IntoIterator<Item = Need>) -> RankReport {
+    RankReport { doing: Doing::InCall, needs: Vec::from_iter(needs), ..outside(10_000) }
+}
+
+fn message(from: u32, to: u32) -> Need {
+    let (rank, counter) = (Some(RankId(from)), Counter::Sends(RankId(to), 0));
+    Need { rank, counter, count: 1, is_certain: true, tag: Some(0) }
+}
+
+fn collective(count: u64) -> Need {
+    Need { rank: None, counter: WORLD, count, is_certain: true, tag: None }
+}
+
+fn in_barrier() -> RankReport {
+    RankReport { counts: vec![(WORLD, 6)], ..needing([collective(6)]) }
+}
+
+fn wildcard() -> RankReport {
+    needing([Need { is_certain: false, ..collective(Need::WILDCARD) }])
+}
+
+fn finalized() -> RankReport {
+    RankReport { doing: Doing::Finalized, at: END - Nanos(10_000 * MS), ..outside(0) }
+}
+
+fn hang(reports: impl IntoIterator<Item = RankReport>) -> Option<Hang> {
+    judge(&Vec::from_iter(reports.into_iter().map(Some))).hang
+}
+
+/// The ranks that are named, and whether it is a deadlock.
+fn named(reports: impl IntoIterator<Item = RankReport>) -> Option<(Vec<u32>, bool)> {
+    hang(reports).map(|hang| (hang.ranks.iter().map(|rank| rank.0).collect(), hang.is_deadlock))
+}
+
+#[test]
+fn a_pause_is_a_hang_only_if_it_is_long_and_has_no_precedent() {
+    let before = |ms, report| RankReport { longest_here: Some(Nanos(ms * MS)), ..report };
+    let job = |rank: RankReport| named([in_barrier(), in_barrier(), rank]);
+    assert_eq!(job(outside(10_000)), Some((vec![2], false)));
+    assert_eq!(job(outside(1_900)), None);
+    assert_eq!(job(before(9_000, outside(10_000))), None);
+    // A long start-up elsewhere is no precedent, unless the rank has never been here.
+    let started_slowly = RankReport { longest: Nanos(60_000 * MS), ..outside(10_000) };
+    assert_eq!(job(started_slowly.clone()), Some((vec![2], false)));
+    assert_eq!(job(RankReport { longest_here: None, ..started_slowly }), None);
+    let in_turn = [before(11_000, in_barrier()), before(11_000, in_barrier()), outside(10_000)];
+    assert_eq!(named(in_turn), None);
+}
+
+#[test]
+fn with_nobody_waiting_only_ranks_that_were_quicker_there_before_have_hung() {
+    assert_eq!(named([outside(10_000), outside(10_000)]), Some((vec![0, 1], false)));
+    let first_time = RankReport { longest_here: None, ..outside(10_000) };
+    assert_eq!(named([first_time.clone(), first_time.clone()]), None);
+    assert_eq!(named([outside(10_000), outside(5)]), None);
+    assert_eq!(named([finalized(), first_time]), Some((vec![1], false)));
+    assert_eq!(judge(&[Some(finalized()), None]), Verdict::default());
+}
+
+#[test]
+fn a_message_that_was_posted_is_not_waited_for() {
+    let has_sent =
+        RankReport { counts: vec![(Counter::Sends(RankId(0), 0), 1)], ..needing([message(0, 1)]) };
+    let waits_for_both = needing([message(1, 0), message(2, 0)]);
+    assert_eq!(named([waits_for_both.clone(), has_sent, outside(10_000)]), Some((vec![2], false)));
+    let has_not = needing([message(0, 1)]);
+    assert_eq!(named([waits_for_both, has_not, outside(10_000)]), Some((vec![0, 1, 2], true)));
+}
+
+#[test]
+fn a_send_that_may_have_left_makes_no_cycle() {
+    let send =
+        Need { counter: Counter::Receives(RankId(0), 0), is_certain: false, ..message(1, 0) };
+    let job = [needing([send, message(2, 0)]), needing([message(0, 1)]), outside(10_000)];
+    assert_eq!(named(job), Some((vec![2], false)));
+}
+
+#[test]
+fn a_wildcard_waits_in_vain_only_if_no_rank_can_send() {
+    let job = |last| named([wildcard(), needing([message(0, 1)]), finalized(), last]);
+    assert_eq!(job(outside(5)), None);
+    assert_eq!(job(outside(10_000)), Some((vec![3], false)));
+    assert_eq!(
+        job(RankReport { at: END - Nanos(9_000 * MS), ..outside(5) }),
+        Some((vec![3], false))
+    );
+    assert_eq!(named([wildcard(), needing([message(0, 1)])]), Some((vec![0], true)));
+    assert_eq!(named([in_barrier(), wildcard(), in_barrier()]), Some((vec![1], true)));
+}
+
+#[test]
+fn a_rank_that_works_between_polls_is_no_deadlock() {
+    let polls = RankReport { doing: Doing::Polling, may_work: true, ..wildcard() };
+    assert_eq!(named([in_barrier(), polls.clone()]), Some((vec![1], false)));
+    let as_ever = RankReport { longest_here: Some(Nanos(12_000 * MS)), ..polls };
+    assert_eq!(named([in_barrier(), as_ever]), None);
+}
+
+#[test]
+fn a_rank_that_was_killed_while_it_waited_is_not_the_cause() {
+    let killed = RankReport { at: END - Nanos(5_000 * MS), ..in_barrier() };
+    assert_eq!(named([killed, in_barrier(), outside(10_000)]), Some((vec![2], false)));
+}
+
+#[test]
+fn a_rank_without_reports_is_named_only_if_no_other_is() {
+    let ranks = |last| Some(judge(&[Some(in_barrier()), None, Some(last)]).hang?.ranks);
+    assert_eq!(ranks(in_barrier()), Some(vec![RankId(1)]));
+    assert_eq!(ranks(outside(10_000)), Some(vec![RankId(2)]));
+}
+
+#[test]
+fn ranks_in_a_file_call_that_all_have_entered_are_named_themselves() {
+    let writes = RankReport { call: "MPI_File_write_all".into(), ..in_barrier() };
+    assert_eq!(named([writes.clone(), writes.clone()]), Some((vec![0, 1], false)));
+    let on_disk = RankReport { off_cpu: Some(OffCpu::Io), ..writes.clone() };
+    assert_eq!(named([writes, on_disk]), Some((vec![1], false)));
+}
+
+#[test]
+fn long_chains_cycles_and_collectives_of_65536_ranks_are_followed_whole() {
+    const RANKS: u32 = 1 << 16;
+    let job = |of: &dyn Fn(u32) -> RankReport, stuck| {
+        hang((0..RANKS).map(|rank| if Some(rank) == stuck { outside(10_000) } else { of(rank) }))
+            .unwrap()
+    };
+    let summary = |it: Hang| (it.ranks.len() as u32, it.waiting, it.links, it.is_deadlock);
+    let ring = |rank| needing([message((rank + 1) % RANKS, rank)]);
+    assert_eq!(summary(job(&ring, Some(417))), (1, RANKS - 1, RANKS - 1, false));
+    assert_eq!(summary(job(&ring, None)), (RANKS, 0, RANKS, true));
+    assert_eq!(summary(job(&|_| in_barrier(), Some(417))), (1, RANKS - 1, 1, false));
+    assert_eq!(summary(job(&|_| wildcard(), None)), (RANKS, 0, 2, true));
+    // Each rank is one collective further than the one before.
+    let wave = |rank: u32| {
+        let number = 6 + u64::from(rank);
+        RankReport { counts: vec![(WORLD, number)], ..needing([collective(number)]) }
+    };
+    assert_eq!(job(&wave, Some(0)).ranks, [RankId(0)]);
+}
+
+#[test]
+fn any_reports_give_a_verdict_that_names_their_ranks() {
+    let mut seed = 7u64;
+    let mut draw = |below: u64| {
+        seed = seed.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+        (seed >> 33) % below
+    };
+    let times = [0, 600 * MS, 3_000 * MS, 9_000 * MS, i64::MAX, i64::MIN].map(Nanos);
+    let mut hangs = 0;
+    for _ in 0..20_000 {
+        let ranks = 1 + draw(5);
+        let mut report = |_| {
+            let (needs, mut time) = (draw(3), || times[draw(6) as usize]);
+            let (at, lasted, next_by) =
+                (time().max(END), time(), Some(time()).filter(|it| it.0 > MS));
+            let needs = Vec::from_iter((0..needs).map(|_| Need {
+                rank: Some(RankId(draw(ranks + 2) as u32)).filter(|it| u64::from(it.0) <= ranks),
+                count: [1, 2, Need::WILDCARD][draw(3) as usize],
+                is_certain: draw(2) == 0,
+                ..collective(0)
+            }));
+            let doing =
+                [Doing::OutsideMpi, Doing::InCall, Doing::InCall, Doing::Polling, Doing::Finalized];
+            let entered = ripplecast_trace::Entered {
+                comm: CommId::WORLD,
+                number: 1,
+                root: Some(RankId(draw(2) as u32)),
+            };
+            let (doing, entered) =
+                (doing[draw(5) as usize], Some(entered).filter(|_| draw(3) == 0));
+            let (counts, may_work) = (vec![(WORLD, draw(3))], draw(4) == 0);
+            let report = RankReport {
+                at,
+                lasted,
+                next_by,
+                doing,
+                needs,
+                entered,
+                counts,
+                may_work,
+                ..outside(0)
+            };
+            Some(report).filter(|_| draw(8) > 0)
+        };
+        let reports = Vec::from_iter((0..ranks).map(&mut report));
+        let Some(hang) = judge(&reports).hang else { continue };
+        hangs += 1;
+        assert!(
+            hang.ranks.is_sorted_by(|a, b| a < b)
+                && hang.ranks.len() + hang.waiting as usize <= reports.len()
+        );
+        assert!(
+            hang.chain.windows(2).all(|pair| pair[0].waits_for == pair[1].place.rank),
+            "{hang:?}"
+        );
+        assert!(
+            hang.chain.last().is_none_or(|last| last.waits_for == hang.places[0].rank),
+            "{hang:?}"
+        );
+        assert!(!hang.is_deadlock || hang.chain[0].place.rank == hang.places[0].rank, "{hang:?}");
+    }
+    assert!(hangs > 2_000, "{hangs}");
+}

@@ -1,0 +1,212 @@
+//! The verdict in sentences. Each says what a report holds, and no more.
+
+use ripplecast_trace::words::{self, counted, time};
+use ripplecast_trace::{Counter, Doing, Nanos, Need, OffCpu, RankId, RankReport, Step};
+use ripplecast_wire::{Hang, HangLink, RankPlace, RankState};
+
+use crate::LEAST;
+use crate::ranks::Ranks;
+use crate::waits::{Link, Reason};
+
+/// Ranks that one signal ends die within this of each other.
+const TOGETHER: Nanos = Nanos(300_000_000);
+/// A deadlock's sentence names so many of its waits.
+const NAMED_LINKS: usize = 3;
+
+fn names(ranks: &[RankId]) -> String {
+    words::ranks(ranks.iter().map(|rank| rank.0))
+}
+
+fn capital(text: String) -> String {
+    let mut letters = text.chars();
+    letters.next().map(|first| first.to_uppercase().chain(letters).collect()).unwrap_or_default()
+}
+
+/// "in MPI_Recv, called by halo, in region ocean/ice of step 7".
+fn location(report: &RankReport) -> String {
+    let call = if report.call.is_empty() { "an MPI call" } else { &report.call };
+    let mut text = match report.doing {
+        Doing::OutsideMpi => format!("outside MPI after {call}"),
+        Doing::Polling => format!("polling with {call}"),
+        Doing::InCall | Doing::Finalized => format!("in {call}"),
+    };
+    if !report.caller.is_empty() && report.caller != report.call {
+        text += &format!(" from {}", report.caller);
+    }
+    if !report.region.is_empty() {
+        text += &format!(", in region {}", report.region);
+    }
+    if report.step != Step::NONE {
+        text += &format!(", in step {}", report.step);
+    }
+    text
+}
+
+fn thread_state(report: &RankReport) -> &'static str {
+    match (report.off_cpu, report.doing) {
+        (Some(OffCpu::Stopped), _) => ", stopped by a signal or a debugger",
+        (Some(OffCpu::Io), _) => ", waiting for a disk",
+        (Some(OffCpu::Sleeping), Doing::OutsideMpi) => ", asleep",
+        (None, Doing::OutsideMpi) => ", running",
+        _ => "",
+    }
+}
+
+fn history(report: &RankReport) -> String {
+    match report.longest_here {
+        Some(before) => format!("It had taken at most {} there before", time(before)),
+        None => format!(
+            "It had not been there before, and had taken at most {} anywhere",
+            time(report.longest)
+        ),
+    }
+}
+
+pub fn place(ranks: &Ranks, rank: RankId) -> RankPlace {
+    let (state, for_ns, report) = (ranks.state(rank), ranks.standstill(rank), ranks.report(rank));
+    let text = report.map_or(format!("rank {rank} has left no report"), |report| {
+        let (location, lasted, span) = (location(report), time(report.lasted), time(for_ns));
+        match state {
+            RankState::Finalized => format!("rank {rank} has entered MPI_Finalize"),
+            RankState::Died => {
+                format!("rank {rank} died {span} before the job's end, after {lasted} {location}")
+            }
+            RankState::Silent => {
+                format!("rank {rank} has not been heard from for {span}, and was last {location}")
+            }
+            _ => format!("rank {rank} has been {location}, for {lasted}{}", thread_state(report)),
+        }
+    });
+    let named =
+        |name: fn(&RankReport) -> &String| report.map(name).filter(|it| !it.is_empty()).cloned();
+    RankPlace {
+        rank,
+        text: capital(text),
+        state,
+        for_ns,
+        longest_before_ns: report.and_then(|report| report.longest_here),
+        call: named(|report| &report.call),
+        caller: named(|report| &report.caller),
+        region_path: named(|report| &report.region),
+        step: report.map(|report| report.step).filter(|&step| step != Step::NONE),
+        cause: report.and_then(|report| report.off_cpu).map(Into::into),
+    }
+}
+
+pub fn link(ranks: &Ranks, link: &Link) -> HangLink {
+    let &Link { from, to, reason, is_certain } = link;
+    let own = ranks.report(from).expect("a rank waits only by its report");
+    let tag = |need: Need| need.tag.map_or(String::new(), |tag| format!(" with tag {tag}"));
+    let what = match reason {
+        Reason::Lacks(need @ Need { rank: None, count: Need::WILDCARD, .. }) => {
+            format!("for a message{} from any rank, such as {to}", tag(need))
+        }
+        Reason::Lacks(
+            need @ (Need { counter: Counter::Sends(..), .. } | Need { count: Need::WILDCARD, .. }),
+        ) => {
+            format!("for a message{} from rank {to}", tag(need))
+        }
+        Reason::Lacks(need @ Need { counter: Counter::Receives(..), .. }) => {
+            format!("for rank {to} to receive its message{}", tag(need))
+        }
+        Reason::Lacks(_) | Reason::Member => format!("for rank {to} to enter the collective"),
+        Reason::Mismatch => match ranks.report(to).filter(|other| other.call != own.call) {
+            Some(other) => format!("for rank {to}, which has called {} in its place", other.call),
+            None => format!("for rank {to}, which names another root"),
+        },
+        Reason::Progress => format!("perhaps for rank {to} to make a call"),
+    };
+    let text = format!("Rank {from} has waited {} {what} ({})", time(own.lasted), location(own));
+    HangLink { text, place: place(ranks, from), waits_for: to, is_certain }
+}
+
+/// `cycle` has the ranks that stand out in the first cycle, if there is one.
+pub fn hang(ranks: &Ranks, hang: &Hang, cycle: Option<&[RankId]>) -> String {
+    let (first, mut sentences) = (&hang.places[0], Vec::new());
+    if hang.is_deadlock {
+        let named = hang.chain.iter().take(NAMED_LINKS).map(|link| link.text.as_str());
+        sentences.push(format!("Deadlock: {}", Vec::from_iter(named).join(". ")));
+        if hang.links as usize > NAMED_LINKS {
+            sentences.push(format!("The cycle has {}", counted(hang.links, "rank")));
+        }
+    } else {
+        sentences.push(first.text.clone());
+        let report = ranks.report(first.rank).filter(|_| !ranks.has_left_early(first.rank));
+        sentences.extend(report.filter(|report| report.doing != Doing::Finalized).map(history));
+        if cycle.is_some() {
+            sentences.push("Either it is at work meanwhile, or this is a deadlock".into());
+        } else if report.is_some_and(|report| !report.needs.is_empty())
+            && !ranks.is_frozen(first.rank)
+        {
+            sentences.push("Its partners have all come".into());
+        }
+    }
+    let is_told = |rank: &RankId| {
+        if hang.is_deadlock {
+            cycle.is_some_and(|it| it.binary_search(rank).is_ok())
+        } else {
+            *rank == first.rank
+        }
+    };
+    let more = Vec::from_iter(hang.ranks.iter().copied().filter(|rank| !is_told(rank)));
+    if !more.is_empty() {
+        sentences.push(format!("The job is also held up by {}", names(&more)));
+    }
+    if hang.waiting > 0 {
+        let verb = if hang.waiting == 1 { "waits" } else { "wait" };
+        let whom =
+            if hang.ranks.len() == 1 { format!("rank {}", first.rank) } else { "these".into() };
+        sentences.push(format!("{} {verb} for {whom}", counted(hang.waiting, "other rank")));
+    }
+    sentences.join(". ")
+}
+
+/// `waiters` are the ranks that have waited for long.
+pub fn notes(ranks: &Ranks, waiters: &[RankId], hang: Option<&Hang>) -> Vec<String> {
+    let is_new = |rank: &RankId| hang.is_none_or(|hang| hang.ranks.binary_search(rank).is_err());
+    let those = |has: &dyn Fn(RankId) -> bool| {
+        Vec::from_iter(ranks.all().filter(is_new).filter(|&it| has(it)))
+    };
+    let mut notes = Vec::new();
+    let silent = those(&|rank| ranks.state(rank) == RankState::Silent);
+    if !silent.is_empty() {
+        notes.push(format!(
+            "The recording of {} stops before the rest, so it is not known what happened there.",
+            names(&silent)
+        ));
+    }
+    if hang.is_some() {
+        return notes;
+    }
+    let is_last = |rank| {
+        ranks.report(rank).is_some_and(|it| it.next_by.is_none() && it.doing != Doing::Finalized)
+    };
+    let dead = those(&is_last);
+    let first = dead.iter().copied().max_by_key(|&rank| ranks.silence(rank));
+    if let Some(first) = first.filter(|&first| ranks.silence(first) > TOGETHER) {
+        let early =
+            those(&|rank| is_last(rank) && ranks.silence(rank) + TOGETHER > ranks.silence(first));
+        let location = ranks.report(first).map(location).unwrap_or_default();
+        let (early, lead) = (capital(names(&early)), time(ranks.silence(first)));
+        notes.push(format!(
+            "{early} ended first, {lead} before the last. Rank {first} was {location}."
+        ));
+    }
+    let stands =
+        those(&|rank| ranks.lasted(rank) >= LEAST && waiters.binary_search(&rank).is_err());
+    let longest = |all: &[RankId]| {
+        all.iter()
+            .copied()
+            .rev()
+            .max_by_key(|&rank| (ranks.is_unusual(rank), ranks.lasted(rank).0 / LEAST.0))
+    };
+    let rank = longest(&stands).or(longest(waiters));
+    notes.push(match rank.and_then(|rank| Some((rank, ranks.report(rank)?))) {
+        Some((rank, report)) => {
+            let (location, state, lasted) = (location(report), thread_state(report), time(report.lasted));
+            format!("No hang was found. At its last report, rank {rank} had been {location}, for {lasted}{state}. {}.", history(report))
+        }
+        None => format!("No hang was found: at their last reports, no rank had been at one place for {}.", time(LEAST)),
+    });
+    notes
+}

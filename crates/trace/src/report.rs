@@ -1,0 +1,130 @@
+//! What a rank is doing at one moment, which events cannot say, since each is written once it has ended.
+//!
+//! The recorder's agent adds a report to every chunk that it saves by the clock, and to the last.
+//! The latest reports of all ranks are enough to tell who waits for whom: each says what its rank
+//! needs of others, and how much it has posted for them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CommId, Nanos, OffCpu, RankId, Step};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Doing {
+    #[default]
+    OutsideMpi,
+    InCall,
+    /// A run of tests or probes that have found nothing.
+    Polling,
+    /// It has entered `MPI_Finalize`.
+    Finalized,
+}
+
+/// Something that a rank counts from the start of the job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Counter {
+    /// The messages that it has posted for a rank, in a [lane](Counter::lane).
+    Sends(RankId, u16),
+    /// The receives that it has posted for a rank's messages. A wildcard counts once it has ended.
+    Receives(RankId, u16),
+    /// The collectives that it has entered. Every member of the communicator reports this.
+    Collectives(CommId),
+}
+
+impl Counter {
+    /// Stands for a communicator and a tag, so that a job which keeps using new tags has few counters.
+    pub fn lane(comm: CommId, tag: i32) -> u16 {
+        (comm.0.wrapping_add(tag as u64) % 1021) as u16
+    }
+}
+
+/// A call cannot end before another rank's `counter` has reached `count`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Need {
+    /// None for the members of the counter's communicator: all of them if it is certain, else any.
+    pub rank: Option<RankId>,
+    pub counter: Counter,
+    /// [`Need::WILDCARD`] if no count can show that it has been met.
+    pub count: u64,
+    /// False if MPI may end the call without it, as it may end a short send.
+    pub is_certain: bool,
+    /// For a message, unless any tag will do.
+    pub tag: Option<i32>,
+}
+
+impl Need {
+    pub const WILDCARD: u64 = u64::MAX;
+}
+
+/// The blocking collective that a rank is in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entered {
+    pub comm: CommId,
+    /// Counts from 1 on that communicator.
+    pub number: u64,
+    pub root: Option<RankId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RankReport {
+    /// On the job's reference clock, unlike the times of events.
+    pub at: Nanos,
+    /// When the next report will have been made. None if the rank's process has ended, or left MPI.
+    pub next_by: Option<Nanos>,
+    pub step: Step,
+    pub doing: Doing,
+    /// How long it has been doing that.
+    pub lasted: Nanos,
+    /// The MPI function that it is in, or outside MPI the one that it left last.
+    pub call: String,
+    /// The function that made that call.
+    pub caller: String,
+    /// The path of the program's own regions that are open.
+    pub region: String,
+    /// None if it is running.
+    pub off_cpu: Option<OffCpu>,
+    /// The longest that it has stayed at this place before, if it has been here, and at any place.
+    pub longest_here: Option<Nanos>,
+    pub longest: Nanos,
+    /// Whether it may be at work beside its wait: between its polls, or on its main thread.
+    pub may_work: bool,
+    /// Whether one of `needs` is enough, as for `MPI_Waitany`.
+    pub needs_any: bool,
+    /// These two are empty, and no messages are counted, in a report on a rank that is moving and
+    /// has not ended.
+    pub needs: Vec<Need>,
+    pub entered: Option<Entered>,
+    /// In ascending order. Of very many, it has those that were used last.
+    pub counts: Vec<(Counter, u64)>,
+}
+
+impl RankReport {
+    /// A rank that has been at one place for less time is moving.
+    pub const SETTLED: Nanos = Nanos(500_000_000);
+
+    /// A rank outside MPI, of which nothing else is known.
+    pub fn new(at: Nanos) -> Self {
+        Self {
+            at,
+            next_by: None,
+            step: Step::NONE,
+            doing: Doing::OutsideMpi,
+            lasted: Nanos::ZERO,
+            call: String::new(),
+            caller: String::new(),
+            region: String::new(),
+            off_cpu: None,
+            longest_here: None,
+            longest: Nanos::ZERO,
+            may_work: false,
+            needs_any: false,
+            needs: Vec::new(),
+            entered: None,
+            counts: Vec::new(),
+        }
+    }
+
+    pub fn count(&self, counter: Counter) -> u64 {
+        let found = self.counts.binary_search_by_key(&counter, |&(counter, _)| counter);
+        found.map_or(0, |at| self.counts[at].1)
+    }
+}
