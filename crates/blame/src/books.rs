@@ -11,8 +11,8 @@ use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::words::time;
 use ripplecast_trace::{Nanos, RankId};
 
-use crate::account::Account;
 use crate::excess::{Excess, Heavier, Overrun, Slowdown};
+pub(crate) use crate::mended::Replay;
 use crate::rhythm::{least_ns, notable_ns};
 use crate::stats::median;
 use crate::thresholds::{ALIKE, HICCUPS};
@@ -28,16 +28,6 @@ pub(crate) struct Books {
     without_incidents: Mutex<Option<Arc<Replay>>>,
     /// For each step or rank's wait that was checked: whether `why` sees only slow ranks in it.
     pub outweighed: Mutex<BTreeMap<(Phase, Option<RankId>), bool>>,
-}
-
-/// A replay with less work.
-#[derive(Debug)]
-pub(crate) struct Replay {
-    /// By phase: how much earlier its group's last rank leaves it.
-    pub earlier_ns: Vec<i64>,
-    pub gain_ns: i64,
-    /// Empty unless it was asked for.
-    pub account: Account,
 }
 
 /// For each rank that has any of these entries: its worst overrun, and all that it lost.
@@ -165,27 +155,14 @@ impl Run {
 
     /// The whole run with amendments. Without its account, only the segments that they touch are simulated.
     pub(crate) fn replay(&self, amendments: Vec<Amendment>, with_account: bool) -> Result<Replay> {
-        let (plan, outline) = (&self.summary.plan, &self.summary.outline);
+        let plan = &self.summary.plan;
         let amendments = Arc::new(Amendments::new(plan, amendments));
         let segments = self.replayer.model().segments();
         let parts =
             segments.filter(|own| with_account || amendments.touch(plan, own.clone())).collect();
         let phases = with_account.then(|| self.summary.phases(None)).transpose()?;
         let (tally, account) = self.account_of((parts, &amendments), phases)?;
-        let ends = self.replayer.phase_ends(&tally);
-        let gain = outline.total() - ends.iter().copied().max().unwrap_or_default();
-        let earlier_ns =
-            outline.phases.iter().zip(ends).map(|(own, end)| (own.end - end).0).collect();
-        Ok(Replay { earlier_ns, gain_ns: gain.0, account })
-    }
-}
-
-impl Replay {
-    /// How much longer a phase took than it does in the replay.
-    pub fn lost_ns(&self, run: &Run, phase: Phase) -> i64 {
-        let is_first = run.summary.plan.groups[run.summary.plan.group_at(phase)].start_up == phase;
-        self.earlier_ns[phase.index()]
-            - if is_first { 0 } else { self.earlier_ns[phase.index() - 1] }
+        Ok(Replay::new(self, &tally, account))
     }
 }
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use rayon::prelude::*;
+use ripplecast_sim::loss::LossTable;
 use ripplecast_sim::{
     DETAIL_BYTES_PER_EVENT, Priced, Replayer, Rerun, SimError, Totals, Walk, Walked,
 };
@@ -59,17 +60,20 @@ pub struct Cache {
     /// By run and window. Views and sheets share their room, since a question needs mostly one kind.
     parts: Memo<(u64, WindowId, Part), Kept>,
     books: Memo<u64, Books>,
+    losses: Memo<u64, LossTable>,
 }
 
 impl Cache {
     pub fn new(limit_bytes: usize) -> Self {
-        Self { parts: Memo::new(limit_bytes / 8 * 7), books: Memo::new(limit_bytes / 8) }
+        let (books, losses) = (Memo::new(limit_bytes / 8), Memo::new(limit_bytes / 8));
+        Self { parts: Memo::new(limit_bytes / 8 * 6), books, losses }
     }
 
     /// Drops all but what the runs with these keys have left.
     pub fn retain(&self, keys: &[u64]) {
         self.parts.retain(|(key, ..)| keys.contains(key));
         self.books.retain(|key| keys.contains(key));
+        self.losses.retain(|key| keys.contains(key));
     }
 }
 
@@ -251,6 +255,15 @@ impl Run {
         let peers = make()?;
         let bytes = peers.bytes();
         self.kept(window, part, || Ok((peers, bytes)))
+    }
+
+    /// The run's loss table. Every question reads it, so no two answers name different ranks for one loss.
+    pub fn losses(&self) -> Result<Arc<LossTable>> {
+        self.cache.losses.get(&self.key, || {
+            let table = self.make_losses()?;
+            let bytes = table.bytes();
+            Ok((table, bytes))
+        })
     }
 
     pub(crate) fn kept_books(&self, make: impl FnOnce() -> Result<Books>) -> Result<Arc<Books>> {

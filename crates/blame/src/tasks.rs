@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use ripplecast_sim::loss::{self, Cuts, LossTable, Pass};
 use ripplecast_sim::{
     Amendment, Amendments, DETAIL_BYTES_PER_EVENT, Probe, Rerun, Scenario, SimError, Tally, Totals,
     WaitBatch,
@@ -54,9 +55,14 @@ enum Job {
     /// With `phases`, it keeps the account of their waits, and `overruns` say where delays lie.
     Replay {
         amendments: Vec<Amendment>,
+        cuts: Arc<Cuts>,
         phases: Option<Phases>,
         overruns: Vec<Overrun>,
     },
+    /// One pass of those that make the loss table.
+    Losses(Pass, Vec<loss::Part>),
+    /// What each of some cuts gives back.
+    Mends(Vec<Arc<Cuts>>),
     /// Scenarios as JSON, which is their only encoding.
     Gain(String),
     Totals(Vec<Sum>),
@@ -100,6 +106,7 @@ pub(crate) struct Sum {
 pub struct Outcome {
     survey: Survey,
     pages: Pages,
+    losses: loss::Reading,
     tally: Tally,
     account: Account,
     gains_ns: Vec<i64>,
@@ -112,6 +119,7 @@ impl Outcome {
     pub fn merge(&mut self, later: Self) {
         self.survey.merge(later.survey);
         self.pages.merge(later.pages);
+        self.losses.merge(later.losses);
         self.tally.merge(&later.tally);
         self.account.merge(later.account);
         self.gains_ns.resize(self.gains_ns.len().max(later.gains_ns.len()), 0);
@@ -128,25 +136,32 @@ impl Task {
 
     /// Whether an outcome has a line for every rank, so that each one more is dear to merge.
     pub fn has_large_outcomes(&self) -> bool {
-        !matches!(self.job, Job::Gain(_) | Job::Replay { phases: None, .. })
+        !matches!(self.job, Job::Gain(_) | Job::Mends(_) | Job::Replay { phases: None, .. })
     }
 
     /// The task of some of its parts, without what only the others need.
     #[must_use]
     pub fn only(&self, plan: &GraphPlan, wanted: Range<usize>) -> Self {
         let parts = self.parts[wanted.clone()].to_vec();
+        let only_cuts =
+            |cuts: &Arc<Cuts>| Arc::new(cuts.only(plan, parts.iter().cloned().flatten()));
         let job = match &self.job {
             Job::Survey(epochs) => Job::Survey(epochs.only(wanted)),
             Job::Table(epochs, norms) => Job::Table(epochs.only(wanted), norms.clone()),
+            Job::Losses(pass, all) => {
+                Job::Losses(pass.only(&all[wanted.clone()]), all[wanted].to_vec())
+            }
+            Job::Mends(each) => Job::Mends(each.iter().map(only_cuts).collect()),
             Job::Totals(sums) => Job::Totals(sums[wanted].to_vec()),
             job @ (Job::Gain(_) | Job::Heat(_)) => job.clone(),
-            Job::Replay { amendments, phases, overruns } => {
+            Job::Replay { amendments, cuts, phases, overruns } => {
                 let held = plan.phases_in(parts.iter().cloned().flatten());
                 let meets = |own: &Phases| {
                     held.iter().any(|it| it.start() <= own.end() && own.start() <= it.end())
                 };
                 Job::Replay {
                     amendments: amendments.iter().filter(|it| meets(&it.phases)).cloned().collect(),
+                    cuts: only_cuts(cuts),
                     phases: phases.clone(),
                     overruns: overruns.iter().filter(|it| meets(&it.phases)).cloned().collect(),
                 }
@@ -157,7 +172,16 @@ impl Task {
 
     /// About how many events it reads.
     pub fn events(&self, plan: &GraphPlan) -> u64 {
-        self.parts.iter().cloned().flatten().map(|at| plan.windows[at as usize].events).sum()
+        match &self.job {
+            Job::Losses(_, parts) => parts.iter().map(|part| part.events).sum(),
+            _ => self
+                .parts
+                .iter()
+                .cloned()
+                .flatten()
+                .map(|at| plan.windows[at as usize].events)
+                .sum(),
+        }
     }
 
     /// About the most memory that doing it takes.
@@ -166,7 +190,7 @@ impl Task {
         let window_bytes =
             windows.map(|it| it.weight()).max().unwrap_or(0) * DETAIL_BYTES_PER_EVENT;
         match self.job {
-            Job::Survey(_) | Job::Table(..) => {
+            Job::Survey(_) | Job::Table(..) | Job::Losses(..) => {
                 (self.events(plan) * TABLE_BYTES_PER_EVENT).min(MOST_TABLE_BYTES)
             }
             _ => window_bytes / 2 * threads.min(self.parts.len()).min(4) as u64,
@@ -184,7 +208,7 @@ impl Run {
     }
 
     fn start<'a>(&'a self, task: Task, stored: Option<&'a dyn Stored>) -> Pending<'a, Outcome> {
-        let events: u64 = task.parts.iter().map(|own| self.summary.events_in(own.clone())).sum();
+        let events = task.events(&self.summary.plan);
         match &self.cluster {
             Some(cluster) if events > PART_EVENTS.start => cluster.start(task),
             _ => Box::new(move || self.perform(task, stored)),
@@ -207,10 +231,15 @@ impl Run {
                 let read = |own: Reading, has_norms: bool| own.pages(has_norms.then_some(&norms));
                 self.read_each(&epochs, read, |own| outcome.pages.merge(own))?;
             }
-            Job::Replay { amendments, phases, overruns } => {
+            Job::Replay { amendments, cuts, phases, overruns } => {
                 let amendments = Arc::new(Amendments::new(&self.summary.plan, amendments));
                 (outcome.tally, outcome.account) =
-                    self.account_here((parts, &amendments), phases, &Delays::new(overruns))?;
+                    self.account_here(parts, (&amendments, &cuts), phases, &Delays::new(overruns))?;
+            }
+            Job::Losses(pass, parts) => outcome.losses = self.read_losses(&pass, &parts)?,
+            Job::Mends(each) => {
+                let gains = self.replayer.gains_of_cuts(&each, parts, || self.go_on())?;
+                outcome.gains_ns = gains.into_iter().map(|gain| gain.0).collect();
             }
             Job::Gain(mends) => {
                 let mends: Vec<_> = serde_json::from_str(&mends)
@@ -222,6 +251,53 @@ impl Run {
             Job::Heat(map) => outcome.heat = self.heat_part(map, &parts, stored)?,
         }
         Ok(outcome)
+    }
+
+    /// Reads the whole run for its loss table.
+    pub fn make_losses(&self) -> Result<LossTable> {
+        LossTable::make(&self.summary.plan, |pass, parts| {
+            let windows = parts.iter().map(|part| part.windows.clone()).collect();
+            Ok(self.gather(Job::Losses(pass.clone(), parts), windows)?.losses)
+        })
+    }
+
+    fn read_losses(&self, pass: &Pass, parts: &[loss::Part]) -> Result<loss::Reading> {
+        let go_on = || self.go_on().map_err(|_| SimError::Inconsistent("it was abandoned"));
+        let read = |parts: &[loss::Part]| {
+            let run = self.reading_ahead(parts[0].windows.clone());
+            run.replayer.with_work(go_on, |source| pass.read(source, parts))
+        };
+        let merge = |mut all: loss::Reading, later| {
+            all.merge(later);
+            Ok(all)
+        };
+        let each = parts.par_chunk_by(|left, right| left.windows == right.windows).map(read);
+        let all = each.try_reduce(loss::Reading::default, merge);
+        self.go_on()?;
+        Ok(all?)
+    }
+
+    /// The time that each of some cuts takes off the run. They share each reading of a tile.
+    pub fn gains_of_cuts(&self, each: Vec<Arc<Cuts>>) -> Result<Vec<i64>> {
+        let (plan, count) = (&self.summary.plan, each.len());
+        let is_touched =
+            |segment: &Range<u32>| each.iter().any(|cuts| cuts.touch(plan, segment.clone()));
+        let parts = self.replayer.model().segments().filter(is_touched).collect();
+        let mut gains_ns = self.gather(Job::Mends(each), parts)?.gains_ns;
+        gains_ns.resize(count, 0);
+        Ok(gains_ns)
+    }
+
+    /// Replays some ascending ranges of windows with cuts. It keeps the account of the waits in some
+    /// phases, if they are given.
+    pub(crate) fn replay_cut(
+        &self,
+        (ranges, cuts): (Vec<Range<u32>>, Arc<Cuts>),
+        phases: Option<Phases>,
+    ) -> Result<(Tally, Account)> {
+        let job = Job::Replay { amendments: Vec::new(), cuts, phases, overruns: Vec::new() };
+        let outcome = self.gather(job, self.joined(ranges))?;
+        Ok((outcome.tally, outcome.account))
     }
 
     fn epochs(&self, by_steps: bool) -> Vec<Epoch> {
@@ -284,7 +360,8 @@ impl Run {
         books: Option<&Books>,
     ) -> Pending<'_, (Tally, Account)> {
         let overruns = books.map(|own| own.excess.overruns.clone()).unwrap_or_default();
-        let job = Job::Replay { amendments: amendments.list(), phases, overruns };
+        let job =
+            Job::Replay { amendments: amendments.list(), cuts: Arc::default(), phases, overruns };
         let outcome = self.start(Task { job, parts: self.joined(ranges) }, None);
         Box::new(|| outcome().map(|own| (own.tally, own.account)))
     }
@@ -310,7 +387,8 @@ impl Run {
 
     fn account_here(
         &self,
-        (parts, amendments): (Vec<Range<u32>>, &Arc<Amendments>),
+        parts: Vec<Range<u32>>,
+        amendments: (&Arc<Amendments>, &Arc<Cuts>),
         phases: Option<Phases>,
         delays: &Delays,
     ) -> Result<(Tally, Account)> {

@@ -90,6 +90,8 @@ pub struct Scenario {
     #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "clause::clauses")]
     pub balance: Vec<Clause>,
     #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "clause::clauses")]
+    pub mend: Vec<Clause>,
+    #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "clause::clauses")]
     pub network: Vec<Clause>,
     #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "clause::clauses")]
     pub loggp: Vec<Clause>,
@@ -109,7 +111,7 @@ pub struct Scenario {
 
 impl Scenario {
     /// The flags that take clauses.
-    pub const CLAUSE_FLAGS: [&str; 10] = [
+    pub const CLAUSE_FLAGS: [&str; 11] = [
         "jitter",
         "slow-comm",
         "slow-compute",
@@ -118,6 +120,7 @@ impl Scenario {
         "shorten",
         "trim",
         "balance",
+        "mend",
         "network",
         "loggp",
     ];
@@ -136,6 +139,7 @@ impl Scenario {
             shorten,
             trim,
             balance,
+            mend,
             network,
             loggp,
             ..
@@ -149,6 +153,7 @@ impl Scenario {
             shorten,
             trim,
             balance,
+            mend,
             network,
             loggp,
         ];
@@ -165,6 +170,7 @@ impl Scenario {
             shorten,
             trim,
             balance,
+            mend,
             network,
             loggp,
             ..
@@ -178,6 +184,7 @@ impl Scenario {
             shorten,
             trim,
             balance,
+            mend,
             network,
             loggp,
         ];
@@ -262,6 +269,12 @@ impl Scenario {
         for flag in Self::MENDS.into_iter().filter(|_| changes_lengths) {
             for clause in mends.clauses_mut(flag).expect("it is a flag") {
                 clause.0.insert("times".to_owned(), "predicted".to_owned());
+            }
+        }
+        let round = |clause: &Clause| clause.0.get("round").and_then(|text| whole(text).ok());
+        if let Some(last) = self.mend.iter().map(|clause| round(clause).unwrap_or(1u32)).max() {
+            for clause in &mut mends.mend {
+                clause.0.insert("round".to_owned(), (last + 1).to_string());
             }
         }
         self.and(&mends)

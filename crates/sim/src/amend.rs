@@ -10,6 +10,7 @@ use ripplecast_tile::{GraphPlan, Phase, Program, RegionId, ShardId, WindowId, Wo
 use ripplecast_trace::{Nanos, RankId};
 use serde::{Deserialize, Serialize};
 
+use crate::loss::Cuts;
 use crate::model::{Rule, Rules};
 use crate::replay::task;
 use crate::rewrite::{Edit, Kinds, Regions, rewrite};
@@ -73,7 +74,7 @@ impl Amendment {
             Shortening::Trim { over_ns, to_ns } => (over_ns as i64, 1., to_ns as i64),
         };
         let regions = self.region.map_or(Regions::All, Regions::One);
-        Edit { kinds, regions, over_ns, kept: kept.into(), most_ns }
+        Edit { over_ns, most_ns, ..Edit::keeping(kinds, regions, kept.into()) }
     }
 
     /// What is left of a piece that it covers.
@@ -152,7 +153,7 @@ impl Rule {
         let Change::Trim { of, over_ns, to_ns } = self.change else { return None };
         let kinds = of.in_pieces().filter(|_| self.times == Times::Recorded)?;
         let regions = Regions::Selected(&self.selection);
-        Some(Edit { kinds, regions, over_ns, kept: 1., most_ns: to_ns })
+        Some(Edit { over_ns, most_ns: to_ns, ..Edit::keeping(kinds, regions, 1.) })
     }
 }
 
@@ -194,7 +195,7 @@ impl Replayer {
     /// `watch`. Amended windows must begin a segment. It gives up at the first failure of `go_on`.
     pub fn amended<E: From<SimError>>(
         &self,
-        amendments: &Arc<Amendments>,
+        (amendments, cuts): (&Arc<Amendments>, &Arc<Cuts>),
         (windows, threads): (Range<u32>, usize),
         mut watch: Option<&mut dyn FnMut(WaitBatch<'_>)>,
         go_on: impl Fn() -> Result<(), E>,
@@ -208,7 +209,8 @@ impl Replayer {
             })),
             None => Probe::blind(),
         };
-        let model = Arc::new(Model::clone(self.model()).amended(amendments).probed(Some(probe)));
+        let model =
+            Arc::new(Model::clone(self.model()).amended(amendments).cut(cuts).probed(Some(probe)));
         let (mut tally, mut state) =
             (Tally::default(), self.walk(WindowId(windows.start))?.state());
         let segment_start = |window: u32| model.segment_of(WindowId(window)).start;

@@ -255,7 +255,7 @@ impl Loads {
 }
 
 impl Model {
-    /// Reads what its `--balance` clauses need, once, on rayon's current pool. That must come before
+    /// Reads what its `--balance` and `--mend` clauses need, once, on rayon's current pool. That must come before
     /// any partition is made.
     pub fn measure(&self, read: ReadTiles<'_>) -> Result<(), SimError> {
         self.measure_in(None, read)
@@ -268,7 +268,8 @@ impl Model {
         read: ReadTiles<'_>,
     ) -> Result<(), SimError> {
         for variant in &self.variants {
-            let mut moved_ns = 0.;
+            // A table is of the whole run.
+            let (only, mut moved_ns) = (only.filter(|_| variant.cuts.is_empty()), 0.);
             for (index, rule) in variant.rules.iter().enumerate().filter(|own| own.1.balances()) {
                 if let Some(loads) = rule.balance.0.get() {
                     moved_ns += loads.total_ns;
@@ -280,11 +281,16 @@ impl Model {
                 _ = rule.balance.0.set(loads);
             }
         }
-        Ok(())
+        self.measure_mends(read)
     }
 
     pub fn is_measured(&self) -> bool {
         let mut rules = self.variants.iter().flat_map(|variant| &variant.rules);
         rules.all(|rule| !rule.balances() || rule.balance.0.get().is_some())
+            && self
+                .variants
+                .iter()
+                .flat_map(|variant| &variant.cuts)
+                .all(|cuts| cuts.get().is_some())
     }
 }

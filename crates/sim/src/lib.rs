@@ -13,6 +13,8 @@ mod digest;
 mod effects;
 mod engine;
 mod local;
+pub mod loss;
+mod mending;
 mod model;
 mod noise;
 mod outline;
@@ -54,7 +56,7 @@ pub use scenario::{
 pub use tolerance::LatencySearch;
 pub use totals::{RankTotals, RegionTotals, Totals, TotalsPlan};
 pub use vector::InstructionSet;
-pub use work::{Piece, ReadTiles, Work, lanes_where};
+pub use work::{Piece, ReadTiles, Work, WorkSource, lanes_where};
 
 /// Goes up whenever the same trace and scenario would give another timeline.
 pub const MODEL_VERSION: u32 = 5;

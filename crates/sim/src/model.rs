@@ -3,7 +3,7 @@
 //! Segments are fixed here, from the trace and the scenario alone, because noise restarts in each.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use ripplecast_tile::program::{LANES, Mask};
 use ripplecast_tile::{
@@ -11,11 +11,11 @@ use ripplecast_tile::{
 };
 use ripplecast_trace::{Nanos, RankId};
 
-use crate::RARITY;
 use crate::amend::Amendments;
 use crate::balance::Balance;
 use crate::digest::{draw, mix};
 use crate::effects::MAX_KERNEL_FACTOR;
+use crate::loss::Cuts;
 use crate::noise::restart::{Restart, Span};
 use crate::noise::{self, Pattern, Sharing};
 use crate::rerun::Probe;
@@ -24,6 +24,7 @@ use crate::scenario::limits;
 use crate::scenario::select::Selection;
 use crate::scenario::{Costs, NoiseClock, Scenario, ScenarioError, Variants, refuse};
 use crate::vector::{InstructionSet, Lanes, Narrow, Single};
+use crate::{RARITY, mending};
 
 /// The most variants that share one pass over the graph.
 pub const MAX_VARIANTS: usize = 8;
@@ -56,6 +57,11 @@ impl Rule {
     /// Its noise as it was asked for.
     pub fn pattern(&self) -> Option<&Pattern> {
         if let Change::Jitter { pattern, .. } = &self.change { Some(pattern) } else { None }
+    }
+
+    /// Whether it changes how long work takes, before any `--mend` and apart from noise.
+    pub fn changes_lengths(&self) -> bool {
+        !matches!(self.change, Change::Jitter { .. } | Change::Mend(_))
     }
 
     /// Whether it changes single events.
@@ -112,6 +118,8 @@ pub(crate) struct Rules {
     pub end: Option<(End, Vec<Rival>)>,
     /// What shortens its work after all the rules.
     pub amendments: Option<Arc<Amendments>>,
+    /// What shortens it last: each round of `--mend` once it is measured, and then a question's own.
+    pub cuts: Vec<Arc<OnceLock<Arc<Cuts>>>>,
     pub seed: u64,
 }
 
@@ -124,6 +132,7 @@ impl Rules {
             network: plan.network,
             end: None,
             amendments: None,
+            cuts: Vec::new(),
             seed: 0,
         }
     }
@@ -146,9 +155,17 @@ impl Rules {
 
     /// Whether any work in a tile takes other than its recorded time, noise apart.
     pub fn changes_work(&self, plan: &GraphPlan, window: WindowId, shard: ShardId) -> bool {
-        self.in_shard(shard).any(|(_, rule)| {
-            !matches!(rule.change, Change::Jitter { .. }) && rule.reaches(plan, window)
-        })
+        self.changes_work_before_cuts(plan, window, shard)
+            || self.cuts().any(|cuts| cuts.reach(plan, (window, shard)))
+    }
+
+    fn changes_work_before_cuts(&self, plan: &GraphPlan, window: WindowId, shard: ShardId) -> bool {
+        self.in_shard(shard).any(|(_, rule)| rule.changes_lengths() && rule.reaches(plan, window))
+    }
+
+    /// In the order in which they apply.
+    pub fn cuts(&self) -> impl Iterator<Item = &Cuts> {
+        self.cuts.iter().map(|cuts| &**cuts.get().expect("a model is measured before it is used"))
     }
 
     pub fn amendments_in(
@@ -168,6 +185,10 @@ impl Rules {
                 || rule.balance.has_idle(shard)
                 || rule.balances() && self.most_factor(shard) > MAX_KERNEL_FACTOR)
                 && rule.reaches(plan, window)
+        }) || self.cuts.iter().filter_map(|cuts| cuts.get()).any(|cuts| {
+            cuts.need_events(plan, (window, shard))
+                || cuts.reach(plan, (window, shard))
+                    && self.changes_work_before_cuts(plan, window, shard)
         }) || self.amendments.is_some()
             && self.changes_work(plan, window, shard)
             && self.amendments_in(plan, window, shard).is_some()
@@ -295,8 +316,9 @@ impl Model {
         };
         let rival = |&recorded| Rival { recorded, changed: changes.network(recorded) };
         let end = end.map(|end| (end, plan.rivals.iter().map(rival).collect()));
-        let variants =
-            vec![Rules { rules, patterns, network, end, amendments: None, seed: changes.seed }];
+        let cuts = mending::rounds(&rules).iter().map(|_| Arc::default()).collect();
+        let seed = changes.seed;
+        let variants = vec![Rules { rules, patterns, network, end, amendments: None, cuts, seed }];
         limits::check_overlaps(&plan, &variants[0])?;
         limits::check_work(&plan, &variants[0], 0.)?;
         let instructions = InstructionSet::default();
@@ -316,6 +338,12 @@ impl Model {
 
     pub(crate) fn amended(mut self, amendments: &Arc<Amendments>) -> Self {
         self.variants[0].amendments = Some(amendments.clone());
+        self
+    }
+
+    /// With cuts that come after all its own changes.
+    pub(crate) fn cut(mut self, cuts: &Arc<Cuts>) -> Self {
+        self.variants[0].cuts.push(Arc::new(OnceLock::from(cuts.clone())));
         self
     }
 

@@ -156,6 +156,7 @@ impl Pricing {
             }
         }
         edit(Times::Predicted, &mut all.lengths);
+        rules.cuts().for_each(|cuts| cuts.in_events(ranks, tile, &mut all.lengths));
         all
     }
 }

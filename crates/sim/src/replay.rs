@@ -9,6 +9,7 @@ use bytes::Bytes;
 use ripplecast_tile::{GraphPlan, Part, Phase, ShardId, Tile, WindowId};
 use ripplecast_trace::Nanos;
 
+use crate::loss::Cuts;
 use crate::{
     Checkpoint, Keeps, Model, Outline, PhaseOutline, Read, Scenario, SimError, Task, Totals,
     Variants, WindowDetail, WindowOutline, run_task,
@@ -198,6 +199,13 @@ impl Walk {
         let model = Model::new(self.run.plan().clone(), scenario)?;
         let changed = Some(Arc::new(model.restarting_as(&self.run.model)));
         Ok(Self { changed, ..self.clone() })
+    }
+
+    /// The same place in a run that goes on with cuts after all its changes.
+    #[must_use]
+    pub fn cut(&self, cuts: &Arc<Cuts>) -> Self {
+        let model = Model::clone(self.changed.as_ref().unwrap_or(&self.run.model));
+        Self { changed: Some(Arc::new(model.cut(cuts))), ..self.clone() }
     }
 
     pub(crate) fn state(self) -> Option<Arc<Checkpoint>> {

@@ -8,6 +8,7 @@ use ripplecast_tile::program::{Class, Code, LANES, Mask, Preamble, lanes_of};
 use ripplecast_tile::{Phase, Program, RegionId, WorkKind};
 use ripplecast_trace::{RankId, with_newer_instructions};
 
+use crate::loss::TimeKind;
 use crate::scenario::select::Selection;
 
 /// Regions share so many marks, by their numbers.
@@ -33,6 +34,17 @@ impl Kinds {
         Self(1 << kind as u16)
     }
 
+    /// Those that some time of the loss table lies in.
+    pub const fn of_time(kind: TimeKind) -> Self {
+        match kind {
+            TimeKind::Compute | TimeKind::Polling => Self::of(WorkKind::Compute),
+            TimeKind::Calls => Self::CALLS_BUT_FILES,
+            TimeKind::Files => Self::of(WorkKind::File),
+            TimeKind::OffCpu => Self::of(WorkKind::OffCpu),
+            TimeKind::Tracer => Self::of(WorkKind::Tracer),
+        }
+    }
+
     pub const fn and(self, other: Self) -> Self {
         Self(self.0 | other.0)
     }
@@ -49,21 +61,28 @@ pub(crate) enum Regions<'a> {
     Selected(&'a Selection),
 }
 
-/// One change to the work of a rank in a phase. It leaves alone what is not over `over_ns`.
+/// One change to the work of a rank in a phase. It leaves alone what is not over `over_ns`, or is
+/// over `under_ns`.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Edit<'a> {
     pub kinds: Kinds,
     pub regions: Regions<'a>,
     pub over_ns: i64,
+    pub under_ns: i64,
     /// What is left: a share, and at most so much.
     pub kept: f64,
     pub most_ns: i64,
 }
 
-impl Edit<'_> {
+impl<'a> Edit<'a> {
+    pub fn keeping(kinds: Kinds, regions: Regions<'a>, kept: f64) -> Self {
+        Self { kinds, regions, over_ns: 0, under_ns: i64::MAX, kept, most_ns: i64::MAX }
+    }
+
     #[inline(always)]
     pub fn left_ns(&self, ns: i64) -> i64 {
-        if ns > self.over_ns { ((ns as f64 * self.kept) as i64).min(self.most_ns) } else { ns }
+        let is_covered = (ns > self.over_ns) & (ns <= self.under_ns);
+        if is_covered { ((ns as f64 * self.kept) as i64).min(self.most_ns) } else { ns }
     }
 
     /// An edge has no class.
@@ -128,7 +147,8 @@ impl Active<'_> {
         if ns <= self.over_ns[lane] {
             return ns;
         }
-        self.edits[lane].iter().filter(|it| it.covers(class)).fold(ns, |ns, it| it.left_ns(ns))
+        let edits = self.edits[lane].iter().filter(|edit| edit.covers(class));
+        edits.fold(ns, |ns, edit| edit.left_ns(ns)).min(ns)
     }
 }
 

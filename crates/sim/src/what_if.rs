@@ -9,6 +9,7 @@ use rayon::prelude::*;
 use ripplecast_tile::WindowId;
 use ripplecast_trace::Nanos;
 
+use crate::loss::Cuts;
 use crate::replay::task;
 use crate::{Costs, Keeps, MAX_VARIANTS, Model, Replayer, Scenario, SimError, Task, run_task};
 
@@ -46,7 +47,32 @@ impl Replayer {
         };
         let (alone, models): (Vec<_>, Vec<_>) =
             each.par_iter().map(prepare).collect::<Result<_, SimError>>()?;
-        let passes = self.passes(&alone, segments);
+        self.gains_of(
+            &models,
+            self.passes(|at, own| alone[at].touches(own), models.len(), segments),
+            go_on,
+        )
+    }
+
+    /// The same for cuts that come after the run's own changes.
+    pub fn gains_of_cuts<E: From<SimError> + Send>(
+        &self,
+        each: &[Arc<Cuts>],
+        segments: Vec<Range<u32>>,
+        go_on: impl Fn() -> Result<(), E> + Sync,
+    ) -> Result<Vec<Nanos>, E> {
+        self.measure(self.model())?;
+        let models = Vec::from_iter(each.iter().map(|cuts| Model::clone(self.model()).cut(cuts)));
+        let touches = |at: usize, segment| each[at].touch(self.plan(), segment);
+        self.gains_of(&models, self.passes(touches, each.len(), segments), go_on)
+    }
+
+    fn gains_of<E: From<SimError> + Send>(
+        &self,
+        models: &[Model],
+        passes: Vec<Pass>,
+        go_on: impl Fn() -> Result<(), E> + Sync,
+    ) -> Result<Vec<Nanos>, E> {
         let threads = rayon::current_num_threads() / passes.len().max(1);
         let gains = |(windows, places): Pass| {
             go_on()?;
@@ -57,7 +83,7 @@ impl Replayer {
             let (output, _) = run_task(&model, task, None, &*self.source)?;
             let [began, ended] =
                 [windows.start, windows.end].map(|at| self.outline().window_start(WindowId(at)));
-            let mut gains = vec![Nanos::ZERO; each.len()];
+            let mut gains = vec![Nanos::ZERO; models.len()];
             for (&at, tally) in places.iter().zip(&output.tallies) {
                 let mut next = windows.start;
                 gains[at] = ended - began;
@@ -71,12 +97,17 @@ impl Replayer {
             Ok(gains)
         };
         let add = |a: Vec<Nanos>, b| Ok(a.into_iter().zip(b).map(|(a, b)| a + b).collect());
-        let none = || vec![Nanos::ZERO; each.len()];
+        let none = || vec![Nanos::ZERO; models.len()];
         passes.into_par_iter().with_max_len(1).map(gains).try_reduce(none, add)
     }
 
     /// Divides the work into enough passes for all threads: by segments, and then by changes.
-    fn passes(&self, alone: &[Model], segments: Vec<Range<u32>>) -> Vec<Pass> {
+    fn passes(
+        &self,
+        touches: impl Fn(usize, Range<u32>) -> bool,
+        changes: usize,
+        segments: Vec<Range<u32>>,
+    ) -> Vec<Pass> {
         let events = |windows: &Range<u32>| -> u64 {
             windows.clone().map(|window| self.plan().windows[window as usize].events).sum()
         };
@@ -85,7 +116,7 @@ impl Replayer {
         let size = (all / (2 * threads as u64)).clamp(TASK_EVENTS.start, TASK_EVENTS.end);
         let (mut passes, mut last_events) = (Vec::<Pass>::new(), 0);
         for segment in segments {
-            let places = (0..alone.len()).filter(|&at| alone[at].touches(segment.clone()));
+            let places = (0..changes).filter(|&at| touches(at, segment.clone()));
             let (places, more) = (Vec::from_iter(places), events(&segment));
             let goes_on = |last: &&mut Pass| {
                 let most = if last.1 == places { size } else { TASK_EVENTS.start };

@@ -7,13 +7,14 @@ use bytes::Bytes;
 use ripplecast_tile::packed::{PADDING, Pack};
 use ripplecast_tile::program::{Class, Code, Instruction, LANES, Mask, lanes_of};
 use ripplecast_tile::{
-    Action, Decoder, Part, Phase, Program, ShardId, Tile, WindowId, Wiring, WorkKind,
+    Action, Decoder, GraphPlan, Part, Phase, Program, ShardId, Tile, WindowId, Wiring, WorkKind,
 };
 
 use crate::effects::HALF;
+use crate::model::Rules;
 use crate::priced::Pricing;
 use crate::vector::{Vector, Vectorised, unpack};
-use crate::{Costs, InstructionSet, Read, Replayer, SimError};
+use crate::{Costs, InstructionSet, Model, Read, Replayer, SimError};
 
 /// Neighbouring work of one class, with no post or wait inside it.
 /// A call's work is its residual.
@@ -274,18 +275,28 @@ pub(crate) fn in_tile(
     }
 }
 
-impl Replayer {
-    /// Hands over the run's work, before noise, in some windows of one shard. `take` is compiled for the
-    /// processor's vectors as far as it is `#[inline(always)]`.
+/// A run's work, before noise.
+#[derive(Clone, Copy)]
+pub struct WorkSource<'a> {
+    pub(crate) model: &'a Model,
+    pub(crate) rules: &'a Rules,
+    pub(crate) read: ReadTiles<'a>,
+}
+
+impl WorkSource<'_> {
+    pub fn plan(&self) -> &GraphPlan {
+        self.model.plan()
+    }
+
+    /// Hands over the work in some windows of one shard. `take` is compiled for the processor's vectors
+    /// as far as it is `#[inline(always)]`.
     pub fn work(
         &self,
         (shard, windows): (ShardId, Range<u32>),
         mut take: impl FnMut(Work<'_>),
     ) -> Result<(), SimError> {
-        let (model, read, mut decoder) =
-            (self.model(), &|read: &Read| self.source.read(read), Decoder::default());
-        self.measure(model)?;
-        let (rules, mut reader) = (&model.variants[0], Reader::default());
+        let (Self { model, rules, read }, mut decoder) = (*self, Decoder::default());
+        let mut reader = Reader::default();
         for window in windows.map(WindowId) {
             let program = if model.costs() == Costs::Model
                 || rules.changes_work(model.plan(), window, shard)
@@ -300,5 +311,27 @@ impl Replayer {
         }
         reader.finish(take);
         Ok(())
+    }
+}
+
+impl Replayer {
+    /// Lets `take` read the run's work. Reading stops at the first failure of `go_on`.
+    pub fn with_work<T>(
+        &self,
+        go_on: impl Fn() -> Result<(), SimError> + Sync,
+        take: impl FnOnce(&WorkSource<'_>) -> Result<T, SimError>,
+    ) -> Result<T, SimError> {
+        let (model, read) =
+            (self.model(), &|read: &Read| go_on().and_then(|()| self.source.read(read)));
+        self.measure(model)?;
+        take(&WorkSource { model, rules: &model.variants[0], read })
+    }
+
+    pub fn work(
+        &self,
+        place: (ShardId, Range<u32>),
+        take: impl FnMut(Work<'_>),
+    ) -> Result<(), SimError> {
+        self.with_work(|| Ok(()), |source| source.work(place, take))
     }
 }

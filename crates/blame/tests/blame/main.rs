@@ -10,6 +10,7 @@ mod job;
 mod judged;
 mod known_issues;
 mod layout;
+mod losses;
 mod moving;
 mod real;
 mod regions;

@@ -44,6 +44,9 @@ pub struct ScenarioFlags {
     /// In each step, the selected ranks' compute takes the mean of theirs: region=physics
     #[arg(long, value_name = "SETTINGS")]
     balance: Vec<String>,
+    /// Take what `diagnose` finds back to its reference, after all other changes: of=delays|levels|slowdowns|all,rank=7[,time=compute,polling,calls,files,off-cpu,tracer][,in=start-up|steps|shut-down][,over=5ms,under=9ms], or by=60% of that time
+    #[arg(long, value_name = "SETTINGS")]
+    mend: Vec<String>,
     /// Change the network between nodes: latency=+1us,bandwidth=50%
     #[arg(long, value_name = "SETTINGS")]
     network: Vec<String>,
@@ -78,7 +81,7 @@ impl ScenarioFlags {
                 .with_context(|| path.display().to_string())?;
             scenario.inline_files(|file| read_text(&path.with_file_name("").join(file)))?;
         }
-        let flags: [(&str, &[String]); 15] = [
+        let flags: [(&str, &[String]); 16] = [
             ("jitter", &self.jitter),
             ("slow-comm", &self.slow_comm),
             ("slow-compute", &self.slow_compute),
@@ -87,6 +90,7 @@ impl ScenarioFlags {
             ("shorten", &self.shorten),
             ("trim", &self.trim),
             ("balance", &self.balance),
+            ("mend", &self.mend),
             ("network", &self.network),
             ("loggp", &self.loggp),
             ("costs", self.costs.as_slice()),

@@ -9,6 +9,7 @@ use super::reader::{Reader, missing};
 use super::select::Selector;
 use super::units::{self, duration_ns, length_ns, percent, whole};
 use super::{Costs, NoiseClock, Scenario, ScenarioError, detours, refuse};
+use crate::loss::{Mended, Scope, Stage, TimeKind};
 use crate::noise::{Pattern, Sharing};
 use crate::rewrite::Kinds;
 
@@ -19,6 +20,8 @@ const LEAST_SHARE: f64 = 0.999e-6;
 const MAX_JITTERS: usize = 32;
 /// Each keeps a table of ranks by steps.
 pub(super) const MAX_BALANCES: usize = 8;
+/// Each round of `--mend` reads the whole trace.
+const MAX_ROUNDS: u32 = 64;
 /// A second for each kilobyte.
 const MAX_PER_BYTE_FS: i64 = 1_000_000_000_000;
 const MAX_LATENCY_NS: i64 = 86_400_000_000_000;
@@ -80,6 +83,7 @@ pub(crate) enum Change {
     Trim { of: Trimmed, over_ns: i64, to_ns: i64 },
     Balance,
     SlowIo { factor: f64 },
+    Mend(Scope),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -157,6 +161,7 @@ pub(super) const KINDS: [Kind; Scenario::CLAUSE_FLAGS.len()] = {
         Kind::new("shorten", "Time taken out", "by=10%,rank=0", Rule(shorten)),
         Kind::new("trim", "Long work cut", "to=2ms", Rule(trim)),
         Kind::new("balance", "Balanced work", "", Rule(|_| Ok(Change::Balance))),
+        Kind::new("mend", "Lost time mended", "of=delays", Rule(mend)),
         Kind::new("network", "Another network", "latency=+1us,bandwidth=50%", OffNode(network)),
         Kind::new("loggp", "LogGPS parameters", "L=2500ns", BothPaths(loggp)),
     ]
@@ -309,6 +314,44 @@ fn trim(reader: &mut Reader<'_>) -> Read<Change> {
     match reader.maybe("over", length_ns)?.unwrap_or(to_ns) {
         over_ns if over_ns < to_ns => refuse("over must be at least as long as to"),
         over_ns => Ok(Change::Trim { of, over_ns, to_ns }),
+    }
+}
+
+fn mend(reader: &mut Reader<'_>) -> Read<Change> {
+    let entries = [
+        ("delays", Mended::Delays),
+        ("levels", Mended::Levels),
+        ("slowdowns", Mended::Slowdowns),
+        ("all", Mended::All),
+    ];
+    let share = reader.maybe("by", |text| percent(text, 0.0..=100.))?;
+    let of = match (reader.choice("of", &entries)?, share) {
+        (Some(_), Some(_)) => return refuse("give of or by, not both"),
+        (of, share) => of.or(share.map(Mended::Share)).ok_or_else(|| missing("of", "delays"))?,
+    };
+    let kind = |name: &str| match TimeKind::ALL.into_iter().find(|kind| kind.name() == name.trim())
+    {
+        Some(kind) => Ok(kind),
+        None => {
+            refuse(format!("time lists some of {}", TimeKind::ALL.map(TimeKind::name).join(", ")))
+        }
+    };
+    let kinds = reader.maybe("time", |text| text.split(',').map(kind).collect::<Read<Vec<_>>>())?;
+    let mut kinds = kinds.unwrap_or_else(|| {
+        TimeKind::ALL.into_iter().filter(|kind| share.is_none() || kind.is_compute()).collect()
+    });
+    kinds.sort_unstable();
+    kinds.dedup();
+    let stage = reader.choice("in", &Stage::ALL.map(|stage| (stage.name(), stage)))?;
+    let [over_ns, under_ns] = [reader.maybe("over", length_ns)?, reader.maybe("under", length_ns)?];
+    if over_ns.or(under_ns).is_some() && of != Mended::Delays {
+        return refuse("over and under go with of=delays");
+    }
+    let lost_ns = over_ns.unwrap_or(0)..under_ns.unwrap_or(i64::MAX);
+    match reader.maybe("round", whole)?.unwrap_or(1) {
+        _ if lost_ns.is_empty() => refuse("under must be longer than over"),
+        round @ 1..=MAX_ROUNDS => Ok(Change::Mend(Scope { of, kinds, stage, lost_ns, round })),
+        _ => refuse(format!("round is 1 to {MAX_ROUNDS}")),
     }
 }
 

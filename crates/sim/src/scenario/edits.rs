@@ -78,6 +78,61 @@ pub(crate) fn fill_idle(
     }
 }
 
+/// A piece of work as a program holds it.
+pub(crate) struct EventPiece {
+    pub class: Class,
+    pub ns: i64,
+    /// Its gaps and bodies, at twice their entries' numbers, and one more for a body.
+    parts: Range<usize>,
+}
+
+fn part_ns(lengths: &mut Lengths, part: usize) -> &mut i64 {
+    let all = if part.is_multiple_of(2) { &mut lengths.gap_ns } else { &mut lengths.residual_ns };
+    &mut all[part / 2]
+}
+
+/// The pieces in the entries of one span.
+pub(crate) fn pieces_of(tile: &Tile, entries: Range<usize>, lengths: &Lengths) -> Vec<EventPiece> {
+    let (mut pieces, mut is_open, mut seen) = (Vec::<EventPiece>::new(), false, Vec::new());
+    for entry in entries {
+        let action = tile.action_of(entry);
+        seen.resize(seen.len().max(action.region.index() + 1), false);
+        let is_first = !std::mem::replace(&mut seen[action.region.index()], true);
+        let has_gap = tile.gap.get_ns(entry) > 0 || is_first && !action.resumes;
+        let mut add = |is_open: bool, kind, part: usize, ns| {
+            let class = Class { region: action.region, kind };
+            match pieces.last_mut().filter(|last| is_open && last.class == class) {
+                Some(last) => (last.ns, last.parts.end) = (last.ns + ns, part + 1),
+                None => pieces.push(EventPiece { class, ns, parts: part..part + 1 }),
+            }
+        };
+        if has_gap || lengths.gap_ns[entry] > 0 {
+            add(is_open, WorkKind::Compute, 2 * entry, lengths.gap_ns[entry]);
+            is_open = true;
+        }
+        is_open &= !action.posts && action.edges == 0;
+        if action.events > 0 {
+            add(is_open, WorkKind::of(action.op), 2 * entry + 1, lengths.residual_ns[entry]);
+            is_open = true;
+        }
+    }
+    pieces
+}
+
+/// Takes what is over `to_ns` out of a piece's longest parts.
+pub(crate) fn shorten_piece(piece: &EventPiece, to_ns: i64, lengths: &mut Lengths) {
+    let mut more_ns = piece.ns - to_ns;
+    if more_ns <= 0 {
+        return;
+    }
+    let mut parts = Vec::from_iter(piece.parts.clone());
+    parts.sort_by_key(|&part| Reverse(*part_ns(lengths, part)));
+    for part in parts {
+        let ns = part_ns(lengths, part);
+        (*ns, more_ns) = ((*ns - more_ns).max(0), (more_ns - *ns).max(0));
+    }
+}
+
 /// One span of one track.
 struct Place<'a> {
     tile: &'a Tile,
@@ -127,49 +182,18 @@ impl Place<'_> {
         }
     }
 
-    /// Trims the pieces of work as a program holds them, each at its longest parts.
     fn trim_pieces(
         &self,
         (rule, of): (&Rule, Kinds),
         (over_ns, to_ns): (i64, i64),
         all: &mut Lengths,
     ) {
-        let (mut parts, mut open, mut seen) = (Vec::<(usize, bool)>::new(), None, Vec::new());
-        let mut close = |class: Option<Class>, parts: &mut Vec<(usize, bool)>| {
-            let is_selected =
-                |own: Class| of.has(own.kind) && rule.selection.has_region(own.region);
-            let length = |&(entry, gap): &(usize, bool)| {
-                if gap { all.gap_ns[entry] } else { all.residual_ns[entry] }
-            };
-            let ns: i64 = parts.iter().map(length).sum();
-            if ns > over_ns && class.is_some_and(is_selected) {
-                parts.sort_by_key(|part| Reverse(length(part)));
-                let mut more_ns = ns - to_ns;
-                for &(entry, gap) in &*parts {
-                    let ns = &mut if gap { &mut all.gap_ns } else { &mut all.residual_ns }[entry];
-                    (*ns, more_ns) = ((*ns - more_ns).max(0), (more_ns - *ns).max(0));
-                }
-            }
-            parts.clear();
-        };
-        for entry in self.own.clone() {
-            let action = self.tile.action_of(entry);
-            let class = |kind| Some(Class { region: action.region, kind });
-            seen.resize(seen.len().max(action.region.index() + 1), false);
-            let is_first = !std::mem::replace(&mut seen[action.region.index()], true);
-            let has_gap = self.tile.gap.get_ns(entry) > 0 || is_first && !action.resumes;
-            for (is_there, class, gap) in [
-                (has_gap, class(WorkKind::Compute), true),
-                (action.posts || action.edges > 0, None, false),
-                (action.events > 0, class(WorkKind::of(action.op)), false),
-            ] {
-                if is_there && class != open {
-                    close(std::mem::replace(&mut open, class), &mut parts);
-                }
-                parts.extend((is_there && class.is_some()).then_some((entry, gap)));
+        for piece in pieces_of(self.tile, self.own.clone(), all) {
+            let Class { region, kind } = piece.class;
+            if piece.ns > over_ns && of.has(kind) && rule.selection.has_region(region) {
+                shorten_piece(&piece, to_ns, all);
             }
         }
-        close(open, &mut parts);
     }
 
     /// Changes every compute block and gap in the rule's regions.

@@ -7,7 +7,8 @@ use super::{Clause, Scenario, ScenarioError, Sweep, refuse};
 
 /// The most seeds times sweep values in one run.
 const MAX_VARIANTS: usize = 256;
-/// Mends have room beyond the other clauses, since `diagnose` adds up to 256 to those of a run.
+/// Clauses that take time out have room beyond the others. Those of `--mend`, which `diagnose` adds to a
+/// run's own, have as much again.
 const MAX_CHANGES: usize = 256;
 const MAX_CLAUSES: usize = 1024;
 
@@ -78,7 +79,7 @@ impl Variants for Scenario {
 
 /// These limits hold for what users submit. A question adds clauses of its own to a run's.
 fn check_size(scenario: &Scenario) -> Read<()> {
-    let clauses = scenario.clauses().count();
+    let clauses = (scenario.clauses().count() - scenario.mend.len()).max(scenario.mend.len());
     if clauses > MAX_CLAUSES {
         return refuse(format!("it has {clauses} clauses; the limit is {MAX_CLAUSES}"));
     }
@@ -113,6 +114,7 @@ fn is_mend(flag: &str, clause: &Clause) -> bool {
         "slow-compute" | "slow-comm" | "slow-io" => {
             clause.0.get("by").is_some_and(|by| by.starts_with('-'))
         }
+        "mend" => true,
         _ => Scenario::MENDS.contains(&flag),
     }
 }

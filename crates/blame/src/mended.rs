@@ -1,0 +1,203 @@
+//! Writes `--mend` clauses, and replays a run with them.
+//!
+//! A replay goes through the clause's own text, so it gives exactly what `run` gives with that flag.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use itertools::Itertools;
+use ripplecast_sim::loss::{Cuts, Stage, TimeKind};
+use ripplecast_sim::{Clause, Scenario, SimError, Tally};
+use ripplecast_tile::{GraphPlan, Phase, RegionId};
+use ripplecast_trace::RankId;
+
+use crate::account::Account;
+use crate::{Result, Run};
+
+/// One `--mend` clause.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Mend(Clause);
+
+/// Joins ascending numbers into ranges.
+pub(crate) fn runs(numbers: impl IntoIterator<Item = u32>) -> Vec<RangeInclusive<u32>> {
+    joined(numbers.into_iter().map(|number| number..=number))
+}
+
+/// Joins ranges that touch. They ascend by their starts.
+pub(crate) fn joined(
+    ranges: impl Iterator<Item = RangeInclusive<u32>>,
+) -> Vec<RangeInclusive<u32>> {
+    let join = |last: RangeInclusive<u32>, next: RangeInclusive<u32>| match *next.start()
+        <= last.end() + 1
+    {
+        true => Ok(*last.start()..=*last.end().max(next.end())),
+        false => Err((last, next)),
+    };
+    ranges.coalesce(join).collect()
+}
+
+fn listed(ranges: impl IntoIterator<Item = RangeInclusive<u32>>) -> String {
+    let text = |range: RangeInclusive<u32>| match range.into_inner() {
+        (first, last) if first == last => first.to_string(),
+        (first, last) => format!("{first}..{last}"),
+    };
+    ranges.into_iter().map(text).join(",")
+}
+
+impl Mend {
+    fn with(mut self, key: &str, value: impl Into<String>) -> Self {
+        self.0.0.insert(key.to_owned(), value.into());
+        self
+    }
+
+    fn of(entries: &str) -> Self {
+        Self(Clause::default()).with("of", entries)
+    }
+
+    pub fn all() -> Self {
+        Self::of("all")
+    }
+
+    pub fn delays() -> Self {
+        Self::of("delays")
+    }
+
+    pub fn levels() -> Self {
+        Self::of("levels")
+    }
+
+    pub fn slowdowns() -> Self {
+        Self::of("slowdowns")
+    }
+
+    /// Takes a share off compute, or off the kinds of time that are given, whatever the table holds.
+    pub fn by(share: f64) -> Self {
+        Self(Clause::default())
+            .with("by", format!("{}%", (1e3 * share.clamp(0., 1.)).round() / 10.))
+    }
+
+    /// They ascend. Whole nodes are written as nodes, if that is shorter.
+    #[must_use]
+    pub fn ranks(self, plan: &GraphPlan, ranks: &[RankId]) -> Self {
+        if ranks.len() == plan.ranks() as usize {
+            return self;
+        }
+        let nodes =
+            ranks.iter().map(|rank| plan.rank_node[rank.index()]).sorted().dedup().collect_vec();
+        let on_them =
+            plan.rank_node.iter().filter(|node| nodes.binary_search(node).is_ok()).count();
+        let by_rank = listed(runs(ranks.iter().map(|rank| rank.0)));
+        let by_node = listed(runs(nodes.iter().map(|&node| plan.nodes[node as usize].id.0)));
+        // A host whose name is a number could be taken for a node's.
+        let is_plain = plan.nodes.iter().all(|node| node.host != "0" || node.id.0 == 0);
+        match on_them == ranks.len() && by_node.len() < by_rank.len() && is_plain {
+            true => self.with("node", by_node),
+            false => self.with("rank", by_rank),
+        }
+    }
+
+    /// Takes ascending ranges of phases that are steps. Other groups' steps of those numbers count too.
+    #[must_use]
+    pub fn steps(
+        self,
+        plan: &GraphPlan,
+        phases: impl IntoIterator<Item = RangeInclusive<Phase>>,
+    ) -> Self {
+        let step = |phase: &Phase| plan.step_of(*phase).expect("it is a step").0;
+        let steps = phases.into_iter().map(|phases| step(phases.start())..=step(phases.end()));
+        self.with("step", listed(joined(steps.sorted_by_key(|steps| *steps.start()))))
+    }
+
+    /// One phase, whether or not it is a step.
+    #[must_use]
+    pub fn phase(self, plan: &GraphPlan, phase: Phase) -> Self {
+        match Stage::of(plan, phase) {
+            Stage::Steps => self.steps(plan, [phase..=phase]),
+            stage => self.stage(stage),
+        }
+    }
+
+    #[must_use]
+    pub fn stage(self, stage: Stage) -> Self {
+        self.with("in", stage.name())
+    }
+
+    /// Without the regions inside them.
+    #[must_use]
+    pub fn regions(self, plan: &GraphPlan, regions: &[RegionId]) -> Self {
+        match &regions.iter().map(|region| plan.regions[region.index()].path.clone()).collect_vec()
+            [..]
+        {
+            [only] => self.with("only", only),
+            paths => self.with("only", Clause::list(paths)),
+        }
+    }
+
+    #[must_use]
+    pub fn kinds(self, kinds: &[TimeKind]) -> Self {
+        self.with("time", kinds.iter().map(|kind| kind.name()).join(","))
+    }
+
+    /// Only the delays of steps in which their rank loses at least so much, and less than so much.
+    #[must_use]
+    pub fn losing(self, over_ns: Option<i64>, under_ns: Option<i64>) -> Self {
+        let bounds = [("over", over_ns), ("under", under_ns)].into_iter();
+        bounds.fold(self, |mend, (key, ns)| match ns {
+            Some(ns) if ns % 1_000_000 == 0 => mend.with(key, format!("{}ms", ns / 1_000_000)),
+            Some(ns) if ns % 1_000 == 0 => mend.with(key, format!("{}us", ns / 1_000)),
+            Some(ns) => mend.with(key, format!("{ns}ns")),
+            None => mend,
+        })
+    }
+
+    /// To follow a run's own scenario, by [`Scenario::then`].
+    pub fn scenario<'a>(mends: impl IntoIterator<Item = &'a Self>) -> Scenario {
+        let mend = mends.into_iter().map(|mend| &mend.0).unique_by(|clause| &clause.0).cloned();
+        Scenario { mend: mend.collect(), ..Scenario::default() }
+    }
+}
+
+/// The whole run with some work shortened.
+#[derive(Debug)]
+pub struct Replay {
+    /// By phase: how much earlier it ends.
+    pub earlier_ns: Vec<i64>,
+    pub gain_ns: i64,
+    /// Empty unless it was asked for.
+    pub account: Account,
+}
+
+impl Replay {
+    pub(crate) fn new(run: &Run, tally: &Tally, account: Account) -> Self {
+        let (outline, ends) = (&run.summary.outline, run.replayer.phase_ends(tally));
+        let gain = outline.total() - ends.iter().copied().max().unwrap_or_default();
+        let earlier_ns = outline.phases.iter().zip(ends).map(|(phase, end)| (phase.end - end).0);
+        Self { earlier_ns: earlier_ns.collect(), gain_ns: gain.0, account }
+    }
+
+    /// How much longer a phase took than it does in the replay.
+    pub fn lost_ns(&self, run: &Run, phase: Phase) -> i64 {
+        let is_first = Stage::of(&run.summary.plan, phase) == Stage::StartUp;
+        self.earlier_ns[phase.index()]
+            - if is_first { 0 } else { self.earlier_ns[phase.index() - 1] }
+    }
+}
+
+impl Run {
+    /// What some clauses do to this run. [`ripplecast_sim::Walk::cut`] takes them.
+    pub fn cuts(&self, mends: &[Mend]) -> Result<Arc<Cuts>> {
+        let cuts = self.losses()?.cuts(&self.summary.plan, &Mend::scenario(mends));
+        Ok(Arc::new(cuts.map_err(SimError::from)?))
+    }
+
+    /// Without its account, only the segments that the mends touch are simulated.
+    pub fn mended(&self, mends: &[Mend], with_account: bool) -> Result<Replay> {
+        let (plan, cuts) = (&self.summary.plan, self.cuts(mends)?);
+        let segments = self.replayer.model().segments();
+        let parts =
+            segments.filter(|segment| with_account || cuts.touch(plan, segment.clone())).collect();
+        let phases = with_account.then(|| self.summary.phases(None)).transpose()?;
+        let (tally, account) = self.replay_cut((parts, cuts), phases)?;
+        Ok(Replay::new(self, &tally, account))
+    }
+}

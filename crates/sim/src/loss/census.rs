@@ -1,0 +1,122 @@
+//! What each rank does in all, whatever its steps. It says who is whose peer.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use ripplecast_tile::{ShardId, WorkKind};
+use ripplecast_trace::RankId;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::cells::{EachPiece, read_into};
+use super::column::{Amount, Column, TimeKind};
+use super::thresholds::USUAL_PARTS;
+use crate::SimError;
+use crate::work::{Piece, WorkSource};
+
+const LONGEST_KEPT: usize = 5;
+
+/// One rank's pieces in one column.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Pieces {
+    pub amount: Amount,
+    squares: u128,
+    /// Descending.
+    pub longest_ns: [i64; LONGEST_KEPT],
+}
+
+impl Pieces {
+    fn rank(&mut self, mut ns: i64) {
+        if ns > self.longest_ns[LONGEST_KEPT - 1] {
+            for known in &mut self.longest_ns {
+                (*known, ns) = (ns.max(*known), ns.min(*known));
+            }
+        }
+    }
+
+    fn add(&mut self, ns: i64) {
+        self.amount += Amount { ns, pieces: 1 };
+        self.squares += u128::from(ns.unsigned_abs()).pow(2);
+        self.rank(ns);
+    }
+
+    fn merge(&mut self, other: &Self) {
+        self.amount += other.amount;
+        self.squares += other.squares;
+        other.longest_ns.iter().for_each(|&ns| self.rank(ns));
+    }
+
+    /// How many of the longest may be delays without moving what is ordinary.
+    fn spared(&self) -> usize {
+        let count = self.amount.pieces as usize;
+        (count / USUAL_PARTS).clamp(1, LONGEST_KEPT - 1).min(count.saturating_sub(1))
+    }
+
+    /// The longest piece, the mean one and their standard deviation, all without a few of the longest.
+    pub fn ordinary_ns(&self) -> [f64; 3] {
+        let spared = &self.longest_ns[..self.spared()];
+        let count = (self.amount.pieces - spared.len() as u64).max(1) as f64;
+        let mean_ns = (self.amount.ns - spared.iter().sum::<i64>()) as f64 / count;
+        let squares = spared.iter().map(|ns| u128::from(ns.unsigned_abs()).pow(2)).sum::<u128>();
+        let variance = (self.squares - squares) as f64 / count - mean_ns * mean_ns;
+        [self.longest_ns[spared.len()] as f64, mean_ns, variance.max(0.).sqrt()]
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Profile {
+    pub columns: BTreeMap<Column, Pieces>,
+    pub collectives: u64,
+    /// Its point-to-point calls, without polls.
+    pub messages: u64,
+}
+
+impl Profile {
+    pub fn compute(&self) -> impl Iterator<Item = (&Column, &Pieces)> + Clone {
+        self.columns.iter().filter(|(column, _)| column.kind == TimeKind::Compute)
+    }
+
+    pub fn compute_ns(&self) -> i64 {
+        self.compute().map(|(_, pieces)| pieces.amount.ns).sum()
+    }
+
+    /// The pieces of the region in which it computes most.
+    pub fn tasks(&self) -> u64 {
+        let main = self.compute().map(|(_, pieces)| pieces.amount).max_by_key(|amount| amount.ns);
+        main.map_or(0, |amount| amount.pieces)
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Census(pub BTreeMap<RankId, Profile>);
+
+impl Census {
+    pub fn read(source: &WorkSource<'_>, place: (ShardId, Range<u32>)) -> Result<Self, SimError> {
+        let ranks = &source.plan().shards[place.0.index()].ranks;
+        let mut tracks = vec![(FxHashMap::<Column, Pieces>::default(), [0; 2]); ranks.len()];
+        let take = |column, Piece { track, class, ns, .. }| {
+            let (columns, [collectives, messages]) = &mut tracks[track];
+            columns.entry(column).or_default().add(ns);
+            *collectives += u64::from(class.kind == WorkKind::Collective);
+            *messages += u64::from(class.kind == WorkKind::PointToPoint);
+        };
+        read_into(source, place, EachPiece(take))?;
+        let profiles = tracks.into_iter().map(|(columns, [collectives, messages])| Profile {
+            columns: columns.into_iter().collect(),
+            collectives,
+            messages,
+        });
+        Ok(Self(ranks.iter().copied().zip(profiles).collect()))
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        for (rank, later) in other.0 {
+            let profile = self.0.entry(rank).or_default();
+            for (column, pieces) in &later.columns {
+                profile.columns.entry(*column).or_default().merge(pieces);
+            }
+            profile.collectives += later.collectives;
+            profile.messages += later.messages;
+        }
+    }
+}

@@ -1,0 +1,246 @@
+//! Shortens some ranks' work in a replay, after all that the run's other changes do to it.
+//!
+//! Most cuts rewrite a program's times just before it runs. Those that a program cannot show, and any
+//! that come after another change, are made in a tile's single events, with the same result.
+
+use std::ops::{Range, RangeInclusive};
+
+use ripplecast_tile::{
+    GraphPlan, Lengths, Phase, Program, RegionId, ShardId, Tile, WindowId, WorkKind,
+};
+use ripplecast_trace::RankId;
+use serde::{Deserialize, Serialize};
+
+use super::column::TimeKind;
+use super::thresholds::PAUSE_NS;
+use crate::rewrite::{Edit, Kinds, Regions, rewrite};
+use crate::scenario::edits::{pieces_of, shorten_piece};
+use crate::scenario::select::{disjoint, overlaps};
+
+/// Longer cuts are few, and are kept apart so that they do not slow the search for short ones.
+const SHORT_PHASES: u32 = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Shortening {
+    Trim {
+        over_ns: i64,
+        to_ns: i64,
+    },
+    /// Keeps a share of the pieces of up to some length. A share over 1 only makes up for another.
+    Scale {
+        kept: f64,
+        under_ns: i64,
+    },
+    /// Keeps a share of calls, and of the transfers that they wait for.
+    Transfers(f64),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Cut {
+    pub phases: RangeInclusive<Phase>,
+    /// `None` is every region.
+    pub region: Option<RegionId>,
+    pub kind: TimeKind,
+    pub by: Shortening,
+    /// Whether only single events tell its time from other time.
+    pub needs_events: bool,
+}
+
+impl Shortening {
+    pub fn scale(kept: f64) -> Self {
+        Self::Scale { kept, under_ns: i64::MAX }
+    }
+
+    /// The share that it keeps of an ordinary piece.
+    pub fn kept(self) -> f64 {
+        match self {
+            Self::Trim { .. } => 1.,
+            Self::Scale { kept, .. } | Self::Transfers(kept) => kept,
+        }
+    }
+
+    /// Trims come first, and then the largest shares.
+    fn order(self) -> f64 {
+        if matches!(self, Self::Trim { .. }) { f64::MIN } else { -self.kept() }
+    }
+}
+
+impl Cut {
+    fn edit(&self) -> Edit<'static> {
+        let regions = self.region.map_or(Regions::All, Regions::One);
+        let all = Edit::keeping(Kinds::of_time(self.kind), regions, 1.);
+        match self.by {
+            Shortening::Trim { over_ns, to_ns } => Edit { over_ns, most_ns: to_ns, ..all },
+            Shortening::Scale { kept, under_ns } => Edit { kept, under_ns, ..all },
+            Shortening::Transfers(kept) => Edit { kept, ..all },
+        }
+    }
+
+    fn covers(&self, region: RegionId, kind: TimeKind) -> bool {
+        self.kind == kind && self.region.is_none_or(|own| own == region)
+    }
+}
+
+/// The cuts of one rank, or those that some ranks share.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct List {
+    /// By first phase.
+    short: Vec<Cut>,
+    long: Vec<Cut>,
+}
+
+impl List {
+    fn new(all: Vec<Cut>) -> Self {
+        let is_short = |cut: &Cut| cut.phases.end().0 - cut.phases.start().0 < SHORT_PHASES;
+        let (mut short, long): (Vec<_>, Vec<_>) = all.into_iter().partition(is_short);
+        short.sort_by_key(|cut| *cut.phases.start());
+        Self { short, long }
+    }
+
+    fn all(&self) -> impl Iterator<Item = &Cut> {
+        self.short.iter().chain(&self.long)
+    }
+
+    fn in_phase(&self, phase: Phase) -> impl Iterator<Item = &Cut> {
+        let first =
+            self.short.partition_point(|cut| cut.phases.start().0 + SHORT_PHASES <= phase.0);
+        let begun = self.short[first..].iter().take_while(move |cut| *cut.phases.start() <= phase);
+        begun.chain(&self.long).filter(move |cut| cut.phases.contains(&phase))
+    }
+}
+
+type Phases = Vec<RangeInclusive<Phase>>;
+
+/// What some `--mend` clauses do to a run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Cuts {
+    /// Ascending.
+    ranks: Vec<(RankId, List)>,
+    /// Each with its ranks, ascending.
+    shared: Vec<(Vec<RankId>, List)>,
+    /// By shard: the phases that have any cut, and those with one that needs single events.
+    reach: Vec<[Phases; 2]>,
+}
+
+impl Cuts {
+    pub(super) fn new(
+        plan: &GraphPlan,
+        ranks: Vec<(RankId, Vec<Cut>)>,
+        shared: Vec<(Vec<RankId>, Vec<Cut>)>,
+    ) -> Self {
+        fn listed<T>(all: Vec<(T, Vec<Cut>)>) -> Vec<(T, List)> {
+            let all = all.into_iter().filter(|(_, cuts)| !cuts.is_empty());
+            all.map(|(whose, cuts)| (whose, List::new(cuts))).collect()
+        }
+        let (ranks, shared, places) = (listed(ranks), listed(shared), plan.rank_places());
+        let mut reach = vec![[Phases::new(), Phases::new()]; plan.shards.len()];
+        let each = ranks.iter().map(|(rank, list)| (std::slice::from_ref(rank), list));
+        for (ranks, list) in each.chain(shared.iter().map(|(ranks, list)| (&ranks[..], list))) {
+            let mut shards = Vec::from_iter(ranks.iter().map(|rank| places[rank.index()].0));
+            shards.sort_unstable();
+            shards.dedup();
+            for (at, only_events) in [false, true].into_iter().enumerate() {
+                let cuts = list.all().filter(|cut| cut.needs_events || !only_events);
+                let phases = disjoint(cuts.map(|cut| cut.phases.clone()).collect());
+                shards.iter().for_each(|shard| reach[shard.index()][at].extend(phases.clone()));
+            }
+        }
+        Self { ranks, shared, reach: reach.into_iter().map(|both| both.map(disjoint)).collect() }
+    }
+
+    /// Without the cuts that lie in none of some windows.
+    #[must_use]
+    pub fn only(&self, plan: &GraphPlan, windows: impl Iterator<Item = u32>) -> Self {
+        let held = plan.phases_in(windows);
+        let only = |list: &List| {
+            List::new(list.all().filter(|cut| overlaps(&held, &cut.phases)).cloned().collect())
+        };
+        Self {
+            ranks: self.ranks.iter().map(|(rank, list)| (*rank, only(list))).collect(),
+            shared: self.shared.iter().map(|(ranks, list)| (ranks.clone(), only(list))).collect(),
+            reach: self.reach.clone(),
+        }
+    }
+
+    /// In the order in which they apply.
+    fn of(&self, rank: RankId, phase: Phase) -> Vec<&Cut> {
+        let own = self.ranks.binary_search_by_key(&rank, |own| own.0).map(|at| &self.ranks[at].1);
+        let shared = self.shared.iter().filter(|(ranks, _)| ranks.binary_search(&rank).is_ok());
+        let lists = own.into_iter().chain(shared.map(|(_, list)| list));
+        let mut cuts = Vec::from_iter(lists.flat_map(|list| list.in_phase(phase)));
+        cuts.sort_by(|left, right| left.by.order().total_cmp(&right.by.order()));
+        cuts
+    }
+
+    fn meets(&self, plan: &GraphPlan, (window, shard): (WindowId, ShardId), which: usize) -> bool {
+        let Some(reach) = self.reach.get(shard.index()) else { return false };
+        plan.windows[window.index()].phases.iter().any(|held| overlaps(&reach[which], held))
+    }
+
+    pub(crate) fn reach(&self, plan: &GraphPlan, tile: (WindowId, ShardId)) -> bool {
+        self.meets(plan, tile, 0)
+    }
+
+    pub(crate) fn need_events(&self, plan: &GraphPlan, tile: (WindowId, ShardId)) -> bool {
+        self.meets(plan, tile, 1)
+    }
+
+    /// Whether they may change anything in these windows.
+    pub fn touch(&self, plan: &GraphPlan, mut windows: Range<u32>) -> bool {
+        let shards = || (0..self.reach.len() as u32).map(ShardId);
+        windows.any(|at| shards().any(|shard| self.reach(plan, (WindowId(at), shard))))
+    }
+
+    /// The program of a tile with these ranks, in which no cut needs single events.
+    pub(crate) fn in_program(&self, ranks: &[RankId], program: Program) -> Program {
+        let edits = |rank, phase, edits: &mut Vec<_>| {
+            edits.extend(self.of(rank, phase).into_iter().map(Cut::edit));
+        };
+        rewrite((ranks, program), edits, false)
+    }
+
+    pub(crate) fn in_events(&self, ranks: &[RankId], tile: &Tile, lengths: &mut Lengths) {
+        let mut edge = 0;
+        for ((spans, entries), &rank) in tile.track_spans().zip(ranks) {
+            let mut own = entries.start..entries.start;
+            for span in spans {
+                own = own.end..own.end + span.entries as usize;
+                let cuts = self.of(rank, span.phase);
+                if !cuts.is_empty() {
+                    cut_pieces(&cuts, (tile, own.clone()), lengths);
+                }
+                for action in own.clone().map(|entry| tile.action_of(entry)) {
+                    let costs = &mut lengths.cost_ns[edge..edge + action.edges as usize];
+                    edge += action.edges as usize;
+                    let transfers = cuts.iter().filter(|cut| {
+                        matches!(cut.by, Shortening::Transfers(_))
+                            && cut.covers(action.region, TimeKind::of(WorkKind::of(action.op)))
+                    });
+                    for edit in transfers.map(|cut| cut.edit()) {
+                        costs.iter_mut().for_each(|ns| *ns = edit.left_ns(*ns));
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn cut_pieces(cuts: &[&Cut], (tile, entries): (&Tile, Range<usize>), lengths: &mut Lengths) {
+    let mut pieces = pieces_of(tile, entries, lengths);
+    pieces.retain(|piece| piece.ns > 0 || piece.class.kind != WorkKind::Compute);
+    let is_poll =
+        |at: usize| pieces.get(at).is_some_and(|piece| piece.class.kind == WorkKind::Poll);
+    for (at, piece) in pieces.iter().enumerate() {
+        let kind = match TimeKind::of(piece.class.kind) {
+            TimeKind::Compute
+                if piece.ns <= PAUSE_NS && is_poll(at.wrapping_sub(1)) && is_poll(at + 1) =>
+            {
+                TimeKind::Polling
+            }
+            kind => kind,
+        };
+        let own = cuts.iter().filter(|cut| cut.covers(piece.class.region, kind));
+        let left_ns = own.fold(piece.ns, |ns, cut| cut.edit().left_ns(ns));
+        shorten_piece(piece, left_ns, lengths);
+    }
+}

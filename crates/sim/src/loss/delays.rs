@@ -1,0 +1,285 @@
+//! Finds what lies above each rank's level in one epoch, and sums what does not.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use ripplecast_tile::{GraphPlan, Phase, ShardId};
+use ripplecast_trace::RankId;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::cells::{Cell, EachPiece, read_into};
+use super::column::{Amount, Column, TimeKind};
+use super::entries::{Delay, Trim};
+use super::levels::Paired;
+use super::peers::PeerGroup;
+use super::stats::stand_out;
+use super::thresholds::{DEVIATIONS, FEWEST, LONG_PIECE, MOST_SCATTER, RUN_PARTS, SPIKE};
+use crate::SimError;
+use crate::work::{Piece, WorkSource};
+
+/// A rank's loss in a step may be spread over many regions, each with this part of the least delay.
+pub(super) const CELL_PARTS: i64 = 16;
+
+/// One rank's cells in one column.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Sums {
+    pub all: Amount,
+    /// Of those in steps that have peers and no delay.
+    pub spent: Amount,
+    pub reference: Amount,
+    pub expected_ns: i64,
+    pub cells: u64,
+}
+
+/// What some ranks have in some epochs. That of others merges into it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Found {
+    pub delays: Vec<Delay>,
+    pub sums: BTreeMap<(RankId, Column), Sums>,
+}
+
+impl Found {
+    pub fn merge(&mut self, other: Self) {
+        self.delays.extend(other.delays);
+        for (key, later) in other.sums {
+            let sums = self.sums.entry(key).or_default();
+            sums.all += later.all;
+            sums.spent += later.spent;
+            sums.reference += later.reference;
+            sums.expected_ns += later.expected_ns;
+            sums.cells += later.cells;
+        }
+    }
+}
+
+/// Outside the steps no smaller loss counts.
+pub(super) fn least_outside_ns(plan: &GraphPlan) -> i64 {
+    plan.windows.last().map_or(0, |window| window.end.0) / RUN_PARTS
+}
+
+/// One rank's cells in one column, with what they are compared to.
+pub(super) struct Series<'a> {
+    pub column: Column,
+    pub cells: &'a [Cell],
+    pub paired: Vec<Paired<'a>>,
+    pub level: f64,
+    /// `None` if the region runs in no step.
+    pub scatter: Option<f64>,
+}
+
+/// One rank in one epoch.
+pub(super) struct Judge<'a> {
+    pub plan: &'a GraphPlan,
+    pub rank: RankId,
+    pub peers: &'a PeerGroup,
+}
+
+/// A cell that stands out.
+struct Over<'a> {
+    cell: &'a Cell,
+    reference: Amount,
+    excess_ns: i64,
+    /// The longest piece that it should have.
+    piece_ns: f64,
+}
+
+impl Over<'_> {
+    fn ratio(&self) -> f64 {
+        self.cell.amount.ns as f64 / (self.cell.amount.ns - self.excess_ns).max(1) as f64
+    }
+
+    /// Whether its longest piece is as it would be if all were long alike, and not as if one were.
+    fn is_even(&self, kind: TimeKind) -> bool {
+        let Cell { amount, longest_ns, .. } = *self.cell;
+        let off = |ns: f64| (longest_ns as f64 - ns).abs();
+        let (excess_ns, mean_ns) = (self.excess_ns as f64, amount.piece_ns() / self.ratio());
+        let even_ns = self.piece_ns * self.ratio();
+        amount.pieces == 1
+            || kind == TimeKind::Polling
+            || amount.ns == self.excess_ns
+            || longest_ns as f64 <= LONG_PIECE * even_ns
+                && off(even_ns) <= off(self.piece_ns + excess_ns).min(off(mean_ns + excess_ns))
+    }
+}
+
+impl Judge<'_> {
+    pub fn is_step(&self, row: u32) -> bool {
+        (1..=self.plan.group_of(self.rank).steps.len() as u32).contains(&row)
+    }
+
+    fn phase(&self, row: u32) -> Phase {
+        Phase(self.plan.group_of(self.rank).start_up.0 + row)
+    }
+
+    fn overs<'a>(&self, series: &Series<'a>) -> Vec<Over<'a>> {
+        let (kind, least_ns) = (series.column.kind, self.peers.least_ns);
+        if kind.is_away() {
+            let over = |cell: &'a Cell| Over {
+                cell,
+                reference: Amount::default(),
+                excess_ns: cell.amount.ns,
+                piece_ns: 0.,
+            };
+            return series.cells.iter().map(over).collect();
+        }
+        // A level is of the steps, and says nothing about start-up.
+        let level = |pair: &Paired| if self.is_step(pair.cell.row) { series.level } else { 1. };
+        let ratios = series.paired.iter().map(|pair| pair.ratio(least_ns) / level(pair));
+        let ratios = Vec::from_iter(ratios);
+        let scatter = series.scatter.unwrap_or(MOST_SCATTER);
+        let marks = stand_out(&ratios, scatter, kind.least_share());
+        let over = |(pair, is_marked): (&Paired<'a>, bool)| {
+            let Paired { cell, median, expected_ns } = *pair;
+            let expected_ns = (expected_ns + least_ns as f64) * level(pair) - least_ns as f64;
+            let piece_ns =
+                (median.piece_ns as f64 + least_ns as f64) * level(pair) - least_ns as f64;
+            let is_spike = kind != TimeKind::Polling
+                && cell.longest_ns as f64 > SPIKE * piece_ns + least_ns as f64;
+            let excess_ns = cell.amount.ns - expected_ns as i64;
+            (is_marked || is_spike).then_some(Over {
+                cell,
+                reference: median.amount,
+                excess_ns,
+                piece_ns,
+            })
+        };
+        series.paired.iter().zip(marks).filter_map(over).collect()
+    }
+
+    /// Adds the rank's delays and sums. Gives the places of the delays whose long pieces are yet to be
+    /// found, each with the longest piece that it should have.
+    pub fn judge(&self, all: &[Series], found: &mut Found) -> Vec<(usize, f64)> {
+        let least_ns = self.peers.least_ns;
+        let mut overs = Vec::from_iter(all.iter().map(|series| self.overs(series)));
+        let mut lost_ns = FxHashMap::<u32, i64>::default();
+        for column in &mut overs {
+            column.retain(|over| over.excess_ns >= least_ns / CELL_PARTS);
+            column
+                .iter()
+                .for_each(|over| *lost_ns.entry(over.cell.row).or_default() += over.excess_ns);
+        }
+        let counts = |row: u32| {
+            lost_ns[&row]
+                >= least_ns.max(if self.is_step(row) { 0 } else { least_outside_ns(self.plan) })
+        };
+        let mut unresolved = Vec::new();
+        for (series, mut overs) in all.iter().zip(overs) {
+            overs.retain(|over| counts(over.cell.row));
+            found.sums.insert((self.rank, series.column), self.sums(series, &overs));
+            let mut rest = &overs[..];
+            while !rest.is_empty() {
+                let stretch;
+                (stretch, rest) = rest.split_at(self.stretch(series, rest));
+                if !stretch[0].is_even(series.column.kind) {
+                    unresolved.push((found.delays.len(), stretch[0].piece_ns));
+                }
+                found.delays.push(self.delay(series.column, stretch));
+            }
+        }
+        unresolved
+    }
+
+    fn sums(&self, series: &Series, overs: &[Over]) -> Sums {
+        let mut sums = Sums::default();
+        series.cells.iter().for_each(|cell| sums.all += cell.amount);
+        for Paired { cell, median, expected_ns } in &series.paired {
+            let has_delay = overs.binary_search_by_key(&cell.row, |over| over.cell.row).is_ok();
+            if self.is_step(cell.row) && !has_delay {
+                sums.spent += cell.amount;
+                sums.reference += median.amount;
+                sums.expected_ns += *expected_ns as i64;
+                sums.cells += 1;
+            }
+        }
+        sums
+    }
+
+    /// How many cells from the first are one entry: steps in a row that are evenly long, and alike.
+    fn stretch(&self, series: &Series, overs: &[Over]) -> usize {
+        let (kind, mut sum) = (series.column.kind, 0.);
+        let reach = (DEVIATIONS * series.scatter.unwrap_or(0.)).max(kind.least_share() / 2.);
+        let goes_on = |(at, over): &(u32, &Over)| {
+            let mean = if *at == 0 { over.ratio() } else { sum / f64::from(*at) };
+            sum += over.ratio();
+            over.cell.row == overs[0].cell.row + at
+                && self.is_step(over.cell.row)
+                && over.is_even(kind)
+                && over.ratio() < SPIKE
+                && (over.ratio() / mean - 1.).abs() <= reach
+        };
+        Some((0..).zip(overs).take_while(goes_on).count())
+            .filter(|&count| count >= FEWEST)
+            .unwrap_or(1)
+    }
+
+    fn delay(&self, column: Column, overs: &[Over]) -> Delay {
+        let longest = overs.iter().map(|over| over.cell).max_by_key(|cell| cell.longest_ns);
+        let longest = longest.expect("a delay has a cell");
+        let (mut spent, mut reference) = <(Amount, Amount)>::default();
+        for over in overs {
+            spent += over.cell.amount;
+            reference += over.reference;
+        }
+        Delay {
+            rank: self.rank,
+            column,
+            phases: self.phase(overs[0].cell.row)..=self.phase(overs[overs.len() - 1].cell.row),
+            spent,
+            reference,
+            excess_ns: overs.iter().map(|over| over.excess_ns).sum(),
+            longest_ns: longest.longest_ns,
+            phase: self.phase(longest.row),
+            window: longest.window,
+            trim: None,
+        }
+    }
+}
+
+/// Reads a shard again for the pieces of the delays that lie in only some of theirs.
+pub(super) fn find_long_pieces(
+    source: &WorkSource<'_>,
+    place: (ShardId, Range<u32>),
+    delays: &mut [Delay],
+    unresolved: &[(usize, f64)],
+) -> Result<(), SimError> {
+    let ranks = &source.plan().shards[place.0.index()].ranks;
+    let key = |delay: &Delay| (delay.rank, delay.column, delay.phase);
+    let mut pieces =
+        FxHashMap::from_iter(unresolved.iter().map(|&(at, _)| (key(&delays[at]), Vec::new())));
+    let has_any =
+        ranks.iter().map(|rank| unresolved.iter().any(|&(at, _)| delays[at].rank == *rank));
+    let has_any = Vec::from_iter(has_any);
+    let take = |column, Piece { track, phase, ns, .. }| {
+        if has_any[track]
+            && let Some(known) = pieces.get_mut(&(ranks[track], column, phase))
+        {
+            known.push(ns);
+        }
+    };
+    read_into(source, place, EachPiece(take))?;
+    for &(at, piece_ns) in unresolved {
+        let lengths = pieces.remove(&key(&delays[at])).unwrap_or_default();
+        delays[at].trim = trim(lengths, delays[at].excess_ns, piece_ns);
+    }
+    Ok(())
+}
+
+/// Cuts the pieces that are far longer than they should be, or else the longest, by up to the excess.
+fn trim(mut lengths: Vec<i64>, excess_ns: i64, piece_ns: f64) -> Option<Trim> {
+    lengths.sort_unstable_by(|left, right| right.cmp(left));
+    let mut count = lengths.partition_point(|&ns| ns as f64 > LONG_PIECE * piece_ns).max(1);
+    // No piece may grow.
+    let to_ns = loop {
+        let long = lengths.get(..count)?;
+        let to_ns = (long.iter().sum::<i64>() - excess_ns).max(0) / count as i64;
+        if to_ns < long[count - 1] || count == 1 {
+            break to_ns;
+        }
+        count -= 1;
+    };
+    let next_ns = lengths.get(count).map_or(to_ns, |&ns| ns.max(to_ns));
+    let over_ns = next_ns.midpoint(lengths[count - 1]);
+    let cut_ns = lengths.iter().filter(|&&ns| ns > over_ns).map(|ns| ns - to_ns).sum();
+    Some(Trim { over_ns, to_ns, cut_ns })
+}

@@ -1,0 +1,97 @@
+//! The table's entries.
+
+use std::ops::RangeInclusive;
+
+use ripplecast_tile::{Phase, WindowId};
+use ripplecast_trace::RankId;
+use serde::{Deserialize, Serialize};
+
+use super::column::{Amount, Column};
+
+/// A rank's compute lies above its peers' all through the steps. Cells with a delay are in no sum.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Level {
+    pub rank: RankId,
+    pub column: Column,
+    pub spent: Amount,
+    /// The peers' medians in the same steps.
+    pub reference: Amount,
+    /// The difference, less what more pieces explain.
+    pub excess_ns: i64,
+}
+
+/// A rank's time lies above its level, in one phase or evenly through a stretch of steps.
+///
+/// For a rank without steps it is the long pieces alone, against as many ordinary ones.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delay {
+    pub rank: RankId,
+    pub column: Column,
+    pub phases: RangeInclusive<Phase>,
+    pub spent: Amount,
+    /// The peers' medians in the same steps.
+    pub reference: Amount,
+    /// The difference, less what the rank's level and more pieces explain.
+    pub excess_ns: i64,
+    /// Its longest piece, and where that is.
+    pub longest_ns: i64,
+    pub phase: Phase,
+    pub window: WindowId,
+    /// The long pieces that hold the excess. Without any, all pieces hold their share of it.
+    pub(super) trim: Option<Trim>,
+}
+
+/// Pieces over one length are cut to another, which takes `cut_ns` off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Trim {
+    pub over_ns: i64,
+    pub to_ns: i64,
+    pub cut_ns: i64,
+}
+
+impl Delay {
+    pub fn steps(&self) -> u32 {
+        self.phases.end().0 - self.phases.start().0 + 1
+    }
+
+    /// Its excess in each of its phases.
+    pub fn step_ns(&self) -> i64 {
+        self.excess_ns / i64::from(self.steps())
+    }
+
+    /// Whether all its pieces are long alike, and not just a few.
+    pub fn is_even(&self) -> bool {
+        self.trim.is_none()
+    }
+}
+
+/// The median of some peers lies above its usual value in one step.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slowdown {
+    /// An index into the table's groups of peers.
+    pub peers: u32,
+    pub column: Column,
+    pub phase: Phase,
+    /// How many of them were in the region.
+    pub ranks: u32,
+    pub median: Amount,
+    pub usual: Amount,
+    /// A step that has the usual value.
+    pub usual_phase: Phase,
+    /// The difference, less what more pieces explain.
+    pub excess_ns: i64,
+}
+
+/// All of one rank's compute that has peers and no delay, against what it should take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pace {
+    pub spent_ns: i64,
+    pub expected_ns: i64,
+}
+
+impl Pace {
+    /// `None` if it has no such compute.
+    pub fn ratio(self) -> Option<f64> {
+        (self.expected_ns > 0).then(|| self.spent_ns as f64 / self.expected_ns as f64)
+    }
+}

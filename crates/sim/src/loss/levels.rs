@@ -1,0 +1,137 @@
+//! Each rank's level above its peers, and how much each column scatters.
+
+use std::collections::BTreeMap;
+
+use ripplecast_trace::RankId;
+use serde::{Deserialize, Serialize};
+
+use super::cells::Cell;
+use super::column::{Column, TimeKind};
+use super::peers::PeerGroup;
+use super::references::{Median, SeriesKey, median_in};
+use super::stats::{Histogram, scatter, usual_level};
+use super::thresholds::{DEVIATIONS, FEWEST, MOST_SCATTER};
+
+/// Ratios are kept as whole numbers of this part.
+const UNIT: f64 = 1e-5;
+
+/// A cell that has peers.
+#[derive(Clone, Copy)]
+pub(super) struct Paired<'a> {
+    pub cell: &'a Cell,
+    pub median: &'a Median,
+    pub expected_ns: f64,
+}
+
+impl<'a> Paired<'a> {
+    pub fn all(kind: TimeKind, cells: &'a [Cell], medians: &'a [Median]) -> Vec<Self> {
+        let pair = |cell: &'a Cell| {
+            let median = median_in(medians, cell.row).filter(|median| median.ranks > 1)?;
+            Some(Self { cell, median, expected_ns: median.expected_ns(kind, cell) })
+        };
+        cells.iter().filter_map(pair).collect()
+    }
+
+    /// The least delay is added to both sides, so that trifles have no ratio to speak of.
+    pub fn ratio(&self, least_ns: i64) -> f64 {
+        (self.cell.amount.ns + least_ns) as f64 / (self.expected_ns + least_ns as f64)
+    }
+}
+
+fn most_scatter(kind: TimeKind, peers: &PeerGroup) -> f64 {
+    (MOST_SCATTER * (peers.ranks.len() as f64 / 4.).sqrt().max(1.)).max(kind.least_share())
+}
+
+/// The levels that ranks keep in some epochs. Those of other ranks and of later epochs merge into it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Survey {
+    /// For each epoch, the level and the number of steps.
+    levels: BTreeMap<(RankId, Column), Vec<(u64, u32)>>,
+    scatters: BTreeMap<SeriesKey, Vec<u64>>,
+    histograms: BTreeMap<SeriesKey, Histogram>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Levels {
+    /// Only those above the peers.
+    levels: BTreeMap<(RankId, Column), u64>,
+    scatters: BTreeMap<SeriesKey, u64>,
+}
+
+impl Survey {
+    /// Takes one rank's cells in one column, in the steps of one epoch.
+    pub fn add(&mut self, (rank, key): (RankId, SeriesKey), peers: &PeerGroup, steps: &[Paired]) {
+        let ratios = Vec::from_iter(steps.iter().map(|step| step.ratio(peers.least_ns)));
+        if ratios.is_empty() {
+            return;
+        }
+        // The median peer's own ratio is 1 by definition, which says nothing about scatter.
+        let telling = steps.iter().zip(&ratios).filter(|(step, _)| {
+            !(0..=step.cell.amount.ns >> 11)
+                .contains(&(step.cell.amount.ns - step.median.amount.ns))
+        });
+        let telling = Vec::from_iter(telling.map(|(_, &ratio)| ratio));
+        let own = scatter(&telling).min(most_scatter(key.1.kind, peers));
+        let level = usual_level(&ratios, (DEVIATIONS * own).max(key.1.kind.least_share()));
+        self.levels.insert((rank, key.1), vec![((level / UNIT) as u64, steps.len() as u32)]);
+        if 4 * telling.len() >= ratios.len() {
+            self.scatters.entry(key).or_default().push((own / UNIT) as u64);
+        }
+    }
+
+    /// Makes it ready to merge.
+    pub fn close(mut self) -> Self {
+        for (key, values) in std::mem::take(&mut self.scatters) {
+            self.histograms.insert(key, Histogram::of(values.into_iter()));
+        }
+        self
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        for (key, later) in other.levels {
+            self.levels.entry(key).or_default().extend(later);
+        }
+        for (key, later) in other.histograms {
+            self.histograms.entry(key).or_default().merge(&later);
+        }
+    }
+
+    /// A rank's level in the whole run is the usual one of those in its epochs.
+    pub fn levels(self, rank_peers: &[u32]) -> Levels {
+        let scatters = self.histograms.into_iter().map(|(key, values)| (key, values.median(0)));
+        let mut all = Levels { levels: BTreeMap::new(), scatters: scatters.collect() };
+        for ((rank, column), epochs) in self.levels {
+            let steps = epochs.iter().map(|epoch| epoch.1 as usize).sum::<usize>();
+            if steps < FEWEST || epochs.iter().all(|epoch| epoch.0 as f64 * UNIT <= 1.) {
+                continue;
+            }
+            // Each epoch counts by its share of the steps, to a sixty-fourth of the mean.
+            let copies = |count: u32| (64 * epochs.len() * count as usize).div_ceil(steps);
+            let each = epochs.iter().flat_map(|&(level, count)| vec![level as f64; copies(count)]);
+            let reach = all.scatter((rank_peers[rank.index()], column)).unwrap_or(0.);
+            let level = usual_level(&Vec::from_iter(each), reach.max(column.kind.least_share()));
+            if level * UNIT > 1. {
+                all.levels.insert((rank, column), level as u64);
+            }
+        }
+        all
+    }
+}
+
+impl Levels {
+    /// At least 1.
+    pub fn of(&self, rank: RankId, column: Column) -> f64 {
+        self.levels.get(&(rank, column)).map_or(1., |&level| level as f64 * UNIT)
+    }
+
+    /// The median rank's standard deviation from step to step, as a share.
+    pub fn scatter(&self, key: SeriesKey) -> Option<f64> {
+        self.scatters.get(&key).map(|&scatter| scatter as f64 * UNIT)
+    }
+
+    /// The widest of any compute.
+    pub fn most_scatter(&self) -> f64 {
+        let compute = self.scatters.iter().filter(|(key, _)| key.1.kind == TimeKind::Compute);
+        compute.map(|(_, &scatter)| scatter).max().unwrap_or(0) as f64 * UNIT
+    }
+}

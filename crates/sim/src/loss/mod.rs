@@ -1,0 +1,41 @@
+//! The loss table: all work that took longer than one of two references.
+//!
+//! A *cell* is one rank's time of one kind, in one region and step. It is compared with the median of
+//! the rank's *peers* in that step: a rank has a [`Level`] above them, and [`Delay`]s above that level.
+//! The median is compared with its own *usual* value, and what lies above that is a [`Slowdown`].
+//! The table says what was measured and nothing about causes. No entry is dropped for lack of room.
+//!
+//! It is a function of the plan and of the work before noise, so runs that change only the noise or
+//! the network share the recording's. [`LossTable::make`] reads the work in passes, whose parts any
+//! server can do and whose outcomes are integer sums that merge in any grouping. [`Cuts`] take entries
+//! back to their references in a replay, for `--mend` and for the prices of findings.
+
+mod cells;
+mod census;
+mod column;
+mod cuts;
+mod delays;
+mod entries;
+mod levels;
+mod mend;
+mod passes;
+mod peers;
+mod references;
+mod stats;
+mod table;
+pub mod thresholds;
+mod unstepped;
+mod usual;
+
+pub use column::{Amount, Column, TimeKind};
+pub use cuts::Cuts;
+pub use entries::{Delay, Level, Pace, Slowdown};
+pub(crate) use mend::{Mend, Mended, Scope};
+pub use mend::{Selected, Stage};
+pub use passes::{Part, Pass, Reading};
+pub use peers::PeerGroup;
+pub use stats::usual_level;
+pub use table::{LossTable, StepReference};
+
+/// Goes up whenever the same work would give another table, or the table gets another layout.
+pub const TABLE_VERSION: u32 = 1;

@@ -1,0 +1,135 @@
+//! Who is compared with whom: ranks that step together, compute in the same regions and make about as
+//! many collective calls. How long they take has no say, so no fault can part a rank from its peers.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use ripplecast_tile::{GraphPlan, RegionId};
+use ripplecast_trace::RankId;
+use serde::{Deserialize, Serialize};
+
+use super::census::{Census, Profile};
+use super::stats::median;
+use super::thresholds::{FEWEST, LEAST_NS, SAME_WORK};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerGroup {
+    /// Ascending.
+    pub ranks: Vec<RankId>,
+    /// The step group of most of them. Any others are in groups that have the same steps.
+    pub group: usize,
+    /// Whether they are compared step by step. If not, it is piece by piece over the whole run.
+    pub has_steps: bool,
+    /// The rank that deals out their tasks, if they are a task farm's workers.
+    pub master: Option<RankId>,
+    /// The median peer's work in the median step.
+    pub step_ns: i64,
+    /// A rank that loses less in a step, or without steps in a piece, has no delay there.
+    pub least_ns: i64,
+}
+
+/// Ranks that do alike work, with the profile of the first kind that joined.
+struct Role<'a> {
+    peers: PeerGroup,
+    profile: &'a Profile,
+}
+
+/// The share of one rank's compute, by pieces and by time, that lies in regions where another computes.
+fn shared(profile: &Profile, other: &Profile) -> f64 {
+    // A stall must not count, so a region goes by its ordinary pieces.
+    let weights = profile.compute().map(|(column, pieces)| {
+        (other.columns.contains_key(column), pieces.ordinary_ns()[1] * pieces.amount.pieces as f64)
+    });
+    let (both, all) = weights.fold((0., 0.), |(both, all), (is_shared, ns)| {
+        (if is_shared { both + ns } else { both }, all + ns)
+    });
+    if all > 0. { both / all } else { 1. }
+}
+
+fn makes_collectives_of(profile: &Profile, other: &Profile) -> bool {
+    (profile.collectives + 1) as f64 >= SAME_WORK * other.collectives as f64
+}
+
+/// The rank that takes part in nearly all others' messages and computes little, if there is one.
+pub(super) fn master(census: &Census) -> Option<RankId> {
+    let (&master, profile) = census.0.iter().max_by_key(|(_, profile)| profile.messages)?;
+    let others = census.0.iter().filter(|(rank, _)| **rank != master).map(|(_, other)| other);
+    let messages = others.clone().map(|other| other.messages).sum::<u64>();
+    let busy_ns = others.map(Profile::compute_ns).sum::<i64>();
+    let is_hub =
+        profile.messages.min(messages) as f64 > SAME_WORK * profile.messages.max(messages) as f64;
+    (census.0.len() >= FEWEST && is_hub && 2 * profile.compute_ns() < busy_ns).then_some(master)
+}
+
+/// A master's workers, if they did unlike numbers of tasks. Ranks in lockstep all do the same.
+fn workers(census: &Census, master: RankId) -> Option<Vec<RankId>> {
+    let workers =
+        census.0.iter().filter(|(rank, profile)| **rank != master && profile.messages > 0);
+    let tasks = workers.clone().map(|(_, profile)| profile.tasks());
+    let usual = median(tasks.clone().map(|count| count as f64)) as u64;
+    let is_farm = usual >= FEWEST as u64 && tasks.clone().any(|count| count != usual);
+    is_farm.then(|| workers.map(|(rank, _)| *rank).collect())
+}
+
+/// Sorts all ranks into groups of peers. `whole` is the census of the whole run, if there may be a farm.
+pub(super) fn sort(plan: &GraphPlan, census: &Census, whole: Option<&Census>) -> Vec<PeerGroup> {
+    let farm = whole.and_then(|whole| master(whole).and_then(|it| Some((it, workers(whole, it)?))));
+    let new = |group: usize, ranks: Vec<RankId>| PeerGroup {
+        ranks,
+        group,
+        has_steps: farm.is_none() && plan.groups[group].steps.len() >= FEWEST,
+        least_ns: LEAST_NS,
+        ..PeerGroup::default()
+    };
+    let group_of = |rank: RankId| usize::from(plan.rank_group[rank.index()]);
+    let mut kinds = BTreeMap::<(usize, u64, Vec<RegionId>), Vec<RankId>>::new();
+    for (&rank, profile) in &census.0 {
+        if farm.as_ref().is_none_or(|(_, workers)| workers.binary_search(&rank).is_err()) {
+            let regions = profile.compute().map(|(column, _)| column.region).collect();
+            kinds.entry((group_of(rank), profile.collectives, regions)).or_default().push(rank);
+        }
+    }
+    let mut kinds = Vec::from_iter(kinds.into_values());
+    kinds.sort_by_key(|ranks| (Reverse(ranks.len()), ranks[0]));
+    let mut roles = Vec::<Role>::new();
+    for ranks in kinds {
+        let (group, profile) = (group_of(ranks[0]), &census.0[&ranks[0]]);
+        let is_alike = |role: &&mut Role| {
+            role.peers.group == group
+                && shared(profile, role.profile).min(shared(role.profile, profile)) >= SAME_WORK
+                && makes_collectives_of(profile, role.profile)
+                && makes_collectives_of(role.profile, profile)
+        };
+        match roles.iter_mut().find(is_alike) {
+            Some(role) => role.peers.ranks.extend(ranks),
+            None => roles.push(Role { peers: new(group, ranks), profile }),
+        }
+    }
+    let mut all = join_small(plan, roles);
+    if let Some((master, ranks)) = &farm {
+        all.push(PeerGroup { master: Some(*master), ..new(group_of(ranks[0]), ranks.clone()) });
+    }
+    all.iter_mut().for_each(|peers| peers.ranks.sort_unstable());
+    all.sort_by_key(|peers| peers.ranks[0]);
+    all
+}
+
+/// Ranks that are too few to have a median join those whose work they do, whatever else they do. They
+/// may have fallen out of time with them, as long as they have the same steps.
+fn join_small(plan: &GraphPlan, mut roles: Vec<Role<'_>>) -> Vec<PeerGroup> {
+    roles.sort_by_key(|role| Reverse(role.peers.ranks.len()));
+    let mut joined = Vec::<Role>::new();
+    for role in roles {
+        let takes = |other: &&mut Role| {
+            role.peers.ranks.len() < FEWEST
+                && plan.groups[role.peers.group].steps == plan.groups[other.peers.group].steps
+                && shared(other.profile, role.profile) >= SAME_WORK
+                && makes_collectives_of(role.profile, other.profile)
+        };
+        match joined.iter_mut().find(takes) {
+            Some(other) => other.peers.ranks.extend(role.peers.ranks),
+            None => joined.push(role),
+        }
+    }
+    joined.into_iter().map(|role| role.peers).collect()
+}

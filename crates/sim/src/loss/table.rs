@@ -1,0 +1,271 @@
+//! The finished table, and what answers ask of it.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use ripplecast_tile::{GraphPlan, Phase};
+use ripplecast_trace::RankId;
+use serde::{Deserialize, Serialize};
+
+use super::column::{Amount, Column, TimeKind};
+use super::delays::{CELL_PARTS, Found};
+use super::entries::{Delay, Level, Pace, Slowdown};
+use super::levels::Levels;
+use super::peers::PeerGroup;
+use super::references::{Median, Medians, SeriesKey, median_in};
+use super::thresholds::{DEVIATIONS, LEAST_SHARE, WIDE_GAP};
+use super::usual;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LossTable {
+    /// By their first ranks.
+    pub peers: Vec<PeerGroup>,
+    rank_peers: Vec<u32>,
+    /// By rank and column.
+    pub levels: Vec<Level>,
+    /// By rank, first phase and column.
+    pub delays: Vec<Delay>,
+    /// By phase, peers and column.
+    pub slowdowns: Vec<Slowdown>,
+    /// By rank.
+    pub paces: Vec<Pace>,
+    /// By rank: all its time in each column. Summed by node, it is a summary that outlives the events.
+    pub totals: Vec<Vec<(Column, Amount)>>,
+    /// Compute that is in no entry lies at most this share above its reference at the rank's level.
+    pub bound_share: f64,
+    medians: Medians,
+    /// Like `medians`, for steps alone: the rows of the usual step of its like, and of all.
+    usual_rows: BTreeMap<SeriesKey, Vec<[u32; 2]>>,
+    /// The places of the delays by first phase, each with the last phase of any up to it.
+    by_phase: Vec<(u32, Phase)>,
+}
+
+/// The median of some peers in one column and step, beside the usual one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StepReference {
+    pub peers: u32,
+    pub column: Column,
+    /// How many of them were in the region.
+    pub ranks: u32,
+    pub median: Amount,
+    /// In the usual step of its like. That is `base` unless the step is part of a rhythm.
+    pub usual: Amount,
+    pub base: Amount,
+}
+
+/// The part of a series that lies in the steps of a group with so many.
+fn in_steps(series: &[Median], steps: usize) -> &[Median] {
+    let [first, end] = [1, steps as u32 + 1].map(|row| series.partition_point(|it| it.row < row));
+    &series[first..end]
+}
+
+impl LossTable {
+    pub(super) fn new(
+        plan: &GraphPlan,
+        (peers, rank_peers): (Vec<PeerGroup>, Vec<u32>),
+        medians: Medians,
+        levels: &Levels,
+        found: Found,
+    ) -> Self {
+        let ranks = rank_peers.len();
+        let mut table = Self {
+            peers,
+            rank_peers,
+            delays: found.delays,
+            paces: vec![Pace::default(); ranks],
+            totals: vec![Vec::new(); ranks],
+            bound_share: (DEVIATIONS * levels.most_scatter()).max(LEAST_SHARE),
+            medians,
+            ..Self::default()
+        };
+        for ((rank, column), sums) in found.sums {
+            table.totals[rank.index()].push((column, sums.all));
+            if !column.kind.is_compute() {
+                continue;
+            }
+            let (spent, reference, excess_ns) =
+                (sums.spent, sums.reference, sums.spent.ns - sums.expected_ns);
+            let scatter = levels.scatter((table.rank_peers[rank.index()], column)).unwrap_or(0.);
+            let share = (DEVIATIONS * scatter / (sums.cells.max(1) as f64).sqrt())
+                .max(column.kind.least_share());
+            let least_ns = table.peers_of(rank).least_ns / CELL_PARTS * sums.cells.max(1) as i64;
+            let is_level = excess_ns >= least_ns.max((share * sums.expected_ns as f64) as i64);
+            if is_level {
+                table.levels.push(Level { rank, column, spent, reference, excess_ns });
+            }
+            if is_level || column.kind == TimeKind::Compute {
+                table.paces[rank.index()].spent_ns += spent.ns;
+                table.paces[rank.index()].expected_ns += sums.expected_ns;
+            }
+        }
+        table.index_delays();
+        table.find_slowdowns(plan);
+        table
+    }
+
+    fn index_delays(&mut self) {
+        self.delays.sort_by_key(|delay| (delay.rank, *delay.phases.start(), delay.column));
+        let mut places = Vec::from_iter(0..self.delays.len() as u32);
+        places.sort_by_key(|&at| *self.delays[at as usize].phases.start());
+        let mut last = Phase(0);
+        let with_last = |at: u32| {
+            last = last.max(*self.delays[at as usize].phases.end());
+            (at, last)
+        };
+        self.by_phase = places.into_iter().map(with_last).collect();
+    }
+
+    fn find_slowdowns(&mut self, plan: &GraphPlan) {
+        let mut lost_ns = BTreeMap::<(u32, Phase), i64>::new();
+        for (&(peers, column), series) in &self.medians {
+            let PeerGroup { group, least_ns, .. } = self.peers[peers as usize];
+            let steps = in_steps(series, plan.groups[group].steps.len());
+            let phase = |step: &Median| Phase(plan.groups[group].start_up.0 + step.row);
+            let compared = usual::compare(column.kind, steps, least_ns);
+            for (step, found) in steps.iter().zip(&compared) {
+                if found.excess_ns >= least_ns / CELL_PARTS {
+                    *lost_ns.entry((peers, phase(step))).or_default() += found.excess_ns;
+                    self.slowdowns.push(Slowdown {
+                        peers,
+                        column,
+                        phase: phase(step),
+                        ranks: step.ranks,
+                        median: step.amount,
+                        usual: steps[found.usual].amount,
+                        usual_phase: phase(&steps[found.usual]),
+                        excess_ns: found.excess_ns,
+                    });
+                }
+            }
+            let rows =
+                compared.iter().map(|found| [found.usual, found.base].map(|at| steps[at].row));
+            self.usual_rows.insert((peers, column), rows.collect());
+        }
+        let groups = &self.peers;
+        self.slowdowns
+            .retain(|it| lost_ns[&(it.peers, it.phase)] >= groups[it.peers as usize].least_ns);
+        self.slowdowns.sort_by_key(|slowdown| (slowdown.phase, slowdown.peers, slowdown.column));
+    }
+
+    /// The index of a rank's peers.
+    pub fn peers_index(&self, rank: RankId) -> u32 {
+        self.rank_peers[rank.index()]
+    }
+
+    pub fn peers_of(&self, rank: RankId) -> &PeerGroup {
+        &self.peers[self.peers_index(rank) as usize]
+    }
+
+    pub fn levels_of(&self, rank: RankId) -> &[Level] {
+        let all = &self.levels[self.levels.partition_point(|level| level.rank < rank)..];
+        &all[..all.partition_point(|level| level.rank == rank)]
+    }
+
+    pub fn delays_of(&self, rank: RankId) -> &[Delay] {
+        let all = &self.delays[self.delays.partition_point(|delay| delay.rank < rank)..];
+        &all[..all.partition_point(|delay| delay.rank == rank)]
+    }
+
+    /// Those that have any of their excess in a phase.
+    pub fn delays_in(&self, phase: Phase) -> impl Iterator<Item = &Delay> + Clone {
+        let near = &self.by_phase[self.by_phase.partition_point(|&(_, last)| last < phase)..];
+        let delays = near.iter().map(|&(at, _)| &self.delays[at as usize]);
+        let begun = delays.take_while(move |delay| *delay.phases.start() <= phase);
+        begun.filter(move |delay| phase <= *delay.phases.end())
+    }
+
+    pub fn slowdowns_in(&self, phase: Phase) -> impl Iterator<Item = &Slowdown> + Clone {
+        let all = &self.slowdowns[self.slowdowns.partition_point(|it| it.phase < phase)..];
+        all.iter().take_while(move |slowdown| slowdown.phase == phase)
+    }
+
+    /// Every column that has any time in a step.
+    pub fn references_in(
+        &self,
+        plan: &GraphPlan,
+        phase: Phase,
+    ) -> impl Iterator<Item = StepReference> {
+        let group = plan.group_at(phase);
+        let (row, steps) =
+            (phase.0 - plan.groups[group].start_up.0, plan.groups[group].steps.len());
+        self.medians.iter().filter_map(move |(&(peers, column), series)| {
+            let series = Some(in_steps(series, steps))
+                .filter(|_| self.peers[peers as usize].group == group)?;
+            let at = series.binary_search_by_key(&row, |median| median.row).ok()?;
+            let [usual, base] =
+                self.usual_rows[&(peers, column)][at].map(|row| median_in(series, row));
+            let Median { ranks, amount: median, .. } = series[at];
+            Some(StepReference {
+                peers,
+                column,
+                ranks,
+                median,
+                usual: usual?.amount,
+                base: base?.amount,
+            })
+        })
+    }
+
+    /// The phases in which a level's cells lie: the steps that have peers in its column, and no delay.
+    pub fn phases_of(&self, plan: &GraphPlan, level: &Level) -> Vec<RangeInclusive<Phase>> {
+        let (group, key) =
+            (plan.group_of(level.rank), (self.peers_index(level.rank), level.column));
+        let Some(series) = self.medians.get(&key) else { return vec![group.phases()] };
+        let delays = self.delays_of(level.rank).iter().filter(|delay| delay.column == level.column);
+        let (mut delays, mut ranges) = (delays.peekable(), Vec::<RangeInclusive<Phase>>::new());
+        for median in in_steps(series, group.steps.len()).iter().filter(|median| median.ranks > 1) {
+            let phase = Phase(group.start_up.0 + median.row);
+            while delays.next_if(|delay| *delay.phases.end() < phase).is_some() {}
+            match ranges.last_mut() {
+                _ if delays.peek().is_some_and(|delay| delay.phases.contains(&phase)) => {}
+                Some(last) if last.end().0 + 1 == phase.0 => *last = *last.start()..=phase,
+                _ => ranges.push(phase..=phase),
+            }
+        }
+        ranges
+    }
+
+    /// The ranks whose levels stand out from the spread of their peers' paces, ascending.
+    pub fn slow_ranks(&self) -> Vec<RankId> {
+        let mut slow = Vec::new();
+        for peers in &self.peers {
+            let pace = |&rank: &RankId| Some((self.paces[rank.index()].ratio()?, rank));
+            let mut paces = Vec::from_iter(peers.ranks.iter().filter_map(pace));
+            paces.sort_by(|left, right| left.0.total_cmp(&right.0));
+            let first = first_outlier(&Vec::from_iter(paces.iter().map(|pace| pace.0)));
+            slow.extend(paces[first..].iter().map(|pace| pace.1));
+        }
+        slow.retain(|&rank| !self.levels_of(rank).is_empty());
+        slow.sort_unstable();
+        slow
+    }
+
+    /// About what it takes in memory.
+    pub fn bytes(&self) -> usize {
+        let medians = self.medians.values().map(Vec::len).sum::<usize>();
+        let totals = self.totals.iter().map(Vec::len).sum::<usize>();
+        size_of_val(&*self.levels)
+            + size_of_val(&*self.slowdowns)
+            + self.delays.len() * (size_of::<Delay>() + 8)
+            + medians * (size_of::<Median>() + 8)
+            + totals * size_of::<(Column, Amount)>()
+            + self.rank_peers.len() * 48
+    }
+}
+
+/// Of some ascending paces, the first from which the upper ones stand out: beyond the spread of those
+/// below and clear of them, or by a wide gap. It is their number if none does.
+fn first_outlier(paces: &[f64]) -> usize {
+    // The largest of n normal values lies about sqrt(2 ln n) deviations out.
+    let deviations = DEVIATIONS.max(1.5 + (2. * libm::log(paces.len() as f64)).sqrt());
+    let stands_out = |&first: &usize| {
+        let (below, pace) = (&paces[..first], paces[first]);
+        let at = |percent: usize| below[(below.len() * percent / 100).min(below.len() - 1)];
+        let (middle, next) = (at(50), at(100));
+        // A few ranks may well lie closer together than their loads scatter.
+        let deviation = (at(84) - at(16)) / 2. * (1. + 2. / below.len() as f64);
+        let bar = (deviations * deviation).max(LEAST_SHARE * middle);
+        pace - middle >= bar && pace - next >= bar / 4. || pace >= next * (1. + WIDE_GAP)
+    };
+    (paces.len().div_ceil(2).max(1)..paces.len()).find(stands_out).unwrap_or(paces.len())
+}
