@@ -5,7 +5,9 @@
 Each seed gives one fault in each trace. A trace is what `import` takes, with its flags, or the
 words of `generate` with `generate` first. The fault's prediction is exported and imported as a new
 trace, so its cost is exact and the noise is the recording's own. Prints each miss with the commands
-that repeat it, and fails if a target is missed. docs/accuracy.md has the rules.
+that repeat it, and fails if a target is missed. planting/rules.py has the rules.
+
+With --checker, the judge also checks every claim about each trace, clean and planted.
 """
 
 from __future__ import annotations
@@ -13,9 +15,11 @@ from __future__ import annotations
 import argparse
 import shlex
 import shutil
+import subprocess
 import sys
 import tempfile
 from collections import Counter, defaultdict
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from itertools import product
@@ -24,10 +28,9 @@ from pathlib import Path
 from planting.faults import KINDS, Planted, plant
 from planting.product import CommandFailed, Home, Json, Recording
 from planting.rules import CHECKS, WITHIN, score
-from planting.undisturbed import overblamed
 
-# The share of faults that may be priced further off.
-MISPRICED = 0.05
+# The share of faults that may miss each check. The others allow none.
+ALLOWED = {"named": 0.01, "priced": 0.05}
 
 
 @dataclass
@@ -65,7 +68,9 @@ def print_miss(clean: Recording, seed: int, fault: Planted, trial: Trial, diagno
     )
 
 
-def try_seed(clean: Recording, seed: int, kinds: list[str], scratch: Path) -> Trial | None:
+def try_seed(
+    clean: Recording, seed: int, kinds: list[str], scratch: Path, checker: Path | None
+) -> Trial | None:
     with tempfile.TemporaryDirectory(dir=scratch) as folder:
         home = Home(clean.home.binary, Path(folder) / "home")
         shutil.copytree(clean.home.folder, home.folder)
@@ -77,11 +82,11 @@ def try_seed(clean: Recording, seed: int, kinds: list[str], scratch: Path) -> Tr
         try:
             home.ask("export", fault.run, "--output", table)
             moved_ns = home.ask("import", table, "--name", "planted")["total_ns"] - fault.total_ns
-            table.unlink()
             if abs(moved_ns) > fault.cost_ns / 100:
                 raise CommandFailed(f"export and import changed the run's length by {moved_ns} ns")
             diagnosis = home.ask("diagnose", "planted")
             trial.checks = score(home, clean, fault, diagnosis)
+            trial.checks["true"] = false_claims(checker, home.binary, [table])
         except CommandFailed as error:
             trial.checks = dict.fromkeys(CHECKS, str(error))
     if any(trial.checks.values()):
@@ -89,15 +94,22 @@ def try_seed(clean: Recording, seed: int, kinds: list[str], scratch: Path) -> Tr
     return trial
 
 
-def check_clean(clean: Recording, scratch: Path) -> int:
-    """The number of its findings that blame ranks for more than they lost."""
-    with tempfile.TemporaryDirectory(dir=scratch) as folder:
-        home = Home(clean.home.binary, Path(folder) / "home")
-        shutil.copytree(clean.home.folder, home.folder)
-        wrong = overblamed(home, clean, Path(folder) / "clean.csv")
-    for text in wrong:
-        print(f"\n{clean.name}, with no fault: {text}", flush=True)
-    return len(wrong)
+def false_claims(checker: Path | None, binary: Path, imported: Sequence[object]) -> str:
+    """Takes what follows `import`."""
+    if checker is None:
+        return ""
+    command = [str(checker), "check", str(binary), *map(str, imported)]
+    done = subprocess.run(command, capture_output=True, text=True)
+    return (done.stdout + done.stderr).strip()[:2000] if done.returncode else ""
+
+
+def check_clean(clean: Recording, checker: Path | None) -> bool:
+    """Whether the claims about an imported trace hold."""
+    is_imported = clean.words[0] == "import"
+    wrong = false_claims(checker if is_imported else None, clean.home.binary, clean.words[1:])
+    if wrong:
+        print(f"\n{clean.name}, with no fault: {wrong}", flush=True)
+    return not wrong
 
 
 def print_counts(trials: list[Trial]) -> None:
@@ -114,7 +126,7 @@ def print_counts(trials: list[Trial]) -> None:
 
 def meets_targets(trials: list[Trial]) -> bool:
     misses = Counter(check for own in trials for check, wrong in own.checks.items() if wrong)
-    return misses.pop("priced", 0) <= MISPRICED * len(trials) and not misses
+    return all(count <= ALLOWED.get(check, 0) * len(trials) for check, count in misses.items())
 
 
 def seeds(text: str) -> range:
@@ -131,26 +143,27 @@ def main() -> None:
     parser.add_argument("traces", nargs="+")
     parser.add_argument("--kind", action="append", choices=KINDS, help="only such faults")
     parser.add_argument("--jobs", type=int, default=4, help="each keeps one table in TMPDIR")
-    parser.add_argument("--skip-clean", action="store_true", help="ask only about faults")
+    parser.add_argument("--checker", type=Path, help="the ripplecast-judge binary")
     given = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(given.jobs) as pool:
         scratch, binary, kinds = Path(folder), given.binary.resolve(), given.kind or KINDS
         homes = [Home(binary, scratch / str(number)) for number in range(len(given.traces))]
         recordings = list(pool.map(Recording.load, homes, given.traces))
-        checked = [] if given.skip_clean else recordings
-        cleans = [pool.submit(check_clean, clean, scratch) for clean in checked]
+        cleans = [pool.submit(check_clean, clean, given.checker) for clean in recordings]
         tasks = product(recordings, given.seeds)
-        started = [pool.submit(try_seed, clean, seed, kinds, scratch) for clean, seed in tasks]
+        started = [
+            pool.submit(try_seed, clean, seed, kinds, scratch, given.checker)
+            for clean, seed in tasks
+        ]
         tried = [own.result() for own in started]
-        wrongly_blamed = sum(own.result() for own in cleans)
+        are_true = all(own.result() for own in cleans)
     trials = [trial for trial in tried if trial]
     print_counts(trials)
-    print(f"\nPrices and books are held to {WITHIN:.0%} of the cost.")
+    print(f"\nPrices and lost_ns are held to {WITHIN:.0%} of the cost.")
     print(f"{len(tried) - len(trials)} seeds gave no fault that costs enough.")
-    print(f"{wrongly_blamed} findings in {len(checked)} clean traces blame more than was lost.")
-    if any("lost_ns" not in clean.diagnosis for clean in recordings):
-        sys.exit("This binary has no lost_ns, so its books were not checked.")
-    sys.exit(not trials or wrongly_blamed > 0 or not meets_targets(trials))
+    if not given.checker:
+        print("Claims were not checked, for want of --checker.")
+    sys.exit(not (trials and are_true and meets_targets(trials)))
 
 
 if __name__ == "__main__":

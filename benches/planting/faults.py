@@ -14,6 +14,8 @@ from planting.product import Home, Recording
 WHEN = ["one-off", "recurring", "for a stretch", "lasting"]
 WHERE = ["a rank", "a node", "many ranks"]
 KINDS = [f"{when} on {where}" for when in WHEN for where in WHERE]
+# All ranks that are always as slow are the job's usual pace, so a lasting fault begins later.
+KINDS += [f"{when} on all ranks" for when in ("one-off", "for a stretch", "from a step on")]
 KINDS += ["shared core", "slow server", "slower network", "slower network throughout"]
 # The cost that is aimed at lies between these shares of the run, evenly by its logarithm.
 LEAST_COST, MOST_COST = 0.02, 0.3
@@ -70,6 +72,8 @@ def fits(clean: Recording, kind: str) -> bool:
 
 def draw_ranks(draw: random.Random, clean: Recording, where: str) -> list[int]:
     most = int(MOST_RANKS * len(clean.ranks))
+    if where == "all ranks":
+        return clean.ranks
     if where == "a rank":
         return [draw.choice(clean.ranks)]
     nodes = [node for node in clean.nodes if len(node) <= most]
@@ -123,7 +127,7 @@ def draw_fault(draw: random.Random, clean: Recording, kind: str) -> Fault:
     if is_core:
         settings = f"{place},detour={draw.choice([1, 3, 4, 10])}ms,share={{}}%"
         return Fault("--jitter", settings, draw.uniform(20, 60), 90, ranks, steps, is_always)
-    if when in WHEN[2:]:
+    if when not in WHEN[:2]:
         least = draw.uniform(4, 4 * GROWTH)
         return Fault("--slow-compute", place + ",by={}%", least, 2000, ranks, steps, is_always)
     if clean.regions and draw.random() < 0.5:

@@ -1,6 +1,14 @@
 """Holds the answers about a planted fault against its ranks, steps and cost.
 
 A recording has faults of its own, so each figure is what the planted one added to it.
+
+named         Findings at its time, on its ranks and no others, gain a tenth of its cost
+priced        One of those, or all, are within 25% of it, plus what was found on those ranks before
+shown by why  None of five steps that it lengthened is healthy
+in lost_ns    That grows by the cost, to within 25%
+explained     Under 25% of it goes to unexplained_ns
+agreed        The first origin of `stalls` is in a finding
+true          The checker rejects no claim
 """
 
 from __future__ import annotations
@@ -8,7 +16,7 @@ from __future__ import annotations
 from planting.faults import LEAST_COST, Planted
 from planting.product import Home, Json, Recording
 
-CHECKS = ["named", "priced", "shown by why", "in lost_ns", "explained", "agreed"]
+CHECKS = ["named", "priced", "shown by why", "in lost_ns", "explained", "agreed", "true"]
 WITHIN = 0.25
 # Findings that gain a smaller share of the cost are the recording's own noise, stirred.
 NAMED = 0.1
@@ -32,6 +40,8 @@ def is_about(fault: Planted, finding: Json) -> bool:
     has_steps = first is not None and last is not None and not finding["group"]
     if has_steps and (last < fault.steps[0] or fault.steps[-1] < first):
         return False
+    if fault.kind.endswith("all ranks"):
+        return bool(finding["kind"] == "slowdown")
     if fault.ranks:
         return bool(finding["ranks"]) and set(finding["ranks"]) <= fault.ranks
     # All that calls take is always listed, and grows with any slower network.
@@ -50,10 +60,12 @@ def score_findings(clean: Recording, fault: Planted, diagnosis: Json) -> dict[st
             nearest = min(alike, key=lambda place: abs(gains[place] - old["gain_ns"]))
             gains[nearest] = max(0, gains[nearest] - old["gain_ns"])
             before.remove(old)
+
+    def is_its(old: Json) -> bool:
+        return not fault.kind.endswith("all ranks") and bool(fault.ranks & set(old["ranks"]))
+
     # The finding may have taken in what the same ranks lost anyway.
-    own_ns = sum(
-        own["gain_ns"] for own in before if fault.ranks & set(own["ranks"]) or is_about(fault, own)
-    )
+    own_ns = sum(own["gain_ns"] for own in before if is_its(own) or is_about(fault, own))
     least_ns, most_ns = (1 - WITHIN) * fault.cost_ns, (1 + WITHIN) * fault.cost_ns + own_ns
     # Gains need not add up, so one finding may hold it all, or several a part each.
     is_priced = any(least_ns <= ns <= most_ns for ns in (sum(gains), max(gains, default=0)))
@@ -82,9 +94,7 @@ def score_steps(home: Home, clean: Recording, fault: Planted) -> str:
     )
 
 
-def score_books(before: Json, fault: Planted, after: Json) -> dict[str, str]:
-    if "lost_ns" not in before:
-        return {}
+def score_lost(before: Json, fault: Planted, after: Json) -> dict[str, str]:
     lost_ns, unexplained_ns = (after[key] - before[key] for key in ("lost_ns", "unexplained_ns"))
     is_lost = abs(lost_ns - fault.cost_ns) <= WITHIN * fault.cost_ns
     is_balanced = after["unexplained_ns"] == max(0, after["lost_ns"] - after["gain_ns"])
@@ -124,5 +134,5 @@ def score(home: Home, clean: Recording, fault: Planted, diagnosis: Json) -> dict
     # A network that is always as slow is the job's ordinary communication, which is not lost time.
     if fault.kind != "slower network throughout":
         checks["shown by why"] = score_steps(home, clean, fault)
-        checks |= score_books(clean.diagnosis, fault, diagnosis)
+        checks |= score_lost(clean.diagnosis, fault, diagnosis)
     return checks

@@ -61,21 +61,20 @@ pub(super) fn meetings(
     calls: RangeInclusive<usize>,
     partner: u32,
 ) -> Vec<Meeting> {
-    let mut posted = HashMap::new();
+    let mut posted = HashMap::<_, Vec<usize>>::new();
     for (link, side) in linked_sides(rows, partner) {
-        if side.role != Role::Probe {
-            posted.insert((link, side.role == Role::Send), side.posted);
-        }
+        posted.entry((link, side.role == Role::Send)).or_default().push(side.posted);
     }
     let completed = linked_sides(rows, rank).into_iter().filter(|(_, side)| {
         // A buffered send is waited for by whichever call needs its buffer.
         side.done.map_or(side.posted <= *calls.end(), |row| calls.contains(&row))
     });
-    let meeting = |(link, side): (Link, Side)| {
+    let meetings = |(link, side): (Link, Side)| {
         let is_receiving = matches!(side.role, Role::Receive | Role::Probe);
-        Some(Meeting { role: side.role, partner_row: *posted.get(&(link, is_receiving))? })
+        let rows = posted.get(&(link, is_receiving)).into_iter().flatten();
+        rows.map(move |&partner_row| Meeting { role: side.role, partner_row })
     };
-    completed.filter_map(meeting).collect()
+    completed.flat_map(meetings).collect()
 }
 
 fn linked_sides(rows: &Rows, rank: u32) -> Vec<(Link, Side)> {
@@ -115,7 +114,12 @@ fn sides(rows: &Rows, rank: u32) -> Vec<Side> {
                 "cancelled" => sides[place].part.peer = None,
                 // The probe took the message, and this call moves it.
                 "mrecv" => {
-                    let moved = Side { role: Role::Probe, done: Some(number), ..sides[place] };
+                    let moved = Side {
+                        role: Role::Probe,
+                        posted: number,
+                        done: Some(number),
+                        ..sides[place]
+                    };
                     sides.insert(place, moved);
                     open.values_mut().filter(|at| **at >= place).for_each(|at| *at += 1);
                 }

@@ -1,0 +1,38 @@
+# Checking answers instead of labelling them
+
+## The problem
+
+The judge held answers against the planted fault: a rank that was named and not planted was *invented*, and one with more
+work by design was excused by a list. A trace holds load times pace, so those labels demanded what it cannot show, and each
+rule that `blame` grew to meet one broke its twin. The judge also planted only faults that peers show. So it scored release
+0.4.0 at 99% while that release called a job healthy whose ranks had all slowed by a third.
+
+## Choices
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| What truth is | The planted fault; the rows | Both, for different things. The rows decide whether a claim is true, on any trace. The planted fault decides whether the answer is the useful one. Either alone is met by a useless answer: silence is always true, and a list of all ranks always has the culprit |
+| What the checker reads | The graph; the export | The export, with a reader, sums and a message matcher of its own. It cannot tell which pauses between polls the build took for waiting, nor how much of a call is, so those are bounds. All other compute is exact |
+| How a price is checked | Against the planted fault's cost; by executing the finding's change | The change. The mended run is exported, and the executor runs the program with those lengths. That needs no knowledge of the clause, and is fair where a finding holds two faults or half of one. A mend that is too small would pass, so `lost_ns` must also hold 70% of the faults' true cost |
+| How sentences are checked | By templates; by their figures | Each time, share, rank, node, step and count in a sentence must be a field, or a sum or ratio of fields. Templates would have copied `blame`'s wording |
+| Where new faults go | All seeds; new seeds | From 20,000,000 on, since tests and this journal name older seeds |
+
+## Release 0.4.0, before any change
+
+Under its own judge, on seeds that were new then:
+
+| Seeds | Asked | Result |
+|---|---|---|
+| 12000000..12001999 | `stalls`, `why` | 1,985 right, 1 wrong rank, 1 false "healthy", 13 "cannot tell" |
+| 12100000..12100999 | `diagnose` | 13 faults missed, 56 mispriced, 3 invented. In one more job a scenario gave back 131.3 ms for a stated 129.9, which ended the count |
+| 52000..52050, in four real traces | `benches/planted.py` | Of 204 faults, 2 not named, 15 not priced, 20 not in `lost_ns` |
+
+Under the new scores and with the new faults, on seeds 21000000..21000999. Its answers have no evidence, so no claim was checked.
+
+| Asked | Result |
+|---|---|
+| `stalls`, `why` | 955 right, 1 wrong rank, 33 false "healthy", 11 "cannot tell" |
+| `diagnose`: costly faults | 942 found, 157 missed. 11 jobs led with another fault |
+| Prices | 960 within 10%, 47 further off. `lost_ns` was under 70% of the true cost in 92 jobs |
+| `exclude` | Wrong in 10 jobs |
+| 167 clean jobs | 2 had a fault |
