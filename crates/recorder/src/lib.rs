@@ -5,6 +5,7 @@
 //! from it. Whatever goes wrong here, the call still reaches MPI with the caller's arguments.
 #![cfg(all(target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
 
+mod before_main;
 mod clock;
 mod collectives;
 mod communicators;
@@ -14,7 +15,9 @@ mod link;
 mod linker;
 mod lock;
 mod mpi;
+mod options;
 mod point;
+mod preload;
 mod session;
 mod slot;
 mod spawn;

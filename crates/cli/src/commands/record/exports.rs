@@ -34,8 +34,15 @@ fn slurm_list(list: &str, names: &[&str]) -> String {
     match list.to_ascii_uppercase().as_str() {
         "NONE" | "NIL" | "" => names.join(","),
         upper if upper.split(',').any(|item| item == "ALL") => list.to_owned(),
-        _ => format!("{list},{}", names.join(",")),
+        _ => [list].into_iter().chain(unset(names, list, ",")).collect::<Vec<_>>().join(","),
     }
+}
+
+/// The `names` to which `list` gives no value. A bare name after a setting would undo that.
+pub fn unset<'a>(names: &[&'a str], list: &str, delimiter: &str) -> Vec<&'a str> {
+    let set =
+        Vec::from_iter(list.split(delimiter).filter_map(|item| Some(item.split_once('=')?.0)));
+    names.iter().copied().filter(|name| !set.contains(name)).collect()
 }
 
 /// The command, with `names` passed on by its launcher. Unless that is the first word, or is run by
@@ -66,8 +73,7 @@ pub fn command(words: &[OsString], names: &[&str]) -> Vec<OsString> {
 
 /// Slurm and MPICH pass everything on, unless an option before the program says otherwise.
 fn with_wider_lists(arguments: &[OsString], names: &[&str], syntax: Syntax) -> Vec<OsString> {
-    // Slurm takes any start of an option's name that no other shares.
-    let is_export = |name: &str| name.starts_with("--exp") && "--export".starts_with(name);
+    let is_export = Syntax::is_export;
     let widen = |option: &[OsString]| -> Option<Vec<String>> {
         let words: Vec<_> = option.iter().map(|word| word.to_str()).collect::<Option<_>>()?;
         Some(match words[..] {

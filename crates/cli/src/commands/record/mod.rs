@@ -6,7 +6,13 @@ mod exports;
 mod kept;
 mod launch;
 mod open_mpi;
+#[allow(dead_code, reason = "the library uses another part")]
+#[path = "../../../../recorder/src/options.rs"]
 mod options;
+/// The library has no tests of its own.
+#[cfg(test)]
+#[path = "../../../../recorder/src/preload.rs"]
+mod preload;
 mod reach;
 mod signals;
 

@@ -18,8 +18,11 @@ pub fn is_launcher(program: &Path) -> bool {
 }
 
 fn widened(list: &str, delimiter: Option<&str>, names: &[&str]) -> OsString {
-    let items = [list].into_iter().filter(|list| !list.is_empty()).chain(names.iter().copied());
-    Vec::from_iter(items).join(delimiter.unwrap_or(";")).into()
+    let delimiter = delimiter.unwrap_or(";");
+    let items = [list].into_iter().filter(|list| !list.is_empty());
+    Vec::from_iter(items.chain(super::exports::unset(names, list, delimiter)))
+        .join(delimiter)
+        .into()
 }
 
 /// The list in the environment, if there is one, with `names` added.

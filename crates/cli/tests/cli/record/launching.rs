@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use super::{Recorded, build, launcher, script};
+use super::{MPIS, Recorded, build, compile, launcher, script};
 use crate::support::{Site, succeeded};
 
 #[test]
@@ -60,6 +60,64 @@ fn open_mpis_list_of_variables_grows_wherever_it_is_set() {
             site.json(&format!("record --name t{number} -- {job}"))["health"]["messages"],
             6
         );
+    }
+}
+
+#[test]
+fn the_users_own_preload_is_kept_however_it_is_given() {
+    let site = Site::embedded();
+    if !build(&site, "openmpi", "steps")
+        || fs::rename(site.path("steps"), site.path("openmpi")).is_err()
+        || !build(&site, "mpich", "steps")
+    {
+        return;
+    }
+    // The library notes each process of an MPI program that it is loaded into.
+    let source = r#"#include <stdio.h>
+        extern int MPI_Init() __attribute__((weak));
+        __attribute__((constructor)) static void note(void) {
+            if (MPI_Init) { FILE *file = fopen("loaded", "a"); fputc('x', file); fclose(file); }
+        }"#;
+    fs::write(site.path("own.c"), source).unwrap();
+    compile(&site, "/usr/bin/cc", &["-shared", "-fPIC", "own.c", "-o", "own.so"]);
+    // As srun(1) has it: with ALL, its own environment wins over the list. Without, only the list counts.
+    script(
+        &site,
+        "srun",
+        r#"items=$(echo ${1#*=} | tr , ' '); shift; passed=
+        for item in $items; do case $item in
+            ALL) all=1;; *=*) passed="$passed $item";; *) passed="$passed $item=$(printenv $item)";;
+        esac; done
+        [ -z "$all" ] || passed="$passed $(env | grep -E '^(LD_PRELOAD|RIPPLECAST_[A-Z]*)=')"
+        exec env -u LD_PRELOAD sh -c 'for it in $0; do export $it; done; exec "$@"' "$passed" mpirun.mpich -n 2 "$@""#,
+    );
+    let [open_mpi, mpich] = MPIS.map(|mpi| launcher(mpi, 2));
+    let own = site.path("own.so");
+    let jobs = [
+        format!("env LD_PRELOAD=@ {mpich} ./steps 3"),
+        format!("{mpich} env LD_PRELOAD=@ ./steps 3"),
+        format!("{mpich} -genv LD_PRELOAD @ ./steps 3"),
+        format!("{mpich} -env LD_PRELOAD=@ ./steps 3"),
+        format!("{open_mpi} -x LD_PRELOAD=@ ./openmpi 3"),
+        format!(
+            "{} -x LD_PRELOAD=@ ./openmpi 3 : -n 1 -x LD_PRELOAD=@ ./openmpi 3",
+            launcher("openmpi", 1)
+        ),
+        format!("{open_mpi} --mca mca_base_env_list LD_PRELOAD=@ ./openmpi 3"),
+        "./srun --export=ALL,LD_PRELOAD=@ ./steps 3".to_owned(),
+    ];
+    let listed = "./srun --export=LD_PRELOAD=@ ./steps 3".to_owned();
+    let ways = jobs.iter().flat_map(|job| [(job, false), (job, true)]).chain([(&listed, false)]);
+    for (number, (job, is_in_script)) in ways.enumerate() {
+        let job = job.replace('@', own.to_str().unwrap());
+        script(&site, "job", &job);
+        fs::write(site.path("loaded"), "").unwrap();
+        let (spool, command) = (format!("s{number}"), if is_in_script { "./job" } else { &job });
+        site.text(&format!("record --name t --offline --spool {spool} -- {command}"));
+        assert_eq!(fs::read_to_string(site.path("loaded")).unwrap(), "xx", "{job}");
+        for rank in 0..2 {
+            assert_eq!(Recorded::new(&site, &spool, rank).ops("main"), "barrier barrier barrier");
+        }
     }
 }
 

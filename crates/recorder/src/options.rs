@@ -1,7 +1,7 @@
 //! Tells a command's own options from the program that it runs.
 //!
 //! Only the command's syntax decides. A partition may be named `test`, and a program may exist on
-//! other hosts alone.
+//! other hosts alone. The library and `record` both compile this file.
 
 use std::ffi::OsString;
 
@@ -16,6 +16,12 @@ const SLURM_FLAGS: &str = "bcast bell compress contiguous disable-status exact e
 const HYDRA_FLAGS: &str = "disable-auto-cleanup disable-hostname-propagation disable-x enable-x \
     envall envnone genvall genvnone info l prepend-rank print-all-exitcodes print-rank-map profile \
     skip-launch-node v verbose";
+/// Those of Open MPI's that may be the last before the program.
+const OPEN_MPI_FLAGS: &str = "allow-run-as-root bind-to-core bind-to-socket bycore bynode byslot \
+    continuous d debug-daemons display-allocation display-map enable-recovery leave-session-attached \
+    merge-stderr-to-stdout nolocal nooversubscribe noprefix oversubscribe pernode q quiet \
+    report-bindings report-state-on-timeout get-stack-traces show-progress tag-output \
+    timestamp-output use-hwthread-cpus xml";
 /// Commands that run the rest of their line, with the short and long options that take a value.
 const PREFIXES: [(&str, &str, &str); 8] = [
     ("env", "uCS", "unset chdir split-string"),
@@ -32,6 +38,8 @@ const PREFIXES: [(&str, &str, &str); 8] = [
 pub enum Syntax {
     Slurm,
     Hydra,
+    /// MPICH's or Open MPI's launcher, where it is not known which.
+    AnyMpirun,
     /// `getopt_long`, with the short and the long options that take a value.
     Plain(&'static str, &'static str),
 }
@@ -46,6 +54,11 @@ impl Syntax {
         let plain = PREFIXES.iter().find(|prefix| prefix.0 == name);
         let plain = plain.map(|&(_, short, long)| Self::Plain(short, long));
         plain.or((name == "salloc").then_some(Self::Slurm))
+    }
+
+    /// Slurm takes any start of an option's name that no other shares.
+    pub fn is_export(name: &str) -> bool {
+        name.starts_with("--exp") && "--export".starts_with(name)
     }
 
     /// Each option at the start of `words`, with its values.
@@ -69,7 +82,17 @@ impl Syntax {
         };
         let is_long = option.starts_with("--");
         usize::from(match self {
-            Self::Hydra if matches!(name, "genv" | "env") && !next.contains('=') => return 2,
+            Self::Hydra | Self::AnyMpirun
+                if matches!(name, "genv" | "env") && !next.contains('=') =>
+            {
+                return 2;
+            }
+            Self::AnyMpirun if name.ends_with("mca") => return 2,
+            Self::AnyMpirun => {
+                let mut flags =
+                    HYDRA_FLAGS.split_whitespace().chain(OPEN_MPI_FLAGS.split_whitespace());
+                !next.starts_with('-') && !flags.any(|flag| flag == name)
+            }
             Self::Hydra => !HYDRA_FLAGS.split_whitespace().any(|flag| flag == name),
             _ if is_long && name.contains('=') => false,
             // Free text may look like an option. Otherwise one that does follows a newer flag.
