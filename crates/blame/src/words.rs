@@ -45,6 +45,7 @@ pub(crate) fn not_running(cause: Option<OffCpuCause>) -> &'static str {
         Some(OffCpuCause::Sleeping) => "asleep",
         Some(OffCpuCause::PageFaults) => "taking page faults",
         Some(OffCpuCause::Io) => "waiting for I/O",
+        Some(OffCpuCause::Tracer) => "held up by the recorder",
         None => "not running",
     }
 }

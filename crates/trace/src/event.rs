@@ -44,6 +44,8 @@ pub enum OffCpu {
     Sleeping,
     Io,
     PageFaults,
+    /// The recorder's agent had its core.
+    Tracer,
 }
 
 /// What kind of call an event is.
@@ -301,6 +303,7 @@ const WORDS: &[(&str, Op)] = {
         ("sleeping", Op::OffCpu(OffCpu::Sleeping)),
         ("disk_wait", Op::OffCpu(OffCpu::Io)),
         ("page_faults", Op::OffCpu(OffCpu::PageFaults)),
+        ("tracer", Op::OffCpu(OffCpu::Tracer)),
         ("resume", Op::Resume),
     ]
 };

@@ -68,6 +68,8 @@ pub enum OffCpuCause {
     Sleeping,
     PageFaults,
     Io,
+    /// The recorder's agent had the rank's core.
+    Tracer,
 }
 
 impl From<OffCpu> for OffCpuCause {
@@ -78,6 +80,7 @@ impl From<OffCpu> for OffCpuCause {
             OffCpu::Sleeping => Self::Sleeping,
             OffCpu::PageFaults => Self::PageFaults,
             OffCpu::Io => Self::Io,
+            OffCpu::Tracer => Self::Tracer,
         }
     }
 }

@@ -7,12 +7,13 @@ use std::ops::Range;
 use anyhow::{Context, Result, ensure};
 
 /// The marks that say why a rank was not running, each with its name as a `cause`.
-const OFF_CPU: [(&str, &str); 5] = [
+const OFF_CPU: [(&str, &str); 6] = [
     ("preempted", "preempted"),
     ("stopped", "stopped"),
     ("sleeping", "sleeping"),
     ("page_faults", "page_faults"),
     ("disk_wait", "io"),
+    ("tracer", "tracer"),
 ];
 
 /// Times count from the run's first row, as answers give them.
