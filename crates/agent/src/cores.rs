@@ -5,13 +5,20 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::ops::Range;
 use std::time::{Duration, Instant};
+
+use ripplecast_trace::Nanos;
+
+use crate::process::{cpu_time, now};
 
 /// The first and the longest time over which idleness is measured. The kernel counts it in 10 ms.
 const MEASURE_FOR: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(1)];
 /// The idle share at which a core is taken, and at which one is kept. Agents use up some of it.
 const IDLE_TO_TAKE: f64 = 0.5;
 const IDLE_TO_KEEP: f64 = 0.15;
+/// An agent that only looks at its rank takes less than this at a time.
+const LEAST_WORK: Nanos = Nanos(200_000);
 
 /// Launchers set one of these for each rank, and any wrapper between the two has it as well.
 const RANK_VARIABLES: [&str; 3] = ["PMIX_RANK", "PMI_RANK", "PMI_ID"];
@@ -67,8 +74,10 @@ fn idle_ticks() -> BTreeMap<usize, u64> {
 pub struct Cores {
     allocation: Vec<usize>,
     idle: Vec<usize>,
-    /// The core that the rank last lent, while this thread is tied to it.
+    /// The rank's core, while the agent is tied to it.
     borrowed: Option<usize>,
+    /// When the agent's processor time was last read there, and what it was.
+    counted: Option<(Nanos, Nanos)>,
     ticks: BTreeMap<usize, u64>,
     since: Instant,
     measure_for: Duration,
@@ -81,6 +90,7 @@ impl Cores {
             allocation: affinity(0),
             idle: Vec::new(),
             borrowed: None,
+            counted: None,
             ticks: idle_ticks(),
             since: Instant::now(),
             measure_for: MEASURE_FOR[0],
@@ -96,10 +106,7 @@ impl Cores {
             self.since = Instant::now();
             self.measure_for = (2 * self.measure_for).min(MEASURE_FOR[1]);
             if idle != self.idle {
-                let cores = if idle.is_empty() { &self.allocation } else { &idle };
-                let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
-                let threads = threads.filter_map(|it| it.file_name().to_str()?.parse().ok());
-                threads.for_each(|thread| set_affinity(thread, cores));
+                move_threads(if idle.is_empty() { &self.allocation } else { &idle });
                 (self.idle, self.borrowed) = (idle, None);
             }
         }
@@ -117,12 +124,32 @@ impl Cores {
         self.allocation.iter().copied().filter(is_idle).collect()
     }
 
-    /// Moves this thread to the core that its rank has just left, and so off any other rank's.
+    /// With no idle core, moves the agent's threads to its rank's, and so off any other rank's.
     pub fn borrow(&mut self, core: usize) {
         if self.idle.is_empty() && self.borrowed.replace(core) != Some(core) {
-            set_affinity(0, &[core]);
+            move_threads(&[core]);
         }
     }
+
+    /// Whether it has looked for idle cores three times, and has none.
+    pub fn are_full(&self) -> bool {
+        self.idle.is_empty() && self.measure_for >= 8 * MEASURE_FOR[0]
+    }
+
+    /// The span since the last call, and the processor time that the agent has taken of its rank's
+    /// core in that, if it is worth noting.
+    pub fn account(&mut self) -> Option<(Range<Nanos>, u64)> {
+        let counted = self.borrowed.map(|_| (now(), cpu_time()));
+        let ((from, before), (to, after)) =
+            std::mem::replace(&mut self.counted, counted).zip(counted)?;
+        (after - before >= LEAST_WORK).then_some((from..to, (after - before).0 as u64))
+    }
+}
+
+fn move_threads(cores: &[usize]) {
+    let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    let threads = threads.filter_map(|it| it.file_name().to_str()?.parse().ok());
+    threads.for_each(|thread| set_affinity(thread, cores));
 }
 
 /// The cores of a thread, or with 0 of this one.

@@ -4,7 +4,7 @@
 
 use ripplecast_trace::{Nanos, OffCpu, Part, PartKind};
 
-use crate::watch::Spell;
+use crate::watch::{Spell, Watch};
 use crate::wire::{LEAST_LOST_NS, READ_EVERY_NS, Usage};
 
 /// A rank that waits by yielding or napping leaves its core again and again. A frozen one does not.
@@ -63,6 +63,31 @@ impl Lost {
         Self { at, wall_ns: usage.wall_ns, shares: shares.map(share).to_vec() }
     }
 
+    /// Gives two causes their due that the thread's own counts cannot show.
+    ///
+    /// It was preempted for the agent, as far as that worked on its core meanwhile. And while another
+    /// thread of the rank waited for a disk, this one slept or spun for that, as at an OpenMP barrier.
+    pub fn explained_by(mut self, watch: &mut Watch) -> Self {
+        let stretch = self.at - Nanos(self.wall_ns.min(1 << 60) as i64)..self.at;
+        let all_ns = self.shares.iter().fold(0, |all, share| share.ns.saturating_add(all));
+        let ran_ns = self.wall_ns.saturating_sub(all_ns);
+        let [_, preempted, sleeping, disk, _] = &mut self.shares[..] else { return self };
+        let agent_ns = watch.agent_work.take(&stretch, preempted.ns);
+        preempted.ns -= agent_ns;
+        preempted.frozen_ns = preempted.frozen_ns.saturating_sub(agent_ns);
+        let waited_ns = watch.disk_waits.take(&stretch, sleeping.ns.saturating_add(ran_ns));
+        // A call is not frozen by it, since it may just as well have waited for a message.
+        sleeping.ns = sleeping.ns.saturating_sub(waited_ns);
+        disk.ns = disk.ns.saturating_add(waited_ns);
+        self.shares.push(Share {
+            reason: OffCpu::Tracer,
+            ns: agent_ns,
+            switches: 1,
+            frozen_ns: agent_ns,
+        });
+        self
+    }
+
     /// Keeps what belongs to the stretch's last event, which is `length` long. The stretch began
     /// just before that event, unless another thread's call came between.
     pub fn within(mut self, length: Nanos) -> Self {
@@ -107,6 +132,32 @@ mod tests {
         let spell = state.map(|state| Spell { state, first, last, looks: 10 });
         let lost = Lost::new(last, Usage { wall_ns: 300 * MS, ..usage }, spell.iter());
         lost.within(last).freeze().map(|(reason, lost)| (reason, lost.0 as u64 / MS))
+    }
+
+    #[test]
+    fn the_agents_work_and_another_threads_disk_wait_get_their_share() {
+        let at = |ms: u64| Nanos((ms * MS) as i64);
+        let parts = |usage, agent_ms, disk_ms| {
+            let mut watch = Watch::default();
+            watch.agent_work.add(at(90)..at(130), agent_ms * MS);
+            watch.disk_waits.add(at(150)..at(150 + disk_ms), disk_ms * MS);
+            let lost = Lost::new(at(400), Usage { wall_ns: 300 * MS, ..usage }, [].iter());
+            let parts = lost.explained_by(&mut watch).within(at(300)).parts();
+            Vec::from_iter(parts.iter().map(|part| (part.kind, part.bytes / MS)))
+        };
+        let [preempted, sleeping, io, tracer] =
+            [Preempted, Sleeping, Io, Tracer].map(PartKind::OffCpu);
+        let (spun, slept) = (
+            Usage { cpu_ns: 300 * MS, ..Usage::default() },
+            Usage { sleeps: 1, ..Usage::default() },
+        );
+        assert_eq!(parts(spun, 20, 0), []);
+        assert_eq!(parts(spun, 0, 200), [(io, 200)]);
+        assert_eq!(parts(slept, 0, 200), [(sleeping, 100), (io, 200)]);
+        assert_eq!(parts(slept, 0, 900), [(sleeping, 50), (io, 250)]);
+        let shared = Usage { cpu_ns: 250 * MS, ..Usage::default() };
+        assert_eq!(parts(shared, 20, 0), [(preempted, 30), (tracer, 20)]);
+        assert_eq!(parts(shared, 40, 0), [(preempted, 20), (tracer, 30)]);
     }
 
     #[test]

@@ -32,6 +32,9 @@ const STUCK: Duration = Duration::from_secs(2);
 /// Events this young are not saved, since another call may yet change them.
 const UNSETTLED: Nanos = Nanos(1_000_000_000);
 
+const BORROWED_TIME: &str =
+    "microseconds for which the recorder's agents ran on their ranks' cores";
+
 /// Where warnings go once there is a rank to print them.
 static RANK: Mutex<Option<&Ring>> = Mutex::new(None);
 
@@ -50,9 +53,18 @@ pub(crate) fn warn(message: &str) {
 
 /// The clock that the library reads.
 pub(crate) fn now() -> Nanos {
+    read_clock(libc::CLOCK_MONOTONIC)
+}
+
+/// Of all the agent's threads.
+pub(crate) fn cpu_time() -> Nanos {
+    read_clock(libc::CLOCK_PROCESS_CPUTIME_ID)
+}
+
+fn read_clock(clock: libc::clockid_t) -> Nanos {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: it writes one timespec.
-    unsafe { libc::clock_gettime(libc::CLOCK_MONOTONIC, &mut time) };
+    unsafe { libc::clock_gettime(clock, &mut time) };
     Nanos(time.tv_sec * 1_000_000_000 + time.tv_nsec)
 }
 
@@ -191,8 +203,13 @@ fn serve(
             upload.iter().for_each(Upload::wake);
             uploaded = Instant::now();
         }
-        if let Some(core) = source.wait(cores.review()) {
-            cores.borrow(core);
+        let (has_core, batch) = (cores.review(), cores.account());
+        rank.watch.core.filter(|_| cores.are_full()).into_iter().for_each(|it| cores.borrow(it));
+        source.wait(has_core).into_iter().for_each(|lent| cores.borrow(lent));
+        // The second is that of its uploads while it waited.
+        for (span, ns) in [batch, cores.account()].into_iter().flatten() {
+            rank.timeline.writer.count(BORROWED_TIME, ns / 1000);
+            rank.watch.agent_work.add(span, ns);
         }
     };
     clock.report(&mut rank.timeline.writer, true);

@@ -266,7 +266,7 @@ impl<'a> Rank<'a> {
                     let main = record.aux == threads.main;
                     let spells =
                         watch.spells.iter().filter(|it| main || it.state == OffCpu::Stopped);
-                    timeline.lose(Lost::new(time(at), usage, spells));
+                    timeline.lose(Lost::new(time(at), usage, spells).explained_by(watch));
                 }
                 watch.spells.retain(|spell| record.aux != threads.leader || spell.last > time(at));
             }

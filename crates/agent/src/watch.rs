@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::fs::{self, File};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -12,6 +13,10 @@ use ripplecast_trace::{Nanos, OffCpu};
 
 /// Enough for any stretch in which a rank's state keeps changing to be judged by its end.
 const MAX_SPELLS: usize = 1024;
+/// Looking at a thread takes some microseconds, so many are looked at in turn.
+const WORKERS_A_LOOK: usize = 16;
+const MAX_WORKERS: usize = 512;
+const LEAST_PAUSE: Nanos = Nanos(10_000_000);
 const LATEST_LOOKS: usize = 25;
 /// A thread counts as busy from this many ticks of 10 ms.
 const BUSY_TICKS: u64 = 5;
@@ -25,6 +30,37 @@ pub struct Spell {
     pub looks: u32,
 }
 
+/// Amounts of time, each within a span, that the rank's events have yet to claim.
+#[derive(Default)]
+pub struct Spans(VecDeque<(Range<Nanos>, u64)>);
+
+impl Spans {
+    pub fn add(&mut self, span: Range<Nanos>, ns: u64) {
+        let is_full = |(span, ns): &(Range<Nanos>, u64)| *ns == (span.end - span.start).0 as u64;
+        match self.0.back_mut() {
+            Some(last)
+                if last.0.end == span.start && is_full(last) && is_full(&(span.clone(), ns)) =>
+            {
+                (last.0.end, last.1) = (span.end, last.1 + ns);
+            }
+            _ => self.0.push_back((span, ns)),
+        }
+        self.0.drain(..self.0.len().saturating_sub(MAX_SPELLS));
+    }
+
+    /// Takes up to `most_ns` of what can lie within `stretch`. Earlier spans are dropped.
+    pub fn take(&mut self, stretch: &Range<Nanos>, most_ns: u64) -> u64 {
+        while self.0.pop_front_if(|(span, _)| span.end <= stretch.start).is_some() {}
+        let mut taken_ns = 0;
+        for (span, left_ns) in self.0.iter_mut().take_while(|(span, _)| span.start < stretch.end) {
+            let shared = span.end.min(stretch.end) - span.start.max(stretch.start);
+            let ns = (shared.0.max(0) as u64).min(*left_ns).min(most_ns - taken_ns);
+            (*left_ns, taken_ns) = (*left_ns - ns, taken_ns + ns);
+        }
+        taken_ns
+    }
+}
+
 #[derive(Default)]
 pub struct Watch {
     threads: PathBuf,
@@ -34,6 +70,18 @@ pub struct Watch {
     progress: Option<(u64, u64)>,
     /// The main thread's state at the latest looks.
     states: VecDeque<OffCpu>,
+    /// The core that the main thread was last on.
+    pub core: Option<usize>,
+    /// The stat files of the other threads, those that are looked at next first.
+    workers: VecDeque<File>,
+    main_thread: u32,
+    /// How many threads there were when those were opened, and when they were last looked at.
+    listed: usize,
+    looked: Option<Nanos>,
+    /// When one of them was waiting for a disk.
+    pub disk_waits: Spans,
+    /// The processor time that the agent took on the main thread's core.
+    pub agent_work: Spans,
     pub spells: VecDeque<Spell>,
     /// The threads that have been seen to compute.
     pub busy: BTreeSet<u32>,
@@ -57,7 +105,13 @@ impl Watch {
     pub fn new(process: u32, main_thread: u32) -> Self {
         let threads = PathBuf::from(format!("/proc/{process}/task"));
         let open = |name| File::open(threads.join(format!("{main_thread}/{name}"))).ok();
-        Self { stat: open("stat"), schedstat: open("schedstat"), threads, ..Self::default() }
+        Self {
+            stat: open("stat"),
+            schedstat: open("schedstat"),
+            threads,
+            main_thread,
+            ..Self::default()
+        }
     }
 
     /// The state that most of the latest looks found. A running thread counts as preempted.
@@ -68,8 +122,12 @@ impl Watch {
 
     /// A rank that has just written was running, so only a silent one has spells.
     pub fn look(&mut self, now: Nanos, is_silent: bool) {
-        let mut buffer = [0; 128];
-        let state = match read(self.stat.as_ref(), &mut buffer).bytes().next() {
+        let mut buffer = [0; 1024];
+        let stat = read(self.stat.as_ref(), &mut buffer);
+        let field = |number: usize| stat.split(' ').nth(number - 3)?.parse().ok();
+        self.core = field(39);
+        self.look_at_workers(now, field(20).unwrap_or(0));
+        let state = match stat.bytes().next() {
             Some(b'R') => OffCpu::Preempted,
             Some(b'T' | b't') => OffCpu::Stopped,
             Some(b'D') => OffCpu::Io,
@@ -98,6 +156,33 @@ impl Watch {
                 }
                 self.spells.push_back(Spell { state, first: now, last: now, looks: 1 });
             }
+        }
+    }
+
+    /// A thread that is found waiting for a disk counts as having done so since the last look.
+    fn look_at_workers(&mut self, now: Nanos, threads: usize) {
+        let since = *self.looked.get_or_insert(now);
+        if now - since < LEAST_PAUSE {
+            return;
+        }
+        self.looked = Some(now);
+        if std::mem::replace(&mut self.listed, threads) != threads {
+            let main = self.threads.join(self.main_thread.to_string());
+            let all =
+                fs::read_dir(&self.threads).into_iter().flatten().flatten().map(|it| it.path());
+            let open = |thread: PathBuf| File::open(thread.join("stat")).ok();
+            self.workers =
+                all.filter(|it| *it != main).take(MAX_WORKERS).filter_map(open).collect();
+        }
+        for _ in 0..self.workers.len().min(WORKERS_A_LOOK) {
+            match read(self.workers.front(), &mut [0; 128]).bytes().next() {
+                // It stays in front, so that the next look finds it again.
+                Some(b'D') => return self.disk_waits.add(since..now, (now - since).0 as u64),
+                Some(_) => {}
+                // It has ended, and another may have begun.
+                None => self.listed = 0,
+            }
+            self.workers.rotate_left(1);
         }
     }
 

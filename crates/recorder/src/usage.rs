@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::clock::Clock;
-use crate::wire::{LEAST_LOST_NS, READ_EVERY_NS, Usage, record};
+use crate::wire::{LEAST_LOST_NS, LONG_STRETCH_NS, READ_EVERY_NS, Usage, record};
 use crate::{session, sys};
 
 pub struct Meter {
@@ -23,13 +23,14 @@ impl Meter {
         Self { due_ns: 0, last: None, schedstat: None }
     }
 
-    /// Tells the agent what has changed, unless the thread has simply been running. Returns when
+    /// Tells the agent what has changed, unless the thread has simply been running for a short while. Returns when
     /// the reading began and ended.
     #[cold]
     pub fn read(&mut self, thread: u32, clock: &mut Clock, now_ns: u64) -> [u64; 2] {
         let (change, times) = self.change(clock, now_ns);
         if let Some(change) = change
-            && change.off_cpu_ns() + change.faulting_ns() >= LEAST_LOST_NS
+            && (change.off_cpu_ns() + change.faulting_ns() >= LEAST_LOST_NS
+                || change.wall_ns >= LONG_STRETCH_NS)
         {
             session::write(record::USAGE, thread, &[&times[..1], &change.words()].concat());
         }

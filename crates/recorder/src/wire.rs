@@ -110,6 +110,8 @@ pub mod record {
 pub const READ_EVERY_NS: u64 = 2_000_000;
 /// Less time than this off the processor is not worth a record.
 pub const LEAST_LOST_NS: u64 = 1_000_000;
+/// A stretch this long has a record in any case: the thread may have spun for one that waited for a disk.
+pub const LONG_STRETCH_NS: u64 = 10_000_000;
 
 /// What the kernel counted for one thread over a stretch of time.
 #[derive(Clone, Copy, Debug, Default)]

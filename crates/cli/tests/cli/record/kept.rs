@@ -119,6 +119,43 @@ fn so_are_those_of_other_launchers() {
     }
 }
 
+/// Their ranks differ in nothing that can be seen, so any trace might mix them.
+#[test]
+fn under_an_unknown_launcher_they_are_refused_with_a_cure_that_works() {
+    let site = Site::embedded();
+    if !build(&site, "mpich", "steps") {
+        return;
+    }
+    script(
+        &site,
+        "hydra_pmi_proxy",
+        r#"exec bash -c 'exec -a other /usr/bin/hydra_pmi_proxy "$@"' - "$@""#,
+    );
+    std::fs::copy("/usr/bin/mpirun.mpich", site.path("launcher")).unwrap();
+    let all = "touch ready-$$; until [ $(ls ready-* | wc -l) = 4 ]; do sleep 0.01; done";
+    script(&site, "rank", &format!("{all}; ./steps $1"));
+    let job = |steps| format!("{} -n 2 ./rank {steps}", site.path("launcher").display());
+    script(&site, "job", &format!("{} & {}; wait", job(100), job(101)));
+    let said = site.error("record --name t --spool both -- ./job");
+    assert!(
+        said.contains("cannot be told apart") && said.contains("a `record` of its own"),
+        "{said}"
+    );
+    assert_eq!(site.json("traces")["traces"], serde_json::json!([]));
+    assert!(site.error("import both --name t").contains("cannot be told apart"));
+
+    script(&site, "rank", &format!("{}; ./steps $1", all.replace("ready", "again")));
+    let own = |steps| {
+        start(&site, &format!("record --name t --offline --spool s{steps} -- {}", job(steps)))
+    };
+    [10, 11]
+        .map(own)
+        .into_iter()
+        .for_each(|it| assert!(it.wait_with_output().unwrap().status.success()));
+    let traces = [10, 11].map(|steps| site.json(&format!("import s{steps} --name t{steps}")));
+    assert_eq!(sizes(&traces), [(2, 10), (2, 11)]);
+}
+
 #[test]
 fn a_trace_that_is_deleted_under_its_job_takes_nothing_from_the_spool() {
     let site = Site::cluster(2);

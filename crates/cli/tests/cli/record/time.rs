@@ -2,7 +2,7 @@
 
 use ripplecast_trace::{OffCpu, Op, PartKind};
 
-use super::{MPIS, Recorded, build, launcher, record};
+use super::{MPIS, PROGRAMS, Recorded, build, compile, launcher, record};
 use crate::support::{Site, int};
 
 const MS: u64 = 1_000_000;
@@ -86,6 +86,45 @@ fn an_agent_without_a_core_of_its_own_works_in_the_tracers_time() {
         // The flood would fill the ring three times.
         assert!(rank.flushes >= 3, "{}", rank.flushes);
         assert!(rank.counters["microseconds for which ranks waited for the recorder's agents"] > 0);
+    }
+}
+
+/// Such a rank keeps its core, so the agent preempts it.
+#[test]
+fn so_it_does_for_a_rank_that_only_polls() {
+    let site = Site::embedded();
+    if build(&site, "mpich", "paced") {
+        let core = rustix::thread::sched_getcpu();
+        record(&site, "t", &format!("taskset -c {core} mpirun.mpich -n 1 ./paced polls"));
+        let rank = Recorded::new(&site, "t", 0);
+        let taken =
+            rank.counters["microseconds for which the recorder's agents ran on their ranks' cores"];
+        let is_tracers =
+            |part: &&ripplecast_trace::Part| part.kind == PartKind::OffCpu(OffCpu::Tracer);
+        let told: u64 =
+            rank.absences.iter().map(|it| &it.1).filter(is_tracers).map(|it| it.bytes).sum();
+        assert!(taken > 0 && told > 1000 * taken / 2, "{told} ns of {taken} us");
+    }
+}
+
+#[test]
+fn a_rank_whose_worker_waits_for_a_disk_does_so_whether_it_spins_or_sleeps() {
+    for policy in ["active", "passive"] {
+        let (site, source) = (Site::embedded(), format!("{PROGRAMS}/worker.c"));
+        if compile(&site, "/usr/bin/mpicc.openmpi", &[&source, "-fopenmp"]) {
+            record(
+                &site,
+                "t",
+                &format!("env OMP_WAIT_POLICY={policy} {} ./a.out", launcher("openmpi", 2)),
+            );
+            assert_eq!(
+                losers(&Recorded::new(&site, "t", 1), OffCpu::Io),
+                [Op::Compute],
+                "{policy}"
+            );
+            assert_rank_1_is_the_origin(&site);
+            assert_eq!(site.json("why t --step 8")["origin"]["cause"], "io", "{policy}");
+        }
     }
 }
 
