@@ -171,7 +171,7 @@ impl WorkKind {
     pub fn of(op: Op) -> Self {
         match op {
             Op::Compute => Self::Compute,
-            Op::Flush => Self::Tracer,
+            Op::Flush | Op::OffCpu(ripplecast_trace::OffCpu::Tracer) => Self::Tracer,
             Op::OffCpu(_) => Self::OffCpu,
             _ if op.is_file_call() => Self::File,
             Op::Other => Self::LocalCall,

@@ -71,6 +71,8 @@ pub(super) struct Cell {
     files_ns: i64,
     tracer_ns: i64,
     off_cpu_ns: i64,
+    /// The part of that for which the recorder's agent interrupted calls.
+    agent_ns: i64,
 }
 
 impl Cell {
@@ -89,7 +91,7 @@ impl Cell {
             "calls" => Bounds::up_to(self.calls_ns + pauses_ns),
             "files" => Bounds::up_to(self.files_ns),
             "off_cpu" => Bounds::up_to(self.off_cpu_ns),
-            "tracer" => Bounds { least: self.tracer_ns, most: self.tracer_ns },
+            "tracer" => Bounds { least: self.tracer_ns, most: self.tracer_ns + self.agent_ns },
             _ => return None,
         })
     }
@@ -161,6 +163,7 @@ fn add_stay(cell: &mut Cell, rows: &Rows, own: &[Row], stay: std::ops::Range<usi
         cell.off_cpu_ns += rows.off_cpu(row).map(|(_, ns)| ns).sum::<i64>();
         match rows.text(row.op) {
             "compute" => {}
+            "tracer" => cell.agent_ns += rows.off_cpu(row).map(|(_, ns)| ns).sum::<i64>(),
             "flush" => cell.tracer_ns += row.length_ns(),
             op if op.starts_with("file_") => cell.files_ns += row.length_ns(),
             _ => cell.calls_ns += row.length_ns(),
