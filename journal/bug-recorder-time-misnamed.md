@@ -1,4 +1,4 @@
-# A stop within the recorder's reading was told as computing (partly open)
+# A stop within the recorder's reading was told as computing
 
 **Found by** a tester of the recorder (a model) that had not written the code, and the project's own records.
 
@@ -33,4 +33,17 @@ calls a second, a handover could cost a rank up to 20 ms, to name a batch that t
 
 **Cost.** One more look at the clock for some readings. On a full node, jobs of 1,000 to 25,000 calls a second a rank now have `flush` events.
 
-**Expected failure.** `tests/known_issues/recorder/recorder-time-misnamed.py`, with a rank that only polls.
+## Fixed in 0.5.0
+
+The kernel does not say who preempted a thread, but the agent knows when it ran itself. With no idle core it now keeps all its
+threads on its rank's core, and reads its own processor time before and after each wait. As much of a preemption as that time can
+cover becomes a new reason, `tracer`. It is a part of the event that it lengthened and no event of its own, so none of the four things above
+breaks: a loop of polls stays one wait. In a call it counts as the tracer's time, and in a compute block it is the stall's `cause`.
+
+Absences under 1 ms are named for no reason, this one included. A counter of the health report has the agents' whole time.
+
+**Wrong first guess.** Tying the agent to the rank's core after the first measurement of 50 ms. That is too little evidence that a node is full, and
+`an_agent_gets_its_launchers_cores_and_no_more` failed. It now takes three measurements, 350 ms in all.
+
+**Tests.** `record::time::so_it_does_for_a_rank_that_only_polls`, and `lost::tests` in `crates/agent`. The first replaces the expected failure. That asked for a
+quarter of the agent's time in `flush` rows; this asks for half of it in `tracer` parts.

@@ -1,4 +1,4 @@
-# Two jobs made one trace (partly open)
+# Two jobs made one trace
 
 **Found by** a tester of the recorder (a model) that had not written the code.
 
@@ -31,4 +31,6 @@ considered: a host's name can do that by chance, and two jobs would then be mixe
 **Cost.** A command with several MPI jobs now exits with 1. Hosts that did not share the spool, which the manual
 already required, no longer upload into one trace.
 
-**Expected failure.** `tests/known_issues/recorder/two-jobs-one-trace.py`. It runs MPICH's proxy under another name.
+**Outcome.** What is left is a correct refusal, and is not called fixed: no trace is made, both recordings stay, and the error says to give each job its
+own `record`. The manual has it as a limit. `record::kept::under_an_unknown_launcher_they_are_refused_with_a_cure_that_works` runs MPICH's proxy under another name,
+and checks the refusal and the cure.

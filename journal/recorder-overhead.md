@@ -1,0 +1,29 @@
+# The recorder's overhead, release by release
+
+## 0.3.0 and 0.4.0
+
+Traced and untraced runs alternate, on an idle 32-core EPYC virtual machine. Each figure is the median
+of three medians, with the lowest and the highest, of 5 pairs each for the calls and 7 for the solver.
+[Accuracy](../docs/accuracy.md) has the predictions.
+
+```sh
+benches/recorder/measure.py target/release/ripplecast calls 5 8
+benches/recorder/measure.py target/release/ripplecast solver 7 8
+```
+
+| Work | Untraced, ns a call | Added |
+|---|---|---|
+| Nothing but calls, Open MPI | 42 (41 to 42) | 120 (117 to 146) ns |
+| Nothing but calls, MPICH | 29 (29 to 35) | 129 (128 to 144) ns |
+| A solver, 4 ranks on 5 cores | 816 (766 to 900) | 26 (17 to 42) % |
+| The same on 4 cores | 996 (987 to 1,304) | 30 (24 to 36) % |
+
+The first two rows are one rank, with cores to spare. The solver makes about a million calls a second
+a rank, which nearly fills the one spare core with four agents. Its loss depends on the host: a second such
+machine gave 13 (13 to 15) % on 5 cores and 35 (30 to 38) % on 4, in sets of 5 pairs.
+
+Those are 0.3.0's figures. Taking turns with it, in three sets of 3 pairs, this release added 168 (133 to 189) ns
+under Open MPI for its 143 (143 to 155), and 167 for 166 under MPICH. The solver lost 27 and 42%, for 31 and 41%.
+
+Each reading of the kernel's counts adds about 4 us, so at most 0.2% to a rank that computes. After
+a sleep, with cold caches, it took 25 us. An idle agent uses under 0.5% of a core.
