@@ -37,6 +37,11 @@ number_type!(
     /// One life of one Ripplecast server. A server that loses its disk gets a new one.
     ServerId(u64)
 );
+impl From<u64> for ServerId {
+    fn from(id: u64) -> Self {
+        Self(id)
+    }
+}
 number_type!(
     /// A step of the traced job, by the number that its users know it by.
     Step(u32)

@@ -26,6 +26,14 @@ struct State {
     lineage: Lineage,
 }
 
+impl State {
+    fn decode(snapshot: &[u8]) -> io::Result<Self> {
+        let (catalogue, outcomes) = Catalogue::from_snapshot(snapshot)?;
+        let lineage = Catalogue::heading_of(snapshot).unwrap_or_default();
+        Ok(Self { catalogue: Arc::new(catalogue), outcomes, lineage })
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct Machine {
     state: State,
@@ -39,18 +47,15 @@ impl Machine {
         let mut machine =
             Self { state: State::default(), meta: SnapshotMeta::default(), log, replica };
         if let Some((meta, state)) = machine.log.snapshot() {
-            machine.restore(meta, &state)?;
+            machine.adopt(meta, State::decode(&state)?);
         }
         Ok(machine)
     }
 
-    fn restore(&mut self, meta: SnapshotMeta, state: &[u8]) -> io::Result<()> {
-        let (catalogue, outcomes) = Catalogue::from_snapshot(state)?;
-        let lineage = Catalogue::heading_of(state).unwrap_or_default();
-        (self.state, self.meta) =
-            (State { catalogue: Arc::new(catalogue), outcomes, lineage }, meta);
+    /// Publishes a snapshot, which must be durable.
+    fn adopt(&mut self, meta: SnapshotMeta, state: State) {
+        (self.state, self.meta) = (state, meta);
         self.replica.absorb(Delta::Whole(self.state.catalogue.clone()));
-        Ok(())
     }
 
     fn change(&mut self, encoded: Bytes) -> io::Result<Result<Outcome, ApiError>> {
@@ -150,8 +155,11 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: Bytes) -> io::Result<()> {
-        self.restore(meta.clone(), &snapshot)?;
-        self.log.commit(Edit::Snapshot(meta.clone(), snapshot)).await
+        // First, so that one which cannot be read never replaces the log.
+        let state = State::decode(&snapshot)?;
+        self.log.commit(Edit::Snapshot(meta.clone(), snapshot)).await?;
+        self.adopt(meta.clone(), state);
+        Ok(())
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {

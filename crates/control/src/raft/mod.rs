@@ -2,6 +2,8 @@
 //!
 //! Raft runs only on servers that have been asked to vote, and only after [`recovery`].
 
+#[cfg(test)]
+mod conformance;
 mod elections;
 mod fence;
 mod histories;
@@ -72,7 +74,7 @@ fn config(snapshot_every: u64) -> openraft::Config {
         heartbeat_interval: 100,
         election_timeout_min: LEASE_MS / 2,
         election_timeout_max: LEASE_MS,
-        install_snapshot_timeout: 60_000,
+        install_snapshot_timeout: 40_000,
         max_payload_entries: 64,
         snapshot_policy: openraft::SnapshotPolicy::LogsSinceLast(snapshot_every),
         max_in_snapshot_log_to_keep: snapshot_every / 4,

@@ -16,18 +16,18 @@ use ripplecast_common::ApiError;
 use ripplecast_net::{Lane, NetError, Payload, Request};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{History, LogId, Raft, Snapshot, SnapshotMeta, Types, Vote};
 use crate::control::Node;
 use crate::identity::Contact;
 
-/// Long enough for a slow disk. A dead link is found sooner, by the heartbeats on it.
+/// Long enough for a slow disk. See [`Link::call_while_alive`].
 const TIMEOUT: Duration = Duration::from_secs(10);
+/// For calls that wait for no disk, and so are their own keepalive.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(2 * super::LEASE_MS);
 /// After this, a heartbeat is answered without Raft, which is then waiting for the disk.
 const HEARTBEAT_SHORTCUT: Duration = Duration::from_millis(50);
-const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Serialize, Deserialize)]
 struct Signed<T>(Sender, T);
@@ -194,6 +194,32 @@ impl Link {
         }
     }
 
+    /// Openraft's deadline for an append is 75 ms, which one fsync may pass. So it is kept as its
+    /// documentation advises, by a keepalive: past it, the call lasts only while the peer answers pings.
+    async fn call_while_alive<T, R>(
+        &self,
+        message: T,
+        option: RPCOption,
+    ) -> Result<R, Unreachable<Types>>
+    where
+        Signed<T>: Request<Reply = Option<R>>,
+    {
+        let net = self.node()?.net.clone();
+        let silence = async {
+            loop {
+                sleep(option.soft_ttl()).await;
+                if !net.ping(self.target, HEARTBEAT_TIMEOUT).await {
+                    return unreachable("the server does not answer");
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            reply = self.call(message, TIMEOUT) => reply,
+            silence = silence => Err(silence),
+        }
+    }
+
     fn for_raft(&self, reply: Appended) -> Result<AppendResult<Types>, RPCError<Types>> {
         Ok(match reply {
             Appended::UpTo(last) => Ok(last),
@@ -208,12 +234,16 @@ impl Link {
         &self,
         request: VoteRequest<Types>,
         trial: bool,
+        option: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         if request.last_log_id < *self.node()?.floor.lock() {
             return Err(unreachable("this server has not caught up").into());
         }
-        let time_limit = if trial { HEARTBEAT_TIMEOUT } else { TIMEOUT };
-        let mut reply = self.call(Ballot { request, trial }, time_limit).await?;
+        let ballot = Ballot { request, trial };
+        let mut reply = match trial {
+            true => self.call(ballot, HEARTBEAT_TIMEOUT).await?,
+            false => self.call_while_alive(ballot, option).await?,
+        };
         reply.vote = self.node()?.disown(reply.vote);
         Ok(reply)
     }
@@ -238,7 +268,7 @@ impl RaftNetworkV2<Types> for Link {
     async fn append_entries(
         &mut self,
         request: AppendEntriesRequest<Types>,
-        _: RPCOption,
+        option: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         if self.heartbeats {
             return self.for_raft(self.call(Heartbeat(request), HEARTBEAT_TIMEOUT).await?);
@@ -248,23 +278,23 @@ impl RaftNetworkV2<Types> for Link {
             // could set a floor that no candidate reaches.
             self.node()?.log.flushed().await;
         }
-        self.for_raft(self.call(request, TIMEOUT).await?)
+        self.for_raft(self.call_while_alive(request, option).await?)
     }
 
     async fn vote(
         &mut self,
         request: VoteRequest<Types>,
-        _: RPCOption,
+        option: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.ballot(request, false).await
+        self.ballot(request, false, option).await
     }
 
     async fn pre_vote(
         &mut self,
         request: VoteRequest<Types>,
-        _: RPCOption,
+        option: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.ballot(request, true).await
+        self.ballot(request, true, option).await
     }
 
     async fn full_snapshot(
@@ -272,13 +302,13 @@ impl RaftNetworkV2<Types> for Link {
         vote: Vote,
         snapshot: Snapshot,
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
-        _: RPCOption,
+        option: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         let install = Install(vote, snapshot.meta, Payload(snapshot.snapshot));
         tokio::select! {
             biased;
             closed = cancel => Err(closed.into()),
-            reply = self.call(install, SNAPSHOT_TIMEOUT) => {
+            reply = self.call(install, option.soft_ttl()) => {
                 Ok(SnapshotResponse::new(self.node()?.disown(reply?.vote)))
             }
         }
@@ -287,8 +317,8 @@ impl RaftNetworkV2<Types> for Link {
     async fn transfer_leader(
         &mut self,
         request: TransferLeaderRequest<Types>,
-        _: RPCOption,
+        option: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        Ok(self.call(request, TIMEOUT).await?)
+        Ok(self.call_while_alive(request, option).await?)
     }
 }
