@@ -3,7 +3,8 @@
 //! Only an inventory may conclude that something is absent. It hears from every member, or from all
 //! but one machine if none of the others is in doubt about its own disk. Since two machines
 //! fsynced whatever was acknowledged, it then hears of all of it. Doubt does not matter if that
-//! machine is not [thin](crate::lapse). A member that is down counts until it is covered.
+//! machine is not [thin](crate::lapse). A member that is down counts until it is covered. One that
+//! has been given another machine's name counts as a machine of its own until the next complete count.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -187,11 +188,14 @@ impl Store {
         // What a blind server has taken since its start is in packs that it can tell of.
         let unheard = || blind.iter().copied().chain(silent.iter().map(|&id| (id, true)));
         let is_thin = |owner| unheard().any(|(id, may_be)| may_be && layout.is_thin(id, owner));
-        // Of the two others that wrote each upload, at most one is on an old disk.
-        let doubters = if owner.is_none_or(is_thin) { doubters } else { &[] };
+        // Of the two others that wrote each upload, at most one is on an old disk, unless they have
+        // turned out to share a machine.
+        let have_merged = layout.former_machines(doubters.iter().copied(), owner)
+            > layout.machines(doubters.iter().copied());
+        let doubters = if owner.is_none_or(is_thin) || have_merged { doubters } else { &[] };
         unheard().next().is_some_and(|(first, _)| {
-            layout.machines(unheard().map(|it| it.0).chain(doubters.iter().copied()))
-                >= self.quorum()
+            let unsure = unheard().map(|it| it.0).chain(doubters.iter().copied());
+            layout.former_machines(unsure, owner) >= self.quorum()
                 || layout.has_lost_other_than(first, owner)
         })
     }

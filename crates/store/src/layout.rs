@@ -3,7 +3,7 @@
 //! A layout is a function of the membership and its eras alone, and the loss of a server moves only
 //! that server's share. A group's holders are on different machines.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -51,6 +51,15 @@ pub struct Member {
     pub struck: Moment,
     /// When it last may have had something of an open trace with only one other machine.
     pub thin: Moment,
+    pub relabelled: Option<Relabelling>,
+}
+
+/// The latest change of a server's machine. Its earlier copies were placed under another name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relabelling {
+    pub when: Moment,
+    /// A complete count has since found all data on its holders under the new name.
+    pub is_counted: bool,
 }
 
 /// When something happened to the membership. The catalogue stores it.
@@ -81,6 +90,8 @@ pub struct Membership {
 }
 
 type Candidate = (ServerId, u64, usize);
+/// A machine that no member is on.
+const NO_MACHINE: usize = usize::MAX;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Layout {
@@ -91,6 +102,7 @@ pub(crate) struct Layout {
     changes: BTreeMap<ServerId, Moment>,
     strikes: BTreeMap<ServerId, Moment>,
     thin: BTreeMap<ServerId, Moment>,
+    relabelled: BTreeMap<ServerId, Relabelling>,
     last_removal: Moment,
     trusted: Vec<ServerId>,
     lost_machines: Vec<(usize, Moment)>,
@@ -109,7 +121,8 @@ impl Layout {
         let mut machines = BTreeMap::new();
         let mut layout = Self { epoch, eras: eras.clone(), last_removal, ..Self::default() };
         for member in &membership.members {
-            let Member { id, machine, standing, changed, may_be_old, struck, thin } = member;
+            let Member { id, machine, standing, changed, may_be_old, struck, thin, .. } = member;
+            layout.relabelled.extend(member.relabelled.map(|it| (*id, it)));
             layout.changes.insert(*id, *changed);
             layout.strikes.insert(*id, *struck);
             layout.thin.insert(*id, *thin);
@@ -127,7 +140,7 @@ impl Layout {
         for (machine, moment) in &membership.lost_machines {
             layout
                 .lost_machines
-                .push((machines.get(machine).copied().unwrap_or(usize::MAX), *moment));
+                .push((machines.get(machine).copied().unwrap_or(NO_MACHINE), *moment));
         }
         layout.candidates.sort_unstable();
         let staying = layout.machines(layout.with(|standing| standing != Standing::Draining));
@@ -163,7 +176,7 @@ impl Layout {
     }
 
     /// The members that may have been holders of `group` at any time: the best of those that have
-    /// been up throughout, and each other that would go before one of them.
+    /// been up throughout, and each other that would go before one of them on any machine that it had.
     pub fn witnesses(&self, group: Group) -> Vec<ServerId> {
         let changed = self.changes.iter().filter(|(_, moment)| moment.concerns(group.owner));
         let changed: Vec<_> = changed.map(|(id, _)| *id).collect();
@@ -171,8 +184,10 @@ impl Layout {
         steady.retain(|candidate| changed.binary_search(&candidate.0).is_err());
         let steady = self.best(group, &steady);
         let goes_before = |id: &ServerId| {
+            let is_relabelled = self.is_relabelled(*id, group.owner);
+            let machine = if is_relabelled { NO_MACHINE } else { self.members[id].0 };
             let mut candidates = steady.clone();
-            candidates.push((*id, mix(id.0), self.members[id].0));
+            candidates.push((*id, mix(id.0), machine));
             candidates.sort_unstable();
             self.best(group, &candidates).iter().any(|holder| holder.0 == *id)
         };
@@ -187,6 +202,10 @@ impl Layout {
     pub fn authorities(&self, group: Group) -> Vec<ServerId> {
         let candidate = |id: ServerId| (id, mix(id.0), self.members[&id].0);
         let mut witnesses: Vec<_> = self.witnesses(group).into_iter().map(candidate).collect();
+        if witnesses.iter().any(|witness| self.is_relabelled(witness.0, group.owner)) {
+            // Under its earlier name it may have kept any of the others from being a holder.
+            return Vec::new();
+        }
         witnesses.sort_unstable();
         let is_untouched = |id: &ServerId| {
             ![self.changes[id], self.strikes[id], self.last_removal]
@@ -215,8 +234,31 @@ impl Layout {
     /// Whether a machine other than that of `server` has left with copies of `owner`, or of any.
     pub fn has_lost_other_than(&self, server: ServerId, owner: Option<Owner>) -> bool {
         self.lost_machines.iter().any(|(machine, moment)| {
-            *machine != self.members[&server].0 && owner.is_none_or(|it| moment.concerns(it))
+            (*machine != self.members[&server].0 || self.stands_apart(server, owner))
+                && owner.is_none_or(|it| moment.concerns(it))
         })
+    }
+
+    fn is_relabelled(&self, server: ServerId, owner: Owner) -> bool {
+        self.relabelled.get(&server).is_some_and(|it| it.when.concerns(owner))
+    }
+
+    /// Whether its copies of `owner`, or of any, may still lie as its earlier machine had them placed.
+    fn stands_apart(&self, server: ServerId, owner: Option<Owner>) -> bool {
+        let uncounted = self.relabelled.get(&server).filter(|it| !it.is_counted);
+        uncounted.is_some_and(|it| owner.is_none_or(|owner| it.when.concerns(owner)))
+    }
+
+    /// The most machines that these members may have counted as, when copies of `owner` or of any
+    /// were acknowledged. A proof that something is absent needs this, and not [`Self::machines`].
+    pub fn former_machines(
+        &self,
+        servers: impl IntoIterator<Item = ServerId>,
+        owner: Option<Owner>,
+    ) -> usize {
+        let (apart, others): (BTreeSet<_>, _) =
+            servers.into_iter().partition(|id| self.stands_apart(*id, owner));
+        apart.len() + self.machines(others)
     }
 
     pub fn is_covered(&self, server: ServerId) -> bool {
@@ -343,6 +385,7 @@ mod tests {
             may_be_old: false,
             struck: Moment::default(),
             thin: Moment::default(),
+            relabelled: None,
         };
         let members = servers.map(member).collect();
         Layout::new(
@@ -368,7 +411,7 @@ mod tests {
     #[test]
     fn copysets_take_equal_shares_and_the_next_sets_stand_in_for_a_lost_one() {
         let (before, grown, after) = (layout(0..60), layout(0..200), layout(1..60));
-        let (mut firsts, mut stand_ins) = ([0; 60], std::collections::BTreeSet::new());
+        let (mut firsts, mut stand_ins) = ([0; 60], BTreeSet::new());
         for number in 0..6000 {
             let group = Group { owner: Owner::Trace(2), number };
             let (old, new) = (before.holders(group), after.holders(group));

@@ -39,7 +39,7 @@ pub use copysets::{Copyset, Era};
 pub use error::StoreError;
 pub use health::{Health, Stock};
 pub use lapse::{Lapse, Note};
-pub use layout::{COPIES, Member, Membership, Moment, Standing};
+pub use layout::{COPIES, Member, Membership, Moment, Relabelling, Standing};
 pub use names::{BlobRef, ChunkInfo, Owner, RankManifest, Seal};
 pub use record::GROUP_RANKS;
 pub use seal::Sealing;

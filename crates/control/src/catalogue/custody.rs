@@ -57,7 +57,7 @@ struct State {
 }
 
 impl Catalogue {
-    fn now(&self) -> Moment {
+    pub(super) fn now(&self) -> Moment {
         Moment { epoch: self.version, last_trace: self.last_trace.0 }
     }
 
@@ -68,6 +68,7 @@ impl Catalogue {
 
     /// Takes note of whatever has just happened to the members.
     pub(super) fn note_members(&mut self) {
+        self.note_relabelled();
         let (now, members, held_back) = (self.now(), self.members.clone(), self.held_back());
         let are_all_thin = self.makes_do_with_two_copies();
         let Some(Custody { tenures, former, last_removal, .. }) = self.custody_mut() else {
@@ -128,11 +129,11 @@ impl Catalogue {
     /// To be called before a member is taken off the list.
     pub(super) fn note_leaving(&mut self, server: ServerId, has_handed_over: bool) {
         let Some(member) = self.members.get(&server).cloned() else { return };
-        let now = self.now();
+        let (now, machine) = (self.now(), self.proven_machine(&member));
         let Some(custody) = self.custody_mut() else { return };
         let may_be_old = custody.tenures.get(&server).is_none_or(|it| it.may_be_old);
         if !member.covered && (may_be_old || !has_handed_over) {
-            custody.lost_machines.insert(member.machine.clone(), now);
+            custody.lost_machines.insert(machine, now);
         }
     }
 
@@ -198,12 +199,13 @@ impl Catalogue {
 
     /// Ends all doubt, after a complete count. Says whether any had been left behind.
     pub(super) fn end_doubt(&mut self) -> bool {
-        let members = self.members.clone();
+        let (members, had_uncounted_labels) = (self.members.clone(), self.has_uncounted_labels());
+        Arc::make_mut(&mut self.relabelled).values_mut().for_each(|it| it.is_counted = true);
         let Some(custody) = self.custody_mut() else { return true };
         for (id, tenure) in &mut custody.tenures {
             tenure.may_be_old &= !members[id].alive;
         }
-        !std::mem::take(&mut custody.lost_machines).is_empty()
+        !std::mem::take(&mut custody.lost_machines).is_empty() || had_uncounted_labels
     }
 
     /// Whether a complete count would be worth committing.
@@ -212,26 +214,30 @@ impl Catalogue {
             |(id, tenure): (&ServerId, &Tenure)| tenure.may_be_old && self.is_alive(*id);
         self.needed().next().is_some()
             || !self.custody.lost_machines.is_empty()
-            || !self.is_on_one_machine() && self.custody.tenures.iter().any(may_be_old)
+            || !self.is_on_one_machine()
+                && (self.has_uncounted_labels() || self.custody.tenures.iter().any(may_be_old))
     }
 
     /// Whether the live servers must have a copy of all that the needed ones hold.
     pub fn can_cover(&self, in_doubt: &[ServerId]) -> bool {
-        let Some(machine) = self.needed().next().map(|first| &first.machine) else { return true };
+        let Some(machine) = self.needed().next().map(|it| self.proven_machine(it)) else {
+            return true;
+        };
         let Custody { tenures, lost_machines, .. } = &*self.custody;
         // One that came after they went has no copy that only they could match.
         let came_later = |id: &ServerId| {
             let joined = tenures.get(id).map_or(0, |it| it.joined);
             self.needed().all(|it| tenures.get(&it.id).is_some_and(|it| it.changed.epoch <= joined))
         };
-        let is_there = |id| self.members.get(id).is_some_and(|it| &it.machine == machine);
+        let is_there =
+            |id| self.members.get(id).is_some_and(|it| self.proven_machine(it) == machine);
         // Disks are lost one at a time. If that machine's is, the others' are whole.
         let others_are_whole = in_doubt.iter().all(|id| is_there(id) || came_later(id))
             || self.needed().all(|member| self.heirs(member).next().is_some());
         self.traces.is_empty()
             || others_are_whole
-                && lost_machines.keys().all(|lost| lost == machine)
-                && self.needed().all(|member| &member.machine == machine)
+                && lost_machines.keys().all(|lost| *lost == machine)
+                && self.needed().all(|member| self.proven_machine(member) == machine)
     }
 
     /// The new servers in a member's folder. Its address may pass to any machine, and says nothing.
@@ -318,6 +324,7 @@ impl Catalogue {
                 may_be_old,
                 struck: self.last_lapse(Lapse::Struck, member.id),
                 thin: self.last_lapse(Lapse::Thin, member.id),
+                relabelled: self.relabelled.get(&member.id).copied(),
             }
         });
         Membership {

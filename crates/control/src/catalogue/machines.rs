@@ -4,13 +4,17 @@
 //! the name of another server on its kernel: one outside any container if there is one. A server
 //! outside a container always keeps its name, since virtual machines that were resumed from one
 //! snapshot share a boot id.
+//!
+//! Copies were placed under the names of their time. So until a complete count has found them all on
+//! their holders, a server whose machine has a new name may share copies with any other.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use ripplecast_store::Relabelling;
 use serde::{Deserialize, Serialize};
 
-use super::Catalogue;
+use super::{Catalogue, Member, Rules};
 
 /// The running kernel under a server whose machine was not named.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +42,32 @@ impl Catalogue {
             if let Some(name) = shared.filter(|&name| *name != member.machine) {
                 Arc::make_mut(member).machine = name.clone();
             }
+        }
+    }
+
+    /// To be called before the members' present machines are noted.
+    pub(super) fn note_relabelled(&mut self) {
+        if self.rules < Rules::V5 {
+            return;
+        }
+        let relabelling = Relabelling { when: self.now(), is_counted: false };
+        let is_renamed =
+            |it: &&Arc<Member>| self.noted_machine(it.id).is_some_and(|name| name != it.machine);
+        let renamed = Vec::from_iter(self.members.values().filter(is_renamed).map(|it| it.id));
+        let relabelled = Arc::make_mut(&mut self.relabelled);
+        relabelled.retain(|id, _| self.members.contains_key(id));
+        relabelled.extend(renamed.into_iter().map(|id| (id, relabelling)));
+    }
+
+    pub(super) fn has_uncounted_labels(&self) -> bool {
+        self.relabelled.values().any(|it| !it.is_counted)
+    }
+
+    /// Members with the same name here have never counted as two machines for any stored copy.
+    pub(super) fn proven_machine(&self, member: &Member) -> String {
+        match self.relabelled.get(&member.id) {
+            Some(Relabelling { is_counted: false, .. }) => format!("\0{}", member.id),
+            _ => member.machine.clone(),
         }
     }
 

@@ -30,7 +30,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ripplecast_common::{ApiError, RunId, RunState, TraceId, TraceState};
-use ripplecast_store::{Era, Owner};
+use ripplecast_store::{Era, Owner, Relabelling};
 use ripplecast_trace::{ServerId, StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 
@@ -270,6 +270,8 @@ pub struct Catalogue {
     /// The version at which each kind of event last happened that a late change could undo.
     happened: Arc<BTreeMap<u16, u64>>,
     custody: Arc<custody::Custody>,
+    /// The members whose machine has changed its name.
+    relabelled: Arc<BTreeMap<ServerId, Relabelling>>,
     /// Those of the latest change. One that is replayed must keep the effect that it had.
     rules: Rules,
 }

@@ -290,3 +290,33 @@ fn a_stand_in_is_named_though_it_counted_as_up_at_another_address_at_the_remount
     set_alive(&mut catalogue, ServerId(12), false);
     assert_eq!(Vec::from_iter(catalogue.needed_with_heirs().map(|it| it.id.0)), [12]);
 }
+
+#[test]
+fn servers_given_one_machines_name_stay_apart_until_a_count_under_it() {
+    let rack = [A, B, ServerId(3)];
+    let mut catalogue = cluster(6);
+    rack.iter().for_each(|id| start(&mut catalogue, id.0, 9, id.0));
+    let set_rack = |catalogue: &mut Catalogue, alive| {
+        rack.iter().for_each(|id| set_alive(catalogue, *id, alive));
+    };
+    set_rack(&mut catalogue, false);
+    assert!(!catalogue.can_cover(&[]));
+
+    let mut forgetful = catalogue.clone();
+    for server in [A, B] {
+        apply(&mut forgetful, Command::DeclareLost { by: Caller::admin(), server }).unwrap();
+    }
+    assert!(!forgetful.can_cover(&[]), "the third may have what only those two shared with it");
+
+    set_rack(&mut catalogue, true);
+    let uncounted_epoch = catalogue.members_version;
+    assert!(catalogue.awaits_count());
+    cover(&mut catalogue);
+    let membership = catalogue.membership();
+    assert!(membership.epoch > uncounted_epoch && !catalogue.awaits_count());
+    let counted =
+        membership.members.iter().filter(|it| it.relabelled.is_some_and(|it| it.is_counted));
+    assert_eq!(Vec::from_iter(counted.map(|it| it.id)), rack);
+    set_rack(&mut catalogue, false);
+    assert!(catalogue.can_cover(&[]));
+}

@@ -11,7 +11,8 @@ use ripplecast_net::memory::{Dice, MemoryNetwork};
 use ripplecast_net::{Lane, Net};
 use ripplecast_store::disk::{Disk, SimDisk};
 use ripplecast_store::{
-    Era, Lapse, Member, Membership, Moment, Owner, Settings, Standing, Store, StoreError, Upload,
+    Era, Lapse, Member, Membership, Moment, Owner, Relabelling, Settings, Standing, Store,
+    StoreError, Upload,
 };
 use ripplecast_trace::ServerId;
 use tokio::time::sleep;
@@ -24,6 +25,7 @@ pub struct Slot {
     pub standing: Standing,
     /// None until its latest change has been announced.
     changed: Option<Moment>,
+    relabelled: Option<Relabelling>,
 }
 
 /// The latest epoch, and what has been noted in which.
@@ -91,10 +93,10 @@ impl World {
         };
         let (disk, roll) =
             (SimDisk::new(self.dice.roll()), self.has_rolls.then(|| SimDisk::new(0)));
-        self.slots.lock().insert(
-            id,
-            Slot { machine, disk, roll, running: None, standing: Standing::Up, changed: None },
-        );
+        let (running, changed, relabelled) = (None, None, None);
+        let slot =
+            Slot { machine, disk, roll, running, standing: Standing::Up, changed, relabelled };
+        self.slots.lock().insert(id, slot);
         self.boot(id);
         id
     }
@@ -135,6 +137,26 @@ impl World {
             let next = slot.disk.restart();
             slot.disk = after(&next);
         }
+    }
+
+    /// Restarts a server under another machine's name.
+    pub fn relabel(&self, id: u64, machine: u64) {
+        self.crash(id, SimDisk::clone);
+        let when = Moment { epoch: self.counters.lock().1 + 1, last_trace: u64::MAX };
+        let relabelled = Some(Relabelling { when, is_counted: false });
+        self.slots
+            .lock()
+            .entry(id)
+            .and_modify(|it| (it.machine, it.relabelled) = (machine, relabelled));
+        self.boot(id);
+    }
+
+    /// Does what the catalogue does after a complete count.
+    pub fn count_relabelled(&self) {
+        let mut slots = self.slots.lock();
+        slots.values_mut().flat_map(|it| &mut it.relabelled).for_each(|it| it.is_counted = true);
+        drop(slots);
+        self.announce();
     }
 
     pub fn forget_roll(&self, id: u64) {
@@ -201,6 +223,7 @@ impl World {
             struck: last(Lapse::Struck, id),
             thin: last(Lapse::Thin, id),
             may_be_old: true,
+            relabelled: slot.relabelled,
         };
         let membership = Arc::new(Membership {
             epoch,
@@ -306,6 +329,7 @@ pub fn membership(epoch: u64, standings: impl IntoIterator<Item = (u64, Standing
         struck: changed,
         thin: changed,
         may_be_old: true,
+        relabelled: None,
     };
     Membership {
         epoch,
