@@ -1,4 +1,4 @@
-# Late calls that revive something (partly open)
+# Late calls that revive something
 
 **Found by** the project's own records, and shown on real processes by a tester of faults (a model) that had not written the
 code.
@@ -24,4 +24,17 @@ remembered, and the catalogue, which every server holds in memory, cannot rememb
 
 **Cost.** After 10,000 deletions, a submit that meets the deletion of one of its trace's runs is sent again.
 
-**Expected failure.** `tests/known_issues/cluster/late-call-revives-trace.py`. The keyed submit after 10,000 deletions has none.
+## Closed
+
+Refusing both is no longer "never twice": the refusal gives the version, and the same call with it stands. So the reply is true of the late call and of the new one.
+An opening or a `restep` without a version is refused if its name was ever deleted, unless it only joins, and a keyed submit if its key has been forgotten.
+
+| Option | Outcome |
+|---|---|
+| Count every undated call as sent at version 0 | Rejected. Events share 4,096 slots, so after some thousand traces most new names would be refused, and every undated drain |
+| An exact set of deleted names | Rejected. It grows without bound, and is copied at each deletion |
+| A Bloom filter of 128 KiB, one for names and one for keys | Chosen. A new name is refused by mistake once in 200 million after 10,000 deletions, and once in 150 after 100,000 (computed), and the same cure works |
+
+A submit with no key still makes a run whenever it arrives: it asks for a new one, under a new name.
+
+**Tests.** `late_calls::a_deleted_name_is_taken_again_only_…` in `crates/cli`, and `late::tests::a_late_submit_revives_no_run_…` in `crates/control`.

@@ -1,4 +1,4 @@
-# A replacement that joined early left a dead server needed for good (partly open)
+# A replacement that joined early left a dead server needed for good
 
 **Found by** a tester of the store (a model) that had not written the code.
 
@@ -22,4 +22,7 @@ Beyond that, the catalogue would have to know that every blob had three copies b
 
 **Failed attempt.** [Trusting restarted servers](bug-power-loss-stalls-open-traces.md) ended the wait, but gave "absent" for an acknowledged chunk and a key two values, so it was undone.
 
-**Expected failure.** `tests/known_issues/cluster/newcomer-blocks-cover.py`.
+## Closed as a refusal with its cure
+
+The wait is right, and is one of the manual's limits. The status now gives the whole command, with the ids of all needed servers.
+`waits::a_machine_that_died_just_before_a_restart_…` in `crates/cli` runs the command that is named, and finds the cluster whole afterwards.

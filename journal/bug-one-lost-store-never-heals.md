@@ -1,4 +1,4 @@
-# One lost `store/` kept an open trace unavailable (partly open)
+# One lost `store/` kept an open trace unavailable
 
 **Found by** load runs of two testers (models) that had not written the code. It came with the fix of [written-off-beside-old-disk](bug-written-off-beside-old-disk.md); 0.3.0 heals.
 
@@ -23,3 +23,9 @@ Under load the leader spaces those out, to a minute. Not measured. The catalogue
 **Left.** If the packs go while there really are only two copies, as always with two machines, and the other keeper restarts too, nothing shows that its disk is not old. The trace then waits for the packs.
 The refusal gives the cure: stop the server that lost them, remove their files in its `roll/`, and start it. `tests/known_issues/cluster/one-lost-store-never-heals.py` is the expected failure, and reads the chunk again with `--cure`.
 A restart of the third server is enough to keep the count from ending: [lost-store-beside-one-restart](bug-lost-store-beside-one-restart.md).
+
+## Closed as a refusal with its cure
+
+The wait is right, and stays. The status now names the server, and it and the 503 give one command, `cluster forget --lost-packs SERVER`, which takes the packs off the roll while the server runs.
+It needs no change of the catalogue: the server has restarted since it took those records, so its groups are in a new term, and it stays in doubt until the next complete count.
+A pack that is there and cannot be read is given up too, and is used again if a scrub can read it. `waits::packs_that_were_lost_…` in `crates/cli` runs the command that is named, for both scenes.

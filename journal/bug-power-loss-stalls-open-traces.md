@@ -1,4 +1,4 @@
-# After a power loss, open traces wait for the last machine (partly open)
+# After a power loss, open traces wait for the last machine
 
 It was a cost of the fix of [two-variants](bug-two-variants.md), which stays, since two acknowledged values are worse than a wait.
 
@@ -32,4 +32,7 @@ if the power fails before then, or within seconds of it under load. While there 
 **Failed attempt.** Restarted servers were trusted, in `may_hide_data` and `can_cover`. This expected failure then passed, as did those of three other waits.
 But 9 of the store's 59 tests failed: an acknowledged chunk was called absent, and a key took a second value. It was undone.
 
-**Expected failure.** `tests/known_issues/cluster/power-loss-stalls-open-traces.py`.
+## Closed as a refusal with its cure
+
+The wait is right, and is one of the manual's limits. The status now gives the whole command, with the ids of all needed servers.
+`waits::after_a_power_loss_uploads_wait_…` in `crates/cli` runs the command that is named, and finds the cluster whole afterwards.

@@ -1,4 +1,4 @@
-# After an upgrade, an open trace cannot be read while one machine stays off (open)
+# After an upgrade, an open trace cannot be read while one machine stays off
 
 It is a cost of the fix of [two-variants](bug-two-variants.md), and a case of [power-loss-stalls-open-traces](bug-power-loss-stalls-open-traces.md).
 
@@ -13,4 +13,7 @@ It is a cost of the fix of [two-variants](bug-two-variants.md), and a case of [p
 The live disks are the same in both cases, and 0.3.0 stored nothing that tells them apart: its `under_replicated` was never written down. `variants::bytes_that_all_live_holders_have_…` in `crates/store` builds that state.
 A wait is better than other bytes. [Trusting restarted servers](bug-power-loss-stalls-open-traces.md) ended the wait, but gave "absent" for an acknowledged chunk and a key two values, so it was undone.
 
-**Expected failure.** `tests/known_issues/cluster/reads-wait-for-lost-machine.py`, on folders that 0.3.0 stored.
+## Closed as a refusal with its cure
+
+The wait is right, and is one of the manual's limits. The status now gives the whole command, with the ids of all needed servers.
+`waits::after_an_upgrade_reads_wait_…` in `crates/cli` runs the command that is named, and finds the cluster whole afterwards.

@@ -1,4 +1,4 @@
-# One key took two values (partly open)
+# One key took two values
 
 **Found by** the project's own records (the fault audit), and by testers of the store and of faults (models) that had not written the code.
 
@@ -40,4 +40,8 @@ The price is that bytes which 0.3.0 refused in a race, and left on one disk, now
 a value that two machines acknowledged also has one copy, once either disk is lost. On folders with such bytes, 0.3.0 sealed 10,010 bytes and this release seals 10,005.
 The chunk that is left out can still be read by its hash.
 
-**Expected failures.** `two-variants.py` and `two-variants.cut.py` in `tests/known_issues/cluster`, on folders that 0.3.0 wrote.
+## Closed as undecidable
+
+A value that 0.3.0 acknowledged and one that it refused and left on a disk look the same. `waits::of_two_values_that_an_earlier_release_stored_…` in `crates/cli` opens the folders of both histories,
+and gets the same replies, each true of both: a read without a hash is refused with both hashes, each hash gives its bytes, a third value gets 409, and a `--partial` seal holds only what is certain.
+Both values can still be read after that seal, and after a backup and a restore. `the_declaration_of_its_rank_chooses_…` seals the trace with either. The folders are in `crates/cli/tests/data/open`.

@@ -3,6 +3,7 @@
 //! Every call is idempotent, so a client may repeat it on any server until one answers. Times are
 //! integer nanoseconds, in fields that end in `_ns`.
 
+pub mod backup;
 mod client;
 mod cluster;
 mod compare;

@@ -108,11 +108,24 @@ def cluster() -> None:
     call("post", "/v1/tokens", {"user": "ana"})
     call("delete", "/v1/tokens/ana")
     call("get", "/v1/owner/nobody", status=401)
-    for verb in ["init", "drain", "forget"]:
+    for verb in ["init", "drain", "forget", "forget-lost-packs"]:
         call("post", f"/v1/servers/none/{verb}", status=404)
 
 
+def backups() -> None:
+    owner, restore = f"trace-{call('get', '/v1/traces/sea')['id']}", f"/v1/restores/{0:032}"
+    call("get", "/v1/backup")
+    call("post", f"/v1/backup/{owner}/read", call("get", f"/v1/backup/{owner}/pages/0"))
+    # A cluster with traces takes no restore.
+    for path in ["", f"/owners/{owner}/pages/0"]:
+        call("get", restore + path, status=409)
+    for path in [f"/owners/{owner}", "/catalogue/0"]:
+        call("post", restore + path, b"none", status=409)
+    call("post", restore, status=409)
+    call("post", f"{restore}/finish", {"catalogue": f"{0:032}", "deleted": []}, status=409)
+
+
 if __name__ == "__main__":
-    for calls in [uploads, runs, traces, cluster]:
+    for calls in [uploads, runs, traces, cluster, backups]:
         calls()
     assert not UNTRIED, f"add these calls to {__file__}: {UNTRIED}"

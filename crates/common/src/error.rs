@@ -118,6 +118,16 @@ impl ApiError {
             .cure("send it again if it is still wanted")
     }
 
+    /// The refusal of a call with no version that could do `harm` if it came late.
+    pub fn undated(harm: &str, other_cure: Option<String>) -> Self {
+        let cause =
+            format!("this call does not say when it was sent, so if it is late it could {harm}");
+        let other_cure = other_cure.map_or(String::new(), |cure| cure + ", or ");
+        Self::invalid(cause).cure(format!(
+            "{other_cure}send the header Ripplecast-Version with its value in this reply"
+        ))
+    }
+
     /// The cure for a cluster on one machine.
     pub const SECOND_MACHINE: &str = "add a server on another machine, or unset RIPPLECAST_URL to \
         keep one copy here; containers on one host are one machine unless `serve --machine` says otherwise";

@@ -43,7 +43,8 @@ impl FromRequestParts<Arc<Server>> for Auth {
             server.control.read().await?.caller(hash)
         };
         let (as_of, caller) = tokio::try_join!(biased; as_of.map(Option::transpose), caller)?;
-        Ok(Self(Caller { as_of, ..caller }))
+        let is_undated = !arrival::is_dated(&parts.headers);
+        Ok(Self(Caller { as_of, is_undated, ..caller }))
     }
 }
 
@@ -68,6 +69,7 @@ async fn authenticate(server: &Server, parts: &Parts) -> Result<Caller, ApiError
         readiness.clone()?;
     }
     addressee::check(server, &parts.headers)?;
+    server.check_restored(parts.uri.path()).await?;
     let header = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     let bearer = header
         .and_then(|value| value.split_once(' '))

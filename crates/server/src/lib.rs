@@ -5,6 +5,7 @@
 
 pub mod access;
 pub mod auth;
+mod backup;
 pub mod build;
 mod calls;
 pub mod collect;

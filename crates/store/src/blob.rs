@@ -84,14 +84,24 @@ impl Store {
         }
     }
 
-    pub async fn get(&self, blob: &BlobRef) -> Result<Bytes, StoreError> {
-        let read = |hash, bytes| self.read_one(blob.owner, Id { key: Key::Blob, hash }, bytes);
-        if blob.bytes <= PIECE_BYTES as u64 {
-            return read(blob.hash, blob.bytes as usize).await;
+    /// The records that make up a blob: its own, and then those of its pieces if it has any.
+    pub(crate) async fn records_of(&self, blob: &BlobRef) -> Result<Vec<Id>, StoreError> {
+        let id = |hash| Id { key: Key::Blob, hash };
+        let mut ids = vec![id(blob.hash)];
+        if blob.bytes > PIECE_BYTES as u64 {
+            let list = self.read_one(blob.owner, ids[0], 0).await?;
+            ids.extend(list.as_chunks().0.iter().map(|hash| id(ChunkHash(*hash))));
         }
-        let list = read(blob.hash, 0).await?;
-        let reads: Vec<_> =
-            list.as_chunks().0.iter().map(|hash| read(ChunkHash(*hash), BATCH_BYTES)).collect();
+        Ok(ids)
+    }
+
+    pub async fn get(&self, blob: &BlobRef) -> Result<Bytes, StoreError> {
+        let ids = self.records_of(blob).await?;
+        if let [only] = ids[..] {
+            return self.read_one(blob.owner, only, blob.bytes as usize).await;
+        }
+        let reads =
+            Vec::from_iter(ids[1..].iter().map(|id| self.read_one(blob.owner, *id, BATCH_BYTES)));
         let mut whole = Vec::with_capacity(reads.len() * PIECE_BYTES);
         let mut pieces = stream::iter(reads).buffered(TRANSFERS);
         while let Some(piece) = pieces.try_next().await? {

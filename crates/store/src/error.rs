@@ -64,6 +64,18 @@ fn part(number: Option<u32>) -> String {
 }
 
 impl StoreError {
+    /// For servers that are up, and cannot read packs which may have the only copy of something.
+    pub fn lost_packs(servers: impl IntoIterator<Item = ServerId>) -> Self {
+        let servers = Vec::from_iter(servers.into_iter().map(|it| it.to_string()));
+        Self::Disk(format!(
+            "server {} cannot read packs, which its log names, and they may hold data that the others \
+             lack; bring them back, or if they are gone for good, give that data up with \
+             `ripplecast cluster forget --lost-packs {}`",
+            servers.join(" and server "),
+            servers.join(" ")
+        ))
+    }
+
     /// Whether the same request may succeed later without anyone's help.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Unavailable(_) | Self::Away(_) | Self::Busy { .. } | Self::Disk(_))

@@ -44,6 +44,8 @@ pub struct Health {
     pub is_threefold: bool,
     /// The live servers that may have lost something.
     pub in_doubt: Vec<ServerId>,
+    /// The live servers whose unreadable packs may have the only copy of something.
+    pub with_lost_packs: BTreeSet<ServerId>,
     /// How many chunks of each owner can be reached, if the servers that are down may hide others.
     pub reachable_chunks: Option<BTreeMap<Owner, u64>>,
     /// What the cluster has, if every server that may have something could tell.
@@ -336,13 +338,14 @@ impl Store {
             }
         }
         silent.sort_unstable();
-        let is_dark = blind.iter().any(|(&owner, servers)| {
+        let dark = blind.iter().filter(|&(&owner, servers)| {
             // As for an inventory. What a seal lists can never be taken for absent.
             let counts = |id: &ServerId| self.is_importing(owner) && layout.has_changed(*id, owner);
             let doubters = Vec::from_iter(doubters.iter().map(|it| it.0).filter(counts));
             self.may_hide_data(&layout, Some(owner), &layout.down(), servers, &doubters)
         });
-        let unknown = !agreed || !silent.is_empty() || is_dark;
+        let with_lost_packs = BTreeSet::from_iter(dark.flat_map(|it| it.1).map(|it| it.0));
+        let unknown = !agreed || !silent.is_empty() || !with_lost_packs.is_empty();
         let machines = layout.machines(layout.with(|it| it == Standing::Up));
         let complete = !unknown
             && missing.keys().all(|(_, holder)| holder.is_none())
@@ -379,6 +382,7 @@ impl Store {
             complete,
             is_threefold,
             in_doubt,
+            with_lost_packs,
             reachable_chunks,
             stock: (is_all_told && is_steady && machines > 0).then_some(stock),
         };

@@ -210,14 +210,7 @@ impl Store {
             return Ok(());
         }
         let away = silent.iter().min_by_key(|server| layout.is_live(**server));
-        let unreadable = || {
-            StoreError::Disk(format!(
-                "server {} cannot read a pack, which its log names; \
-                 bring that back, or if it is gone for good, stop that server, remove the pack's \
-                 file in `roll/`, start it, and send again whatever the trace then lacks",
-                blind[0].0
-            ))
-        };
+        let unreadable = || StoreError::lost_packs(blind.iter().map(|it| it.0));
         Err(away.map_or_else(unreadable, |&server| StoreError::Away(server)))
     }
 
@@ -232,6 +225,16 @@ impl Store {
         owner: Owner,
         numbers: Vec<u32>,
     ) -> Result<BTreeMap<u32, Sources>, StoreError> {
+        let (sources, proof) = self.reachable_sources(owner, numbers).await?;
+        proof.map(|()| sources)
+    }
+
+    /// Those that answer, and whether they are sure to have all uploads.
+    pub(crate) async fn reachable_sources(
+        &self,
+        owner: Owner,
+        numbers: Vec<u32>,
+    ) -> Result<(BTreeMap<u32, Sources>, Result<(), StoreError>), StoreError> {
         let layout = self.layout();
         let mut attendance = Attendance::expecting(&layout, owner, layout.with(|_| true));
         let mut havers = BTreeMap::<u32, Vec<ServerId>>::new();
@@ -248,7 +251,7 @@ impl Store {
         if layout.epoch == 0 {
             return Err(changing());
         }
-        self.check_attendance(&layout, &attendance)?;
+        let proof = self.check_attendance(&layout, &attendance);
         let silent = attendance.silent;
         let sources = numbers.into_iter().map(|number| {
             let holders = layout.holders(Group { owner, number });
@@ -257,7 +260,7 @@ impl Store {
             servers.extend(holders.into_iter().filter(|holder| !silent.contains(holder)));
             (number, Sources { epoch: layout.epoch, servers })
         });
-        Ok(sources.collect())
+        Ok((sources.collect(), proof))
     }
 
     /// What a group's sources have, which includes all that was acknowledged before the inventory.
@@ -332,8 +335,7 @@ impl Store {
             let found = match (hash, &variants[..]) {
                 (Some(hash), _) => variants.iter().find(|(id, _)| id.hash == hash),
                 (None, [_, _, ..]) => {
-                    let hex =
-                        |(id, _): &(Id, _)| format!("{:032x}", u128::from_be_bytes(id.hash.0));
+                    let hex = |(id, _): &(Id, _)| id.hash.to_string();
                     return Err(StoreError::Invalid(format!(
                         "uploads of different bytes raced for this chunk; give its hash, which is {}",
                         Vec::from_iter(variants.iter().map(hex)).join(" or ")

@@ -3,8 +3,43 @@
 //! What a [`Store`] has acknowledged is fsynced on two machines, and soon on three. Every read is
 //! checked against a hash. The disk and the network are parameters, so the same code runs in a
 //! seeded simulation.
+//!
+//! | Subject | Modules |
+//! |---|---|
+//! | Placement: a *group* is 16 ranks or a 64th of an owner's blobs, and has three *holders* | `record`, `layout`, `copysets` |
+//! | Saving, and one value for each key | `write`, `claims`, `vote`, `witness`, `authority`, `lapse` |
+//! | Proving that something was never acknowledged | `inventory` |
+//! | Seals, which fix every byte of a trace by one hash | `seal`, `manifest`, `sealed` |
+//! | Repair, the count of missing copies, the scrub and freeing | `repair`, `health`, `sweep` |
+//! | Files | `pack`, `cache`, [`disk`] |
+//!
+//! # The fault model
+//!
+//! Any number of servers may crash, pause or be cut off. Between two complete counts, one machine's
+//! disks may be lost, damaged or put back to an old copy. A server cannot tell that of its own disk, so
+//! after a restart it is *in doubt* until a count that every member took part in.
+//!
+//! # On disk
+//!
+//! Each owner has append-only packs of about 64 MiB, or a fortieth of a small disk, named
+//! `trace-NUMBER-N.pack` or `run-NUMBER-N.pack`. The last ten digits of N are the owner's random tag.
+//! Writes that arrive during an fsync share the next one, and add one frame: `RPAK`, a format version,
+//! the directory's length and a CRC-32C, then the directory, then the bytes. A pack is rewritten once
+//! a third of it is no longer held, or a fiftieth if the disk is short of room.
+//!
+//! # Tests
+//!
+//! ```sh
+//! RIPPLECAST_SEEDS=10000 cargo test -p ripplecast-store simulation
+//! RIPPLECAST_SEED=17 RIPPLECAST_SEEDS=1 cargo test -p ripplecast-store simulation
+//! ```
+//!
+//! Clients upload, race, seal and read through crashes between any two disk operations, torn writes,
+//! one-way cuts, full disks, joins, drains and one destroyed machine. After every fault, a checker
+//! searches the raw disks, as a power loss would leave them, for all that was acknowledged.
 
 mod authority;
+pub mod backup;
 mod blob;
 mod cache;
 mod claims;
@@ -17,6 +52,7 @@ mod inventory;
 mod keep;
 mod lapse;
 mod layout;
+mod lost_packs;
 mod manifest;
 mod names;
 mod pack;

@@ -178,16 +178,19 @@ impl Store {
         failure.or(in_flux.then(changing)).map_or(Ok(None), Err)
     }
 
+    /// With no peer to mend a disk's failure, waiting for long would only hide its cause.
+    pub(crate) fn word_read_error(&self, error: StoreError) -> StoreError {
+        match error {
+            StoreError::Disk(cause) if self.0.settings.single_copy => StoreError::Unreadable(cause),
+            other => other,
+        }
+    }
+
     /// Records that are known to have been saved.
     pub(crate) async fn read(&self, wanted: Wanted<'_>) -> Result<Vec<Bytes>, StoreError> {
         let is_alone = self.0.settings.single_copy;
-        let search = || async {
-            self.search(wanted).await.map_err(|error| match error {
-                // No peer will mend it, so waiting for long would only hide the cause.
-                StoreError::Disk(cause) if is_alone => StoreError::Unreadable(cause),
-                other => other,
-            })
-        };
+        let search =
+            || self.search(wanted).map(|it| it.map_err(|error| self.word_read_error(error)));
         let mut failure = StoreError::Lost(wanted.owner);
         // One search can miss a record that is moving, or on a member not yet heard of.
         for pause_ms in [0, 100, 500, 1500] {

@@ -12,7 +12,7 @@ use crate::{Owner, StoreError};
 
 /// How many consecutive ranks are stored together.
 pub const GROUP_RANKS: u32 = 16;
-const BLOB_GROUPS: u8 = 64;
+pub(crate) const BLOB_GROUPS: u8 = 64;
 /// The size that transfers between servers aim for.
 pub(crate) const BATCH_BYTES: usize = 4 << 20;
 

@@ -65,14 +65,17 @@ impl SealedTrace {
         let ranks = self.seal.ranks;
         let unknown = || StoreError::Invalid(format!("there is no rank {rank} among {ranks}"));
         let group = rank.0 / GROUP_RANKS;
-        let hash = *self.groups.get(group as usize).ok_or_else(unknown)?;
+        let id = self.manifest_id(group).ok_or_else(unknown)?;
         let cell = self.cell(group);
-        let load = || async {
-            let id = Id { key: Key::Manifest { group }, hash };
-            manifest::decode(&self.store.read_one(self.seal.root.owner, id, 0).await?)
-        };
+        let load =
+            || async { manifest::decode(&self.store.read_one(self.seal.root.owner, id, 0).await?) };
         let members = cell.get_or_try_init(load).await?;
         members.get((rank.0 % GROUP_RANKS) as usize).cloned().ok_or_else(unknown)
+    }
+
+    /// None if the trace has no such group.
+    pub(crate) fn manifest_id(&self, group: u32) -> Option<Id> {
+        Some(Id { key: Key::Manifest { group }, hash: *self.groups.get(group as usize)? })
     }
 
     fn cell(&self, group: u32) -> Manifest {
@@ -109,7 +112,7 @@ impl SealedTrace {
         let (group, log) = (first.0 / GROUP_RANKS, self.store.0.packs.log(self.seal.root.owner)?);
         let cell = self.cell(group);
         if !cell.initialized() {
-            let id = Id { key: Key::Manifest { group }, hash: *self.groups.get(group as usize)? };
+            let id = self.manifest_id(group)?;
             _ = cell.set(manifest::decode(&log.read(&[id]).ok()?.pop()??).ok()?);
         }
         let (members, mut wanted) = (cell.get()?, Vec::new());

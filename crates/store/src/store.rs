@@ -160,6 +160,7 @@ impl Store {
         store.serve_pulls();
         store.serve_health();
         store.serve_holds();
+        store.serve_lost_packs();
         let net = &store.0.net;
         net.spawn_vital(Lane::Bulk, store.clone().repair_forever());
         net.spawn_vital(Lane::Bulk, store.clone().settle_forever());

@@ -24,6 +24,21 @@ impl ChunkHash {
     }
 }
 
+impl std::fmt::Display for ChunkHash {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:032x}", u128::from_be_bytes(self.0))
+    }
+}
+
+impl std::str::FromStr for ChunkHash {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let number = u128::from_str_radix(text, 16).ok().filter(|_| text.len() == 32);
+        number.map(|it| Self(it.to_be_bytes())).ok_or("a hash has 32 hexadecimal digits")
+    }
+}
+
 /// Folds a rank's chunk hashes, in order, into the hash that it declares.
 #[derive(Clone, Debug)]
 pub struct RankHasher(ChunkHash);

@@ -43,6 +43,11 @@ impl Client {
         self.post(&format!("/v1/servers/{}/forget", segment(server)), &())
     }
 
+    /// Declares lost whatever was only in the packs that this server, which is up, cannot read.
+    pub fn forget_lost_packs(&self, server: &str) -> Result<ServerInfo, ApiError> {
+        self.post(&format!("/v1/servers/{}/forget-lost-packs", segment(server)), &())
+    }
+
     pub fn traces(&self) -> Result<TraceList, ApiError> {
         self.get("/v1/traces", &())
     }

@@ -134,7 +134,12 @@ impl Client {
         path: &str,
         query: &impl Serialize,
     ) -> Result<R, ApiError> {
-        parse(&self.call(Method::GET, with_query(path, query)?, JSON, Bytes::new())?)
+        parse(&self.get_bytes(path, query)?)
+    }
+
+    /// The same for a reply that is not JSON.
+    pub fn get_bytes(&self, path: &str, query: &impl Serialize) -> Result<Vec<u8>, ApiError> {
+        self.call(Method::GET, with_query(path, query)?, JSON, Bytes::new())
     }
 
     pub fn post<R: DeserializeOwned>(

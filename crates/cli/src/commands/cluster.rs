@@ -6,6 +6,7 @@ use clap::{Args, Subcommand, value_parser};
 use ripplecast_api::ClusterStatus;
 use serde_json::json;
 
+use super::backup;
 use super::catalogue::run_table;
 use crate::local::{self, UpOptions};
 use crate::output::units::{self, count, counted};
@@ -45,7 +46,10 @@ enum Action {
     /// Tell a first server that its cluster is new, so that it answers before a second machine joins
     ///
     /// Run it by hand. A first server that has lost its disk looks new too.
-    Init,
+    Init {
+        #[command(flatten)]
+        source: backup::Source,
+    },
     /// Show health, servers and the queue
     Status {
         /// Ask the local cluster in this folder instead of RIPPLECAST_URL
@@ -65,6 +69,9 @@ enum Action {
         /// Their ids or addresses, as `cluster status` shows them
         #[arg(required = true, value_name = "SERVER")]
         servers: Vec<String>,
+        /// Keep these servers, which are up, and give up only the packs that they cannot read
+        #[arg(long)]
+        lost_packs: bool,
     },
     /// Stop the servers of `cluster up`, keeping their data
     Down {
@@ -93,7 +100,11 @@ impl Cluster {
                     text.line(format!("export RIPPLECAST_TOKEN={}", cluster.token));
                 })
             }
-            Action::Init => output.show(&Session::open()?.client.init()?, |text, _| {
+            Action::Init { source: ref source @ backup::Source { from: Some(ref url), .. } } => {
+                let restored = source.restore(url, &Session::open()?.client)?;
+                output.show(&restored, backup::describe_restore)
+            }
+            Action::Init { .. } => output.show(&Session::open()?.client.init()?, |text, _| {
                 text.line("The server answers now. Uploads need servers on two machines.");
             }),
             Action::Status { dir, all } => {
@@ -112,7 +123,18 @@ impl Cluster {
                     });
                 })
             }
-            Action::Forget { servers } => {
+            Action::Forget { servers, lost_packs: true } => {
+                let session = Session::open()?;
+                let servers = servers.iter().map(|server| session.client.forget_lost_packs(server));
+                let servers = servers.collect::<Result<Vec<_>, _>>()?;
+                output.show(&json!({ "servers": servers }), |text, _| {
+                    for server in &servers {
+                        text.line(format!("Server {} no longer waits for any pack.", server.id));
+                    }
+                    text.line("Send again whatever an open trace now lacks.");
+                })
+            }
+            Action::Forget { servers, lost_packs: false } => {
                 let session = Session::open()?;
                 let forgotten = servers.iter().map(|server| session.client.forget(server));
                 let forgotten = forgotten.collect::<Result<Vec<_>, _>>()?;

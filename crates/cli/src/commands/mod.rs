@@ -1,6 +1,7 @@
 //! The commands. Each parses its flags, makes calls to a server, and words the reply.
 
 mod access;
+mod backup;
 mod catalogue;
 mod cluster;
 mod compare;
@@ -75,6 +76,7 @@ pub enum Command {
     Delete(catalogue::Delete),
     Serve(serve::Serve),
     Cluster(cluster::Cluster),
+    Backup(backup::Backup),
     Access(access::Access),
     /// Print a script that completes commands and flags in a shell
     #[command(after_help = "Example:\n  source <(ripplecast completions bash)")]
@@ -114,6 +116,7 @@ impl Command {
             Self::Serve(command) => command.execute(output),
             Self::Access(command) => command.execute(output),
             Self::Cluster(command) => command.execute(output),
+            Self::Backup(command) => command.execute(output),
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(

@@ -1,6 +1,7 @@
 //! The real binary, driven as its users drive it.
 
 mod accidents;
+mod backups;
 mod capacity;
 mod containers;
 mod description;
@@ -13,6 +14,7 @@ mod faults;
 mod http;
 mod installed;
 mod judged;
+mod late_calls;
 mod local_cluster;
 mod manual;
 mod own_work;
@@ -25,5 +27,7 @@ mod runs;
 mod steps;
 mod support;
 mod upgrade;
+mod uploads;
+mod waits;
 mod web;
 mod what_if;

@@ -55,7 +55,7 @@ fn key_hash(owner: &str, key: &str) -> [u8; 16] {
 }
 
 impl Submission {
-    fn key_hash(&self, owner: &str) -> Option<[u8; 16]> {
+    pub(super) fn key_hash(&self, owner: &str) -> Option<[u8; 16]> {
         Some(key_hash(owner, self.key.as_ref()?))
     }
 
@@ -195,6 +195,11 @@ impl Catalogue {
                 self.check_timely(&command, version)?;
                 return self.execute(*command, unix_ms);
             }
+            Command::Undated { version, command } => {
+                self.check_is_no_repeat(&command)?;
+                return self.execute(Command::AsOf { version, command }, unix_ms);
+            }
+            Command::Restore { by, backup, step } => self.take_restore_step(&by, backup, step)?,
             Command::Rebuild { trace, build_attempts, needs } => {
                 self.rebuild(trace, build_attempts, needs)?
             }
@@ -272,6 +277,7 @@ impl Catalogue {
     ) -> Result<TraceId, ApiError> {
         ripplecast_common::check_trace_name(&name)?;
         by.may_follow(&name)?;
+        self.check_restored()?;
         if let Some(trace) = self.trace_named(&name) {
             by.may_upload(trace)?;
             // A recording that was killed is finished by an import that allows a partial trace.
@@ -314,18 +320,19 @@ impl Catalogue {
         Ok(id)
     }
 
-    fn remove_trace(&mut self, trace: TraceId) {
+    pub(super) fn remove_trace(&mut self, trace: TraceId) {
+        self.note_deleted_name(trace);
         self.traces.remove(&trace);
         self.remove_runs(|run| run.trace == trace);
         self.jobs.retain(|_, job| job.trace != trace);
     }
 
     /// Keeps their keys, since a paused server may pass on a submit long after it was retried.
-    fn remove_runs(&mut self, goes: impl Fn(&Run) -> bool) {
+    pub(super) fn remove_runs(&mut self, goes: impl Fn(&Run) -> bool) {
         let spent = Arc::make_mut(&mut self.spent_keys);
         let removed = self.runs.extract_if(.., |_, run| goes(run));
         spent.extend(removed.filter_map(|(_, run)| run.submission.key_hash(&run.owner)));
-        spent.drain(..spent.len().saturating_sub(MAX_SPENT_KEYS));
+        self.forget_oldest_keys();
     }
 
     /// The run that a user's key made, or that stood in for it.
@@ -373,13 +380,12 @@ impl Catalogue {
                 && identical(run)
                 && (run.state == RunState::Published || own_and_going)
         };
-        if let Some(run) = self.runs.values().find(reusable) {
+        if let Some(run) = self.runs.values().find(reusable).cloned() {
             // An unfinished run is noted as shared even with no key, so that its maker spares it.
             let is_noted = self.rules >= super::Rules::V4 && !run.state.is_final();
             if let Some(key) = key.filter(|_| self.upgraded()).or(is_noted.then_some([0; 16])) {
-                let keys = Arc::make_mut(&mut self.reusing_keys);
-                keys.push_back((key, run.id));
-                keys.drain(..keys.len().saturating_sub(MAX_SPENT_KEYS));
+                Arc::make_mut(&mut self.reusing_keys).push_back((key, run.id));
+                self.forget_oldest_keys();
             }
             return Ok(run.id);
         }

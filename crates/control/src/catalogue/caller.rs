@@ -29,6 +29,9 @@ pub struct Caller {
     /// A version that the catalogue had reached when the call was made.
     #[serde(skip)]
     pub as_of: Option<u64>,
+    /// The call named no version, so it may be older than `as_of`.
+    #[serde(skip)]
+    pub is_undated: bool,
 }
 
 impl Catalogue {
@@ -47,7 +50,7 @@ impl Catalogue {
 
 impl Caller {
     pub fn new(user: &str, role: Role) -> Self {
-        Self { user: user.to_owned(), role, token: None, as_of: None }
+        Self { user: user.to_owned(), role, token: None, as_of: None, is_undated: false }
     }
 
     pub fn admin() -> Self {

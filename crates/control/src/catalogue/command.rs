@@ -6,11 +6,12 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use ripplecast_common::{ApiError, RunId, TraceId};
-use ripplecast_trace::{ServerId, StepChoice, TraceHeader};
+use ripplecast_trace::{ChunkHash, ServerId, StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Caller, Derivation, Fence, JobId, Kernel, LastMemory, Maker, Needs, Opening, Profile, TokenHash,
+    Caller, Derivation, Fence, JobId, Kernel, LastMemory, Maker, Needs, Opening, Profile,
+    RestoreStep, TokenHash,
 };
 
 /// A run as it was asked for.
@@ -228,6 +229,18 @@ pub enum Command {
     SkipRunsAtRandom {
         roll: u64,
     },
+
+    /// An `AsOf` for a call that gave no version, so that `version` is only that of its arrival. It
+    /// stands only if it could not be a late repeat of one whose work has been deleted.
+    Undated {
+        version: u64,
+        command: Box<Command>,
+    },
+    Restore {
+        by: Caller,
+        backup: ChunkHash,
+        step: RestoreStep,
+    },
 }
 
 impl Command {
@@ -240,12 +253,13 @@ impl Command {
     }
 
     pub(crate) fn is_a_clients(&self) -> bool {
-        self.caller().is_some() || matches!(self, Self::WithToken { .. } | Self::AsOf { .. })
+        self.caller().is_some()
+            || matches!(self, Self::WithToken { .. } | Self::AsOf { .. } | Self::Undated { .. })
     }
 
     pub(crate) fn names_a_caller(&self) -> bool {
         match self {
-            Self::AsOf { command, .. } => command.names_a_caller(),
+            Self::AsOf { command, .. } | Self::Undated { command, .. } => command.names_a_caller(),
             _ => self.is_a_clients(),
         }
     }
@@ -267,6 +281,7 @@ impl Command {
             | Self::ChooseSteps { by, .. }
             | Self::DeriveTrace { by, .. }
             | Self::AddToken { by, .. }
+            | Self::Restore { by, .. }
             | Self::RevokeTokens { by, .. } => Some(by),
             // No catch-all, so that a new command must be put on one side.
             Self::Save { .. }
@@ -289,6 +304,7 @@ impl Command {
             | Self::SkipRuns
             | Self::SkipRunsAtRandom { .. }
             | Self::WithToken { .. }
+            | Self::Undated { .. }
             | Self::AsOf { .. } => None,
         }
     }
@@ -297,6 +313,7 @@ impl Command {
     #[must_use]
     pub fn asked_by(self, by: &Caller) -> Self {
         let command = match by.as_of {
+            Some(version) if by.is_undated => Self::Undated { version, command: Box::new(self) },
             Some(version) => Self::AsOf { version, command: Box::new(self) },
             None => self,
         };

@@ -126,6 +126,24 @@ impl Catalogue {
         }
     }
 
+    /// A member's machine, as of the last change of the members.
+    pub(super) fn noted_machine(&self, server: ServerId) -> Option<&str> {
+        self.custody.tenures.get(&server).map(|tenure| tenure.state.machine.as_str())
+    }
+
+    /// Restored traces were written before their ids were known here, with no grants and no notes. So
+    /// whatever has happened to the members may concern them, as after an upgrade.
+    pub(super) fn note_restored_data(&mut self) {
+        self.members_version = self.version;
+        let now = self.now();
+        Arc::make_mut(&mut self.relabelled).values_mut().for_each(|it| it.when = now);
+        let custody = Arc::make_mut(&mut self.custody);
+        custody.tenures.values_mut().for_each(|tenure| tenure.changed = now);
+        custody.lost_machines.values_mut().for_each(|moment| *moment = now);
+        custody.last_removal = now;
+        self.note_all_lapses();
+    }
+
     /// To be called before a member is taken off the list.
     pub(super) fn note_leaving(&mut self, server: ServerId, has_handed_over: bool) {
         let Some(member) = self.members.get(&server).cloned() else { return };
@@ -234,7 +252,7 @@ impl Catalogue {
         // Disks are lost one at a time. If that machine's is, the others' are whole.
         let others_are_whole = in_doubt.iter().all(|id| is_there(id) || came_later(id))
             || self.needed().all(|member| self.heirs(member).next().is_some());
-        self.traces.is_empty()
+        self.traces.is_empty() && !self.is_restoring()
             || others_are_whole
                 && lost_machines.keys().all(|lost| *lost == machine)
                 && self.needed().all(|member| self.proven_machine(member) == machine)

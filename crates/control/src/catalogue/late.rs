@@ -4,13 +4,18 @@
 //! elsewhere and moved on. Ids are never reused, so a late change that names one is harmless. Names
 //! and addresses are, so a change says which version of the catalogue it was asked for under, and
 //! stands only if nothing that it could undo has happened since. A client that still waits repeats it.
+//!
+//! A call with no version may be of any age. If it would make again what has been deleted, nothing
+//! tells a late repeat from a new call, so it is refused until it names a version.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use ripplecast_common::{ApiError, RunId, TraceId};
 use ripplecast_trace::{ChunkHash, ServerId};
 use serde::Serialize;
 
+use super::apply::MAX_SPENT_KEYS;
 use super::{Catalogue, Command, Opening, Rules};
 use crate::records;
 
@@ -51,6 +56,67 @@ impl Catalogue {
         Ok(())
     }
 
+    /// Refuses a command of unknown age that could bring back a deleted trace's name or a forgotten
+    /// key's run, or change a later trace of that name.
+    pub(super) fn check_is_no_repeat(&self, command: &Command) -> Result<(), ApiError> {
+        let name = match command {
+            Command::OpenTrace { opening: Opening { name, header, forgets_steps, .. }, .. } => {
+                let only_joins = self.trace_named(name).is_some_and(|trace| {
+                    (trace.header.partial || !header.partial)
+                        && !(*forgets_steps && trace.steps.is_some())
+                });
+                (!only_joins).then_some(name)
+            }
+            Command::DeriveTrace { derivation, .. } => {
+                self.trace_named(&derivation.name).is_none().then_some(&derivation.name)
+            }
+            Command::ChooseSteps { trace, steps, .. } => self
+                .traces
+                .get(trace)
+                .filter(|it| it.steps.as_ref() != Some(steps))
+                .map(|it| &it.name),
+            Command::Submit { by, submission, .. } => {
+                let is_new = |key: &String| self.run_of_key(&by.user, key).is_none();
+                let key = submission.key_hash(&by.user);
+                if key.is_some_and(|key| self.forgotten_keys.may_contain(&key))
+                    && submission.key.as_ref().is_some_and(is_new)
+                {
+                    return Err(ApiError::undated("make a run again that has been deleted", None));
+                }
+                None
+            }
+            _ => None,
+        };
+        match name.filter(|name| self.deleted_names.may_contain(name.as_bytes())) {
+            Some(name) => Err(ApiError::undated(
+                &format!("bring back the deleted trace {name:?}"),
+                Some("pick another name".into()),
+            )),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn note_deleted_name(&mut self, trace: TraceId) {
+        if let Some(trace) = self.traces.get(&trace).filter(|_| self.rules >= Rules::V5) {
+            self.deleted_names.insert(trace.name.as_bytes());
+        }
+    }
+
+    /// Leaves of each list of keys only the latest.
+    pub(super) fn forget_oldest_keys(&mut self) {
+        fn oldest<T: Clone>(keys: &mut Arc<VecDeque<T>>) -> Vec<T> {
+            match keys.len().saturating_sub(MAX_SPENT_KEYS) {
+                0 => Vec::new(),
+                excess => Arc::make_mut(keys).drain(..excess).collect(),
+            }
+        }
+        let reusing = oldest(&mut self.reusing_keys).into_iter().map(|it| it.0);
+        let forgotten = oldest(&mut self.spent_keys).into_iter().chain(reusing);
+        if self.rules >= Rules::V5 {
+            forgotten.for_each(|key| self.forgotten_keys.insert(&key));
+        }
+    }
+
     fn undone_by<'a>(&'a self, command: &'a Command) -> [Option<Event<'a>>; 2] {
         let name = |id| self.traces.get(id).map(|trace| trace.name.as_str());
         let deleted = |id| name(id).map(Event::TraceDeleted);
@@ -73,7 +139,7 @@ impl Catalogue {
             // A key already ties a repeat to its run, until keys begin to be forgotten.
             Command::Submit { trace, submission, .. } => {
                 let most_keys = self.spent_keys.len().max(self.reusing_keys.len());
-                let forgets = self.rules >= Rules::V4 && most_keys == super::apply::MAX_SPENT_KEYS;
+                let forgets = self.rules >= Rules::V4 && most_keys == MAX_SPENT_KEYS;
                 let is_tied = submission.key.is_some() && !forgets;
                 [deleted(trace), (!is_tied).then_some(Event::RunRemoved(*trace))]
             }
@@ -111,6 +177,8 @@ impl Catalogue {
             | Command::SkipRunsAtRandom { .. }
             | Command::SetVoters(_)
             | Command::WithToken { .. }
+            | Command::Restore { .. }
+            | Command::Undated { .. }
             | Command::AsOf { .. } => [None, None],
         }
     }
@@ -136,7 +204,9 @@ impl Catalogue {
             }
             Command::SetAlive { server, .. } => Event::ServerChanged(*server),
             Command::DeclareLost { server, .. } => Event::ServerDeclaredLost(*server),
-            Command::WithToken { command, .. } | Command::AsOf { command, .. } => {
+            Command::WithToken { command, .. }
+            | Command::AsOf { command, .. }
+            | Command::Undated { command, .. } => {
                 return self.slot_of(command);
             }
             _ => return None,
@@ -156,7 +226,7 @@ mod tests {
     use crate::{Caller, Change, Fence, Finished, JobId, Needs, Profile, Submission};
 
     #[test]
-    fn a_dated_submit_revives_no_run_once_its_key_is_forgotten() {
+    fn a_late_submit_revives_no_run_once_its_key_is_forgotten() {
         let (by, trace, needs) = (Caller::admin(), TraceId(1), Needs::default());
         let mut catalogue = Catalogue::default();
         let mut apply = |command| catalogue.apply(&Change { unix_ms: 0, command });
@@ -173,11 +243,14 @@ mod tests {
             let submission = Submission { key: Some(key.to_string()), ..Submission::default() };
             Command::Submit { by: by.clone(), trace, submission }
         };
-        for key in 0..=super::super::apply::MAX_SPENT_KEYS {
+        for key in 0..=MAX_SPENT_KEYS {
             let run = apply(submit(key)).unwrap().run();
             apply(Command::DeleteRun { by: by.clone(), run }).unwrap();
         }
         let late = Command::AsOf { version: 4, command: Box::new(submit(0)) };
         assert_eq!(apply(late), Err(ApiError::overtaken()));
+        let undated = |key| Command::Undated { version: u64::MAX, command: Box::new(submit(key)) };
+        assert_eq!(apply(undated(0)).unwrap_err().kind, ripplecast_common::ErrorKind::Invalid);
+        apply(undated(MAX_SPENT_KEYS + 1)).unwrap();
     }
 }

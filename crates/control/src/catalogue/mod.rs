@@ -17,8 +17,10 @@ mod machines;
 mod members;
 mod own;
 mod queue;
+mod restore;
 mod steps;
 mod stored;
+mod tombstones;
 mod v1;
 mod v2;
 mod v3;
@@ -43,6 +45,7 @@ pub(crate) use queue::JOB_LEADERS;
 pub use queue::{
     LEADER_BYTES_PER_RANK, MAX_QUEUED_RUNS, MAX_QUEUED_RUNS_PER_USER, Reason, Waiting,
 };
+pub use restore::{Restore, RestoreStep};
 pub use steps::Derivation;
 
 /// The most that one opaque value (a seal, a scenario, a result) may hold.
@@ -269,9 +272,13 @@ pub struct Catalogue {
     reusing_keys: Arc<VecDeque<([u8; 16], RunId)>>,
     /// The version at which each kind of event last happened that a late change could undo.
     happened: Arc<BTreeMap<u16, u64>>,
+    /// The names of all deleted traces, and all keys that have dropped out of the two lists above.
+    deleted_names: tombstones::Tombstones,
+    forgotten_keys: tombstones::Tombstones,
     custody: Arc<custody::Custody>,
     /// The members whose machine has changed its name.
     relabelled: Arc<BTreeMap<ServerId, Relabelling>>,
+    restore: Restore,
     /// Those of the latest change. One that is replayed must keep the effect that it had.
     rules: Rules,
 }

@@ -30,7 +30,9 @@ pub(super) struct Recent(Mutex<(VecDeque<(Instant, u64)>, u64)>);
 
 fn grows(command: &Command) -> bool {
     match command {
-        Command::WithToken { command, .. } | Command::AsOf { command, .. } => grows(command),
+        Command::WithToken { command, .. }
+        | Command::AsOf { command, .. }
+        | Command::Undated { command, .. } => grows(command),
         Command::OpenTrace { .. }
         | Command::CreateTrace { .. }
         | Command::DeriveTrace { .. }

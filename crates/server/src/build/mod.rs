@@ -134,6 +134,18 @@ pub(crate) fn summary_of(graph: &[u8]) -> Option<TraceSummary> {
     Published::from_earlier(graph).or_else(|| decode(graph).ok()).map(|it| it.summary)
 }
 
+/// All that a trace's graphs need of the store. Only the present one makes tiles, from its recipe.
+pub(crate) async fn blobs(server: &Server, trace: &Trace) -> Result<Vec<BlobRef>, ApiError> {
+    let blob =
+        |graph: &[u8]| Some(Published::from_earlier(graph).or_else(|| decode(graph).ok())?.graph);
+    let mut blobs = Vec::from_iter(trace.former.iter().filter_map(|former| blob(&former.graph)));
+    blobs.extend(blob(&trace.graph));
+    if let Some(graph) = blob(&trace.graph).filter(|_| !is_outdated(trace)) {
+        blobs.push(load::<Graph>(server, graph).await?.sliced.basis.recipe);
+    }
+    Ok(blobs)
+}
+
 /// Only those ids have no tag.
 pub fn is_of_earlier_release(trace: TraceId) -> bool {
     Owner::Trace(trace.0).number() == trace.0

@@ -17,6 +17,7 @@ use ripplecast_control::{Catalogue, Command, Trace};
 use ripplecast_net::Net;
 use ripplecast_store::{Health, Owner, Seal, SealedTrace, Settings, Store};
 
+pub(crate) use self::routes::parse_hash;
 pub use self::routes::routes;
 pub(crate) use self::seal::build_needs;
 use crate::{Config, Folder, Server};

@@ -266,10 +266,8 @@ async fn stored_chunk(
     Ok(server.store.read_back(Owner::Trace(trace.id.0), rank, number, hash).await?)
 }
 
-fn parse_hash(text: &str) -> Result<ChunkHash, ApiError> {
-    let number = u128::from_str_radix(text, 16).ok().filter(|_| text.len() == 32);
-    let number = number.ok_or_else(|| ApiError::invalid("a hash has 32 hexadecimal digits"))?;
-    Ok(ChunkHash(number.to_be_bytes()))
+pub(crate) fn parse_hash(text: &str) -> Result<ChunkHash, ApiError> {
+    text.parse().map_err(ApiError::invalid)
 }
 
 /// Seals the trace if every rank is whole, which queues its build.

@@ -2,7 +2,7 @@
 //!
 //! A client may name it, from an earlier reply. For any other, a call may have lain unread for as
 //! long as this server was paused, so it gets a version from before that. It may also have been
-//! held up on its way, so it is refused if it could destroy something newer.
+//! held up on its way, so it is refused if it could destroy something newer or revive what is gone.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -78,18 +78,8 @@ pub(crate) async fn version(server: &Server, headers: &HeaderMap) -> Result<u64,
 }
 
 /// Whether a call says when it was sent. No server can see a delay on the way of any other.
-pub(super) fn is_dated(headers: &HeaderMap) -> bool {
+pub(crate) fn is_dated(headers: &HeaderMap) -> bool {
     headers.contains_key(VERSION_HEADER)
-}
-
-/// Refuses an undated call that could do `harm`, which cannot be undone, if it came late.
-pub(super) fn undated(harm: &str, other_cure: Option<String>) -> ApiError {
-    let cause =
-        format!("this call does not say when it was sent, so if it is late it could {harm}");
-    let other_cure = other_cure.map_or(String::new(), |cure| cure + ", or ");
-    ApiError::invalid(cause).cure(format!(
-        "{other_cure}send the header Ripplecast-Version with its value in this reply"
-    ))
 }
 
 /// Gives every reply the version that this server has reached.

@@ -5,18 +5,17 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use axum::http::HeaderMap;
 use futures::FutureExt;
 use futures::future::join_all;
 use ripplecast_api::{ApiError, ClusterStatus, ServerInfo, Wait};
 use ripplecast_control::{Catalogue, Command, Member};
-use ripplecast_store::COPIES;
+use ripplecast_store::{COPIES, StoreError};
 use serde::Deserialize;
 use tokio::time::timeout;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::{Answer, Routes, arrival, describe, hold};
+use super::{Answer, Routes, describe, hold};
 use crate::Server;
 use crate::auth::{Auth, LocalAuth};
 use crate::collect::{Unreachable, unreachable};
@@ -24,7 +23,7 @@ use crate::collect::{Unreachable, unreachable};
 const MAJORITY_TIMEOUT: Duration = Duration::from_secs(2);
 const NO_MAJORITY: &str = "this server cannot reach a majority of the cluster's voters";
 const NEEDED: &str = "the servers that are down may hold the only copy of some data, so start them; \
-    `ripplecast cluster forget SERVER` gives up one whose disk is gone for good";
+    if their disks are gone for good, give that data up with";
 const LOST: &str = "chunks that are lost or damaged on every server";
 const LOST_CURE: &str =
     "if no disk with them can be brought back, delete those traces and import them again";
@@ -42,6 +41,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(init))
         .routes(routes!(drain))
         .routes(routes!(forget))
+        .routes(routes!(forget_lost_packs))
 }
 
 /// Answers as long as the process runs.
@@ -142,6 +142,7 @@ async fn status(
     let (lost, lost_earlier, unchecked) =
         (&losses.confirmed, &losses.earlier, losses.unchecked_traces);
     let displaced = Vec::from_iter(catalogue.needed_with_heirs().map(|it| it.id.to_string()));
+    let needed = Vec::from_iter(catalogue.needed().map(|it| it.id.to_string()));
     let missing_copies = stored.under_replicated;
     let missing_voters = catalogue.missing_log_copies() as u64;
     let machines = catalogue.machines_up();
@@ -165,7 +166,11 @@ async fn status(
         (open_traces > 0).then(|| {
             format!("open traces that may have chunks only on servers that are down: {open_traces}")
         }),
-        stored.reachable_chunks.is_some().then(|| NEEDED.into()),
+        (stored.reachable_chunks.is_some() && !needed.is_empty())
+            .then(|| format!("{NEEDED} `ripplecast cluster forget {}`", needed.join(" "))),
+        (!stored.with_lost_packs.is_empty())
+            .then(|| StoreError::lost_packs(stored.with_lost_packs.iter().copied()).to_string()),
+        catalogue.check_restored().err().map(|error| error.to_string()),
         (stored.reachable_chunks.is_some() && !displaced.is_empty())
             .then(|| format!("{DISPLACED}: {}; {DISPLACED_CURE}", displaced.join(", "))),
         (!stored.silent.is_empty()).then(|| {
@@ -286,16 +291,46 @@ async fn forget(
     State(server): State<Arc<Server>>,
     Auth(by): Auth,
     Path(name): Path<String>,
-    headers: HeaderMap,
 ) -> Answer<ServerInfo> {
     by.may_administer()?;
     let catalogue = server.control.read().await?;
     let info = server_info(&catalogue, find_member(&server, &catalogue, &name, false)?);
-    if !arrival::is_dated(&headers) {
-        return Err(arrival::undated("give up a server that has come back since", None).into());
+    if by.is_undated {
+        return Err(ApiError::undated("give up a server that has come back since", None).into());
     }
     server.control.propose(Command::DeclareLost { by, server: info.id }).await?;
     Ok(Json(info))
+}
+
+/// Declares lost whatever was only in the packs that a server, which is up, cannot read.
+///
+/// It needs the header `Ripplecast-Version`, from an earlier reply.
+#[utoipa::path(
+    post, path = "/v1/servers/{server}/forget-lost-packs", tag = "cluster",
+    params(("server" = String, Path, description = "The server's id or address")),
+    responses((status = OK, description = "The server", body = ServerInfo))
+)]
+async fn forget_lost_packs(
+    State(server): State<Arc<Server>>,
+    Auth(by): Auth,
+    Path(name): Path<String>,
+) -> Answer<ServerInfo> {
+    by.may_administer()?;
+    let catalogue = server.control.read().await?;
+    let member = find_member(&server, &catalogue, &name, true)?;
+    if by.is_undated {
+        return Err(ApiError::undated("give up packs that have been lost since", None).into());
+    }
+    if !member.alive {
+        let cure = format!("start it, or run `ripplecast cluster forget {}`", member.id);
+        return Err(ApiError::conflict(format!("server {} is down", member.id)).cure(cure).into());
+    }
+    // Packs are missed when a server starts.
+    if by.as_of < Some(member.starts) {
+        return Err(ApiError::overtaken().into());
+    }
+    server.store.give_up_packs(member.id).await?;
+    Ok(Json(server_info(&catalogue, member)))
 }
 
 /// A server that is down may share its address with another. `alive` says which is meant then.

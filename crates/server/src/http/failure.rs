@@ -19,6 +19,12 @@ pub(super) const SEE_DESCRIPTION: &str = "GET /openapi.json describes every call
 /// An error on its way to a client.
 pub struct Failure(pub ApiError);
 
+impl From<ripplecast_store::StoreError> for Failure {
+    fn from(error: ripplecast_store::StoreError) -> Self {
+        Self(error.into())
+    }
+}
+
 impl From<ApiError> for Failure {
     fn from(error: ApiError) -> Self {
         Self(error)

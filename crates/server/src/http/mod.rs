@@ -40,6 +40,7 @@ pub type Answer<T> = Result<axum::Json<T>, Failure>;
 fn routes() -> Routes {
     Routes::with_openapi(description::Description::openapi())
         .merge(cluster::routes())
+        .merge(crate::backup::routes())
         .merge(crate::collect::routes())
         .merge(crate::web::routes())
         .merge(metrics::routes())

@@ -4,14 +4,13 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, State};
-use axum::http::HeaderMap;
 use ripplecast_api::{
     ApiError, OwnerProof, Revoked, Token, TokenRequest, check_trace_name, hash_token,
 };
 use ripplecast_control::{Caller, Catalogue, Command, Role};
 use utoipa_axum::routes;
 
-use super::{Answer, Routes, arrival};
+use super::{Answer, Routes};
 use crate::Server;
 use crate::access::random_text;
 use crate::auth::Auth;
@@ -95,19 +94,18 @@ async fn revoke(
     State(server): State<Arc<Server>>,
     Auth(by): Auth,
     Path(user): Path<String>,
-    headers: HeaderMap,
 ) -> Answer<Revoked> {
     by.may_administer()?;
     let catalogue = server.control.read().await?;
     let tokens = catalogue.tokens.values().filter(|grant| grant.user == user).count() as u64;
     // An undated call may be of any age, so it stands only as the user's first revocation.
-    let is_dated = arrival::is_dated(&headers);
+    let is_dated = !by.is_undated;
     let by = Caller { as_of: if is_dated { by.as_of } else { Some(0) }, ..by };
     match server.control.propose(Command::RevokeTokens { by, user: user.clone() }).await {
         Err(error) if !is_dated && error == ApiError::overtaken() => {
             if tokens > 0 {
                 let harm = "take tokens that were made after another revocation";
-                return Err(arrival::undated(harm, None).into());
+                return Err(ApiError::undated(harm, None).into());
             }
         }
         outcome => drop(outcome?),

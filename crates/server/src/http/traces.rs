@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use axum::http::HeaderMap;
 use futures::future::join_all;
 use ripplecast_api::{
     ApiError, Deleted, ErrorKind, RestepRequest, TraceId, TraceInfo, TraceList, TraceState, Wait,
@@ -15,7 +14,7 @@ use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::describe::{self, find_trace};
-use super::{Answer, Routes, arrival, deleted, hold};
+use super::{Answer, Routes, deleted, hold};
 use crate::auth::Auth;
 use crate::collect::{build_needs, seal_of};
 use crate::{Server, upgrade};
@@ -120,7 +119,6 @@ async fn delete_trace(
     Auth(by): Auth,
     Path(name): Path<String>,
     Query(Which { id }): Query<Which>,
-    headers: HeaderMap,
 ) -> Answer<Deleted> {
     by.may_read()?;
     let catalogue = server.control.read().await?;
@@ -131,9 +129,9 @@ async fn delete_trace(
     if id.is_some_and(|id| id != trace) {
         return Err(ApiError::conflict(format!("the trace {name:?} has the id {trace}")).into());
     }
-    if id.is_none() && !arrival::is_dated(&headers) {
+    if id.is_none() && by.is_undated {
         let cure = format!("add the trace's id, as in DELETE /v1/traces/{name}?id={trace}");
-        return Err(arrival::undated("delete a newer trace of that name", Some(cure)).into());
+        return Err(ApiError::undated("delete a newer trace of that name", Some(cure)).into());
     }
     match server.control.propose(Command::DeleteTrace { by, trace }).await {
         Err(error) if error.kind != ErrorKind::NotFound => Err(error.into()),

@@ -43,7 +43,9 @@ pub(crate) use kept::drop_kept;
 pub(crate) use published::is_former;
 pub use published::{PublishedRun, open};
 pub use record::{Stretch, summary};
-pub(crate) use record::{has_comparable_digest, has_stored_totals, is_outdated, model_version};
+pub(crate) use record::{
+    blobs, has_comparable_digest, has_stored_totals, is_outdated, model_version,
+};
 pub(crate) use removals::removals;
 pub use spec::{Gives, Spec, as_recorded, submit, submit_for};
 

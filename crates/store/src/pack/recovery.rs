@@ -64,6 +64,16 @@ impl Log {
         self.folder.roll.sync()
     }
 
+    /// The same on an operator's word, and also for packs that are there and cannot be read.
+    pub fn give_up(&self) -> io::Result<()> {
+        self.write_off()?;
+        let mut readings = self.readings.lock();
+        let failed = readings.values_mut().filter(|it| matches!(it, Reading::Failed));
+        failed.for_each(|reading| *reading = Reading::Partial(BTreeSet::new()));
+        drop(readings);
+        self.write_off()
+    }
+
     /// Takes in a pack that this process did not write. It fails only for another release's format.
     pub(super) fn adopt(&self, pack: u32) -> io::Result<()> {
         self.readings.lock().insert(pack, Reading::Failed);

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use ripplecast_store::backup::{Expected, Item};
 use ripplecast_store::disk::SimDisk;
-use ripplecast_store::{Sealing, Standing, StoreError};
-use ripplecast_trace::RankId;
+use ripplecast_store::{BlobRef, Sealing, Standing, StoreError};
+use ripplecast_trace::{ChunkHash, RankId};
 
 use crate::cases::{TRACE, upload_at};
 use crate::history::{RANKS, chunk, single, whole};
@@ -199,4 +200,27 @@ fn no_other_bytes_are_taken_for_what_a_seal_found_on_two() {
         return_without(&world, keeper, (old, backup)).await;
         upload_at(&world.store(old), 1).await.unwrap_err();
     });
+}
+
+#[test]
+fn a_listing_for_a_backup_has_an_acknowledged_chunk_or_waits() {
+    for is_keeper_off in [true, false] {
+        simulate(async {
+            let (world, [keeper, old, full]) = five_servers(1).await;
+            let backup = world.disk(old).snapshot();
+            world.disk(full).set_capacity(0);
+            upload_at(&world.store(keeper), 0).await.unwrap();
+            let blob = world.store(keeper).put(TRACE, "a blob".into()).await.unwrap();
+            return_without(&world, if is_keeper_off { keeper } else { full }, (old, backup)).await;
+            let (store, open) =
+                (world.store(old), Expected { is_open: true, ..Expected::default() });
+            match store.list_page(TRACE, 0, &open).await {
+                Ok(items) => assert!(items.iter().any(Item::is_chunk) && !is_keeper_off),
+                Err(error) => assert!(error.is_transient() && is_keeper_off, "{error}"),
+            }
+            let never_saved = BlobRef { hash: ChunkHash::of(b"other"), ..blob };
+            let expected = Expected { blobs: vec![never_saved], ..Expected::default() };
+            store.list_page(TRACE, 0, &expected).await.unwrap_err();
+        });
+    }
 }

@@ -1,12 +1,15 @@
-"""Stores five servers' folders with an open trace of 0.3.0: `write.py BINARY NAME`."""
+"""Stores five servers' folders with an open trace of 0.3.0: `write.py BINARY NAME`.
+
+It needs `tests/known_issues/cluster/kit.py` of release 0.4.0 on PYTHONPATH.
+"""
 
 import sys
 import time
 from pathlib import Path
 
+import kit
+
 HERE = Path(__file__).resolve().parent
-sys.path.insert(0, str(HERE.parent))
-import kit  # noqa: E402
 
 
 def open_trace(cluster):

@@ -1,0 +1,51 @@
+//! What the calls of a backup and a restore exchange. Lists of records are the store's own, and opaque here.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// What there is to copy, as of one version of the catalogue.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BackupPlan {
+    /// The id of the latest trace that was made, or 0. It tells one cluster's history from another's.
+    pub last_trace: u64,
+    pub traces: u64,
+    pub published_runs: u64,
+    pub holdings: Vec<Holding>,
+    /// The traces and runs, in the catalogue's stored format.
+    pub catalogue: bytes::Bytes,
+}
+
+/// The stored data of one trace or run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    /// Such as `trace-1073741829`. It stands for one thing for ever.
+    pub owner: String,
+    /// What users know it by, such as `the trace "ocean"`.
+    pub name: String,
+    /// For each page of its records, a mark that stays the same while the page does, if there is one.
+    pub pages: Vec<Option<[u8; 16]>>,
+    /// For an as-recorded run, the owner that is its trace, which is of no use without it.
+    pub recording_of: Option<String>,
+    /// False for the chunks of a deleted trace, which a derived one still reads.
+    pub is_listed: bool,
+}
+
+/// Where the restore of one backup stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RestoreState {
+    /// The cluster is unused, and could take it.
+    NotBegun,
+    Begun,
+    Complete,
+}
+
+/// Ends a restore, once all records and all pieces of the catalogue have been sent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FinishRestore {
+    /// The hash of the whole catalogue, in hexadecimal.
+    pub catalogue: String,
+    /// The owners that were deleted while the backup was taken.
+    pub deleted: Vec<String>,
+}

@@ -1,0 +1,57 @@
+//! Copies a running cluster to a folder or an S3 bucket, and restores it on another.
+//!
+//! All of it runs in the client. A backup is a tree of hashes, so whatever is missing or damaged shows:
+//!
+//! | Object | Holds |
+//! |---|---|
+//! | `backups/NUMBER-RANDOM.begun` | Nothing. It marks a backup that is going, or was cut short |
+//! | `backups/NUMBER-HASH.json` | The manifest, written last: the hashes of the catalogue and of the indexes |
+//! | `indexes/XX/HASH` | The catalogue, or the index of one page of a trace or run: its records' keys, sizes and hashes, bundle by bundle |
+//! | `bundles/XX/HASH` | The bytes of about 4 MiB of records, one after another. The hash is that of their list |
+//!
+//! Objects never change, and backups at one URL share them. A backup keeps each bundle of the one
+//! before whose records all still exist, and so copies only what is new. Nothing here knows what a
+//! record means, so whatever else a trace or run comes to store is backed up as well.
+
+mod check;
+mod format;
+mod prune;
+mod repository;
+mod restore;
+mod take;
+
+use ripplecast_api::ApiError;
+use serde::de::DeserializeOwned;
+
+pub use check::Backup;
+pub use format::Summary;
+pub use prune::{Pruned, prune};
+pub use repository::{Repository, S3};
+pub use restore::{Restored, restore};
+pub use take::{Taken, Verify, take};
+
+/// Is told what is being done, how much of it is done, and of how much.
+pub type Progress<'a> = &'a (dyn Fn(&str, u64, u64) + Sync);
+
+/// How many objects are on their way at once. Each has about 4 MiB.
+const TRANSFERS: usize = 8;
+
+/// Runs `work`, whose parallel iterators then make the transfers.
+fn with_transfers<T: Send>(
+    work: impl FnOnce() -> Result<T, ApiError> + Send,
+) -> Result<T, ApiError> {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(TRANSFERS).build();
+    pool.map_err(ApiError::internal)?.install(work)
+}
+
+/// Decodes a server's reply.
+fn decode<T: DeserializeOwned>(reply: &[u8]) -> Result<T, ApiError> {
+    postcard::from_bytes(reply).map_err(|error| {
+        ApiError::internal(format!("the server's reply cannot be read: {error}"))
+            .cure("use the `ripplecast` command of the servers' release")
+    })
+}
+
+fn encode(value: &(impl serde::Serialize + ?Sized)) -> bytes::Bytes {
+    postcard::to_stdvec(value).expect("items serialise").into()
+}

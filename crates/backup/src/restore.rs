@@ -1,0 +1,103 @@
+//! Sending a backup to an unused cluster. Run again, it sends only what has not been saved.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use rayon::prelude::*;
+use ripplecast_api::backup::{FinishRestore, RestoreState};
+use ripplecast_api::{ApiError, Client};
+use ripplecast_store::backup::Item;
+use serde::Serialize;
+
+use crate::format::{Page, Summary};
+use crate::{Backup, Progress, decode, encode, with_transfers};
+
+/// The most that one entry of the cluster's log may hold.
+const PIECE_BYTES: usize = 1 << 20;
+/// One pass sends the data and one finds it all there. More are needed only if servers were lost.
+const MOST_PASSES: usize = 10;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Restored {
+    #[serde(flatten)]
+    pub summary: Summary,
+    /// What this command sent. It is less than all if an earlier one had begun.
+    pub sent_bytes: u64,
+}
+
+impl Backup<'_> {
+    fn path(&self) -> String {
+        format!("/v1/restores/{}", self.id)
+    }
+
+    /// How far a cluster has got with this backup. It fails if the cluster cannot take it.
+    pub fn state_on(&self, client: &Client) -> Result<RestoreState, ApiError> {
+        client.get(&self.path(), &())
+    }
+}
+
+/// A cluster that has begun can take no other backup, so [check](Backup::check) this one first.
+pub fn restore(
+    client: &Client,
+    backup: &Backup<'_>,
+    progress: Progress<'_>,
+) -> Result<Restored, ApiError> {
+    let (path, summary, mut sent_bytes) = (backup.path(), backup.summary().clone(), 0);
+    if client.post::<RestoreState>(&path, &())? == RestoreState::Complete {
+        return Ok(Restored { summary, sent_bytes });
+    }
+    for passes in 1.. {
+        let pass = Pass { client, backup, progress, done_bytes: 0.into(), sent: 0.into() };
+        let pages = backup.manifest.pages.par_iter();
+        sent_bytes += with_transfers(|| pages.map(|page| pass.send(page)).sum::<Result<u64, _>>())?;
+        if pass.sent.into_inner() == 0 {
+            break;
+        }
+        if passes == MOST_PASSES {
+            return Err(ApiError::unavailable(
+                "the servers keep losing the data that they are sent",
+            )
+            .cure("mend what `ripplecast cluster status` names, and run this command again"));
+        }
+    }
+    let catalogue = backup.catalogue()?;
+    for (number, piece) in catalogue.chunks(PIECE_BYTES).enumerate() {
+        client.post_bytes(&format!("{path}/catalogue/{number}"), catalogue.slice_ref(piece))?;
+    }
+    let manifest = &backup.manifest;
+    let finish =
+        FinishRestore { catalogue: manifest.catalogue.into(), deleted: manifest.deleted.clone() };
+    let state: RestoreState = client.post(&format!("{path}/finish"), &finish)?;
+    assert_eq!(state, RestoreState::Complete, "a finish that is not refused completes the restore");
+    Ok(Restored { summary, sent_bytes })
+}
+
+struct Pass<'a> {
+    client: &'a Client,
+    backup: &'a Backup<'a>,
+    progress: Progress<'a>,
+    done_bytes: AtomicU64,
+    /// How many bundles it has had to send.
+    sent: AtomicU64,
+}
+
+impl Pass<'_> {
+    /// Sends the bundles of a page that the cluster lacks any of, and gives their size.
+    fn send(&self, page: &Page) -> Result<u64, ApiError> {
+        let path = format!("{}/owners/{}", self.backup.path(), page.owner);
+        let saved = self.client.get_bytes(&format!("{path}/pages/{}", page.number), &())?;
+        let saved: BTreeSet<Item> = decode(&saved)?;
+        let send = |items: &Vec<Item>| {
+            let (bytes, is_saved) =
+                (Item::size_bytes(items), items.iter().all(|it| saved.contains(it)));
+            if !is_saved {
+                self.client.post_bytes(&path, encode(&self.backup.bundle(page, items)?))?;
+                self.sent.fetch_add(1, Relaxed);
+            }
+            let done_bytes = self.done_bytes.fetch_add(bytes, Relaxed) + bytes;
+            (self.progress)("restoring", done_bytes, self.backup.summary().bytes);
+            Ok(if is_saved { 0 } else { bytes })
+        };
+        self.backup.index(page)?.par_iter().map(send).sum()
+    }
+}

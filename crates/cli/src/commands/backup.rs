@@ -1,0 +1,143 @@
+//! `backup`, and the restore that `cluster init --from` makes.
+
+use anyhow::Context;
+use clap::Args;
+use ripplecast_api::backup::RestoreState;
+use ripplecast_api::{ApiError, Client};
+use ripplecast_backup::{self as backup, Pruned, Repository, Restored, S3, Summary, Taken, Verify};
+
+use crate::output::progress::Meter;
+use crate::output::units::{self, counted};
+use crate::output::{Output, Text, note};
+use crate::session::Session;
+
+/// Copy a running cluster or home to a folder or an S3 bucket
+///
+/// It copies only what the earlier backups at that URL lack. All that was saved before it began is in
+/// it, open traces and published runs too. `cluster init --from URL` restores it.
+#[derive(Debug, Args)]
+#[command(after_help = "Examples:
+  ripplecast backup /archive/ripplecast
+  ripplecast backup s3://backups/ripplecast --keep 7
+
+Environment, for a bucket:
+  AWS_ENDPOINT_URL                          Its server, such as https://s3.eu-north-1.amazonaws.com
+  AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY  Its keys
+  AWS_REGION, AWS_SESSION_TOKEN             If it needs them")]
+pub struct Backup {
+    /// A folder, or s3://BUCKET/PREFIX
+    url: String,
+    /// Also read back what earlier backups stored, and copy again whatever is damaged
+    #[arg(long)]
+    verify: bool,
+    /// Afterwards remove all but the latest N backups, and the data that only they used
+    #[arg(long, value_name = "N")]
+    keep: Option<std::num::NonZeroUsize>,
+    /// Take no backup: check every hash of the latest one, or of this one. It needs no cluster
+    #[arg(long, value_name = "NUMBER", conflicts_with_all = ["verify", "keep"])]
+    check: Option<Option<String>>,
+}
+
+#[derive(serde::Serialize)]
+struct Outcome {
+    #[serde(flatten)]
+    taken: Taken,
+    pruned: Option<Pruned>,
+}
+
+impl Backup {
+    pub fn execute(self, output: Output) -> anyhow::Result<()> {
+        let repository = Repository::open(&self.url, &S3::from_env(), self.check.is_none())?;
+        if let Some(wanted) = &self.check {
+            let backup = find(&repository, wanted.as_deref())?;
+            metered(|progress| backup.check(progress))?;
+            return output.show(backup.summary(), |text, summary| {
+                text.line(format!("Backup {} at {repository} is whole.", summary.backup));
+                describe(text, summary);
+            });
+        }
+        let (session, verify) =
+            (Session::open()?, if self.verify { Verify::All } else { Verify::Changed });
+        let taken =
+            metered(|progress| backup::take(&session.client, &repository, verify, progress))?;
+        if taken.mended_objects > 0 {
+            let objects = counted(taken.mended_objects, "object");
+            note(format!(
+                "warning: copied {objects} again that had been lost or damaged at {repository}"
+            ));
+        }
+        let number = taken.summary.backup;
+        let pruned = self.keep.map(|keep| backup::prune(&repository, keep)).transpose();
+        let pruned =
+            pruned.with_context(|| format!("backup {number} is made, but --keep failed"))?;
+        output.show(&Outcome { taken, pruned }, |text, Outcome { taken, pruned }| {
+            let copied = units::bytes(taken.copied_bytes);
+            text.line(format!("Made backup {number} at {repository}, and copied {copied} for it."));
+            describe(text, &taken.summary);
+            let Some(Pruned { removed_backups, freed_bytes, waits_for_backup }) = pruned else { return };
+            let removed = counted(*removed_backups, "earlier backup");
+            text.line(match waits_for_backup {
+                None => format!("Removed {removed}, and freed {}.", units::bytes(*freed_bytes)),
+                Some(other) => format!(
+                    "Removed {removed}. No space is freed until backup {other} has ended, or is a day old."
+                ),
+            });
+        })
+    }
+}
+
+fn metered<T>(work: impl FnOnce(backup::Progress<'_>) -> T) -> T {
+    let meter = Meter::new();
+    work(&|doing, done, total| meter.set(doing, done, total))
+}
+
+fn find<'a>(
+    repository: &'a Repository,
+    wanted: Option<&str>,
+) -> Result<backup::Backup<'a>, ApiError> {
+    let backup = backup::Backup::find(repository, wanted)?;
+    if let Some(later) = backup.unfinished {
+        let Summary { backup: number, begun_at, .. } = backup.summary();
+        note(format!(
+            "warning: backup {later} was cut short or is still going, so this uses backup {number}, of {begun_at}"
+        ));
+    }
+    Ok(backup)
+}
+
+fn describe(text: &mut Text, summary: &Summary) {
+    text.line(format!(
+        "It has {} and {} as of {}, in {}.",
+        counted(summary.traces, "trace"),
+        counted(summary.published_runs, "published run"),
+        summary.begun_at,
+        units::bytes(summary.bytes),
+    ));
+}
+
+/// The backup that `cluster init` restores.
+#[derive(Debug, Args)]
+pub struct Source {
+    /// Restore the latest backup in this folder or s3://BUCKET/PREFIX. Run it again to resume
+    #[arg(long, value_name = "URL")]
+    pub from: Option<String>,
+    /// Restore this backup instead of the latest
+    #[arg(long, value_name = "NUMBER", requires = "from")]
+    backup: Option<String>,
+}
+
+impl Source {
+    pub fn restore(&self, url: &str, client: &Client) -> anyhow::Result<Restored> {
+        let repository = Repository::open(url, &S3::from_env(), false)?;
+        let backup = find(&repository, self.backup.as_deref())?;
+        if backup.state_on(client)? == RestoreState::NotBegun {
+            metered(|progress| backup.check(progress))?;
+        }
+        Ok(metered(|progress| backup::restore(client, &backup, progress))?)
+    }
+}
+
+pub fn describe_restore(text: &mut Text, restored: &Restored) {
+    text.line(format!("Restored backup {}.", restored.summary.backup));
+    describe(text, &restored.summary);
+}

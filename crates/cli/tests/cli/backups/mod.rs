@@ -1,0 +1,250 @@
+//! `backup` and `cluster init --from`, between homes and clusters of any size.
+
+mod load;
+mod s3;
+
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use ripplecast_api::ErrorKind;
+use serde_json::{Value, json};
+
+use crate::accidents::files;
+use crate::support::{Site, int};
+use crate::uploads::{open, opening, read, upload};
+
+const GENERATE: &str =
+    "generate ocean --name sea --ranks 64 --steps 12 --stall rank=7,step=8,for=300ms";
+
+/// Bytes that no other chunk has.
+fn chunk(rank: u32, number: u32, size_bytes: usize) -> (u32, u32, Vec<u8>) {
+    let mut bytes = vec![0; size_bytes];
+    blake3::Hasher::new()
+        .update(format!("{rank}/{number}").as_bytes())
+        .finalize_xof()
+        .fill(&mut bytes);
+    (rank, number, bytes)
+}
+
+/// What a published run says of itself, and its detail, which is simulated again from its stored data.
+fn answers(site: &Site, run: &str) -> [Value; 4] {
+    let id = site.json(&format!("wait {run}"))["run"].as_str().unwrap().to_owned();
+    let digest = site.json(&format!("wait {id}"))["digest"].clone();
+    assert!(digest.is_string());
+    let ask = |question: &str| site.json(&question.replace("RUN", run));
+    [digest, ask("steps RUN"), ask("waits RUN"), ask("why RUN --step 1")]
+}
+
+fn restore(site: &Site, backups: &Path) -> Value {
+    site.json(&format!("cluster init --from {}", backups.display()))
+}
+
+fn largest(folder: &Path) -> PathBuf {
+    files(folder).into_iter().max_by_key(|file| file.metadata().unwrap().len()).unwrap()
+}
+
+fn flip_a_bit(file: &Path) {
+    let mut bytes = std::fs::read(file).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    std::fs::write(file, bytes).unwrap();
+}
+
+#[test]
+fn a_home_moves_to_a_cluster_and_back_with_the_same_answers() {
+    let home = Site::embedded();
+    home.json(GENERATE);
+    home.json("generate ring --name source --ranks 1100 --steps 8");
+    home.json("restep source --name derived --step-count 4");
+    home.json("delete source");
+    let what_if = home.json("run sea --jitter share=2%")["run"].as_str().unwrap().to_owned();
+    let runs = ["sea", "derived", &what_if];
+    let (truth, backups) = (runs.map(|run| answers(&home, run)), home.path("backups"));
+    let made = home.json("backup backups");
+    assert_eq!([&made["backup"], &made["traces"], &made["published_runs"]], [1, 2, 3]);
+    assert_eq!(made["copied_bytes"], made["bytes"]);
+    assert_eq!(home.json("backup backups")["copied_bytes"], 0);
+    let later = home.json("run sea --slow-compute by=5%");
+
+    let cluster = Site::cluster(4);
+    assert_eq!(restore(&cluster, &backups)["sent_bytes"], made["bytes"]);
+    assert_eq!(runs.map(|run| answers(&cluster, run)), truth);
+    assert_eq!(cluster.json("diagnose sea"), home.json("diagnose sea"));
+    let again = cluster.json("run sea --slow-compute by=5%");
+    assert_eq!(again["digest"], later["digest"]);
+    assert_ne!(again["run"], later["run"], "a name that the backup does not know is not given out");
+
+    let next = cluster.json(&format!("backup {}", backups.display()));
+    assert!(next["backup"] == 3 && int(&next["copied_bytes"]) < int(&next["bytes"]) / 4, "{next}");
+    let other_home = Site::embedded();
+    restore(&other_home, &backups);
+    assert_eq!(runs.map(|run| answers(&other_home, run)), truth);
+    let run = again["run"].as_str().unwrap();
+    assert_eq!(answers(&other_home, run), answers(&cluster, run));
+    assert_eq!(restore(&other_home, &backups)["sent_bytes"], 0);
+}
+
+#[test]
+fn an_open_trace_is_copied_as_it_grows_and_goes_on_after_a_restore() {
+    let site = Site::cluster(3);
+    let (client, chunks) =
+        (site.client(), |number| (0..2048).step_by(8).map(move |rank| chunk(rank, number, 500)));
+    let trace = open(&client, "open", 2048);
+    for number in 0..3 {
+        upload(&client, trace, chunks(number)).unwrap();
+        let made = site.json("backup backups");
+        assert_eq!([&made["chunks"], &made["copied_bytes"]], [256 * (number + 1), 256 * 500]);
+    }
+    upload(&client, trace, chunks(3)).unwrap();
+
+    let restored = Site::cluster(2);
+    restore(&restored, &site.path("backups"));
+    let client = restored.client();
+    assert_eq!(read(&client, trace, 2040, 2).unwrap(), chunk(2040, 2, 500).2);
+    assert_eq!(read(&client, trace, 2040, 3).unwrap_err().kind, ErrorKind::NotFound);
+    assert_eq!(upload(&client, trace, [chunk(8, 1, 7)]).unwrap_err().kind, ErrorKind::Conflict);
+    upload(&client, trace, chunks(2).chain(chunks(3))).unwrap();
+    client.post::<Value>(&format!("/v1/uploads/{trace}/seal"), &json!({ "cut": true })).unwrap();
+    assert_eq!(client.get::<Value>("/v1/traces/open", &()).unwrap()["stored_bytes"], 4 * 256 * 500);
+}
+
+#[test]
+fn a_backup_with_any_object_lost_or_damaged_is_refused_and_the_next_one_mends_it() {
+    let (home, target) = (Site::embedded(), Site::embedded());
+    home.json(GENERATE);
+    home.json("backup backups");
+    let backups = home.path("backups");
+    let accidents: [fn(&Path); 3] = [
+        |file| std::fs::remove_file(file).unwrap(),
+        |file| std::fs::write(file, "").unwrap(),
+        flip_a_bit,
+    ];
+    for (file, accident) in files(&backups).iter().flat_map(|file| accidents.map(|it| (file, it))) {
+        let whole = std::fs::read(file).unwrap();
+        accident(file);
+        let refusal = target.error(&format!("cluster init --from {}", backups.display()));
+        let name = file.file_name().unwrap().to_str().unwrap();
+        let is_no_backup = name.ends_with(".json") && !file.exists();
+        assert!(refusal.contains(if is_no_backup { "no backup" } else { name }), "{refusal}");
+        home.error("backup backups --check");
+        std::fs::write(file, whole).unwrap();
+    }
+    assert_eq!(target.json("traces")["traces"], json!([]));
+
+    let bundle = largest(&backups.join("bundles"));
+    for accident in accidents {
+        accident(&bundle);
+        assert_eq!(home.json("backup backups")["mended_objects"], 1);
+        home.json("backup backups --check 1");
+    }
+    // Decay changes no file's time.
+    flip_a_bit(&bundle);
+    std::fs::File::open(&bundle).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    assert_eq!(home.json("backup backups --verify")["mended_objects"], 1);
+    restore(&target, &backups);
+    assert_eq!(answers(&target, "sea"), answers(&home, "sea"));
+}
+
+#[test]
+fn a_backup_fails_rather_than_omits_and_spoils_no_earlier_one() {
+    let (home, target) = (Site::embedded(), Site::embedded());
+    home.json(GENERATE);
+    home.json("backup backups");
+    home.json("generate ring --name damaged --ranks 512 --steps 400");
+    flip_a_bit(&largest(&home.path("home/data/store/packs")));
+    for folder in ["backups", "first"] {
+        let refusal = home.error(&format!("backup {folder}"));
+        assert!(refusal.contains("\"damaged\""), "{refusal}");
+    }
+    let from = |folder: &str| format!("cluster init --from {}", home.path(folder).display());
+    assert!(target.error(&from("first")).contains("cut short"));
+    assert!(target.error(&format!("{} --backup 2", from("backups"))).contains("cut short"));
+    assert_eq!(target.json(&from("backups"))["backup"], 1);
+    home.json("delete damaged");
+    assert_eq!(home.json("backup backups")["traces"], 1);
+}
+
+#[test]
+fn a_restore_answers_nothing_until_it_is_complete_and_resumes() {
+    let (home, cluster) = (Site::embedded(), Site::cluster(2));
+    home.json(GENERATE);
+    home.json("run sea --jitter share=2%");
+    let (made, backups) = (home.json("backup backups"), home.path("backups"));
+    let manifest = files(&backups.join("backups")).remove(0);
+    let hash = manifest.file_stem().unwrap().to_str().unwrap().split_once('-').unwrap().1;
+    let client = cluster.client().with_patience(Duration::ZERO);
+    client.post::<Value>(&format!("/v1/restores/{hash}"), &()).unwrap();
+    let assert_is_closed = || {
+        assert_eq!(client.trace("sea").unwrap_err().kind, ErrorKind::Unavailable);
+        let refusal = client.post::<Value>("/v1/uploads", &opening("new", 4)).unwrap_err();
+        assert_eq!(refusal.kind, ErrorKind::Unavailable);
+        assert!(!client.status().unwrap().healthy);
+    };
+    assert_is_closed();
+
+    // The catalogue is needed last.
+    let manifest: Value = serde_json::from_slice(&std::fs::read(&manifest).unwrap()).unwrap();
+    let is_catalogue = |file: &PathBuf| file.ends_with(manifest["catalogue"].as_str().unwrap());
+    let catalogue = files(&backups).into_iter().find(is_catalogue).unwrap();
+    flip_a_bit(&catalogue);
+    let from = format!("cluster init --from {}", backups.display());
+    assert!(cluster.error(&from).contains("damaged"));
+    assert_is_closed();
+    flip_a_bit(&catalogue);
+
+    home.json("backup backups");
+    assert!(cluster.error(&from).contains(&format!("--backup {hash}")));
+    let restored = cluster.json(&format!("{from} --backup {hash}"));
+    assert_eq!([&restored["bytes"], &restored["sent_bytes"]], [&made["bytes"], &json!(0)]);
+    assert_eq!(answers(&cluster, "run-2"), answers(&home, "run-2"));
+}
+
+#[test]
+fn two_histories_are_never_mixed() {
+    let (home, other) = (Site::embedded(), Site::embedded());
+    home.json(GENERATE);
+    home.json("backup backups");
+    let backups = home.path("backups").display().to_string();
+    assert!(other.error(&format!("backup {backups}")).contains("another cluster"));
+    other.json("generate ring --name own --ranks 4 --steps 4");
+    assert!(other.error(&format!("backup {backups}")).contains("another cluster"));
+    assert!(other.error(&format!("cluster init --from {backups}")).contains("traces of its own"));
+    assert_eq!(other.json("traces")["traces"][0]["trace"], "own");
+}
+
+#[test]
+fn keep_frees_what_only_removed_backups_used_but_not_while_another_may_be_going() {
+    let home = Site::embedded();
+    home.json(GENERATE);
+    home.json("generate ring --name gone --ranks 64 --steps 100");
+    let both = int(&home.json("backup backups")["bytes"]);
+    home.json("delete gone");
+    let second = home.json("backup backups --keep 2");
+    assert_eq!(second["pruned"]["freed_bytes"], 0);
+
+    let mark = std::fs::File::create(home.path(&format!("backups/backups/000002-{:032}.begun", 0)))
+        .unwrap();
+    let pruned = &home.json("backup backups --keep 2")["pruned"];
+    assert_eq!(*pruned, json!({ "removed_backups": 1, "freed_bytes": 0, "waits_for_backup": 2 }));
+    mark.set_modified(std::time::UNIX_EPOCH).unwrap();
+    let pruned = &home.json("backup backups --keep 2")["pruned"];
+    assert!(int(&pruned["freed_bytes"]) > both - int(&second["bytes"]), "{pruned}");
+    home.json("backup backups --check 3");
+    home.json("backup backups --check 4");
+    home.error("backup backups --check 2");
+}
+
+#[test]
+fn a_bucket_whose_server_does_not_listen_is_refused_with_the_cause() {
+    let closed = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let home = Site::embedded();
+    let mut command = home.command("backup s3://bucket/prefix");
+    command.env("AWS_ENDPOINT_URL_S3", format!("http://{closed}")).env("NO_PROXY", "127.0.0.1");
+    let output = command
+        .envs([("AWS_ACCESS_KEY_ID", "a"), ("AWS_SECRET_ACCESS_KEY", "b")])
+        .output()
+        .unwrap();
+    let refusal = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.code() == Some(1) && refusal.contains("refused"), "{refusal}");
+}

@@ -1,0 +1,32 @@
+//! Open traces of any bytes, through the calls that an uploader makes.
+
+use ripplecast_api::upload::BatchWriter;
+use ripplecast_api::{ApiError, Client};
+use ripplecast_trace::{Chunk, RankId};
+use serde_json::{Value, json};
+
+pub fn opening(name: &str, ranks: u32) -> Value {
+    json!({ "name": name, "header": { "ranks": ranks, "source": "a test", "partial": true } })
+}
+
+/// Gives the trace's id.
+pub fn open(client: &Client, name: &str, ranks: u32) -> u64 {
+    client.post::<Value>("/v1/uploads", &opening(name, ranks)).unwrap()["id"].as_u64().unwrap()
+}
+
+/// Each chunk is a rank, a number and bytes.
+pub fn upload(
+    client: &Client,
+    trace: u64,
+    chunks: impl IntoIterator<Item = (u32, u32, Vec<u8>)>,
+) -> Result<(), ApiError> {
+    let mut batch = BatchWriter::default();
+    for (rank, number, bytes) in chunks {
+        batch.chunk(&Chunk { rank: RankId(rank), number, bytes: bytes.into() });
+    }
+    client.post_bytes(&format!("/v1/uploads/{trace}/chunks"), batch.finish()).map(drop)
+}
+
+pub fn read(client: &Client, trace: u64, rank: u32, number: u32) -> Result<Vec<u8>, ApiError> {
+    client.get_bytes(&format!("/v1/uploads/{trace}/chunks/{rank}/{number}"), &())
+}

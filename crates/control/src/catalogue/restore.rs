@@ -1,0 +1,161 @@
+//! What a backup keeps of the catalogue, and how an unused cluster takes that in.
+//!
+//! The stored data comes first, while the catalogue still has no traces. The backup's catalogue comes
+//! in pieces that fit the log, and one change then adds all its traces and runs. They keep their ids,
+//! since seals, graphs and results refer to their data by those. Servers and tokens are not kept.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ripplecast_common::{ApiError, RunState};
+use ripplecast_store::Owner;
+use ripplecast_trace::ChunkHash;
+use serde::{Deserialize, Serialize};
+
+use super::apply::check_room;
+use super::{Caller, Catalogue, JobId, MAX_CATALOGUE_BYTES, MAX_VALUE_BYTES};
+
+/// A backup is named by the hash of its manifest.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Restore {
+    #[default]
+    None,
+    Begun {
+        backup: ChunkHash,
+        /// Of its catalogue, by number.
+        pieces: BTreeMap<u32, Bytes>,
+    },
+    Complete {
+        backup: ChunkHash,
+    },
+}
+
+/// Each may be repeated.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RestoreStep {
+    Begin,
+    AddPiece { number: u32, bytes: Bytes },
+    Finish { catalogue: ChunkHash, deleted: Vec<Owner>, roll: u64 },
+}
+
+impl Catalogue {
+    /// What a backup keeps, in the format of a snapshot, so that every later release reads it.
+    pub fn for_backup(&self) -> Vec<u8> {
+        let mut kept = Self { rules: self.rules, jobs: self.jobs.clone(), ..Self::default() };
+        kept.adopt_history(self);
+        kept.snapshot(&(), &())
+    }
+
+    fn adopt_history(&mut self, other: &Self) {
+        (self.traces, self.runs) = (other.traces.clone(), other.runs.clone());
+        (self.last_trace, self.last_run) = (other.last_trace, other.last_run);
+        (self.trace_tags, self.run_tags) = (other.trace_tags.clone(), other.run_tags.clone());
+        self.deleted_names = other.deleted_names.clone();
+        self.forgotten_keys = other.forgotten_keys.clone();
+        self.spent_keys = other.spent_keys.clone();
+        self.reusing_keys = other.reusing_keys.clone();
+    }
+
+    /// The id of the latest trace that was made, or 0.
+    pub fn last_trace(&self) -> u64 {
+        self.last_trace.0
+    }
+
+    pub fn is_restoring(&self) -> bool {
+        matches!(self.restore, Restore::Begun { .. })
+    }
+
+    /// Refuses all work on traces and runs until the restore is complete.
+    pub fn check_restored(&self) -> Result<(), ApiError> {
+        if !self.is_restoring() {
+            return Ok(());
+        }
+        Err(ApiError::unavailable("a restore from a backup has begun here, and is not complete")
+            .cure("wait for it; if it has stopped, the same `ripplecast cluster init --from URL` resumes it"))
+    }
+
+    /// The state of the restore of `backup`, if that is what this cluster has or can take.
+    pub fn restore_of(&self, backup: ChunkHash) -> Result<&Restore, ApiError> {
+        match &self.restore {
+            Restore::Begun { backup: own, .. } | Restore::Complete { backup: own }
+                if *own == backup =>
+            {
+                Ok(&self.restore)
+            }
+            Restore::Begun { backup: own, .. } => Err(ApiError::conflict(
+                "the restore of another backup has begun here",
+            )
+            .cure(format!("resume that one with `--backup {own}`, or restore on empty servers"))),
+            Restore::None if self.last_trace.0 == 0 => Ok(&self.restore),
+            Restore::None | Restore::Complete { .. } => {
+                Err(ApiError::conflict("this cluster or home has already had traces of its own")
+                    .cure("restore on empty servers, or with RIPPLECAST_HOME set to a new folder"))
+            }
+        }
+    }
+
+    pub(super) fn take_restore_step(
+        &mut self,
+        by: &Caller,
+        backup: ChunkHash,
+        step: RestoreStep,
+    ) -> Result<(), ApiError> {
+        by.may_administer()?;
+        self.restore_of(backup)?;
+        match (&mut self.restore, step) {
+            (Restore::None, RestoreStep::Begin) => {
+                self.restore = Restore::Begun { backup, pieces: BTreeMap::new() };
+                // No id has been given out yet, so the backup's all fall into this era.
+                self.renew_copysets();
+            }
+            (Restore::None, _) => return Err(ApiError::conflict("no restore has begun")),
+            (Restore::Complete { .. }, _) | (_, RestoreStep::Begin) => {}
+            (Restore::Begun { pieces, .. }, RestoreStep::AddPiece { number, bytes }) => {
+                let most_pieces = 2 * MAX_CATALOGUE_BYTES / MAX_VALUE_BYTES as u64;
+                check_room("pieces of a catalogue", number.into(), most_pieces, 1)?;
+                check_room("bytes of a piece", 0, MAX_VALUE_BYTES as u64, bytes.len() as u64)?;
+                pieces.insert(number, bytes);
+            }
+            (Restore::Begun { pieces, .. }, RestoreStep::Finish { catalogue, deleted, roll }) => {
+                let saved = decode(&Vec::from_iter(pieces.values().cloned()).concat(), catalogue)?;
+                self.finish_restore(saved, &deleted, roll);
+                self.restore = Restore::Complete { backup };
+            }
+        }
+        Ok(())
+    }
+
+    fn finish_restore(&mut self, mut saved: Self, deleted: &[Owner], roll: u64) {
+        assert!(self.traces.is_empty() && self.jobs.is_empty(), "a restore adds to nothing");
+        for owner in deleted {
+            match *owner {
+                Owner::Trace(id) => saved.remove_trace(ripplecast_common::TraceId(id)),
+                Owner::Run(_) => saved.remove_runs(|run| run.id.0 == owner.number()),
+            }
+        }
+        self.adopt_history(&saved);
+        // The cluster that was backed up may have gone on to give out more.
+        self.skip_runs_at_random(roll);
+        self.note_restored_data();
+        // What their attempts saved is not in the backup, so they start over.
+        for job in saved.jobs.values() {
+            if let JobId::Run(id) = job.id {
+                let Some(run) = self.runs.get_mut(&id) else { continue };
+                Arc::make_mut(run).state = RunState::Queued;
+            }
+            self.enqueue(job.id, job.trace, job.owner.clone(), job.needs).attempt = job.attempt;
+        }
+    }
+}
+
+fn decode(bytes: &[u8], hash: ChunkHash) -> Result<Catalogue, ApiError> {
+    if ChunkHash::of(bytes) != hash {
+        return Err(ApiError::conflict("the backup's catalogue has not arrived whole"));
+    }
+    let (catalogue, ()) = Catalogue::from_snapshot(bytes).map_err(|error| {
+        ApiError::invalid(format!("the backup's catalogue cannot be read: {error}"))
+            .cure("restore it with the release that made it, or a later one")
+    })?;
+    Ok(catalogue)
+}

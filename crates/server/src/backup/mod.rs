@@ -1,0 +1,120 @@
+//! The servers' side of backups and restores. Both run in the client, so no server holds a bucket's keys.
+//!
+//! Lists of records and the plan travel as postcard, since a large trace has a hundred million.
+
+mod plan;
+mod restore;
+
+use std::sync::Arc;
+
+use axum::extract::{DefaultBodyLimit, Path, Query, State};
+use bytes::Bytes;
+use ripplecast_api::ApiError;
+use ripplecast_api::upload::MAX_BATCH_BYTES;
+use ripplecast_store::Owner;
+use ripplecast_store::backup::Item;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use utoipa::IntoParams;
+use utoipa_axum::routes;
+
+use crate::Server;
+use crate::auth::Auth;
+use crate::http::{Failure, Routes};
+
+pub(crate) fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(plan_backup))
+        .routes(routes!(list_page))
+        .routes(routes!(read_bundle))
+        .merge(restore::routes())
+        .layer(DefaultBodyLimit::max(MAX_BATCH_BYTES))
+}
+
+fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("plans and items serialise").into()
+}
+
+fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
+    postcard::from_bytes(body).map_err(|error| {
+        ApiError::invalid(format!("the body is no list of records: {error}"))
+            .cure("use the `ripplecast` command of this server's release")
+    })
+}
+
+fn owner_name(owner: Owner) -> String {
+    match owner {
+        Owner::Trace(id) => format!("trace-{id}"),
+        Owner::Run(id) => format!("run-{id}"),
+    }
+}
+
+fn parse_owner(name: &str) -> Result<Owner, ApiError> {
+    match name.split_once('-').and_then(|(kind, id)| Some((kind, id.parse().ok()?))) {
+        Some(("trace", id)) => Ok(Owner::Trace(id)),
+        Some(("run", id)) => Ok(Owner::Run(id)),
+        _ => Err(ApiError::invalid("an owner is `trace-ID` or `run-ID`, as the plan gives it")),
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Lineage {
+    /// The `last_trace` of the backup that this one is to follow. Another cluster's gives 409.
+    after: Option<u64>,
+}
+
+/// For `backup` alone: the catalogue as of now, and the owners of the data that it refers to.
+#[utoipa::path(get, path = "/v1/backup", tag = "backups", params(Lineage),
+    responses((status = 200, body = [u8], content_type = "application/octet-stream")))]
+async fn plan_backup(
+    State(server): State<Arc<Server>>,
+    Auth(by): Auth,
+    Query(Lineage { after }): Query<Lineage>,
+) -> Result<Bytes, Failure> {
+    by.may_administer()?;
+    let catalogue = server.control.read().await?;
+    catalogue.check_restored()?;
+    if after.is_some_and(|id| id > 0 && !catalogue.has_issued(Owner::Trace(id))) {
+        let cause = "the backups there are of another cluster, or of a later state than this one \
+            was restored from";
+        return Err(ApiError::conflict(cause).cure("back up to another URL").into());
+    }
+    Ok(server.compute(move || encode(&plan::plan(&catalogue))).await)
+}
+
+/// For `backup` alone: all records of one page of an owner that were acknowledged before this call.
+#[utoipa::path(get, path = "/v1/backup/{owner}/pages/{page}", tag = "backups",
+    params(("owner" = String, Path), ("page" = u32, Path)),
+    responses((status = 200, body = [u8], content_type = "application/octet-stream")))]
+async fn list_page(
+    State(server): State<Arc<Server>>,
+    Auth(by): Auth,
+    Path((owner, page)): Path<(String, u32)>,
+) -> Result<Bytes, Failure> {
+    by.may_administer()?;
+    let (owner, catalogue) = (parse_owner(&owner)?, server.control.read_paced().await?);
+    server.store.reach(catalogue.members_version).await;
+    let expected = plan::expected(&server, &catalogue, owner, page).await?;
+    Ok(encode(&server.store.list_page(owner, page, &expected).await?))
+}
+
+/// For `backup` alone: the bytes of listed records, one after another.
+#[utoipa::path(post, path = "/v1/backup/{owner}/read", tag = "backups",
+    params(("owner" = String, Path)),
+    request_body(content = [u8], content_type = "application/octet-stream"),
+    responses((status = 200, body = [u8], content_type = "application/octet-stream")))]
+async fn read_bundle(
+    State(server): State<Arc<Server>>,
+    Auth(by): Auth,
+    Path(owner): Path<String>,
+    body: Bytes,
+) -> Result<Bytes, Failure> {
+    by.may_administer()?;
+    let (owner, items) = (parse_owner(&owner)?, decode::<Vec<Item>>(&body)?);
+    if Item::batches(&items).len() > 1 {
+        return Err(ApiError::invalid("that is more than one transfer may read").into());
+    }
+    let _admission = server.store.admit(2 * Item::size_bytes(&items)).await?;
+    Ok(server.store.read_bundle(owner, &items).await?)
+}

@@ -1,0 +1,103 @@
+//! Which stored data a catalogue refers to.
+
+use std::collections::BTreeMap;
+
+use ripplecast_api::backup::{BackupPlan, Holding};
+use ripplecast_api::{ApiError, RunId, RunState, TraceId};
+use ripplecast_control::{Catalogue, Run, Trace};
+use ripplecast_store::Owner;
+use ripplecast_store::backup::{Expected, pages};
+use ripplecast_trace::ChunkHash;
+
+use super::{encode, owner_name};
+use crate::{Server, build, run};
+
+/// The as-recorded runs of all its graphs. Their outputs are stored with the trace.
+fn recordings(trace: &Trace) -> impl Iterator<Item = RunId> {
+    trace.former.iter().filter_map(|former| former.recorded_run).chain(trace.recorded_run)
+}
+
+fn mark(bytes: &[u8]) -> Option<[u8; 16]> {
+    (!bytes.is_empty()).then(|| ChunkHash::of(bytes).0)
+}
+
+/// What is stored under `id`, which is the trace's own or that of its chunks.
+fn trace_holding(catalogue: &Catalogue, trace: &Trace, id: TraceId) -> Holding {
+    let ranks = if id == trace.chunks_of { trace.header.ranks } else { 0 };
+    // The first page has its blobs too, and any that matters is reached from these.
+    let results =
+        Vec::from_iter(recordings(trace).map(|id| Some(&catalogue.runs.get(&id)?.result)));
+    let first = mark(&trace.seal).and(mark(&encode(&(trace, results))));
+    let marks = (0..pages(ranks)).map(|page| if page == 0 { first } else { mark(&trace.seal) });
+    Holding {
+        owner: owner_name(Owner::Trace(id.0)),
+        name: format!("the trace {:?}", trace.name),
+        pages: marks.collect(),
+        recording_of: None,
+        is_listed: id == trace.id,
+    }
+}
+
+fn run_holding(catalogue: &Catalogue, run: &Run) -> Holding {
+    let is_recording = recordings(&catalogue.traces[&run.trace]).any(|id| id == run.id);
+    Holding {
+        owner: owner_name(catalogue.run_owner(run.id)),
+        name: run.id.to_string(),
+        // A run that is not published starts over after a restore.
+        pages: Vec::from_iter(mark(&run.result).map(Some)),
+        recording_of: is_recording.then(|| owner_name(Owner::Trace(run.trace.0))),
+        is_listed: true,
+    }
+}
+
+pub(super) fn plan(catalogue: &Catalogue) -> BackupPlan {
+    let mut traces = BTreeMap::new();
+    for trace in catalogue.traces.values() {
+        traces.insert(trace.id, trace_holding(catalogue, trace, trace.id));
+        traces
+            .entry(trace.chunks_of)
+            .or_insert_with(|| trace_holding(catalogue, trace, trace.chunks_of));
+    }
+    let runs = catalogue.runs.values().map(|run| run_holding(catalogue, run));
+    let published = catalogue.runs.values().filter(|run| run.state == RunState::Published);
+    BackupPlan {
+        last_trace: catalogue.last_trace(),
+        traces: catalogue.traces.len() as u64,
+        published_runs: published.count() as u64,
+        holdings: traces.into_values().chain(runs).collect(),
+        catalogue: catalogue.for_backup().into(),
+    }
+}
+
+/// The records of `owner` that the catalogue names, so that a backup fails if they are lost.
+pub(super) async fn expected(
+    server: &Server,
+    catalogue: &Catalogue,
+    owner: Owner,
+    page: u32,
+) -> Result<Expected, ApiError> {
+    if !catalogue.has_issued(owner) || catalogue.may_free(owner) {
+        return Err(ApiError::not_found(format!("{owner} has been deleted")));
+    }
+    let (mut expected, mut runs) = (Expected::default(), Vec::new());
+    match (owner, catalogue.traces.get(&TraceId(owner.id()))) {
+        (Owner::Run(_), _) => runs.push(RunId(owner.number())),
+        (Owner::Trace(_), Some(trace)) if page == 0 => {
+            expected.blobs = build::blobs(server, trace).await?;
+            runs.extend(recordings(trace));
+        }
+        (Owner::Trace(_), _) => {}
+    }
+    for run in
+        runs.iter().filter_map(|id| catalogue.runs.get(id)).filter(|it| !it.result.is_empty())
+    {
+        expected.blobs.extend(run::blobs(server, run).await?);
+    }
+    let mut readers = catalogue.traces.values().filter(|it| Owner::Trace(it.chunks_of.0) == owner);
+    match readers.next() {
+        Some(trace) if trace.seal.is_empty() => expected.is_open = true,
+        Some(trace) => expected.sealed = Some(server.open_trace(trace).await?),
+        None => {}
+    }
+    Ok(expected)
+}

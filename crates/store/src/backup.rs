@@ -1,0 +1,179 @@
+//! Listing, reading and writing an owner's records as they are, for a backup and its restore.
+//!
+//! An owner is listed in *pages* of 64 groups, and its blobs all fall into the first. An open trace's
+//! listing is an [inventory](crate::inventory), which has all that was acknowledged before it or fails.
+//! Any other is held against what the catalogue refers to, and so waits for no server that is away.
+//! Votes are left out, since their terms mean nothing in another cluster; so are the bytes that lost one.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use ripplecast_net::Payload;
+use ripplecast_trace::RankId;
+use serde::{Deserialize, Serialize};
+
+use crate::inventory::{Sightings, changing};
+use crate::read::Wanted;
+use crate::record::{BLOB_GROUPS, Entry, GROUP_RANKS, Group, Id, Key, Record, batches};
+use crate::{BlobRef, Owner, SealedTrace, Store, StoreError, manifest};
+
+const PAGE_GROUPS: u32 = BLOB_GROUPS as u32;
+const GROUPS_AT_ONCE: usize = 16;
+
+/// Names one record. Backups store it, so its encoding never changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Item {
+    id: Id,
+    bytes: u32,
+}
+
+/// Records with their bytes, one after another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Bundle {
+    pub items: Vec<Item>,
+    pub bytes: Bytes,
+}
+
+/// What a listing must show, because the catalogue refers to it.
+#[derive(Default)]
+pub struct Expected {
+    /// It is an open trace, whose chunks nothing refers to.
+    pub is_open: bool,
+    pub sealed: Option<SealedTrace>,
+    pub blobs: Vec<BlobRef>,
+}
+
+/// How many pages an owner has, whose chunks are of so many ranks.
+pub fn pages(ranks: u32) -> u32 {
+    ranks.div_ceil(GROUP_RANKS * PAGE_GROUPS).max(1)
+}
+
+fn groups_of(page: u32) -> Range<u32> {
+    page.saturating_mul(PAGE_GROUPS)..page.saturating_add(1).saturating_mul(PAGE_GROUPS)
+}
+
+impl Item {
+    pub fn is_chunk(&self) -> bool {
+        matches!(self.id.key, Key::Chunk { .. })
+    }
+
+    pub fn size_bytes(items: &[Self]) -> u64 {
+        items.iter().map(|item| u64::from(item.bytes)).sum()
+    }
+
+    /// Cuts `items` into runs that each suit one transfer.
+    pub fn batches(items: &[Self]) -> Vec<&[Self]> {
+        batches(items, |&Self { id, bytes }| Entry { id, bytes, voteless: false }.weight_bytes())
+    }
+}
+
+impl Bundle {
+    /// Whether the bytes are exactly those that the items name. It hashes them all.
+    pub fn is_whole(&self) -> bool {
+        self.records().is_some()
+    }
+
+    fn records(&self) -> Option<Vec<Record>> {
+        let mut rest = self.bytes.clone();
+        if rest.len() as u64 != Item::size_bytes(&self.items) {
+            return None;
+        }
+        let record = |&Item { id, bytes }: &Item| {
+            let bytes = rest.split_to(bytes as usize);
+            id.names(&bytes).then_some(Record { id, voteless: false, payload: Payload(bytes) })
+        };
+        self.items.iter().map(record).collect()
+    }
+}
+
+fn items(seen: Sightings) -> Vec<Item> {
+    let kept = seen.0.into_iter().filter(|(id, _)| !matches!(id.key, Key::Vote { .. }));
+    kept.map(|(id, sighting)| Item { id, bytes: sighting.bytes }).collect()
+}
+
+impl Store {
+    /// All of a page that was acknowledged before this call, group by group.
+    pub async fn list_page(
+        &self,
+        owner: Owner,
+        page: u32,
+        expected: &Expected,
+    ) -> Result<Vec<Item>, StoreError> {
+        let roots = expected.sealed.iter().map(|sealed| &sealed.seal().root);
+        let mut blobs = BTreeSet::new();
+        for blob in roots.chain(&expected.blobs).filter(|it| page == 0 && it.owner == owner) {
+            blobs.extend(self.records_of(blob).await?);
+        }
+        let (sources, proof) = self.reachable_sources(owner, groups_of(page).collect()).await?;
+        if expected.is_open {
+            proof?;
+        }
+        let blobs = &blobs;
+        let list = |(number, sources)| async move {
+            let group = Group { owner, number };
+            let mut seen = self.list_all(group, None, &sources).await?;
+            self.drop_losers(owner, &mut seen).await?;
+            let blobs = blobs.iter().copied().filter(|id| id.group() == number);
+            let mut expected = blobs.chain(expected.sealed_ids(number).await?);
+            let Some(missing) = expected.find(|id| !seen.0.contains_key(id)) else {
+                return Ok(items(seen));
+            };
+            // A search tells whether it is away, on the move or lost.
+            self.find(Wanted { owner, ids: &[missing], size_bytes: 0 }).await.and(Err(changing()))
+        };
+        stream::iter(sources).map(list).buffered(GROUPS_AT_ONCE).try_concat().await
+    }
+
+    /// The bytes of listed records. One that was never acknowledged may be gone, and a new listing
+    /// then leaves it out.
+    pub async fn read_bundle(&self, owner: Owner, items: &[Item]) -> Result<Bytes, StoreError> {
+        let read = |items: &[Item]| {
+            let ids = Vec::from_iter(items.iter().map(|item| item.id));
+            let size_bytes = Item::size_bytes(items) as usize;
+            async move { self.find(Wanted { owner, ids: &ids, size_bytes }).await }
+        };
+        let reads = Vec::from_iter(items.chunk_by(|a, b| a.id.group() == b.id.group()).map(read));
+        let found: Vec<Bytes> = stream::iter(reads).buffered(GROUPS_AT_ONCE).try_concat().await?;
+        Ok(found.concat().into())
+    }
+
+    async fn find(&self, wanted: Wanted<'_>) -> Result<Vec<Bytes>, StoreError> {
+        let found = self.search(wanted).await.map_err(|error| self.word_read_error(error))?;
+        found.ok_or(StoreError::Lost(wanted.owner))
+    }
+
+    /// What of a page is on enough of its holders to count as saved.
+    pub async fn saved_of_page(&self, owner: Owner, page: u32) -> Result<Vec<Item>, StoreError> {
+        let list = |number| async move {
+            let mut seen = self.list_holders(Group { owner, number }, None).await?;
+            let layout = self.layout();
+            seen.0.retain(|_, it| layout.machines(it.servers.iter().copied()) >= self.quorum());
+            Ok(items(seen))
+        };
+        stream::iter(groups_of(page)).map(list).buffered(GROUPS_AT_ONCE).try_concat().await
+    }
+
+    /// Saves records from a backup. No upload to their owner may be possible yet.
+    pub async fn restore_bundle(&self, owner: Owner, bundle: Bundle) -> Result<(), StoreError> {
+        let admission = self.admit(bundle.bytes.len() as u64).await?;
+        let records = self.offload(move || bundle.records()).await.ok_or_else(|| {
+            StoreError::Invalid("the bytes sent do not have the hashes that name them".into())
+        })?;
+        self.replicate(owner, records, Some(admission)).await
+    }
+}
+
+impl Expected {
+    /// A group's manifest, and all that it names.
+    async fn sealed_ids(&self, group: u32) -> Result<Vec<Id>, StoreError> {
+        let Some(sealed) = &self.sealed else { return Ok(Vec::new()) };
+        let mut ids = Vec::from_iter(sealed.manifest_id(group));
+        let ranks = group.saturating_mul(GROUP_RANKS)..sealed.seal().ranks;
+        for rank in ranks.take(GROUP_RANKS as usize) {
+            ids.extend(manifest::ids(&*sealed.rank(RankId(rank)).await?));
+        }
+        Ok(ids)
+    }
+}
