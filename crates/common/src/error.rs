@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 const MEMORY: &str = "bytes of memory on one server";
+const COPIES: &str = "copies of stored data within reach";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -110,6 +111,29 @@ impl ApiError {
         let refusal =
             Refusal { resource: MEMORY.into(), usage: 0, limit, request, retry_after_ms: None };
         Self { refusal: Some(Box::new(refusal)), ..Self::new(ErrorKind::Full, cause) }
+    }
+
+    /// Marks a failure as the absence of stored data, which no other server could do without.
+    /// A transient one is for data that is away, and any other for data that is lost.
+    #[must_use]
+    pub fn for_lack_of_data(self) -> Self {
+        let refusal = Refusal {
+            resource: COPIES.into(),
+            usage: 0,
+            limit: 0,
+            request: 1,
+            retry_after_ms: None,
+        };
+        Self { refusal: Some(Box::new(refusal)), ..self }
+    }
+
+    pub fn lacks_data(&self) -> bool {
+        self.refusal.as_ref().is_some_and(|it| it.resource == COPIES)
+    }
+
+    /// Whether the same work may succeed at once on another server.
+    pub fn may_pass_elsewhere(&self) -> bool {
+        self.is_transient() && !self.lacks_data()
     }
 
     /// The refusal of a change that may have been on its way since before one that it would undo.

@@ -15,10 +15,13 @@ use ripplecast_net::Lane;
 use ripplecast_schedule::Backoff;
 use tokio::sync::watch;
 
-use crate::{Command, Control, Fence, Finished, Job};
+use crate::{Catalogue, Command, Control, Fence, Finished, Job};
 
 const RETRIES: Backoff = Backoff::from_millis(25, 1000);
 const NO_ROOM_PAUSE: Duration = Duration::from_secs(3);
+/// How long a parked job waits if no member changes: tiles are made again once their holders have
+/// been away for a while, and a server may answer before it counts as up.
+const PARKED_PAUSES: Backoff = Backoff::from_millis(250, 15_000);
 
 /// One attempt at a job, as its leader holds it.
 #[derive(Clone)]
@@ -45,7 +48,27 @@ impl Attempt {
         self.progress.borrow().clone()
     }
 
+    /// Waits until a parked job is worth another try, and has it queued for that.
+    async fn watch_for_data(self) {
+        let standings = |catalogue: &Catalogue| {
+            Vec::from_iter(catalogue.members.values().map(|it| (it.id, it.alive, it.starts)))
+        };
+        let before = standings(&self.control.catalogue());
+        let changed = self.control.until(|now| (standings(now) != before).then_some(()));
+        tokio::time::timeout(PARKED_PAUSES.after(self.fence.attempt / 2), changed).await.ok();
+        let cause = self.job.setback.as_deref().unwrap_or_default();
+        self.end(Err(ApiError::unavailable(cause))).await;
+    }
+
+    async fn end(&self, ending: Result<Finished, ApiError>) {
+        let end = Command::End { fence: self.fence, ending };
+        while self.control.propose(end.clone()).await.is_err_and(|error| error.is_transient()) {}
+    }
+
     async fn run(self, work: impl Future<Output = Result<Finished, ApiError>>) {
+        if self.job.is_parked() {
+            return self.watch_for_data().await;
+        }
         let hold = self.job.crashes.hold();
         if !hold.is_zero() {
             let (seconds, count) = (hold.as_secs(), self.job.crashes.count);
@@ -54,22 +77,21 @@ impl Attempt {
             self.report(Progress { doing, done: 0, total: 0 });
             tokio::time::sleep(hold).await;
         }
-        let Self { fence, control, .. } = self;
+        let fence = self.fence;
         tracing::info!(job = %fence.job, attempt = fence.attempt, "leading");
         let panicked =
             |_| Err(ApiError::internal("the job hit a bug").cure("see the server's log"));
         let ending = AssertUnwindSafe(work).catch_unwind().await.unwrap_or_else(panicked);
         if let Err(error) = &ending {
             tracing::warn!(job = %fence.job, attempt = fence.attempt, %error, "the attempt failed");
-            if error.is_transient() {
+            if error.may_pass_elsewhere() {
                 // Gives the cluster time to notice what went wrong.
                 tokio::time::sleep(RETRIES.after(fence.attempt)).await;
             } else if error.waits_for_room() {
                 tokio::time::sleep(NO_ROOM_PAUSE).await;
             }
         }
-        let end = Command::End { fence, ending };
-        while control.propose(end.clone()).await.is_err_and(|error| error.is_transient()) {}
+        self.end(ending).await;
     }
 }
 

@@ -10,6 +10,9 @@ pub enum BuildError {
     /// An input could not be had. Another attempt may succeed.
     #[error("{0}")]
     Unavailable(String),
+    /// Stored data is only on servers that are down, or on none if it `is_lost`.
+    #[error("{cause}; {cure}")]
+    Missing { is_lost: bool, cause: String, cure: String },
     /// A disk has no room.
     #[error("{0}")]
     Full(String),

@@ -110,6 +110,9 @@ impl Server {
         let catalogue = self.control.catalogue();
         let job = catalogue.jobs.get(&id)?;
         let doing = match job.leader {
+            Some(_) if job.is_parked() => {
+                format!("waiting for data: {}", job.setback.as_deref().unwrap_or_default())
+            }
             Some(leader) => {
                 match self.net.call(leader, &HowFar(job.fence()), PROGRESS_TIMEOUT).await {
                     Ok(Some(progress)) => return Some(progress),

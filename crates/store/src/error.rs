@@ -128,9 +128,13 @@ impl From<StoreError> for ApiError {
             StoreError::Lost(_) | StoreError::Unreadable(_) => (ErrorKind::Internal, None),
         };
         let text = error.to_string();
-        match text.rsplit_once("; ") {
+        let worded = match text.rsplit_once("; ") {
             Some((cause, cure)) => Self { refusal, ..Self::new(kind, cause).cure(cure) },
             None => Self { refusal, ..Self::new(kind, text) },
+        };
+        match error {
+            StoreError::Away(_) | StoreError::Lost(_) => worded.for_lack_of_data(),
+            _ => worded,
         }
     }
 }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::stream::{self, StreamExt};
 use ripplecast_net::{Lane, Payload, Request};
+use ripplecast_schedule::{Health, Limits};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -54,6 +55,15 @@ pub(crate) async fn ask_in_turn<T, F: Future<Output = T>>(
 ) -> bool {
     let take = |_, reply| take(reply).then_some(());
     ripplecast_net::hedge(servers, ask, |_| tokio::time::sleep(delay), take).await.is_some()
+}
+
+/// Which of a search's failures to give. Data is away only if every server that is up has answered.
+fn weight(error: &StoreError) -> u8 {
+    match error {
+        StoreError::Away(_) => 0,
+        StoreError::Disk(_) => 2,
+        _ => 1,
+    }
 }
 
 impl Store {
@@ -109,6 +119,25 @@ impl Store {
         Ok(self.offload(move || verify(fetch.ids, found)).await)
     }
 
+    /// The same for a server that counts as down. It is waited for only while it answers pings.
+    async fn read_from_down(
+        &self,
+        server: ServerId,
+        wanted: Wanted<'_>,
+    ) -> Result<Vec<Option<Bytes>>, StoreError> {
+        let is_silent =
+            |health: &Health, _| health.is_silent(server, Limits { leniency: 0 }).then_some(());
+        let peers = [server];
+        let reply = tokio::select! {
+            biased;
+            reply = timeout(ASK_TIMEOUT, self.read_from(server, wanted)) => reply.ok(),
+            () = self.0.net.watch(&peers, is_silent) => None,
+        };
+        // A server whose disk fails counts as down, but runs, and is not one to forget.
+        let has_answered = |reply: &_| matches!(reply, Ok(_) | Err(StoreError::Disk(_)));
+        reply.filter(has_answered).unwrap_or(Err(StoreError::Away(server)))
+    }
+
     /// One search. `None` means that every member answered, and some record was on none of them.
     pub(crate) async fn search(
         &self,
@@ -131,13 +160,16 @@ impl Store {
                 Ok(reply) => {
                     found.iter_mut().zip(reply).for_each(|(old, new)| *old = old.take().or(new))
                 }
-                // It tells more than a silence does.
-                Err(_) if matches!(failure, Some(StoreError::Disk(_))) => {}
-                Err(error) => failure = Some(error),
+                Err(error) => {
+                    failure = failure.take().into_iter().chain([error]).max_by_key(weight)
+                }
             }
             found.iter().all(Option::is_some)
         };
-        let ask = |server| self.read_from(server, wanted);
+        let ask = async |server| match layout.is_live(server) {
+            true => self.read_from(server, wanted).await,
+            false => self.read_from_down(server, wanted).await,
+        };
         let delay = Duration::from_millis(150 + wanted.size_bytes as u64 / 8_000);
         let mut unanswered = near[1..].to_vec();
         let take_near = |(server, reply)| {
@@ -155,11 +187,6 @@ impl Store {
             let _turn = self.0.wide_searches.acquire().await;
             let mut others = layout.ranking(group);
             others.retain(|server| !near.contains(server));
-            let ask = |server| {
-                let limit = if layout.is_live(server) { Duration::MAX } else { ASK_TIMEOUT };
-                timeout(limit, ask(server))
-                    .map(move |it| it.unwrap_or_else(|_| Err(StoreError::Away(server))))
-            };
             let mut replies = stream::iter(others).map(ask).buffer_unordered(ASKED_AT_ONCE);
             while replies.next().await.is_some_and(|reply| !take(reply)) {}
         }
@@ -170,11 +197,6 @@ impl Store {
             return Err(StoreError::Deleted(wanted.owner));
         }
         let in_flux = layout.epoch == 0 || layout.epoch != self.layout().epoch;
-        let failure = failure.map(|error| match (error, layout.down().first()) {
-            // A server whose disk fails counts as down, but runs, and is not one to forget.
-            (error @ StoreError::Disk(_), _) | (error, None) => error,
-            (_, Some(&down)) => StoreError::Away(down),
-        });
         failure.or(in_flux.then(changing)).map_or(Ok(None), Err)
     }
 
@@ -186,18 +208,23 @@ impl Store {
         }
     }
 
-    /// Records that are known to have been saved.
+    /// Records that are known to have been saved. It does not wait for servers that are down, since
+    /// its caller holds threads and memory that others need.
     pub(crate) async fn read(&self, wanted: Wanted<'_>) -> Result<Vec<Bytes>, StoreError> {
         let is_alone = self.0.settings.single_copy;
-        let search =
-            || self.search(wanted).map(|it| it.map_err(|error| self.word_read_error(error)));
+        let search = || async {
+            match self.search(wanted).await {
+                Err(away @ StoreError::Away(_)) => Ok(Err(away)),
+                other => other.map(Ok).map_err(|error| self.word_read_error(error)),
+            }
+        };
         let mut failure = StoreError::Lost(wanted.owner);
         // One search can miss a record that is moving, or on a member not yet heard of.
         for pause_ms in [0, 100, 500, 1500] {
             if pause_ms > 0 {
                 tokio::time::sleep(Duration::from_millis(pause_ms)).await;
             }
-            match persist(search).await {
+            match persist(search).await.flatten() {
                 Ok(Some(found)) => return Ok(found),
                 Ok(None) if is_alone => break,
                 Ok(None) => {}

@@ -1,5 +1,6 @@
 //! The real binary, driven as its users drive it.
 
+mod absent_data;
 mod accidents;
 mod backups;
 mod capacity;

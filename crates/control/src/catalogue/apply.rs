@@ -459,6 +459,12 @@ impl Catalogue {
             || is_first
             || fence.attempt - earlier < MAX_BUILDS_WITHOUT_ROOM;
         if let Err(error) = &ending
+            && (error.is_transient() && error.lacks_data())
+        {
+            self.park(fence.job, error);
+            return Ok(());
+        }
+        if let Err(error) = &ending
             && (error.is_transient() || error.waits_for_room() && may_wait)
         {
             let is_stuck =

@@ -2,7 +2,7 @@
 //!
 //! Users take turns. Small and large jobs have separate slots, so a small one never waits for a
 //! large one to end unless memory or disk is short. Jobs that run together never reserve more than
-//! the live servers have.
+//! the live servers have. A job whose data is away is *parked*: it holds nothing, and is passed over.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -84,6 +84,13 @@ fn capacity<'a>(members: impl Iterator<Item = &'a Arc<Member>>) -> Needs {
     Needs { events: sum.events.max(SMALL_EVENTS), ..sum }
 }
 
+impl Job {
+    /// Whether it waits for data that is only on servers that are down.
+    pub fn is_parked(&self) -> bool {
+        !self.admitted && self.leader.is_some()
+    }
+}
+
 impl Catalogue {
     /// Refuses a run that the queue has no room for, or that the cluster could never hold.
     pub(super) fn check_admissible(&self, user: &str, needs: Needs) -> Result<(), ApiError> {
@@ -117,7 +124,7 @@ impl Catalogue {
     /// Splits the queue into the jobs that can start now and those that cannot.
     fn admit(&self) -> (Vec<JobId>, Vec<Waiting>) {
         let (mut queued, running): (Vec<_>, Vec<_>) =
-            self.jobs.values().partition(|job| !job.admitted);
+            self.jobs.values().filter(|job| !job.is_parked()).partition(|job| !job.admitted);
         let limit = capacity(self.workers());
         let is_small = |job: &Job| job.needs.events <= limit.events;
 
@@ -197,6 +204,15 @@ impl Catalogue {
         if let JobId::Run(run) = id {
             self.run_mut(run).state = RunState::Queued;
         }
+    }
+
+    /// Takes a job's slot and reservation while its data is away. Its leader stays, under a new
+    /// attempt that only watches for the data, and whose end puts the job back in the queue.
+    /// To its user it is still running.
+    pub(super) fn park(&mut self, id: JobId, error: &ApiError) {
+        let job = Arc::make_mut(self.jobs.get_mut(&id).expect("the job was looked up"));
+        (job.admitted, job.ticket) = (false, self.version);
+        (job.attempt, job.setback) = (job.attempt + 1, Some(error.to_string()));
     }
 
     fn small_slots(&self, limit: Needs) -> usize {

@@ -65,6 +65,31 @@ fn a_build_is_led_by_a_server_with_the_memory_for_its_ranks_however_new_that_is(
 }
 
 #[test]
+fn runs_whose_data_is_away_hold_no_slot_until_their_leaders_queue_them_again() {
+    let mut catalogue = catalogue();
+    let end = |catalogue: &mut Catalogue, run, error| {
+        let fence = catalogue.jobs[&JobId::Run(run)].fence();
+        apply(catalogue, Command::End { fence, ending: Err(error) }).unwrap();
+        assert!(catalogue.is_superseded(fence));
+    };
+    let runs = ["ana", "ana", "bo"].map(|name| submit(&mut catalogue, name, fresh(LARGE)).unwrap());
+    let holds_a_slot = |catalogue: &Catalogue| {
+        runs.map(|run| catalogue.jobs.get(&JobId::Run(run)).is_some_and(|job| job.admitted))
+    };
+    assert_eq!(holds_a_slot(&catalogue), [true, true, false]);
+
+    for run in &runs[..2] {
+        end(&mut catalogue, *run, ApiError::unavailable("away").for_lack_of_data());
+    }
+    assert_eq!(holds_a_slot(&catalogue), [false, false, true]);
+
+    end(&mut catalogue, runs[0], ApiError::unavailable("worth another try"));
+    assert_eq!(holds_a_slot(&catalogue), [true, false, true]);
+    end(&mut catalogue, runs[0], ApiError::internal("lost").for_lack_of_data());
+    assert_eq!(catalogue.runs[&runs[0]].state, RunState::Failed);
+}
+
+#[test]
 fn users_take_turns_and_a_small_run_does_not_wait() {
     let mut catalogue = catalogue();
     for name in ["ana", "ana", "ana", "ana", "ana", "bo", "bo", "cy"] {

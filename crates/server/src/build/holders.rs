@@ -21,11 +21,21 @@ const HEDGE_DELAY: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How long a holder that counts as up is waited for. It outlasts the slowest verdict on it.
 const SILENT_HOLDER_WAIT: Duration = Duration::from_secs(35);
+/// How long one that has just gone down has to answer all the same, before a job yields.
+const DOWN_HOLDER_WAIT: Duration = Duration::from_millis(500);
+
+/// What to do while the only holders left have just gone down, and may soon be back.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum IfAway {
+    Wait,
+    /// Fail for lack of data, so that a job gives up its slot and its memory.
+    Yield,
+}
 
 /// What one of `holders` replies to `request`, or else the outcome of `remake`.
 pub(super) async fn ask_or<R, T>(
     server: &Server,
-    mut holders: Vec<ServerId>,
+    (mut holders, if_away): (Vec<ServerId>, IfAway),
     request: &R,
     remake: impl Future<Output = Result<T, BuildError>>,
 ) -> Result<T, BuildError>
@@ -62,7 +72,22 @@ where
     let made = async {
         let mut replies = waiting.subscribe();
         while !is_hopeless() {
-            timeout(HEDGE_DELAY, replies.changed()).await.ok();
+            let awaited =
+                Vec::from_iter(waiting.borrow().iter().copied().filter(is_worth_waiting_for));
+            let yields = if_away == IfAway::Yield
+                && awaited.iter().all(|&holder| !server.store.is_live(holder));
+            if let Some(holder) =
+                awaited.first().filter(|_| yields && begun.elapsed() >= DOWN_HOLDER_WAIT)
+            {
+                return Err(BuildError::Missing {
+                    is_lost: false,
+                    cause: format!(
+                        "a part of the graph is only on servers that have just gone down, such as {holder}"
+                    ),
+                    cure: "it is made again if they stay away".into(),
+                });
+            }
+            timeout(DOWN_HOLDER_WAIT, replies.changed()).await.ok();
         }
         remake.await
     };

@@ -276,7 +276,10 @@ async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) 
 
 fn build_error(error: impl Into<ApiError>) -> BuildError {
     let error = error.into();
-    if error.is_transient() {
+    if error.lacks_data() {
+        let is_lost = !error.is_transient();
+        BuildError::Missing { is_lost, cause: error.cause, cure: error.cure.unwrap_or_default() }
+    } else if error.is_transient() {
         BuildError::Unavailable(error.to_string())
     } else if error.kind == ErrorKind::Full {
         BuildError::Full(error.to_string())
@@ -289,6 +292,10 @@ fn api_error(error: BuildError) -> ApiError {
     match error {
         BuildError::Refused { cause, cure } => ApiError::invalid(cause).cure(cure),
         BuildError::Unavailable(cause) => ApiError::unavailable(cause),
+        BuildError::Missing { is_lost, cause, cure } => {
+            let kind = if is_lost { ErrorKind::Internal } else { ErrorKind::Unavailable };
+            ApiError::new(kind, cause).cure(cure).for_lack_of_data()
+        }
         BuildError::Full(cause) => ApiError::new(ErrorKind::Full, cause),
         BuildError::Memory { request_bytes, limit_bytes } => {
             memory::refusal("building the trace's graph", request_bytes, limit_bytes)

@@ -152,8 +152,9 @@ impl Pass<'_> {
                     Err(error) => {
                         tracing::info!(task = number, server = %worker, %error, "trying another server");
                         errors.push((worker, error));
-                        if failures + 1 >= MAX_TRIES {
-                            return Err(peers::verdict(errors.iter().map(|it| &it.1)));
+                        let all = errors.iter().map(|it| &it.1);
+                        if failures + 1 >= MAX_TRIES || peers::missing_data(all.clone()).is_some() {
+                            return Err(peers::verdict(all));
                         }
                         self.set_aside.add(worker);
                         running.fail(id);

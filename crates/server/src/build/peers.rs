@@ -137,18 +137,31 @@ impl Tries {
     pub fn are_spent(&self, catalogue: &Catalogue, rest: &[ServerId]) -> bool {
         let has_roomier = rest.iter().any(|&id| self.is_roomier(catalogue, id));
         let counts = |error: &&BuildError| !(has_roomier && matches!(error, BuildError::Full(_)));
-        rest.is_empty() || self.errors.iter().filter(counts).count() >= Self::MOST
+        rest.is_empty()
+            || missing_data(&self.errors).is_some()
+            || self.errors.iter().filter(counts).count() >= Self::MOST
     }
 }
 
 pub(super) fn is_transient(error: &BuildError) -> bool {
-    matches!(error, BuildError::Unavailable(_))
+    matches!(error, BuildError::Unavailable(_) | BuildError::Missing { is_lost: false, .. })
 }
 
-/// A failure is final only if it was final everywhere.
-pub(super) fn verdict<'a>(errors: impl IntoIterator<Item = &'a BuildError>) -> BuildError {
-    let mildest = errors.into_iter().max_by_key(|error| is_transient(error));
-    mildest.cloned().unwrap_or_else(|| BuildError::Unavailable("no server is up".into()))
+/// The absence of data that these failures show, if any, which no further server can make up for.
+/// It takes two to call data lost, since one may not have heard of a new member.
+pub(super) fn missing_data<'a>(
+    errors: impl IntoIterator<Item = &'a BuildError>,
+) -> Option<&'a BuildError> {
+    let mut missing = errors.into_iter().filter(|it| matches!(it, BuildError::Missing { .. }));
+    let first = missing.next()?;
+    if is_transient(first) { Some(first) } else { missing.next() }
+}
+
+/// Unless data is missing, a failure is final only if it was final everywhere.
+pub(super) fn verdict<'a>(errors: impl IntoIterator<Item = &'a BuildError> + Clone) -> BuildError {
+    let mildest = || errors.clone().into_iter().max_by_key(|error| is_transient(error));
+    let verdict = missing_data(errors.clone()).or_else(mildest);
+    verdict.cloned().unwrap_or_else(|| BuildError::Unavailable("no server is up".into()))
 }
 
 #[cfg(test)]
@@ -156,6 +169,17 @@ mod tests {
     use ripplecast_control::{Change, Command, Profile};
 
     use super::*;
+
+    #[test]
+    fn data_is_away_on_one_servers_word_and_lost_on_that_of_two() {
+        let missing = |is_lost| BuildError::Missing { is_lost, cause: "".into(), cure: "".into() };
+        let (away, lost, other) =
+            (missing(false), missing(true), BuildError::Unavailable("".into()));
+        assert_eq!(missing_data([&other, &away]), Some(&away));
+        assert_eq!(verdict([&lost, &other]), other);
+        assert_eq!(verdict([&lost, &away]), away);
+        assert_eq!(verdict([&lost, &other, &lost]), lost);
+    }
 
     #[test]
     fn full_disks_use_up_no_tries_while_another_has_room() {

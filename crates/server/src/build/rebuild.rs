@@ -55,7 +55,8 @@ async fn ask(
     let work = (request.trace.0 << 32 | u64::from(request.window.0 / BLOCK_WINDOWS), window_bytes);
     match peers::call_any(server, work, &request).await {
         Err(error)
-            if !request.shards.is_empty() && !matches!(error, BuildError::Refused { .. }) =>
+            if !request.shards.is_empty()
+                && !matches!(error, BuildError::Refused { .. } | BuildError::Missing { .. }) =>
         {
             peers::call_any(server, work, &Rebuild { overdraws: true, ..request }).await
         }

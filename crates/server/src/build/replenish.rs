@@ -21,6 +21,7 @@ use ripplecast_tile::{Part, WindowId};
 use ripplecast_trace::ServerId;
 use tokio::time::{sleep, timeout};
 
+use super::holders::IfAway;
 use super::tiles::{self, GetTiles, KeepTiles};
 use super::{Cell, Graph, Placement, api_error, blocking, holders};
 use crate::Server;
@@ -143,7 +144,7 @@ impl Graph {
             let request = GetTiles { shelf, shards: read.shards.clone(), part };
             let others = sources.iter().copied().filter(|&id| id != server.id).collect();
             let missing = async { Err(BuildError::Unavailable("no holder has them".into())) };
-            let tiles = holders::ask_or(server, others, &request, missing).await;
+            let tiles = holders::ask_or(server, (others, IfAway::Wait), &request, missing).await;
             tiles.map_err(api_error)?.into_iter().map(|tile| tile.0).collect()
         };
         let own = KeepTiles::new(shelf, read.shards.start, tiles);

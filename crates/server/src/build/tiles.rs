@@ -17,6 +17,7 @@ use ripplecast_store::{CacheKey, Owner};
 use ripplecast_tile::{Part, WindowId};
 use serde::{Deserialize, Serialize};
 
+use super::holders::IfAway;
 use super::replenish::SPARE_PART;
 use super::slices::Basis;
 use super::{Cell, Graph, api_error, blocking, holders, rebuild, unwritable};
@@ -158,10 +159,29 @@ impl Graph {
 
     /// One encoded tile for each shard.
     pub async fn fetch(&self, server: &Arc<Server>, read: &Read) -> Result<Vec<Bytes>, ApiError> {
+        self.fetch_all(server, read, IfAway::Wait).await
+    }
+
+    /// The same for a job, which must not keep its slot for holders that are down.
+    pub async fn fetch_or_yield(
+        &self,
+        server: &Arc<Server>,
+        read: &Read,
+    ) -> Result<Vec<Bytes>, ApiError> {
+        self.fetch_all(server, read, IfAway::Yield).await
+    }
+
+    async fn fetch_all(
+        &self,
+        server: &Arc<Server>,
+        read: &Read,
+        if_away: IfAway,
+    ) -> Result<Vec<Bytes>, ApiError> {
         let parts = self.placement.row(read.window).cells.iter().filter_map(|cell| {
             let shards =
                 cell.shards.start.max(read.shards.start)..cell.shards.end.min(read.shards.end);
-            (!shards.is_empty()).then(|| self.fetch_from(server, cell, Read { shards, ..*read }))
+            (!shards.is_empty())
+                .then(|| self.fetch_from(server, cell, Read { shards, ..*read }, if_away))
         });
         let parts = tokio::select! {
             biased;
@@ -172,7 +192,7 @@ impl Graph {
         match parts {
             Ok(parts) => Ok(parts.into_iter().flatten().map(|tile| tile.0).collect()),
             // A deletion shows in many ways on the servers that were asked.
-            Err(error @ BuildError::Failed(_)) => {
+            Err(error @ (BuildError::Failed(_) | BuildError::Missing { is_lost: true, .. })) => {
                 server.control.read().await?.trace(self.trace)?;
                 Err(api_error(error))
             }
@@ -185,6 +205,7 @@ impl Graph {
         server: &Arc<Server>,
         cell: &Cell,
         Read { window, shards, part }: Read,
+        if_away: IfAway,
     ) -> Result<Vec<Payload>, BuildError> {
         let shelf = self.shelf(window);
         if server.store.cache().contains(shelf.basis.owner(), shelf.key(shards.start))
@@ -202,7 +223,8 @@ impl Graph {
         }
         let holders = sources.iter().copied().filter(|&holder| holder != server.id);
         let rebuild = rebuild::fetch(server, self, window, shards.clone());
-        let tiles = holders::ask_or(server, holders.collect(), &request, rebuild).await?;
+        let tiles =
+            holders::ask_or(server, (holders.collect(), if_away), &request, rebuild).await?;
         if cell.holders.contains(&server.id) {
             let own = KeepTiles::new(shelf, shards.start, tiles.iter().map(|tile| tile.0.clone()));
             keep(server.clone(), own).await.ok();

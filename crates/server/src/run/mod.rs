@@ -92,7 +92,7 @@ async fn measure(
 
 /// Why tiles or totals could not be had, as the engine passes it on.
 pub fn source_failure(error: ApiError) -> SimError {
-    if error.is_transient() {
+    if error.may_pass_elsewhere() {
         SimError::Unavailable(error.cause)
     } else {
         SimError::Failed(Arc::new(error))

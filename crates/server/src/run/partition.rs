@@ -189,7 +189,7 @@ impl Driver<'_> {
         let ask = |reads: Vec<Read>| {
             let (server, graph) = (Arc::clone(server), Arc::clone(graph));
             let all = async move {
-                try_join_all(reads.iter().map(|read| graph.fetch(&server, read))).await
+                try_join_all(reads.iter().map(|read| graph.fetch_or_yield(&server, read))).await
             };
             AbortOnDropHandle::new(self.runtime.spawn(all.map_ok(|parts| parts.concat())))
         };

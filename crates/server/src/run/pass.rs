@@ -278,7 +278,7 @@ impl<'a> Pass<'a> {
 
     fn fail(&mut self, id: u32, Failure { error, blame }: Failure) -> Result<(), ApiError> {
         let Some(sent) = self.tasks.note(id) else { return Ok(()) };
-        if !error.is_transient() {
+        if !error.may_pass_elsewhere() {
             return Err(error);
         }
         let windows = &sent.assignment.task.windows;

@@ -170,7 +170,7 @@ async fn delegate(
         };
         match follow(server, head, &lead, Limits { leniency: tries }, take).await {
             Ok(()) => assert!(work.is_done(), "a team ended with windows left"),
-            Err(Failure { error, .. }) if !error.is_transient() => return Err(error),
+            Err(Failure { error, .. }) if !error.may_pass_elsewhere() => return Err(error),
             Err(Failure { error, blame }) => {
                 tracing::warn!(run = %leader.terms.run, %head, %error, "a team's head failed");
                 blame.record(server);

@@ -241,7 +241,8 @@ impl Sweeper<'_> {
             if let Some(parts) = server.compute(local).await {
                 return Ok(parts.concat());
             }
-            let parts = try_join_all(reads.iter().map(|read| graph.fetch(server, read))).await?;
+            let parts =
+                try_join_all(reads.iter().map(|read| graph.fetch_or_yield(server, read))).await?;
             Ok::<_, ApiError>(parts.concat())
         };
         batons.give_way(server.config.threads).await;

@@ -144,6 +144,7 @@ impl<'a> Sweeps<'a> {
                     self.leader.shared.lock().results.add_effort(server, effort);
                     return self.handle_start(windows.end, end).map(|()| windows.end);
                 }
+                Err(Failure { error, .. }) if error.lacks_data() => return Err(error),
                 Err(Failure { error, blame }) => {
                     tracing::warn!(run = %self.leader.terms.run, ?windows, %error, "a sweep failed");
                     blame.record(self.leader.server);

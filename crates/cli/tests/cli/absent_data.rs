@@ -1,0 +1,113 @@
+//! Builds, runs and questions whose data is only on servers that are down, or on none.
+
+use std::fs;
+
+use ripplecast_api::{Client, ClientConfig};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::support::{Site, eventually};
+
+const SERVERS: usize = 8;
+/// So many groups that any three servers have all copies of some.
+const JOB: &str = "ring --ranks 12288 --steps 2";
+/// More than there are slots.
+const RUNS: u64 = 12;
+
+/// A cluster whose three servers without a vote are dead, and the others have lost their tiles.
+struct Scene {
+    site: Site,
+    /// Of the trace `away`.
+    runs: Vec<String>,
+    /// What the first of them gave while all were up.
+    digest: Value,
+    dead: Vec<String>,
+}
+
+/// Waits until a run has ended, or has had a second attempt.
+fn is_tried_again(client: &Client, run: &str) -> bool {
+    let mut state = Value::Null;
+    eventually("the run ends or is tried again", || {
+        state = client.get(&format!("/v1/runs/{run}"), &()).unwrap();
+        state["state"] == "published" || state["attempt"].as_u64() > Some(1)
+    });
+    state["state"] != "published"
+}
+
+impl Scene {
+    fn new() -> Self {
+        let site = Site::cluster(SERVERS);
+        let listed = || site.json("cluster status")["servers"].as_array().unwrap().clone();
+        eventually("five vote", || listed().iter().filter(|it| it["voter"] == true).count() == 5);
+        site.json(&format!("generate {JOB} --name away"));
+        let (cluster, servers) = (site.cluster.as_ref().unwrap(), listed());
+        let url = |index: usize| cluster["servers"][index]["url"].as_str().unwrap();
+        let listing = |index| {
+            let is_own = |it: &&Value| url(index).ends_with(it["address"].as_str().unwrap());
+            servers.iter().find(is_own).unwrap()
+        };
+        let (voters, others): (Vec<_>, Vec<_>) =
+            (0..SERVERS).partition(|&index| listing(index)["voter"] == true);
+
+        // This one then remembers the graph, and so can take runs whatever is away.
+        let token = cluster["token"].as_str().map(String::from);
+        let client = Client::new(&ClientConfig::new(url(voters[0]), token)).unwrap();
+        let submit = |percent| {
+            let scenario = json!({ "slow_compute": format!("by={percent}%") });
+            let request = json!({ "trace": "away", "scenario": scenario, "fresh": true });
+            let run: Value = client.post("/v1/runs", &request).unwrap();
+            run["run"].as_str().unwrap().to_owned()
+        };
+        let digest = site.json(&format!("wait {}", submit(1)))["digest"].take();
+
+        others.iter().for_each(|&index| site.signal(index, Signal::KILL));
+        // A spare copy that was on its way may arrive after the others are gone.
+        eventually("a run lacks its tiles", || {
+            let caches = voters.iter().map(|&index| site.data(index).join("store/cache"));
+            for file in caches.flat_map(|folder| folder.read_dir().unwrap()).map(Result::unwrap) {
+                fs::write(file.path(), vec![0; file.metadata().unwrap().len() as usize]).unwrap();
+            }
+            is_tried_again(&client, &submit(1))
+        });
+        let runs = Vec::from_iter((1..=RUNS).map(submit));
+        let again = json!({ "name": "again", "steps": "pattern" });
+        client.post::<Value>("/v1/traces/away/restep", &again).unwrap();
+        let dead = others.iter().map(|&index| listing(index)["address"].as_str().unwrap().into());
+        assert!(runs.iter().all(|run| is_tried_again(&client, run)));
+        Self { dead: dead.collect(), site, runs, digest }
+    }
+
+    fn run(&self, run: &str) -> Value {
+        self.site.client().get(&format!("/v1/runs/{run}"), &()).unwrap()
+    }
+}
+
+#[test]
+fn jobs_that_wait_for_data_stop_no_other_work_and_go_on_when_it_returns() {
+    let mut scene = Scene::new();
+    scene.site.json("generate ocean --name whole --ranks 64 --steps 6");
+    assert_eq!(scene.site.json("run whole --slow-compute by=1%")["state"], "published");
+    assert!(scene.runs.iter().all(|run| scene.run(run)["state"] == "running"));
+
+    scene.site.up(SERVERS);
+    let ended =
+        Vec::from_iter(scene.runs.iter().map(|run| scene.site.json(&format!("wait {run}"))));
+    assert!(ended.iter().all(|run| run["state"] == "published"));
+    assert_eq!(ended[0]["digest"], scene.digest);
+    assert_eq!(scene.site.json("wait again")["state"], "ready");
+}
+
+#[test]
+fn jobs_and_questions_fail_with_the_cause_once_their_data_is_given_up() {
+    let scene = Scene::new();
+    for address in &scene.dead {
+        scene.site.json(&format!("cluster forget {address}"));
+    }
+    let is_of_loss = |error: String| assert!(error.contains("lost on every server"), "{error}");
+    for run in &scene.runs {
+        eventually("the run fails", || scene.run(run)["state"] == "failed");
+        is_of_loss(scene.run(run)["error"]["cause"].to_string());
+    }
+    is_of_loss(scene.site.error("wait again"));
+    is_of_loss(scene.site.error("why away --step 1"));
+}
