@@ -6,7 +6,10 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use ripplecast_trace::{ChunkSink, RankWriter, SinkError, TraceHeader, TracePart, WriteError};
+use ripplecast_trace::setup::{KEEP_CLOCKS, REPAIR_CLOCKS};
+use ripplecast_trace::{
+    ChunkSink, RankId, RankWriter, SinkError, TraceHeader, TracePart, WriteError,
+};
 use rustc_hash::FxBuildHasher;
 
 use crate::{otf2, table};
@@ -28,6 +31,18 @@ pub struct ImportOptions {
     pub partial: bool,
     /// Which ranks to read.
     pub part: TracePart,
+    /// What the user knows of the ranks' clocks.
+    pub clocks: Option<Clocks>,
+    /// Whether a table is cut from the middle of a run. It needs `partial`.
+    pub is_excerpt: bool,
+    /// Whether two visits to the step region meet wherever a table's rows allow that, or nowhere.
+    pub splits_visits: Option<bool>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Clocks {
+    Agree,
+    Differ,
 }
 
 /// How much of its input an import has read.
@@ -127,9 +142,24 @@ impl Job<'_> {
     /// The header gets a fingerprint of `content`, so that parts of different inputs are not joined.
     pub fn begin(&self, ranks: u32, format: &str, content: impl Hash) -> Result<(), SinkError> {
         let ImportOptions { partial, first_step, ref step_region, .. } = *self.options;
-        let fingerprint = FxBuildHasher.hash_one((content, step_region));
+        let mut fingerprint = FxBuildHasher.hash_one((content, step_region));
+        let reading = (self.options.clocks, self.options.is_excerpt, self.options.splits_visits);
+        if reading != Default::default() {
+            fingerprint = FxBuildHasher.hash_one((fingerprint, reading));
+        }
         let source = format!("{format}, fingerprint {fingerprint:016x}");
         self.sink.begin(&TraceHeader { ranks, source, partial, first_step })
+    }
+
+    /// The first rank's writer also passes the user's word on clocks to the graph.
+    pub fn writer(&self, rank: RankId, host: &str) -> RankWriter {
+        let mut writer = RankWriter::new(rank, host);
+        match self.options.clocks.filter(|_| rank.0 == 0) {
+            Some(Clocks::Agree) => writer.count(KEEP_CLOCKS, 1),
+            Some(Clocks::Differ) => writer.count(REPAIR_CLOCKS, 1),
+            None => {}
+        }
+        writer
     }
 
     pub fn advance(&self, bytes: u64, total_bytes: u64) {

@@ -10,4 +10,4 @@ mod otf2;
 mod side;
 mod table;
 
-pub use import::{ImportError, ImportOptions, Imported, Progress, import};
+pub use import::{Clocks, ImportError, ImportOptions, Imported, Progress, import};

@@ -1,4 +1,5 @@
-//! Decides whether a trace is whole, and if not, refuses it or says where to trim it.
+//! Looks for signs that a trace is cut off, and refuses it or says where to trim it. No trace can
+//! show that it is whole.
 //!
 //! A message that was received was sent, so its sender's trace must have it. One that was sent may
 //! never have been read, so that alone only raises a doubt.
@@ -135,16 +136,16 @@ fn stop_before_sending(
     BTreeSet::from_iter(ranks).into_iter().map(|rank| &survey.ranks[rank as usize]).collect()
 }
 
-/// Whether nothing follows the last step on any rank, and that has fewer calls than all before it:
-/// under half as many, unless those are all alike.
-fn all_stop_within_a_step(survey: &Survey) -> bool {
+/// Whether every rank has fewer calls in its last step than in any before, by a `factor` unless
+/// those are all alike.
+fn last_step_is_short(survey: &Survey, factor: u64) -> bool {
     let steps: usize = survey.steps.iter().map(|run| run.len()).sum();
-    let stepping = || survey.ranks.iter().filter(|rank| rank.last_step.is_some());
     let is_short = |rank: &RankSurvey| {
-        let margin = if rank.fewest_step_calls == rank.most_step_calls { 1 } else { 2 };
-        Some(margin * rank.last_step_calls) < rank.fewest_step_calls
+        let factor = if rank.fewest_step_calls == rank.most_step_calls { 1 } else { factor };
+        Some(factor * rank.last_step_calls) < rank.fewest_step_calls
     };
-    steps >= USUAL_AFTER_STEPS && stepping().all(|rank| !rank.left_last_step && is_short(rank))
+    steps >= USUAL_AFTER_STEPS
+        && survey.ranks.iter().filter(|it| it.last_step.is_some()).all(is_short)
 }
 
 /// `survey` lists its channels if any is uneven. Steps that were `found` are whole by their nature,
@@ -221,12 +222,16 @@ pub(crate) fn find(
             name(&silenced)
         );
         findings.add("stops_before_sending", silenced.len() as u64, true, text);
-        if let Some(step) = last_step.filter(|_| !found_steps && all_stop_within_a_step(survey)) {
+        let has_left = |rank: &RankSurvey| rank.last_step.is_some() && rank.left_last_step;
+        findings.ends_within_a_step = !found_steps && !survey.ranks.iter().any(has_left);
+        let is_short = findings.ends_within_a_step && last_step_is_short(survey, 1);
+        if let Some(step) = last_step.filter(|_| is_short) {
             let text = format!(
                 "Every rank ends within step {step}, after fewer calls than in any step before. \
                  Unless the job ended so, the trace is cut off, and that step is not whole."
             );
-            findings.add("last_step_is_short", 1, true, text);
+            // The shortest of some unlike steps may well come last.
+            findings.add("last_step_is_short", 1, last_step_is_short(survey, 2), text);
         }
         return Ok(None);
     }

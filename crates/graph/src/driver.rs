@@ -249,7 +249,7 @@ async fn settle_reading(
         survey = list_uneven_channels(workers, &spec, survey, false).await?;
     }
 
-    let clocks_agree = survey.balance == 0 || !has_wrong_clocks(&survey);
+    let clocks_agree = survey.balance == 0 || !clock::breaks_causality(&survey);
     let found_steps = spec.reading.rule.is_some();
     let defect = defects::find(&survey, input, found_steps, clocks_agree, &mut findings);
     if let Some(defect) = findings.waive(defect)? {
@@ -263,7 +263,7 @@ async fn settle_reading(
     spec.reading.limits = findings.count_unmatched(&survey)?;
 
     let mut stale = !spec.reading.limits.is_empty();
-    if has_wrong_clocks(&survey) {
+    if clock::needs_repair(&survey, &mut findings)? {
         let sampled = (CLOCK_EVENTS.0 * u64::from(ranks)).max(CLOCK_EVENTS.1);
         let closer = SurveySpec {
             sample_below: sample_below(sampled, survey.events().max(messages(&survey))),
@@ -291,7 +291,6 @@ async fn settle_reading(
     if stale {
         survey = look(workers, &spec).await?;
     }
-    clock::report_unchecked(&survey, &mut findings);
     Ok((spec, survey, findings))
 }
 
@@ -339,14 +338,6 @@ async fn list_uneven_channels(
 async fn look(workers: &mut impl Workers, spec: &SurveySpec) -> Result<Survey, BuildError> {
     let survey = workers.survey(spec).await?;
     Ok(workers.compute(|| survey.sorted()).await)
-}
-
-fn has_wrong_clocks(survey: &Survey) -> bool {
-    let evidence = Evidence::of(&survey.samples);
-    let mut meetings = survey.meetings.values().flatten();
-    meetings.any(|meeting| meeting.binds && meeting.first_exit_ns < meeting.last_entry_ns)
-        || evidence.violations(&[]).0 > 0
-        || survey.meetings.is_empty() && evidence.has_implausible_flights(&[])
 }
 
 /// Runs stretches until each began where the one before it ended.

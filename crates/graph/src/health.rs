@@ -122,10 +122,12 @@ pub(crate) struct Findings {
     report: Report,
     pub steps_from: Option<String>,
     pub partial: Option<String>,
+    /// Whether nothing follows the last marked step on any rank.
+    pub ends_within_a_step: bool,
     vain_probing: Waits,
     polled_work: Waits,
     /// Whether an earlier release has built these events.
-    was_accepted: bool,
+    pub was_accepted: bool,
 }
 
 impl Findings {
@@ -244,7 +246,7 @@ impl Findings {
         let drift_ppm = lines.iter().map(|line| line.drift_ppm().abs()).fold(0.0, f64::max);
         let about = if sampled { "about " } else { "" };
         let proof = match violations {
-            0 => "ranks waited for messages that had been sent long before".to_owned(),
+            0 => "messages seemed to take far too long".to_owned(),
             _ => format!(
                 "{about}{} ended before their causes began",
                 words::counted(violations, "call")
@@ -348,7 +350,11 @@ impl Findings {
             self.add("partial", 1, true, format!("The trace is partial: {label}."));
         }
         self.report.findings.sort_by_key(|finding| !finding.affects_answers);
-        let steps_from = self.steps_from.unwrap_or_else(|| "The trace marks them.".into());
+        let marked = match self.ends_within_a_step {
+            true => "The trace marks them, and ends within the last, which may have gone on.",
+            false => "The trace marks them.",
+        };
+        let steps_from = self.steps_from.unwrap_or_else(|| marked.into());
         let steps_from = steps_from + &crate::steps::describe_groups(plan);
         Report { steps_from, partial: self.partial, ..self.report }
     }

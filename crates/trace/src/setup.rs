@@ -1,4 +1,4 @@
-//! Counters by which the recorder tells the graph that MPI did not run as it does by default.
+//! Counters by which a trace's writer tells the graph what its events do not show.
 
 pub const PROGRESS_THREAD: &str = "ranks whose MPI has a progress thread";
 pub const NO_SHARED_MEMORY: &str = "ranks whose MPI does not use shared memory";
@@ -7,6 +7,10 @@ pub const REORDERED_WORLD: &str = "ranks whose world a tool reordered";
 /// Such a rank is whole without any event.
 pub const KEPT_RANKS: &str = "ranks that a tool kept for itself";
 pub const OVERLAPPING_CALLS: &str = "not modelled: calls that overlapped on several threads";
+/// The user's word that all ranks read one clock, so that none is estimated.
+pub const KEEP_CLOCKS: &str = "clocks said to agree";
+/// The user's word that clocks may differ even where no call ends before its cause.
+pub const REPAIR_CLOCKS: &str = "clocks said to differ";
 
 /// Over this, MPICH reduces by a reduce-scatter, in which every member needs every other. For an
 /// operation of the program's own, it keeps its tree.

@@ -10,7 +10,7 @@ use ripplecast_api::upload::Uploader;
 use ripplecast_api::{
     ApiError, Client, ErrorKind, Progress, TraceInfo, TraceState, check_trace_name,
 };
-use ripplecast_formats::{ImportError, ImportOptions};
+use ripplecast_formats::{Clocks, ImportError, ImportOptions};
 use ripplecast_sim::{Clause, duration_ns};
 use ripplecast_synth::{Mode, Pattern, Spec, Stall};
 use ripplecast_trace::{ChunkSink, Nanos, RankId, Step, StepChoice, TracePart};
@@ -48,13 +48,40 @@ pub struct Import {
     /// Upload one of N shares of the ranks. The last client to finish seals the trace
     #[arg(long, value_name = "I/N")]
     part: Option<TracePart>,
+    #[command(flatten)]
+    reading: Reading,
+}
+
+#[derive(Debug, Default, PartialEq, Args)]
+#[command(next_help_heading = "Where a file has two readings")]
+struct Reading {
+    /// All ranks read one clock, so move none
+    #[arg(long, conflicts_with = "repair_clocks")]
+    keep_clocks: bool,
+    /// The clocks differ, so set them by the messages even if none arrives before it is sent
+    #[arg(long)]
+    repair_clocks: bool,
+    /// The table is cut from a run, so its first messages may lack their other side. Implies --partial
+    #[arg(long)]
+    excerpt: bool,
+    /// A table's visit to --step-region ends wherever the region begins again
+    #[arg(long, requires = "step_region", conflicts_with = "join_visits")]
+    split_visits: bool,
+    /// A table's visit to --step-region ends only at a row outside the region
+    #[arg(long, requires = "step_region")]
+    join_visits: bool,
 }
 
 impl Import {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
-        let Self { path, name, steps, first_step, partial, part } = self;
+        let Self { path, name, steps, first_step, partial, part, reading } = self;
         let part = part.unwrap_or_default();
         if Spool::is_at(&path) {
+            if reading != Reading::default() {
+                bail!(
+                    "a recording has one reading; leave out the flags for clocks, excerpts and visits"
+                );
+            }
             let (session, options) = (Session::open()?, SendOptions { partial, first_step, part });
             return show(
                 &session,
@@ -64,7 +91,18 @@ impl Import {
         }
         // A file's reader sees where a region is entered and left, which events alone may not show.
         let (step_region, count) = (steps.step_region, steps.step_count.map(StepChoice::Count));
-        let options = ImportOptions { step_region, first_step, partial, part };
+        let Reading { keep_clocks, repair_clocks, excerpt, split_visits, join_visits } = reading;
+        let options = ImportOptions {
+            step_region,
+            first_step,
+            partial: partial || excerpt,
+            part,
+            clocks: keep_clocks
+                .then_some(Clocks::Agree)
+                .or(repair_clocks.then_some(Clocks::Differ)),
+            is_excerpt: excerpt,
+            splits_visits: (split_visits || join_visits).then_some(split_visits),
+        };
         let session = Session::open()?;
         let uploader = Uploader::new(session.client.clone(), &name).with_steps(count);
         // Another part's choice stands.

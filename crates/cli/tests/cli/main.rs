@@ -27,6 +27,7 @@ mod restores;
 mod runs;
 mod steps;
 mod support;
+mod two_readings;
 mod upgrade;
 mod uploads;
 mod waits;

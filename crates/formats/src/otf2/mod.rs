@@ -16,8 +16,8 @@ mod thread;
 use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
+use ripplecast_trace::RankId;
 use ripplecast_trace::words::near_names;
-use ripplecast_trace::{RankId, RankWriter};
 
 use self::anchor::Anchor;
 pub(crate) use self::anchor::find_anchor;
@@ -77,7 +77,7 @@ pub(crate) fn import(path: &Path, job: &Job<'_>) -> Result<Imported, ImportError
 
     let total_bytes = sizes.iter().flatten().sum();
     let read = |(rank, size): (u32, &Option<u64>)| {
-        let mut writer = RankWriter::new(RankId(rank), &processes[rank as usize].host);
+        let mut writer = job.writer(RankId(rank), &processes[rank as usize].host);
         if size.is_some() {
             return rank::convert(&archive, RankId(rank), writer, job, total_bytes);
         }

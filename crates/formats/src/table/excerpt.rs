@@ -9,13 +9,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use ripplecast_trace::{Collective, CommId, Part, PartKind, RankId, Step};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::Clocks;
 use crate::side::Side;
 
 pub(super) const LEFT_OUT: &str =
     "defect: messages and collectives whose other side is not in the table";
-pub(super) const MAY_CONTINUE: &str = "defect: pairs of ranks whose messages arrive before they are \
-     sent, taken for wrong clocks (if the table is cut from a run, end its first row's `request` with \
-     `continued`)";
 /// No two clocks drift apart by as much as one part in this many.
 const DRIFT: i64 = 1000;
 /// How many parts of all ranks together have their times kept, and of one rank at least.
@@ -153,15 +151,16 @@ fn offset(sends: &Posts, receives: &Posts, unopened: u64) -> isize {
     causal.unwrap_or_else(|| -orphans(&sends.first, &receives.first))
 }
 
+fn is_early_by(sends: &Posts, receives: &Posts, least_ns: i64) -> bool {
+    flights(sends, receives).any(|(flight_ns, _)| flight_ns.saturating_neg() > least_ns)
+}
+
 /// Whether a receive ends before its send by more than `skew_ns` and a quarter of the time
 /// between two sends.
 fn is_a_turn_early(sends: &Posts, receives: &Posts, skew_ns: i64) -> bool {
     let [first, .., last] = sends.first[..] else { return false };
     let turn_ns = last.start_ns.saturating_sub(first.start_ns) / (sends.first.len() as i64 - 1);
-    sends.first.iter().zip(&receives.first).any(|(send, receive)| {
-        let early_ns = receive.end_ns.map(|end_ns| send.start_ns.saturating_sub(end_ns));
-        early_ns > Some(skew_ns.saturating_add(turn_ns / 4))
-    })
+    is_early_by(sends, receives, skew_ns.saturating_add(turn_ns / 4))
 }
 
 /// How long messages take from their send to the end of their receive, each with the time of that send.
@@ -235,14 +234,20 @@ pub(super) struct Ends {
     /// Whether a row says that calls before the table have their other side in it.
     pub is_continued: bool,
     pub last_step_is_whole: bool,
+    pub clocks: Option<Clocks>,
 }
 
 #[derive(Default)]
 pub(super) struct Plan {
     /// For each rank that has parts to leave out, which.
     pub filters: FxHashMap<RankId, Filter>,
-    /// The pairs of ranks whose messages a wrong clock explains as well as a late start of the table.
-    pub doubts: u64,
+    /// Whether calls before the table are taken to have their other side in it.
+    pub starts_late: bool,
+    /// A sender and a receiver whose messages arrive too early, if a late start of the table explains
+    /// all such messages, as wrong clocks would.
+    pub doubt: Option<(RankId, RankId)>,
+    /// Whether they would not, if the ranks began together.
+    pub beyond_skew: bool,
 }
 
 pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> Plan {
@@ -264,6 +269,8 @@ pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> Plan {
     // Each line has its sides, with how many of their first parts are left out.
     let mut lines = Vec::new();
     let (mut early, mut lacks_causes, mut has_one_clock) = (BTreeSet::new(), false, false);
+    // An excerpt lacks the causes of a few first messages, and of no collective.
+    let (mut fits_an_excerpt, mut beyond_skew) = (true, false);
     // For each pair of ranks, the quickest channel whose receives end too early, and of the others.
     let mut telling = BTreeMap::<_, (&Posts, &Posts)>::new();
     for (from, to, tag, comm) in channels {
@@ -283,6 +290,8 @@ pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> Plan {
         has_one_clock |= offset < 0
             && (receives.completed > sends.count || is_a_turn_early(sends, receives, skew_ns));
         lacks_causes |= receives.completed > sends.count;
+        fits_an_excerpt &= -2 * offset <= receives.first.len() as isize;
+        beyond_skew |= offset < 0 && is_early_by(sends, receives, skew_ns);
         let own = sides.into_iter().zip([sends, receives]).zip([offset, -offset]);
         lines.push(Vec::from_iter(
             own.map(|((side, posts), skip)| (side, posts, skip.max(0) as usize)),
@@ -295,6 +304,7 @@ pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> Plan {
     for (comm, members) in comms {
         let leads = lead(&Vec::from_iter(members.iter().map(|member| member.1)));
         lacks_causes |= members.iter().any(|member| member.1.count != members[0].1.count);
+        fits_an_excerpt &= leads.iter().all(|&lead| lead == 0);
         let has_met = |member: &(_, &Posts)| member.1.first.iter().any(|it| it.end_ns.is_some());
         has_one_clock |= members.len() == scans.len()
             && members.iter().all(|member| has_met(member) && !member.1.is_unsure)
@@ -305,13 +315,14 @@ pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> Plan {
                 .collect(),
         );
     }
-    let early_pairs = early.len() as u64;
+    let doubt = early.first().copied().filter(|_| fits_an_excerpt && ends.first_step.is_some());
     // In a table that may start with its run, a call that ends too early may have a wrong clock.
     let starts_late = ends.is_continued
         || scans.values().any(|scan| scan.unopened > 0)
-        || ends
-            .first_step
-            .is_some_and(|first| first > Step(1) || has_one_clock || has_circle(early));
+        || ends.first_step.is_some_and(|first| match ends.clocks {
+            Some(clocks) => clocks == Clocks::Agree,
+            None => first > Step(1) || has_one_clock || has_circle(early),
+        });
     let ends_early = ends.last_step_is_whole && (ends.first_step.is_some() || !lacks_causes);
 
     let mut filters = FxHashMap::<RankId, Filter>::default();
@@ -329,8 +340,7 @@ pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> Plan {
     for (rank, scan) in scans {
         filters.entry(rank).and_modify(|filter| filter.cancelled = scan.cancelled);
     }
-    let doubts = if starts_late || ends.first_step.is_none() { 0 } else { early_pairs };
-    Plan { filters, doubts }
+    Plan { filters, starts_late, doubt, beyond_skew }
 }
 
 /// Takes the parts that [`plan`] leaves out from one rank's rows.

@@ -12,7 +12,7 @@ use ripplecast_trace::{Event, Nanos, Part, PartKind, RankId, RankWriter, RegionK
 use rustc_hash::{FxHashMap, FxHasher};
 
 use super::cells::{Column, NO_EVENTS};
-use super::excerpt::{self, Ends, LEFT_OUT, MAY_CONTINUE, Plan, Scan};
+use super::excerpt::{self, Ends, Filter, LEFT_OUT, Plan, Scan};
 use super::mentions::Mentions;
 use super::probes::Probes;
 use super::row::Row;
@@ -21,15 +21,11 @@ use super::spill::BINS;
 use super::visits::Visits;
 use super::{Fault, Table};
 use crate::import::{Job, MISSING_RANKS, RANKS_CUT_OFF, TRY_PARTIAL, ranks_have, refuse};
-use crate::{ImportError, Imported};
+use crate::{Clocks, ImportError, ImportOptions, Imported};
 
 const MAX_OPEN_REQUESTS: usize = 1 << 20;
 /// A missing rank costs as much as a short one, so only this many may outnumber those with rows.
 const MAX_MISSING_RANKS: usize = 1 << 16;
-const JOINED_STEPS: &str =
-    "steps of the table that share a visit to the step region with the one before";
-const JOINED_VISITS: &str =
-    "gaps after which a visit to the step region begins again, taken to lie within that visit";
 const WRONG_UNIT: &str = "defect: rows under 10 ns long, as if times were not in nanoseconds";
 
 /// What one rank's rows have shown so far.
@@ -55,6 +51,7 @@ struct Checker {
     sizes: Sizes,
     unopened: u64,
     highest_peer: u32,
+    has_collectives: bool,
     visits: Visits,
     /// Of all that its rows mean.
     content: FxHasher,
@@ -145,6 +142,7 @@ impl Checker {
     fn check_part(&mut self, part: &Part, row: &Row, partial: bool) -> Result<bool, String> {
         let (rank, has_peer) = (row.rank, part.peer != RankId::NONE);
         self.highest_peer = self.highest_peer.max(if has_peer { part.peer.0 } else { 0 });
+        self.has_collectives |= matches!(part.kind, PartKind::Collective(_));
         let Some(request) = part.request else { return Ok(true) };
         if part.kind == PartKind::MatchedRecv {
             self.open.remove(&request);
@@ -203,7 +201,33 @@ impl Context<'_> {
         Ok(checkers)
     }
 
-    /// For a partial table, what to leave out of each rank because its other side is not there.
+    /// What to leave out of each rank. It refuses a table whose first messages have two readings.
+    fn filters(
+        &self,
+        wholes: &BTreeMap<RankId, Checker>,
+    ) -> Result<FxHashMap<RankId, Filter>, ImportError> {
+        let ImportOptions { partial, clocks, .. } = *self.job.options;
+        let may_be_excerpt = |whole: &Checker| {
+            !whole.has_set_up
+                && !whole.has_collectives
+                && whole.steps.is_some_and(|own| own.0 > Step(0))
+        };
+        if !partial && (clocks == Some(Clocks::Differ) || !wholes.values().all(may_be_excerpt)) {
+            return Ok(FxHashMap::default());
+        }
+        let Plan { filters, starts_late, doubt, beyond_skew } = self.line_up(wholes)?;
+        let is_open = if partial { !starts_late && clocks.is_none() } else { beyond_skew };
+        if let Some((from, to)) = doubt.filter(|_| is_open) {
+            refuse!(
+                "rank {to} receives messages before rank {from} sends them: either the table is cut \
+                 from a run and lacks their first sends, or the clocks differ. Add --excerpt for the \
+                 first, or --repair-clocks for the second"
+            );
+        }
+        Ok(if partial { filters } else { FxHashMap::default() })
+    }
+
+    /// Finds the parts whose other side would not be there if the table were partial.
     fn line_up(&self, wholes: &BTreeMap<RankId, Checker>) -> Result<Plan, ImportError> {
         let steps = || wholes.values().filter_map(|whole| whole.steps);
         let (first, last) = (steps().map(|own| own.0).min(), steps().map(|own| own.1).max());
@@ -219,7 +243,8 @@ impl Context<'_> {
         let cannot_trim = first > Some(Step(1)) && steps().map(|own| own.1).min() == first;
         let ends = Ends {
             first_step: first.filter(|_| !has_set_up),
-            is_continued: self.table.is_continued,
+            is_continued: self.table.is_continued || self.job.options.is_excerpt,
+            clocks: self.job.options.clocks,
             last_step_is_whole: last.is_some()
                 && !self.table.cut_off
                 && (wholes.values().all(|it| it.is_kept || is_whole(it))
@@ -245,16 +270,12 @@ impl Context<'_> {
 
     fn writer(&self, rank: RankId, whole: Option<&Checker>) -> RankWriter {
         let host = whole.map_or("", |whole| &self.names[whole.node as usize]);
-        let mut writer = RankWriter::new(rank, if host.is_empty() { "0" } else { host });
+        let mut writer = self.job.writer(rank, if host.is_empty() { "0" } else { host });
         let counters = [
             (MISSING_RANKS, u64::from(whole.is_none())),
             (KEPT_RANKS, u64::from(whole.is_some_and(|whole| whole.is_kept))),
             ("ranks with no node, put on node 0", u64::from(whole.is_some() && host.is_empty())),
             ("defect: waits for requests that no row starts", whole.map_or(0, |w| w.unopened)),
-            match whole.map(|whole| &whole.visits) {
-                Some(visits) if visits.has_own_steps => (JOINED_STEPS, visits.hidden),
-                visits => (JOINED_VISITS, visits.map_or(0, |visits| visits.seams)),
-            },
             (WRONG_UNIT, if rank.0 == 0 { self.table.lengths.doubtful() } else { 0 }),
             (OVERLAPPING_CALLS, if rank.0 == 0 { self.table.overlaps } else { 0 }),
             (RANKS_CUT_OFF, u64::from(rank.0 == 0 && self.table.cut_off)),
@@ -265,6 +286,28 @@ impl Context<'_> {
         }
         writer
     }
+}
+
+/// Refuses a table whose visits to the step region can be counted in two ways, or in none.
+fn check_visits(region: &str, wholes: &BTreeMap<RankId, Checker>) -> Result<(), ImportError> {
+    let all = || wholes.iter().map(|(rank, whole)| (rank, &whole.visits));
+    if let Some((rank, visits)) = all().find(|(_, visits)| visits.joints(visits) > 0) {
+        let [joined, split] = [visits.runs, visits.runs + visits.joints(visits)].map(count);
+        refuse!(
+            "the visits to the region {region:?} cannot be told apart: rank {rank} makes {joined} \
+             or {split}, since it begins again with no row outside the region. Add --join-visits for \
+             {joined} or --split-visits for {split}, or give --step-count instead"
+        );
+    }
+    if all().all(|(_, visits)| visits.runs <= 1) && all().any(|(_, visits)| visits.may_hide_visits)
+    {
+        refuse!(
+            "no row outside the region {region:?} lies between two inside it, so its visits cannot \
+             be told apart. Leave --step-region out, to take the `step` column or have the steps \
+             found, or give --step-count"
+        );
+    }
+    Ok(())
 }
 
 pub(super) fn convert(table: &Table<'_>, job: &Job<'_>) -> Result<Imported, ImportError> {
@@ -303,7 +346,7 @@ pub(super) fn convert(table: &Table<'_>, job: &Job<'_>) -> Result<Imported, Impo
         );
     }
     if let Some(wanted) = &options.step_region
-        && wholes.values().all(|whole| whole.visits.count == 0)
+        && wholes.values().all(|whole| whole.visits.runs == 0)
     {
         let hosts: BTreeSet<usize> = wholes.values().map(|whole| whole.node as usize).collect();
         let paths = context.names.iter().enumerate().filter(|(index, _)| !hosts.contains(index));
@@ -312,19 +355,15 @@ pub(super) fn convert(table: &Table<'_>, job: &Job<'_>) -> Result<Imported, Impo
         let near = near_names(wanted, regions);
         refuse!("the table has no region {wanted:?}; the nearest names are {near}");
     }
-    if let Some(wanted) = &options.step_region
-        && wholes.values().all(|whole| whole.visits.count <= 1)
-        && wholes.values().any(|whole| whole.visits.hidden > 0)
-    {
-        refuse!(
-            "no row outside the region {wanted:?} lies between two inside it, so its visits cannot \
-             be told apart. Leave --step-region out, to take the `step` column or have the steps \
-             found, or give --step-count"
-        );
+    if let Some(wanted) = options.step_region.as_ref().filter(|_| options.splits_visits.is_none()) {
+        check_visits(wanted, &wholes)?;
     }
     let lowest = wholes.values().filter_map(|whole| Some(whole.steps?.0.0)).min().unwrap_or(0);
     let step = |row: &Row, so_far: &Checker, whole: &Checker| {
-        let [visits, all] = [so_far, whole].map(|it| it.visits.count);
+        let [visits, all] = [so_far, whole].map(|it| match options.splits_visits {
+            Some(true) => it.visits.runs + it.visits.joints(&whole.visits),
+            _ => it.visits.runs,
+        });
         let is_inside = so_far.visits.is_inside;
         match context.in_step_region {
             None if row.step == Step::NONE => Step::NONE,
@@ -338,21 +377,16 @@ pub(super) fn convert(table: &Table<'_>, job: &Job<'_>) -> Result<Imported, Impo
     let of_rank = |(rank, whole): (&RankId, &Checker)| {
         (*rank, context.names[whole.node as usize].as_str(), whole.content.finish())
     };
+    let filters = context.filters(&wholes)?;
     job.begin(ranks, "event table", wholes.iter().map(of_rank).collect::<Vec<_>>())?;
     let sizes = wholes.values().fold(Sizes::default(), |all, whole| all.with(whole.sizes));
-    let Plan { filters, doubts } =
-        if options.partial { context.line_up(&wholes)? } else { Plan::default() };
     let part = job.options.part.ranks(ranks);
     let write = |bin: usize| -> Result<u64, ImportError> {
         let own = (bin as u32..ranks).step_by(BINS).map(RankId);
         let open = |rank: RankId| {
             let whole = wholes.get(&rank);
             let regions = FxHashMap::<u32, RegionKey>::default();
-            let mut writer = context.writer(rank, whole);
-            if rank.0 == 0 && doubts > 0 {
-                writer.count(MAY_CONTINUE, doubts);
-            }
-            (writer, whole, regions, filters.get(&rank).cloned())
+            (context.writer(rank, whole), whole, regions, filters.get(&rank).cloned())
         };
         let mut writers: Vec<_> = own.map(|r| part.contains(&r.0).then(|| open(r))).collect();
         let mut events = 0;

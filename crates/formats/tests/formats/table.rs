@@ -431,26 +431,23 @@ fn a_comment_may_name_columns() {
     assert_always_refused(&format!("{CLEAN}# {header}\n"), &["line 14", "same header"]);
 }
 
-/// Six visits of two stages give the same rows as twelve of one.
+/// Calls with gaps between them, of which the first comes again within each visit.
 #[test]
-fn gaps_after_which_a_visit_begins_again_are_counted_and_divide_nothing() {
+fn a_visit_whose_first_call_comes_twice_has_one_reading() {
     let mut text = "rank,op,region,start_ns,end_ns\n".to_owned();
-    for at in (0..12_000).step_by(1000) {
-        if at % 2000 == 0 {
-            writeln!(text, "0,compute,output,{at},{}", at + 50).unwrap();
+    for at in (0..6000).step_by(1000) {
+        let rows = ["compute,output", "barrier,step/a", "barrier,step/a", "barrier,step/b"];
+        for (row, at) in rows.into_iter().zip((at..).step_by(100)) {
+            writeln!(text, "0,{row},{at},{}", at + 50).unwrap();
         }
-        writeln!(text, "0,compute,step/work,{},{}", at + 50, at + 900).unwrap();
-        writeln!(text, "0,barrier,step/sum,{},{}", at + 900, at + 1000).unwrap();
     }
     let trace = table_with(text, &steps_at("step")).unwrap();
-    let steps = BTreeSet::from_iter(trace.all().flat_map(|(_, body)| body.step));
-    let doubts = trace.counters().into_iter().find(|(name, _)| name.contains("begins again"));
-    assert_eq!((steps.len() - 1, doubts.map(|(_, count)| count)), (6, Some(6)));
+    assert_eq!(BTreeSet::from_iter(trace.all().flat_map(|(_, body)| body.step)).len() - 1, 6);
 }
 
 /// Steps 1 to 4, in which rank 1's receives end 98 us before rank 0's sends, and any replies come
-/// after `reply_ns`. Gives the messages that are left out, and the pairs of ranks in doubt.
-fn cut_at_the_first_step(reply_ns: Option<i64>) -> [u64; 2] {
+/// after `reply_ns`. Gives the messages that are left out, unless it is refused.
+fn cut_at_the_first_step(reply_ns: Option<i64>) -> Option<u64> {
     let mut text = "rank,step,op,start_ns,end_ns,peer,tag\n".to_owned();
     for step in 1..5 {
         let mut row = |rank: u32, op: &str, start_ns: i64, end_ns: i64| {
@@ -466,15 +463,13 @@ fn cut_at_the_first_step(reply_ns: Option<i64>) -> [u64; 2] {
             row(0, "recv", 101_000, 500_000 + reply_ns);
         }
     }
-    let counters = table_with(text, &partial()).unwrap().counters();
-    ["not in the table", "`continued`"].map(|words| {
-        counters.iter().filter(|(name, _)| name.contains(words)).map(|(_, count)| count).sum()
-    })
+    let counters = table_with(text, &partial()).ok()?.counters();
+    Some(counters.iter().filter(|(name, _)| name.contains("not in the table")).map(|it| it.1).sum())
 }
 
 #[test]
-fn replies_tell_an_early_excerpt_from_a_wrong_clock_and_else_the_doubt_is_counted() {
-    assert_eq!(cut_at_the_first_step(Some(2000)), [2, 0]);
-    assert_eq!(cut_at_the_first_step(Some(102_000)), [0, 1]);
-    assert_eq!(cut_at_the_first_step(None), [0, 1]);
+fn replies_tell_an_early_excerpt_from_a_wrong_clock_and_else_it_is_refused() {
+    assert_eq!(cut_at_the_first_step(Some(2000)), Some(2));
+    assert_eq!(cut_at_the_first_step(Some(102_000)), None);
+    assert_eq!(cut_at_the_first_step(None), None);
 }

@@ -179,10 +179,15 @@ impl<'a> Evidence<'a> {
         early.fold((0, 0), |(count, sum), early_ns| (count + 1, sum + i128::from(early_ns)))
     }
 
-    /// Whether some receiver's clock must be ahead, though that breaks no bound: it waits for
-    /// messages that were all sent long before. Collectives would have shown a wrong clock.
     pub fn has_implausible_flights(&self, lines: &[Line]) -> bool {
-        let is_implausible = |pair: &[Message]| {
+        self.implausible_flights(lines).next().is_some()
+    }
+
+    /// Senders and receivers, with their quickest flight, of which the receiver seems ahead, though
+    /// that breaks no bound: it waits for messages that were all sent long before. Collectives would
+    /// have shown a wrong clock.
+    pub fn implausible_flights(&self, lines: &[Line]) -> impl Iterator<Item = (u32, u32, i64)> {
+        let if_implausible = |pair: &[Message]| {
             let flight_ns = pair.iter().map(|it| it.flight_ns(lines)).min().unwrap_or(0);
             // Each kind of call has its own length when it does not wait.
             let mut calls_ns = BTreeMap::new();
@@ -208,9 +213,11 @@ impl<'a> Evidence<'a> {
                     && it.is_too_long(began_ns - at(lines, it.from, it.released_ns))
                     && it.is_too_long(began_ns - at(lines, it.from, later.sent_ns))
             };
-            pair.iter().any(was_due) || 2 * pair.windows(2).filter(is_held).count() > pair.len()
+            let is_implausible = pair.iter().any(was_due)
+                || 2 * pair.windows(2).filter(is_held).count() > pair.len();
+            is_implausible.then_some((pair[0].from, pair[0].to, flight_ns))
         };
-        self.slow_pairs(lines).any(is_implausible)
+        self.slow_pairs(lines).filter_map(if_implausible)
     }
 
     /// The messages of each pair of ranks whose receives all end long after their sends, if no

@@ -2,17 +2,17 @@
 //!
 //! Comparisons that the tracer recorded come first, and an estimated offset and drift go on top.
 
+mod doubt;
 mod estimate;
 mod evidence;
 mod nodes;
-mod unchecked;
 
 use ripplecast_trace::{ClockSample, Nanos};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::doubt::{breaks_causality, needs_repair};
 pub(crate) use self::evidence::Evidence;
 pub(crate) use self::nodes::estimate;
-pub(crate) use self::unchecked::report_unchecked;
 
 const MAX_SAMPLES: usize = 64;
 /// Drift is in units of two to the minus this.

@@ -137,7 +137,7 @@ impl Rule {
         Ok(Self {
             region: Some(name.to_owned()),
             ways: clues.iter().map(|clues| Some(way(clues))).collect(),
-            description: format!("Each visit to {name} is a step."),
+            description: format!("Each unbroken stay in {name} is a step."),
             ..Self::default()
         })
     }
@@ -332,8 +332,9 @@ fn describe(level: &Level, each: u32, levels: &[Level], is_guess: bool) -> Strin
         )
     });
     format!(
-        "They were found: a pattern of calls repeats {times} times, about every {length}, and \
-         {step} with {end}.{others} {CURE}{guess}"
+        "They were found as the rounds of a loop, which need not be the program's time steps: a \
+         pattern of calls repeats {times} times, about every {length}, and {step} with \
+         {end}.{others} {CURE}{guess}"
     )
 }
 

@@ -1,7 +1,8 @@
 //! Clock repair: offsets and drift first, and then shifts.
 
-use ripplecast_graph::MemoryGraph;
+use ripplecast_graph::{BuildError, build_in_memory};
 use ripplecast_synth::{Pattern, Spec};
+use ripplecast_trace::setup::{KEEP_CLOCKS, REPAIR_CLOCKS};
 use ripplecast_trace::{
     ChunkBody, ChunkSink, ClockSample, Collective, Event, MemoryTrace, Nanos, Op, PartKind, RankId,
     RankWriter, TraceBuilder,
@@ -11,10 +12,21 @@ use crate::replay::{Timeline, as_recorded, assert_gives_back, build, recorded};
 
 /// The same trace with `misread` clocks, which are compared with the true one if `sampled`.
 fn skewed(trace: &MemoryTrace, sampled: bool, misread: impl Fn(u32, i64) -> i64) -> MemoryTrace {
+    said_to_be(None, trace, sampled, misread)
+}
+
+/// The same with a user's word on its clocks.
+fn said_to_be(
+    word: Option<&str>,
+    trace: &MemoryTrace,
+    sampled: bool,
+    misread: impl Fn(u32, i64) -> i64,
+) -> MemoryTrace {
     let (copy, times) = (MemoryTrace::default(), recorded(trace));
     copy.begin(&trace.header()).unwrap();
     for rank in 0..trace.header().ranks {
         let mut writer = RankWriter::new(RankId(rank), &(rank / 8).to_string());
+        word.filter(|_| rank == 0).inspect(|word| writer.count(word, 1));
         let own = &times[rank as usize];
         for true_ns in [own[0].0, own[own.len() - 1].1].into_iter().filter(|_| sampled) {
             let local_ns = misread(rank, true_ns);
@@ -143,9 +155,14 @@ fn clocks_are_repaired_from_messages_that_go_one_way() {
     let all_ahead = |rank: u32, time_ns| time_ns + i64::from(rank) * 500_000_000;
     for (name, truth) in [("ring", ring), ("chain", chain), ("star", star)] {
         for misread in [offset_and_drift, all_ahead] {
-            let graph = build(&skewed(&truth, false, misread), None);
+            let graph = build(&said_to_be(Some(REPAIR_CLOCKS), &truth, false, misread), None);
             let error_ns = worst_error_ns(&as_recorded(&graph), &truth);
             assert!(error_ns < 50_000, "the {name} is {error_ns} ns off");
+            // Unasked, it is the same if a message arrives before it is sent, and else refused.
+            match build_in_memory(&skewed(&truth, false, misread)) {
+                Ok(unasked) => assert!(unasked.tiles == graph.tiles && unasked.report.repaired > 0),
+                Err(_) => assert!(graph.report.repaired == 0 && name != "ring"),
+            }
         }
         assert_eq!(build(&truth, None).report.count("clock_repaired"), 0, "{name}");
     }
@@ -265,43 +282,32 @@ fn centre_ahead(rank: u32, time_ns: i64) -> i64 {
     time_ns - if rank == 0 { 0 } else { 1_000_000_000 }
 }
 
+/// It always waits as long, or waits unequally for messages of an unknown size.
 #[test]
-fn a_centre_that_always_waits_as_long_for_messages_of_long_before_is_ahead() {
-    let truth = star(5_000_000, 8);
-    assert_eq!(build(&truth, None).report.count("clock_repaired"), 0);
-    let graph = build(&skewed(&truth, false, centre_ahead), None);
-    let error_ns = worst_error_ns(&as_recorded(&graph), &truth);
-    assert!(error_ns < 10_000, "{error_ns} ns");
-    assert_eq!(graph.report.count("clocks_unchecked"), 0);
+fn a_centre_that_may_be_ahead_is_moved_only_on_the_users_word() {
+    let uneven = star_of(|step| 5_000_000 + i64::from(step % 3) * 100_000, 0);
+    for truth in [star(5_000_000, 8), uneven] {
+        let with = |word| said_to_be(word, &truth, false, centre_ahead);
+        assert_gives_back(&as_recorded(&build(&truth, None)), &truth);
+
+        let kept = with(Some(KEEP_CLOCKS));
+        assert_gives_back(&as_recorded(&build(&kept, None)), &kept);
+        let error_ns =
+            worst_error_ns(&as_recorded(&build(&with(Some(REPAIR_CLOCKS)), None)), &truth);
+        assert!(error_ns < 10_000, "{error_ns} ns");
+        assert!(matches!(build_in_memory(&with(None)), Err(BuildError::Refused { .. })));
+    }
 }
 
 #[test]
-fn a_centre_that_starts_late_and_never_waits_may_be_ahead() {
+fn a_centre_that_starts_late_and_never_waits_is_not_doubted_on_its_senders_host() {
     for bytes in [8, 0] {
         let truth = star(12_000_000, bytes);
         let unchecked = |trace| build(trace, None).report.count("clocks_unchecked");
         let [unsampled, sampled] = [false, true].map(|it| skewed(&truth, it, centre_ahead));
         assert_eq!([&truth, &unsampled, &sampled].map(unchecked), [0, 1, 0], "{bytes}");
+        assert_gives_back(&as_recorded(&build(&unsampled, None)), &unsampled);
     }
-}
-
-/// Receives of one length may be copying, in a centre that started late. Unequal ones were waiting.
-#[test]
-fn without_sizes_a_centre_is_moved_if_its_waits_differ_and_else_kept_with_a_warning() {
-    let counts = |graph: &MemoryGraph| {
-        ["clock_repaired", "clocks_unchecked"].map(|name| graph.report.count(name).min(1))
-    };
-    let even = star(5_000_000, 0);
-    assert_eq!(counts(&build(&even, None)), [0, 0]);
-    let ahead = skewed(&even, false, centre_ahead);
-    let graph = build(&ahead, None);
-    assert_eq!(counts(&graph), [0, 1]);
-    assert_gives_back(&as_recorded(&graph), &ahead);
-
-    let uneven = star_of(|step| 5_000_000 + i64::from(step % 3) * 100_000, 0);
-    let graph = build(&skewed(&uneven, false, centre_ahead), None);
-    assert_eq!(counts(&graph), [1, 0]);
-    assert!(worst_error_ns(&as_recorded(&graph), &uneven) < 10_000);
 }
 
 #[test]

@@ -459,5 +459,7 @@ fn the_shortest_of_some_unlike_steps_may_come_last() {
             trace.rank(rank).step(step).compute(1000).allreduce(end_ns);
         }
     }
-    assert_eq!(build(&trace.finish(), None).report.count("last_step_is_short"), 0);
+    let report = build(&trace.finish(), None).report;
+    let short = report.findings.iter().find(|it| it.name == "last_step_is_short");
+    assert_eq!(short.map(|it| it.affects_answers), Some(false));
 }

@@ -54,7 +54,7 @@ fn a_recording_takes_its_steps_from_a_region_whether_it_is_live_or_spooled() {
     ] {
         let trace = site.json(&line);
         assert_whole(&trace, 12);
-        assert_eq!(trace["steps_from"], "Each visit to pass_on is a step.");
+        assert_eq!(trace["steps_from"], "Each unbroken stay in pass_on is a step.");
         assert_eq!(site.json(&format!("why {name} --step 8"))["origin"]["rank"], 1);
     }
 }

@@ -1,0 +1,101 @@
+//! Finds the clocks that may be wrong although no call ends before its cause.
+//!
+//! Where messages go one way and no collective ties the ranks, a receiver whose clock is ahead gives
+//! the same rows as a slow network, or as a late start. Only the user knows which it was.
+
+use std::collections::BTreeSet;
+
+use ripplecast_trace::setup::{KEEP_CLOCKS, REPAIR_CLOCKS};
+
+use super::Evidence;
+use crate::health::{Findings, duration};
+use crate::{BuildError, Survey};
+
+const CURE: &str = "import it with --keep-clocks if its times are right, or with --repair-clocks \
+                    to set the clocks by the messages";
+
+/// Whether the clocks are to be estimated from the messages.
+pub(crate) fn needs_repair(survey: &Survey, findings: &mut Findings) -> Result<bool, BuildError> {
+    if survey.counters.contains_key(KEEP_CLOCKS) {
+        return Ok(false);
+    }
+    if breaks_causality(survey) {
+        return Ok(true);
+    }
+    let Some(doubt) = Doubt::of(survey) else { return Ok(false) };
+    if survey.counters.contains_key(REPAIR_CLOCKS) {
+        return Ok(true);
+    }
+    // An earlier release's reading stays.
+    if findings.was_accepted && doubt.waits {
+        findings.would_refuse(&doubt.readings, "The clocks are taken to be wrong");
+        return Ok(true);
+    }
+    if doubt.is_open && !findings.was_accepted {
+        return Err(BuildError::refused(doubt.readings, CURE));
+    }
+    let text = format!("The times are kept as they are, but {}.", doubt.readings);
+    findings.add("clocks_unchecked", doubt.receivers, true, text);
+    Ok(false)
+}
+
+pub(crate) fn breaks_causality(survey: &Survey) -> bool {
+    let mut meetings = survey.meetings.values().flatten();
+    meetings.any(|meeting| meeting.binds && meeting.first_exit_ns < meeting.last_entry_ns)
+        || Evidence::of(&survey.samples).violations(&[]).0 > 0
+}
+
+struct Doubt {
+    readings: String,
+    receivers: u64,
+    /// Whether a receiver waits for messages that were sent long before.
+    waits: bool,
+    /// False if the trace itself speaks for its times.
+    is_open: bool,
+}
+
+impl Doubt {
+    fn of(survey: &Survey) -> Option<Self> {
+        if !survey.meetings.is_empty() {
+            return None;
+        }
+        let evidence = Evidence::of(&survey.samples);
+        let has_comparisons = survey.ranks.iter().any(|rank| !rank.clock.is_empty());
+        let awaited = Vec::from_iter(evidence.implausible_flights(&[]));
+        if let Some(&(from, to, flight_ns)) = awaited.iter().max_by_key(|pair| pair.2) {
+            let flight = duration(flight_ns as u128);
+            let readings = format!(
+                "rank {to} waits for small messages that rank {from} sent {flight} before: either \
+                 they took that long, or its clock is that far ahead"
+            );
+            let receivers = count(awaited.iter().map(|pair| pair.1));
+            return Some(Self { readings, receivers, waits: true, is_open: !has_comparisons });
+        }
+
+        let rank = |rank: u32| &survey.ranks[rank as usize];
+        let late = Vec::from_iter(evidence.leeways().filter_map(|(from, to, leeway_ns)| {
+            let late_ns = rank(to).start_ns - rank(from).start_ns;
+            // Ranks mostly start together, so one that lags by more than it was late has fallen behind.
+            (2 * late_ns > leeway_ns && !has_comparisons).then_some((
+                leeway_ns.min(late_ns),
+                to,
+                from,
+            ))
+        }));
+        let &(ahead_ns, to, from) = late.iter().max()?;
+        let readings = format!(
+            "rank {to} starts long after rank {from}, and never waits for its messages: either it \
+             was late, or its clock is about {} ahead and the run was so much shorter",
+            duration(ahead_ns as u128)
+        );
+        // A host has one clock, and the ranks of an excerpt need not start together.
+        let is_excerpt = survey.steps.first().is_some_and(|steps| steps.start > 1);
+        let is_open =
+            !is_excerpt && late.iter().any(|&(_, to, from)| rank(to).host != rank(from).host);
+        Some(Self { readings, receivers: count(late.iter().map(|it| it.1)), waits: false, is_open })
+    }
+}
+
+fn count(ranks: impl Iterator<Item = u32>) -> u64 {
+    BTreeSet::from_iter(ranks).len() as u64
+}
