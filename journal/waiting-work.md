@@ -37,6 +37,8 @@ waits for a change of members, or up to 15 s, and ends the attempt, which queues
 
 - Parked runs first showed as `queued`. They flapped between two states with each try, and they have begun and may have saved work. They stay `running`, and their progress names the server.
 - Every fetch of tiles first gave up on holders that had just gone down. Two fault tests demand that a fetch outlasts their return, rightly: for a question, a wait of some seconds is better than a 503. Only jobs yield.
+- Parked runs first took places in the queue again, so that a full queue showed 202 of 200. The whole-cluster simulation found that on seed 144. A job that has begun
+  now takes no place, and a user with 200 such jobs is told so.
 
 ## Measured
 

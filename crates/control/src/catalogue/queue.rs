@@ -98,7 +98,15 @@ impl Catalogue {
         let takes_a_place = |job: &Job| {
             self.rules < Rules::V3 || self.pending_job(&self.traces[&job.trace]) != Some(job.id)
         };
-        let queued = self.jobs.values().filter(|job| !job.admitted && takes_a_place(job));
+        // Nor does one that had to give its slot back, since it cannot be refused any more.
+        let is_back = |job: &&Arc<Job>| self.rules >= Rules::V5 && job.attempt > 0;
+        let waiting = self.jobs.values().filter(|job| !job.admitted && takes_a_place(job));
+        let back = waiting.clone().filter(|job| is_back(job) && job.owner == user).count();
+        if back as u64 >= MAX_QUEUED_RUNS_PER_USER {
+            let cause = format!("{back} of your runs are waiting for data or for disk space");
+            return Err(ApiError::unavailable(cause).cure("see `ripplecast runs`, or cancel them"));
+        }
+        let queued = waiting.filter(|job| !is_back(job));
         let (all, own) = (queued.clone().count(), queued.filter(|job| job.owner == user).count());
         check_room("places in the queue for one user", own as u64, MAX_QUEUED_RUNS_PER_USER, 1)
             .and(check_room("places in the queue", all as u64, MAX_QUEUED_RUNS, 1))
