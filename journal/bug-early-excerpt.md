@@ -1,4 +1,4 @@
-# An excerpt from step 0 or 1 was taken for a run with wrong clocks (partly open)
+# An excerpt from step 0 or 1 was taken for a run with wrong clocks
 
 **Found by** the project's own records.
 
@@ -22,4 +22,4 @@ Equal first times prove nothing, since tables often count from each rank's own s
 
 **Cost.** An export from step 0 or 1 simulates its first step once more. Earlier releases refuse a table that has the word.
 
-**Expected failure.** `tests/known_issues/cluster/early-excerpt.py`. It cuts a table by hand, and its messages go one way.
+**Closed in 0.5.0:** the import is refused, with a flag for each twin. See [two-readings.md](two-readings.md), and `two_readings::an_excerpt_or_a_clock_that_is_behind` in `crates/cli`.

@@ -1,4 +1,4 @@
-# The steps that are found are not the program's (partly open)
+# The steps that are found are not the program's
 
 **Found by** the project's own records. The case of two rounds came up while 0.3.0 was tested, on TraceR's stencil.
 
@@ -22,4 +22,4 @@ The traces of GPAW, Gerris and NWChem were not at hand, and were not tried again
 
 **Cost.** Such a trace has other steps than under 0.3.0.
 
-**Expected failure.** `tests/known_issues/answers/found-steps.every-third.py`.
+**Closed in 0.5.0:** the report is true of both twins. See [two-readings.md](two-readings.md), and `two_readings::steps_or_stages_name_and_price_the_same_slow_rank` in `crates/cli`.

@@ -1,4 +1,4 @@
-# A clock that is ahead goes unnoticed where messages go one way (partly open)
+# A clock that is ahead goes unnoticed where messages go one way
 
 **Found by** the project's own records: 1 of 64 jobs in [broken-input.md](broken-input.md).
 
@@ -21,4 +21,4 @@ Likewise a one-way network of 5 ms gives the same rows as a clock that is 5 ms a
 
 **Cost.** A warning on a right trace with no collective, in which a receiver starts over 0.5 ms late and never waits.
 
-**Expected failure.** `tests/known_issues/answers/one-way-clocks.py`, whose centre never waits.
+**Closed in 0.5.0:** the import is refused, with a flag for each twin. See [two-readings.md](two-readings.md), and `two_readings::a_late_start_or_a_clock_that_is_ahead` in `crates/cli`.

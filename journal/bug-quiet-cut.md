@@ -1,4 +1,4 @@
-# A trace that was cut off with nothing open passed as whole (partly open)
+# A trace that was cut off with nothing open passed as whole
 
 **Found by** the project's own records.
 
@@ -25,4 +25,4 @@ excerpts of MITgcm and LAMMPS. `the_shortest_of_some_unlike_steps_may_come_last`
 
 **Cost.** A whole table whose last step is that short on every rank, with no row after it, gets a warning. None of 13 real traces gets a new one.
 
-**Expected failure.** `tests/known_issues/cluster/quiet-cut.py`.
+**Closed in 0.5.0:** the report is true of both twins. See [two-readings.md](two-readings.md), and `two_readings::a_last_step_that_is_short_or_cut_off` in `crates/cli`.

@@ -1,4 +1,4 @@
-# A rank that lagged had its clock repaired, for calls of two kinds (partly open)
+# A rank that lagged had its clock repaired, for calls of two kinds
 
 **Found by** a tester of the clients (a model) that had not written the code, as a lead.
 
@@ -20,4 +20,4 @@ Clock comparisons in the trace do not turn the repair off, since the recorder's 
 
 **Cost.** A wrong clock whose only sign is a kind of call that always waits equally long is no longer repaired. The report still warns of it.
 
-**Expected failure.** `tests/known_issues/answers/slower-call-moves-clock.py`.
+**Closed in 0.5.0:** the import is refused, with a flag for each twin. See [two-readings.md](two-readings.md), and `two_readings::a_slow_network_or_a_clock_that_is_ahead` in `crates/cli`.

@@ -1,4 +1,4 @@
-# A table's visits to the step region became one step (partly open)
+# A table's visits to the step region became one step
 
 **Found by** a tester of the connectors (a model) that had not written the code.
 
@@ -17,4 +17,4 @@ are row for row twelve visits of one, so no rule is right for both, and refusing
 
 **Cost.** A table of truly one visit with gaps must be imported without the flag.
 
-**Expected failure.** `tests/known_issues/cluster/step-region-merges-visits.py`. Rows divide half of its visits, and 12 become 6 steps.
+**Closed in 0.5.0:** the import is refused, with a flag for each twin. See [two-readings.md](two-readings.md), and `two_readings::six_visits_of_two_stages_or_twelve_of_one` in `crates/cli`.

@@ -1,7 +1,5 @@
 # A published run lost its detail at an upgrade
 
-**Partly open.**
-
 **Found by** the project's own records, and shown on the released binaries by a tester of the operator's tools (a model) that had not written the code.
 
 **It showed** as a refusal of `why`, `export` and `waits --steps` for every run of an earlier release, even where nothing in the
@@ -32,4 +30,4 @@ Keeping the old tiles readable was not chosen: they are a cache, and one that is
 
 **Cost.** The first such question waits for one run, which stays in the list. `waits` and `why` explain the old timeline by the new edges, so they may count more of a call as waiting.
 
-**Expected failure.** `tests/known_issues/answers/upgrade-loses-detail.py`, on a run of 0.2.0 whose timeline has changed.
+**Closed in 0.5.0 as a limit, and not fixed.** The refusal is correct, and the first of those tests runs the command that it names.
