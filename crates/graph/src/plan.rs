@@ -40,7 +40,7 @@ pub(crate) fn recipe(mut spec: SurveySpec, survey: &Survey, window_calls: u64) -
         .then_some("long pauses between polls, which make a wait end only at the next poll");
     let (holding, caveat) = survey.holding.verdict(&survey.ranks, spec.reading.library);
     spec.reading.holding = holding;
-    let habits = Habits::of(spec.reading.library, survey, &rank_node, &communicators);
+    let mut habits = Habits::of(spec.reading.library, survey, &rank_node, &communicators);
     let region_keys: Vec<_> = survey.regions.keys().copied().collect();
     let (blocks, rank_blocks) = blocks(survey, &region_keys);
     let plan = GraphPlan {
@@ -63,6 +63,7 @@ pub(crate) fn recipe(mut spec: SurveySpec, survey: &Survey, window_calls: u64) -
         rank_node,
         nodes,
     };
+    habits.guesses_peers = plan.guesses_peers();
     Recipe {
         reading: spec.reading,
         plan,
@@ -130,7 +131,8 @@ fn communicators(ranks: &[RankSurvey], rank_node: &[u32]) -> Vec<Communicator> {
     by_node.sort_by_key(|&(_, node)| node);
     for (rank, &node) in by_node {
         for &(id, collectives) in &rank.comms {
-            let empty = Communicator { id, members: 0, member_set: 0, nodes: 1, collectives };
+            let empty =
+                Communicator { id, members: 0, member_set: 0, order: id, nodes: 1, collectives };
             let (communicator, last_node) = all.entry(id).or_insert((empty, node));
             communicator.members += 1;
             communicator.member_set =

@@ -61,6 +61,8 @@ pub(crate) struct Communicator {
     pub members: u32,
     /// A hash of their ranks, in any order. Copies of a communicator have the same.
     pub member_set: u64,
+    /// The same only for communicators that surely have the same members in the same order.
+    pub order: u64,
     pub nodes: u32,
     pub collectives: u32,
 }

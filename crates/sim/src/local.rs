@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use ripplecast_tile::{GraphPlan, WindowId};
+use ripplecast_tile::{End, GraphPlan, WindowId};
 
 use crate::{
     Calibration, Checkpoint, Frame, Model, Outline, Output, Partition, Poll, Protocol, Read,
@@ -147,8 +147,8 @@ impl MemoryGraph {
             true => Calibration::of(&self.plan, self)?.applied_to(&self.plan),
             false => self.plan.clone(),
         };
-        let has_range = Model::has_range(&plan, scenario);
-        for model in Model::each_pass(&plan, scenario, protocol.variants(), has_range)? {
+        let ends = Model::ends(&plan, scenario)?;
+        for model in Model::each_pass(&plan, scenario, protocol.variants(), &ends)? {
             let model = Arc::new(model?);
             let windows = 0..self.plan.windows.len() as u32;
             let task = Task { protocol, ..Task::new(&model, windows, partitions) };
@@ -163,7 +163,8 @@ impl MemoryGraph {
         let outline = Arc::new(outlines[0].clone());
         let replayer = Replayer::new(plan, scenario, outline, source)?;
         let count = scenario.variant_count();
-        let range = has_range.then(|| [1, 2].map(|end| outlines[end * count].clone()));
+        let at = |end| ends.iter().position(|&own| own == end).map_or(0, |at| (at + 1) * count);
+        let range = (!ends.is_empty()).then(|| End::ALL.map(|end| outlines[at(end)].clone()));
         outlines.truncate(count);
         Ok(LocalRun { outlines, range, totals, traffic, replayer })
     }

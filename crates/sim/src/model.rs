@@ -5,9 +5,11 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use ripplecast_tile::program::{LANES, Mask};
 use ripplecast_tile::{
-    End, Evidence, GraphPlan, Network, Parameter, Part, RegionId, Rival, ShardId, WindowId,
+    End, Evidence, GraphPlan, Network, Parameter, Part, RegionId, Rival, ShardId, TileError,
+    WindowId,
 };
 use ripplecast_trace::{Nanos, RankId};
 
@@ -114,7 +116,7 @@ pub(crate) struct Rules {
     pub rules: Vec<Rule>,
     pub patterns: Vec<Pattern>,
     pub network: Network,
-    /// If it is an end of a variant's range: which, and the networks that may have been recorded.
+    /// If it is an end of the range of a change of network: which, and the networks that may have been recorded.
     pub end: Option<(End, Vec<Rival>)>,
     /// What shortens its work after all the rules.
     pub amendments: Option<Arc<Amendments>>,
@@ -234,6 +236,8 @@ impl Rules {
 pub struct Model {
     plan: Arc<GraphPlan>,
     costs: Costs,
+    /// The end of the range whose tiles it replays, where they differ from the likeliest.
+    pub(crate) edges: Option<End>,
     pub(crate) variants: Vec<Rules>,
     /// The first window of each segment.
     pub(crate) starts: Arc<[u32]>,
@@ -315,6 +319,8 @@ impl Model {
             Costs::Model => (starts.clone(), straddled(&plan)),
         };
         let rival = |&recorded| Rival { recorded, changed: changes.network(recorded) };
+        let edges = end.filter(|&end| plan.windows.iter().any(|window| window.has_end(end)));
+        let end = end.filter(|_| Self::rests_on_fit(&plan, scenario));
         let end = end.map(|end| (end, plan.rivals.iter().map(rival).collect()));
         let cuts = mending::rounds(&rules).iter().map(|_| Arc::default()).collect();
         let seed = changes.seed;
@@ -325,6 +331,7 @@ impl Model {
         Ok(Self {
             plan,
             costs,
+            edges,
             variants,
             starts: starts.into(),
             fresh_starts: fresh_starts.into(),
@@ -416,7 +423,27 @@ impl Model {
     /// The last part of a tile that its rules need.
     pub(crate) fn part(&self, window: WindowId, shard: ShardId) -> Part {
         let changes = |own: &Rules| own.changes_an_event(&self.plan, window, shard);
-        if self.variants.iter().any(changes) { Part::Detail } else { Part::Program }
+        match self.end_in(window) {
+            _ if self.variants.iter().any(changes) => Part::Detail,
+            Some(_) => Part::Inputs,
+            None => Part::Program,
+        }
+    }
+
+    fn end_in(&self, window: WindowId) -> Option<End> {
+        self.edges.filter(|&end| self.plan.windows[window.index()].has_end(end))
+    }
+
+    /// Of a window's stored tiles, what it replays.
+    pub(crate) fn own_tiles(
+        &self,
+        window: WindowId,
+        stored: Vec<Bytes>,
+    ) -> Result<Vec<Bytes>, TileError> {
+        match self.end_in(window) {
+            Some(end) => stored.iter().map(|tile| end.tile(tile)).collect(),
+            None => Ok(stored),
+        }
     }
 
     /// Whether it changes only ranks that rules select, and not every message or call.

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use ripplecast_tile::{End, GraphPlan};
+use ripplecast_tile::{End, GraphPlan, Window};
 
 use crate::balance::Balance;
 use crate::model::{MAX_VARIANTS, Model, Rule, Rules};
@@ -19,27 +19,45 @@ type Made<T> = Result<T, ScenarioError>;
 impl Model {
     /// Models for all of a scenario's variants, in order, with at most `variants` in each.
     pub fn passes(plan: &Arc<GraphPlan>, scenario: &Scenario, variants: usize) -> Made<Vec<Self>> {
-        Self::each_pass(plan, scenario, variants, false)?.collect()
+        Self::each_pass(plan, scenario, variants, &[])?.collect()
     }
 
     /// Whether a scenario's prediction rests on the costs that were fitted between nodes.
-    pub fn has_range(plan: &GraphPlan, scenario: &Scenario) -> bool {
-        plan.nodes.len() > 1
-            && scenario.costs != Some(Costs::Model)
-            && scenario.first_variant().is_ok_and(|own| !own.network.is_empty())
+    pub(crate) fn rests_on_fit(plan: &GraphPlan, scenario: &Scenario) -> bool {
+        plan.nodes.len() > 1 && scenario.first_variant().is_ok_and(|own| !own.network.is_empty())
     }
 
-    /// The same passes, as they are asked for. With a range, all the variants then come again at its
-    /// low end, and at the high.
+    /// The ends of a scenario's range that can differ from its likeliest replay: by the fitted costs
+    /// that it changes, or by open edges in the segments that it touches.
+    pub fn ends(plan: &Arc<GraphPlan>, scenario: &Scenario) -> Made<Vec<End>> {
+        if scenario.costs == Some(Costs::Model) {
+            return Ok(Vec::new());
+        } else if Self::rests_on_fit(plan, scenario) {
+            return Ok(End::ALL.into());
+        }
+        let has_any = |end: End, windows: &[Window]| windows.iter().any(|own| own.has_end(end));
+        let (mut ends, mut values) = (Vec::new(), scenario.each_value()?);
+        while End::ALL.iter().any(|end| !ends.contains(end) && has_any(*end, &plan.windows))
+            && let Some(value) = values.next()
+        {
+            let model = Self::of_variant(plan.clone(), &value?, None)?;
+            for segment in model.segments().filter(|segment| model.touches(segment.clone())) {
+                let windows = &plan.windows[segment.start as usize..segment.end as usize];
+                ends.extend(End::ALL.into_iter().filter(|&end| has_any(end, windows)));
+            }
+        }
+        Ok(End::ALL.into_iter().filter(|end| ends.contains(end)).collect())
+    }
+
+    /// The same passes, as they are asked for. All the variants then come again at each of the `ends`.
     #[expect(clippy::result_large_err, reason = "`coalesce` gives back two that stay apart so")]
     pub fn each_pass(
         plan: &Arc<GraphPlan>,
         scenario: &Scenario,
         variants: usize,
-        has_range: bool,
+        ends: &[End],
     ) -> Made<impl Iterator<Item = Made<Self>>> {
-        let ends = [None, Some(End::Low), Some(End::High)].into_iter();
-        let values = ends.take(if has_range { 3 } else { 1 }).map(|end| {
+        let values = [None].into_iter().chain(ends.iter().copied().map(Some)).map(|end| {
             let model = move |own: Made<Scenario>| Self::of_variant(plan.clone(), &own?, end);
             Ok(scenario.each_value()?.map(model))
         });
@@ -60,6 +78,7 @@ impl Model {
             (Ok(mut last), Ok(next))
                 if last.variants.len() < variants.min(MAX_VARIANTS)
                     && last.starts == next.starts
+                    && last.edges == next.edges
                     && next.costs() == Costs::Anchored =>
             {
                 last.size_bytes += next.size_bytes;

@@ -1,4 +1,5 @@
-//! The bytes of a tile: a format version, where its first two [`Part`]s end, and the parts.
+//! The bytes of a tile: a format version, where its first two [`Part`]s end, where its
+//! [ends](crate::with_ends) begin or else 0, and the parts.
 //!
 //! The program is its compressed wiring, the shards of its inlets and outlets, and its times. A tile
 //! that decodes has every index in range.
@@ -12,12 +13,14 @@ use serde::{Deserialize, Serialize};
 use zstd::bulk::{Compressor, Decompressor};
 
 use crate::column::take;
+use crate::ends::Contents;
 use crate::packed::{push_all, take_all};
 use crate::{Detail, Inlet, Inputs, Outlet, Program, ShardId, Tile, Wiring};
 
 const VERSION: u8 = 5;
-const HEAD_BYTES: usize = 9;
-const CUT_SHORT: TileError = TileError::Damaged("it is cut short");
+pub(crate) const ENDS_AT: usize = 9;
+pub(crate) const HEAD_BYTES: usize = ENDS_AT + 4;
+pub(crate) const CUT_SHORT: TileError = TileError::Damaged("it is cut short");
 const UNREADABLE: TileError = TileError::Damaged("it does not decompress");
 const MAX_PLAIN_BYTES: usize = 1 << 28;
 
@@ -39,7 +42,8 @@ pub enum TileError {
 
 /// A tile's bytes, as far as its times.
 pub(crate) fn begin_program(wiring: &Wiring, tile: &Tile) -> Vec<u8> {
-    let mut bytes = vec![VERSION; HEAD_BYTES];
+    let mut bytes = vec![0; HEAD_BYTES];
+    bytes[0] = VERSION;
     // A run of an irregular job decodes new wiring in every tile, so that has the faster codec.
     let plain = wiring.to_bytes();
     let frame = lz4::block::compress(&plain, None, false).expect("wiring is under 2 GB");
@@ -63,13 +67,13 @@ impl Part {
     /// Notes that it ends with the bytes so far.
     pub(crate) fn close(self, bytes: &mut [u8]) {
         let size = (bytes.len() as u32).to_le_bytes();
-        bytes[1..HEAD_BYTES].as_chunks_mut().0[self as usize] = size;
+        bytes[1..ENDS_AT].as_chunks_mut().0[self as usize] = size;
     }
 
     /// Where it ends in an encoded tile.
     pub fn end(self, tile: &[u8]) -> Result<usize, TileError> {
         let (&version, ends) = take(&mut &*tile, HEAD_BYTES)?.split_first().expect("it has bytes");
-        let end = ends.as_chunks().0.get(self as usize);
+        let end = ends[..ENDS_AT - 1].as_chunks().0.get(self as usize);
         match end.map_or(tile.len(), |&end| u32::from_le_bytes(end) as usize) {
             _ if version != VERSION => Err(TileError::Version(version)),
             end if (HEAD_BYTES..=tile.len()).contains(&end) => Ok(end),
@@ -137,12 +141,12 @@ impl Decoder {
 
     pub fn inputs(&mut self, shard: ShardId, tile: &Bytes) -> Result<(Program, Inputs), TileError> {
         let program = self.program(shard, tile)?;
-        let inputs = Inputs::read(&program, Part::Inputs.own(tile)?)?;
+        let inputs = Inputs::read(&program, Contents::of(tile)?.inputs)?;
         Ok((program, inputs))
     }
 
     pub fn detail(&mut self, shard: ShardId, tile: &Bytes) -> Result<Detail, TileError> {
-        Detail::read(self.program(shard, tile)?, Part::Detail.own(tile)?)
+        Detail::read(self.program(shard, tile)?, Contents::of(tile)?.detail)
     }
 }
 

@@ -13,6 +13,7 @@ pub mod column;
 mod contract;
 mod detail;
 pub mod edges;
+mod ends;
 mod inputs;
 mod loggps;
 pub mod packed;
@@ -33,6 +34,7 @@ pub use codec::{Decoder, Part, TileError};
 pub use collective::{Algorithm, Algorithms, Rounds};
 pub use column::Durations;
 pub use detail::{Detail, Lengths};
+pub use ends::with_ends;
 pub use inputs::Inputs;
 pub use loggps::{LogGps, Network};
 pub use plan::{

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use ripplecast_trace::{Nanos, NodeId, RankId, Step, words};
 use serde::{Deserialize, Serialize};
 
-use crate::{Evidence, Network};
+use crate::{End, Evidence, Network};
 
 macro_rules! index_type {
     ($(#[$doc:meta])* $name:ident) => {
@@ -149,9 +149,15 @@ pub struct Window {
     pub events: u64,
     /// How many values its tiles hand on to the next window, unless it ends at a cut.
     pub carried: u64,
+    /// By [`End`]: whether the trace leaves edges open here, so that the end has tiles of its own.
+    pub has_ends: [bool; 2],
 }
 
 impl Window {
+    pub fn has_end(&self, end: End) -> bool {
+        self.has_ends[end as usize]
+    }
+
     /// How many events would take a question as much memory. Each event has room for one carried value.
     pub fn weight(&self) -> u64 {
         const EVENTS_PER_VALUE: u64 = 5;

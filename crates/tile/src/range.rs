@@ -3,6 +3,8 @@
 //! A replay never ends sooner for a dearer edge, so a replay at either end bounds the prediction of
 //! every network that the trace allows.
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Link, Network};
 
 /// Each end moves out by one part in so many, for what even the true costs leave in residuals.
@@ -11,8 +13,9 @@ const MARGIN: i64 = 25;
 /// moves out by that part of the distance between them.
 const DOUBT_MARGIN: i64 = 4;
 
-/// One end of the range of a prediction.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// One end of the range of a prediction: the fewest edges at the least costs, or the most at the greatest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum End {
     Low,
     High,
@@ -41,6 +44,8 @@ impl Rival {
 }
 
 impl End {
+    pub const ALL: [Self; 2] = [Self::Low, Self::High];
+
     /// What an edge gains at this end, if `fitted` is one more rival.
     pub fn change_ns(self, fitted: &Rival, rivals: &[Rival], link: &Link) -> i64 {
         let own_ns = fitted.change_ns(&fitted.recorded, link);

@@ -115,6 +115,12 @@ impl Wait {
                 }
                 _ => continue,
             };
+            // A transfer that stood still until its partner was back in MPI shows no flight.
+            let ready_ns = own.posted_ns.max(other.posted_ns);
+            if is_large && other.has_request && own.waited_for(other.moved_ns, ready_ns) {
+                causes.truncate(first);
+                return None;
+            }
             let cause = |kind, posted_ns: i64| {
                 let (crossings, age_ns) = (paths[path].crossings(kind, bytes), end_ns - posted_ns);
                 let charged = bytes.saturating_sub(1) as f64;

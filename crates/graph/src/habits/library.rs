@@ -27,6 +27,8 @@ pub(crate) struct Library {
     lacks_shared_memory: bool,
     has_own_reduces: bool,
     pub(super) has_races: bool,
+    /// Whether the trace is the generator's, whose calls wait for just what MPI demands.
+    is_exact: bool,
 }
 
 /// Open MPI's `MPI_Ireduce` is a reduce-scatter if it has an element for each member.
@@ -42,7 +44,8 @@ impl Library {
     pub fn of(header: &TraceHeader) -> Self {
         let names = [("under Open MPI", Family::OpenMpi), ("under MPICH", Family::Mpich)];
         let named = names.iter().find(|(name, _)| header.source.contains(name));
-        Self { family: named.map_or(Family::Unknown, |it| it.1), ..Self::default() }
+        let is_exact = header.source.starts_with("generated: ");
+        Self { family: named.map_or(Family::Unknown, |it| it.1), is_exact, ..Self::default() }
     }
 
     /// With what the ranks noted about it.
@@ -61,6 +64,37 @@ impl Library {
     /// Whether it is known to move nothing while its rank is outside MPI.
     pub fn needs_calls(self) -> bool {
         self.is_known() && !self.has_thread
+    }
+
+    pub fn is_exact(self) -> bool {
+        self.is_exact
+    }
+
+    /// Whether nothing says that it moves data while its rank is outside MPI.
+    pub fn may_need_calls(self) -> bool {
+        !self.is_exact && !self.has_thread
+    }
+
+    /// Whether it is known to send so much without waiting for the receiver.
+    pub fn sends_at_once(self, off_node: bool, bytes: u64) -> bool {
+        !off_node && self.family == Family::Mpich && bytes <= MPICH_EAGER_BYTES
+    }
+
+    /// Whether it is not known if a send of this size waits for its receive.
+    pub fn doubts_handshake(self, off_node: bool, bytes: u64, seems_eager: bool) -> bool {
+        match self.family {
+            _ if self.is_exact => false,
+            Family::Mpich if !off_node => false,
+            Family::OpenMpi if !off_node && !self.lacks_shared_memory => {
+                bytes <= OPEN_MPI_FRAGMENT_BYTES
+            }
+            _ => seems_eager,
+        }
+    }
+
+    /// Whether each member of such a scan hears only from the one before.
+    pub fn scans_in_a_chain(self, call: Call) -> bool {
+        self.family == Family::OpenMpi && !call.spans_nodes
     }
 
     /// The largest send within a node that does not wait for its receive.

@@ -4,6 +4,7 @@
 //! it everywhere. So it is settled for the whole trace: by what the trace [shows](shown), and else by
 //! what the [library] was measured to do.
 
+mod doubts;
 mod library;
 mod shape;
 mod shown;
@@ -13,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ripplecast_trace::{Collective, Op};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::doubts::{Holders, PAIRED_MEMBERS, Seat};
 pub(crate) use self::library::Library;
 pub(crate) use self::shape::{LargeBcast, Tree};
 use crate::read::is_mpi;
@@ -53,6 +55,10 @@ pub(crate) enum Moment {
     Move,
 }
 
+impl Moment {
+    pub const ALL: [Self; 2] = [Self::Post, Self::Move];
+}
+
 /// Who waits for whom in a collective.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Reach {
@@ -71,6 +77,7 @@ pub(crate) struct Call {
     pub members: u32,
     /// Only there is a member's place known: it is its rank.
     pub is_in_world: bool,
+    pub spans_nodes: bool,
     pub bytes: u64,
 }
 
@@ -120,6 +127,8 @@ pub(crate) struct Habits {
     collectives: BTreeMap<(Collective, bool, Moment), Shown>,
     /// The largest size at which the waiter left before the member's moment.
     apart: BTreeMap<Pair, u64>,
+    /// The same where that is sure: for each seat, the members that it left before.
+    ruled_out: BTreeMap<Seat, Vec<u32>>,
     /// The job's ranks if they share a node and no tool reordered them, and else 0.
     /// The world's collectives then have a [shape].
     shaped_members: u32,
@@ -131,6 +140,8 @@ pub(crate) struct Habits {
     early_send_bytes: [u64; 2],
     /// Whether any request may wait for a [`Moment::Move`].
     pub has_moves: bool,
+    /// Whether the trace has all-to-alls that do not name the few peers that they may have had.
+    pub guesses_peers: bool,
 }
 
 impl Habits {
@@ -199,6 +210,10 @@ impl Habits {
     /// synchronous send may be paired with a later receive than the one that let it end.
     pub fn has_races(&self) -> bool {
         self.library.has_races
+    }
+
+    pub fn is_exact(&self) -> bool {
+        self.library.is_exact()
     }
 
     pub fn knows_library(&self) -> bool {

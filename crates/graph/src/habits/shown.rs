@@ -8,14 +8,11 @@ use std::collections::BTreeMap;
 use ripplecast_trace::setup::REORDERED_WORLD;
 use ripplecast_trace::{Collective, CommId, RankId};
 
-use super::{Call, Habits, Library, Moment, Pair, Reach, Shown, Side, Tree};
-use super::{HABIT_WAITS, SURELY_EAGER_BYTES, TELLING_NS, slow_transfer_ns};
+use super::{Call, Habits, Library, Moment, Pair, Reach, Seat, Shown, Side, Tree};
+use super::{HABIT_WAITS, PAIRED_MEMBERS, SURELY_EAGER_BYTES, TELLING_NS, slow_transfer_ns};
 use crate::read::{Role, SPARSE};
 use crate::recipe::Communicator;
 use crate::survey::{Sample, Survey};
-
-/// In larger collectives, only the pairs with the root are noted.
-const PAIRED_MEMBERS: usize = 16;
 
 /// The sizes of calls that did without a dependency, and of those that waited for it.
 #[derive(Default)]
@@ -48,7 +45,7 @@ impl Sample {
     }
 
     /// Whether it stayed from `ready_ns` until `time_ns`, longer than any transfer, and then soon left.
-    fn waited_for(&self, time_ns: i64, ready_ns: i64) -> bool {
+    pub fn waited_for(&self, time_ns: i64, ready_ns: i64) -> bool {
         let waited_ns = time_ns - self.start_ns.max(ready_ns);
         waited_ns > TELLING_NS + slow_transfer_ns(self.bytes)
             && (0..=waited_ns / 3).contains(&(self.end_ns - time_ns))
@@ -152,6 +149,23 @@ impl Reader {
         }
     }
 
+    /// Notes whom each member left before. One that has no data may hold others when it has some.
+    fn rule_out(&mut self, call: Call, moment: Moment, (order, root): (u64, u32), all: &[&Sample]) {
+        let has_data = |it: &&&Sample| it.bytes > 0 || call.kind == Collective::Barrier;
+        for waiter in all.iter().filter(|_| call.members <= PAIRED_MEMBERS) {
+            let seat =
+                Seat::of(Call { bytes: waiter.bytes, ..call }, moment, order, [root, waiter.rank]);
+            for member in
+                all.iter().filter(has_data).filter(|it| waiter.end_ns < it.time_ns(moment))
+            {
+                let ranks = self.habits.ruled_out.entry(seat).or_default();
+                if let Err(at) = ranks.binary_search(&member.rank) {
+                    ranks.insert(at, member.rank);
+                }
+            }
+        }
+    }
+
     fn collective(&mut self, kind: Collective, members: &[&Sample], comms: &[Communicator]) {
         let [first, _, ..] = members else { return };
         let Ok(comm) = comms.binary_search_by_key(&first.comm, |it| it.id) else { return };
@@ -170,9 +184,11 @@ impl Reader {
         let (member_set, is_in_world) = (comms[comm].member_set, first.comm == CommId::WORLD.0);
         for moment in [Moment::Post, Moment::Move].into_iter().take(1 + usize::from(has_request)) {
             let series = (kind, has_request, moment);
-            let call = Call { kind, has_request, members: count, is_in_world, bytes };
+            let spans_nodes = comms[comm].nodes > 1;
+            let call = Call { kind, has_request, members: count, is_in_world, spans_nodes, bytes };
             let time_ns = |it: &Sample| it.time_ns(moment);
             self.check_shape(call, root_rank, moment, members);
+            self.rule_out(call, moment, (comms[comm].order, root_rank), members);
             let mut note_apart = |waiter: Option<&Sample>, member: &Sample, bytes| {
                 let waiter = waiter.map(|it| it.rank);
                 let pair =
@@ -189,8 +205,7 @@ impl Reader {
                     }
                 }
             }
-            let is_paired =
-                moment == Moment::Post && members.len() <= PAIRED_MEMBERS && root.is_some();
+            let is_paired = moment == Moment::Post && count <= PAIRED_MEMBERS && root.is_some();
             for waiter in others.iter().filter(|_| is_paired) {
                 for member in others.iter().filter(|it| waiter.end_ns < it.posted_ns) {
                     note_apart(Some(waiter), member, member.bytes);

@@ -33,6 +33,8 @@ pub(crate) struct Kind {
     pub off_cpu_us: u32,
     /// Whether any half that it closes is not a send.
     pub receives: bool,
+    /// Whether it is a polling loop with a habit of pauses that may have been work.
+    pub may_be_work: bool,
 }
 
 impl Keyed for Kind {

@@ -357,7 +357,16 @@ impl<'a> Reader<'a> {
             let op = if is_mpi(op) || first == self.deeds.len() as u32 { op } else { Op::Other };
             let deeds = first..self.deeds.len() as u32;
             let (opens, closes, receives) = Deed::likely_outcome(&self.deeds[first as usize..]);
-            let kind = Kind { op, region, events: 1, opens, closes, off_cpu_us, receives };
+            let kind = Kind {
+                op,
+                region,
+                events: 1,
+                opens,
+                closes,
+                off_cpu_us,
+                receives,
+                may_be_work: false,
+            };
             let kind = self.batch.kinds.number(kind);
             self.forms.push(Form { deeds, kind, did: (opens, closes, receives) });
         }

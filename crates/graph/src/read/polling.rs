@@ -50,6 +50,8 @@ struct Pause {
     length_ns: i64,
     /// Whether the trace shows compute in it.
     computes: bool,
+    /// Whether any of that is known to be a nap.
+    naps: bool,
     /// The region of that compute, if the loop has not been in it.
     stray: Option<RegionKey>,
 }
@@ -232,7 +234,8 @@ impl Polling {
                 Some(Errand { region, pieces: pieces + 1, length_ns: before_ns + length_ns });
         }
         let (until, computes) = (self.held.len(), blocks().next().is_some());
-        self.pauses.push(Pause { until, length_ns, computes, stray });
+        let naps = blocks().any(|block| self.naps.contains(&block.kind.region));
+        self.pauses.push(Pause { until, length_ns, computes, naps, stray });
     }
 
     /// The index among the held calls at which the loop begins that ends with the latest poll.
@@ -265,11 +268,17 @@ impl Polling {
     /// Leaves one held call: the loop that ends with the latest poll.
     fn merge_loop(&mut self, out: &mut Vec<Call>) {
         let first = self.loop_start();
+        let computed = |it: &&Pause| it.until > first && it.length_ns > 0 && !it.naps;
+        let (pieces, computed_ns) = (self.pauses.iter().filter(computed))
+            .fold((0, 0), |(pieces, ns), pause| (pieces + 1, ns + pause.length_ns));
+        let length_ns = self.held[self.held.len() - 1].end_ns - self.held[first].start_ns;
+        let may_be_work = self.held[first].kind.may_be_work
+            || pieces >= FEWEST_PAUSES && 2 * computed_ns >= length_ns;
         self.long_pauses +=
             self.pauses.drain(..).filter(|it| it.length_ns >= LONG_NS).count() as u64;
         out.extend(self.held.drain(..first));
         let (start_ns, last) = (self.held[0].start_ns, self.held[self.held.len() - 1]);
         let events = self.held.drain(..).map(|call| call.kind.events).sum();
-        self.held.push(Call { start_ns, kind: Kind { events, ..last.kind }, ..last });
+        self.held.push(Call { start_ns, kind: Kind { events, may_be_work, ..last.kind }, ..last });
     }
 }

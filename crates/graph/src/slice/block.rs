@@ -165,8 +165,16 @@ mod tests {
 
     fn pattern() -> Pattern {
         let (op, region, off_cpu_us) = (Op::Send, RegionId(0), 0);
-        let kind =
-            |has_gap| Kind { op, region, events: 1, opens: 1, closes: 1, off_cpu_us, has_gap };
+        let kind = |has_gap| Kind {
+            op,
+            region,
+            events: 1,
+            opens: 1,
+            closes: 1,
+            off_cpu_us,
+            may_be_work: false,
+            has_gap,
+        };
         let label = Label { role: Role::Send, tag: 3, comm: 0, detached: false, is_started: false };
         let (calls, halves, closes) = (CALLS, CALLS, CALLS);
         Pattern {

@@ -22,6 +22,7 @@ pub(crate) struct Kind {
     pub closes: u32,
     /// For an [`Op::OffCpu`], how much of the call before it stands for.
     pub off_cpu_us: u32,
+    pub may_be_work: bool,
     /// Whether it starts later than the call before ends.
     pub has_gap: bool,
 }

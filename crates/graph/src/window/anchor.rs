@@ -3,12 +3,11 @@
 //! An edge costs what the model says, capped at what the trace allows. The residual is the rest.
 
 use ripplecast_tile::{
-    Action, Arrival, Durations, Link, LinkKind, Recorded, RegionId, Seen, Shard, Tile,
+    Action, Arrival, Durations, End, Link, LinkKind, Recorded, RegionId, Seen, Shard, Tile,
 };
 use ripplecast_trace::{Collective, Nanos, Op, RankId};
 use rustc_hash::FxHashMap;
 
-use super::Matched;
 use super::actions::{Actions, Linked, Sends, whole};
 use super::call::{BLIND_WAIT_NS, Call, Kind};
 use super::collectives::Entry;
@@ -17,6 +16,8 @@ use super::matched::Live;
 use super::ties::{Bans, Firmness, Tie};
 use super::track::{Half, NONE, Standing, Track};
 use super::wait::{Edges, Source, Wait, is_far_over};
+use super::{Carry, Matched};
+use crate::habits::TELLING_NS;
 use crate::health::Tally;
 use crate::read::{Role, SPARSE};
 use crate::survey::synchronises;
@@ -40,6 +41,10 @@ pub(super) struct Draft {
     pub events: u64,
     /// Whether times bore on what any call waits for, or might have.
     pub rests_on_times: bool,
+    /// By [`End`], whether that would give any call other edges.
+    pub has_ends: [bool; 2],
+    /// At the high end, the entries that are polling loops whose pauses count as work.
+    pub worked: Vec<usize>,
     link_cost_ns: Vec<i64>,
 }
 
@@ -89,6 +94,21 @@ impl<'a> Drafter<'a> {
         Self { window, layout, bans, draft, seen, prices, plain, busy, lengths_ns, costs_ns }
     }
 
+    /// A shard's draft, in a window that is known to be causal.
+    pub fn draft_again(
+        window: &'a Matched,
+        layout: &'a Layout,
+        bans: &'a Bans,
+        (shard, carry): (&Shard, &Carry),
+    ) -> Draft {
+        let mut drafter = Self::new(window, layout, bans, shard);
+        for rank in &shard.ranks {
+            drafter.add(rank.0, false);
+            drafter.carry(rank.0, &carry.ranks[rank.index()]);
+        }
+        drafter.finish()
+    }
+
     /// Adds a rank's entries. If it `checks` that the rank is causal and it is not, the draft is void.
     pub fn add(&mut self, rank: u32, checks: bool) -> bool {
         let track = &self.window.tracks[rank as usize];
@@ -134,8 +154,9 @@ impl<'a> Drafter<'a> {
         let count = as_work(track, plain, (&mut gaps_ns, &mut residuals_ns, own), &mut busy);
         self.costs_ns.clear();
 
+        let (index, end_ns, ready_ns, doubted, tied) = Default::default();
         let mut anchor =
-            Anchor { drafter: self, rank, track, checks, index: 0, end_ns: 0, tied: None };
+            Anchor { drafter: self, rank, track, checks, index, end_ns, ready_ns, doubted, tied };
         let (mut halves, mut close) = (&track.halves[track.carried as usize..], 0);
         for index in
             busy[..count].iter().map(|&index| index as usize).take_while(|&index| index < done)
@@ -148,6 +169,9 @@ impl<'a> Drafter<'a> {
             if residuals_ns[index] > kind.usual_ns {
                 (residuals_ns[index], linked) = anchor.close(index, (call, kind), close)?;
                 close += kind.closes as usize;
+                if anchor.drafter.window.takes_for_work(kind) {
+                    anchor.drafter.draft.worked.push(first + index);
+                }
             }
             let sent = Sends::of(halves.split_off(..kind.opens as usize).unwrap_or_default());
             if linked.edges | sent.0 | u32::from(linked.unlinked) != 0 {
@@ -178,7 +202,9 @@ impl<'a> Drafter<'a> {
         }
         // Time off the CPU cost the rank only what is left once the call's causes had come.
         for index in (1..done).take_while(|_| track.has_off_cpu) {
-            let handed_on_ns = residuals_ns[index - 1].min(track.off_cpu_ns(index - 1));
+            let is_work = self.window.takes_for_work(track.kind(index - 1));
+            let off_cpu_ns = if is_work { 0 } else { track.off_cpu_ns(index - 1) };
+            let handed_on_ns = residuals_ns[index - 1].min(off_cpu_ns);
             residuals_ns[index - 1] -= handed_on_ns;
             residuals_ns[index] += handed_on_ns;
         }
@@ -291,9 +317,12 @@ struct Anchor<'a, 'b> {
     track: &'a Track,
     /// Whether to give up on a call that ends before its causes.
     checks: bool,
-    /// The current call, and its end.
+    /// The current call, its end, and the earliest end that its start and its edges so far allow.
     index: usize,
     end_ns: i64,
+    ready_ns: i64,
+    /// At the low end, its edges that are not certain.
+    doubted: Vec<(Source, Entry, Link, Firmness)>,
     /// The rank's latest call with a tie, until the one after it has been looked at.
     tied: Option<usize>,
 }
@@ -373,7 +402,8 @@ impl Anchor<'_, '_> {
     fn close_plainly(&mut self, (call, kind): (&Call, &Kind), first_close: usize) -> Option<i64> {
         let (track, drafter) = (self.track, &mut *self.drafter);
         let (window, layout, end_ns) = (drafter.window, drafter.layout, call.end_ns);
-        (kind.closes > 0 && window.network.off_node.crowding_fs == 0).then_some(())?;
+        let is_crowded = window.network.off_node.crowding_fs > 0;
+        (kind.closes > 0 && !is_crowded && !kind.may_be_work).then_some(())?;
         let (mut ready_ns, mut hop_ns) = (call.start_ns, 0);
         let mut add = |drafter: &mut Drafter, slot, start_ns: i64, (link, model_ns): (u32, i64)| {
             let cost_ns = model_ns.min(end_ns - start_ns);
@@ -388,6 +418,7 @@ impl Anchor<'_, '_> {
             let Some(index) = track.closed_half(close) else { continue };
             let half = &track.halves[index];
             match half.role {
+                _ if window.is_in_doubt(self.rank, half) => return None,
                 Role::Send if window.is_eager(half) => continue,
                 Role::Send | Role::Recv if window.awaits_move(half) => return None,
                 Role::Send | Role::Recv => {}
@@ -418,7 +449,8 @@ impl Anchor<'_, '_> {
     /// Adds the edges into any call, and gives its residual and whether it may lack an edge.
     fn wait(&mut self, mut wait: Wait) -> (i64, bool) {
         let (index, kind) = (wait.index, wait.kind);
-        (self.index, self.end_ns) = (index, wait.call.end_ns);
+        (self.index, self.end_ns, self.ready_ns) = (index, wait.call.end_ns, wait.call.start_ns);
+        let first_edge = self.drafter.costs_ns.len();
         wait.add_edges(self);
         self.drafter.draft.rests_on_times |= wait.refused || wait.dropped > 0 || wait.is_far_over();
         if wait.for_nothing_ns > 0 {
@@ -450,7 +482,55 @@ impl Anchor<'_, '_> {
             tally.unexplained += 1;
             *tally.unexplained_ns.entry((kind.region, kind.op)).or_default() += residual_ns as u128;
         }
-        (residual_ns, wait.lacks_partner || wait.dropped > 0 && wait.is_far_over())
+        let unlinked = wait.lacks_partner || wait.dropped > 0 && wait.is_far_over();
+        match wait.window.end {
+            None => self.note_ends(&wait),
+            Some(End::Low) => self.add_shown_edges(),
+            Some(End::High) => self.add_possible_edges(&wait, first_edge),
+        }
+        (self.end_ns - self.ready_ns, unlinked)
+    }
+
+    /// Notes whether the high end differs in a call. The low end's edges do so as they are added.
+    fn note_ends(&mut self, wait: &Wait) {
+        let draft = &mut self.drafter.draft;
+        let is_in_doubt = |half| wait.window.is_in_doubt(wait.rank, half);
+        if wait.kind.may_be_work || wait.closed().any(is_in_doubt) {
+            let has_high = &mut draft.has_ends[End::High as usize];
+            *has_high |= wait.kind.may_be_work;
+            if !*has_high {
+                wait.possible_edges(&mut |_, _, _| *has_high = true);
+            }
+            draft.rests_on_times = true;
+        }
+    }
+
+    /// Of the edges in doubt, adds the latest if the call was seen to wait for it.
+    fn add_shown_edges(&mut self) {
+        let latest = self.doubted.drain(..).max_by_key(|(_, entry, ..)| entry.start_ns);
+        if let Some((source, entry, link, firmness)) = latest
+            && entry.start_ns >= self.ready_ns + TELLING_NS
+        {
+            self.add(source, entry, link, firmness);
+        }
+    }
+
+    /// They take only the slack that the likeliest edges leave, unless their causes came later still.
+    fn add_possible_edges(&mut self, wait: &Wait, first_edge: usize) {
+        let (drafter, likeliest_ns, ready_ns) =
+            (&mut *self.drafter, self.ready_ns, &mut self.ready_ns);
+        wait.possible_edges(&mut |source, entry, link| {
+            let (link, model_ns) = drafter.link(link);
+            let cost_ns = (likeliest_ns - entry.start_ns).clamp(0, model_ns);
+            drafter.add_edge(drafter.layout.slot(drafter.window, source), link, cost_ns);
+            *ready_ns = entry.start_ns.max(*ready_ns);
+        });
+        if wait.kind.may_be_work {
+            // The loop's whole length comes before its edges, so those take in the residual.
+            let residual_ns = self.end_ns - self.ready_ns;
+            drafter.costs_ns[first_edge..].iter_mut().for_each(|ns| *ns += residual_ns);
+            self.ready_ns = wait.call.start_ns;
+        }
     }
 }
 
@@ -460,10 +540,22 @@ impl Edges for Anchor<'_, '_> {
         let drafter = &mut *self.drafter;
         let (slot, (link, model_ns)) =
             (drafter.layout.slot(drafter.window, source), drafter.link(link));
-        drafter.add_edge(slot, link, model_ns.min(self.end_ns - entry.start_ns));
+        let cost_ns = model_ns.min(self.end_ns - entry.start_ns);
+        drafter.add_edge(slot, link, cost_ns);
+        self.ready_ns = self.ready_ns.max(entry.start_ns + cost_ns);
         if entry.tight && entry.start_ns == self.end_ns {
             self.tie(self.index, slot, firmness);
         }
         model_ns
+    }
+
+    fn add_doubtful(&mut self, of: [Source; 2], entry: Entry, link: Link, it: Firmness) -> i64 {
+        let Drafter { window, draft, .. } = &mut *self.drafter;
+        if window.end == Some(End::Low) {
+            self.doubted.push((of[1], entry, link, it));
+            return window.network.anchored_ns(&link);
+        }
+        (draft.has_ends[End::Low as usize], draft.rests_on_times) = (true, true);
+        self.add(of[0], entry, link, it)
     }
 }

@@ -28,11 +28,13 @@ pub(super) struct Kind {
     /// A number for `op`.
     pub op_code: u8,
     pub is_mpi: bool,
+    /// Whether it is a polling loop that closes something, and whose pauses may have been work.
+    pub may_be_work: bool,
 }
 
 impl Kind {
     pub fn of(
-        &slice::Kind { op, region, events, opens, closes, off_cpu_us, .. }: &slice::Kind,
+        &slice::Kind { op, region, events, opens, closes, off_cpu_us, may_be_work, .. }: &slice::Kind,
     ) -> Self {
         let op_code = Op::all().position(|other| other == op).expect("every op is listed") as u8;
         // Full buffers can hold up even the call that only starts a send, and a library may do all
@@ -56,6 +58,7 @@ impl Kind {
             op,
             op_code,
             is_mpi,
+            may_be_work: may_be_work && closes > 0,
         }
     }
 

@@ -8,6 +8,7 @@ use ripplecast_tile::{Group, Shard};
 use ripplecast_trace::{Collective, prefetch};
 use rustc_hash::FxHashMap;
 
+use super::possible::Holder;
 use super::track::{Half, Standing, Track};
 use super::wait::Source;
 use crate::read::{Role, SPARSE};
@@ -27,12 +28,18 @@ impl Member {
         &tracks[self.rank as usize].halves[self.half as usize]
     }
 
-    /// The end of the call that closes it, if that is in this window and waits for other members.
-    pub fn exit_ns(self, tracks: &[Track]) -> Option<i64> {
+    /// The end of the call that closes it, if that is in this window.
+    pub fn end_ns(self, tracks: &[Track]) -> Option<i64> {
         let (track, half) = (&tracks[self.rank as usize], self.half(tracks));
+        let closer = (half.closed_by as usize).checked_sub(1).filter(|_| track.has_closed(half));
+        Some(track.calls[closer?].end_ns)
+    }
+
+    /// The same, if that call waits for other members.
+    pub fn exit_ns(self, tracks: &[Track]) -> Option<i64> {
+        let half = self.half(tracks);
         let is_leaf = half.role == Role::Collective(Collective::Gather) && half.peer != self.rank;
-        let waits = half.closed_by > 0 && track.has_closed(half) && half.peer != SPARSE && !is_leaf;
-        waits.then(|| track.calls[half.closed_by as usize - 1].end_ns)
+        self.end_ns(tracks).filter(|_| half.peer != SPARSE && !is_leaf)
     }
 }
 
@@ -67,6 +74,8 @@ pub(super) struct Instance {
     pub entries: OnceLock<Vec<(Entry, u32, Source)>>,
     /// By [`Awaited`](super::reach::Awaited), the moments that its library makes members wait for.
     pub awaited: [OnceLock<Vec<(Entry, Source)>>; 4],
+    /// By [`Moment`](crate::habits::Moment), those that members may wait for.
+    pub holders: [OnceLock<Vec<Holder>>; 2],
     /// For a scan, by rank: the last entry of the members before.
     prefixes: OnceLock<FxHashMap<u32, Entry>>,
     /// The members that others wait for, in order of entry. Only needed if one leaves early.
@@ -259,6 +268,7 @@ pub(super) fn in_shard(recipe: &Recipe, tracks: &[Track], id: u32, shard: &Shard
                     has_share: false,
                     givers: OnceLock::new(),
                     awaited: Default::default(),
+                    holders: Default::default(),
                     parts: shares,
                     entries,
                     prefixes,

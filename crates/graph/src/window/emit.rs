@@ -8,7 +8,7 @@ use std::ops::{Range, RangeInclusive};
 
 use rayon::prelude::*;
 use ripplecast_tile::{Action, Arrival, Inlet, Outlet, Phase, Recorded, Shard, ShardId};
-use ripplecast_tile::{GraphPlan, Tile, Window};
+use ripplecast_tile::{End, GraphPlan, Tile, Window};
 use ripplecast_trace::{Collective, Nanos};
 use rustc_hash::FxHashMap;
 
@@ -19,6 +19,7 @@ use super::reach::Awaited;
 use super::track::Track;
 use super::wait::Source;
 use super::{Carry, Matched};
+use crate::habits::{Moment, PAIRED_MEMBERS};
 use crate::health::Tally;
 use crate::read::Role;
 use crate::survey::synchronises;
@@ -64,6 +65,8 @@ pub(super) struct Layout {
     everyone: FxHashMap<usize, Slot>,
     /// By collective, moments and count: the last of the first so many that are [awaited](Matched::awaited).
     awaited: FxHashMap<(usize, Awaited, u32), Slot>,
+    /// The same for the [holders](Matched::holders), at the high end.
+    holders: FxHashMap<(usize, Moment, u32), Slot>,
 }
 
 impl Layout {
@@ -88,9 +91,18 @@ impl Layout {
         let mut places: Vec<_> = window.tracks.iter().zip(places).map(place).collect();
         places.iter_mut().for_each(|place| place.first_entry += carried[place.shard as usize]);
         let joins = (0..shards).map(|_| Vec::new()).collect();
-        let (last_entries, prefixes, entered, everyone, awaited) = Default::default();
-        let mut layout =
-            Self { places, carried, joins, last_entries, prefixes, entered, everyone, awaited };
+        let (last_entries, prefixes, entered, everyone, awaited, holders) = Default::default();
+        let mut layout = Self {
+            places,
+            carried,
+            joins,
+            last_entries,
+            prefixes,
+            entered,
+            everyone,
+            awaited,
+            holders,
+        };
         for (number, instance) in window.collectives.all.iter().enumerate() {
             let (kind, wanted) = (instance.group.kind, instance.closing || cut == Some(number));
             let gathers =
@@ -112,6 +124,10 @@ impl Layout {
             }
             if instance.closing && (!synchronises(kind) || window.recipe.habits.has_moves) {
                 Awaited::ALL.into_iter().for_each(|it| layout.awaited_joins(window, number, it));
+            }
+            let is_wide = instance.group.members > PAIRED_MEMBERS;
+            if instance.closing && is_wide && window.end == Some(End::High) {
+                Moment::ALL.into_iter().for_each(|it| layout.holder_joins(window, number, it));
             }
         }
         layout
@@ -177,10 +193,7 @@ impl Layout {
         let moment = which.moment();
         let instance = &window.collectives.all[number];
         let count = |member: Member| {
-            let (track, half) = (&window.tracks[member.rank as usize], member.half(window.tracks));
-            let closer =
-                (half.closed_by as usize).checked_sub(1).filter(|_| track.has_closed(half));
-            let end_ns = track.calls[closer?].end_ns;
+            let (half, end_ns) = (member.half(window.tracks), member.end_ns(window.tracks)?);
             (window.awaited_by(member.rank, half, moment) == which).then_some(())?;
             window.awaited_count((member.rank, half), moment, end_ns).filter(|&count| count > 0)
         };
@@ -189,6 +202,22 @@ impl Layout {
             |this: &Self, at: usize| this.slot(window, window.awaited(instance, which)[at].1);
         for (count, slot) in self.prefix_joins(counts, slot) {
             self.awaited.insert((number, which, count), slot);
+        }
+    }
+
+    /// Adds what the members may wait for.
+    fn holder_joins(&mut self, window: &Matched, number: usize, moment: Moment) {
+        let instance = &window.collectives.all[number];
+        let count = |member: Member| {
+            let (half, end_ns) = (member.half(window.tracks), member.end_ns(window.tracks)?);
+            let count = window.holders_before((member.rank, half), moment, end_ns).len();
+            (count > 0).then_some(count)
+        };
+        let counts = window.collectives.members(instance).filter_map(count).collect();
+        let slot =
+            |this: &Self, at: usize| this.slot(window, window.holders(instance, moment)[at].source);
+        for (count, slot) in self.prefix_joins(counts, slot) {
+            self.holders.insert((number, moment, count), slot);
         }
     }
 
@@ -265,6 +294,9 @@ impl Layout {
             Source::Everyone(collective) => self.everyone[&collective],
             Source::Prefix(scan, rank) => self.prefixes[&(scan, rank)],
             Source::Awaited(collective, which, count) => self.awaited[&(collective, which, count)],
+            Source::Holders(collective, moment, count) => {
+                self.holders[&(collective, moment, count)]
+            }
             Source::Moved(rank, index) => {
                 let (place, track) = (self.places[rank as usize], &window.tracks[rank as usize]);
                 let first =

@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 
-use ripplecast_tile::Network;
+use ripplecast_tile::{End, Network};
 use ripplecast_trace::Collective;
 
 use super::Trust;
@@ -18,11 +18,14 @@ use crate::survey::{binds, synchronises};
 use crate::windows::Boundary;
 
 /// A matched window, which the stages after matching only read.
+#[derive(Clone, Copy)]
 pub(super) struct Matched<'a> {
     pub recipe: &'a Recipe,
     pub network: &'a Network,
     pub tracks: &'a [Track],
     pub collectives: &'a Collectives,
+    /// The end of the range that it is anchored for, or else it gets its likeliest edges.
+    pub end: Option<End>,
 }
 
 /// What must have started before a half can be closed, if the clocks are right.
@@ -124,7 +127,9 @@ impl Matched<'_> {
     ) -> Live {
         let stale_ns = if let Trust::WarmUp { stale_ns } = trust { stale_ns } else { i64::MIN };
         // Once an eager message is received, whatever closes its send gets no edge from it.
-        let is_local = |half: &Half| half.role == Role::Send && self.is_eager(half);
+        let is_local = |half: &Half| {
+            half.role == Role::Send && self.is_eager(half) && !self.doubts_handshake(half)
+        };
         let is_undelivered = |half: &Half| {
             half.start_ns > self.tracks[half.peer as usize].blind_until_ns
                 || expected.has(rank, half)
@@ -154,8 +159,7 @@ impl Matched<'_> {
             (_, None) => half.start_ns >= stale_ns,
             (_, Some(index)) => {
                 let other = &self.tracks[half.peer as usize].halves[index];
-                let is_received = || other.role == Role::Send && self.is_eager(other);
-                half.has_open_partner() && !is_received()
+                half.has_open_partner() && !is_local(other)
             }
         };
         if boundary.is_none() {
@@ -199,6 +203,7 @@ impl Matched<'_> {
                 && track.kinds[call.kind()].closes == 1;
             let waits = synchronises(kind)
                 && half.peer != SPARSE
+                && !self.recipe.habits.guesses_peers(kind)
                 && half.standing != Standing::Empty
                 && (binds(kind, half.bytes) || call.end_ns >= last_entry_ns);
             half.partner().filter(|_| {

@@ -10,10 +10,12 @@ mod collectives;
 mod cut;
 mod deal;
 mod emit;
+mod ends;
 mod held;
 mod link;
 mod matched;
 mod moves;
+mod possible;
 mod reach;
 mod repair;
 mod template;
@@ -216,6 +218,7 @@ impl Frontier {
                 network: &self.network,
                 tracks: &self.tracks,
                 collectives: &collectives,
+                end: None,
             };
             let layout = with_tiles.then(|| Layout::new(&matched, &self.places, boundary));
             let bans = Bans::default();
@@ -248,8 +251,10 @@ impl Frontier {
                     let mut drafts: Vec<_> = drafts.into_iter().flatten().collect();
                     ties::break_cycles(&matched, &layout, &carry, &mut drafts);
                     is_usual = !repaired && !drafts.iter().any(|draft| draft.rests_on_times);
+                    let has_ends = ends::of_drafts(&drafts);
                     let (tiles, mut about) =
                         emit::tiles(&matched, &layout, drafts, &carry, &mut tally);
+                    about.has_ends = has_ends;
                     about.end.0 = matched.end_ns(boundary);
                     about.fixed = boundary.is_some_and(|boundary| boundary.fixed);
                     (tiles, about)
@@ -286,7 +291,14 @@ impl Frontier {
             network: &self.network,
             tracks: &self.tracks,
             collectives: &collectives,
+            end: None,
         };
+        let mut end_tiles = ends::EndTiles::default();
+        for end in ripplecast_tile::End::ALL.into_iter().filter(|&end| about.has_end(end)) {
+            let matched = Matched { end: Some(end), ..matched };
+            let layout = Layout::new(&matched, &self.places, boundary);
+            end_tiles[end as usize] = Some(ends::tiles(&matched, &layout, &carry)?);
+        }
         let rules = |(shard, (tile, _)): (&Shard, &(_, _))| {
             key.and_then(|_| ShardTemplate::of(&matched, shard, tile, &patterns))
         };
@@ -294,15 +306,15 @@ impl Frontier {
         let shards = shards.map(|shards| (shards, template::orders(slices, &patterns)));
         drop(patterns);
         self.carry_over(carry, &collectives);
-        let (tiles, encoded) = encode_window(tiles, about.cut, shards.is_some())
-            .map_err(|error| BuildError::Failed(error.to_string()))?;
+        let (tiles, encoded) =
+            encode_window(tiles, about.cut, shards.is_some()).map_err(ends::failed)?;
         if let (Some(key), Some((shards, orders)), Some(tiles)) = (key, shards, encoded) {
             let calls =
                 if let State::Cut(cut) = &self.state { Some(cut.calls.clone()) } else { None };
             let events = about.events;
             self.remember(Template { key, tiles, shards, orders, calls, events, uses: 0 });
         }
-        Ok(Outcome::Built(tiles, about, tally))
+        Ok(Outcome::Built(ends::stored(tiles, &end_tiles)?, about, tally))
     }
 
     /// Makes room by dropping the templates that have served least. Their counts fade as others come.

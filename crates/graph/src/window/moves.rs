@@ -11,8 +11,9 @@ use super::Matched;
 use super::collectives::Entry;
 use super::track::{Half, Standing, Track};
 use super::wait::{FAR_OVER_NS, Source};
-use crate::habits::{Moment, Reach, Side, makes_progress};
+use crate::habits::{Habits, Moment, Reach, Side, makes_progress};
 use crate::read::{Role, SPARSE};
+use crate::survey::synchronises;
 
 #[derive(Clone, Copy, Debug, Hash)]
 pub(super) struct Move {
@@ -37,15 +38,27 @@ enum Ready {
 impl Matched<'_> {
     /// Whether a half that waits for its partner's post waits for that one's move too.
     pub(super) fn awaits_move(&self, half: &Half) -> bool {
+        self.recipe.habits.has_moves && self.asks_of_move(half, Habits::awaits_move)
+    }
+
+    pub(super) fn may_await_move(&self, half: &Half) -> bool {
+        self.recipe.habits.may_have_moves() && self.asks_of_move(half, Habits::may_await_move)
+    }
+
+    pub(super) fn surely_awaits_move(&self, half: &Half) -> bool {
+        self.asks_of_move(half, Habits::surely_awaits_move)
+    }
+
+    #[inline]
+    fn asks_of_move(&self, half: &Half, question: fn(&Habits, Side, bool, u64) -> bool) -> bool {
         let side = match half.role {
-            _ if !self.recipe.habits.has_moves => return false,
             Role::SyncSend => Side::SyncReceiver,
             _ if self.is_eager(half) => return false,
             Role::Send | Role::To => Side::Receiver,
             Role::Recv => Side::Sender,
             _ => return false,
         };
-        self.recipe.habits.awaits_move(side, half.off_node, half.bytes)
+        question(&self.recipe.habits, side, half.off_node, half.bytes)
     }
 
     /// The move of a rank's half, unless it needs none or has not had it yet.
@@ -59,7 +72,7 @@ impl Matched<'_> {
     /// Ascending by half.
     pub(super) fn moves(&self, rank: u32) -> &[(Move, Source)] {
         let track = &self.tracks[rank as usize];
-        if !self.recipe.habits.has_moves {
+        if !self.recipe.habits.may_have_moves() {
             return &[];
         }
         track.moves.get_or_init(|| {
@@ -81,25 +94,32 @@ impl Matched<'_> {
         makes_progress(kind.op, kind.closes) && !(kind.op == Op::Send && is_copied())
     }
 
-    /// Whether a half could be moved before that time.
-    pub(super) fn is_ready_by(&self, rank: u32, half: &Half, time_ns: i64) -> bool {
-        matches!(self.ready(rank, half), Some(Ready::At(ready_ns)) if ready_ns < time_ns)
+    /// From when a half can be moved, if that is in this window.
+    pub(super) fn ready_ns(&self, rank: u32, half: &Half) -> Option<i64> {
+        if let Ready::At(ready_ns) = self.ready(rank, half)? { Some(ready_ns) } else { None }
     }
 
-    /// `None` if nobody waits for its move.
+    /// Whether a half could be moved before that time.
+    pub(super) fn is_ready_by(&self, rank: u32, half: &Half, time_ns: i64) -> bool {
+        self.ready_ns(rank, half).is_some_and(|ready_ns| ready_ns < time_ns)
+    }
+
+    /// `None` if nobody may wait for its move.
     fn ready(&self, rank: u32, half: &Half) -> Option<Ready> {
         match (half.role, half.partner()) {
             (Role::Send, _) if self.is_eager(half) => None,
             (Role::Send | Role::SyncSend | Role::Recv, Some(partner)) => {
                 let other = &self.tracks[half.peer as usize].halves[partner];
-                self.awaits_move(other).then_some(Ready::At(other.start_ns))
+                self.may_await_move(other).then_some(Ready::At(other.start_ns))
             }
             (Role::Recv, None) => Some(Ready::Later),
             (Role::Send | Role::SyncSend, None) => {
                 let habits = &self.recipe.habits;
-                habits.awaits_move(Side::Sender, half.off_node, half.bytes).then_some(Ready::Later)
+                habits
+                    .may_await_move(Side::Sender, half.off_node, half.bytes)
+                    .then_some(Ready::Later)
             }
-            (Role::Collective(_), Some(number)) if half.standing == Standing::Started => {
+            (Role::Collective(kind), Some(number)) if half.standing == Standing::Started => {
                 if half.peer == SPARSE {
                     return Some(Ready::At(half.start_ns));
                 }
@@ -110,12 +130,10 @@ impl Matched<'_> {
                 {
                     Some(tree) if tree.kind == Collective::Bcast => root_ns(),
                     Some(_) => last_ns(),
-                    None => match self.reach(rank, half, Moment::Move)? {
-                        Reach::All => last_ns(),
-                        Reach::Root => Some((half.peer == rank).then_some(half.start_ns)?),
-                        Reach::Receivers if half.peer == rank => return None,
-                        Reach::Receivers => root_ns(),
-                    },
+                    None if self.reach(rank, half, Moment::Move) == Some(Reach::All) => last_ns(),
+                    None if synchronises(kind) => last_ns(),
+                    None if matches!(kind, Collective::Bcast | Collective::Scatter) => root_ns(),
+                    None => Some(half.start_ns),
                 };
                 Some(ready_ns.map_or(Ready::Later, Ready::At))
             }

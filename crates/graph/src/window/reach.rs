@@ -42,17 +42,18 @@ impl Matched<'_> {
     ) -> bool {
         let Role::Collective(kind) = half.role else { return false };
         let series = (kind, half.standing == Standing::Started, moment);
-        let root = if kind == Collective::Scan { RankId::NONE.0 } else { half.peer };
+        let root = half.root();
         let member_set = self.recipe.communicators[half.comm as usize].member_set;
         self.recipe.habits.are_apart(Pair { series, member_set, root, waiter, member }, half.bytes)
     }
 
-    fn call_of(&self, half: &Half) -> Option<Call> {
+    pub(super) fn call_of(&self, half: &Half) -> Option<Call> {
         let Role::Collective(kind) = half.role else { return None };
         let comm = &self.recipe.communicators[half.comm as usize];
         let (members, is_in_world) = (comm.members, comm.id == CommId::WORLD.0);
         let has_request = half.standing == Standing::Started;
-        Some(Call { kind, has_request, members, is_in_world, bytes: half.bytes })
+        let (spans_nodes, bytes) = (comm.nodes > 1, half.bytes);
+        Some(Call { kind, has_request, members, is_in_world, spans_nodes, bytes })
     }
 
     /// The tree along which a half waits for others' `moment`, and they for its own.
@@ -77,7 +78,7 @@ impl Matched<'_> {
     #[inline]
     pub(super) fn reach(&self, rank: u32, half: &Half, moment: Moment) -> Option<Reach> {
         let Role::Collective(kind) = half.role else { return None };
-        let is_root = half.peer == rank && kind != Collective::Scan;
+        let is_root = half.is_root(rank);
         // A root's own share says nothing about the others'.
         let has_shares = is_root && matches!(kind, Collective::Gather | Collective::Scatter);
         if half.peer == SPARSE
@@ -94,6 +95,14 @@ impl Matched<'_> {
             self.recipe.habits.reach(call, moment, is_large).filter(|_| comm.members > 1)?;
         // Across two groups, the root's companions name no root.
         (reach == Reach::All || half.peer != RankId::NONE.0).then_some(reach)
+    }
+
+    /// Whether all that a rank's half waits for by its reach is certain.
+    fn is_sure_of_reach(&self, rank: u32, half: &Half, moment: Moment) -> bool {
+        self.call_of(half).zip(self.reach(rank, half, moment)).is_some_and(|(call, reach)| {
+            let is_large = call.bytes > self.network.path(call.spans_nodes).eager_bytes;
+            self.recipe.habits.is_sure_of(call, moment, reach, is_large)
+        })
     }
 
     /// The moments that some members of an instance wait for, in their order.
@@ -174,15 +183,13 @@ impl Wait<'_> {
             self.refused = true;
             let Some(last) = count.checked_sub(1) else { continue };
             let which = window.awaited_by(self.rank, half, moment);
-            let (entry, _) = window.awaited(&window.collectives.all[number], which)[last];
+            let (entry, latest) = window.awaited(&window.collectives.all[number], which)[last];
             let source = Source::Awaited(number, which, count as u32);
-            if moment == Moment::Move {
-                self.edge(edges, source, entry, relay, Firmness::Likely);
-                continue;
-            }
-            self.edge(edges, source, entry, link, Firmness::Likely);
+            let doubt = (!window.is_sure_of_reach(self.rank, half, moment)).then_some(latest);
+            let own_link = if moment == Moment::Move { relay } else { link };
+            self.doubtful_edge(edges, (source, doubt), entry, own_link, Firmness::Likely);
             // The transfer takes as long if it is this member that comes late.
-            if half.start_ns < self.call.end_ns {
+            if moment == Moment::Post && half.start_ns < self.call.end_ns {
                 let own = Source::Half(self.rank, index);
                 self.edge(edges, own, half.entry(), link, Firmness::Likely);
             }

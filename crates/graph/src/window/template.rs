@@ -476,7 +476,7 @@ impl Template {
             fixed,
             phases: emit::phase_ranges(&recipe.plan, phases),
             events: self.events,
-            carried: 0,
+            ..Window::default()
         };
         let (times_ns, rests) = made.into_iter().map(|own| (own.times_ns, own.rests)).unzip();
         let end = match cut {

@@ -103,12 +103,7 @@ pub(super) fn break_cycles(window: &Matched, layout: &Layout, carry: &Carry, dra
         }
         let shards = drafts.par_iter_mut().zip(&window.recipe.plan.shards).zip(is_stale);
         shards.filter(|&(_, is_stale)| is_stale).for_each(|((draft, shard), _)| {
-            let mut drafter = Drafter::new(window, layout, &bans, shard);
-            for rank in &shard.ranks {
-                drafter.add(rank.0, false);
-                drafter.carry(rank.0, &carry.ranks[rank.index()]);
-            }
-            *draft = drafter.finish();
+            *draft = Drafter::draft_again(window, layout, &bans, (shard, carry));
         });
     }
 }

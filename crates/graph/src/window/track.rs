@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicI64, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use ripplecast_tile::{Phase, RegionId, Seen, Span};
-use ripplecast_trace::{Op, prefetch};
+use ripplecast_trace::{Collective, Op, RankId, prefetch};
 
 use super::call::{Call, Carried, Kind};
 use super::collectives::Entry;
@@ -84,6 +84,18 @@ impl Half {
     #[inline]
     pub fn gives_nothing(&self) -> bool {
         self.standing == Standing::Empty && self.role.collects_shares()
+    }
+
+    /// Of its collective, if that has one.
+    #[inline]
+    pub fn root(&self) -> u32 {
+        if self.role == Role::Collective(Collective::Scan) { RankId::NONE.0 } else { self.peer }
+    }
+
+    /// `rank` is its own.
+    #[inline]
+    pub fn is_root(&self, rank: u32) -> bool {
+        self.root() == rank
     }
 
     #[inline]

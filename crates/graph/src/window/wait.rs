@@ -15,6 +15,7 @@ use super::ties::Firmness;
 use super::track::{Half, Track};
 use super::{Matched, Need};
 use crate::fit::crowd_bytes;
+use crate::habits::Moment;
 use crate::read::{Role, SPARSE};
 use crate::survey::synchronises;
 pub(super) use crate::survey::{FAR_OVER_NS, is_far_over};
@@ -42,12 +43,19 @@ pub(super) enum Source {
     Moved(u32, usize),
     /// The last of the first so many moments that members of a collective wait for by habit.
     Awaited(usize, Awaited, u32),
+    /// The same of those that they [may wait for](Matched::holders).
+    Holders(usize, Moment, u32),
 }
 
 /// Takes a call's edges.
 pub(super) trait Edges {
     /// Gives the edge's cost in the model.
     fn add(&mut self, source: Source, entry: Entry, link: Link, firmness: Firmness) -> i64;
+
+    /// The same for an edge that is not certain. The second source is the one call that sets the first's time.
+    fn add_doubtful(&mut self, of: [Source; 2], entry: Entry, link: Link, it: Firmness) -> i64 {
+        self.add(of[0], entry, link, it)
+    }
 }
 
 /// One call, and what its edges so far explain of it.
@@ -236,7 +244,23 @@ impl<'a> Wait<'a> {
         link: Link,
         firmness: Firmness,
     ) -> i64 {
-        let model_ns = edges.add(source, entry, link, firmness);
+        self.doubtful_edge(edges, (source, None), entry, link, firmness)
+    }
+
+    /// The same. If the edge is in `doubt`, that has the one call which sets the source's time.
+    #[inline]
+    pub fn doubtful_edge(
+        &mut self,
+        edges: &mut impl Edges,
+        (source, doubt): (Source, Option<Source>),
+        entry: Entry,
+        link: Link,
+        firmness: Firmness,
+    ) -> i64 {
+        let model_ns = match doubt {
+            Some(latest) => edges.add_doubtful([source, latest], entry, link, firmness),
+            None => edges.add(source, entry, link, firmness),
+        };
         self.ready_ns = self.ready_ns.max(self.call.end_ns.min(entry.start_ns + model_ns));
         self.latest_ns = self.latest_ns.max(entry.start_ns);
         model_ns
@@ -251,7 +275,8 @@ impl<'a> Wait<'a> {
         let admitted =
             |&(source, entry): &(_, Entry)| self.admits(source, entry.start_ns, firmness);
         let Some((source, entry)) = half.cause().filter(admitted) else { return self.dropped += 1 };
-        let cost_ns = self.edge(edges, source, entry, link, firmness);
+        let doubt = self.window.doubts_handshake(half).then_some(source);
+        let cost_ns = self.doubtful_edge(edges, (source, doubt), entry, link, firmness);
         let queued_ns = match link.queued_bytes {
             0 => 0,
             bytes => self.window.network.off_node.transfer_ns(bytes),
@@ -269,7 +294,10 @@ impl<'a> Wait<'a> {
             if let Some((source, entry)) =
                 moved.filter(is_in_time).filter(|_| half.peer != self.rank)
             {
-                self.edge(edges, source, entry, half.link(LinkKind::Progress), Firmness::Likely);
+                let doubt = doubt.is_some() || !self.window.surely_awaits_move(half);
+                let (source, link) =
+                    ((source, doubt.then_some(source)), half.link(LinkKind::Progress));
+                self.doubtful_edge(edges, source, entry, link, Firmness::Likely);
             }
         }
     }
@@ -353,7 +381,11 @@ impl<'a> Wait<'a> {
         };
         match cause.filter(|&(source, entry)| self.admits(source, entry.start_ns, firmness)) {
             Some((source, entry)) => {
-                let cost_ns = self.edge(edges, source, entry, link, firmness);
+                let is_guessed = self.window.recipe.habits.guesses_peers(kind);
+                let givers = || collectives.givers(instance, entry.start_ns + 1, tracks);
+                let last = is_guessed.then(givers).and_then(<[_]>::last);
+                let doubt = last.map(|last| Source::Half(last.rank, last.half as usize));
+                let cost_ns = self.doubtful_edge(edges, (source, doubt), entry, link, firmness);
                 // A scan may take all its rounds however long ago the lower ranks came.
                 self.hop_ns = self.hop_ns.max(cost_ns * i64::from(kind == Collective::Scan));
             }

@@ -1,33 +1,57 @@
 //! Edges, costs and residuals follow from the trace alone, wherever windows end and shards fall.
 
-use ripplecast_graph::{Tuning, build_in_memory_with};
+use std::collections::BTreeSet;
+
+use ripplecast_graph::{MemoryGraph, Tuning, build_in_memory_with};
 use ripplecast_judge::{Machine, Scale, execute, generate};
-use ripplecast_tile::LinkKind;
+use ripplecast_tile::{End, LinkKind};
 use ripplecast_trace::{Collective, MemoryTrace, Op, TraceBuilder};
 
-use crate::replay::{Timeline, build, replay, rewritten};
+use crate::replay::{Entry, Timeline, as_recorded, at_end, build, replay, rewritten};
 
 const US: i64 = 1000;
 
 /// The timeline after a small change to every event, which tells apart causes that start together.
+fn shake(graph: &MemoryGraph) -> Timeline {
+    replay(graph, &|rank, event| (rank as i64 * 37 + event as i64 * 11) % 101)
+}
+
 fn shaken(trace: &MemoryTrace, window_events: Option<u64>) -> Timeline {
-    replay(&build(trace, window_events), &|rank, event| {
-        (rank as i64 * 37 + event as i64 * 11) % 101
-    })
+    shake(&build(trace, window_events))
+}
+
+/// The likeliest timeline and those of the ends, each of which must give back the recording.
+fn shaken_with_ends(trace: &MemoryTrace, window_events: u64, label: &str) -> [Timeline; 3] {
+    let graph = build(trace, Some(window_events));
+    let ends_of = |graph| {
+        let of_rank = |entries: Vec<Entry>| {
+            entries.into_iter().map(|it| (it.event + u64::from(it.events), it.end))
+        };
+        let ranks = as_recorded(graph).into_iter().map(|entries| of_rank(entries).collect());
+        ranks.collect::<Vec<BTreeSet<_>>>()
+    };
+    let [low, high] = End::ALL.map(|end| at_end(&graph, end));
+    for own in [&low, &high] {
+        let mut ranks = ends_of(&graph).into_iter().zip(ends_of(own));
+        assert!(ranks.all(|(recorded, own)| recorded.is_subset(&own)), "{label}");
+    }
+    [&graph, &low, &high].map(shake)
 }
 
 pub fn assert_same_in_any_windows(trace: &MemoryTrace, sizes: &[u64], label: &str) -> Timeline {
-    let whole = shaken(trace, Some(u64::from(u32::MAX)));
+    let wholes = shaken_with_ends(trace, u32::MAX.into(), label);
     for &size in sizes {
-        let entries = shaken(trace, Some(size)).into_iter().zip(&whole).enumerate();
-        for (rank, (ours, theirs)) in entries {
-            assert_eq!(ours.len(), theirs.len(), "{label}");
-            for (ours, theirs) in ours.iter().zip(theirs) {
-                assert_eq!(ours, theirs, "{label}, rank {rank}, windows of {size}");
+        let each = shaken_with_ends(trace, size, label).into_iter().zip(&wholes);
+        for ((own, whole), name) in each.zip(["likeliest", "low", "high"]) {
+            for (rank, (ours, theirs)) in own.into_iter().zip(whole).enumerate() {
+                assert_eq!(ours.len(), theirs.len(), "{label}");
+                for (ours, theirs) in ours.iter().zip(theirs) {
+                    assert_eq!(ours, theirs, "{label}, {name}, rank {rank}, windows of {size}");
+                }
             }
         }
     }
-    whole
+    wholes[0].clone()
 }
 
 pub fn seeds() -> u64 {

@@ -1,7 +1,7 @@
 //! Replays tiles as their format describes them, and checks every rule of that format on the way.
 
 use ripplecast_graph::{MemoryGraph, Tuning, build_in_memory_with};
-use ripplecast_tile::{LinkKind, Phase, Seen, ShardId, Tile, WindowId};
+use ripplecast_tile::{End, LinkKind, Phase, Seen, ShardId, Tile, WindowId};
 use ripplecast_trace::{
     Chunk, ChunkBody, ChunkHash, ChunkSink, MemoryTrace, Op, RankDeclaration, RankHasher, RankId,
 };
@@ -194,6 +194,17 @@ fn step(
     let (causes, unlinked) = (edges.clone().map(cause).collect(), action.unlinked);
     let links = edges.map(|edge| tile.link_of(edge).kind).collect();
     Some(Entry { event, events, phase, start, end, residual, links, causes, unlinked })
+}
+
+/// The graph as an end of the range has it.
+pub fn at_end(graph: &MemoryGraph, end: End) -> MemoryGraph {
+    let mut own = graph.clone();
+    for (window, tiles) in graph.plan.windows.iter().zip(&mut own.tiles) {
+        for tile in tiles.iter_mut().filter(|_| window.has_end(end)) {
+            *tile = end.tile(tile).unwrap();
+        }
+    }
+    own
 }
 
 pub fn as_recorded(graph: &MemoryGraph) -> Timeline {

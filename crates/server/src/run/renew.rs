@@ -23,8 +23,7 @@ pub(super) async fn renew(server: &Arc<Server>, attempt: &Attempt) -> Result<(),
     if is_early {
         spec.scenario = upgrade::scenario::with_mends_last(spec.scenario);
     }
-    // Those releases gave no range.
-    let gives = if spec.has_range || is_early { Gives::Range } else { Gives::Figures };
+    let gives = if spec.omits_range { Gives::Figures } else { Gives::Range };
     let spec = submission_for(server, trace, spec, gives).await?.spec;
     if spec != run.submission.spec {
         server.control.propose(Command::Restate { fence: attempt.fence, spec }).await?;

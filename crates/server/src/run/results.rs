@@ -110,15 +110,15 @@ impl Results {
         let count = spec.scenario.variant_count();
         let summary = |(at, seed): (usize, u64)| {
             let (digest, (step_times, total_ns)) = figures[at];
-            let range =
-                || PredictionRange::of([at, at + count, at + 2 * count].map(|it| figures[it].1));
+            let ends = [0, 1, spec.ends.len()];
+            let range = || PredictionRange::of(ends.map(|end| figures[at + end * count].1));
             VariantSummary {
                 seed,
                 value: spec.scenario.sweep.as_ref().map(|_| AS_SUBMITTED.to_owned()),
                 digest: digest.to_string(),
                 total_ns,
                 step_times,
-                range: spec.has_range.then(range),
+                range: (!spec.ends.is_empty()).then(range),
             }
         };
         let variants = Vec::from_iter((0..count).zip(spec.scenario.draws().cycle()).map(summary));

@@ -122,7 +122,14 @@ pub(super) async fn untouched(
 }
 
 fn untouched_parts(recorded: &[Stretch], passes: &[Arc<Model>]) -> Vec<Stretch> {
-    let [model] = passes else { return Vec::new() };
+    let of_pass = |(pass, model): (u32, &Arc<Model>)| {
+        untouched_in(recorded, model).into_iter().map(move |part| Stretch { pass, ..part })
+    };
+    (0..).zip(passes).flat_map(of_pass).collect()
+}
+
+/// Every end of a range gives back the recording too.
+fn untouched_in(recorded: &[Stretch], model: &Model) -> Vec<Stretch> {
     let same_segments = Model::new(model.plan().clone(), &Scenario::default())
         .is_ok_and(|recording| recording.segments().eq(model.segments()));
     if model.variants() > 1 || !same_segments {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ripplecast_api::{ApiError, ErrorKind, RunId, RunRequest, RunState};
 use ripplecast_control::{Caller, Command, MAX_VALUE_BYTES, Needs, Run, Submission, Trace};
 use ripplecast_sim::{Calibration, Costs, MODEL_VERSION, Model, Protocol, Scenario, Variants};
-use ripplecast_tile::GraphPlan;
+use ripplecast_tile::{End, GraphPlan};
 use serde::{Deserialize, Serialize};
 
 use super::calibration::calibrate;
@@ -24,9 +24,12 @@ pub struct Spec {
     /// Under model costs, with the version of the model that it was made for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) calibration: Option<(u32, Calibration)>,
-    /// Whether the ends of each variant's range are simulated too.
+    /// Whether it was asked for its [figures](Gives::Figures) alone.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(super) has_range: bool,
+    pub(super) omits_range: bool,
+    /// The ends of each variant's range that are simulated too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) ends: Vec<End>,
     /// What the models of all its passes hold.
     #[serde(default)]
     pub(super) passes_bytes: u64,
@@ -64,7 +67,7 @@ impl Spec {
         plan: &Arc<GraphPlan>,
     ) -> Result<impl Iterator<Item = Result<Model, ApiError>>, ApiError> {
         let variants = self.protocol().variants().min(pass_variants(plan));
-        let passes = Model::each_pass(plan, &self.scenario, variants, self.has_range);
+        let passes = Model::each_pass(plan, &self.scenario, variants, &self.ends);
         let checked = |pass: Model| pass.check_noise().map(|()| pass);
         Ok(passes.map_err(failure)?.map(move |pass| pass.and_then(checked).map_err(failure)))
     }
@@ -76,7 +79,7 @@ impl Spec {
 
     /// What the run's leader holds beside its tasks.
     pub(super) fn leader_bytes(&self, plan: &GraphPlan) -> u64 {
-        let variants = self.scenario.variant_count() * if self.has_range { 3 } else { 1 };
+        let variants = self.scenario.variant_count() * (1 + self.ends.len());
         self.passes_bytes + tallies::leader_bytes(plan, variants)
     }
 
@@ -111,7 +114,7 @@ impl Spec {
         variants: &[usize],
     ) -> Result<Submission, ApiError> {
         let is_ordered = self.protocol() == Protocol::Ordered;
-        let all = (MODEL_VERSION, self.partitions, is_ordered, self.has_range, identity);
+        let all = (MODEL_VERSION, self.partitions, is_ordered, &self.ends, identity);
         let identity = postcard::to_stdvec(&all).map_err(ApiError::internal)?;
         let events = plan.events().saturating_mul(variants.iter().sum::<usize>() as u64);
         let widest = variants.iter().copied().fold(1, usize::max);
@@ -131,6 +134,10 @@ impl Spec {
 
     /// Applies it to a graph, one pass at a time, and says what it needs.
     fn measured(mut self, plan: &Arc<GraphPlan>, identity: &str) -> Result<Submission, ApiError> {
+        self.ends = match self.omits_range {
+            true => Vec::new(),
+            false => Model::ends(plan, &self.scenario).map_err(failure)?,
+        };
         // One that may follow a difference must not queue behind those that simulate every rank.
         let mut is_difference = self.partitions.is_none() && self.protocol.is_none();
         let (mut variants, mut bytes, mut selected) = (Vec::new(), 0, 1);
@@ -157,11 +164,11 @@ pub fn as_recorded(plan: &GraphPlan) -> Submission {
     Spec::default().submission(plan, &identity, &[1]).expect("it has a text")
 }
 
-/// What a run gives of a prediction that rests on fitted costs.
+/// What a run gives of a prediction that rests on fitted costs or on open edges.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Gives {
     Figures,
-    /// Its range too, which takes two more variants.
+    /// Its range too, which takes up to two more replays.
     Range,
 }
 
@@ -225,7 +232,7 @@ pub(super) async fn submission_for(
         within(server, reading_bytes, move || scenario.identity()).await?.map_err(failure)?;
     let graph = build::graph(server, trace.id).await?;
     let (scenario, plan) = (spec.scenario.clone(), graph.plan.clone());
-    spec.has_range = gives == Gives::Range && Model::has_range(&plan, &scenario);
+    spec.omits_range = gives == Gives::Figures;
     spec.calibration = None;
     if scenario.costs == Some(Costs::Model)
         && within(server, reading_bytes, move || Calibration::matters(&plan, &scenario)).await?

@@ -352,7 +352,8 @@ impl Partition for Dense {
         let waiting = self.streams.iter().find(|stream| stream.open.is_none());
         let waiting = waiting.filter(|_| tiles.len() == self.context.shards.len());
         let stream = waiting.ok_or(SimError::Inconsistent("tiles came that were not asked for"))?;
-        self.tiles.insert(stream.turn.window, tiles);
+        let window = stream.turn.window;
+        self.tiles.insert(window, self.context.model.own_tiles(window, tiles)?);
         Ok(())
     }
 

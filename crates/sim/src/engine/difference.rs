@@ -180,7 +180,8 @@ impl Difference {
     ) -> Result<(), SimError> {
         let (stored, wave) = (&self.tiles[&shard], &mut self.waves[self.turn.variant as usize]);
         if stored.program.wiring.cuts.len() + 1 != self.sections.len() {
-            return Err(MISFIT);
+            // An end of a range may have other cuts within a window than the run as recorded.
+            return Err(if model.edges.is_some() { SimError::TooWide } else { MISFIT });
         } else if stages_of(&stored.program, section).is_empty() {
             return Ok(());
         }
@@ -416,6 +417,7 @@ impl Difference {
 
 impl Partition for Difference {
     fn handle_tiles(&mut self, tiles: Vec<Bytes>) -> Result<(), SimError> {
+        let tiles = self.model.own_tiles(self.turn.window, tiles)?;
         for (shard, bytes) in Vec::from_iter(self.unread()).into_iter().zip(tiles) {
             let (program, inputs) = self.decoder.inputs(shard, &bytes)?;
             self.tiles.insert(shard, Stored { bytes, program, inputs });

@@ -121,8 +121,9 @@ impl Unpacker {
         if !self.takes_more() || tiles.len() != self.model.plan().shards.len() {
             return Err(SimError::Inconsistent("tiles came that were not asked for"));
         }
+        let tiles = self.model.own_tiles(WindowId(self.windows.end), tiles.to_vec())?;
         for variant in &mut self.variants {
-            variant.add(&self.model, (&mut self.tools, &self.scratch), tiles)?;
+            variant.add(&self.model, (&mut self.tools, &self.scratch), &tiles)?;
         }
         self.windows.end += 1;
         Ok(())
