@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Sets the ranks that a delay around a collective really holds against the predicted ones.
+"""Sets the ranks that a delay around a collective really holds against the prediction and its range.
 
     holds.py FOLDER BINARY... [--ranks 4] [--seed 0] [--bytes 64 800000] [--by-call]
 
@@ -8,15 +8,14 @@ binary's recorder. Both are kept in FOLDER, so that other binaries can be scored
 """
 
 import argparse
-import csv
-import io
 import itertools
 import json
 import os
 import subprocess
 import tempfile
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
+from typing import NamedTuple
 
 DELAY_US = 60_000
 LAUNCHERS = {
@@ -30,30 +29,58 @@ CALLS = [
 ]
 
 
+class Case(NamedTuple):
+    """Whether a delay on the `late` rank really held another in one step."""
+
+    step: int
+    call: str
+    place: str
+    late: int
+    rank: int
+    is_held: bool
+
+    @property
+    def region(self) -> str:
+        return "between" if self.place == "between" else "before"
+
+
 def text(*words: object) -> str:
     return subprocess.check_output([str(it) for it in words], text=True, stderr=subprocess.DEVNULL)
 
 
-def predicted(binary: Path, spool: Path, ranks: int) -> set[tuple[str, int, int, int]]:
-    """The region and rank of a delay, and each step and rank that it holds."""
-    held = set()
+def predicted(binary: Path, spool: Path, cases: list[Case]) -> dict[Case, tuple[bool, ...]]:
+    """Whether each case's rank is held: at the range's low end, in the likeliest replay, and at the high.
+
+    The rank gets a second of work after the call in every step. A second's delay on the late rank
+    then costs nothing unless it holds that rank.
+    """
+    groups = defaultdict(list)
+    for case in cases:
+        groups[case.region, case.late, case.rank].append(case)
+    held = {}
     with tempfile.TemporaryDirectory() as home:
         os.environ["RIPPLECAST_HOME"] = home
         text(binary, "import", spool, "--name", "job")
-        for region, late in itertools.product(["before", "between"], range(ranks)):
+        for (region, late, rank), own in groups.items():
+            busy = f"rank={rank},region=after,for=1s"
+            run = [binary, "--json", "run", "job", "--delay"]
+            base_ns = json.loads(text(*run, busy))["total_ns"]
+            sweep = "delay.step=" + ",".join(str(case.step) for case in own)
             delay = f"rank={late},region={region},for=1s"
-            run = json.loads(text(binary, "--json", "run", "job", "--delay", delay))["run"]
-            table = text(binary, "export", run, "--format", "csv", "--output", "-")
-            began: dict[tuple[int, int], int] = {}
-            for row in csv.DictReader(io.StringIO(table)):
-                if row["step"] and row["op"] == "compute":
-                    key, start_ns = (int(row["step"]), int(row["rank"])), int(row["start_ns"])
-                    if (
-                        start_ns - began.setdefault(key, start_ns) > 5e8
-                        and row["region"] == "after"
-                    ):
-                        held.add((region, late, *key))
+            answer = json.loads(text(*run, busy, "--delay", delay, "--sweep", sweep))
+            for case, variant in zip(own, answer["variants"], strict=True):
+                total_ns = variant["total_ns"]
+                low_ns, high_ns = (variant["range"] or {"total_ns": [total_ns] * 2})["total_ns"]
+                held[case] = tuple(ns - base_ns > 5e8 for ns in (low_ns, total_ns, high_ns))
     return held
+
+
+def cases_in(truth: Path) -> list[Case]:
+    lines = map(str.split, truth.read_text().splitlines())
+    return [
+        Case(int(step) + 1, call, place, int(late), int(rank), really == "1")
+        for step, call, place, late, rank, really in lines
+    ]
 
 
 def main() -> None:
@@ -66,7 +93,7 @@ def main() -> None:
     parser.add_argument("--by-call", action="store_true")
     args = parser.parse_args()
     args.folder.mkdir(parents=True, exist_ok=True)
-    counts: dict[tuple[str, ...], Counter[tuple[bool, bool]]] = {}
+    counts: dict[tuple[str, ...], Counter[str]] = defaultdict(Counter)
     for library, size, spread_us, (number, calls) in itertools.product(
         LAUNCHERS, args.bytes, [20, 2000], enumerate(CALLS)
     ):
@@ -82,16 +109,16 @@ def main() -> None:
             text(args.binaries[0], *record, *job, 0, *rest)
             truth.write_text(text(*job, DELAY_US, *rest))
         for binary in args.binaries:
-            held = predicted(binary, spool, args.ranks)
-            for step, call, place, late, rank, really in map(str.split, truth.open()):
-                region = place.replace("blocking", "before")
-                is_held = (region, int(late), int(step) + 1, int(rank)) in held
-                name = [library, call, place, str(size)] if args.by_call else [library]
-                counts.setdefault((*name, str(binary)), Counter())[really == "1", is_held] += 1
+            for case, (low, likeliest, high) in predicted(binary, spool, cases_in(truth)).items():
+                name = [library, case.call, case.place, str(size)] if args.by_call else [library]
+                own = counts[*name, str(binary)]
+                own["cases"] += 1
+                own["figure wrong"] += likeliest != case.is_held
+                own["held, above the range"] += case.is_held and not high
+                own["free, below the range"] += low and not case.is_held
+                own["left open"] += low != high
     for key, own in sorted(counts.items()):
-        missed, false = own[True, False], own[False, True]
-        held_count, free_count = missed + own[True, True], false + own[False, False]
-        print(*key, f"missed {missed} of {held_count}, false {false} of {free_count}")
+        print(*key, ", ".join(f"{name}: {count}" for name, count in own.items()))
 
 
 main()

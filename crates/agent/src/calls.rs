@@ -403,7 +403,11 @@ impl Calls {
             Reduce | Gather => Gather,
             _ => Sync,
         };
-        let tag = if kind == Scan { comm.members.place as i32 } else { 0 };
+        let tag = match &*comm.members {
+            members if kind == Scan => members.place as i32,
+            members if members.inter || id == CommId::WORLD => 0,
+            members => Part::order_tag((!members.ascend).then_some(members.place)),
+        };
         let own = Part { peer, tag, ..part(PartKind::Collective(kind)) };
         Some(if raw.tag == NOT_SKIPPED { own } else { own.with_size(raw.bytes) })
     }

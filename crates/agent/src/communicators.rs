@@ -26,6 +26,8 @@ pub struct Members {
     /// This rank's place in its own group.
     pub place: u32,
     pub inter: bool,
+    /// Whether their world ranks go up with their places.
+    pub ascend: bool,
     hash: u64,
 }
 
@@ -62,7 +64,14 @@ pub struct Communicators {
 impl Communicators {
     pub fn new(hello: &Hello) -> Self {
         let (rank, ranks) = (hello.rank, hello.ranks);
-        let world = Members { peers: None, size: ranks, place: rank.0, inter: false, hash: 0 };
+        let world = Members {
+            peers: None,
+            size: ranks,
+            place: rank.0,
+            inter: false,
+            ascend: true,
+            hash: 0,
+        };
         let mut all = Self { rank, ranks, live: Default::default(), made: Default::default() };
         all.create(hello.own, hello.own, 0, &[rank.0.into()], &[]);
         all.live.insert(hello.world, Comm::new(CommId::WORLD, Rc::new(world)));
@@ -111,6 +120,7 @@ impl Communicators {
             size: peers.len() as u32,
             place: local.iter().position(|&rank| rank == u64::from(self.rank.0))? as u32,
             inter,
+            ascend: local.is_sorted(),
             // The two sides of an inter-communicator see its groups the other way round.
             hash: hash(local).wrapping_add(hash(remote)),
         })

@@ -32,6 +32,9 @@ pub struct Comparison {
     pub mean_step: Change,
     pub median_step: Change,
     pub p99_step: Change,
+    /// Steps are timed from its end, so they can get shorter when it gets longer.
+    #[serde(default)]
+    pub start_up: Option<Change>,
     pub total: Change,
 }
 
@@ -43,6 +46,7 @@ impl Comparison {
             mean_step: Change::new(from.mean_ns, to.mean_ns),
             median_step: Change::new(from.median_ns, to.median_ns),
             p99_step: Change::new(from.p99_ns, to.p99_ns),
+            start_up: before.start_up_ns.zip(after.start_up_ns).map(|(a, b)| Change::new(a, b)),
             total: Change::new(before.total_ns, after.total_ns),
         }
     }

@@ -83,7 +83,10 @@ pub struct RunSummary {
     /// From the first event's start to the last event's end.
     pub total_ns: Nanos,
     pub step_times: StepTimes,
-    /// Under `network` with anchored costs, the predictions that the trace allows.
+    /// Until the last rank begins its steps. Null for a job without steps, and for runs before 0.5.0.
+    #[serde(default)]
+    pub start_up_ns: Option<Nanos>,
+    /// The predictions that the trace allows. Null if it leaves nothing open that the scenario meets.
     #[serde(default)]
     pub range: Option<PredictionRange>,
     pub events: u64,
@@ -148,10 +151,12 @@ pub struct VariantSummary {
     pub total_ns: Nanos,
     pub step_times: StepTimes,
     #[serde(default)]
+    pub start_up_ns: Option<Nanos>,
+    #[serde(default)]
     pub range: Option<PredictionRange>,
 }
 
-/// The least and the greatest of each figure, over the costs that explain the trace.
+/// The least and the greatest of each figure, over the edges and costs that explain the trace.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PredictionRange {
     pub mean_step_ns: [Nanos; 2],

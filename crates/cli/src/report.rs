@@ -121,15 +121,18 @@ pub fn run(text: &mut Text, run: &RunInfo) {
                     )
                 }
                 _ => format!(
-                    "The mean step goes from {} to {} ({}).",
+                    "The mean step goes from {} to {} ({}){}.",
                     time(mean.base_ns),
                     time(mean.other_ns),
-                    signed_percent(mean.change_percent)
+                    signed_percent(mean.change_percent),
+                    start_up_beside(against, &summary.variants)
                 ),
             });
             text.table(&comparison(against, ["recorded", "predicted"]));
         }
-        (Some(against), [only]) if only.value.is_none() => seeds(text, against, only),
+        (Some(against), [only]) if only.value.is_none() => {
+            seeds(text, against, only, &summary.variants)
+        }
         (Some(against), values) => {
             let setting = run.scenario.sweep.as_ref().map_or("value", |sweep| &sweep.setting);
             sweep(text, against, setting, values);
@@ -158,13 +161,33 @@ pub fn run(text: &mut Text, run: &RunInfo) {
     ));
 }
 
-fn seeds(text: &mut Text, recorded: &Comparison, spread: &Spread) {
+/// Steps are timed from the end of start-up. If that moves against them, they are not the whole answer.
+fn start_up_beside(recorded: &Comparison, seeds: &[VariantSummary]) -> String {
+    let start_up = mean(seeds.iter().filter_map(|seed| seed.start_up_ns));
+    let step = mean(seeds.iter().map(|seed| seed.step_times.mean_ns));
+    match recorded.start_up.map(|it| it.base_ns) {
+        Some(base)
+            if start_up.cmp(&base) == recorded.mean_step.base_ns.cmp(&step) && start_up != base =>
+        {
+            format!(", and start-up from {} to {}", time(base), time(start_up))
+        }
+        _ => String::new(),
+    }
+}
+
+fn mean(all: impl Iterator<Item = Nanos>) -> Nanos {
+    let (count, sum_ns) = all.fold((0, 0), |(count, sum), ns| (count + 1, sum + i128::from(ns.0)));
+    Nanos((sum_ns / i128::max(count, 1)) as i64)
+}
+
+fn seeds(text: &mut Text, recorded: &Comparison, spread: &Spread, all: &[VariantSummary]) {
     text.line(format!(
-        "Over {} the mean step goes from {} to {} ({}).",
+        "Over {} the mean step goes from {} to {} ({}){}.",
         counted(spread.seeds, "seed"),
         time(recorded.mean_step.base_ns),
         time(spread.mean_step.mean_ns),
-        signed_percent(spread.mean_step.change_percent)
+        signed_percent(spread.mean_step.change_percent),
+        start_up_beside(recorded, all)
     ));
     let mut table =
         Table::new(&["", ">recorded", ">predicted", ">change", ">deviation", ">least", ">most"]);
@@ -222,13 +245,14 @@ fn ranges(text: &mut Text, recorded: &Comparison, variants: &[VariantSummary]) {
                 Nanos::ZERO => ("total", recorded.total.base_ns, |range| range.total_ns),
                 base_ns => ("mean step", base_ns, |range| range.mean_step_ns),
             };
-        let [low, high] = [0, 1].map(|end| {
-            let sum_ns: i128 = ranges.iter().map(|range| i128::from(ends_ns(range)[end].0)).sum();
-            Change::new(base_ns, Nanos((sum_ns / ranges.len() as i128) as i64))
-        });
+        let [low, high] =
+            [0, 1].map(|end| Change::new(base_ns, mean(ranges.iter().map(|it| ends_ns(it)[end]))));
         let lead = seeds[0].value.as_ref().map_or("The".into(), |value| format!("At {value}, the"));
+        if signed_time(low.change_ns) == signed_time(high.change_ns) {
+            continue;
+        }
         text.line(format!(
-            "{lead} costs that this trace allows give a {figure} of {} to {}, a change of {} to {}.",
+            "{lead} trace allows a {figure} of {} to {}, a change of {} to {}.",
             time(low.other_ns),
             time(high.other_ns),
             signed_time(low.change_ns),
@@ -249,7 +273,10 @@ fn figures(comparison: &Comparison) -> [(&'static str, Change); 4] {
 
 /// Step times and totals side by side, under the two runs' `names`.
 pub fn comparison(comparison: &Comparison, names: [&str; 2]) -> Table {
-    changes("", names, figures(comparison))
+    let mut rows = Vec::from(figures(comparison));
+    let start_up = comparison.start_up.filter(|it| it.change_ns != Nanos::ZERO);
+    rows.splice(3..3, start_up.map(|change| ("start-up", change)));
+    changes("", names, rows)
 }
 
 pub fn changes(

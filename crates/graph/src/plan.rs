@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use ripplecast_tile::{Blocks, GraphPlan, Network, NodeInfo, OddSteps, RegionId, RegionInfo};
-use ripplecast_trace::{Nanos, NodeId, RegionKey};
+use ripplecast_trace::setup::REORDERED_WORLD;
+use ripplecast_trace::{CommId, Nanos, NodeId, Part, RegionKey};
 
 use crate::fit::Sampling;
 use crate::habits::Habits;
-use crate::recipe::Communicator;
+use crate::recipe::{Communicator, member_hash};
 use crate::survey::RankSurvey;
-use crate::table::mix;
 use crate::{Recipe, Survey, SurveySpec, shards, steps, windows};
 
 pub(crate) fn recipe(mut spec: SurveySpec, survey: &Survey, window_calls: u64) -> Recipe {
@@ -30,7 +30,7 @@ pub(crate) fn recipe(mut spec: SurveySpec, survey: &Survey, window_calls: u64) -
     let (meeting_comm, mut boundaries) = windows::boundaries(survey, spec.mark_calls, window_calls);
     let warm_up_windows = windows::warm_up_windows(&survey.samples, &boundaries);
     boundaries.iter_mut().for_each(|boundary| boundary.time_ns -= origin_ns);
-    let communicators = communicators(&survey.ranks, &rank_node);
+    let communicators = communicators(survey, &rank_node);
     let paces: Vec<_> = survey.ranks.iter().map(|rank| (&rank.pace, rank.events)).collect();
     let (groups, rank_group) = steps::groups(&paces, &survey.step_lists);
     let sampling = Sampling::partners(&survey.fit_samples).unwrap_or_default();
@@ -125,22 +125,29 @@ fn nodes(ranks: &[RankSurvey]) -> (Vec<NodeInfo>, Vec<u32>) {
     (nodes, rank_node)
 }
 
-fn communicators(ranks: &[RankSurvey], rank_node: &[u32]) -> Vec<Communicator> {
+fn communicators(survey: &Survey, rank_node: &[u32]) -> Vec<Communicator> {
     let mut all = rustc_hash::FxHashMap::default();
-    let mut by_node: Vec<_> = ranks.iter().zip(rank_node).collect();
+    let mut by_node: Vec<_> = survey.ranks.iter().zip(rank_node).collect();
     by_node.sort_by_key(|&(_, node)| node);
     for (rank, &node) in by_node {
         for &(id, collectives) in &rank.comms {
-            let empty =
-                Communicator { id, members: 0, member_set: 0, order: id, nodes: 1, collectives };
-            let (communicator, last_node) = all.entry(id).or_insert((empty, node));
-            communicator.members += 1;
-            communicator.member_set =
-                communicator.member_set.wrapping_add(mix(rank.rank.into(), 0));
-            communicator.nodes += u32::from(std::mem::replace(last_node, node) != node);
+            let empty = Communicator { id, order: id, nodes: 1, collectives, ..Default::default() };
+            let (own, last_node) = all.entry(id).or_insert((empty, node));
+            own.members += 1;
+            own.member_set =
+                own.member_set.wrapping_add(member_hash(rank.rank, Part::order_tag(None)));
+            own.nodes += u32::from(std::mem::replace(last_node, node) != node);
         }
     }
-    let mut all: Vec<_> = all.into_values().map(|(communicator, _)| communicator).collect();
+    let is_world_in_order = !survey.counters.contains_key(REORDERED_WORLD);
+    let with_order = |(own, _): (Communicator, u32)| {
+        let told = survey.orders.get(&own.id).filter(|(members, _)| *members == own.members);
+        let of_world = (own.id == CommId::WORLD.0 && is_world_in_order).then_some(own.member_set);
+        let Some(order) = told.map(|&(_, hash)| hash).or(of_world) else { return own };
+        let is_like_world = order == own.member_set && own.members as usize == rank_node.len();
+        Communicator { member_set: order, order, is_like_world, ..own }
+    };
+    let mut all: Vec<_> = all.into_values().map(with_order).collect();
     all.sort_unstable_by_key(|communicator| communicator.id);
     all
 }

@@ -3,12 +3,13 @@
 use std::ops::Range;
 
 use ripplecast_tile::GraphPlan;
-use ripplecast_trace::{RankId, RegionKey};
+use ripplecast_trace::{Part, RankId, RegionKey};
 use serde::{Deserialize, Serialize};
 
 use crate::SurveySpec;
 use crate::habits::Habits;
 use crate::read::Reading;
+use crate::table::mix;
 use crate::windows::Boundary;
 
 /// The store keeps this many consecutive ranks together, so a group of them is read where it lies.
@@ -55,16 +56,23 @@ impl Groups {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Communicator {
     pub id: u64,
     pub members: u32,
-    /// A hash of their ranks, in any order. Copies of a communicator have the same.
+    /// A hash of their ranks, and of their order if the trace has it. Copies have the same.
     pub member_set: u64,
     /// The same only for communicators that surely have the same members in the same order.
     pub order: u64,
     pub nodes: u32,
     pub collectives: u32,
+    /// Whether each member's place is its rank.
+    pub is_like_world: bool,
+}
+
+/// A member's share of [`Communicator::member_set`], given its [`Part::order_tag`].
+pub(crate) fn member_hash(rank: u32, order_tag: i32) -> u64 {
+    mix(rank.into(), (order_tag - Part::order_tag(None)) as u64)
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -28,7 +28,7 @@ const FACTORS: [f64; 2] = [1. / 1024., 64.];
 const STALL: f64 = 4.;
 /// Costs that must be so many times the quickest flights' may stand in for something else.
 const IMPLAUSIBLE: f64 = 8.;
-/// A model that is off by more comes with a warning.
+/// A model that is off by more is refused, or comes with a warning if the user has set any of its costs.
 const POOR_PERCENT: i32 = 10;
 const MILLION: f64 = 1e6;
 
@@ -105,22 +105,31 @@ impl Calibration {
 
     /// A warning, if no factors make the model describe the trace.
     pub fn note(self) -> Option<String> {
-        let Some([sum, typical]) = self.errors else {
+        if self.errors.is_none() {
             return Some(format!(
                 "Model costs were not calibrated, as no step is within {} million events of a cut. \
                  They follow the quickest transfers, and may count a shared NIC twice.",
                 MOST_EVENTS / 1_000_000
             ));
-        };
+        }
+        let misfit = self.misfit()?;
+        Some(format!(
+            "Model costs describe this trace poorly: {misfit}. Anchored costs keep those times, so \
+             trust them more."
+        ))
+    }
+
+    /// How far the model is from the recording and why, if that is too far to predict with.
+    pub fn misfit(self) -> Option<String> {
+        let [sum, typical] = self.errors?;
         let cause = match sum < -POOR_PERCENT {
-            true => "The recording has stalls in its transfers, which the model leaves out",
-            false => "Its transfers take times that their sizes do not explain",
+            true => "the recording has stalls in its transfers, which the model leaves out",
+            false => "its transfers take times that their sizes do not explain",
         };
         (sum.abs().max(typical) > POOR_PERCENT).then(|| {
             format!(
-                "Model costs describe this trace poorly. With no change to it, they miss a typical \
-                 step by {typical}%, and the steps' sum by {sum:+}%. {cause}. Anchored costs keep \
-                 those times, so trust them more."
+                "with no change to it they miss a typical step by {typical}%, and the steps' sum \
+                 by {sum:+}%, since {cause}"
             )
         })
     }

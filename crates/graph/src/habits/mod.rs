@@ -76,7 +76,7 @@ pub(crate) struct Call {
     pub has_request: bool,
     pub members: u32,
     /// Only there is a member's place known: it is its rank.
-    pub is_in_world: bool,
+    pub is_like_world: bool,
     pub spans_nodes: bool,
     pub bytes: u64,
 }
@@ -129,8 +129,8 @@ pub(crate) struct Habits {
     apart: BTreeMap<Pair, u64>,
     /// The same where that is sure: for each seat, the members that it left before.
     ruled_out: BTreeMap<Seat, Vec<u32>>,
-    /// The job's ranks if they share a node and no tool reordered them, and else 0.
-    /// The world's collectives then have a [shape].
+    /// The job's ranks if they share a node, and else 0. Collectives that are like the world's
+    /// then have a [shape].
     shaped_members: u32,
     /// The kinds of call in which a member was seen to do without one that its tree names.
     off_tree: BTreeSet<(Collective, bool, Moment)>,
@@ -164,7 +164,7 @@ impl Habits {
     }
 
     fn has_shape(&self, call: Call) -> bool {
-        call.is_in_world && call.members == self.shaped_members
+        call.is_like_world && call.members == self.shaped_members
     }
 
     fn has_tree(&self, call: Call, moment: Moment) -> bool {

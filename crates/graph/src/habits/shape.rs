@@ -1,7 +1,7 @@
 //! The trees and rounds in which a library was measured to run a collective.
 //!
-//! A trace does not give a member's place in its communicator, and between nodes libraries group
-//! members in other ways. So these are for the world's collectives in a job on one node.
+//! Between nodes libraries group members in other ways. So these are for a job on one node, and for
+//! the world and the communicators that are known to have its members in its order.
 
 use ripplecast_trace::Collective;
 use serde::{Deserialize, Serialize};

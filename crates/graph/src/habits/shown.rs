@@ -5,8 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use ripplecast_trace::setup::REORDERED_WORLD;
-use ripplecast_trace::{Collective, CommId, RankId};
+use ripplecast_trace::{Collective, RankId};
 
 use super::{Call, Habits, Library, Moment, Pair, Reach, Seat, Shown, Side, Tree};
 use super::{HABIT_WAITS, PAIRED_MEMBERS, SURELY_EAGER_BYTES, TELLING_NS, slow_transfer_ns};
@@ -61,8 +60,7 @@ impl Habits {
         comms: &[Communicator],
     ) -> Self {
         let is_one_node = rank_node.windows(2).all(|two| two[0] == two[1]);
-        let is_in_order = !survey.counters.contains_key(REORDERED_WORLD);
-        let shaped_members = if is_one_node && is_in_order { rank_node.len() as u32 } else { 0 };
+        let shaped_members = if is_one_node { rank_node.len() as u32 } else { 0 };
         let habits = Self { library, shaped_members, ..Self::default() };
         let mut reader = Reader { habits, ..Reader::default() };
         for halves in survey.samples.chunk_by(|a, b| a.key == b.key) {
@@ -181,11 +179,12 @@ impl Reader {
         let Some(bytes) = others.iter().map(|it| it.bytes).max() else { return };
         let last_post_ns = members.iter().map(|it| it.posted_ns).max().unwrap_or(0);
         let root_rank = root.map_or(RankId::NONE.0, |it| it.rank);
-        let (member_set, is_in_world) = (comms[comm].member_set, first.comm == CommId::WORLD.0);
+        let Communicator { member_set, is_like_world, .. } = comms[comm];
         for moment in [Moment::Post, Moment::Move].into_iter().take(1 + usize::from(has_request)) {
             let series = (kind, has_request, moment);
             let spans_nodes = comms[comm].nodes > 1;
-            let call = Call { kind, has_request, members: count, is_in_world, spans_nodes, bytes };
+            let call =
+                Call { kind, has_request, members: count, is_like_world, spans_nodes, bytes };
             let time_ns = |it: &Sample| it.time_ns(moment);
             self.check_shape(call, root_rank, moment, members);
             self.rule_out(call, moment, (comms[comm].order, root_rank), members);

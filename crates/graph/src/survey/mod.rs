@@ -157,6 +157,8 @@ pub struct Survey {
     pub(crate) partners: Vec<Sample>,
     /// The kinds of collective on each communicator, apart from sparse ones.
     pub(crate) collectives: BTreeSet<(u64, Collective)>,
+    /// By communicator: how many members tell their place in it, and a hash of those places.
+    pub(crate) orders: BTreeMap<u64, (u32, u64)>,
     /// Those of their parts that have a share, and do not say how large.
     pub(crate) unsized_shares: u64,
     pub(crate) holding: Holding,
@@ -255,6 +257,10 @@ impl Survey {
         self.samples.extend(other.samples);
         self.fit_samples.extend(other.fit_samples);
         self.collectives.extend(other.collectives);
+        for (comm, (members, hash)) in other.orders {
+            let own = self.orders.entry(comm).or_default();
+            *own = (own.0 + members, own.1.wrapping_add(hash));
+        }
         self.holding.merge(other.holding);
         self.lulls = lulls::common(&self.lulls, &other.lulls);
         self.meetings.retain(|comm, ours| {

@@ -13,6 +13,7 @@ use super::samples::{Ends, Samples, posting_call};
 use super::{Meeting, RankSurvey, Survey, SurveySpec, binds, synchronises};
 use crate::census::{Channel, Counts};
 use crate::read::{Batch, Counter, Keys, Kind, Reader, Role, Route, SPARSE, Source};
+use crate::recipe::member_hash;
 use crate::steps::{PaceMeter, Seeker};
 use crate::{BuildError, clock};
 
@@ -165,6 +166,12 @@ impl<'a> Surveyor<'a> {
             Role::Collective(kind) if route.peer != SPARSE => Some((route.comm, kind)),
             _ => None,
         }));
+        for route in routes.iter().filter(|route| route.tag > 0 && route.peer != SPARSE) {
+            if matches!(route.role, Role::Collective(kind) if kind != Collective::Scan) {
+                let hash = member_hash(self.rank.rank, route.tag);
+                self.found.orders.insert(route.comm, (1, hash));
+            }
+        }
         let (first_call, calls) = (self.rank.calls, batch.kind.len());
         while let Some(start) = batch.start.get((self.next_mark - first_call) as usize) {
             self.found.marks.push(start.0);

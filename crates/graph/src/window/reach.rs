@@ -4,7 +4,7 @@
 //! A member waits for those of the awaited moments that came before its own end.
 
 use ripplecast_tile::{Link, LinkKind};
-use ripplecast_trace::{Collective, CommId, RankId};
+use ripplecast_trace::{Collective, RankId};
 
 use super::Matched;
 use super::collectives::{Entry, Instance};
@@ -50,10 +50,10 @@ impl Matched<'_> {
     pub(super) fn call_of(&self, half: &Half) -> Option<Call> {
         let Role::Collective(kind) = half.role else { return None };
         let comm = &self.recipe.communicators[half.comm as usize];
-        let (members, is_in_world) = (comm.members, comm.id == CommId::WORLD.0);
+        let (members, is_like_world) = (comm.members, comm.is_like_world);
         let has_request = half.standing == Standing::Started;
         let (spans_nodes, bytes) = (comm.nodes > 1, half.bytes);
-        Some(Call { kind, has_request, members, is_in_world, spans_nodes, bytes })
+        Some(Call { kind, has_request, members, is_like_world, spans_nodes, bytes })
     }
 
     /// The tree along which a half waits for others' `moment`, and they for its own.

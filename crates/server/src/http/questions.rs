@@ -152,6 +152,7 @@ async fn compare(
     upgrade::check_same_steps(&server, &catalogue, [base.run, run.run]).await?;
     for (summary, steps) in [(&mut before, &before_steps), (&mut after, &after_steps)] {
         summary.step_times = StepTimes::of(steps.body.steps.iter().map(|step| step.duration_ns));
+        summary.start_up_ns = summary.start_up_ns.filter(|_| group.is_none_or(|group| group == 0));
     }
     let pairs = before_steps.body.steps.iter().zip(&after_steps.body.steps);
     let steps = pairs.map(|(from, to)| StepChange {

@@ -101,28 +101,26 @@ impl Results {
         Ok(record::encode(&Publication { model_version: MODEL_VERSION, summary, manifest }))
     }
 
-    fn summary(
-        &self,
-        spec: &Spec,
-        model: &Model,
-        figures: &[(Digest, (StepTimes, Nanos))],
-    ) -> RunSummary {
+    fn summary(&self, spec: &Spec, model: &Model, figures: &[Figures]) -> RunSummary {
         let count = spec.scenario.variant_count();
         let summary = |(at, seed): (usize, u64)| {
-            let (digest, (step_times, total_ns)) = figures[at];
+            let Figures { digest, step_times, start_up_ns, total_ns } = figures[at];
             let ends = [0, 1, spec.ends.len()];
-            let range = || PredictionRange::of(ends.map(|end| figures[at + end * count].1));
+            let of_end = |end: usize| (figures[end].step_times, figures[end].total_ns);
+            let range = || PredictionRange::of(ends.map(|end| of_end(at + end * count)));
             VariantSummary {
                 seed,
                 value: spec.scenario.sweep.as_ref().map(|_| AS_SUBMITTED.to_owned()),
                 digest: digest.to_string(),
                 total_ns,
                 step_times,
+                start_up_ns,
                 range: (!spec.ends.is_empty()).then(range),
             }
         };
         let variants = Vec::from_iter((0..count).zip(spec.scenario.draws().cycle()).map(summary));
-        let VariantSummary { digest, total_ns, step_times, range, .. } = variants[0].clone();
+        let VariantSummary { digest, total_ns, step_times, start_up_ns, range, .. } =
+            variants[0].clone();
         let mut notes = Vec::new();
         if model.plan().stepping_groups().len() > 1 {
             let main = model.plan().group_in_words(0);
@@ -138,6 +136,7 @@ impl Results {
             digest,
             total_ns,
             step_times,
+            start_up_ns,
             range,
             events: model.plan().events(),
             partitions: spec.partitions.or(widest).unwrap_or(1),
@@ -154,12 +153,20 @@ impl Results {
     }
 }
 
+#[derive(Clone, Copy)]
+struct Figures {
+    digest: Digest,
+    step_times: StepTimes,
+    start_up_ns: Option<Nanos>,
+    total_ns: Nanos,
+}
+
 /// What a run keeps of its variants, which are joined one at a time.
 #[derive(Default)]
 struct Joined {
     first: (Tally, Outline),
     /// Of every variant, and then of the ends of their ranges.
-    figures: Vec<(Digest, (StepTimes, Nanos))>,
+    figures: Vec<Figures>,
     /// An encoded `Vec<Vec<Nanos>>` with the variants' step durations.
     steps: Vec<u8>,
     /// The most in any variant.
@@ -181,7 +188,13 @@ impl Joined {
                     all.steps =
                         postcard::to_extend(&steps, all.steps).map_err(ApiError::internal)?;
                 }
-                all.figures.push((outline.digest(), (StepTimes::of(steps), outline.total())));
+                let start_up = &outline.phases[model.plan().main_group().start_up.index()];
+                all.figures.push(Figures {
+                    digest: outline.digest(),
+                    start_up_ns: (!steps.is_empty()).then_some(start_up.end),
+                    step_times: StepTimes::of(steps),
+                    total_ns: outline.total(),
+                });
                 all.unqueued_sends = all.unqueued_sends.max(tally.unqueued_sends);
                 if all.figures.len() == 1 {
                     all.first = (tally, outline);

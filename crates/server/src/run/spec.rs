@@ -237,7 +237,14 @@ pub(super) async fn submission_for(
     if scenario.costs == Some(Costs::Model)
         && within(server, reading_bytes, move || Calibration::matters(&plan, &scenario)).await?
     {
-        spec.calibration = Some((MODEL_VERSION, calibrate(server, trace, &graph).await?));
+        let calibration = calibrate(server, trace, &graph).await?;
+        if let Some(misfit) = calibration.misfit().filter(|_| spec.scenario.loggp.is_empty()) {
+            return Err(ApiError::invalid(format!("model costs do not fit this trace: {misfit}")).cure(
+                "leave out --costs model and change the network with --network, or give costs of \
+                 your own, such as --loggp L=2us,o=500ns,G=0.1ns",
+            ));
+        }
+        spec.calibration = Some((MODEL_VERSION, calibration));
     }
     let bytes = reading_bytes + Model::selecting_bytes(&graph.plan, &spec.scenario);
     within(server, bytes, move || spec.measured(&graph.plan, &identity)).await?
