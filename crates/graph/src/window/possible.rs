@@ -138,7 +138,7 @@ impl Wait<'_> {
         let (window, half, end_ns) = (self.window, &self.track.halves[index], self.call.end_ns);
         let (Some(number), Some(call)) = (half.partner(), window.call_of(half)) else { return };
         let (instance, link) =
-            (&window.collectives.all[number], window.collective_link(half, kind));
+            (&window.collectives.all[number], window.collective_link(half, kind, self.kind.op));
         let order = window.recipe.communicators[half.comm as usize].order;
         for moment in Moment::ALL {
             let seat = Seat::of(call, moment, order, [half.root(), self.rank]);

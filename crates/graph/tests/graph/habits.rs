@@ -11,10 +11,10 @@ use crate::replay::{as_recorded, assert_gives_back, build, replay, rewritten};
 
 pub const OPEN_MPI: &str = "recorded under Open MPI v4.1.4";
 pub const MPICH: &str = "recorded under MPICH Version: 4.0.2";
-const UNKNOWN: &str = "a table";
+pub const UNKNOWN: &str = "a table";
 const US: i64 = 1000;
-const LARGE: u64 = 100_000;
-const DELAY_NS: i64 = 1_000_000_000;
+pub const LARGE: u64 = 100_000;
+pub const DELAY_NS: i64 = 1_000_000_000;
 
 pub fn under(library: &str, trace: MemoryTrace) -> MemoryTrace {
     trace.begin(&TraceHeader { source: library.into(), ..trace.header() }).unwrap();
@@ -31,12 +31,12 @@ fn held(library: &str, trace: &TraceBuilder, late: (usize, u64), last: usize) ->
     (0..after.len()).filter(|&rank| rank != late.0 && after[rank][last].end > DELAY_NS).collect()
 }
 
-fn part(kind: Collective, root: Option<u32>, bytes: u64) -> Part {
+pub fn part(kind: Collective, root: Option<u32>, bytes: u64) -> Part {
     let peer = root.map_or(RankId::NONE, RankId);
     Part { peer, ..Part::new(PartKind::Collective(kind)) }.with_size(bytes)
 }
 
-fn enter(rank: &mut RankBuilder, part: Part, [entry_us, exit_us]: [i64; 2]) {
+pub fn enter(rank: &mut RankBuilder, part: Part, [entry_us, exit_us]: [i64; 2]) {
     let PartKind::Collective(kind) = part.kind else { unreachable!("it is a collective") };
     rank.compute_until(entry_us * US).call(Op::Collective(kind), &[part], exit_us * US);
 }
@@ -119,7 +119,7 @@ fn a_scan_holds_lower_ranks_under_mpich_alone() {
 
 /// In each turn rank 1 posts a receive and works, and rank 0 sends and works. Their waits begin at
 /// the given times, and rank 0's ends at the third. In the first turn, rank 1 is there long before.
-fn overlapped(bytes: u64, later_turns: &[[i64; 3]]) -> TraceBuilder {
+pub fn overlapped(bytes: u64, later_turns: &[[i64; 3]]) -> TraceBuilder {
     let mut trace = TraceBuilder::new(2);
     for (turn, times_us) in (0..).zip([&[[3000, 2000, 3001]], later_turns].concat()) {
         let at = |us: i64| (10_000 * turn + us) * US;

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod costs;
+mod ends;
 mod generated;
 mod habits;
 mod layout;

@@ -3,6 +3,7 @@
 mod composition;
 mod damage;
 mod difference;
+mod ends;
 mod engine;
 mod files;
 mod known_issues;

@@ -1,0 +1,77 @@
+//! The range of a prediction from a trace that leaves edges open.
+
+use ripplecast_judge::{Machine, Scale, execute, generate};
+use ripplecast_sim::{MemoryGraph, Protocol};
+use ripplecast_trace::{Collective, MemoryTrace, Op, Part, PartKind, TraceBuilder};
+
+use crate::support::{graph, laid_out, scenario};
+
+const US: i64 = 1000;
+const MS: i64 = 1_000_000;
+
+/// What a scenario adds to the total: at the low end, in the likeliest replay, and at the high end.
+fn added_ns(graph: &MemoryGraph, flags: &str, partitions: u32, protocol: Protocol) -> [i64; 3] {
+    let run = graph.run(&scenario(flags), partitions, protocol).unwrap();
+    let likeliest = &run.outlines[0];
+    let [low, high] = run.range.as_ref().map_or([likeliest; 2], <[_; 2]>::each_ref);
+    [low, likeliest, high].map(|own| own.total().0 - graph.plan.windows.last().unwrap().end.0)
+}
+
+/// In each step rank 1 has so many pieces of 20 ms in all, with a test after each. That after the
+/// `success`th completes a receive, and rank 0 sends just before.
+fn polled(pieces: i64, success: i64, steps: i64) -> MemoryTrace {
+    let (mut trace, piece_ns) = (TraceBuilder::new(2), 20 * MS / pieces);
+    let sum = Part { bytes: 8, ..Part::new(PartKind::Collective(Collective::Allreduce)) };
+    for step in 0..steps {
+        let (start_ns, end_ns) = (step * 20_020 * US, (step + 1) * 20_020 * US);
+        let sent_ns = start_ns + success * piece_ns - 100 * US;
+        trace.rank(0).step(step as u32).compute_until(sent_ns).send(1, sent_ns + US);
+        let poller = trace.rank(1).step(step as u32).irecv(0, 0, start_ns);
+        for piece in 1..=pieces {
+            let (at_ns, done) =
+                (start_ns + piece * piece_ns, Vec::from_iter((piece == success).then_some(0)));
+            poller.compute_until(at_ns - 200).test(&done, at_ns);
+        }
+        for rank in 0..2 {
+            trace.rank(rank).call(Op::Collective(Collective::Allreduce), &[sum], end_ns);
+        }
+    }
+    trace.finish()
+}
+
+/// Two programs give these rows. One has 100 pieces of work, and takes twice as long at half the
+/// speed. The other idles until its message comes, so that only its last 10 pieces count.
+#[test]
+fn short_pieces_between_polls_may_be_work_or_waiting() {
+    let trace = polled(100, 90, 20);
+    for window_events in [None, Some(7)] {
+        let graph = laid_out(&trace, window_events, 1);
+        let [low, likeliest, high] =
+            added_ns(&graph, "--slow-compute rank=1,by=100%", 1, Protocol::Ahead);
+        assert!(low == likeliest && (39 * MS..41 * MS).contains(&low), "{low}");
+        assert!((399 * MS..401 * MS).contains(&high), "{high}");
+        let delay = "--delay rank=0,step=3,for=50ms";
+        assert!(added_ns(&graph, delay, 1, Protocol::Ahead).iter().all(|&ns| ns == 50 * MS));
+    }
+}
+
+#[test]
+fn a_range_is_the_same_in_any_windows_and_partitions_and_a_point_if_nothing_changes() {
+    let mut open = 0;
+    for seed in 0..12 {
+        let scale = Scale { ranks: 24..=40, steps: 3..=4, work_ns: 20_000..=300_000 };
+        let run = execute(&generate(seed, scale), &Machine::draw(seed), None);
+        let Ok(trace) = run.table.import() else { continue };
+        let (whole, windowed) = (laid_out(&trace, None, 1), graph(&trace));
+        let nothing = "--slow-compute by=0%";
+        assert_eq!(added_ns(&windowed, nothing, 1, Protocol::Ahead), [0; 3], "seed {seed}");
+        for flags in ["--delay rank=3,for=2ms", "--jitter share=5%,detour=200us"] {
+            let own = added_ns(&whole, flags, 1, Protocol::Ahead);
+            for protocol in [Protocol::Ahead, Protocol::Ordered] {
+                assert_eq!(added_ns(&windowed, flags, 3, protocol), own, "seed {seed}, {flags}");
+            }
+            open += usize::from(own[0] < own[2]);
+        }
+    }
+    assert!(open > 0, "no program left an edge open that mattered");
+}
