@@ -405,7 +405,7 @@ impl Calls {
         };
         let tag = match &*comm.members {
             members if kind == Scan => members.place as i32,
-            members if members.inter || id == CommId::WORLD => 0,
+            members if members.inter || kind == Sync || id == CommId::WORLD => 0,
             members => Part::order_tag((!members.ascend).then_some(members.place)),
         };
         let own = Part { peer, tag, ..part(PartKind::Collective(kind)) };

@@ -7,12 +7,12 @@
 //! Every chunk goes to the spool before it goes to a cluster, so an outage costs disk and never
 //! memory, and whatever was not acknowledged can be imported later.
 
+#[cfg(test)]
+mod between_groups;
 mod calls;
 mod clock;
 mod communicators;
 mod cores;
-#[cfg(test)]
-mod known_issues;
 mod launch;
 mod linkage;
 mod lost;

@@ -252,7 +252,7 @@ fn ranges(text: &mut Text, recorded: &Comparison, variants: &[VariantSummary]) {
             continue;
         }
         text.line(format!(
-            "{lead} trace allows a {figure} of {} to {}, a change of {} to {}.",
+            "{lead} edges and costs that this trace allows give a {figure} of {} to {}, a change of {} to {}.",
             time(low.other_ns),
             time(high.other_ns),
             signed_time(low.change_ns),

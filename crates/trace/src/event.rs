@@ -180,7 +180,7 @@ impl Part {
     /// The tag of a sparse all-to-all between two groups, in which a member waits for its peers alone.
     pub const BETWEEN_GROUPS_TAG: i32 = i32::MIN + 1;
 
-    /// The tag of any other collective but a scan, if its source knows the order of its communicator,
+    /// The tag of any other collective but a scan or a `Sync`, if its source knows the order of its communicator,
     /// and that is not the world's own. `place` is the member's, or `None` if the members' ranks ascend.
     pub fn order_tag(place: Option<u32>) -> i32 {
         place.map_or(1, |place| place as i32 + 2)

@@ -58,6 +58,73 @@ fn a_model_run_states_the_error_of_its_steps_and_answers_with_its_own_costs() {
     site.json(&format!("why {} --step 2 --rank 3", run["run"].as_str().unwrap()));
 }
 
+fn import(site: &Site, rows: &str) {
+    let header = "rank,node,step,op,region,start_ns,end_ns,peer,tag,comm,bytes,request";
+    std::fs::write(site.path("job.csv"), format!("{header}\n{rows}")).unwrap();
+    site.json("import job.csv --name job");
+}
+
+/// The same transfer takes 1, 1 and 4 ms in turn, which no costs explain.
+#[test]
+fn model_costs_that_miss_the_recording_are_refused_unless_the_user_gives_them() {
+    let (site, mut now_ns, mut rows) = (Site::embedded(), 0, [String::new(), String::new()]);
+    for step in 0..30 {
+        let (sent_ns, end_ns) = (now_ns + 1000, now_ns + [1, 1, 4][step % 3] * 1_000_000);
+        for (rank, rows) in rows.iter_mut().enumerate() {
+            *rows += &format!("{rank},{rank},{step},compute,,{now_ns},{sent_ns},,,,,\n");
+            *rows += &format!("{rank},{rank},{step},allreduce,,{sent_ns},{end_ns},,,0,131072,\n");
+        }
+        now_ns = end_ns;
+    }
+    import(&site, &rows.concat());
+    let refusal = site.error("run job --costs model");
+    assert!(refusal.contains("--loggp") && refusal.contains("--network"), "{refusal}");
+    assert_eq!(site.json("runs")["runs"].as_array().unwrap().len(), 1, "only the recording");
+    site.json("run job --costs model --loggp L=2us,o=500ns,G=0.1ns");
+}
+
+/// Rank 1 only waits for rank 0 in the step, so the later it leaves start-up, the shorter that is.
+#[test]
+fn a_step_that_a_longer_start_up_makes_shorter_is_given_beside_that() {
+    let site = Site::embedded();
+    import(
+        &site,
+        "0,0,,compute,,0,100000000,,,,,\n0,0,1,compute,,100000000,110000000,,,,,\n\
+         0,0,1,send,,110000000,110001000,1,0,0,8,\n\
+         1,0,,compute,,0,100000000,,,,,\n1,0,1,recv,,100000000,110002000,0,0,0,8,\n",
+    );
+    let line = "run job --slow-compute rank=1,by=5%";
+    let against = &site.json(line)["against_recording"];
+    let changes_ns = ["start_up", "mean_step", "total"].map(|it| int(&against[it]["change_ns"]));
+    assert_eq!(changes_ns, [5_000_000, -5_000_000, 0]);
+    assert!(site.text(line).contains("start-up from 100.0 ms to 105.0 ms"));
+}
+
+/// The root comes last to each scatter, so the trace does not show whether rank 2 passes on rank 3's share.
+#[test]
+fn a_delay_that_meets_an_open_edge_has_a_range_and_any_other_has_none() {
+    let (site, mut rows) = (Site::embedded(), String::new());
+    for (rank, step) in (0..4).flat_map(|rank| (0..2).map(move |step| (rank, step))) {
+        let at_ms = [0, [20, 2, 2, 2][rank], 21, [22, 22, 22, 220][rank], 221];
+        let ns = at_ms.map(|ms| (221 * step + ms) * 1_000_000);
+        let (left_ns, own) = (ns[2] - 999_000, format!("{rank},0,{step}"));
+        rows += &format!("{own},compute,away,{},{},,,,,\n", ns[0], ns[1]);
+        rows += &format!("{own},scatter,,{},{left_ns},0,,0,8,\n", ns[1]);
+        rows += &format!("{own},compute,after,{left_ns},{},,,,,\n", ns[3]);
+        rows += &format!("{own},barrier,,{},{},,,0,,\n", ns[3], ns[4]);
+    }
+    import(&site, &rows);
+    let range_ms = |flags: &str| {
+        let run = site.json(&format!("run job {flags}"));
+        let base_ns = int(&run["against_recording"]["total"]["base_ns"]);
+        [0, 1].map(|end| (int(&run["range"]["total_ns"][end]) - base_ns) / 1_000_000)
+    };
+    assert_eq!(range_ms("--delay rank=2,region=away,for=100ms"), [0, 164]);
+    assert_eq!(range_ms("--delay rank=2,region=away,for=100ms,step=1"), [0, 82]);
+    assert_eq!(range_ms("--delay rank=0,region=away,for=100ms"), [200, 200]);
+    assert!(site.json("run job")["range"].is_null());
+}
+
 #[test]
 fn selectors_that_match_nothing_together_are_pointed_out() {
     let site = sea();

@@ -75,11 +75,12 @@ impl Habits {
         match (reach, moment) {
             _ if !self.library.is_known() => false,
             _ if call.members == 2 || self.large_bcast(call, moment).is_some() => true,
-            (Reach::All, Moment::Post) => call.members.is_power_of_two() && !call.spans_nodes,
-            (Reach::All, Moment::Move) => {
-                self.moves_by_parity(call) || is_large && call.kind == Collective::Allreduce
+            _ if call.spans_nodes => false,
+            (Reach::All, _) if matches!(call.kind, Collective::Scan | Collective::Reduce) => {
+                call.members.is_power_of_two() && (is_large || moment == Moment::Post)
             }
-            (Reach::Root | Reach::Receivers, _) => false,
+            (Reach::All, _) => is_large || self.moves_by_parity(call),
+            (Reach::Root | Reach::Receivers, _) => self.library.goes_directly(call),
         }
     }
 
@@ -94,11 +95,11 @@ impl Habits {
         // An inner member of a tree passes on up to half of all shares.
         let shares = if matches!(kind, Gather | Scatter) { members / 2 } else { 1 };
         let may_wait = !self.sends_at_once(call.spans_nodes, bytes.saturating_mul(shares.into()));
-        let has_inner = members > 2;
+        let has_inner = members > 2 && !self.library.goes_directly(call);
         let (root, others) = match (kind, moment) {
             _ if is_known || members < 2 => (false, false),
             (Bcast | Scatter, _) if is_root => (false, may_wait),
-            (Bcast | Scatter, _) => (may_wait && moment == Moment::Move, has_inner),
+            (Bcast | Scatter, _) => (moment == Moment::Move && (may_wait || has_inner), has_inner),
             (Reduce | Gather, Moment::Post) if is_root => (false, false),
             (Reduce | Gather, Moment::Move) if is_root => (false, has_inner || may_wait),
             (Reduce | Gather, _) => (may_wait, has_inner),

@@ -92,6 +92,12 @@ impl Library {
         }
     }
 
+    /// Whether the root of such a call sends to, or hears from, each member directly.
+    pub fn goes_directly(self, call: Call) -> bool {
+        let has_shares = matches!(call.kind, Collective::Gather | Collective::Scatter);
+        self.family == Family::OpenMpi && !call.spans_nodes && call.has_request && has_shares
+    }
+
     /// Whether each member of such a scan hears only from the one before.
     pub fn scans_in_a_chain(self, call: Call) -> bool {
         self.family == Family::OpenMpi && !call.spans_nodes

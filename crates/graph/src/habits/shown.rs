@@ -149,13 +149,25 @@ impl Reader {
 
     /// Notes whom each member left before. One that has no data may hold others when it has some.
     fn rule_out(&mut self, call: Call, moment: Moment, (order, root): (u64, u32), all: &[&Sample]) {
+        if call.members > PAIRED_MEMBERS {
+            return;
+        }
         let has_data = |it: &&&Sample| it.bytes > 0 || call.kind == Collective::Barrier;
-        for waiter in all.iter().filter(|_| call.members <= PAIRED_MEMBERS) {
+        // A post that finds its data there may do the work of a move.
+        let is_downward = matches!(call.kind, Collective::Bcast | Collective::Scatter);
+        let shows_move = |it: &Sample| {
+            let feeds = |other: &&&Sample| !is_downward || it.rank == root || other.rank == root;
+            let posted_ns = it.posted_ns + it.post_took_ns.unwrap_or(0);
+            all.iter()
+                .filter(feeds)
+                .all(|other| other.rank == it.rank || other.posted_ns > posted_ns)
+        };
+        let shows = |it: &&&Sample| has_data(it) && (moment == Moment::Post || shows_move(it));
+        let members = Vec::from_iter(all.iter().filter(shows));
+        for waiter in all {
             let seat =
                 Seat::of(Call { bytes: waiter.bytes, ..call }, moment, order, [root, waiter.rank]);
-            for member in
-                all.iter().filter(has_data).filter(|it| waiter.end_ns < it.time_ns(moment))
-            {
+            for member in members.iter().filter(|it| waiter.end_ns < it.time_ns(moment)) {
                 let ranks = self.habits.ruled_out.entry(seat).or_default();
                 if let Err(at) = ranks.binary_search(&member.rank) {
                     ranks.insert(at, member.rank);

@@ -32,7 +32,7 @@ fn recording(pattern: Pattern) -> (MemoryGraph, Arc<Model>) {
 /// would mostly notice.
 fn damaged_inside(good: &[u8], rng: &mut Rng) -> Vec<u8> {
     let ends = [Part::Program, Part::Inputs].map(|part| part.end(good).unwrap());
-    let at = if rng.bool() { 9 } else { ends[1] };
+    let at = if rng.bool() { 13 } else { ends[1] };
     let size = u32::from_le_bytes(good[at + 4..at + 8].try_into().unwrap()) as usize;
     let (structure, rest) = good[at + 8..].split_at(size);
     let (plain, structure) = if at < ends[0] {

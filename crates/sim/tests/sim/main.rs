@@ -6,7 +6,6 @@ mod difference;
 mod ends;
 mod engine;
 mod files;
-mod known_issues;
 mod model_costs;
 mod noise;
 mod oracle;

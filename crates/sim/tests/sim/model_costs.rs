@@ -263,7 +263,7 @@ fn a_model_that_no_factor_fits_to_the_steps_says_by_how_much_it_misses() {
     // Of 329 ms, it leaves out the stall's 300.
     let stalled = note(swaps(131_072, |step| 200_000 + i64::from(step == 9) * 300 * MS)).unwrap();
     assert!(
-        stalled.contains("step by 0%, and the steps' sum by -91%. The recording has stalls"),
+        stalled.contains("step by 0%, and the steps' sum by -91%, since the recording has stalls"),
         "{stalled}"
     );
     // One step is right if its sum is, however many segments it spans.
@@ -271,7 +271,10 @@ fn a_model_that_no_factor_fits_to_the_steps_says_by_how_much_it_misses() {
     assert_eq!(note(one_step), None);
     // Steps of 2, 2 and 5 ms all take 3.
     let uneven = note(swaps(131_072, |step| [MS, MS, 4 * MS][step as usize % 3])).unwrap();
-    assert!(uneven.contains("step by 50%, and the steps' sum by +0%. Its transfers"), "{uneven}");
+    assert!(
+        uneven.contains("step by 50%, and the steps' sum by +0%, since its transfers"),
+        "{uneven}"
+    );
 }
 
 /// Two ranks of a node send in turn, to ranks of their own.

@@ -61,7 +61,7 @@ pub fn score(seed: u64) -> Option<Score> {
 }
 
 #[test]
-fn the_range_holds_the_truth_nine_times_in_ten_and_is_mostly_narrow() {
+fn the_range_holds_the_truth_in_98_of_100_and_is_mostly_narrow() {
     let seeds = std::env::var("RIPPLECAST_RANGED").unwrap_or("0..59".into());
     let (first, last) = seeds.split_once("..").expect("seeds are FIRST..LAST");
     let seeds = first.parse::<u64>().unwrap()..=last.parse().unwrap();
@@ -76,7 +76,7 @@ fn the_range_holds_the_truth_nine_times_in_ten_and_is_mostly_narrow() {
     let (fixed, open): (Vec<_>, Vec<_>) = scores.iter().partition(|it| it.is_fixed);
     let (_, width) = summarise("With every cost told", &fixed);
     summarise("With some left open", &open);
-    assert!(held >= 0.9 && width < 0.15);
+    assert!(held >= 0.98 && width < 0.25);
 }
 
 /// Prints the counts, and gives the share of ranges that hold the truth and their median width.

@@ -77,7 +77,7 @@ fn a_rank_without_events_is_exported_with_its_own_node() {
 
 #[test]
 fn a_rank_that_a_tool_keeps_for_itself_is_recorded_as_idle() {
-    assert_world("-DSPARE=1", 4, "Send 3 0 4, Recv 2 0 4, Allgather -1 0 12");
+    assert_world("-DSPARE=1", 4, "Send 3 0 4, Recv 2 0 4, Allgather -1 4 12");
 }
 
 #[test]

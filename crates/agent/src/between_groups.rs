@@ -1,12 +1,13 @@
-//! Expected failures: each shows an open bug, with its own symptom and no other.
+//! Tests of an uneven all-to-all between two groups that are too large for a real job.
 
 use ripplecast_trace::{ChunkBody, Collective, MemoryTrace, Nanos, PartKind, RankId};
 
 use crate::rank::{Hello, Rank, Record};
 use crate::wire::{UNEVEN, max_peers_between_groups, part, record, verb};
 
-/// What comes of the library's record for a rank that hears from 513 of the other group's 600.
-fn parts_in_a_group_of(size: u32) -> Vec<PartKind> {
+/// What comes of the library's record for a rank that hears from 513 of the other group's 600,
+/// and whether it is counted as one with too many peers to name.
+fn parts_in_a_group_of(size: u32) -> (Vec<PartKind>, bool) {
     let (trace, rank, start, mpi) = (MemoryTrace::default(), RankId(0), Nanos(0), String::new());
     let ranks = size + 600;
     let hello = Hello { rank, ranks, start, world: 0, own: 1, process: 0, main_thread: 0, mpi };
@@ -27,14 +28,14 @@ fn parts_in_a_group_of(size: u32) -> Vec<PartKind> {
     take(record::CALL, 0, &call);
     rank.timeline.finish().unwrap();
     let body = ChunkBody::decode(&trace.chunks(RankId(0))[0].bytes).unwrap();
-    body.events().flat_map(|event| event.parts).map(|part| part.kind).collect()
+    let is_counted = body.notes.counters.iter().any(|(name, _)| name.contains("all-to-alls"));
+    (body.events().flat_map(|event| event.parts).map(|part| part.kind).collect(), is_counted)
 }
 
+/// The graph takes the edges of a call that is so counted for possible, and not for certain.
 #[test]
-fn alltoallv_between_groups() {
+fn a_member_names_its_peers_or_says_that_it_cannot() {
     let named = [&[PartKind::SparseAlltoall][..], &[PartKind::From; 513]].concat();
-    assert_eq!(parts_in_a_group_of(256), named, "the control fails");
-    let parts = parts_in_a_group_of(257);
-    assert_ne!(parts, named, "this is fixed: remove it from the known issues");
-    assert_eq!(parts, [PartKind::Collective(Collective::Alltoall)], "it fails in another way");
+    assert_eq!(parts_in_a_group_of(256), (named, false));
+    assert_eq!(parts_in_a_group_of(257), (vec![PartKind::Collective(Collective::Alltoall)], true));
 }
