@@ -260,7 +260,10 @@ impl<'a> Network<'a> {
             Pattern::Allreduce => Some(latest(0..count)? + rounds * hop(0, count - 1, bytes)),
             Pattern::WriteAll => {
                 let extra_ns: i64 = self.faults.iter().map(|it| it.extra_write_ns(own.step)).sum();
-                Some(latest(0..count)? + rounds * hop(0, count - 1, bytes) + WRITE_NS + extra_ns)
+                // A file system has a network of its own, which no fault slows.
+                let link = self.machine.link([members[0], members[count - 1]], None, &[]);
+                let hop_ns = 2 * self.machine.call_ns + link.latency_ns + link.bytes_ns(bytes);
+                Some(latest(0..count)? + rounds * hop_ns + WRITE_NS + extra_ns)
             }
         }
     }
