@@ -66,7 +66,7 @@ fn every_family_of_calls_is_recorded_as_it_happened() {
         // The first communicator has the world's ranks in reverse, so this one's place is 2.
         let reversed = "Sync -1 0 0, Send 0 0 4, Recv 2 0 4, Bcast 3 4 4";
         assert!(rank.listing("communicators").starts_with(reversed));
-        assert!(rank.listing("newer").ends_with("Allreduce -1 0 8, Allreduce -1 0 8"));
+        assert!(rank.listing("newer").ends_with("Allreduce -1 1 8, Allreduce -1 1 8"));
         for (region, expected) in [
             ("one_sided", "win_allocate win_fence one_sided win_fence win_free"),
             (
