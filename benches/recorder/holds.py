@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Sets the ranks that a delay around a collective really holds against the prediction and its range.
+"""Sets the ranks that a delay around a collective really holds against the predicted range.
 
     holds.py FOLDER BINARY... [--ranks 4] [--seed 0] [--bytes 64 800000] [--by-call]
 
@@ -49,7 +49,7 @@ def text(*words: object) -> str:
 
 
 def predicted(binary: Path, spool: Path, cases: list[Case]) -> dict[Case, tuple[bool, ...]]:
-    """Whether each case's rank is held: at the range's low end, in the likeliest replay, and at the high.
+    """Whether each case's rank is held: at the low end, in the likeliest replay, and at the high.
 
     The rank gets a second of work after the call in every step. A second's delay on the late rank
     then costs nothing unless it holds that rank.
@@ -68,7 +68,7 @@ def predicted(binary: Path, spool: Path, cases: list[Case]) -> dict[Case, tuple[
             sweep = "delay.step=" + ",".join(str(case.step) for case in own)
             delay = f"rank={late},region={region},for=1s"
             answer = json.loads(text(*run, busy, "--delay", delay, "--sweep", sweep))
-            for case, variant in zip(own, answer["variants"], strict=True):
+            for case, variant in zip(own, answer["variants"]):
                 total_ns = variant["total_ns"]
                 low_ns, high_ns = (variant["range"] or {"total_ns": [total_ns] * 2})["total_ns"]
                 held[case] = tuple(ns - base_ns > 5e8 for ns in (low_ns, total_ns, high_ns))
@@ -111,7 +111,7 @@ def main() -> None:
         for binary in args.binaries:
             for case, (low, likeliest, high) in predicted(binary, spool, cases_in(truth)).items():
                 name = [library, case.call, case.place, str(size)] if args.by_call else [library]
-                own = counts[*name, str(binary)]
+                own = counts[(*name, str(binary))]
                 own["cases"] += 1
                 own["figure wrong"] += likeliest != case.is_held
                 own["held, above the range"] += case.is_held and not high
