@@ -45,7 +45,7 @@ class Servers(Cluster):
     def grow(self, size: int) -> None:
         for index in range(len(self.pids), size):
             self.ports.append(free_port(self.ports[-1] + 1 if self.ports else 20000))
-            join = f"--join 127.0.0.1:{self.ports[0]}" if index else "--new-cluster"
+            join = f"--join 127.0.0.1:{self.ports[0]}"
             flags = f"--data {self.folder}/{index} --access {self.access} --machine m{index} {join}"
             flags += f" --listen 127.0.0.1:{self.ports[index]} --threads 1 --memory 1GiB"
             flags += f" --end-with-parent {os.getpid()}"
@@ -54,6 +54,8 @@ class Servers(Cluster):
                 process = subprocess.Popen(words, env=self.environment, stdout=log, stderr=log)
             self.processes.append(process)
             self.pids.append(process.pid)
+            if index == 0:
+                self.call(f"cluster init https://127.0.0.1:{self.ports[0]}")
         urls = (f"https://127.0.0.1:{port}" for port in self.ports[:size][-3:])
         self.environment.setdefault("RIPPLECAST_URL", ",".join(urls))
 

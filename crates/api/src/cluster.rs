@@ -9,6 +9,9 @@ use crate::RunInfo;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ServerInfo {
     pub id: ServerId,
+    /// Its `--name`.
+    #[serde(default)]
+    pub name: String,
     pub address: String,
     pub machine: String,
     pub cores: u32,
@@ -28,6 +31,9 @@ pub struct ServerInfo {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ClusterStatus {
+    /// The cluster's id. Empty from a server that has none.
+    #[serde(default)]
+    pub cluster: String,
     /// Whether there are no problems.
     pub healthy: bool,
     /// One sentence for each thing that is wrong.

@@ -7,6 +7,7 @@ pub mod backup;
 mod client;
 mod cluster;
 mod compare;
+mod founding;
 pub mod queries;
 mod runs;
 mod tokens;
@@ -19,6 +20,7 @@ pub use compare::{
     Change, CompareQuery, Compared, Comparison, LatencyPoint, Scatter, Spread, StepChange,
     Tolerance, ToleranceRequest,
 };
+pub use founding::{Adoption, Founded, FoundingRequest, ServerState};
 pub use ripplecast_common::{
     ApiError, ErrorKind, Progress, Refusal, RunId, RunState, TraceId, TraceState, check_trace_name,
 };

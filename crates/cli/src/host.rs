@@ -23,7 +23,7 @@ impl Host {
         raise_file_limit();
         #[cfg(target_os = "linux")]
         crate::huge_pages::postpone();
-        let has_peers = !config.embedded;
+        let has_peers = !config.is_private;
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .on_thread_start(move || _ = has_peers.then(ripplecast_server::yield_to_control))
             .worker_threads(config.threads.clamp(2, MAX_IO_THREADS))

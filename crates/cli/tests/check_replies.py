@@ -108,7 +108,11 @@ def cluster() -> None:
     call("post", "/v1/tokens", {"user": "ana"})
     call("delete", "/v1/tokens/ana")
     call("get", "/v1/owner/nobody", status=401)
-    for verb in ["init", "drain", "forget", "forget-lost-packs"]:
+    start = call("get", "/v1/server")["start"]
+    for verb in ["init", "recover"]:
+        call("post", f"/v1/cluster/{verb}", {"start": start}, status=409)
+    call("post", "/v1/cluster/adopt", {"servers": []})
+    for verb in ["drain", "forget", "forget-lost-packs"]:
         call("post", f"/v1/servers/none/{verb}", status=404)
 
 

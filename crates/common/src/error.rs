@@ -156,13 +156,15 @@ impl ApiError {
     pub const SECOND_MACHINE: &str = "add a server on another machine, or unset RIPPLECAST_URL to \
         keep one copy here; containers on one host are one machine unless `serve --machine` says otherwise";
 
-    /// The refusal of a server that cannot tell whether it has lost its disk and its cluster.
-    pub fn alone() -> Self {
+    /// The refusal of a server whose folder is empty, and that has found no cluster to join.
+    pub fn unfounded() -> Self {
         Self::unavailable(
-            "this server cannot tell whether its cluster is new, or it has lost its disk and is cut \
-             off from an older one; answering needs servers on 2 machines",
+            "this server's folder is empty, and it has not found a cluster that works",
         )
-        .cure(format!("let it reach the others; if there are none, {}", Self::SECOND_MACHINE))
+        .cure(
+            "to found a new one, run `ripplecast cluster init ADDRESSES` once; otherwise let it \
+                 reach a server of its own, with --join",
+        )
     }
 
     /// Whether a disk is full, which deleting or waiting may cure.

@@ -2,10 +2,9 @@
 //!
 //! A proposal is applied at most once, and the local catalogue includes it when it returns.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -19,13 +18,13 @@ use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::discovery::{self, Known, Lead};
-use crate::identity::{Contact, Identity};
+use crate::gate::Card;
+use crate::identity::{ClusterId, Contact, Identity, Provenance};
 use crate::leader::{self, Answer, Ask, Suspect, Unanswered};
-use crate::raft::{self, Log, LogId, Partings, Raft, Vote};
+use crate::raft::{self, Log, LogId, Raft, Vote};
 use crate::replica::Replica;
-use crate::strays::CLAIM_LASTS;
+use crate::startup::Obstacle;
 use crate::transfer::{self, Offered};
-use crate::twins::{Card, Starts};
 use crate::{Catalogue, Command, Fence, Kernel, Outcome, Profile, follow, life};
 
 /// How long a read or a proposal looks for a leader. It outlasts an election or two.
@@ -37,31 +36,23 @@ const NEWCOMERS_AT_ONCE: usize = 8;
 const UNPACED_MEMBERS: usize = 16;
 const PACE_PER_MEMBER: Duration = Duration::from_micros(250);
 
-/// What a server does if its disk is empty and it has no address to join.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Founding {
-    /// Founds a cluster, unless one soon claims it as a member that was wiped.
-    UnlessClaimed,
-    /// Founds a cluster at once.
-    Now,
-    /// Founds a cluster at once, and trusts its disk after a restart, since no peer ever joins.
-    Alone,
-    /// Only waits to be claimed, since its folder holds data of some cluster.
-    Never,
-}
-
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Settings {
     pub profile: Profile,
     /// None if the operator has named the machine.
     pub kernel: Option<Kernel>,
-    /// Tells the data folder from copies of it, and stays when it is renamed or mounted elsewhere.
-    pub folder_mark: u64,
-    /// Addresses of servers of the cluster. With any, this server never founds one.
+    /// Where the file system of its folder is mounted.
+    pub mount: String,
+    /// Addresses of servers of the cluster.
     pub join: Vec<String>,
-    pub founding: Founding,
-    /// Becomes the only voter. Safe only if the other voters are gone for good.
-    pub take_over: bool,
+    /// It takes no peers, so it founds a cluster on an empty folder, and trusts its disk.
+    pub is_alone: bool,
+    /// For such a cluster. See [`Catalogue::token_salt`].
+    pub token_salt: u64,
+    /// Whether its folder holds packs or a log.
+    pub has_data: bool,
+    /// Random bits, for the id of a cluster that this start is told to found.
+    pub entropy: u128,
     /// How many entries of the log lie between snapshots.
     pub snapshot_every: u64,
     /// The time now. From here on, tokio's clock counts.
@@ -73,6 +64,8 @@ pub struct Settings {
 pub enum Ended {
     /// It was drained, and nothing depends on it any more.
     Retired,
+    /// Its folder has another identity now, with which it is to be started again at once.
+    Renewed,
     Failed(ApiError),
 }
 
@@ -87,10 +80,6 @@ pub(crate) struct Node {
     pub log: Log,
     pub replica: Arc<Replica>,
     pub known: Mutex<Known>,
-    pub partings: Mutex<Partings>,
-    pub starts: Starts,
-    /// Whether the folder belonged to a cluster before this start.
-    pub was_member: bool,
     /// Held over each write of a file other than the log.
     pub saving: Arc<tokio::sync::Mutex<()>>,
     pub leader: watch::Sender<Option<Lead>>,
@@ -99,13 +88,9 @@ pub(crate) struct Node {
     pub raft: watch::Sender<Option<Raft>>,
     /// Held while Raft starts, and by whoever would otherwise change its vote behind its back.
     pub raft_starting: tokio::sync::Mutex<()>,
-    /// Whether it waits for other voters, to find out if its disk is an old copy.
-    pub is_checking_disk: AtomicBool,
     pub has_failed_disk: AtomicBool,
     /// As of this server's last count of the copies.
     pub losses: Mutex<crate::losses::Losses>,
-    /// Its log is of a history that the cluster has left.
-    pub outdated: Notify,
     /// The vote of a leader that this voter's last call did not reach.
     pub unreached_leader: Mutex<Option<Vote>>,
     pub unanswered: Mutex<Unanswered>,
@@ -131,7 +116,6 @@ pub(crate) struct Node {
     pub confirmed: Mutex<Option<Instant>>,
     pub raft_wanted: Notify,
     pub lost_touch: Notify,
-    pub offered: Notify,
     pub ready: watch::Sender<bool>,
     pub ended: watch::Sender<Option<Ended>>,
 }
@@ -232,13 +216,13 @@ impl Node {
             }
         };
         self.unanswered.lock().leader = reply.is_err().then_some(leader);
-        reply.ok()??.inspect_err(|refusal| self.note_refusal(refusal)).ok()
+        reply.transpose()?.flatten().inspect_err(|refusal| self.note_refusal(refusal)).ok()
     }
 }
 
 fn no_majority() -> ApiError {
     ApiError::unavailable("this server cannot reach a majority of the cluster's voters")
-        .cure("check that the other servers are up and reachable; one that has restarted may wait for a third")
+        .cure("start the other servers; if most voters are gone for good, run `ripplecast cluster recover`")
 }
 
 /// One server's handle on the control plane. Cheap to clone.
@@ -250,37 +234,27 @@ impl Control {
     pub fn start(
         net: Net,
         disk: Arc<dyn Disk>,
-        identity: Identity,
+        mut identity: Identity,
         settings: Settings,
     ) -> io::Result<Self> {
+        if settings.is_alone {
+            // A home may be used from any host that mounts it.
+            identity.name.clone_from(&settings.profile.home);
+        }
         let node = Arc::new(Node {
             contact: settings.profile.contact(),
             dice: Dice::new(settings.profile.boot),
             started: Instant::now(),
             log: Log::open(&*disk)?,
             replica: Arc::new(Replica::new(net.clone())),
-            starts: Starts::load(&*disk, identity.id)?,
-            was_member: identity.has_cluster(),
-            known: Mutex::new(Known {
-                identity,
-                callers: BTreeMap::new(),
-                hints: BTreeMap::new(),
-                offer: None,
-                admitted: BTreeMap::new(),
-                compared: BTreeMap::new(),
-                last_claimed: None,
-                last_mistaken: None,
-            }),
-            partings: Mutex::default(),
+            known: Mutex::new(Known::new(identity)),
             saving: Arc::default(),
             leader: watch::Sender::default(),
             ousted: Mutex::default(),
             raft: watch::Sender::default(),
             raft_starting: Default::default(),
-            is_checking_disk: false.into(),
             has_failed_disk: false.into(),
             losses: Mutex::default(),
-            outdated: Notify::new(),
             unreached_leader: Mutex::default(),
             unanswered: Mutex::default(),
             offered_copy: Mutex::default(),
@@ -298,7 +272,6 @@ impl Control {
             confirmed: Mutex::default(),
             raft_wanted: Notify::new(),
             lost_touch: Notify::new(),
-            offered: Notify::new(),
             ready: watch::Sender::default(),
             ended: watch::Sender::default(),
             settings,
@@ -341,29 +314,60 @@ impl Control {
         *self.0.ready.borrow()
     }
 
-    /// Refuses calls while this server has not caught up, or two clusters want it.
+    /// None until it has been founded with one, or has found one.
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.0.cluster()
+    }
+
+    /// Differs for each start of the server.
+    pub fn boot(&self) -> u64 {
+        self.0.settings.profile.boot
+    }
+
+    pub fn provenance(&self) -> Provenance {
+        self.0.own_card().provenance
+    }
+
+    /// Whether its folder is a copy that has not caught up, under any name.
+    pub fn is_in_a_copy(&self) -> bool {
+        self.0.known.lock().identity.is_copy
+    }
+
+    /// Whether no voter's return would let it go on, because of what the folders are.
+    pub fn needs_recovery(&self) -> bool {
+        let obstacle = self.0.known.lock().obstacle.clone();
+        self.provenance() == Provenance::Renamed
+            || matches!(obstacle, Some(Obstacle::Copies | Obstacle::OnlyVoter)) && !self.is_ready()
+    }
+
+    /// Refuses calls while this server has not caught up, and says what it waits for.
     pub fn check_ready(&self) -> Result<(), ApiError> {
-        const BEHIND: &str = "this server has not caught up with its cluster yet";
-        if self.0.known.lock().last_claimed.is_some_and(|at| at.elapsed() < CLAIM_LASTS) {
-            Err(ApiError::unavailable(
-                "this server founded a second cluster on an empty disk, and now its first cluster calls",
-            )
-            .cure("if the first cluster is no longer wanted, stop its servers and empty their folders; otherwise \
-                 export any new data through another server and empty this one's folder, or have the \
-                 first cluster forget it"))
-        } else if self.is_ready() {
-            Ok(())
-        } else if let Some(parting) = self.0.parting() {
-            Err(parting)
-        } else if self.0.is_checking_disk.load(Relaxed) {
-            Err(ApiError::unavailable(format!(
-                "{BEHIND}: it has restarted, and cannot tell its disk from an old copy until more \
-                 voters answer"
-            ))
-            .cure("start the other servers; if they are gone for good, see `serve --take-over`"))
-        } else {
-            Err(ApiError::unavailable(BEHIND))
+        if self.is_ready() {
+            return Ok(());
         }
+        let (provenance, trouble) = (self.provenance(), self.last_trouble());
+        let known = self.0.known.lock();
+        let address = &self.0.contact.address;
+        Err(match (provenance, &known.obstacle, trouble) {
+            (Provenance::Empty, ..) => ApiError::unfounded(),
+            (Provenance::Renamed, ..) => {
+                let (id, was) = (known.identity.id, &known.identity.name);
+                let cause =
+                    format!("this folder was moved or copied from server {id}, named {was}");
+                ApiError::unavailable(cause).cure(format!(
+                    "give --join with its cluster, to add it as a new server, or --name {was} if it \
+                     is that one; if all folders have moved, run `ripplecast cluster recover`"
+                ))
+            }
+            (_, Some(obstacle), _) => obstacle.explain(address),
+            (.., Some(NetError::Parted(rival))) => Obstacle::Rival(rival).explain(address),
+            (.., Some(trouble @ NetError::OtherCluster(_))) => {
+                ApiError::unavailable(format!("this server finds no majority, and {trouble}"))
+                    .cure(format!("to join that, run `ripplecast cluster adopt {address}` on it"))
+            }
+            _ => ApiError::unavailable("this server has not caught up with its cluster yet")
+                .cure(no_majority().cure.unwrap_or_default()),
+        })
     }
 
     /// The local copy. Until that is current, and while the log cannot be written, it is all that
@@ -371,7 +375,7 @@ impl Control {
     pub async fn last_known(&self) -> Arc<Catalogue> {
         match self.0.replica.is_current() && !self.0.has_failing_log() {
             true => self.catalogue(),
-            false => Arc::new(raft::logged_catalogue(&self.0.durable_log().await).await),
+            false => raft::logged_catalogue(&self.0.durable_log().await).await,
         }
     }
 

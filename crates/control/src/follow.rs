@@ -17,8 +17,7 @@ use crate::Catalogue;
 use crate::catalogue::JOB_LEADERS;
 use crate::control::{Node, until};
 use crate::discovery::Lead;
-use crate::identity::Contact;
-use crate::raft::History;
+use crate::identity::ClusterId;
 use crate::replica::Delta;
 
 /// How long a source waits for there to be news.
@@ -33,18 +32,15 @@ const PAUSE: Duration = Duration::from_millis(10);
 
 #[derive(Serialize, Deserialize)]
 struct Follow {
-    cluster: Option<ServerId>,
+    cluster: Option<ClusterId>,
     have: u64,
     term: Option<u64>,
-    has_log: bool,
 }
 
 #[derive(Serialize, Deserialize)]
 struct News {
     delta: Delta,
     lead: Option<Lead>,
-    /// The source's, for a follower with a log. Their connection may be older than a parting.
-    history: Option<(Contact, History)>,
 }
 
 impl Request for Follow {
@@ -55,7 +51,7 @@ impl Request for Follow {
 }
 
 pub(crate) fn register(node: &Arc<Node>) {
-    node.handle(|node, Follow { cluster, have, term, has_log }| async move {
+    node.handle(|node, Follow { cluster, have, term }| async move {
         let change =
             until(node.replica.catalogue.subscribe(), |c| (c.version > have).then_some(()));
         let is_newer = |lead: &Option<Lead>| (lead.as_ref().map(|it| it.term) > term).then_some(());
@@ -65,8 +61,7 @@ pub(crate) fn register(node: &Arc<Node>) {
         };
         timeout(WAIT, news).await.ok();
         let (delta, lead) = (node.replica.since(have), node.leader.borrow().clone());
-        let history = has_log.then(|| Some((node.contact.clone(), node.history()?))).flatten();
-        (node.cluster() == cluster).then_some(News { delta, lead, history })
+        (node.cluster() == cluster).then_some(News { delta, lead })
     });
 }
 
@@ -82,13 +77,10 @@ pub(crate) async fn run(node: &Arc<Node>) {
         };
         let (source, is_relayed) = until(node.replica.catalogue.subscribe(), pick).await;
         let term = node.leader.borrow().as_ref().map(|lead| lead.term);
-        let (have, has_log) = (node.replica.version(), node.history().is_some());
-        let request = Follow { cluster: node.cluster(), have, term, has_log };
+        let request = Follow { cluster: node.cluster(), have: node.replica.version(), term };
         let news = node.net.call(source, &request, TIMEOUT).await;
         node.unanswered.lock().follow = news.is_err();
-        if let Ok(Some(News { delta, lead, history })) = news
-            && history.is_none_or(|(from, it)| node.check_history(&from, Some(&it)).is_ok())
-        {
+        if let Ok(Some(News { delta, lead })) = news {
             failures = 0;
             lead.into_iter().for_each(|lead| node.hear_of_leader(lead));
             node.catch_up(source, request.have, delta).await;

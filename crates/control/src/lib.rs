@@ -3,11 +3,16 @@
 //! Up to five servers, on different machines, vote on the Raft log. Every server keeps a copy of
 //! the [`Catalogue`] that the log produces. Network, disk and clock are parameters, so the code
 //! here runs unchanged in a seeded simulation.
+//!
+//! A cluster id has one history. `founding` makes ids, on an operator's word. `identity` says what a
+//! folder is, `gate` who may connect, and `startup` when a voter that has restarted may vote again.
 
 mod catalogue;
 mod control;
 mod discovery;
 mod follow;
+mod founding;
+mod gate;
 mod identity;
 mod jobs;
 mod leader;
@@ -17,12 +22,12 @@ mod raft;
 mod records;
 mod replica;
 mod scrub;
+mod startup;
 mod storage;
-mod strays;
 mod transfer;
-mod twins;
 
 pub use catalogue::*;
-pub use control::{Control, Ended, Founding, Settings};
-pub use identity::Identity;
+pub use control::{Control, Ended, Settings};
+pub use founding::{Founded, Plan};
+pub use identity::{ClusterId, Identity, Provenance};
 pub use jobs::Attempt;

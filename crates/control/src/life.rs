@@ -1,170 +1,223 @@
-//! A server's life in its cluster: find or found it, join, and keep the catalogue's copy fresh.
+//! A server's life: wait for a cluster, join it, and keep the catalogue's copy fresh.
 //!
-//! The server is ready only once the leader has committed its join and sent all before it.
+//! The server is ready only once the leader has committed its join and sent all before it. It never
+//! founds a cluster that has peers, and drops no log. An operator's [order](crate::founding) does that.
 
-use std::io::ErrorKind;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
-use ripplecast_common::ApiError;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use ripplecast_common::{ApiError, ErrorKind};
 use ripplecast_net::Lane;
 use ripplecast_schedule::Backoff;
-use ripplecast_store::disk::offload;
-use ripplecast_trace::ServerId;
+use ripplecast_store::disk::{is_full, offload};
 use tokio::time::{sleep, timeout};
 
 use crate::control::{Node, until};
-use crate::discovery::{CLAIM_WAIT, TWIN};
-use crate::identity::{Contact, Identity};
-use crate::twins::Stage;
-use crate::{Catalogue, Command, Ended, Founding, follow, leader, raft, scrub};
+use crate::discovery::{Purpose, TWIN, View};
+use crate::founding::{self, Orders, Sequel};
+use crate::identity::{Contact, Identity, Provenance};
+use crate::startup::Obstacle;
+use crate::{Catalogue, Command, Ended, Entrant, follow, leader, raft, scrub};
 
 const DISK_REPORT_PERIOD: Duration = Duration::from_secs(10);
 /// How long a server that joins waits for the Raft log to be on as many machines as it can be.
 const VOTER_WAIT: Duration = Duration::from_secs(3);
+const RETRY: Duration = Duration::from_secs(1);
 
 pub(crate) fn start(node: &Arc<Node>) {
     node.net.spawn_vital(Lane::Control, node.log.clone().write_to(node.disk.clone()));
     node.net.spawn_vital(Lane::Control, node.clone().ask_around());
     node.net.spawn_vital(Lane::Control, scrub::run(node.clone()));
-    node.net.spawn_vital(Lane::Control, node.clone().call_strays());
-    let living = node.clone();
+    let (living, orders) = (node.clone(), founding::register(node));
     node.net.spawn_vital(Lane::Control, async move {
         let ended = tokio::select! {
             biased;
-            ended = live(&living) => ended.unwrap_or_else(Ended::Failed),
+            ended = live(&living, orders) => ended.unwrap_or_else(Ended::Failed),
             // Any other server leaves the work to its peers until its disk is better.
-            error = living.log.unwritable(), if living.settings.founding == Founding::Alone => Ended::Failed(error),
+            error = living.log.unwritable(), if living.settings.is_alone => Ended::Failed(error),
         };
         living.ended.send_replace(Some(ended));
     });
 }
 
-async fn live(node: &Arc<Node>) -> Result<Ended, ApiError> {
-    let mut new_disk = node.cluster().is_none();
-    if new_disk {
-        let cluster = find_cluster(node).await?;
-        enter(node, cluster).await?;
+async fn live(node: &Arc<Node>, mut orders: Orders) -> Result<Ended, ApiError> {
+    if node.settings.is_alone {
+        let is_new = founding::found_alone_if_empty(node).await?;
+        return serve(node, is_new).await;
     }
-    let mut may_take_over = node.settings.take_over && !new_disk;
+    let mut is_new = false;
     loop {
-        let offered = tokio::select! {
+        let hold = tokio::select! {
             biased;
-            error = raft::run(node, new_disk, std::mem::take(&mut may_take_over)) => return Err(error),
-            cluster = offer(node) => Some(cluster),
-            () = node.outdated.notified() => None,
-            () = leader::lead_when_elected(node) => unreachable!("it runs for ever"),
-            () = take_part(node) => return Ok(Ended::Retired),
+            hold = orders.next_hold() => hold,
+            ended = serve(node, is_new) => return ended,
         };
-        match offered {
-            Some(_) => tracing::warn!(
-                "giving up the cluster that this server founded, for the one it was wiped from"
-            ),
-            None => {
-                tracing::warn!("giving up this server's log, which its cluster has left behind")
-            }
+        node.halt().await;
+        match orders.obey(node, hold).await? {
+            Sequel::Resume => is_new = false,
+            Sequel::Founded => is_new = true,
+            Sequel::Restart => return Ok(Ended::Renewed),
         }
-        node.ready.send_replace(false);
-        if let Some(raft) = node.raft.send_replace(None) {
+    }
+}
+
+async fn serve(node: &Arc<Node>, mut is_new: bool) -> Result<Ended, ApiError> {
+    let name = &node.settings.profile.home;
+    match node.own_card().provenance {
+        Provenance::Own | Provenance::Copied => {}
+        Provenance::Empty => {
+            let View { card, voters, .. } = find_cluster(node).await;
+            let identity = node.known.lock().identity.clone();
+            node.enter(Identity { cluster: card.cluster, voters, ..identity }).await?;
+            is_new = true;
+        }
+        Provenance::Renamed => {
+            let View { card, voters, .. } = find_cluster(node).await;
+            tracing::warn!(name, "this folder was another server's, and joins as a new one");
+            let new = Identity::empty(name, node.dice.roll());
+            node.enter(Identity { cluster: card.cluster, voters, ..new }).await?;
+            return Ok(Ended::Renewed);
+        }
+    }
+    tokio::select! {
+        biased;
+        error = raft::run(node, is_new) => Err(error),
+        () = leader::lead_when_elected(node) => unreachable!("it runs for ever"),
+        () = take_part(node) => Ok(Ended::Retired),
+    }
+}
+
+/// Waits until a server of a cluster that works answers: of the folder's own, if it has one.
+async fn find_cluster(node: &Node) -> View {
+    let mut backoff = Backoff::from_millis(20, 500);
+    let ask = async |contact: Contact| node.greet(&contact, Purpose::Majority).await;
+    let mut calls = FuturesUnordered::new();
+    loop {
+        // A silent contact must not hold up the next round.
+        calls.extend(node.some_contacts().into_iter().map(ask));
+        let first_that_works = async {
+            while let Some(view) = calls.next().await {
+                let is_own =
+                    |view: &View| node.cluster().is_none_or(|it| view.card.cluster == Some(it));
+                if let Some(view) = view.filter(|view| view.has_majority && is_own(view)) {
+                    return view;
+                }
+            }
+            std::future::pending().await
+        };
+        if let Ok(view) = timeout(backoff.next_pause(), first_that_works).await {
+            return view;
+        }
+    }
+}
+
+impl Node {
+    /// Ends this server's part in its cluster, until it has joined again.
+    async fn halt(&self) {
+        self.ready.send_replace(false);
+        self.replica.mark_stale();
+        self.known.lock().joined_at = None;
+        if let Some(raft) = self.raft.send_replace(None) {
             raft.shutdown().await.ok();
         }
-        enter(node, offered.or(node.cluster()).expect("it has entered one")).await?;
-        node.outdated.notified().now_or_never();
-        new_disk = offered.is_some();
     }
-}
 
-/// Waits for a cluster other than its own to want this server.
-async fn offer(node: &Node) -> ServerId {
-    loop {
-        let offer = node.known.lock().offer.take();
-        if let Some(cluster) = offer.filter(|&cluster| Some(cluster) != node.cluster()) {
-            return cluster;
+    /// Sets any earlier log aside, and durably takes this identity.
+    pub async fn enter(&self, identity: Identity) -> Result<(), ApiError> {
+        assert!(identity.has_cluster() && self.raft().is_none());
+        let cannot = |error: io::Error| {
+            let kind = if is_full(&error) { ErrorKind::Full } else { ErrorKind::Internal };
+            ApiError::new(kind, format!("cannot write to the data folder: {error}"))
+        };
+        if !self.log.is_empty() || self.log.damaged {
+            self.log.flushed().await;
+            let aside = format!("{}.until-{}", raft::LOG_FILE, self.unix_ms());
+            tracing::warn!(file = aside, "setting this server's log aside");
+            let set_aside = self.write(move |disk| match disk.rename(raft::LOG_FILE, &aside) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+                renamed => renamed.and_then(|()| disk.sync_names()),
+            });
+            set_aside.await.map_err(cannot)?;
         }
-        node.offered.notified().await;
-    }
-}
-
-async fn find_cluster(node: &Node) -> Result<ServerId, ApiError> {
-    let own = node.contact.id;
-    if !node.settings.join.is_empty() {
-        let mut backoff = Backoff::from_millis(20, 500);
-        loop {
-            node.lost_touch.notify_one();
-            if let Ok(cluster) = timeout(backoff.next_pause(), offer(node)).await {
-                return Ok(cluster);
+        self.log.clear().await;
+        while let Err(error) = self.save(identity.clone()).await {
+            if !is_full(&error) || self.settings.is_alone {
+                return Err(cannot(error));
             }
+            tracing::error!(%error, "waiting for room, to join the cluster");
+            sleep(RETRY).await;
+        }
+        self.net.forget_peers();
+        identity.voters.iter().for_each(|voter| self.hear_of(voter));
+        *self.known.lock() = crate::discovery::Known::new(identity);
+        (*self.floor.lock(), *self.ousted.lock(), *self.confirmed.lock()) = (None, None, None);
+        *self.last_trouble.lock() = None;
+        self.leader.send_replace(None);
+        Ok(())
+    }
+
+    async fn save(&self, identity: Identity) -> io::Result<()> {
+        self.write(move |disk| identity.save(disk)).await
+    }
+
+    /// Changes the identity, and then writes it. What the file lacks after a failure is written next time.
+    pub async fn update_identity(&self, change: impl FnOnce(&mut Identity)) -> io::Result<()> {
+        let identity = {
+            let identity = &mut self.known.lock().identity;
+            change(identity);
+            identity.clone()
+        };
+        self.save(identity).await
+    }
+
+    async fn free_disk_bytes(&self) -> u64 {
+        let disk = self.disk.clone();
+        offload(&self.disk, move || disk.space().map_or(0, |space| space.free_bytes)).await
+    }
+
+    pub async fn entrant(&self) -> Entrant {
+        let crate::Settings { profile, kernel, mount, .. } = self.settings.clone();
+        Entrant { profile, kernel, mount, free_disk_bytes: self.free_disk_bytes().await }
+    }
+}
+
+async fn join(node: &Arc<Node>) {
+    let command = Box::new(Command::Enter(node.entrant().await));
+    let now = || Command::AsOf { version: node.replica.version(), command: command.clone() };
+    while let Err(error) = node.ask_leader_as(Some(now()), Some(node.own_card())).await {
+        if !error.is_transient() {
+            node.known.lock().obstacle = Some(Obstacle::Refused(error));
+            sleep(RETRY).await;
         }
     }
-    match node.settings.founding {
-        Founding::UnlessClaimed => Ok(timeout(CLAIM_WAIT, offer(node)).await.unwrap_or(own)),
-        Founding::Now | Founding::Alone => Ok(own),
-        Founding::Never => timeout(CLAIM_WAIT, offer(node)).await.map_err(|_| {
-            ApiError::conflict(
-                "the data folder holds data, but its control/ files are missing or damaged",
-            )
-            .cure("restore them, give --join if it is part of a cluster, or use an empty folder")
-        }),
-    }
-}
-
-/// Forgets all of any earlier cluster, and durably becomes part of this one.
-async fn enter(node: &Node, cluster: ServerId) -> Result<(), ApiError> {
-    node.log.clear().await;
-    node.replica.clear();
-    node.leader.send_replace(None);
-    let voters = node.known.lock().callers.values().cloned().collect();
-    let identity = Identity { id: node.contact.id, cluster: Some(cluster), voters };
-    while let Err(error) = save(node, identity.clone()).await {
-        let cause = format!("cannot write to the data folder: {error}");
-        let is_full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
-        if !is_full || node.settings.founding == Founding::Alone {
-            return Err(ApiError::internal(cause));
-        }
-        tracing::error!(cause, "waiting for room, to join the cluster");
-        sleep(Duration::from_secs(1)).await;
-    }
-    node.known.lock().offer = None;
-    Ok(())
-}
-
-pub(crate) async fn save(node: &Node, identity: Identity) -> std::io::Result<()> {
-    let saved = node.write(move |disk| identity.save(disk).map(|()| identity)).await?;
-    node.known.lock().identity = saved;
-    Ok(())
-}
-
-async fn free_disk_bytes(node: &Node) -> u64 {
-    let disk = node.disk.clone();
-    offload(&node.disk, move || disk.space().map_or(0, |space| space.free_bytes)).await
+    let mut known = node.known.lock();
+    (known.joined_at, known.obstacle) = (Some(node.replica.version()), None);
+    known.stand_ins.clear();
 }
 
 /// Returns once this server has been retired.
 async fn take_part(node: &Arc<Node>) {
     let (me, boot) = (node.contact.id, node.settings.profile.boot);
-    let join = || async {
-        let (profile, free_disk_bytes) =
-            (node.settings.profile.clone(), free_disk_bytes(node).await);
-        let command = Box::new(match node.settings.kernel {
-            Some(kernel) => Command::JoinOn { kernel, profile, free_disk_bytes },
-            None => Command::Join { profile, free_disk_bytes },
-        });
-        let now = || Command::AsOf { version: node.replica.version(), command: command.clone() };
-        while let Err(error) = node.ask_leader_as(Some(now()), Some(node.own_card())).await {
-            let trouble = node.last_trouble.lock().as_ref().map(ToString::to_string);
-            tracing::warn!(%error, trouble, "cannot join yet");
-        }
-    };
-    node.note_start(Stage::Trying).await;
-    join().await;
+    // From here on, an earlier copy of the file cannot pass for it. A failure is left for later.
+    let renew = timeout(RETRY, node.update_identity(|_| ()));
+    let (renewed, ()) = tokio::join!(biased; renew, join(node));
     node.replica.mark_current();
     let stay = async {
-        node.note_start(Stage::Joined).await;
+        if node.settings.is_alone && node.own_card().provenance == Provenance::Copied {
+            // The original may have gone on, and given out the next numbers.
+            let skip = Command::SkipRunsAtRandom { roll: node.dice.roll() };
+            while node.ask_leader(Some(skip.clone())).await.is_err() {}
+            node.update_identity(|it| it.is_copy = false).await.ok();
+        }
         let watch = || node.replica.catalogue.subscribe();
         timeout(VOTER_WAIT, until(watch(), |c| (c.missing_voters() == 0).then_some(()))).await.ok();
+        timeout(VOTER_WAIT, end_suspicion(node)).await.ok();
         node.ready.send_replace(true);
         tracing::info!(server = %me, address = node.contact.address, "ready");
+        end_suspicion(node).await;
         loop {
             // It may have been forgotten while cut off, or a join of its last start came late.
             let missing = |c: &Arc<Catalogue>| c.members.get(&me).is_none_or(|m| m.boot != boot);
@@ -172,46 +225,61 @@ async fn take_part(node: &Arc<Node>) {
                 return;
             }
             sleep(Duration::from_millis(100)).await;
-            join().await;
+            join(node).await;
         }
     };
+    let remember = remember_voters(node, matches!(renewed, Ok(Ok(()))));
     tokio::select! {
         biased;
         () = stay => {}
-        _ = futures::future::join3(follow::run(node), remember_voters(node), report_disk(node)) => {}
+        _ = futures::future::join3(follow::run(node), remember, report_disk(node)) => {}
+    }
+}
+
+/// A copy becomes the server's own folder once it has caught up, or has no vote.
+async fn end_suspicion(node: &Node) {
+    if node.own_card().provenance != Provenance::Copied {
+        return;
+    }
+    while node.replica.get().voters.contains(&node.contact.id) && !node.has_whole_log() {
+        sleep(Duration::from_millis(20)).await;
+    }
+    while node.update_identity(|it| it.is_copy = false).await.is_err() {
+        sleep(RETRY).await;
     }
 }
 
 /// Keeps the voters' addresses on disk, so that a restart needs no address to join.
-async fn remember_voters(node: &Node) {
-    // In a folder without a log, only this file's format keeps an earlier release out.
-    let mut may_be_old = node.was_member && !node.starts.has_noted_a_join();
+async fn remember_voters(node: &Node, mut is_saved: bool) {
+    let Contact { id: me, place, .. } = node.contact;
+    let may_be_twin = |voter: &Contact| voter.place == place && voter.id != me;
+    is_saved &= !node.known.lock().identity.voters.iter().any(may_be_twin);
     loop {
         let changed = |catalogue: &Arc<Catalogue>| {
             let members = catalogue.voters.iter().filter_map(|id| catalogue.members.get(id));
             let mut voters: Vec<_> = members.map(|member| member.contact()).collect();
-            let identity = &node.known.lock().identity;
-            for twin in identity.voters.iter().filter(|voter| voter.place == TWIN) {
+            let noted = &node.known.lock().identity.voters;
+            for twin in noted.iter().filter(|voter| voter.place == TWIN) {
                 voters.iter_mut().filter(|it| it.id == twin.id).for_each(|it| it.place = TWIN);
             }
-            ((may_be_old || identity.voters != voters) && !voters.is_empty())
-                .then(|| Identity { voters, ..identity.clone() })
+            // A server without peers gets another port at each start.
+            let is_news = *noted != voters && (noted.is_empty() || !node.settings.is_alone);
+            ((!is_saved || is_news) && !voters.is_empty()).then_some(voters)
         };
-        let mut identity = until(node.replica.catalogue.subscribe(), changed).await;
-        let Contact { id: me, place, .. } = node.contact;
-        for voter in identity.voters.iter_mut().filter(|it| it.place == place && it.id != me) {
-            if node.greet(voter, false).await.is_some_and(|view| view.contact.id == voter.id) {
+        let mut voters = until(node.replica.catalogue.subscribe(), changed).await;
+        for voter in voters.iter_mut().filter(|it| may_be_twin(it)) {
+            let view = node.greet(voter, Purpose::Plain).await;
+            if view.is_some_and(|view| view.card.contact.id == voter.id) {
                 voter.place = TWIN;
             }
         }
-        match save(node, identity).await {
-            Ok(()) => {
-                may_be_old = false;
-                node.known.lock().callers.clear();
-            }
+        let saved = node.update_identity(|it| it.voters = voters).await;
+        is_saved = saved.is_ok();
+        match saved {
+            Ok(()) => node.known.lock().callers.clear(),
             Err(error) => {
                 tracing::error!(%error, "cannot save the voters' addresses");
-                sleep(Duration::from_secs(1)).await;
+                sleep(RETRY).await;
             }
         }
     }
@@ -221,7 +289,7 @@ async fn report_disk(node: &Arc<Node>) {
     let server = node.contact.id;
     loop {
         sleep(DISK_REPORT_PERIOD).await;
-        let free_disk_bytes = free_disk_bytes(node).await;
+        let free_disk_bytes = node.free_disk_bytes().await;
         let listed = node.replica.get().members.get(&server).map(|member| member.free_disk_bytes);
         if listed.is_some_and(|listed| listed.abs_diff(free_disk_bytes) > listed / 4) {
             // If it fails, the next period tries again.

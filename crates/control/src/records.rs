@@ -30,12 +30,21 @@ pub(crate) struct RecordFile {
 impl RecordFile {
     /// Durably replaces the file with one that holds only `first`.
     pub fn replace(disk: &dyn Disk, name: &str, first: &[u8]) -> io::Result<Self> {
+        Self::replace_with(disk, name, |_| Ok(first))
+    }
+
+    /// The same with a record that depends on the new file, whose name for now is given.
+    pub fn replace_with<R: AsRef<[u8]>>(
+        disk: &dyn Disk,
+        name: &str,
+        first: impl FnOnce(&str) -> io::Result<R>,
+    ) -> io::Result<Self> {
         let draft = format!("{name}.new");
         if disk.list()?.contains(&draft) {
             disk.remove(&draft)?;
         }
         let mut file = Self { file: disk.create(&draft)?, next: 0 };
-        file.append(first)?;
+        file.append(first(&draft)?.as_ref())?;
         disk.rename(&draft, name)?;
         disk.sync_names()?;
         Ok(file)

@@ -61,11 +61,8 @@ impl Replica {
         self.catalogue.borrow().version
     }
 
-    pub fn clear(&self) {
-        let mut recent = self.recent.lock();
-        *recent = Recent::default();
+    pub fn mark_stale(&self) {
         self.current.store(false, Relaxed);
-        self.catalogue.send_replace(Arc::default());
     }
 
     pub fn is_current(&self) -> bool {

@@ -9,7 +9,7 @@ use ripplecast_store::disk::offload;
 use tokio::time::{Instant, sleep};
 
 use crate::control::Node;
-use crate::{Identity, life, raft, records};
+use crate::{Identity, raft, records};
 
 const PERIOD: Duration = Duration::from_secs(10);
 /// It rests at least this many times as long as it reads.
@@ -31,9 +31,8 @@ pub(crate) async fn run(node: Arc<Node>) {
         }
         if !identity && node.replica.is_current() {
             tracing::warn!("the identity's file is damaged, and is written again");
-            let identity = node.known.lock().identity.clone();
             // If this fails, the next pass tries again.
-            life::save(&node, identity).await.ok();
+            node.update_identity(|_| ()).await.ok();
         }
     }
 }

@@ -13,7 +13,7 @@ use ripplecast_schedule::Backoff;
 use ripplecast_store::{Health, Lapse, Note, Store, StoreError};
 use tokio::time::{Instant, sleep};
 
-use crate::{Catalogue, Command, Control, Founding};
+use crate::{Catalogue, Command, Control};
 
 const DISK_PROBE_PERIOD: Duration = Duration::from_secs(1);
 
@@ -37,7 +37,7 @@ impl Control {
         self.0.net.spawn_vital(Lane::Fast, self.clone().follow_members(store.clone()));
         self.0.net.spawn_vital(Lane::Fast, self.clone().count_after_changes(store.clone()));
         self.0.net.spawn_vital(Lane::Fast, self.clone().watch_losses(store.clone()));
-        if self.0.settings.founding != Founding::Alone {
+        if !self.0.settings.is_alone {
             self.0.net.spawn_vital(Lane::Fast, self.clone().watch_disk(store.clone()));
         }
     }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::control::Node;
+use crate::identity::ClusterId;
 use crate::records;
 use crate::replica::Delta;
 
@@ -29,7 +30,7 @@ pub(crate) struct Offered {
 
 #[derive(Serialize, Deserialize)]
 struct Fetch {
-    cluster: Option<ServerId>,
+    cluster: Option<ClusterId>,
     /// None for the first piece, of any recent version.
     version: Option<u64>,
     offset: usize,

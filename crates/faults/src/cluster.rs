@@ -8,9 +8,9 @@ use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use ripplecast_api::{Client, ClientConfig, ClusterStatus};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -85,8 +85,12 @@ impl Cluster {
         let client = Client::new(&ClientConfig::new(urls.join(","), None))?;
         let mut cluster =
             Self { binary: binary.to_owned(), preload, own_disks, servers, network, client };
-        cluster.spawn(0, &["--new-cluster".into()])?;
-        (1..count).try_for_each(|index| cluster.revive(index))?;
+        (0..count).try_for_each(|index| cluster.revive(index))?;
+        let begun = Instant::now();
+        while let Err(error) = cluster.client.init() {
+            ensure!(error.is_transient() && begun.elapsed() < crate::LIMIT, "no cluster: {error}");
+            std::thread::sleep(Duration::from_millis(20));
+        }
         Ok(cluster)
     }
 

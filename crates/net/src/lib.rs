@@ -51,6 +51,8 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     const LANE: Lane = Lane::Fast;
     /// Whether the handler is dropped once its caller has left. Otherwise it runs to its end.
     const CANCELLABLE: bool = false;
+    /// Whether it may come by address, from a caller that has passed no [`Gate`].
+    const IS_INTRODUCTION: bool = false;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
 
@@ -89,11 +91,12 @@ pub enum NetError {
     Down(ServerId),
     #[error("the cluster knows this server at {0}, and does not let a copy of it in")]
     Twin(String),
-    #[error("the cluster was restored from before this server joined, so its log is void")]
-    Outdated,
-    /// It is claimed if the caller's id belongs to the other history.
-    #[error("the server has another history of the catalogue")]
-    Parted { is_claimed: bool },
+    #[error("the server at {0} has another history of the catalogue")]
+    Parted(String),
+    #[error("the server at {0} belongs to another cluster")]
+    OtherCluster(String),
+    #[error("the server at {0} runs alone, and takes no peers")]
+    Alone(String),
 }
 
 impl NetError {

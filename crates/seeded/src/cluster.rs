@@ -1,5 +1,6 @@
 //! Real servers, each in a simulated process on a machine of its own, and what can befall them.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -8,7 +9,7 @@ use futures::future::BoxFuture;
 use ripplecast_api::Client;
 use ripplecast_faults::{History, LIMIT};
 use ripplecast_net::{Dialer, Lane, Stream};
-use ripplecast_server::{Config, Ended, Folder, Founding, Server};
+use ripplecast_server::{Config, Ended, Folder, Server};
 use ripplecast_store::disk::SimDisk;
 
 use crate::disk::{Disks, timed};
@@ -21,10 +22,8 @@ pub const CONTACTS: usize = 5;
 
 pub struct Machine {
     pub disks: Disks,
-    /// Whether it starts with `--new-cluster`, and no `--join`.
-    pub is_first: bool,
-    /// Whether its next start is with `--take-over`.
-    pub takes_over: bool,
+    /// The machines in its `--join`.
+    pub joins: Range<usize>,
     is_slow: Arc<AtomicBool>,
     process: Option<Running>,
 }
@@ -70,22 +69,40 @@ impl Cluster {
         let client = Client::new(&config).expect("the addresses are valid");
         let mut cluster = Self { machines: Vec::new(), client, settings };
         cluster.grow(settings.servers);
+        let founded = std::iter::repeat_with(|| {
+            std::thread::sleep(Duration::from_millis(50));
+            cluster.client.init()
+        });
+        founded.take(100).find(Result::is_ok).expect("empty servers found a cluster").ok();
         cluster
     }
 
-    pub fn all(&self) -> std::ops::Range<usize> {
+    pub fn all(&self) -> Range<usize> {
         0..self.machines.len()
     }
 
     pub fn grow(&mut self, count: usize) {
-        (0..count).for_each(|_| _ = self.add(Disks::empty()));
+        (0..count).for_each(|_| _ = self.add(Disks::empty(), self.contacts()));
+    }
+
+    pub fn contacts(&self) -> Range<usize> {
+        0..self.settings.servers.min(CONTACTS)
+    }
+
+    /// Does for the servers that have taken a new identity what `serve` does.
+    pub fn restart_renewed(&mut self) {
+        for index in self.all() {
+            if self.ended(index) == Some(&Ended::Renewed) {
+                self.kill(index);
+                self.revive(index);
+            }
+        }
     }
 
     /// Starts a server on a new machine that has these disks.
-    pub fn add(&mut self, disks: Disks) -> usize {
+    pub fn add(&mut self, disks: Disks, joins: Range<usize>) -> usize {
         let (index, is_slow) = (self.machines.len(), Arc::default());
-        let machine =
-            Machine { disks, is_first: index == 0, takes_over: false, is_slow, process: None };
+        let machine = Machine { disks, joins, is_slow, process: None };
         self.machines.push(machine);
         self.revive(index);
         index
@@ -93,20 +110,17 @@ impl Cluster {
 
     /// Starts the server unless it runs.
     pub fn revive(&mut self, index: usize) {
-        let Settings { servers, threads, team_size, server_events, window_rank_calls, has_rolls } =
+        let Settings { threads, team_size, server_events, window_rank_calls, has_rolls, .. } =
             self.settings;
         let machine = &mut self.machines[index];
         if machine.process.is_some() {
             return;
         }
-        let is_first = machine.is_first;
-        let contacts = (0..servers.min(CONTACTS)).filter(|&other| !is_first && other != index);
+        let contacts = machine.joins.clone().filter(|&other| other != index);
         let defaults =
             Config::new(format!("/nonexistent/ripplecast-{index}"), network::address(index));
         let config = Config {
             join: contacts.map(network::address).collect(),
-            founding: Founding::Now,
-            take_over: std::mem::take(&mut machine.takes_over),
             machine: Some(format!("m{index}")),
             threads,
             memory_bytes: 4 << 30,

@@ -84,7 +84,7 @@ enum Check {
     Outage,
     /// A lost machine's tiles are copied again, also by servers that have restarted since
     Losses,
-    /// A restore, a take-over and a cloned folder give no trace or run the data of another
+    /// Recoveries, restores, trials and cloned folders lose nothing else, and mix no two histories
     Histories,
 }
 

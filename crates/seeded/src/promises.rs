@@ -247,7 +247,6 @@ impl Trial<'_> {
             self.cluster.kill((index + self.rng.usize(1..servers)) % servers);
         }
         Destroy.inject(&mut self.cluster, index, &mut self.rng);
-        self.cluster.machines[index].is_first = false;
         self.history.expect("a lost server is forgotten", LIMIT, || {
             sleep(Duration::from_millis(200));
             let (address, client) = (network::address(index), &self.cluster.client);
@@ -263,8 +262,6 @@ impl Trial<'_> {
             client.status().is_ok_and(|it| it.servers.iter().all(|own| own.address != address))
         });
         Wipe.inject(&mut self.cluster, index, &mut self.rng);
-        // A first server that nobody remembers would found a cluster, so its operator names the others.
-        self.cluster.machines[index].is_first = false;
         self.cluster.revive(index);
         has_left && self.cluster.expect_whole(self.history)
     }

@@ -73,7 +73,7 @@ fn lost_tiles_are_copied_again_by_servers_that_have_restarted() {
 }
 
 #[test]
-fn restores_take_overs_and_cloned_folders_change_no_answer() {
+fn recoveries_restores_trials_and_cloned_folders_change_no_answer() {
     run(&["histories", "0..12"]);
 }
 

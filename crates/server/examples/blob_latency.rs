@@ -4,7 +4,7 @@
 
 use std::time::{Duration, Instant};
 
-use ripplecast_server::{Config, Founding, Server};
+use ripplecast_server::{Config, Server};
 use ripplecast_store::Owner;
 
 const ROUNDS: u64 = 300;
@@ -17,12 +17,14 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         let data = folder.path().join(index.to_string());
         let member = Config {
             join: servers.first().map(|first| first.address.clone()).into_iter().collect(),
-            founding: Founding::Now,
             machine: Some(index.to_string()),
             ..Config::new(&data, "127.0.0.1:0")
         };
         servers
             .push(Server::start(if count == 1 { Config::embedded(data) } else { member }).await?);
+        if index == 0 && count > 1 {
+            servers[0].clone().init(Vec::new()).await?;
+        }
         servers[index].ready().await;
     }
     let mut times: [Vec<Duration>; 3] = Default::default();

@@ -1,16 +1,18 @@
 //! A cluster's secret and certificates, and the one call that makes them.
 //!
-//! A server listens beyond loopback only with all of them. The admin's token is derived from the
-//! secret, so it works before the catalogue holds any.
+//! A server listens beyond loopback only with all of them. The admin's first token is derived from
+//! the secret, so it works before the catalogue holds any. Each further cluster that is founded with
+//! the same folder salts it, so that a token works in one cluster only.
 
 use std::fs::{DirBuilder, File};
 use std::io::{self, Write};
 use std::net::IpAddr;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
-use ripplecast_api::ApiError;
+use ripplecast_api::{ApiError, hash_token};
+use ripplecast_control::ClusterId;
 use ripplecast_net::tcp::{PEER_NAME, Tls};
 
 use crate::Config;
@@ -33,10 +35,13 @@ pub const SECRET_FILE: &str = "cluster.secret";
 const LOCK_FILE: &str = "setup.lock";
 const MIN_SECRET_BYTES: usize = 32;
 
+#[derive(Clone)]
 pub(crate) struct Access {
     /// Empty on an open server.
     pub secret: String,
     pub tls: Option<Tls>,
+    /// Where tokens are noted.
+    folder: Option<PathBuf>,
 }
 
 pub(crate) fn random() -> u64 {
@@ -59,14 +64,15 @@ impl Access {
                     "make them with `ripplecast access setup`, and pass their folder as --access",
                 ));
             }
-            if !cfg!(target_os = "linux") && !config.embedded {
+            if !cfg!(target_os = "linux") && !config.is_private {
                 return Err(ApiError::invalid("this system cannot tell which user is calling")
                     .cure("give --access a folder from `ripplecast access setup`"));
             }
             // Other users of the machine can reach an embedded server's port too.
-            let secret = if config.embedded { random_text() } else { String::new() };
-            return Ok(Self { secret, tls: None });
+            let secret = if config.is_private { random_text() } else { String::new() };
+            return Ok(Self { secret, tls: None, folder: None });
         };
+        let noted_in = (!config.is_private).then(|| folder.clone());
         let load = || {
             // A copy of the folder may lack it, and is then one that no setup writes to.
             let lock = File::open(folder.join(LOCK_FILE));
@@ -74,12 +80,12 @@ impl Access {
             let secret = read_secret(folder)?;
             // A folder made for no hosts has a secret alone, which is enough on loopback.
             if loopback && !folder.join(CERTIFICATE_FILE).exists() {
-                return Ok(Self { secret, tls: None });
+                return Ok(Self { secret, tls: None, folder: noted_in });
             }
             let [authority, certificate, key] =
                 [AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE].map(|name| read(folder, name));
             let tls = Tls::new(authority?.as_bytes(), certificate?.as_bytes(), key?.as_bytes())?;
-            io::Result::Ok(Self { secret, tls: Some(tls) })
+            io::Result::Ok(Self { secret, tls: Some(tls), folder: noted_in })
         };
         load().map_err(|error| {
             ApiError::invalid(format!("cannot use the access folder {}: {error}", folder.display()))
@@ -91,9 +97,41 @@ impl Access {
         self.secret.is_empty()
     }
 
-    pub fn admin_token(&self) -> String {
+    /// With no salt, it is the one that [`set_up`] gives at first.
+    pub fn admin_token(&self, salt: u64) -> String {
         let key = blake3::derive_key("ripplecast admin token", self.secret.as_bytes());
-        blake3::Hash::from(key).to_hex().to_string()
+        match salt {
+            0 => blake3::Hash::from(key).to_hex().to_string(),
+            _ => format!("{salt:016x}-{}", blake3::keyed_hash(&key, &salt.to_le_bytes())),
+        }
+    }
+
+    /// Whether it is the admin's first token of some cluster with this secret.
+    pub fn is_an_admin_token(&self, token: &str) -> bool {
+        let salt = token.trim().split_once('-').and_then(|it| u64::from_str_radix(it.0, 16).ok());
+        !self.is_open() && hash_token(token) == hash_token(&self.admin_token(salt.unwrap_or(0)))
+    }
+
+    /// For a cluster that is about to be founded. Only the first of a folder gets none.
+    pub fn next_token_salt(&self, has_predecessor: bool) -> u64 {
+        let is_noted = |file: std::fs::DirEntry| {
+            let name = file.file_name().to_string_lossy().into_owned();
+            name.starts_with("admin.") && name.ends_with(".token") && name != ADMIN_TOKEN_FILE
+        };
+        let Some(folder) = &self.folder else { return 0 };
+        let is_used = folder.read_dir().is_ok_and(|files| files.flatten().any(is_noted));
+        if is_used || has_predecessor { random() | 1 } else { 0 }
+    }
+
+    /// Writes a cluster's token to a file of its own, and if that is news to [`ADMIN_TOKEN_FILE`] too.
+    pub fn note_token(&self, cluster: ClusterId, salt: u64) -> io::Result<()> {
+        let Some(folder) = &self.folder else { return Ok(()) };
+        let (name, token) = (format!("admin.{cluster}.token"), self.admin_token(salt));
+        if read(folder, &name).is_ok_and(|noted| noted.trim() == token) {
+            return Ok(());
+        }
+        write(folder, ADMIN_TOKEN_FILE, &token)?;
+        write(folder, &name, &token)
     }
 }
 
@@ -165,7 +203,9 @@ pub fn set_up(folder: &Path, hosts: &[String]) -> Result<String, ApiError> {
         if !folder.join(SECRET_FILE).exists() {
             write(folder, SECRET_FILE, &random_text())?;
         }
-        let token = Access { secret: read_secret(folder)?, tls: None }.admin_token();
+        let access = Access { secret: read_secret(folder)?, tls: None, folder: None };
+        let earlier = read(folder, ADMIN_TOKEN_FILE).ok().filter(|it| access.is_an_admin_token(it));
+        let token = earlier.map_or_else(|| access.admin_token(0), |it| it.trim().to_owned());
         write(folder, ADMIN_TOKEN_FILE, &token)?;
         if !hosts.is_empty() {
             certify(folder, &add_hosts(folder, hosts)?)?;

@@ -1,11 +1,10 @@
 //! Finds out who sent an HTTP request. What they may do is for [`Caller`] to say.
 //!
-//! Only the admin's look at the server itself gets a caller from a server that has not caught up, or that cannot tell whether it
-//! belongs to another cluster. A change is checked against its token once more where it commits.
+//! A server that has not caught up lets in only its operator: to look at it, or to found a cluster.
+//! A change is checked against its token once more where it commits.
 
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use axum::extract::FromRequestParts;
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
@@ -13,7 +12,6 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, Uri};
 use futures::future::{FutureExt, OptionFuture};
 use ripplecast_api::{ApiError, hash_token};
-use ripplecast_control::Founding;
 pub use ripplecast_control::{Caller, Role};
 
 use crate::Server;
@@ -24,6 +22,10 @@ pub struct Auth(pub Caller);
 
 /// The same by this server's own copy of the catalogue, for calls that check it later by themselves.
 pub struct LocalAuth(pub Caller);
+
+/// Stands for the admin's first token of any cluster with this secret, or without one for the
+/// server's own user. It needs no catalogue.
+pub(crate) struct Operator;
 
 /// Marks the requests that a server with no secret gets from its own user.
 #[derive(Clone, Copy)]
@@ -56,71 +58,65 @@ impl FromRequestParts<Arc<Server>> for LocalAuth {
     }
 }
 
-async fn authenticate(server: &Server, parts: &Parts) -> Result<Caller, ApiError> {
+impl FromRequestParts<Arc<Server>> for Operator {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, server: &Arc<Server>) -> Result<Self, Failure> {
+        let is_own_user = parts.extensions.get::<OwnUser>().is_some();
+        let token = bearer(server, parts)?;
+        if is_own_user || token.is_some_and(|token| server.access.is_an_admin_token(token)) {
+            return Ok(Self);
+        }
+        let cure = "give --access with the servers' access folder, or set RIPPLECAST_TOKEN to its admin.token";
+        Err(ApiError::forbidden("this takes the admin's first token").cure(cure).into())
+    }
+}
+
+/// The token of a request. None for the server's own user, if that gives none.
+fn bearer<'a>(server: &Server, parts: &'a Parts) -> Result<Option<&'a str>, ApiError> {
     let is_open = server.access.is_open();
     if is_open && !is_local(&parts.headers) {
         return Err(ApiError::forbidden("a server with no secret answers only as localhost")
             .cure("use its own address, or start it with --access"));
     }
-    // Clusters with no secret are all their user's own, and share this machine's ports in turn.
-    let own_address = if is_open { Ok(()) } else { server.control.check_own_address() };
-    let readiness = server.control.check_ready().and(own_address);
-    if !is_look(&parts.uri) {
-        readiness.clone()?;
-    }
-    addressee::check(server, &parts.headers)?;
-    server.check_restored(parts.uri.path()).await?;
     let header = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     let bearer = header
         .and_then(|value| value.split_once(' '))
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-    let is_own_user = parts.extensions.get::<OwnUser>().is_some();
-    let hash = bearer.map(|(_, token)| hash_token(token));
-    if hash.is_none() && !is_own_user {
+    if bearer.is_none() && parts.extensions.get::<OwnUser>().is_none() {
         return Err(Caller::unknown(match is_open {
             true => "only the server's own user may call without a token",
             false => "no token was given",
         }));
     }
+    Ok(bearer.map(|(_, token)| token))
+}
+
+async fn authenticate(server: &Server, parts: &Parts) -> Result<Caller, ApiError> {
+    let (token, readiness) = (bearer(server, parts), server.control.check_ready());
+    if !is_look(&parts.uri) {
+        readiness.clone()?;
+    }
+    addressee::check(server, &parts.headers)?;
+    server.check_restored(parts.uri.path()).await?;
+    let Some(token) = token? else { return Ok(Caller::admin()) };
+    let (hash, is_admins) = (hash_token(token), server.access.is_an_admin_token(token));
     // Hashes are compared, so the time taken says nothing about a token. With no secret, anyone
     // can work out the first token.
-    let is_first = |hash| hash == hash_token(&server.admin_token()) && (is_own_user || !is_open);
-    let hash = hash.filter(|&hash| !is_first(hash));
-    if readiness.is_ok()
-        && server.may_be_wiped()
-        && (hash.is_some() || !server.is_subject_of(&parts.uri))
-    {
-        return Err(ApiError::alone());
+    let is_trusted = is_admins || parts.extensions.get::<OwnUser>().is_some();
+    if is_trusted && hash == hash_token(&server.admin_token()) || is_admins && readiness.is_err() {
+        return Ok(Caller::admin());
     }
-    let Some(hash) = hash else { return Ok(Caller::admin()) };
     readiness?;
+    if is_admins {
+        return Err(Caller::unknown("this is the admin's token of another cluster").cure(
+            "use the one that `cluster init` or `recover` printed; the servers' access folder has it",
+        ));
+    }
     match server.control.catalogue().caller(hash) {
         Ok(caller) => Ok(caller),
         // It may have been made a moment ago, through another server.
         Err(_) => server.control.read().await?.caller(hash),
-    }
-}
-
-/// Never stored, so that no restart and no copy of a disk can repeat the operator's word.
-#[derive(Default)]
-struct DeclaredNew(AtomicBool);
-
-impl Server {
-    /// Whether it may have founded its cluster only because it lost its disk while it was cut off.
-    pub(crate) fn may_be_wiped(&self) -> bool {
-        self.config.founding != Founding::Alone
-            && self.control.catalogue().may_be_a_double()
-            && !self.state::<DeclaredNew>().0.load(Relaxed)
-    }
-
-    /// Takes the operator's word that this server never belonged to another cluster.
-    pub fn declare_new(&self) {
-        self.state::<DeclaredNew>().0.store(true, Relaxed);
-    }
-
-    /// Whether a call is only about this server, and says nothing for the cluster.
-    fn is_subject_of(&self, uri: &Uri) -> bool {
-        is_look(uri) || uri.path() == format!("/v1/servers/{}/init", self.id)
     }
 }
 

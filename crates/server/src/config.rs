@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use ripplecast_control::{Founding, Kernel};
+use ripplecast_control::Kernel;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -14,9 +14,10 @@ pub struct Config {
     pub advertise: Option<String>,
     /// Servers of the cluster. They are needed only while the data folder is empty.
     pub join: Vec<String>,
-    pub founding: Founding,
-    /// Becomes the only voter. Safe only if the other voters are gone for good.
-    pub take_over: bool,
+    /// What its id is bound to. The default is the host name and the folder's path.
+    pub name: Option<String>,
+    /// It takes no peers, so it needs no `cluster init`, and trusts its disk after a restart.
+    pub alone: bool,
     /// Servers with the same name here are taken to fail together. The default is the host name,
     /// and one name for all containers on a host.
     pub machine: Option<String>,
@@ -28,8 +29,10 @@ pub struct Config {
     pub trim_heap: fn(),
     /// A folder made by [`crate::access::set_up`]. Without one, the server's own user is the admin.
     pub access: Option<PathBuf>,
-    /// Whether it serves one user from inside a command, with one copy of everything.
+    /// Whether it keeps one copy of everything, as the server inside a command does.
     pub embedded: bool,
+    /// Whether it serves only commands that are handed its token.
+    pub is_private: bool,
     /// The most servers in a team, which has one head in a run. Tests lower it to get several.
     pub team_size: usize,
     /// A build takes one server for so many events. Tests lower it to spread small traces.
@@ -51,14 +54,15 @@ impl Config {
             listen: listen.into(),
             advertise: None,
             join: Vec::new(),
-            founding: Founding::UnlessClaimed,
-            take_over: false,
+            name: None,
+            alone: false,
             machine: None,
             threads: std::thread::available_parallelism().map_or(1, usize::from),
             memory_bytes: machine_memory_bytes() / 4 * 3,
             trim_heap: || (),
             access: None,
             embedded: false,
+            is_private: false,
             team_size: team_size.unwrap_or(crate::build::Placement::TEAM_SERVERS),
             server_events: crate::build::SERVER_EVENTS,
             window_rank_calls: None,
@@ -67,7 +71,7 @@ impl Config {
     }
 
     pub fn embedded(data: impl Into<PathBuf>) -> Self {
-        Self { founding: Founding::Alone, embedded: true, ..Self::new(data, "127.0.0.1:0") }
+        Self { alone: true, embedded: true, is_private: true, ..Self::new(data, "127.0.0.1:0") }
     }
 }
 

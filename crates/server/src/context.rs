@@ -8,6 +8,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use ripplecast_api::{Founded, FoundingRequest};
 use ripplecast_control::{Control, Ended};
 use ripplecast_net::{Frame, Lane, Net, Request};
 use ripplecast_store::Store;
@@ -24,12 +25,16 @@ pub struct Server {
     pub folder: Folder,
     /// `HOST:PORT`, as peers and clients reach it.
     pub address: String,
+    /// What its id is bound to.
+    pub name: String,
     pub net: Net,
     pub control: Control,
     pub store: Store,
     /// Has `config.threads` threads, at a lower priority than the rest.
     pub compute: rayon::ThreadPool,
     pub(crate) access: Access,
+    /// The last call that founded a cluster here, with its reply. It is locked during a founding.
+    pub(crate) last_founding: tokio::sync::Mutex<Option<(FoundingRequest, Founded)>>,
     pub(crate) states: Mutex<FxHashMap<TypeId, Arc<dyn Any + Send + Sync>>>,
     pub(crate) held: Mutex<Option<Held>>,
 }
@@ -57,8 +62,21 @@ impl Server {
         format!("{}://{address}", if self.access.tls.is_some() { "https" } else { "http" })
     }
 
+    /// That of its cluster, once it is ready.
     pub fn admin_token(&self) -> String {
-        self.access.admin_token()
+        self.access.admin_token(self.control.catalogue().token_salt())
+    }
+
+    /// Puts that token into the access folder, if it can be written.
+    pub(crate) async fn note_admin_token(&self) {
+        let (access, salt) = (self.access.clone(), self.control.catalogue().token_salt());
+        let Some(cluster) = self.control.cluster().filter(|_| self.config.access.is_some()) else {
+            return;
+        };
+        let note = tokio::task::spawn_blocking(move || access.note_token(cluster, salt));
+        if let Ok(Err(error)) = note.await {
+            tracing::warn!(%error, "cannot note the admin's token in the access folder");
+        }
     }
 
     /// A driver's own shared state, made when first asked for.

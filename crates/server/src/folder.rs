@@ -4,18 +4,16 @@
 
 use std::fmt::Display;
 use std::fs::{self, File, Permissions, TryLockError};
-use std::hash::BuildHasher;
 use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use ripplecast_api::{ApiError, ErrorKind};
-use ripplecast_control::{Catalogue, Founding, Identity, Settings};
+use ripplecast_control::{Catalogue, Identity, Settings};
 use ripplecast_store::Owner;
 use ripplecast_store::disk::{Claim, Disk, RealDisk, Reserve, is_full};
-use rustc_hash::FxBuildHasher;
 
 use crate::config::host_name;
 
@@ -110,27 +108,13 @@ impl Folder {
         Self { roll, ..self }
     }
 
-    /// Whether a data folder has been part of a cluster.
-    pub fn is_used(path: &Path) -> bool {
-        path.join(CONTROL).read_dir().is_ok_and(|mut files| {
-            files.any(|file| file.is_ok_and(|file| file.path().extension().is_none()))
-        })
-    }
-
     /// Reads the identity, and fits the settings to it and to what else the folder holds.
     pub(crate) fn identify(&self, settings: &mut Settings) -> io::Result<Identity> {
-        let mut identity = Identity::load(&*self.control, crate::access::random())?;
-        let has_data = Identity::has_log(&*self.control)? || !self.packs.list()?.is_empty();
-        if has_data && !identity.has_cluster() {
-            let is_alone = settings.founding == Founding::Alone;
-            let recovered = match settings.join[..] {
-                [] => Identity::recover(&*self.control, &settings.profile, is_alone)?,
-                _ => None,
-            };
-            match recovered {
-                Some(recovered) => identity = recovered,
-                None => settings.founding = Founding::Never,
-            }
+        let (control, name) = (&*self.control, &settings.profile.home);
+        let mut identity = Identity::load(control, name, crate::access::random())?;
+        settings.has_data = Identity::has_log(control)? || !self.packs.list()?.is_empty();
+        if settings.is_alone && !identity.has_cluster() {
+            identity = Identity::of_only_voter(control, name)?.unwrap_or(identity);
         }
         if !identity.has_cluster() && !settings.join.is_empty() {
             let files = [self.packs.list()?, self.cache.list()?].concat();
@@ -141,20 +125,19 @@ impl Folder {
                 )));
             }
         }
-        (settings.profile.id, settings.folder_mark) = (identity.id, self.mark()?);
+        (settings.profile.id, settings.mount) = (identity.id, self.mount()?);
         Ok(identity)
     }
 
-    /// A copy gets another inode and another time of birth, or is on another device.
-    fn mark(&self) -> io::Result<u64> {
+    /// The highest folder above the catalogue that is on the same file system.
+    fn mount(&self) -> io::Result<String> {
         if self.claim.is_none() {
-            // Disks that were given to it have only the path to tell them apart.
-            return Ok(FxBuildHasher.hash_one(&self.path));
+            return Ok(String::new());
         }
-        let found = fs::metadata(self.path.join(CONTROL))?;
-        let born = found.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        let born = born.unwrap_or_default().as_nanos() as u64;
-        Ok(found.ino().rotate_left(32) ^ born ^ crate::device::mark(found.dev()))
+        let path = self.path.join(CONTROL).canonicalize()?;
+        let device = fs::metadata(&path)?.dev();
+        let is_on_it = |folder: &&Path| fs::metadata(folder).is_ok_and(|it| it.dev() == device);
+        Ok(path.ancestors().take_while(is_on_it).last().unwrap_or(&path).display().to_string())
     }
 
     /// Refuses a catalogue that is older than the packs. Only one without peers can stay so.

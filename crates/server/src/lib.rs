@@ -11,7 +11,6 @@ mod calls;
 pub mod collect;
 mod config;
 mod context;
-mod device;
 mod dispatch;
 mod folder;
 mod hot;
@@ -30,7 +29,7 @@ use std::sync::Arc;
 pub use config::Config;
 pub use context::Server;
 pub use folder::Folder;
-pub use ripplecast_control::{Ended, Founding};
+pub use ripplecast_control::Ended;
 pub use ripplecast_store::disk::is_full;
 pub use start::yield_to_control;
 

@@ -10,14 +10,14 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use ripplecast_api::ApiError;
-use ripplecast_control::{Control, Profile, Settings};
+use ripplecast_control::{Catalogue, Control, Profile, Settings};
 use ripplecast_net::tcp::Tcp;
 use ripplecast_net::{Dialer, Net, NetOptions, Stream};
 use ripplecast_sockets::is_own_user;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
-use crate::access::Access;
+use crate::access::{Access, random};
 use crate::auth::OwnUser;
 use crate::config::{host_name, kernel};
 use crate::{Config, Folder, Server};
@@ -110,7 +110,8 @@ impl Server {
         (address, dialer): (String, impl Dialer),
     ) -> Result<Arc<Self>, ApiError> {
         let unreadable = |error| folder.unreadable(error);
-        let mut settings = settings(&config, &address);
+        let mut settings = settings(&config, &address, &access)?;
+        let name = settings.profile.home.clone();
         let identity = folder.identify(&mut settings).map_err(unreadable)?;
         let control_thread =
             ControlThread::start(lock.is_some()).map_err(cannot("start a thread"))?;
@@ -130,11 +131,13 @@ impl Server {
             config,
             folder,
             address,
+            name,
             net,
             control,
             store,
             compute,
             access,
+            last_founding: Default::default(),
             states: Mutex::default(),
             held: Mutex::new(Some(Held { _lock: lock, control_thread })),
         });
@@ -145,6 +148,14 @@ impl Server {
         server.spawn(async move {
             opening.ready().await;
             opening.net.open();
+            // A recovery gives it another token.
+            let mut noted = None;
+            loop {
+                let news =
+                    |it: &Arc<Catalogue>| Some(it.token_salt()).filter(|&it| Some(it) != noted);
+                noted = Some(opening.control.until(news).await);
+                opening.note_admin_token().await;
+            }
         });
         Ok(server)
     }
@@ -154,7 +165,6 @@ impl Server {
         let Some(held) = self.held.lock().take() else { return };
         crate::memory::crashes::stop(self);
         self.control.stop().await;
-        self.control.note_stop().await;
         drop(held.control_thread.stop);
         held.control_thread.stopped.await.ok();
         self.folder.release();
@@ -186,30 +196,41 @@ fn bind(socket: SocketAddr, config: &Config) -> Result<(TcpListener, String), Ap
     Ok((listener, config.advertise.clone().unwrap_or_else(|| format!("{host}:{}", bound.port()))))
 }
 
-fn settings(config: &Config, address: &str) -> Settings {
-    let home = std::fs::canonicalize(&config.data).unwrap_or_else(|_| config.data.clone());
+/// A server's URL is accepted for its address.
+pub(crate) fn plain_address(server: &str) -> Result<String, ApiError> {
+    let address = server.rsplit("://").next().unwrap_or(server).trim().trim_end_matches('/');
+    match address.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(address.into()),
+        _ => {
+            Err(ApiError::invalid(format!("{server:?} is no server's address"))
+                .cure("give HOST:PORT"))
+        }
+    }
+}
+
+fn settings(config: &Config, address: &str, access: &Access) -> Result<Settings, ApiError> {
+    let path = std::fs::canonicalize(&config.data).unwrap_or_else(|_| config.data.clone());
+    let name = config.name.clone().unwrap_or_else(|| format!("{}:{}", host_name(), path.display()));
     let profile = Profile {
         id: Default::default(),
-        boot: crate::access::random(),
+        boot: random(),
         address: address.to_owned(),
         machine: config.machine.clone().unwrap_or_else(host_name),
-        home: format!("{}:{}", host_name(), home.display()),
+        home: name,
         cores: config.threads.max(1) as u32,
         memory_bytes: config.memory_bytes,
     };
-    // A server's URL is accepted for its address.
-    let plain =
-        |to: &String| to.rsplit("://").next().unwrap_or(to).trim_end_matches('/').to_owned();
-    Settings {
+    Ok(Settings {
         profile,
         kernel: kernel().filter(|_| config.machine.is_none()),
-        folder_mark: 0,
-        join: config.join.iter().map(plain).collect(),
-        founding: config.founding,
-        take_over: config.take_over,
+        join: config.join.iter().map(|it| plain_address(it)).collect::<Result<_, _>>()?,
+        is_alone: config.alone,
+        token_salt: if config.alone { access.next_token_salt(false) } else { 0 },
+        entropy: u128::from(random()) << 64 | u128::from(random()),
         snapshot_every: SNAPSHOT_EVERY,
         unix_ms: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64),
-    }
+        ..Settings::default()
+    })
 }
 
 /// Puts the calling thread behind the control plane's, however many such threads share its core.

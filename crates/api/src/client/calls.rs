@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use crate::{
-    ApiError, Client, ClusterStatus, RunId, RunInfo, RunList, RunRequest, RunState, ServerInfo,
-    TraceInfo, TraceList, TraceState, Wait, request_key, segment,
+    ApiError, Client, ClusterStatus, Founded, FoundingRequest, RunId, RunInfo, RunList, RunRequest,
+    RunState, ServerInfo, ServerState, TraceInfo, TraceList, TraceState, Wait, request_key,
+    segment,
 };
 
 /// The server replies the moment that the work is done, so this only paces progress reports.
@@ -23,14 +24,35 @@ impl Client {
         }
     }
 
-    /// Tells the server that is called that its cluster is new.
-    pub fn init(&self) -> Result<ServerInfo, ApiError> {
-        let status: ClusterStatus = self.get("/v1/cluster", &[("stale", true)])?;
-        let once = self.with_patience(Duration::ZERO);
-        // Until it is told, it answers only to its own id.
-        let tell = |id| once.post(&format!("/v1/servers/{id}/init"), &());
-        let first = Err(ApiError::alone());
-        status.servers.iter().fold(first, |told, server| told.or_else(|_| tell(server.id)))
+    /// What one of this client's servers is, even if it is not ready.
+    pub fn server_state(&self, url: &str) -> Result<ServerState, ApiError> {
+        self.at([url])?.with_patience(Duration::ZERO).get("/v1/server", &())
+    }
+
+    /// Founds a cluster on this client's servers, which must all answer and be empty.
+    pub fn init(&self) -> Result<Founded, ApiError> {
+        self.found("/v1/cluster/init", false)
+    }
+
+    /// Founds a new cluster on those of this client's servers that answer, and on all that they know.
+    pub fn recover(&self, keep_tokens: bool) -> Result<Founded, ApiError> {
+        self.found("/v1/cluster/recover", keep_tokens)
+    }
+
+    /// The first server that answers does the work.
+    fn found(&self, path: &str, keep_tokens: bool) -> Result<Founded, ApiError> {
+        let (servers, mut failure) = (self.servers().to_vec(), None);
+        for url in &servers {
+            match self.server_state(url) {
+                Ok(ServerState { start, .. }) => {
+                    let request = FoundingRequest { start, servers: servers.clone(), keep_tokens };
+                    return self.at([url])?.post(path, &request);
+                }
+                Err(error) if error.is_transient() => _ = failure.get_or_insert(error),
+                Err(error) => return Err(error),
+            }
+        }
+        Err(failure.expect("a client has a server"))
     }
 
     /// `server` is an id or an address.

@@ -54,10 +54,18 @@ impl ClientConfig {
 
     /// From `RIPPLECAST_URL`, `RIPPLECAST_TOKEN` and `RIPPLECAST_CA`, if the first is set.
     pub fn from_env() -> Option<Self> {
-        let var = |name| std::env::var(name).ok().filter(|value| !value.trim().is_empty());
-        let config = Self::new(var("RIPPLECAST_URL")?, var("RIPPLECAST_TOKEN"));
-        Some(Self { ca_file: var("RIPPLECAST_CA").map(PathBuf::from), ..config })
+        variable("RIPPLECAST_URL").map(Self::from_env_with)
     }
+
+    /// The same for other addresses.
+    pub fn from_env_with(url: String) -> Self {
+        let config = Self::new(url, variable("RIPPLECAST_TOKEN"));
+        Self { ca_file: variable("RIPPLECAST_CA").map(PathBuf::from), ..config }
+    }
+}
+
+fn variable(name: &str) -> Option<String> {
+    std::env::var(name).ok().filter(|value| !value.trim().is_empty())
 }
 
 /// A connection to a cluster. Clones share their sockets, and may be used from any thread.
@@ -236,7 +244,7 @@ impl Client {
             let mut nobody_listens = answered == usize::MAX;
             let servers = self.servers();
             let first = if answered < servers.len() { answered } else { start % servers.len() };
-            let (mut silences, mut all_are_alone) = (Vec::new(), true);
+            let (mut silences, mut all_are_empty) = (Vec::new(), true);
             let mut asked_pause = Duration::MAX;
             let mut order: Vec<usize> = (first..servers.len()).chain(0..first).collect();
             order.sort_by_cached_key(|&index| self.is_shunned(&servers[index]));
@@ -249,8 +257,7 @@ impl Client {
                 }
                 let index = if backup.has_won { second } else { first };
                 let server = &servers[index];
-                all_are_alone &=
-                    matches!(&outcome, Err(Failure::Error(error)) if *error == ApiError::alone());
+                all_are_empty &= matches!(&outcome, Err(Failure::Error(error)) if *error == ApiError::unfounded());
                 match outcome {
                     Err(Failure::Silent { reason, nobody_there }) => {
                         nobody_listens &= nobody_there;
@@ -277,7 +284,7 @@ impl Client {
                 first_failure.get_or_insert_with(Instant::now);
             }
             self.ended.get().cloned().map_or(Ok(()), Err)?;
-            let no_cluster = nobody_listens || all_are_alone;
+            let no_cluster = nobody_listens || all_are_empty;
             let limit = if no_cluster { NO_CLUSTER_PATIENCE } else { Duration::MAX };
             let waited = first_failure.map_or(Duration::ZERO, |since| since.elapsed());
             let left = self.patience.min(limit).saturating_sub(waited);

@@ -85,9 +85,12 @@ fn set_up(dir: &Path, hosts: &[String], output: Output) -> anyhow::Result<()> {
     output.show(&json!({ "dir": dir, "ca": authority, "token": token }), |text, _| {
         let serve =
             format!("ripplecast serve --data DIR --listen 0.0.0.0:7420 --access {}", dir.display());
-        text.line(format!("Set up {}. On the first host, and then on the others:", dir.display()));
-        text.line(format!("  {serve}"));
-        text.line(format!("  {serve} --join {}:7420", hosts[0]));
+        text.line(format!("Set up {}. On every host:", dir.display()));
+        let first = hosts.iter().take(5).map(|host| format!("{host}:7420"));
+        let first = Vec::from_iter(first).join(",");
+        text.line(format!("  {serve} --join {first}"));
+        text.line("Then once, to found the cluster:");
+        text.line(format!("  ripplecast cluster init {first} --access {}", dir.display()));
         text.line("To use the cluster as its admin:");
         text.line(format!("  export RIPPLECAST_URL=https://{}:7420", hosts[0]));
         text.line(format!("  export RIPPLECAST_CA={}", authority.display()));

@@ -1,13 +1,14 @@
-//! `cluster up`, `init`, `status`, `drain`, `forget` and `down`.
+//! `cluster up`, `status`, `drain`, `forget` and `down`.
 
 use std::path::PathBuf;
 
 use clap::{Args, Subcommand, value_parser};
-use ripplecast_api::ClusterStatus;
+use ripplecast_api::{Adoption, ClusterStatus};
 use serde_json::json;
 
 use super::backup;
 use super::catalogue::run_table;
+use super::founding::{self, Servers};
 use crate::local::{self, UpOptions};
 use crate::output::units::{self, count, counted};
 use crate::output::{Output, Table, Text, note, sentence};
@@ -16,10 +17,11 @@ use crate::session::Session;
 /// Past this many servers, `status` lists only those that matter unless asked for all.
 const SERVERS_LISTED: usize = 32;
 
-/// Start, inspect or stop a cluster
+/// Found, inspect, recover or stop a cluster
 #[derive(Debug, Args)]
 #[command(after_help = "Examples:
   eval \"$(ripplecast cluster up --servers 8 --dir /tmp/cluster)\"
+  ripplecast cluster init hpc-a:7420,hpc-b:7420,hpc-c:7420 --access ~/access
   ripplecast cluster status
   ripplecast cluster down --dir /tmp/cluster")]
 pub struct Cluster {
@@ -43,12 +45,34 @@ enum Action {
         #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..))]
         threads: Option<u16>,
     },
-    /// Tell a first server that its cluster is new, so that it answers before a second machine joins
+    /// Found a cluster on running servers whose folders are empty
     ///
-    /// Run it by hand. A first server that has lost its disk looks new too.
+    /// Run it once. It waits a minute for the servers to start. Any others join with `serve --join`.
     Init {
         #[command(flatten)]
+        servers: Servers,
+        #[command(flatten)]
         source: backup::Source,
+    },
+    /// Found a new cluster on the survivors of a lost majority, or on restored folders
+    ///
+    /// It takes the newest catalogue among these servers and all that they know of. Changes that only
+    /// others hold are lost. The new cluster has another id, so those can no longer reach it.
+    Recover {
+        #[command(flatten)]
+        servers: Servers,
+        /// Let the old cluster's tokens work in the new one. Safe only if the old one cannot return
+        #[arg(long)]
+        keep_tokens: bool,
+    },
+    /// Move servers that a recovery left out into this cluster, with their chunks
+    Adopt {
+        /// The servers, as HOST:PORT
+        #[arg(required = true, value_name = "ADDRESSES", value_delimiter = ',')]
+        servers: Vec<String>,
+        /// Take them even from a cluster that works, whose later changes are then lost
+        #[arg(long)]
+        force: bool,
     },
     /// Show health, servers and the queue
     Status {
@@ -100,13 +124,25 @@ impl Cluster {
                     text.line(format!("export RIPPLECAST_TOKEN={}", cluster.token));
                 })
             }
-            Action::Init { source: ref source @ backup::Source { from: Some(ref url), .. } } => {
-                let restored = source.restore(url, &Session::open()?.client)?;
-                output.show(&restored, backup::describe_restore)
+            Action::Init {
+                ref servers,
+                source: ref source @ backup::Source { from: Some(ref url), .. },
+            } => {
+                let session = match servers.addresses.is_empty() {
+                    true => Session::open()?,
+                    false => Session::remote(founding::init_unless_founded(servers.config()?)?)?,
+                };
+                output.show(&source.restore(url, &session.client)?, backup::describe_restore)
             }
-            Action::Init { .. } => output.show(&Session::open()?.client.init()?, |text, _| {
-                text.line("The server answers now. Uploads need servers on two machines.");
-            }),
+            Action::Init { servers, .. } => {
+                output.show(&founding::init(&servers.config()?)?, founding::describe)
+            }
+            Action::Recover { servers, keep_tokens } => {
+                founding::recover(&servers.config()?, keep_tokens, output)
+            }
+            Action::Adopt { servers, force } => {
+                founding::adopt(&Session::open()?.client, &Adoption { servers, force }, output)
+            }
             Action::Status { dir, all } => {
                 let session = match dir {
                     Some(dir) => Session::remote(local::client_config(&dir)?)?,

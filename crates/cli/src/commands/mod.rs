@@ -8,6 +8,7 @@ mod compare;
 mod demo;
 mod diagnose;
 mod export;
+pub mod founding;
 mod rebuild;
 pub mod record;
 mod reimport;

@@ -6,8 +6,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use clap::builder::NonEmptyStringValueParser;
 use clap::{Args, ValueEnum, value_parser};
-use ripplecast_server::{Config, Ended, Founding, Server};
+use ripplecast_api::ApiError;
+use ripplecast_server::{Config, Ended, Server};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
@@ -15,6 +17,7 @@ use tracing_subscriber::EnvFilter;
 use crate::host::Host;
 use crate::output::Output;
 
+const FIRST_COMPLAINT: Duration = Duration::from_secs(2);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 /// With less memory than this, the allocator's spare pages can outweigh the work.
 const TIGHT_BYTES: u64 = 2560 << 20;
@@ -22,8 +25,10 @@ const TIGHT_BYTES: u64 = 2560 << 20;
 /// Run one server of a cluster
 #[derive(Debug, Args)]
 #[command(after_help = "Examples:
-  ripplecast serve --data /var/lib/ripplecast --listen 127.0.0.1:7420
-  ripplecast serve --data /scratch/rc --listen 0.0.0.0:7420 --access ~/access --join hpc-a:7420")]
+  ripplecast serve --data /var/lib/ripplecast --alone
+  ripplecast serve --data /scratch/rc --listen 0.0.0.0:7420 --access ~/access --join hpc-a:7420,hpc-b:7420
+
+A server on an empty folder waits until it finds its cluster, or `ripplecast cluster init` founds one.")]
 pub struct Serve {
     /// The server's own folder, on a local disk
     #[arg(long, value_name = "DIR")]
@@ -31,9 +36,16 @@ pub struct Serve {
     /// HOST:PORT for clients and peers. Anything but loopback needs --access
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7420")]
     listen: String,
-    /// Servers of the cluster to join. Without any, an empty server founds a cluster
+    /// A few servers of the cluster. Every host can get the same list
     #[arg(long, value_name = "ADDR", value_delimiter = ',')]
     join: Vec<String>,
+    /// Run without peers: it needs no `cluster init`, and keeps one copy of everything
+    #[arg(long, conflicts_with = "join")]
+    alone: bool,
+    /// Who this server is. A folder that is started under another name is a new server [default:
+    /// HOST:PATH of its folder]
+    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
+    name: Option<String>,
     /// Servers with the same name are taken to fail together [default: the host name, and one name
     /// for all containers on a host]
     #[arg(long, value_name = "NAME")]
@@ -50,12 +62,13 @@ pub struct Serve {
     /// Memory that jobs may reserve, such as 16GiB [default: three quarters of the machine's]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
-    /// Skip the 2 s in which an empty server listens for a cluster that it was wiped from
-    #[arg(long, conflicts_with = "join")]
+    #[arg(long, hide = true)]
     new_cluster: bool,
-    /// Become the only voter. Safe only if the other voters are gone for good
-    #[arg(long)]
+    #[arg(long, hide = true)]
     take_over: bool,
+    /// The port that it got before it started itself again
+    #[arg(long, value_name = "PORT", hide = true, overrides_with = "same_port")]
+    same_port: Option<u16>,
     /// The form of the log on stderr [default: text on a terminal, json elsewhere]
     #[arg(long, value_name = "FORMAT")]
     log_format: Option<LogFormat>,
@@ -72,12 +85,16 @@ enum LogFormat {
 
 impl Serve {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
+        self.refuse_old_flags()?;
         let terminal = std::io::stderr().is_terminal();
         start_log(
             "info,openraft=off",
             self.log_format.map_or(!terminal, |it| it == LogFormat::Json),
         );
-        let defaults = Config::new(self.data, self.listen);
+        let defaults = match (self.listen.strip_suffix(":0"), self.same_port) {
+            (Some(host), Some(port)) => Config::new(self.data, format!("{host}:{port}")),
+            _ => Config::new(self.data, self.listen),
+        };
         let memory_bytes = self.memory.map_or(defaults.memory_bytes, |size| size.as_u64());
         if memory_bytes < TIGHT_BYTES {
             restart_with_thrifty_allocator();
@@ -89,8 +106,9 @@ impl Serve {
             advertise: self.advertise,
             threads: self.threads.map_or(defaults.threads, usize::from),
             memory_bytes,
-            founding: if self.new_cluster { Founding::Now } else { defaults.founding },
-            take_over: self.take_over,
+            name: self.name,
+            alone: self.alone,
+            embedded: self.alone,
             ..defaults
         })?;
         let outcome = host.block_on(async {
@@ -99,17 +117,47 @@ impl Serve {
                 () = announce(&host.server, output) => {}
                 ended = host.server.ended() => match ended {
                     Ended::Retired => tracing::info!("drained, and no longer needed"),
+                    Ended::Renewed => return Ok(true),
                     Ended::Failed(error) => return Err(error.into()),
                 },
                 _ = terminate.recv() => tracing::info!("asked to stop"),
                 _ = tokio::signal::ctrl_c() => tracing::info!("interrupted"),
                 () = orphaned(self.end_with_parent) => tracing::info!("the parent has ended"),
             }
-            Ok(())
+            anyhow::Ok(false)
         });
+        let port = host.server.address.rsplit(':').next().unwrap_or_default().to_owned();
         host.stop();
-        outcome
+        if outcome? {
+            tracing::info!("starting again, with its new identity");
+            let mut again = this_command()?;
+            again.args(port.parse::<u16>().map(|port| format!("--same-port={port}")));
+            return Err(anyhow::Error::from(again.exec()).context("the server cannot start again"));
+        }
+        Ok(())
     }
+
+    fn refuse_old_flags(&self) -> Result<(), ApiError> {
+        let (flag, cure) = match self {
+            Self { new_cluster: true, .. } => (
+                "--new-cluster",
+                "start the servers without it and run `ripplecast cluster init ADDRESSES` once, or \
+                 give --alone for a server with no peers",
+            ),
+            Self { take_over: true, .. } => (
+                "--take-over",
+                "start the surviving servers without it, and run `ripplecast cluster recover`",
+            ),
+            _ => return Ok(()),
+        };
+        Err(ApiError::invalid(format!("`serve` no longer takes {flag}")).cure(cure))
+    }
+}
+
+fn this_command() -> std::io::Result<std::process::Command> {
+    let mut command = std::process::Command::new(std::env::current_exe()?);
+    command.args(std::env::args_os().skip(1));
+    Ok(command)
 }
 
 /// Replaces this process with one whose allocator gives freed memory back in 30 ms, and takes no
@@ -117,10 +165,9 @@ impl Serve {
 fn restart_with_thrifty_allocator() {
     let settings = [("MIMALLOC_PURGE_DELAY", "30"), ("MIMALLOC_ALLOW_THP", "0")];
     if settings.iter().all(|(name, _)| std::env::var_os(name).is_none())
-        && let Ok(program) = std::env::current_exe()
+        && let Ok(mut command) = this_command()
     {
-        let arguments = std::env::args_os().skip(1);
-        let error = std::process::Command::new(program).args(arguments).envs(settings).exec();
+        let error = command.envs(settings).exec();
         tracing::warn!(%error, "the allocator keeps its usual settings");
     }
 }
@@ -136,11 +183,13 @@ pub fn start_log(levels: &str, json: bool) {
 /// Says where the server can be reached once it is ready, and until then why it is not. Never ends.
 async fn announce(server: &Server, output: Output) {
     tracing::info!(server = %server.id, address = server.address, "listening");
-    while tokio::time::timeout(COMPLAIN_EVERY, server.ready()).await.is_err() {
-        match server.control.last_trouble() {
-            Some(trouble) => tracing::warn!(%trouble, "still looking for the cluster"),
-            None => tracing::warn!("still waiting for a majority of the cluster's voters"),
+    let mut pause = FIRST_COMPLAINT;
+    while tokio::time::timeout(pause, server.ready()).await.is_err() {
+        if let Err(ApiError { cause, cure, .. }) = server.control.check_ready() {
+            let trouble = server.control.last_trouble().map(|it| it.to_string());
+            tracing::warn!(cause, cure, trouble, "waiting");
         }
+        pause = COMPLAIN_EVERY;
     }
     let (id, url) = (server.id, server.url());
     // A server goes on serving when nobody reads its stdout.

@@ -8,9 +8,10 @@ use std::ops::Range;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use ripplecast_server::{Config, Folder, access};
+use ripplecast_server::{Config, access};
 use serde::{Deserialize, Serialize};
 
 use super::{CONTACTS, UpOptions};
@@ -93,7 +94,13 @@ impl Layout {
 
     /// Gives a server that is not running another port, if some program has taken its own.
     pub fn replace_taken_port(&mut self, index: usize) -> anyhow::Result<()> {
-        if !is_free(self.stored.ports[index]) {
+        // A killed server may hold it for a moment.
+        let stays_taken = |_| {
+            let is_taken = !is_free(self.stored.ports[index]);
+            std::thread::sleep(Duration::from_millis(20 * u64::from(is_taken)));
+            is_taken
+        };
+        if (0..5).all(stays_taken) {
             self.stored.ports[index] = self.unused_port()?;
             self.save()?;
         }
@@ -125,7 +132,7 @@ impl Layout {
     }
 
     pub fn has_data(&self, index: usize) -> bool {
-        Folder::is_used(&self.data(index))
+        self.data(index).exists()
     }
 
     fn access(&self) -> PathBuf {
@@ -136,13 +143,7 @@ impl Layout {
         files::read_token(&self.access())
     }
 
-    /// The command that starts a server. It founds the cluster if there are no `members`.
-    pub fn serve_command(
-        &self,
-        index: usize,
-        members: &[usize],
-        temporary: bool,
-    ) -> anyhow::Result<Command> {
+    pub fn serve_command(&self, index: usize, temporary: bool) -> anyhow::Result<Command> {
         let machine = Config::new("", "");
         let threads = self.stored.threads.unwrap_or(machine.threads.div_ceil(self.len()));
         let memory_bytes = (machine.memory_bytes / self.len() as u64).max(MIN_MEMORY_BYTES);
@@ -150,11 +151,8 @@ impl Layout {
         command.arg("serve").arg("--data").arg(self.data(index)).arg("--access").arg(self.access());
         command.args(["--listen", &self.address(index), "--machine", &format!("local-{index}")]);
         command.args(["--threads", &threads.to_string(), "--memory", &memory_bytes.to_string()]);
-        for &member in members.iter().filter(|&&member| member != index).take(CONTACTS) {
+        for member in (0..self.len()).filter(|&member| member != index).take(CONTACTS) {
             command.args(["--join", &self.address(member)]);
-        }
-        if members.is_empty() {
-            command.arg("--new-cluster");
         }
         if temporary {
             command.args(["--end-with-parent", &std::process::id().to_string()]);

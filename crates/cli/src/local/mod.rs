@@ -1,7 +1,8 @@
 //! A cluster of server processes on this machine, each posing as a machine of its own.
 //!
-//! `up` brings the processes into line with the cluster's folder, whatever has become of them. Only
-//! a folder with no surviving data founds a cluster: a server that was wiped joins the others.
+//! `up` brings the processes into line with the cluster's folder, whatever has become of them. The
+//! folder lists all servers, so it can speak for the operator: it founds a cluster if all are empty,
+//! and recovers one whose folders were copied or moved.
 
 mod layout;
 mod process;
@@ -22,13 +23,15 @@ use crate::output::progress::Meter;
 
 /// How many servers a client or a joining server is told of.
 const CONTACTS: usize = 5;
-/// More servers than this, all starting at once, only get in each other's way.
+/// More empty servers than this, all starting at once, only get in each other's way.
 const MAX_STARTING: usize = 64;
 const MAX_STARTS: u32 = 4;
 /// How long `up` goes on while no further server becomes ready.
 const PATIENCE: Duration = Duration::from_secs(90);
 /// The same for servers that were running already. They may have been paused on purpose.
 const RUNNING_PATIENCE: Duration = Duration::from_secs(5);
+/// A server that is ready has said so by then.
+const PROBE_TIME: Duration = Duration::from_millis(30);
 const STOP_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Serialize)]
@@ -64,9 +67,15 @@ pub fn up(dir: &Path, options: UpOptions) -> anyhow::Result<LocalCluster> {
     files::create_private_dir(dir)?;
     let _lock = Layout::lock(dir)?;
     let mut layout = Layout::open(dir, options)?;
-    let mut processes = Process::all(&layout)?;
-    let client =
-        Client::new(&ClientConfig::new(layout.url(0), None))?.with_patience(Duration::ZERO);
+    let mut processes = Process::all(&layout);
+    for (index, process) in processes.iter_mut().enumerate() {
+        // First, since a port may be the original's, which a copy of the folder must not join.
+        if process.pid()?.is_none() {
+            layout.replace_taken_port(index)?;
+        }
+    }
+    let config = ClientConfig::new(layout.url(0), Some(layout.token()?));
+    let client = Client::new(&config)?.with_patience(Duration::ZERO);
     let meter = Meter::new();
     let (mut ready, mut last_news) = (0, Instant::now());
     while ready < processes.len() {
@@ -76,7 +85,8 @@ pub fn up(dir: &Path, options: UpOptions) -> anyhow::Result<LocalCluster> {
             process.probe(&client, &layout.url(index))?;
         }
         let before = std::mem::replace(&mut ready, processes.iter().filter(|it| it.ready).count());
-        if ready > before {
+        let is_stuck = ready == 0 && last_news.elapsed() > PROBE_TIME;
+        if ready > before || is_stuck && found_if_needed(&client, &layout, &mut processes)? {
             last_news = Instant::now();
         }
         meter.set("starting servers", ready as u64, processes.len() as u64);
@@ -105,10 +115,6 @@ pub fn up(dir: &Path, options: UpOptions) -> anyhow::Result<LocalCluster> {
             .with_context(|| format!("server {index} has ended: {}", process.last_words()))?;
         servers.push(LocalServer { pid, data, url, log, ready: process.ready });
     }
-    // The folder lists all of the cluster's servers, so there is no other that this one has lost.
-    if let [LocalServer { ready: true, .. }] = servers[..] {
-        Client::new(&ClientConfig::new(layout.url(0), Some(layout.token()?)))?.init()?;
-    }
     let started = processes.iter().filter(|process| process.starts > 0).count();
     Ok(LocalCluster { url: cluster_url(&layout), token: layout.token()?, started, servers })
 }
@@ -119,28 +125,62 @@ fn start_missing(
     processes: &mut [Process],
     temporary: bool,
 ) -> anyhow::Result<()> {
-    let members: Vec<_> = (0..processes.len())
-        .filter(|&it| processes[it].ready || processes[it].was_member)
-        .collect();
     let mut starting = processes.iter().filter(|process| process.is_starting()).count();
     for (index, process) in processes.iter_mut().enumerate() {
-        let its_turn = if members.is_empty() { index == 0 } else { starting < MAX_STARTING };
         // Any old member may be needed for a quorum, so none of them waits.
-        if !(its_turn || process.was_member || process.starts > 0) || process.pid()?.is_some() {
+        let its_turn = starting < MAX_STARTING || process.starts > 0 || layout.has_data(index);
+        if !its_turn || process.pid()?.is_some() {
             continue;
         }
         if process.starts == MAX_STARTS {
             bail!("server {index} does not start: {}", process.last_words());
         }
-        // Only after a failed start, since a killed server may hold its port for a moment.
         if process.starts > 0 {
             std::thread::sleep(Duration::from_millis(100));
             layout.replace_taken_port(index)?;
         }
-        process.start(layout.serve_command(index, &members, temporary)?)?;
+        process.start(layout.serve_command(index, temporary)?)?;
         starting += 1;
     }
     Ok(())
+}
+
+/// Founds or recovers the cluster if its servers wait for that, and says whether it has.
+fn found_if_needed(
+    client: &Client,
+    layout: &Layout,
+    processes: &mut [Process],
+) -> anyhow::Result<bool> {
+    let (mut urls, mut states) = (Vec::new(), Vec::new());
+    for (index, process) in processes.iter_mut().enumerate() {
+        // One that has not had its turn is empty.
+        if process.starts == 0 && process.pid()?.is_none() {
+            continue;
+        }
+        urls.push(layout.url(index));
+        match client.server_state(&layout.url(index)) {
+            Ok(state) if state.waiting.is_some() => states.push(state),
+            _ => return Ok(false),
+        }
+    }
+    let servers = client.at(urls)?;
+    let founded = if states.iter().all(|it| it.cluster.is_none()) {
+        servers.init()
+    } else if states.iter().any(|it| it.needs_recovery) {
+        // If nothing was copied, there is no original that its tokens could be meant for.
+        let is_copy = states.iter().any(|it| it.copy);
+        let recovered = servers.recover(!is_copy);
+        if is_copy && recovered.is_ok() {
+            note("note: these folders are copies, so they go on as a new cluster with new tokens");
+        }
+        recovered
+    } else {
+        return Ok(false);
+    };
+    match founded {
+        Err(error) if error.is_transient() => Ok(false),
+        founded => Ok(founded.map(|_| true)?),
+    }
 }
 
 fn cluster_url(layout: &Layout) -> String {
@@ -151,7 +191,7 @@ fn cluster_url(layout: &Layout) -> String {
 pub fn down(dir: &Path) -> anyhow::Result<usize> {
     let layout = Layout::existing(dir)?;
     let _lock = Layout::lock(dir)?;
-    let mut processes = Process::all(&layout)?;
+    let mut processes = Process::all(&layout);
     let mut signal_all = |signal: Signal| -> anyhow::Result<usize> {
         processes
             .iter_mut()

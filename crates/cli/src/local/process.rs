@@ -22,27 +22,16 @@ pub(super) struct Process {
     child: Option<Child>,
     /// A paused server keeps a probe waiting, which must not hold up the others.
     probe: Option<JoinHandle<bool>>,
-    /// Whether it held data or was running when this command began.
-    pub was_member: bool,
     /// How often this command has started it.
     pub starts: u32,
     pub ready: bool,
 }
 
 impl Process {
-    pub fn all(layout: &Layout) -> anyhow::Result<Vec<Self>> {
+    pub fn all(layout: &Layout) -> Vec<Self> {
         let one = |index| {
             let (pid_file, log) = (layout.pid_file(index), layout.log(index));
-            let was_member = layout.has_data(index) || files::try_lock(&pid_file)?.is_none();
-            Ok(Self {
-                pid_file,
-                log,
-                child: None,
-                probe: None,
-                was_member,
-                starts: 0,
-                ready: false,
-            })
+            Self { pid_file, log, child: None, probe: None, starts: 0, ready: false }
         };
         (0..layout.len()).map(one).collect()
     }

@@ -11,7 +11,7 @@ import { newPage, open, page, region, text } from './reader.mjs';
 
 test('a browser signs in over TLS', async () => {
   await command('access setup --dir tls --hosts 127.0.0.1');
-  const server = spawn(process.env.RIPPLECAST, 'serve --data alone --access tls --listen 127.0.0.1:0 --new-cluster --threads 1'.split(' '));
+  const server = spawn(process.env.RIPPLECAST, 'serve --data alone --access tls --listen 127.0.0.1:0 --alone --threads 1'.split(' '));
   const ended = once(server, 'exit');
   try {
     let address;

@@ -104,9 +104,7 @@ fn packs_are_never_given_to_a_catalogue_that_does_not_know_them() {
     site.json(GENERATE);
     std::fs::rename(site.path("home/data/control"), site.path("latest")).unwrap();
     assert!(site.error("traces").contains("missing"));
-    assert!(
-        site.error("serve --data home/data --listen 127.0.0.1:0 --new-cluster").contains("missing")
-    );
+    assert!(site.error("serve --data home/data --listen 127.0.0.1:0 --alone").contains("missing"));
     copy(&site.path("older/."), &site.path("home/data/control"));
     assert!(site.error("traces").contains("older than its data"));
     copy(&site.path("latest/."), &site.path("home/data/control"));

@@ -38,17 +38,17 @@ fn ready(served: &mut Served) {
 
 /// Starts two servers, at their `old` addresses if they had any, and selects them.
 fn serve(site: &mut Site, memory: &str, old: &[String]) -> Vec<Served> {
-    let line = |index: usize| {
-        let listen = old.get(index).map_or("127.0.0.1:0", String::as_str);
-        format!("serve --data s{index} --machine m{index} --listen {listen} --memory {memory}")
-    };
-    let mut servers = vec![start(site, &format!("{} --new-cluster", line(0)))];
+    let listen =
+        |index: usize| old.get(index).cloned().unwrap_or_else(crate::support::free_address);
+    let addresses = [0, 1].map(listen);
+    let mut servers = Vec::from_iter(addresses.iter().enumerate().map(|(index, listen)| {
+        let place = format!("--data s{index} --machine m{index} --listen {listen}");
+        start(site, &format!("serve {place} --memory {memory}"))
+    }));
     if old.is_empty() {
-        ready(&mut servers[0]);
+        site.json(&format!("cluster init {}", addresses.join(",")));
     }
-    let first = old.first().unwrap_or(&servers[0].1);
-    servers.push(start(site, &format!("{} --join {first}", line(1))));
-    servers.iter_mut().filter(|it| it.1.is_empty()).for_each(ready);
+    servers.iter_mut().for_each(ready);
     site.cluster = Some(json!({ "url": servers[0].1, "token": "" }));
     servers
 }

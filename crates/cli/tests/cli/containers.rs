@@ -5,7 +5,7 @@ use std::process::{Child, Command, Stdio};
 
 use serde_json::json;
 
-use crate::support::Site;
+use crate::support::{Site, free_address};
 
 /// A `serve` process, which is killed when this is dropped, and its address.
 struct Served(Child, String);
@@ -18,18 +18,23 @@ impl Drop for Served {
 }
 
 /// Starts a server in a container of this name, or else outside any, and waits until it is ready.
+/// With no flags, it founds a cluster.
 fn serve(site: &Site, container: Option<&str>, flags: &str) -> Served {
     let mut command = Command::new(if container.is_some() { "unshare" } else { "env" });
     if let Some(name) = container {
         command.args(["-ru", "sh", "-c", &format!("hostname {name} && exec \"$@\""), "-"]);
     }
-    command.args([env!("CARGO_BIN_EXE_ripplecast"), "serve", "--listen", "127.0.0.1:0", "--data"]);
+    command.args([env!("CARGO_BIN_EXE_ripplecast"), "serve", "--data"]);
     command.arg(site.path(container.unwrap_or("bare")));
+    let address = free_address();
+    command.args(["--listen", &address]);
     command.args(["--threads", "1"]).args(flags.split_whitespace());
     let child = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
-    let (mut served, mut line) = (Served(child, String::new()), String::new());
-    BufReader::new(served.0.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
-    served.1 = line.split_whitespace().last().unwrap().to_owned();
+    let mut served = Served(child, address);
+    if flags.is_empty() {
+        site.json(&format!("cluster init {}", served.1));
+    }
+    BufReader::new(served.0.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
     served
 }
 
@@ -45,12 +50,10 @@ fn containers_on_one_host_are_one_machine_unless_they_are_named() {
         return eprintln!("skipped: there are no user namespaces");
     }
     let mut site = Site::embedded();
-    let first = serve(&site, Some("box-b"), "--new-cluster");
+    let first = serve(&site, Some("box-b"), "");
     site.cluster = Some(json!({ "url": first.1, "token": "" }));
     let join = format!("--join {}", first.1);
     let _others = ["box-a", "box-c"].map(|name| serve(&site, Some(name), &join));
-    assert!(site.error("traces").contains("cannot tell"));
-    site.json("cluster init");
     assert_eq!(machines(&site), ["box-a"; 3]);
 
     let _bare = serve(&site, None, &join);

@@ -12,6 +12,7 @@ mod end_to_end;
 mod export_files;
 mod exports;
 mod faults;
+mod founding;
 mod http;
 mod installed;
 mod judged;

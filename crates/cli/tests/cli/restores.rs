@@ -106,56 +106,72 @@ fn packs_that_cannot_say_whose_they_are_join_no_cluster() {
     assert!(site.error(&serve).contains("which cluster"));
 }
 
-/// The commands of "Backups" in docs/operations.md.
+/// As 0.4.0's manual has it.
 #[test]
-fn a_backup_is_refused_beside_its_original_and_restores_where_that_is_gone() {
+fn a_copy_of_a_stopped_cluster_runs_beside_its_original_as_another_cluster() {
     let mut site = Site::cluster(3);
     import(&site, "kept", 2);
+    let token = site.json("access token --user ana")["token"].as_str().unwrap().to_owned();
     site.json("cluster down --dir cluster");
     let tar = |words: &str| {
         let mut tar = Command::new("tar");
         assert!(tar.args(words.split(' ')).current_dir(site.path("")).status().unwrap().success());
     };
-    std::fs::create_dir(site.path("copy")).unwrap();
+    let mut trial = Site::embedded();
+    std::fs::create_dir(trial.path("cluster")).unwrap();
     tar("-cf backup.tar -C cluster .");
-    tar("-xf backup.tar -C copy");
+    tar(&format!("-xf backup.tar -C {}", trial.path("cluster").display()));
     site.up(3);
     import(&site, "later", 1);
 
-    let started = site.command("cluster up --dir copy").output().unwrap();
-    site.json("cluster down --dir copy");
-    let said = String::from_utf8_lossy(&started.stderr);
-    assert!(!started.status.success() && said.contains("a copy of server"), "{said}");
-    let status = site.json("cluster status");
-    let urls = site.cluster.as_ref().unwrap()["url"].to_string();
-    let servers = status["servers"].as_array().unwrap();
-    assert!(servers.iter().all(|it| urls.contains(it["address"].as_str().unwrap())), "{status}");
-
-    site.json("cluster down --dir cluster");
-    std::fs::remove_dir_all(site.path("cluster")).unwrap();
-    std::fs::rename(site.path("copy"), site.path("cluster")).unwrap();
-    site.up(3);
+    trial.up(3);
+    assert_eq!(origin(&trial, "kept"), 2);
+    assert!(trial.error("traces later").contains("no trace"));
+    trial.json("delete kept");
+    let [real, tried] = [&site, &trial].map(|it| it.json("cluster status"));
+    assert!(real["cluster"] != tried["cluster"] && real["servers"].as_array().unwrap().len() == 3);
     assert_eq!(origin(&site, "kept"), 2);
-    assert!(site.error("traces later").contains("no trace"));
+    let admin = site.cluster.as_ref().unwrap()["token"].as_str().unwrap();
+    for token in [admin, &token] {
+        let works = |site: &Site| {
+            site.command("traces").env("RIPPLECAST_TOKEN", token).output().unwrap().status.success()
+        };
+        assert!(works(&site) && !works(&trial));
+    }
 }
 
 #[test]
-fn a_survivor_shows_its_log_and_takes_over_without_using_a_lost_runs_name() {
+fn a_cluster_that_is_moved_as_a_whole_keeps_its_tokens() {
+    let (old, mut new) = (Site::cluster(3), Site::embedded());
+    import(&old, "kept", 2);
+    old.json("cluster down --dir cluster");
+    std::fs::rename(old.path("cluster"), new.path("cluster")).unwrap();
+    assert_eq!(new.up(3)["token"], old.cluster.as_ref().unwrap()["token"]);
+    assert_eq!(origin(&new, "kept"), 2);
+}
+
+#[test]
+fn a_survivor_shows_its_log_and_is_recovered_without_using_a_lost_runs_name() {
     let mut site = Site::cluster(3);
     import(&site, "kept", 2);
-    let address = site.cluster.as_ref().unwrap()["servers"][0]["url"].as_str().unwrap().to_owned();
+    let servers = site.cluster.as_ref().unwrap()["servers"].clone();
+    let url = |index: usize| servers[index]["url"].as_str().unwrap();
     site.json("cluster down --dir cluster");
-    let serve = |more: &str| {
-        let listen = address.trim_start_matches("http://");
-        let line = format!(
-            "serve --data cluster/server-0 --access cluster/access --machine local-0 --listen {listen} \
-             --end-with-parent {} {more}",
+    let line = |index: usize| {
+        format!(
+            "serve --data cluster/server-{index} --access cluster/access --machine local-{index} \
+             --listen {} --end-with-parent {}",
+            url(index).trim_start_matches("http://"),
             std::process::id()
-        );
-        site.command(&line).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
+        )
     };
-    let client = site.client().at([&address]).unwrap().with_patience(Duration::ZERO);
-    let mut survivor = serve("");
+    let serve = |site: &Site, index| {
+        site.command(&line(index)).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
+    };
+    assert!(site.error(&format!("{} --take-over", line(0))).contains("cluster recover"));
+    assert!(site.error(&format!("{} --new-cluster", line(0))).contains("cluster init"));
+    let client = site.client().at([url(0)]).unwrap().with_patience(Duration::ZERO);
+    let survivor = serve(&site, 0);
     eventually("it says what it last knew", || {
         let status = client.get::<Value>("/v1/cluster", &[("stale", true)]).unwrap_or_default();
         status["problems"].to_string().contains("old copy") && status["servers"][2].is_object()
@@ -163,22 +179,23 @@ fn a_survivor_shows_its_log_and_takes_over_without_using_a_lost_runs_name() {
     let mut metrics = Vec::new();
     client.download("/metrics", &(), &mut metrics).unwrap();
     assert!(String::from_utf8(metrics).unwrap().contains("ripplecast_traces 1\n"));
-    assert!(client.traces().unwrap_err().cause.contains("old copy"));
-    survivor.kill().and_then(|()| survivor.wait()).unwrap();
+    assert!(client.traces().unwrap_err().cure.unwrap().contains("cluster recover"));
 
-    let mut survivor = serve("--take-over");
-    eventually("it takes over", || client.traces().is_ok());
-    let mut metrics = Vec::new();
-    client.download("/metrics", &(), &mut metrics).unwrap();
-    let metrics = String::from_utf8(metrics).unwrap();
-    for line in metrics.lines().filter(|line| line.starts_with("ripplecast_raft_")) {
-        let value: f64 = line.rsplit(' ').next().unwrap().parse().unwrap();
-        assert!(value + 1. > value, "Prometheus would not see it rise: {line}");
-    }
-    assert!(!metrics.contains("ripplecast_raft_log_take_over 0\n"));
-    survivor.kill().and_then(|()| survivor.wait()).unwrap();
-    site.up(3);
+    let founded = site.json("cluster recover");
+    assert!(site.error("traces").contains("another cluster"));
+    site.cluster.as_mut().unwrap()["token"] = founded["token"].clone();
+    assert_eq!(site.json("traces kept")["state"], "ready");
+    assert!(site.error("cluster recover").contains("has a majority"));
+
+    // The others return, and wait until they are adopted.
+    let others = [1, 2].map(|index| serve(&site, index));
+    let left_out = founded["left_out"].as_array().unwrap().iter().map(|it| it.as_str().unwrap());
+    site.json(&format!("cluster adopt {}", Vec::from_iter(left_out).join(",")));
+    eventually("all are back", || site.json("cluster status")["healthy"] == true);
     assert!(number_of_next_run(&site) > 1_000_000);
+    for mut server in others.into_iter().chain([survivor]) {
+        server.kill().and_then(|()| server.wait()).unwrap();
+    }
 }
 
 fn number_of_next_run(site: &Site) -> u64 {

@@ -115,6 +115,13 @@ pub fn succeeded(line: &str, output: Output) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
+/// An address at which nothing listens, and which no other test is given.
+pub fn free_address() -> String {
+    let [a, b, c, _] = getrandom::u32().unwrap().to_le_bytes();
+    let host = std::net::Ipv4Addr::new(127, a.max(1), b, c.clamp(1, 254));
+    std::net::TcpListener::bind((host, 0)).unwrap().local_addr().unwrap().to_string()
+}
+
 /// Waits for something that must happen. The limit only ends a test that would hang.
 pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     let started = Instant::now();

@@ -162,6 +162,7 @@ impl Catalogue {
             Command::JoinOn { kernel, profile, free_disk_bytes } => {
                 self.join(profile, Some(kernel), free_disk_bytes, unix_ms)
             }
+            Command::Enter(entrant) => self.enter(entrant, unix_ms)?,
             Command::SetAlive { server, boot, alive } => {
                 self.set_alive(server, boot, alive, unix_ms)?
             }

@@ -10,7 +10,7 @@ use ripplecast_trace::{ChunkHash, ServerId, StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Caller, Derivation, Fence, JobId, Kernel, LastMemory, Maker, Needs, Opening, Profile,
+    Caller, Derivation, Entrant, Fence, JobId, Kernel, LastMemory, Maker, Needs, Opening, Profile,
     RestoreStep, TokenHash,
 };
 
@@ -204,7 +204,7 @@ pub enum Command {
     Strike {
         server: ServerId,
     },
-    /// The first change after a take-over. It skips the versions and the runs' numbers that the lost
+    /// The first change after a take-over of an earlier release. It skips the versions and the runs' numbers that the lost
     /// voters may have used.
     TakeOver {
         reign: u64,
@@ -241,6 +241,8 @@ pub enum Command {
         backup: ChunkHash,
         step: RestoreStep,
     },
+    /// A server's start joins, unless its volume is missing. Earlier releases had `Join` and `JoinOn`.
+    Enter(Entrant),
 }
 
 impl Command {
@@ -255,13 +257,6 @@ impl Command {
     pub(crate) fn is_a_clients(&self) -> bool {
         self.caller().is_some()
             || matches!(self, Self::WithToken { .. } | Self::AsOf { .. } | Self::Undated { .. })
-    }
-
-    pub(crate) fn names_a_caller(&self) -> bool {
-        match self {
-            Self::AsOf { command, .. } | Self::Undated { command, .. } => command.names_a_caller(),
-            _ => self.is_a_clients(),
-        }
     }
 
     fn caller(&self) -> Option<&Caller> {
@@ -289,6 +284,7 @@ impl Command {
             | Self::End { .. }
             | Self::Join { .. }
             | Self::JoinOn { .. }
+            | Self::Enter(_)
             | Self::SetAlive { .. }
             | Self::SetFreeDisk { .. }
             | Self::Retire { .. }

@@ -210,11 +210,6 @@ impl Catalogue {
         })
     }
 
-    /// Whether a member's last start was under an earlier release, which cannot talk to this one.
-    pub(crate) fn predates_upgrade(&self, server: ServerId) -> bool {
-        self.custody.tenures.get(&server).is_none_or(|tenure| tenure.predates_upgrade)
-    }
-
     /// Ends all doubt, after a complete count. Says whether any had been left behind.
     pub(super) fn end_doubt(&mut self) -> bool {
         let (members, had_uncounted_labels) = (self.members.clone(), self.has_uncounted_labels());

@@ -1,7 +1,6 @@
 //! Remembers where servers were that left the list.
 //!
-//! One may come back there with an empty disk, or its machine may go to another cluster, while
-//! clients still call that address.
+//! Clients may still have such an address among their cluster's.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,13 +13,9 @@ use super::{Catalogue, Member, Rules};
 const MOST_DEPARTED: usize = 64;
 
 impl Catalogue {
-    pub(crate) fn departed(&self) -> &[Arc<Member>] {
-        &self.custody.departed
-    }
-
     /// Whether a server is at this address, or lately was.
     pub fn has_address(&self, address: &str) -> bool {
-        self.members.values().chain(self.departed()).any(|member| member.address == address)
+        self.members.values().chain(&self.custody.departed).any(|member| member.address == address)
             || self.custody.drained.iter().any(|it| it == address)
     }
 

@@ -1,6 +1,6 @@
 //! Gives out the ids under which data is stored, so that none ever stands for two things.
 //!
-//! A catalogue that was restored, taken over or founded afresh counts the same numbers again, while
+//! A catalogue that was restored, recovered or founded afresh counts the same numbers again, while
 //! packs, caches and uploaders outlive it. So an id is a number and a random tag. Each leader has a
 //! tag of its own, and two histories never share a leader after they have parted.
 
@@ -51,7 +51,7 @@ impl Catalogue {
         self.last_run
     }
 
-    /// Servers and clients that outlive a take-over then take nothing new for what they knew.
+    /// Servers and clients that outlive a recovery then take nothing new for what they knew.
     pub(super) fn skip_lost_history(&mut self, reign: u64) {
         self.version = (self.version + SKIPPED).max(reign * SKIPPED);
         self.members_version = self.version;

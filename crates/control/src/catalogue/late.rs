@@ -148,7 +148,9 @@ impl Catalogue {
             Command::Drain { server, .. } | Command::DeclareLost { server, .. } => {
                 [Some(Event::ServerChanged(*server)), None]
             }
-            Command::Join { profile, .. } | Command::JoinOn { profile, .. } => {
+            Command::Join { profile, .. }
+            | Command::JoinOn { profile, .. }
+            | Command::Enter(super::Entrant { profile, .. }) => {
                 [Some(Event::ServerDeclaredLost(profile.id)), None]
             }
             // No catch-all, so that a new command must be put on one side. These name an id, an
@@ -199,9 +201,9 @@ impl Catalogue {
             | Command::DeleteRun { run, .. }
             | Command::WithdrawRun { run, .. } => removed(run)?,
             Command::RevokeTokens { user, .. } => Event::TokensRevoked(user),
-            Command::Join { profile, .. } | Command::JoinOn { profile, .. } => {
-                Event::ServerChanged(profile.id)
-            }
+            Command::Join { profile, .. }
+            | Command::JoinOn { profile, .. }
+            | Command::Enter(super::Entrant { profile, .. }) => Event::ServerChanged(profile.id),
             Command::SetAlive { server, .. } => Event::ServerChanged(*server),
             Command::DeclareLost { server, .. } => Event::ServerDeclaredLost(*server),
             Command::WithToken { command, .. }

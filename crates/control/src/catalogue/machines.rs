@@ -77,10 +77,4 @@ impl Catalogue {
         let first = machines.next();
         machines.all(|machine| Some(machine) == first)
     }
-
-    /// Whether this could be a cluster that a wiped machine founded while it was cut off from its
-    /// own. Nothing tells that from a first start, until a second machine joins.
-    pub fn may_be_a_double(&self) -> bool {
-        self.last_trace.0 == 0 && self.is_on_one_machine()
-    }
 }

@@ -23,7 +23,10 @@ impl Catalogue {
     pub fn missing_log_copies(&self) -> usize {
         let dead = self.voters.iter().filter(|voter| !self.is_alive(**voter)).count();
         let is_last_majority = self.voters.len() - dead <= self.voters.len() / 2 + 1;
-        self.missing_voters().max(if is_last_majority { dead } else { 0 })
+        // The third of three loses its vote while it is down.
+        let is_third_away = self.voters.len() < 3 && self.machines_staying(|_| true) >= 3;
+        let dead = if is_last_majority { dead } else { 0 };
+        self.missing_voters().max(dead).max(is_third_away.into())
     }
 
     pub(super) fn join(
@@ -188,6 +191,7 @@ impl Catalogue {
             )));
         }
         self.note_leaving(server, false);
+        self.forget_mount(server);
         if self.members.remove(&server).is_some() {
             if self.rules >= super::Rules::V4 && self.machines_staying(|_| true) < 2 {
                 // Those drains could never end, and would keep the cluster from saving anything.
@@ -199,7 +203,7 @@ impl Catalogue {
         Ok(())
     }
 
-    fn members_changed(&mut self) {
+    pub(super) fn members_changed(&mut self) {
         self.members_version = self.version;
         if self.rules >= super::Rules::V3 {
             let drained =

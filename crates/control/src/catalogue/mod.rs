@@ -15,6 +15,7 @@ mod ids;
 mod late;
 mod machines;
 mod members;
+mod origin;
 mod own;
 mod queue;
 mod restore;
@@ -40,6 +41,8 @@ pub use caller::{Caller, Role, TokenHash};
 pub use command::{Change, Command, Finished, Outcome, Submission};
 pub use crashes::{Crashes, LastMemory};
 pub use machines::Kernel;
+pub use origin::Entrant;
+pub(crate) use origin::Founding;
 pub use own::{Maker, Opening};
 pub(crate) use queue::JOB_LEADERS;
 pub use queue::{
@@ -65,7 +68,7 @@ pub struct Profile {
     pub address: String,
     /// Its host name, unless it was given another. [`Member::machine`] decides what fails with it.
     pub machine: String,
-    /// Its host and its data folder there.
+    /// Its name: its host and its data folder there, unless it was given another.
     pub home: String,
     pub cores: u32,
     pub memory_bytes: u64,
@@ -281,6 +284,7 @@ pub struct Catalogue {
     restore: Restore,
     /// Those of the latest change. One that is replayed must keep the effect that it had.
     rules: Rules,
+    origin: Arc<origin::Origin>,
 }
 
 /// The releases whose changes to the catalogue had different effects.

@@ -21,7 +21,8 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 use super::suspicion::Suspicion;
 use super::{commit, confirm};
 use crate::control::Node;
-use crate::discovery::Lead;
+use crate::discovery::{Lead, Purpose};
+use crate::identity::ClusterId;
 use crate::raft::{Echo, Raft};
 use crate::{Command, Control, Member};
 
@@ -48,7 +49,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(600);
 
 #[derive(Serialize, Deserialize)]
 struct Probe {
-    cluster: Option<ServerId>,
+    cluster: Option<ClusterId>,
     lead: Lead,
     version: u64,
 }
@@ -201,10 +202,11 @@ impl Prober<'_> {
         match self.node.net.call(member.id, &probe, timeout).await {
             Ok(Ok(boot)) if boot == member.boot => Reply::Answered,
             Ok(Err(Unfit::InAnotherCluster)) | Err(NetError::Replaced(_)) => {
-                self.node.greet(&member.contact(), false).await;
+                self.node.greet(&member.contact(), Purpose::Plain).await;
                 Reply::Gone
             }
-            Ok(Ok(_) | Err(Unfit::FailedDisk)) | Err(NetError::Refused(_)) => Reply::Gone,
+            Ok(Ok(_) | Err(Unfit::FailedDisk))
+            | Err(NetError::Refused(_) | NetError::Parted(_)) => Reply::Gone,
             Ok(Err(Unfit::CannotCall)) | Err(_) => {
                 if member.alive {
                     self.suspicion.lock().note_miss(&member.machine, Instant::now());

@@ -15,15 +15,16 @@ use ripplecast_common::ApiError;
 use ripplecast_net::memory::Dice;
 use ripplecast_net::{Lane, NetError, Request};
 use ripplecast_store::Owner;
-use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::detector::{Suspect, Unanswered};
+pub(crate) use self::voters::choose as choose_voters;
 use crate::control::{Node, until};
 use crate::discovery::Lead;
+use crate::gate::Card;
+use crate::identity::ClusterId;
 use crate::raft::{Proposal, Raft};
 use crate::replica::Delta;
-use crate::twins::Card;
 use crate::{Change, Command, Outcome};
 
 /// A proposal, or with no command a read.
@@ -33,7 +34,7 @@ pub(crate) struct Ask {
     pub command: Option<Command>,
     /// Of a server that joins.
     pub card: Option<Card>,
-    pub cluster: Option<ServerId>,
+    pub cluster: Option<ClusterId>,
     /// The version of the asker's catalogue.
     pub have: u64,
 }
@@ -55,19 +56,8 @@ pub(crate) fn register(node: &Arc<Node>) {
             let raft = node.raft().filter(|_| ask.cluster == node.cluster())?;
             if let Some(card) = &ask.card {
                 // Its connection may date from before this server knew enough to refuse it.
-                if !node.replica.is_current() && !confirm(&node, &raft).await {
-                    return None;
-                }
-                let start = node.check_start(card, true).await;
-                if let Err(refusal) =
-                    start.and_then(|()| node.check_history(&card.contact, card.log.as_ref()))
-                {
+                if let Err(refusal) = node.check_start(card).await {
                     return Some(Err(refusal));
-                }
-                // Before anyone is ready. With the same id each time, it is applied once.
-                if node.is_in_a_copy() {
-                    let (id, roll) = (node.settings.profile.boot, node.dice.roll());
-                    commit(&node, &raft, id, Command::SkipRunsAtRandom { roll }).await?.ok();
                 }
             }
             // Each of these gets the whole catalogue, and a rush of them would delay heartbeats.
@@ -75,7 +65,6 @@ pub(crate) fn register(node: &Arc<Node>) {
                 0 => Some(node.newcomers.acquire().await),
                 _ => None,
             };
-            let is_proposal = ask.command.is_some();
             let outcome = match ask.command {
                 Some(command) => match room::check(&node, &recent, &command).await {
                     Ok(()) => commit(&node, &raft, ask.id, command).await?,
@@ -83,10 +72,6 @@ pub(crate) fn register(node: &Arc<Node>) {
                 },
                 None => confirm(&node, &raft).await.then_some(Ok(Outcome::Done))?,
             };
-            // A leader that has joined was let in after such a note.
-            if !node.replica.is_current() && is_proposal && !node.spread_commit_note().await {
-                return None;
-            }
             Some(Ok((outcome, node.replica.since(ask.have))))
         }
     });
@@ -106,9 +91,6 @@ async fn commit(
     id: u64,
     command: Command,
 ) -> Option<Result<Outcome, ApiError>> {
-    if let Command::Join { profile, .. } | Command::JoinOn { profile, .. } = &command {
-        node.net.set_address(profile.id, &profile.address);
-    }
     let tag = node.tag(raft.server_metrics().borrow_watched().vote.leader_id.term);
     let change = Change { unix_ms: node.unix_ms(), command }.encode(tag).into();
     Some(raft.client_write(Proposal { id, change }).await.ok()?.data)

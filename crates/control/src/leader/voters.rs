@@ -1,8 +1,8 @@
-//! Keeps the Raft log on up to five live machines, one voter on each.
+//! Keeps the Raft log on up to five live machines, one voter on each, and on at least two servers.
 //!
-//! A server gets a vote only after it has the log, and a dead voter loses its vote only to a live
-//! one, so no change here makes the log less safe. While it is a member it may come back, and be
-//! the one that the others need in order to check their disks after a restart.
+//! A server gets a vote only after it has the log. A dead voter loses its vote to a live one, or if
+//! the others could not restart without it. Otherwise it stays, since it may come back and be the one
+//! that the others need.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -101,7 +101,7 @@ async fn teach(raft: &Raft, catalogue: &Catalogue, newcomers: &[ServerId]) -> Ve
 }
 
 /// The best voters, with as few changes as possible.
-fn choose(
+pub(crate) fn choose(
     catalogue: &Catalogue,
     current: &BTreeSet<ServerId>,
     leader: ServerId,
@@ -123,10 +123,16 @@ fn choose(
         (overdue(m.id), m.id != leader, !current.contains(&m.id), failures.get(&m.id))
     });
     let mut machines = BTreeSet::new();
-    ranked
-        .into_iter()
-        .filter(|m| machines.insert(&m.machine))
-        .take(MAX_VOTERS)
-        .map(|m| m.id)
-        .collect()
+    let spread = ranked.iter().filter(|m| machines.insert(&m.machine)).take(MAX_VOTERS);
+    let mut voters = Vec::from_iter(spread.map(|m| m.id));
+    // An only voter has nobody to check its disk against.
+    if let [only] = voters[..] {
+        voters.extend(ranked.iter().map(|m| m.id).find(|&id| id != only));
+    }
+    // A voter that restarts counts itself among the dead, and those must be no majority.
+    let dead = voters.iter().filter(|&&id| overdue(id)).count();
+    if voters.len() > 2 && 2 * (dead + 1) > voters.len() {
+        voters.pop_if(|&mut last| overdue(last));
+    }
+    voters.into_iter().collect()
 }

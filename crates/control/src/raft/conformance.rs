@@ -23,7 +23,7 @@ fn replica() -> Arc<Replica> {
 fn open(disk: &SimDisk, replica: Arc<Replica>) -> (AbortOnDropHandle<()>, Log, Machine) {
     let log = Log::open(disk).unwrap();
     let writer = tokio::spawn(log.clone().write_to(Arc::new(disk.clone())));
-    (AbortOnDropHandle::new(writer), log.clone(), Machine::new(log, replica).unwrap())
+    (AbortOnDropHandle::new(writer), log.clone(), Machine::new(log, Some(replica)).unwrap())
 }
 
 struct OnEmptyDisk;

@@ -8,14 +8,13 @@ use openraft::raft::AppendEntriesRequest;
 use ripplecast_trace::ServerId;
 
 use super::Vote;
-use super::histories::reign;
 use super::log::Edit;
 use crate::control::Node;
 
 /// A candidate needs a majority's consent for each term that it tries, and then tells them of it.
 const TERMS_AHEAD: u64 = 1000;
 
-pub(super) fn above(vote: Option<Vote>) -> Vote {
+pub(crate) fn above(vote: Option<Vote>) -> Vote {
     let term = vote.map_or(0, |vote| vote.leader_id.term);
     Vote::new_committed(term + TERMS_AHEAD, ServerId::default())
 }
@@ -35,9 +34,7 @@ impl Node {
     /// From here on, this server follows no leader and elects no candidate below `fence`.
     pub async fn adopt(&self, fence: Vote) {
         let _starting = self.raft_starting.lock().await;
-        let own = self.log.vote();
-        let is_ours = self.log.last_log_id().is_none() || reign(own) == reign(Some(fence));
-        if !is_ours || own >= Some(fence) {
+        if self.log.vote() >= Some(fence) {
             return;
         }
         let Some(raft) = self.raft() else { return self.log.edit(Edit::Vote(fence)) };

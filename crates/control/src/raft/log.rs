@@ -21,7 +21,6 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::histories::reign;
 use super::lineage::{Lineage, Stretch};
 use super::{Entry, History, LogId, Membership, SnapshotMeta, Types, Vote};
 use crate::Catalogue;
@@ -48,8 +47,8 @@ pub(super) enum Edit {
 /// What a server knows of the log, as it tells a peer that is recovering.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Standing {
-    pub(super) vote: Option<Vote>,
-    pub(super) last: Option<LogId>,
+    pub vote: Option<Vote>,
+    pub last: Option<LogId>,
     pub membership: Membership,
 }
 
@@ -176,7 +175,7 @@ pub(crate) struct Log {
     trouble: watch::Sender<Option<ApiError>>,
     closed: CancellationToken,
     /// Whether the file had lost something that was confirmed.
-    pub(super) damaged: bool,
+    pub damaged: bool,
 }
 
 impl Log {
@@ -215,7 +214,7 @@ impl Log {
     }
 
     pub async fn clear(&self) {
-        if self.state.lock().edits > 0 {
+        if self.state.lock().edits > 0 || !self.is_empty() {
             self.edit(Edit::Clear);
             self.flushed().await;
         }
@@ -317,41 +316,23 @@ impl Log {
         }
     }
 
-    /// Durably notes entries that their leader has committed. False if the log lacks some.
-    pub(super) async fn store_committed(&self, stretch: Stretch) -> bool {
-        {
-            let mut state = self.state.lock();
-            if !state.image.lineage().holds(&stretch) {
-                return false;
-            }
-            if state.image.committed.is_none_or(|it| it.last < stretch.last) {
-                state.image.committed = Some(stretch);
-            }
-            state.has_unwritten_commit = true;
-            state.edits += 1;
-        }
-        self.edited.notify_one();
-        self.flushed().await;
-        true
+    pub fn is_empty(&self) -> bool {
+        self.last_log_id().is_none()
     }
 
-    /// None if it is empty.
-    pub(super) fn history(&self, part: impl FnOnce(&Lineage) -> Lineage) -> Option<History> {
+    /// What peers are told of it. None if it is empty.
+    pub fn history(&self) -> Option<History> {
+        self.history_with(Lineage::excerpt)
+    }
+
+    pub fn has_parted_from(&self, other: &History) -> bool {
+        self.history_with(Clone::clone).is_some_and(|own| own.has_parted_from(other))
+    }
+
+    fn history_with(&self, part: impl FnOnce(&Lineage) -> Lineage) -> Option<History> {
         let image = &mut self.state.lock().image;
-        let Standing { vote, last, membership } = image.standing();
-        Some(History {
-            reign: reign(vote),
-            last: last?,
-            voters: membership.voter_ids().collect(),
-            voters_since: membership.log_id().map_or(0, |id| id.index),
-            committed: image.committed,
-            used: image.lineage().last_used(),
-            lineage: part(image.lineage()),
-            has_joined: false,
-            has_joined_as_voter: false,
-            is_unproven: false,
-            outlasts: Vec::new(),
-        })
+        let last = image.standing().last?;
+        Some(History { last, committed: image.committed, lineage: part(image.lineage()) })
     }
 
     /// Resolves once a commit has waited long enough to be written. An only voter's entries need none.
@@ -378,7 +359,9 @@ impl Log {
                     batch.extend(state.image.committed.map(Edit::Committed));
                 }
                 callbacks.append(&mut state.callbacks);
-                if file.is_none() || batch.iter().any(|edit| matches!(edit, Edit::Snapshot(..))) {
+                if file.is_none()
+                    || batch.iter().any(|edit| matches!(edit, Edit::Snapshot(..) | Edit::Clear))
+                {
                     (file, batch) = (None, state.image.as_edits());
                 }
                 state.writing_since.get_or_insert_with(Instant::now);

@@ -1,6 +1,6 @@
 //! Applies committed entries to the catalogue, each proposal once, and hands them to the replica.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 
@@ -8,11 +8,13 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use openraft::EntryPayload;
 use openraft::storage::{EntryResponder, RaftLogReader, RaftSnapshotBuilder, RaftStateMachine};
+use openraft::vote::RaftLeaderId;
 use ripplecast_common::ApiError;
+use ripplecast_trace::ServerId;
 
 use super::lineage::Lineage;
 use super::log::Edit;
-use super::{Entry, Log, LogId, Membership, Proposal, Snapshot, SnapshotMeta, Types};
+use super::{Entry, Log, LogId, Membership, Proposal, Snapshot, SnapshotMeta, Types, Vote};
 use crate::replica::{Delta, Replica};
 use crate::{Catalogue, Change, Command, Outcome, records};
 
@@ -39,11 +41,12 @@ pub(crate) struct Machine {
     state: State,
     meta: SnapshotMeta,
     log: Log,
-    replica: Arc<Replica>,
+    /// None if the entries are only tried out, and nothing may come of it.
+    replica: Option<Arc<Replica>>,
 }
 
 impl Machine {
-    pub(super) fn new(log: Log, replica: Arc<Replica>) -> io::Result<Self> {
+    pub(super) fn new(log: Log, replica: Option<Arc<Replica>>) -> io::Result<Self> {
         let mut machine =
             Self { state: State::default(), meta: SnapshotMeta::default(), log, replica };
         if let Some((meta, state)) = machine.log.snapshot() {
@@ -55,14 +58,20 @@ impl Machine {
     /// Publishes a snapshot, which must be durable.
     fn adopt(&mut self, meta: SnapshotMeta, state: State) {
         (self.state, self.meta) = (state, meta);
-        self.replica.absorb(Delta::Whole(self.state.catalogue.clone()));
+        self.publish(Delta::Whole(self.state.catalogue.clone()));
+    }
+
+    fn publish(&self, delta: Delta) {
+        if let Some(replica) = &self.replica {
+            replica.absorb(delta);
+        }
     }
 
     fn change(&mut self, encoded: Bytes) -> io::Result<Result<Outcome, ApiError>> {
         let after = self.state.catalogue.version;
         let outcome = Arc::make_mut(&mut self.state.catalogue).replay(&encoded)?;
-        // A take-over skips versions, and the replica may have followed the history that it ends.
-        self.replica.absorb(match self.state.catalogue.version == after + 1 {
+        // An earlier release's take-over skips versions.
+        self.publish(match self.state.catalogue.version == after + 1 {
             true => Delta::Changes { after, changes: vec![encoded] },
             false => Delta::Whole(self.state.catalogue.clone()),
         });
@@ -72,7 +81,9 @@ impl Machine {
     fn apply_entry(&mut self, entry: Entry) -> io::Result<Result<Outcome, ApiError>> {
         self.meta.last_log_id = Some(entry.log_id);
         self.state.lineage.extend(&entry);
-        self.state.lineage.last().into_iter().for_each(|it| self.log.note_committed(it));
+        if let Some(stretch) = self.state.lineage.last().filter(|_| self.replica.is_some()) {
+            self.log.note_committed(stretch);
+        }
         match entry.payload {
             EntryPayload::Blank => Ok(Ok(Outcome::Done)),
             EntryPayload::Normal(Proposal { id, change }) => {
@@ -101,21 +112,27 @@ impl Machine {
     }
 }
 
-/// Roughly what the catalogue would be if all of the log were committed. It is only for looking at.
-pub(crate) async fn logged_catalogue(log: &Log) -> Catalogue {
-    let (meta, snapshot) = log.snapshot().unwrap_or_default();
-    let (mut catalogue, ()) = Catalogue::from_snapshot(&snapshot).unwrap_or_default();
-    let first = meta.last_log_id.map_or(0, |id| id.index + 1);
+/// What the catalogue would be if all of the log were committed.
+pub(crate) async fn logged_catalogue(log: &Log) -> Arc<Catalogue> {
+    let Ok(mut machine) = Machine::new(log.clone(), None) else { return Arc::default() };
+    let first = machine.meta.last_log_id.map_or(0, |id| id.index + 1);
     for entry in log.clone().try_get_log_entries(first..).await.unwrap_or_default() {
-        match entry.payload {
-            EntryPayload::Normal(proposal) => drop(catalogue.replay(&proposal.change)),
-            EntryPayload::Membership(membership) => {
-                catalogue.voters = membership.voter_ids().collect()
-            }
-            EntryPayload::Blank => {}
+        if machine.apply_entry(entry).is_err() {
+            break;
         }
     }
-    catalogue
+    machine.state.catalogue
+}
+
+/// What every voter of a new cluster begins with, as if from a leader that has since gone.
+pub(super) fn first_snapshot(catalogue: &Catalogue) -> (Vote, Snapshot) {
+    let vote = Vote::new_committed(1, ServerId::default());
+    let last_log_id = Some(LogId::new(vote.leader_id.to_committed(), 0));
+    let voters = catalogue.voters.iter().map(|id| (*id, catalogue.members[id].contact()));
+    let last_membership = Membership::new(last_log_id, BTreeMap::from_iter(voters).into());
+    let State { lineage, outcomes, .. } = State::default();
+    let snapshot = catalogue.snapshot(&lineage, &outcomes).into();
+    (vote, Snapshot { meta: SnapshotMeta { last_log_id, last_membership }, snapshot })
 }
 
 impl RaftSnapshotBuilder<Types> for Machine {

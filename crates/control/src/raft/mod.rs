@@ -1,21 +1,18 @@
 //! Openraft, with our log, state machine and network under it.
 //!
-//! Raft runs only on servers that have been asked to vote, and only after [`recovery`].
+//! Raft runs only on servers that have been asked to vote, and after a restart only once
+//! [`crate::startup`] allows.
 
 #[cfg(test)]
 mod conformance;
 mod elections;
 mod fence;
-mod histories;
 mod lineage;
 mod log;
 mod machine;
 mod network;
-mod notes;
 mod ousting;
-mod partings;
 mod recovery;
-mod restores;
 
 use std::fmt;
 
@@ -24,13 +21,13 @@ use ripplecast_common::ApiError;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::fence::above as fence_above;
 pub(crate) use self::lineage::History;
 pub(crate) use self::log::{FILE as LOG_FILE, Log, Room, Standing};
 pub(crate) use self::machine::logged_catalogue;
 pub(crate) use self::network::register;
 pub(crate) use self::ousting::Echo;
-pub(crate) use self::partings::Partings;
-pub(crate) use self::recovery::run;
+pub(crate) use self::recovery::{found, run, stand_first};
 use crate::Outcome;
 use crate::identity::Contact;
 
@@ -81,7 +78,8 @@ fn config(snapshot_every: u64) -> openraft::Config {
         backoff: Some("5ms 10ms ...200ms".into()),
         // A leader that can speak but not hear falls silent, so that the others can elect.
         quorum_loss_probe_interval: Some(2 * LEASE_MS),
-        // Recovery makes it safe for a voter to return with less than it had.
+        // A voter may return with less than it had. The floor and the fence make that safe: see
+        // journal/one-cluster-id.md.
         allow_log_reversion: Some(true),
         // See `elections`.
         enable_elect: false,

@@ -18,8 +18,9 @@ use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{History, LogId, Raft, Snapshot, SnapshotMeta, Types, Vote};
+use super::{LogId, Raft, Snapshot, SnapshotMeta, Types, Vote};
 use crate::control::Node;
+use crate::gate::Card;
 use crate::identity::Contact;
 
 /// Long enough for a slow disk. See [`Link::call_while_alive`].
@@ -29,17 +30,9 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(2 * super::LEASE_MS);
 /// After this, a heartbeat is answered without Raft, which is then waiting for the disk.
 const HEARTBEAT_SHORTCUT: Duration = Duration::from_millis(50);
 
+/// With its sender, of whom a server with an old disk may never have heard.
 #[derive(Serialize, Deserialize)]
-struct Signed<T>(Sender, T);
-
-/// A server with an old disk may never have heard of it.
-#[derive(Serialize, Deserialize)]
-struct Sender {
-    contact: Contact,
-    cluster: Option<ServerId>,
-    term: u64,
-    history: Option<History>,
-}
+struct Signed<T>(Card, T);
 
 #[derive(Serialize, Deserialize)]
 struct Ballot {
@@ -91,7 +84,6 @@ message!("raft.install", Install, SnapshotResponse<Types>);
 message!("raft.transfer", TransferLeaderRequest<Types>, TransferLeaderResponse<Types>);
 
 pub(crate) fn register(node: &Arc<Node>) {
-    super::notes::register(node);
     super::ousting::register(node);
     node.handle(|node, Signed(from, request): Signed<AppendEntriesRequest<Types>>| async move {
         node.wake_raft(from).await?.append_entries(request).await.ok().map(Appended::from)
@@ -134,13 +126,13 @@ impl Node {
     }
 
     /// Starts Raft if it is not running, and gives it unless recovery takes long.
-    async fn wake_raft(&self, Sender { contact, cluster, term, history }: Sender) -> Option<Raft> {
-        if cluster != self.cluster() || !self.shares_history(&contact, history.as_ref()).await {
+    async fn wake_raft(&self, from: Card) -> Option<Raft> {
+        // Its connection may be older than another start of the same server.
+        if !from.is_peer_of(&self.own_card()) || self.check_start(&from).await.is_err() {
             return None;
         }
         if self.raft().is_none() {
-            self.net.set_address(contact.id, &contact.address);
-            self.known.lock().callers.insert(contact.id, contact.clone());
+            self.known.lock().callers.insert(from.contact.id, from.contact);
             self.raft_wanted.notify_one();
             let mut running = self.raft.subscribe();
             timeout(Duration::from_millis(200), running.wait_for(Option::is_some))
@@ -148,8 +140,7 @@ impl Node {
                 .ok()?
                 .ok()?;
         }
-        let is_ours = self.note_term(term, &contact) && self.expects(&contact).await;
-        self.raft().filter(|_| is_ours)
+        self.raft()
     }
 }
 
@@ -176,18 +167,11 @@ impl Link {
         Signed<T>: Request<Reply = Option<R>>,
     {
         let node = self.node()?;
-        let term = node.log.vote().map_or(0, |vote| vote.leader_id.term);
-        let (contact, cluster, history) = (node.contact.clone(), node.cluster(), node.history());
-        let sender = Sender { contact, cluster, term, history };
-        match node.net.call(self.target, &Signed(sender, message), time_limit).await {
+        match node.net.call(self.target, &Signed(node.own_card(), message), time_limit).await {
             Ok(reply) => reply.ok_or_else(|| unreachable("the server is still recovering")),
             Err(error) => {
                 if matches!(error, NetError::Replaced(_)) {
                     node.lost_touch.notify_one();
-                } else if let NetError::Parted { is_claimed } = error
-                    && let Some(address) = node.net.address(self.target)
-                {
-                    node.note_parting(&address, is_claimed);
                 }
                 Err(Unreachable::new(&error))
             }

@@ -1,32 +1,28 @@
-//! Starts Raft on a disk that may be an old copy.
-//!
-//! A server cannot tell an old disk from its latest, so after every restart it first asks enough
-//! other voters that one of them must hold whatever it had confirmed. It takes over their highest
-//! vote, and their longest log becomes its *floor*: it votes for no candidate below that, itself
-//! included. If a voter stays silent, the others must also have left it behind: see [`fence`].
+//! Starts Raft: from a first snapshot as a cluster is founded, and otherwise once [`Startup`] allows.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
+use openraft::raft::TransferLeaderRequest;
 use ripplecast_common::ApiError;
 use ripplecast_store::disk::offload;
 use ripplecast_trace::ServerId;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::histories::{Joins, reign, take_over};
 use super::log::Edit;
-use super::machine::Machine;
+use super::machine::{Machine, first_snapshot};
 use super::network::Link;
-use super::{Log, LogId, Membership, Raft, Standing, Vote, fence};
-use crate::Founding;
+use super::{Log, Membership, Raft, Standing, Vote};
+use crate::Catalogue;
 use crate::control::Node;
-use crate::discovery::{CLAIM_WAIT, Lead, Purpose, View};
-use crate::identity::Contact;
+use crate::discovery::{Lead, Purpose};
+use crate::identity::{Contact, Provenance};
+use crate::startup::{Startup, Step};
 
 const RETRY: Duration = Duration::from_millis(100);
 /// How long further answers are waited for once there are enough.
@@ -34,49 +30,61 @@ const STRAGGLER_WAIT: Duration = Duration::from_millis(200);
 /// How long a leader gets to commit this server's join, which makes a fence needless.
 const JOIN_WAIT: Duration = Duration::from_millis(400);
 const FAILING_WRITE: Duration = Duration::from_secs(1);
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
+
+type Failure = Box<dyn std::error::Error + Send + Sync>;
+
+fn stopped(error: Failure) -> ApiError {
+    ApiError::internal(format!("Raft has stopped: {error}")).cure("restart this server")
+}
+
+/// Starts Raft on an empty log, with the first snapshot of a new cluster.
+pub(crate) async fn found(node: &Arc<Node>, first: &Catalogue) -> Result<(), ApiError> {
+    assert!(node.log.is_empty(), "a founder's earlier log has been set aside");
+    assert!(first.voters.contains(&node.contact.id));
+    let (vote, snapshot) = first_snapshot(first);
+    let raft = launch(node).await.map_err(stopped)?;
+    raft.install_full_snapshot(vote, snapshot).await.map_err(|error| stopped(error.into()))?;
+    node.log.flushed().await;
+    Ok(())
+}
+
+/// Has this founder stand at once, so that a new cluster does not wait for a leader that it never had.
+pub(crate) async fn stand_first(node: &Node) {
+    let (Some(raft), Some(vote)) = (node.raft(), node.log.vote()) else { return };
+    if vote.leader_id.node_id == ServerId::default() {
+        let request = TransferLeaderRequest::new(vote, node.contact.id, None);
+        raft.handle_transfer_leader(request).await.ok();
+    }
+}
 
 /// Runs this server's part in Raft, if and when it has one. Returns only if that fails for good.
-pub(crate) async fn run(node: &Arc<Node>, new_disk: bool, may_take_over: bool) -> ApiError {
-    let own = node.log.standing().await;
-    let me = node.contact.id;
-    // A founder that stopped before its first entry was safe starts again.
-    let founds = {
-        let identity = &node.known.lock().identity;
-        identity.cluster == Some(me)
-            && identity.voters.is_empty()
-            && own.last.is_none()
-            && !node.log.damaged
-    };
+///
+/// A server that `is_new` to its cluster has nothing that it could have forgotten.
+pub(crate) async fn run(node: &Arc<Node>, is_new: bool) -> ApiError {
+    let (own, me) = (node.log.standing().await, node.contact.id);
     let listed = node.known.lock().identity.voters.iter().any(|voter| voter.id == me);
-    let has_peers = node.known.lock().identity.voters.iter().any(|voter| voter.id != me)
-        || own.membership.voter_ids().any(|id| id != me);
-    if has_peers && node.settings.founding == Founding::Alone {
-        return ApiError::conflict("its data folder belongs to a cluster of several servers").cure(
-            "start them with `ripplecast serve` and set RIPPLECAST_URL, or set RIPPLECAST_HOME to another folder",
-        );
-    }
-    if !founds && !listed && !node.log.damaged && !own.membership.voter_ids().any(|id| id == me) {
+    let votes = listed || node.log.damaged || own.membership.voter_ids().any(|id| id == me);
+    if !votes {
         node.raft_wanted.notified().await;
     }
-    let prepare = async {
-        if new_disk || may_take_over && take_over(node, &own).await? {
-            return Ok(Membership::default());
-        }
-        recover(node, &own, founds).await
+    let newest = match is_new || node.settings.is_alone {
+        true => Membership::default(),
+        false => recover(node, &own).await,
     };
-    let newest = match prepare.await {
-        Ok(newest) => newest,
-        Err(error) => return error,
-    };
-    let founds = founds && node.floor.lock().is_none();
-    let Err(error) = operate(node, founds, newest).await;
-    ApiError::internal(format!("Raft has stopped: {error}")).cure("restart this server")
+    let Err(error) = operate(node, newest).await;
+    stopped(error)
 }
 
 impl Node {
     /// Whether its log has lost records, which recovery has not made up for yet.
     pub fn is_damaged(&self) -> bool {
         self.log.damaged && self.raft().is_none()
+    }
+
+    /// Whether Raft runs, with all that the other voters had as it started.
+    pub fn has_whole_log(&self) -> bool {
+        self.raft().is_some() && self.floor.lock().is_none()
     }
 
     /// The log as its file has it, which lacks whatever a failing disk has not taken.
@@ -87,7 +95,7 @@ impl Node {
     /// A disk that cannot be read leaves only the log in memory.
     async fn read_log(&self) -> Log {
         let disk = self.disk.clone();
-        let read = timeout(CLAIM_WAIT, offload(&self.disk, move || Log::open(&*disk)));
+        let read = timeout(READ_TIMEOUT, offload(&self.disk, move || Log::open(&*disk)));
         read.await.ok().and_then(Result::ok).unwrap_or_else(|| self.log.clone())
     }
 
@@ -106,188 +114,82 @@ impl Node {
     }
 }
 
-/// Gives the newest voters that it has heard of.
-async fn recover(node: &Arc<Node>, own: &Standing, founds: bool) -> Result<Membership, ApiError> {
-    let me = node.contact.id;
-    let alone = |standing: &Standing| standing.membership.voter_ids().all(|id| id == me);
-    if alone(own) && node.settings.founding != Founding::Alone {
-        // The disk may date from before the others came. If so, they are calling.
-        timeout(CLAIM_WAIT, node.raft_wanted.notified()).await.ok();
-    }
-    let (mut rounds, mut fence, mut join_due) = (0_u32, None, None);
-    node.is_checking_disk.store(true, Relaxed);
-    let joins = Joins::of(node, own).await;
+/// Takes over the others' vote and floor. Gives the newest voters that it has heard of.
+async fn recover(node: &Arc<Node>, own: &Standing) -> Membership {
+    let (mut fence, mut join_due) = (None, None);
     let best = loop {
-        let doubts_joins = joins.must_answer(node).await;
-        // Then a majority has committed an entry without this server, which is a fence too.
         let has_joined = node.replica.is_current();
-        if let Some((best, all_answered)) = ask_peers(node, own, fence, doubts_joins).await {
-            if !all_answered && !has_joined && fence.is_none() {
+        match ask_peers(node, own, fence).await.step(has_joined) {
+            Step::Start(best) => break best,
+            Step::Fence(vote) => {
                 let due = *join_due.get_or_insert_with(|| Instant::now() + JOIN_WAIT);
                 while !node.replica.is_current() && Instant::now() < due {
                     sleep(RETRY / 10).await;
                 }
                 if !node.replica.is_current() {
-                    node.adopt(*fence.insert(fence::above(best.vote))).await;
+                    node.adopt(*fence.insert(vote)).await;
                     node.log.flushed().await;
                 }
-                continue;
             }
-            let others = node.known.lock().identity.voters.iter().any(|voter| voter.id != me);
-            let lost = node.log.damaged || (best.last.is_none() && !founds);
-            if !lost || !alone(&best) {
-                break best;
-            }
-            if !others {
-                return Err(ApiError::internal("the only copy of the catalogue is damaged")
-                    .cure("restore the data folder from a backup"));
+            Step::Wait(obstacle) => {
+                node.known.lock().obstacle = Some(obstacle);
+                sleep(RETRY).await;
             }
         }
-        rounds += 1;
-        if rounds % 50 == 10 {
-            node.parting().inspect(|error| tracing::error!(%error, "cannot join"));
-            tracing::warn!(
-                cure = doubts_joins.then_some("if the servers in --join are gone, leave it out"),
-                "waiting for the other voters, to check that this disk is not an old copy"
-            );
-        }
-        sleep(RETRY).await;
     };
-    node.is_checking_disk.store(false, Relaxed);
-    // With an only voter's log, it would elect itself without asking anyone.
-    if alone(own) && !alone(&best) || reign(best.vote) > reign(own.vote) {
-        let adopted = node.log.vote();
-        node.log.edit(Edit::Clear);
-        adopted.into_iter().for_each(|vote| node.log.edit(Edit::Vote(vote)));
-    }
+    node.known.lock().obstacle = None;
     if let Some(vote) = best.vote.filter(|&vote| Some(vote) >= node.log.vote()) {
         node.log.edit(Edit::Vote(vote));
     }
     node.log.flushed().await;
     *node.floor.lock() = best.last;
-    Ok(best.membership)
+    best.membership
 }
 
-/// The highest vote, log and membership among this server and enough of its peers, and whether
-/// those were all of the voters. With a fence, only peers that have adopted it count.
-async fn ask_peers(
-    node: &Arc<Node>,
-    own: &Standing,
-    fence: Option<Vote>,
-    doubts_joins: bool,
-) -> Option<(Standing, bool)> {
-    let me = node.contact.id;
-    let mut best = own.clone();
-    let (mut asked, mut views) = (BTreeSet::new(), Vec::new());
-    let mut logs: BTreeMap<ServerId, Option<LogId>> = BTreeMap::new();
-    let mut calls = FuturesUnordered::new();
-    let mut deadline = None;
+/// Asks every voter that it knows or hears of, until enough have answered or none is left.
+async fn ask_peers(node: &Arc<Node>, own: &Standing, fence: Option<Vote>) -> Startup {
+    let (card, me) = (node.own_card(), node.contact.id);
+    let cluster = card.cluster.expect("only a member runs Raft");
+    let is_suspect = card.provenance == Provenance::Copied || node.is_damaged();
+    let mut startup = Startup::new((me, cluster), own.clone(), is_suspect, fence);
+    let (mut asked, mut calls, mut deadline) = (BTreeSet::new(), FuturesUnordered::new(), None);
     loop {
-        let voters = best.membership.nodes().map(|(_, contact)| contact.clone());
-        let successors = views.iter().flat_map(|view: &View| view.successors.clone());
-        for contact in voters.chain(node.contacts()).map(|it| node.latest(it)).chain(successors) {
-            if contact.id != me && asked.insert((contact.id, contact.address.clone())) {
-                calls
-                    .push(async move { node.greet_with(&contact, Purpose::Standing(fence)).await });
+        let voters = startup.voters().map(|voter| node.latest(voter.clone()));
+        for contact in voters.chain(node.contacts()).chain(startup.stand_ins().map(Contact::at)) {
+            if contact.id != me && asked.insert(contact.address.clone()) {
+                calls.push(async move { node.greet(&contact, Purpose::Standing(fence)).await });
             }
         }
-        // Whoever an only voter is told to join may be its peers of a later time.
-        let awaits_joins = doubts_joins
-            && views.len() < asked.len()
-            && views.iter().all(|view| view.contact.id == me);
-        // If it last followed another, it may have been sent only the start of the log.
-        let awaits_rest = own.vote.is_some_and(|vote| vote.leader_id.node_id != me)
-            && !logs.iter().any(|(id, last)| *id != me && *last >= own.last);
-        // If a tried folder led, it would look like the survivor of a real take-over.
-        let is_disputed = node.is_moving() && node.has_met_other_history();
-        let is_in_doubt = (awaits_joins || awaits_rest || is_disputed)
-            && !node.settings.take_over
-            && best.membership.voter_ids().eq([me]);
-        if is_enough(node, &best.membership, &views) && !is_in_doubt {
-            deadline.get_or_insert_with(|| Instant::now() + STRAGGLER_WAIT);
-        } else {
-            deadline = None;
-        }
+        deadline = match startup.step(true) {
+            Step::Wait(_) => None,
+            _ => deadline.or(Some(Instant::now() + STRAGGLER_WAIT)),
+        };
         let next = match deadline {
             Some(deadline) => timeout_at(deadline, calls.next()).await.ok().flatten(),
-            None => Some(calls.next().await?),
+            None => calls.next().await,
         };
-        let Some(view) = next else { break };
-        let is_behind = |view: &View| view.standing.as_ref().is_some_and(|it| it.vote < fence);
-        // Without a log, this server sees no parting. With that one's vote it would outdate all others.
-        let may_be_tried = |view: &View| {
-            view.history.as_ref().is_some_and(|it| it.may_be_tried_take_over(reign(own.vote)))
-        };
-        views.extend(view.filter(|view| !is_behind(view) && !may_be_tried(view)));
-        let Some(View { contact, standing: Some(standing), .. }) = views.last() else { continue };
-        logs.insert(contact.id, standing.last);
-        if standing.vote > best.vote {
-            best.vote = standing.vote;
-        }
-        if standing.membership.log_id() > best.membership.log_id() {
-            best.membership = standing.membership.clone();
-        }
+        let Some(view) = next else { return startup };
+        view.into_iter().for_each(|view| startup.hear(view));
     }
-    // That may only have shown since it answered.
-    let is_later = |view: &View| {
-        view.history.as_ref().is_some_and(|it| node.came_after_backup(view.contact.id, it))
-    };
-    if views.iter().any(is_later) {
-        return None;
-    }
-    // A confirmed entry may have been on the damaged ones alone.
-    let damaged = views.iter().filter(|view| view.is_damaged).map(|view| view.contact.id);
-    let damaged = BTreeSet::from_iter(damaged.chain(node.is_damaged().then_some(me)));
-    let configs = best.membership.membership().get_joint_config();
-    if damaged.len() > 1
-        && configs.iter().any(|it| 2 * it.intersection(&damaged).count() > it.len())
-    {
-        tracing::error!(
-            "most voters' logs are damaged; restore a backup, or accept the loss with --take-over"
-        );
-        sleep(CLAIM_WAIT).await;
-        return None;
-    }
-    // Only a voter can be elected, so only a voter's log can be a floor.
-    best.last = best.membership.voter_ids().filter_map(|id| *logs.get(&id)?).chain(own.last).max();
-    let has_answered = |(id, voter)| id == &me || views.iter().any(|view| view.answers_for(voter));
-    let voters = BTreeSet::from_iter(best.membership.voter_ids());
-    let all_answered = best.membership.nodes().filter(|it| voters.contains(it.0)).all(has_answered);
-    Some((best, all_answered))
 }
 
-/// Whether every majority of the voters has, beside this server, a member that answered.
-pub(super) fn is_enough(node: &Node, voters: &Membership, views: &[View]) -> bool {
+async fn launch(node: &Arc<Node>) -> Result<Raft, Failure> {
     let me = node.contact.id;
-    let outvoted = node.outvoted_by(views);
-    // This server may now be at another voter's address, and so have asked itself.
-    let others = voters.nodes().filter(|(id, _)| **id != me);
-    let answered: BTreeSet<_> = others
-        .filter(|(id, voter)| outvoted.contains(id) || views.iter().any(|it| it.answers_for(voter)))
-        .map(|(id, _)| *id)
-        .collect();
-    voters.membership().get_joint_config().iter().all(|voters| {
-        let others = voters.iter().filter(|&&id| id != me).count();
-        voters.intersection(&answered).count() >= voters.len().div_ceil(2).min(others)
-    })
-}
-
-async fn operate(
-    node: &Arc<Node>,
-    founds: bool,
-    newest: Membership,
-) -> Result<std::convert::Infallible, Box<dyn std::error::Error + Send + Sync>> {
-    let me = node.contact.id;
-    let machine = Machine::new(node.log.clone(), node.replica.clone())?;
+    let machine = Machine::new(node.log.clone(), Some(node.replica.clone()))?;
     let link = Link { node: Arc::downgrade(node), target: me, heartbeats: false };
     let config = Arc::new(super::config(node.settings.snapshot_every).validate()?);
-    let starting = node.raft_starting.lock().await;
+    let _starting = node.raft_starting.lock().await;
     let raft = Raft::new(me, config, link, node.log.clone(), machine).await?;
     node.raft.send_replace(Some(raft.clone()));
-    drop(starting);
-    if founds {
-        raft.initialize(BTreeMap::<_, Contact>::from([(me, node.contact.clone())])).await?;
-    }
+    Ok(raft)
+}
+
+async fn operate(node: &Arc<Node>, newest: Membership) -> Result<Infallible, Failure> {
+    let (me, is_founder) = (node.contact.id, node.raft().is_some());
+    let raft = match node.raft() {
+        Some(raft) => raft,
+        None => launch(node).await?,
+    };
     let catch_up = async {
         let mut own = node.log.standing().await;
         while own.last < *node.floor.lock() {
@@ -296,7 +198,7 @@ async fn operate(
                 own.membership = newest.clone();
             }
             // The floor may be an unconfirmed entry whose only holder has since been wiped.
-            if let Some((best, _)) = ask_peers(node, &own, None, false).await {
+            if let Step::Start(best) = ask_peers(node, &own, None).await.step(true) {
                 let mut floor = node.floor.lock();
                 *floor = best.last.min(*floor);
             }
@@ -304,7 +206,8 @@ async fn operate(
             own = node.log.standing().await;
         }
         *node.floor.lock() = None;
-        if !founds && own.membership.voter_ids().eq([me]) {
+        // Nobody else can be elected. Such a log is trusted only on an operator's word.
+        if own.membership.voter_ids().eq([me]) && (node.settings.is_alone || is_founder) {
             raft.trigger().elect(false).await?;
         }
         Err(super::elections::stand_when_leaderless(node, &raft).await.into())

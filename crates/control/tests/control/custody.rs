@@ -273,13 +273,27 @@ fn servers_that_once_left_for_their_stand_ins_still_take_data_after_the_next_rem
     assert_eq!(catalogue.members.len(), 5);
 }
 
-/// An expected failure. Here servers 1 and 2 are on the bare mountpoints, and 11 and 12 on the volumes.
+fn start_on(catalogue: &mut Catalogue, id: u64, machine: u64, mount: &str) -> Result<(), ApiError> {
+    let (machine, id, boot) = (machine.to_string(), ServerId(id), catalogue.version + 1);
+    let profile = Profile { id, boot, address: machine.clone(), machine, ..Profile::default() };
+    let entrant = Entrant { profile, mount: mount.into(), ..Entrant::default() };
+    apply(catalogue, Command::Enter(entrant)).map(drop)
+}
+
 #[test]
-fn known_issues_elder_stand_ins_hold_back_volumes() {
-    let mut catalogue = with_two_stand_ins();
-    [1, 2].into_iter().for_each(|id| start(&mut catalogue, id, id, id));
-    [1, 2].into_iter().for_each(|machine| start(&mut catalogue, 10 + machine, machine, machine));
-    assert_eq!(takers(&catalogue), [3, 4, 5], "if it is fixed, remove it from the known issues");
+fn machines_that_first_ran_without_their_volumes_never_hold_those_back() {
+    let mut catalogue = Catalogue::default();
+    (1..=5).for_each(|id| start_on(&mut catalogue, id, id, "/").unwrap());
+    apply(&mut catalogue, create("t")).unwrap();
+    for machine in [1, 2] {
+        start_on(&mut catalogue, 10 + machine, machine, "/data").unwrap();
+        cover(&mut catalogue);
+    }
+    for bare in [1, 2] {
+        assert!(start_on(&mut catalogue, bare, bare, "/").is_err());
+    }
+    (1..=2).for_each(|machine| start_on(&mut catalogue, 10 + machine, machine, "/data").unwrap());
+    assert_eq!(takers(&catalogue), [3, 4, 5, 11, 12]);
 }
 
 #[test]

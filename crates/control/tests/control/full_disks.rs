@@ -82,6 +82,7 @@ fn a_burst_is_refused_before_it_outgrows_followers_whose_leader_has_room() {
 fn an_entry_whose_sync_failed_is_written_again_after_a_restart() {
     on_virtual_clock(0, async {
         let world = World::new(0, &[0]).await;
+        world.alone.store(true, std::sync::atomic::Ordering::Relaxed);
         world.disk(0).set_outage(Some(Outage::SyncErrors));
         let control = world.get(0).unwrap();
         tokio::time::timeout(ms(500), control.propose(create("unsynced"))).await.unwrap_err();
@@ -150,7 +151,7 @@ fn after_a_slow_shutdown_all_but_any_one_machine_are_enough() {
             }
             world.get(0).unwrap().propose(create("kept")).await.unwrap();
             (0..3).for_each(|index| world.kill(index, SimDisk::clone));
-            (0..servers).filter(|it| *it != absent).for_each(|index| world.start(index, false));
+            (0..servers).filter(|it| *it != absent).for_each(|index| world.start(index));
             let control = world.get(servers - 1).or(world.get(0)).unwrap();
             let ready = tokio::time::timeout(ms(60_000), control.ready()).await;
             assert!(ready.is_ok(), "{servers} servers wait for server {absent}");

@@ -98,7 +98,7 @@ fn servers_that_return_late_on_each_others_addresses_lose_nothing() {
             let late: Vec<_> = cluster.workers().iter().map(|it| (it + 8 - by) % 8).collect();
             (0..8).for_each(|index| world.kill(index, SimDisk::power_loss));
             world.rotate_addresses(by);
-            (0..8).filter(|it| !late.contains(it)).for_each(|index| world.start(index, false));
+            (0..8).filter(|it| !late.contains(it)).for_each(|index| world.start(index));
             sleep(ms(15_000)).await;
             cluster.assert_unreachable_but_not_absent().await;
 
@@ -208,7 +208,7 @@ fn three_hundred_servers_outlast_their_leader_and_a_cut_through_the_middle() {
         let (down, copies) = (ever_down.lock().len(), cluster.records());
         println!("{down} marked down, {copies} copies for {whole}, published after {published:?}");
         assert!(down == 2 && copies == whole && published.is_ok());
-        world.start(fallen, false);
+        world.start(fallen);
         world.settle().await;
         let returned = Instant::now();
         while cluster.records() != whole {
@@ -290,7 +290,7 @@ fn a_wiped_server_whose_disk_fills_before_it_has_joined_joins_once_there_is_room
         let world = World::new(6, &[0, 1, 2]).await;
         world.kill(1, |_| ripplecast_store::disk::SimDisk::new(6));
         world.isolate(1);
-        world.start(1, false);
+        world.start(1);
         sleep(ms(500)).await;
         world.disk(1).set_capacity(0);
         world.network.heal();

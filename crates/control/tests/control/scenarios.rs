@@ -1,19 +1,19 @@
 //! Faults that random ones would rarely line up, each on several seeds.
 
-mod histories;
-mod leftovers;
-mod partings;
+mod founding;
+mod names;
+mod old_disks;
 mod reach;
-mod restores;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use ripplecast_common::ApiError;
 use ripplecast_control::*;
 use ripplecast_store::disk::SimDisk;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::world::{STEPS, World, create, ms, on_virtual_clock, seal};
+use crate::world::{STEPS, World, address, create, ms, on_virtual_clock, seal};
 
 fn on_each_seed(machines: &[usize], test: impl AsyncFn(&Arc<World>)) {
     for seed in 0..4 {
@@ -29,6 +29,37 @@ async fn has(world: &World, index: usize, name: &str) -> bool {
     world.get(index).unwrap().read().await.unwrap().trace_named(name).is_some()
 }
 
+async fn commit(world: &World, index: usize, name: &str) {
+    let commit = async { while world.get(index).unwrap().propose(create(name)).await.is_err() {} };
+    timeout(ms(60_000), commit).await.expect("it is committed");
+}
+
+async fn ready(world: &World, index: usize) {
+    let server = world.get(index).unwrap();
+    let ready = timeout(ms(60_000), server.ready()).await;
+    ready.unwrap_or_else(|_| panic!("server {index} waits: {:?}", server.check_ready()));
+}
+
+fn cut_both_ways(world: &World, one: usize, other: usize) {
+    world.network.cut(&address(one), &address(other));
+    world.network.cut(&address(other), &address(one));
+}
+
+fn kill_all(world: &World) {
+    (0..world.size()).for_each(|index| world.kill(index, SimDisk::restart));
+}
+
+/// These servers answer nothing for half a minute, and the first names this command as the cure.
+async fn assert_waiting(world: &World, servers: &[usize], command: &str) {
+    sleep(ms(30_000)).await;
+    for &index in servers {
+        let server = world.get(index).unwrap();
+        assert!(!server.is_ready() && server.read().await.is_err(), "server {index} answers");
+    }
+    let refusal = world.get(servers[0]).unwrap().check_ready().unwrap_err();
+    assert!(refusal.cure.as_ref().is_some_and(|it| it.contains(command)), "{refusal}");
+}
+
 #[test]
 fn an_old_disk_and_a_lagging_voter_elect_nobody() {
     on_each_seed(&[0, 1, 2], async |world| {
@@ -40,12 +71,12 @@ fn an_old_disk_and_a_lagging_voter_elect_nobody() {
         world.kill(leader, SimDisk::restart);
         world.kill(old, |_| backup);
         world.network.heal();
-        world.start(old, false);
+        world.start(old);
 
         sleep(ms(30_000)).await;
         assert!(!world.get(old).unwrap().is_ready());
         assert!(world.get(lagging).unwrap().read().await.is_err());
-        world.start(leader, false);
+        world.start(leader);
         world.settle().await;
         assert!(has(world, old, "kept").await);
     });
@@ -96,20 +127,30 @@ fn a_power_loss_that_also_destroys_a_machine_loses_nothing() {
         let leader = world.leader().unwrap();
         world.get(leader).unwrap().propose(create("kept")).await.unwrap();
         (0..4).for_each(|index| world.kill(index, SimDisk::power_loss));
-        (0..4).filter(|&index| index != leader).for_each(|index| world.start(index, false));
+        (0..4).filter(|&index| index != leader).for_each(|index| world.start(index));
         world.settle().await;
         assert!(has(world, (leader + 1) % 4, "kept").await);
     });
 }
 
 #[test]
-fn a_wiped_founder_that_was_cut_off_gives_up_its_own_cluster() {
+fn a_wiped_first_server_that_is_cut_off_founds_nothing_and_is_claimed() {
     on_each_seed(&[0, 1, 2], async |world| {
         world.get(1).unwrap().propose(create("kept")).await.unwrap();
         world.kill(0, |_| SimDisk::new(0));
         world.isolate(0);
-        world.start(0, false);
-        world.get(0).unwrap().ready().await;
+        world.start(0);
+        let newcomer = world.add_copy(SimDisk::new(0));
+        world.join_at(newcomer, Some(0));
+        world.network.heal();
+        for (one, other) in [(0, 1), (0, 2), (newcomer, 1), (newcomer, 2)] {
+            cut_both_ways(world, one, other);
+        }
+        world.start(newcomer);
+        sleep(ms(30_000)).await;
+        for index in [0, newcomer] {
+            assert_eq!(world.get(index).unwrap().check_ready(), Err(ApiError::unfounded()));
+        }
         world.network.heal();
         world.settle().await;
         assert!(has(world, 0, "kept").await);
@@ -122,8 +163,9 @@ fn an_operator_can_go_on_from_one_voter() {
         world.get(0).unwrap().propose(create("kept")).await.unwrap();
         world.kill(0, SimDisk::restart);
         (1..3).for_each(|index| world.kill(index, |_| SimDisk::new(0)));
-        world.start(0, true);
         world.start_all();
+        assert_waiting(world, &[0], "cluster recover").await;
+        world.recover([0]).await.unwrap();
         world.settle().await;
         assert!(has(world, 2, "kept").await);
     });
@@ -209,17 +251,6 @@ fn slow_disks_and_slow_links_still_elect_and_finish() {
 }
 
 #[test]
-fn taking_over_is_ignored_while_a_majority_answers() {
-    on_each_seed(&[0, 1, 2], async |world| {
-        world.kill(0, SimDisk::restart);
-        while world.get(1).unwrap().propose(create("kept")).await.is_err() {}
-        world.start(0, true);
-        world.settle().await;
-        assert!(has(world, 0, "kept").await);
-    });
-}
-
-#[test]
 fn voters_find_each_other_when_all_servers_have_changed_places() {
     on_each_seed(&Vec::from_iter(0..12), async |world| {
         world.get(0).unwrap().propose(create("kept")).await.unwrap();
@@ -243,7 +274,7 @@ fn a_wiped_voter_that_has_not_rejoined_is_recognised_at_another_address() {
             world.kill(wiped, |_| SimDisk::new(0));
             world.rotate_addresses(by);
             for index in 0..3 {
-                world.start(index, false);
+                world.start(index);
                 sleep(ms(400)).await;
             }
             world.settle().await;
@@ -269,7 +300,7 @@ async fn leave_one_good_copy(world: &Arc<World>) -> [usize; 3] {
 
 async fn assert_all_wait_for(world: &Arc<World>, away: usize) {
     let others = || (0..world.size()).filter(|&index| index != away);
-    others().for_each(|index| world.start(index, false));
+    others().for_each(|index| world.start(index));
     sleep(ms(30_000)).await;
     assert!(others().all(|index| !world.get(index).unwrap().is_ready()));
     world.start_all();
@@ -292,7 +323,7 @@ fn an_old_disk_at_another_voters_address_does_not_answer_for_that_voter() {
 fn a_container_with_the_same_folder_name_does_not_pass_for_a_wiped_voter() {
     on_each_seed(&[0, 1, 2], async |world| {
         let twin = world.add_twin_of(world.leader().unwrap());
-        world.start(twin, false);
+        world.start(twin);
         world.settle().await;
         sleep(ms(1000)).await;
         let [leader, ..] = leave_one_good_copy(world).await;

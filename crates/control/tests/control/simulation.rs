@@ -60,8 +60,7 @@ impl Load {
         while !self.stopping.load(Relaxed) {
             sleep(ms(world.dice.below(600))).await;
             let index = world.any();
-            let usable = |control: &Control| control.is_ready() && !world.is_astray(index, control);
-            let Some(control) = world.get(index).filter(usable) else { continue };
+            let Some(control) = world.get(index).filter(Control::is_ready) else { continue };
             let (name, before) = (format!("{user}-{count}"), self.confirmed.lock().clone());
             let by = Caller::new(&user, Role::User);
             let submission =
@@ -123,8 +122,13 @@ async fn inject(world: &Arc<World>, backups: &mut [SimDisk], flipped: &mut [bool
             world.kill(victim, SimDisk::power_loss);
         }
         4 | 5 if is_repaired(world).await => {
-            let disk =
-                if fault == 4 { SimDisk::new(dice.roll()) } else { backups[victim].snapshot() };
+            // An old disk is a rolled-back device, or at every other turn a copy, which shows.
+            let old = if world.newest().version.is_multiple_of(2) {
+                SimDisk::snapshot
+            } else {
+                SimDisk::copy
+            };
+            let disk = if fault == 4 { SimDisk::new(dice.roll()) } else { old(&backups[victim]) };
             world.kill(victim, |own| own.restart());
             world.kill(victim, |_| disk);
             flipped[victim] = true;
@@ -153,7 +157,7 @@ async fn inject(world: &Arc<World>, backups: &mut [SimDisk], flipped: &mut [bool
                 world.kill(victim, |own| own.restart());
                 world.kill(victim, |_| SimDisk::new(dice.roll()));
                 flipped[victim] = true;
-                world.start(victim, false);
+                world.start(victim);
                 sleep(ms([0, 20, 1000][dice.below(3) as usize])).await;
             }
             (0..world.size()).for_each(|index| world.kill(index, SimDisk::restart));
@@ -168,7 +172,7 @@ async fn inject(world: &Arc<World>, backups: &mut [SimDisk], flipped: &mut [bool
     if dice.below(3) > 0 {
         network.heal();
     }
-    (0..world.size()).filter(|_| dice.below(4) > 0).for_each(|index| world.start(index, false));
+    (0..world.size()).filter(|_| dice.below(4) > 0).for_each(|index| world.start(index));
     sleep(ms(dice.below(2500))).await;
 }
 

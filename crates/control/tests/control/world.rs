@@ -17,6 +17,7 @@ use ripplecast_store::disk::{Disk, DiskFile, SimDisk, Space};
 use tokio::time::{sleep, timeout};
 
 pub const STEPS: u8 = 3;
+const VOLUME: &str = "/data";
 
 pub fn ms(ms: u64) -> Duration {
     Duration::from_millis(ms)
@@ -55,6 +56,9 @@ impl Disk for Slow {
     fn list(&self) -> io::Result<Vec<String>> {
         self.0.list()
     }
+    fn birth(&self, name: &str) -> io::Result<u64> {
+        self.0.birth(name)
+    }
     fn create(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
         self.0.create(name)
     }
@@ -83,8 +87,7 @@ struct Slot {
     disk: SimDisk,
     running: Option<(Control, Net)>,
     folder: usize,
-    /// What tells its folder from copies of it.
-    mark: u64,
+    mount: &'static str,
     /// The disk of its store, if servers have one.
     packs: Option<SimDisk>,
     store: Option<Store>,
@@ -97,15 +100,15 @@ pub struct World {
     pub disk_delay_ms: Arc<AtomicU64>,
     /// Whether the server at the first address is given others to join, too.
     pub all_join: AtomicBool,
-    /// Whether servers are started with `--new-cluster`.
-    pub new_cluster: AtomicBool,
+    /// Whether servers are started with `--alone`.
+    pub alone: AtomicBool,
     /// What the clock shows as a server starts.
     pub unix_ms: AtomicU64,
     /// Addresses that some servers are given to join instead.
     joins: Mutex<BTreeMap<usize, Option<usize>>>,
     slots: Mutex<Vec<Slot>>,
-    /// The first copy seen of each version.
-    versions: Mutex<BTreeMap<u64, Arc<Catalogue>>>,
+    /// The first copy seen of each version, in each cluster.
+    versions: Mutex<BTreeMap<(u64, ClusterId), Arc<Catalogue>>>,
     violations: Mutex<Vec<String>>,
     snapshot_every: u64,
 }
@@ -132,7 +135,7 @@ impl World {
             disk: SimDisk::new(dice.roll()),
             running: None,
             folder,
-            mark: 0,
+            mount: VOLUME,
             packs: stores.then(|| SimDisk::new(dice.roll())),
             store: None,
         };
@@ -141,7 +144,7 @@ impl World {
             slots: Mutex::new(machines.iter().enumerate().map(slot).collect()),
             disk_delay_ms: Arc::default(),
             all_join: false.into(),
-            new_cluster: false.into(),
+            alone: false.into(),
             unix_ms: 0.into(),
             joins: Mutex::default(),
             versions: Mutex::default(),
@@ -151,6 +154,7 @@ impl World {
         });
         world.network.set_max_delay_ms(2);
         world.start_all();
+        world.init(0..world.size().min(64)).await.unwrap();
         world.settle().await;
         world
     }
@@ -199,24 +203,25 @@ impl World {
     }
 
     pub fn start_all(self: &Arc<Self>) {
-        (0..self.size()).for_each(|index| self.start(index, false));
+        (0..self.size()).for_each(|index| self.start(index));
     }
 
     /// Starts a server with the command line that it first had, unless it is running.
-    pub fn start(self: &Arc<Self>, index: usize, take_over: bool) {
+    pub fn start(self: &Arc<Self>, index: usize) {
         let size = self.size();
         let mut slots = self.slots.lock();
         let slot = &mut slots[index];
         if slot.running.is_some() {
             return;
         }
-        let identity = Identity::load(&slot.disk, self.dice.roll()).unwrap();
+        let name = format!("/data/{}", slot.folder);
+        let identity = Identity::load(&slot.disk, &name, self.dice.roll()).unwrap();
         let profile = Profile {
             id: identity.id,
             boot: self.dice.roll(),
             address: address(index),
             machine: format!("machine-{}", slot.machine),
-            home: format!("/data/{}", slot.folder),
+            home: name,
             cores: 1,
             memory_bytes: 1 << 30,
         };
@@ -229,15 +234,12 @@ impl World {
             } else {
                 vec![address(0), address((index + 1) % size)]
             },
-            kernel: None,
-            folder_mark: slot.mark,
-            founding: match self.new_cluster.load(Relaxed) {
-                true => Founding::Now,
-                false => Founding::UnlessClaimed,
-            },
-            take_over,
+            is_alone: self.alone.load(Relaxed),
+            mount: slot.mount.into(),
+            entropy: self.dice.roll().into(),
             snapshot_every: self.snapshot_every,
             unix_ms: self.unix_ms.load(Relaxed),
+            ..Settings::default()
         };
         let net = self.network.attach(identity.id, &address(index));
         let control = Control::start(
@@ -261,7 +263,7 @@ impl World {
         });
         let world = self.clone();
         control.lead_jobs(move |attempt| work(attempt, world.dice.roll()));
-        net.spawn(Lane::Fast, self.clone().observe(index, control.clone(), slot.mark != 0));
+        net.spawn(Lane::Fast, self.clone().observe(index, control.clone()));
         slot.running = Some((control, net));
     }
 
@@ -277,8 +279,34 @@ impl World {
 
     /// Stops a server, and puts a copy of a backup in the place of its folder.
     pub fn restore(&self, index: usize, backup: &SimDisk) {
-        self.kill(index, |_| backup.snapshot());
-        self.slots.lock()[index].mark = self.dice.roll();
+        self.kill(index, |_| backup.copy());
+    }
+
+    /// Has a server's next start find its folder on the file system that is mounted here.
+    pub fn mount(&self, index: usize, mount: &'static str) {
+        self.slots.lock()[index].mount = mount;
+    }
+
+    pub async fn init(
+        &self,
+        servers: impl IntoIterator<Item = usize>,
+    ) -> Result<Founded, ApiError> {
+        let (called, plan) = self.plan(servers);
+        called.init(plan).await
+    }
+
+    pub async fn recover(
+        &self,
+        servers: impl IntoIterator<Item = usize>,
+    ) -> Result<Founded, ApiError> {
+        let (called, plan) = self.plan(servers);
+        called.recover(plan).await
+    }
+
+    fn plan(&self, servers: impl IntoIterator<Item = usize>) -> (Control, Plan) {
+        let servers = Vec::from_iter(servers);
+        let addresses = servers.iter().copied().map(address).collect();
+        (self.get(servers[0]).unwrap(), Plan { addresses, ..Plan::default() })
     }
 
     /// Stops a server, and empties both of its disks.
@@ -300,7 +328,7 @@ impl World {
         slots.push(Slot {
             machine,
             folder,
-            mark: 0,
+            mount: VOLUME,
             disk,
             running: None,
             packs: None,
@@ -309,11 +337,19 @@ impl World {
         slots.len() - 1
     }
 
-    /// Adds a stopped server on a machine of its own, whose folder is a copy with this disk.
+    /// Adds a stopped server on a machine of its own, under a name of its own, with this disk.
     pub fn add_copy(&self, disk: SimDisk) -> usize {
         let mut slots = self.slots.lock();
-        let (machine, folder, mark) = (slots.len(), slots.len(), self.dice.roll());
-        slots.push(Slot { machine, folder, mark, disk, running: None, packs: None, store: None });
+        let (machine, folder) = (slots.len(), slots.len());
+        slots.push(Slot {
+            machine,
+            folder,
+            mount: VOLUME,
+            disk,
+            running: None,
+            packs: None,
+            store: None,
+        });
         slots.len() - 1
     }
 
@@ -325,7 +361,7 @@ impl World {
         self.joins.lock().insert(index, other);
     }
 
-    /// Lets catalogues differ from those seen so far, as they may after a take-over.
+    /// Lets catalogues differ from those seen so far, as they may after most devices were rolled back.
     pub fn forget_history(&self) {
         self.versions.lock().clear();
         self.violations.lock().clear();
@@ -339,7 +375,7 @@ impl World {
             self.slots.lock().push(Slot {
                 machine,
                 folder,
-                mark: 0,
+                mount: VOLUME,
                 disk,
                 running: None,
                 packs,
@@ -364,17 +400,10 @@ impl World {
         }
     }
 
-    /// Whether this is a wiped founder that was cut off, and has founded a cluster of its own.
-    pub fn is_astray(&self, index: usize, control: &Control) -> bool {
-        index == 0 && control.catalogue().members.keys().all(|&id| id == control.id())
-    }
-
-    async fn observe(self: Arc<Self>, index: usize, control: Control, may_end: bool) {
+    async fn observe(self: Arc<Self>, index: usize, control: Control) {
         let copies = control.until(|copy| {
-            if self.is_astray(index, &control) {
-                return None::<()>;
-            }
-            let first = self.versions.lock().entry(copy.version).or_insert(copy.clone()).clone();
+            let key = (copy.version, control.cluster()?);
+            let first = self.versions.lock().entry(key).or_insert(copy.clone()).clone();
             if first != *copy {
                 self.violation(format!("two catalogues have version {}", copy.version));
             }
@@ -383,19 +412,27 @@ impl World {
                     self.violation(format!("a stale attempt published {}", run.id));
                 }
             }
-            None
+            None::<()>
         });
         tokio::select! {
             biased;
             () = copies => {}
             ended = control.ended() => match ended {
                 // The simulated disk may fail under a server that is saving its first identity.
-                Ended::Failed(error) if !error.cause.contains("simulated disk") && !may_end => {
+                Ended::Failed(error) if !error.cause.contains("simulated disk") => {
                     self.violation(format!("server {index} failed: {error}"));
                 }
+                Ended::Renewed => _ = tokio::spawn(self.start_again(index)),
                 _ => {}
             }
         }
+    }
+
+    fn start_again(self: Arc<Self>, index: usize) -> futures::future::BoxFuture<'static, ()> {
+        Box::pin(async move {
+            self.kill(index, SimDisk::restart);
+            self.start(index);
+        })
     }
 
     /// Whether all that run are ready and alive, with every voter in place and no job left.
@@ -423,7 +460,7 @@ impl World {
         };
         if timeout(ms(120_000), settled).await.is_err() {
             let states = (0..self.size()).filter_map(|index| self.get(index)).map(|control| {
-                (control.id(), control.is_ready(), control.leader(), control.catalogue().version)
+                (control.id(), control.check_ready(), control.leader(), control.catalogue().version)
             });
             let Catalogue { members, voters, jobs, .. } = &*self.newest();
             let members: Vec<_> = members.values().map(|m| (m.id, m.alive, m.draining)).collect();

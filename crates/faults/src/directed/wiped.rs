@@ -1,9 +1,9 @@
-//! The first server loses its disk, and starts while it is cut off, with and without its first flag.
+//! The first server loses its disk, and starts while it is cut off, with no `--join` or only itself in it.
 
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use ripplecast_api::{ApiError, Client, ClientConfig, ErrorKind};
+use ripplecast_api::{ApiError, Client, ClientConfig};
 use serde_json::Value;
 
 use super::late::holder_of_new_token;
@@ -16,7 +16,10 @@ fn call_all(client: &Client) -> anyhow::Result<Vec<(String, Result<Value, ApiErr
     let description: Value = client.get("/openapi.json", &())?;
     let paths = description["paths"].as_object().context("there are no paths")?;
     let mut outcomes = Vec::new();
-    for (path, methods) in paths.iter().filter(|(path, _)| path.starts_with("/v1/")) {
+    // These are for a server without a cluster.
+    let founding = ["/v1/server", "/v1/cluster/init", "/v1/cluster/recover"];
+    let needs_cluster = |path: &str| path.starts_with("/v1/") && !founding.contains(&path);
+    for (path, methods) in paths.iter().filter(|(path, _)| needs_cluster(path)) {
         let parts = path.split('/').map(|part| match part {
             "{run}" => "run-1",
             "{user}" => "ana",
@@ -40,7 +43,8 @@ pub(super) fn first_server(cluster: &mut Cluster) -> anyhow::Result<()> {
     Trace::create(cluster, "kept")?;
     let ana = holder_of_new_token(cluster, 0)?;
     wipe(cluster, &ana, &[])?;
-    wipe(cluster, &ana, &["--new-cluster".into()])
+    let join = ["--join".into(), cluster.servers[0].advertised.clone()];
+    wipe(cluster, &ana, &join)
 }
 
 fn wipe(cluster: &mut Cluster, ana: &Client, flags: &[String]) -> anyhow::Result<()> {
@@ -52,21 +56,24 @@ fn wipe(cluster: &mut Cluster, ana: &Client, flags: &[String]) -> anyhow::Result
     // This client knows of no other server.
     let config = ClientConfig::new(cluster.servers[0].listen.to_string(), None);
     let wiped = Client::new(&config)?.with_patience(Duration::ZERO);
-    wait("it has founded a cluster", || wiped.get::<bool>("/readyz", &()).ok())?;
+    wait("it listens", || wiped.get::<bool>("/healthz", &()).ok())?;
+    // Longer than any release has waited before it founded a cluster.
+    std::thread::sleep(Duration::from_secs(3));
 
     for client in [&wiped, &ana.with_patience(Duration::ZERO)] {
         let outcomes = call_all(client)?;
         ensure!(outcomes.len() > 25, "only {} calls were made", outcomes.len());
         for (call, outcome) in outcomes {
-            let cannot_tell = outcome.as_ref().is_err_and(|error| {
-                error.kind == ErrorKind::Unavailable && error.cause.contains("cannot tell")
-            });
-            ensure!(cannot_tell, "a wiped server answered {call} with {outcome:?}");
+            let is_refused = outcome == Err(ApiError::unfounded());
+            ensure!(is_refused, "a wiped server answered {call} with {outcome:?}");
         }
     }
     ensure!(!wiped.get::<bool>("/fitz", &())?, "a wiped server calls itself fit");
     let status = wiped.status()?;
-    ensure!(status.problems[0].contains("cannot tell"), "its status hides it: {status:?}");
+    ensure!(
+        status.problems[0] == ApiError::unfounded().to_string(),
+        "its status hides it: {status:?}"
+    );
 
     cluster.network.links.send_modify(|it| it.cut.clear());
     wait("all servers are up", || cluster.is_whole().then_some(()))?;

@@ -1,6 +1,7 @@
 //! Lets a server's owner decide which process may speak for a server's id.
 //!
-//! Every connection begins with its caller's *card*, which this crate does not look into.
+//! A connection to a server's id begins with both ends' *cards*, which this crate does not look into.
+//! One to an address passes no gate, and carries only introductions.
 
 use std::io;
 use std::sync::Arc;
@@ -19,6 +20,8 @@ pub trait Gate: Send + Sync + 'static {
     fn card(&self) -> Bytes;
     /// The error is what the caller's calls fail with.
     fn admit(self: Arc<Self>, card: Bytes) -> BoxFuture<'static, Result<(), NetError>>;
+    /// The same for the server that has answered at this address.
+    fn accept(&self, card: &Bytes, address: &str) -> Result<(), NetError>;
 }
 
 impl Net {
@@ -33,6 +36,12 @@ impl Net {
 
     pub(super) fn card(&self) -> Bytes {
         self.gate().map(|gate| gate.card()).unwrap_or_default()
+    }
+
+    /// Ends all connections that have passed the gate, and forgets all addresses.
+    pub fn forget_peers(&self) {
+        std::mem::replace(&mut *self.0.admitted.lock(), self.0.closed.child_token()).cancel();
+        self.0.addresses.write().clear();
     }
 
     /// The card of the process that is this server at this address. It passes no gate.

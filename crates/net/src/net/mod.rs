@@ -88,7 +88,8 @@ struct Shared {
     runtime: Handle,
     addresses: RwLock<FxHashMap<ServerId, String>>,
     connections: Mutex<BTreeMap<(Target, Lane), Arc<Connection>>>,
-    calls: RwLock<FxHashMap<u64, CallHandler>>,
+    /// Each with whether it is an introduction.
+    calls: RwLock<FxHashMap<u64, (CallHandler, bool)>>,
     frames: RwLock<FxHashMap<u64, FrameHandler>>,
     gate: RwLock<Option<Arc<dyn Gate>>>,
     traffic: Traffic,
@@ -97,6 +98,8 @@ struct Shared {
     /// The peer that fell silent last.
     silent: tokio::sync::watch::Sender<ServerId>,
     opened: CancellationToken,
+    /// Ends the connections that have passed the gate.
+    admitted: Mutex<CancellationToken>,
     closed: CancellationToken,
     crippled: CancellationToken,
 }
@@ -104,6 +107,7 @@ struct Shared {
 impl Net {
     /// Must be called on the runtime that will carry the fast and bulk lanes.
     pub fn new(id: ServerId, dialer: impl Dialer, options: NetOptions) -> Self {
+        let closed = CancellationToken::new();
         let net = Self(Arc::new(Shared {
             id,
             dialer: Box::new(dialer),
@@ -119,7 +123,8 @@ impl Net {
             is_stuck: Default::default(),
             silent: Default::default(),
             opened: CancellationToken::new(),
-            closed: CancellationToken::new(),
+            admitted: Mutex::new(closed.child_token()),
+            closed,
             crippled: CancellationToken::new(),
         }));
         net.answer_pings();
@@ -204,7 +209,7 @@ impl Net {
             let reply = message.decode().map(|request| handler(from, request));
             Box::pin(async move { Message::encode(&reply?.await) })
         });
-        let earlier = self.0.calls.write().insert(method_of(R::NAME), erased);
+        let earlier = self.0.calls.write().insert(method_of(R::NAME), (erased, R::IS_INTRODUCTION));
         assert!(earlier.is_none(), "{} has two handlers", R::NAME);
     }
 
@@ -226,7 +231,7 @@ impl Net {
         if to != self.0.id {
             return self.call_target(Target::Server(to), request, time_limit).await;
         }
-        let answer = self.dispatch(to, method_of(R::NAME), Message::encode(request)?);
+        let answer = self.dispatch(Some(to), method_of(R::NAME), Message::encode(request)?);
         let wanted = self.0.closed.child_token();
         let _leave = R::CANCELLABLE.then(|| wanted.clone().drop_guard());
         let task = self.runtime(R::LANE).spawn(wanted.run_until_cancelled_owned(answer));
@@ -241,6 +246,7 @@ impl Net {
         request: &R,
         time_limit: Duration,
     ) -> Result<R::Reply, NetError> {
+        const { assert!(R::IS_INTRODUCTION) };
         self.call_target(Target::Address(address.to_owned()), request, time_limit).await
     }
 
@@ -290,7 +296,7 @@ impl Net {
             Target::Address(address) => (None, address.clone()),
         };
         tracing::trace!(purpose, address, "connecting");
-        let (connection, queue) = Connection::new(self.0.closed.child_token());
+        let (connection, queue) = Connection::new(self.lifetime(to));
         connections.insert(key, connection.clone());
         drop(connections);
         let (net, driven) = (self.clone(), connection.clone());
@@ -304,6 +310,15 @@ impl Net {
         Ok(connection)
     }
 
+    /// What ends a connection that is addressed `to` a server, or to whoever listens.
+    fn lifetime(&self, to: Option<ServerId>) -> CancellationToken {
+        if to.is_some() {
+            self.0.admitted.lock().child_token()
+        } else {
+            self.0.closed.child_token()
+        }
+    }
+
     /// Runs the calling end of a connection until it fails.
     async fn drive(
         &self,
@@ -313,10 +328,15 @@ impl Net {
         address: String,
         lane: Lane,
     ) -> NetError {
-        let stream = match self.dial(to, &address, lane, Some(self.card())).await {
-            Ok((_, stream)) => stream,
+        let (card, stream) = match self.dial(to, &address, lane, Some(self.card())).await {
+            Ok(opened) => opened,
             Err(error) => return error,
         };
+        if let Some(gate) = self.gate().filter(|_| to.is_some())
+            && let Err(error) = gate.accept(&card, &address)
+        {
+            return error;
+        }
         connection.note_heard();
         let answer = |packet| {
             connection.answer(packet);
@@ -353,8 +373,11 @@ impl Net {
         blake3::derive_key("ripplecast peer greeting", self.0.options.secret.as_bytes())
     }
 
-    fn dispatch(&self, from: ServerId, method: u64, message: Message) -> Answer {
+    /// A caller that has passed no gate is nobody.
+    fn dispatch(&self, from: Option<ServerId>, method: u64, message: Message) -> Answer {
         let handler = self.0.calls.read().get(&method).cloned();
+        let handler = handler.filter(|&(_, is_open)| is_open || from.is_some()).map(|it| it.0);
+        let from = from.unwrap_or_default();
         let answer = async move { handler.ok_or(NetError::NotReady)?(from, message).await };
         let panicked = |_| Err(NetError::Malformed("its handler panicked".into()));
         Box::pin(

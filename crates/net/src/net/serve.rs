@@ -22,7 +22,8 @@ const MAX_CALLS_IN_FLIGHT: usize = 1024;
 
 /// A peer that has opened a connection.
 struct Caller {
-    id: ServerId,
+    /// None if it has called by address.
+    id: Option<ServerId>,
     lane: Lane,
     connection: Arc<Connection>,
     slots: Arc<Semaphore>,
@@ -45,7 +46,8 @@ impl Net {
         let Some(card) = hello.card else {
             return greet(&mut stream, &Welcome::Accepted(self.card())).await;
         };
-        if let Some(gate) = self.gate()
+        let lifetime = self.lifetime(hello.to);
+        if let Some(gate) = self.gate().filter(|_| hello.to.is_some())
             && let Err(error) = gate.admit(card).await
         {
             return greet(&mut stream, &Welcome::KeptOut(error)).await;
@@ -55,9 +57,9 @@ impl Net {
         }
         greet(&mut stream, &Welcome::Accepted(self.card())).await?;
 
-        let (connection, queue) = Connection::new(self.0.closed.child_token());
+        let (connection, queue) = Connection::new(lifetime);
         let caller = Arc::new(Caller {
-            id: hello.from,
+            id: hello.to.and(Some(hello.from)),
             lane,
             connection: connection.clone(),
             slots: Arc::new(Semaphore::new(MAX_CALLS_IN_FLIGHT)),
@@ -73,7 +75,8 @@ impl Net {
         let Packet { kind, method, call, message } = packet;
         match kind {
             Kind::Frame => {
-                return self.deliver(caller.id, method, message).map_err(io::Error::other);
+                let from = caller.id.ok_or(io::ErrorKind::PermissionDenied)?;
+                return self.deliver(from, method, message).map_err(io::Error::other);
             }
             Kind::Cancel => {
                 caller.cancellable.lock().remove(&call);

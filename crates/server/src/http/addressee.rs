@@ -13,10 +13,9 @@ use ripplecast_api::{ApiError, CLUSTER_HEADER, SERVERS_HEADER, maybe_elsewhere};
 use crate::Server;
 
 /// None while it answers for none.
-fn cluster(server: &Server) -> Option<u64> {
-    let answers =
-        !server.access.is_open() && server.control.check_ready().is_ok() && !server.may_be_wiped();
-    server.control.cluster().filter(|_| answers).map(|founder| founder.0)
+fn cluster(server: &Server) -> Option<String> {
+    let answers = !server.access.is_open() && server.control.is_ready();
+    server.control.cluster().filter(|_| answers).map(|it| it.to_string())
 }
 
 pub(crate) fn check(server: &Server, headers: &HeaderMap) -> Result<(), ApiError> {
@@ -25,7 +24,7 @@ pub(crate) fn check(server: &Server, headers: &HeaderMap) -> Result<(), ApiError
     let catalogue = server.control.catalogue();
     let is_ours = |url: &str| catalogue.has_address(url.rsplit('/').next().unwrap_or(url));
     let is_meant = match text(CLUSTER_HEADER) {
-        Some(named) => named.parse() == Ok(own),
+        Some(named) => named == own,
         None => text(SERVERS_HEADER).is_none_or(|urls| urls.split(',').all(is_ours)),
     };
     if is_meant { Ok(()) } else { Err(maybe_elsewhere()) }
@@ -38,8 +37,8 @@ pub(super) async fn stamp(
     next: Next,
 ) -> Response {
     let mut response = next.run(request).await;
-    if let Some(cluster) = cluster(&server).filter(|_| server.control.check_own_address().is_ok()) {
-        response.headers_mut().insert(CLUSTER_HEADER, cluster.into());
+    if let Some(cluster) = cluster(&server).and_then(|it| it.try_into().ok()) {
+        response.headers_mut().insert(CLUSTER_HEADER, cluster);
     }
     response
 }

@@ -30,7 +30,7 @@ const LOST_CURE: &str =
 const LOST_EARLIER: &str = "chunks that were lost when this server last could count them";
 const DISPLACED: &str = "servers in whose folder another has started";
 const DISPLACED_CURE: &str = "mount any volume that is missing; if a mount hides a folder with data, \
-    move that elsewhere, start its server there at another address, and drain it";
+    move that elsewhere, start it there with its --name at another address, and drain it";
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -38,7 +38,6 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(ready))
         .routes(routes!(fit))
         .routes(routes!(status))
-        .routes(routes!(init))
         .routes(routes!(drain))
         .routes(routes!(forget))
         .routes(routes!(forget_lost_packs))
@@ -62,7 +61,7 @@ async fn alive() -> Json<bool> {
 )]
 async fn fit(State(server): State<Arc<Server>>) -> Json<bool> {
     let is_impaired = server.net.health(|health, now| health.is_impaired(now));
-    Json(!is_impaired && !server.may_be_wiped() && server.control.is_in_touch().await)
+    Json(!is_impaired && server.control.is_in_touch().await)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -149,7 +148,6 @@ async fn status(
     let down = catalogue.members.values().filter(|member| !member.alive).count();
     let problems = [
         unready.map(|error| error.to_string()),
-        server.may_be_wiped().then(|| ApiError::alone().cause),
         (!confirmed)
             .then(|| format!("{NO_MAJORITY}, so nothing can change, and this report may be old")),
         (machines < 2 && !server.config.embedded)
@@ -205,6 +203,7 @@ async fn status(
     // Shorter names first puts hpc-2 before hpc-10.
     servers.sort_by_cached_key(|it| (it.machine.len(), it.machine.clone(), it.address.clone()));
     Ok(Json(ClusterStatus {
+        cluster: server.control.cluster().map(|it| it.to_string()).unwrap_or_default(),
         healthy: problems.is_empty(),
         problems,
         leader: server.control.leader().filter(|_| confirmed).map(|(leader, _)| leader),
@@ -228,6 +227,7 @@ fn loss(chunks: u64, traces: &[String]) -> String {
 fn server_info(catalogue: &Catalogue, member: &Member) -> ServerInfo {
     ServerInfo {
         id: member.id,
+        name: member.home.clone(),
         address: member.address.clone(),
         machine: member.machine.clone(),
         cores: member.cores,
@@ -238,26 +238,6 @@ fn server_info(catalogue: &Catalogue, member: &Member) -> ServerInfo {
         draining: member.draining,
         voter: catalogue.voters.contains(&member.id),
     }
-}
-
-/// Says that a first server's cluster is new, so that it answers before a second machine joins.
-///
-/// It holds until the server restarts. A wiped server has another id, so a late call cannot reach it.
-#[utoipa::path(
-    post, path = "/v1/servers/{server}/init", tag = "cluster",
-    params(("server" = String, Path, description = "The id of the server that is called")),
-    responses((status = OK, description = "The server", body = ServerInfo))
-)]
-async fn init(
-    State(server): State<Arc<Server>>,
-    Auth(by): Auth,
-    Path(name): Path<String>,
-) -> Answer<ServerInfo> {
-    by.may_administer()?;
-    let catalogue = server.control.read().await?;
-    let info = server_info(&catalogue, find_member(&server, &catalogue, &name, true)?);
-    server.declare_new();
-    Ok(Json(info))
 }
 
 /// Moves a server's data and work to the others. It then leaves the cluster and stops.

@@ -41,7 +41,7 @@ async fn metrics(
     Ok(([(CONTENT_TYPE, FORMAT)], text))
 }
 
-/// A take-over raises the bits above these, and Prometheus has no room for both in one number.
+/// An earlier release's take-over raised the bits above these, and Prometheus has no room for both in one number.
 const TERM_BITS: u64 = u32::MAX as u64;
 
 async fn gather(server: &Server) -> Registry {
@@ -67,7 +67,6 @@ async fn gather(server: &Server) -> Registry {
         ),
         ("raft_leader", "1 if this server was the last elected", u64::from(leader == server.id)),
         ("raft_term", "The term of the last leader heard of", term & TERM_BITS),
-        ("raft_log_take_over", "Rises with each take-over that this log has seen", log_term >> 32),
         ("raft_log_term", "The term of the last entry in this server's log", log_term & TERM_BITS),
         ("raft_log_index", "The index of that entry", log_index),
         ("catalogue_version", "Commands applied to this server's catalogue", catalogue.version),

@@ -9,6 +9,7 @@ mod cluster;
 pub(crate) mod describe;
 mod description;
 mod failure;
+mod founding;
 mod metrics;
 mod questions;
 mod runs;
@@ -41,6 +42,7 @@ fn routes() -> Routes {
     Routes::with_openapi(description::Description::openapi())
         .merge(cluster::routes())
         .merge(crate::backup::routes())
+        .merge(founding::routes())
         .merge(crate::collect::routes())
         .merge(crate::web::routes())
         .merge(metrics::routes())

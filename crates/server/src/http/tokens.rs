@@ -36,15 +36,17 @@ async fn prove_owner(
     if server.access.tls.is_some() {
         return Err(ApiError::not_found("this server proves itself by its certificate").into());
     }
-    let first = hash_token(&server.admin_token());
+    let first = [server.admin_token(), server.access.admin_token(0)].map(|it| hash_token(&it));
     let find = |catalogue: &Catalogue| {
-        let mut hashes = [&first].into_iter().chain(catalogue.tokens.keys());
+        let mut hashes = first.iter().chain(catalogue.tokens.keys());
         hashes.find(|hash| OwnerProof::subject(hash) == subject).copied()
     };
     let hash = match find(&server.control.catalogue()) {
-        None if server.may_be_wiped() => return Err(ApiError::alone().into()),
         // It may have been made a moment ago, through another server.
-        None => find(&*server.control.read().await?),
+        None => {
+            server.control.check_ready()?;
+            find(&*server.control.read().await?)
+        }
         found => found,
     };
     let hash = hash.ok_or_else(|| Caller::unknown("the token is not known"))?;

@@ -108,7 +108,7 @@ mod tests {
     use ripplecast_trace::{Nanos, RankId};
 
     use super::*;
-    use crate::{Config, Founding};
+    use crate::Config;
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
     async fn shares_add_up_to_the_whole_even_if_an_adder_stops() {
@@ -116,12 +116,14 @@ mod tests {
         for name in ["a", "b", "c"] {
             let config = Config {
                 join: Vec::from_iter(servers.first().map(|first| first.address.clone())),
-                founding: Founding::Now,
                 machine: Some(name.into()),
                 threads: 1,
                 ..Config::new(folder.path().join(name), "127.0.0.1:0")
             };
             let server = Server::start(config).await.unwrap();
+            if servers.is_empty() {
+                server.clone().init(Vec::new()).await.unwrap();
+            }
             server.ready().await;
             servers.push(server);
         }

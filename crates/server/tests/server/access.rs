@@ -113,7 +113,6 @@ async fn a_server_without_a_secret_stays_on_loopback() {
 async fn a_change_is_refused_if_its_token_is_revoked_before_it_commits() {
     let folder = tempfile::tempdir().unwrap();
     let server = start(member(folder.path(), 0, None)).await;
-    server.declare_new();
     let grant = |by, hash| Command::AddToken { by, hash, grant: Caller::new("bo", Role::Admin) };
     server.control.propose(grant(Caller::admin(), [1; 32])).await.unwrap();
     // What a server that is cut off goes on believing.
@@ -163,7 +162,6 @@ async fn later_setups_keep_the_latest_hosts_that_a_handshake_has_room_for() {
     assert!(access::set_up(&keys, &too_many).unwrap_err().cause.contains("the limit is"));
     let (access, listen) = (Some(keys.clone()), "127.0.0.2:0".into());
     let server = start(Config { access, listen, ..member(folder.path(), 0, None) }).await;
-    server.declare_new();
     let ca_file = Some(keys.join(access::AUTHORITY_FILE));
     let client =
         Client::new(&ClientConfig { ca_file, ..ClientConfig::new(server.url(), Some(token)) });
@@ -189,7 +187,6 @@ async fn another_user_of_the_machine_needs_a_token_and_cannot_be_a_peer() {
     }
     let folder = tempfile::tempdir().unwrap();
     let server = start(member(folder.path(), 0, None)).await;
-    server.declare_new();
     let as_nobody = |request: &str| {
         let address = server.address.parse::<std::net::SocketAddr>().unwrap();
         let mut socket = as_user(NOBODY, || std::net::TcpStream::connect(address).unwrap());
@@ -233,7 +230,6 @@ async fn a_client_gets_no_answer_from_another_cluster_at_one_of_its_addresses() 
     let secure =
         |index| Config { access: Some(keys.clone()), ..member(folder.path(), index, None) };
     let servers = [start(secure(0)).await, start(secure(1)).await];
-    servers.iter().for_each(|server| server.declare_new());
     let [ours, theirs] = servers.each_ref().map(|server| server.url());
     block_in_place(|| {
         let client = |urls: String| {
@@ -259,31 +255,34 @@ async fn a_client_gets_no_answer_from_another_cluster_at_one_of_its_addresses() 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_server_that_refuses_all_at_a_lost_address_keeps_no_client_from_its_own_cluster() {
+async fn another_cluster_at_a_lost_address_refuses_the_token_and_keeps_no_client_from_its_own() {
     let folder = tempfile::tempdir().unwrap();
     let keys = folder.path().join("access");
     let admin = access::set_up(&keys, &["127.0.0.3".into()]).unwrap();
     let secure = |config| Config { access: Some(keys.clone()), ..config };
     let ours = start(secure(member(folder.path(), 0, None))).await;
-    ours.declare_new();
     // On the same machine it has no vote, and on this address no other test can take its port.
+    let spare = start(secure(member(folder.path(), 3, Some(&ours)))).await;
     let (machine, listen) = (Some("machine-0".into()), "127.0.0.3:0".into());
     let lost = start(secure(Config { machine, listen, ..member(folder.path(), 1, Some(&ours)) }));
     let lost = lost.await;
     lost.stop().await;
     let listen = lost.address.clone();
     let theirs = start(secure(Config { listen, ..member(folder.path(), 2, None) })).await;
-    theirs.declare_new();
-    while theirs.control.check_own_address().is_ok() {
-        tokio::time::sleep(Duration::from_millis(20)).await;
-    }
     block_in_place(|| {
-        let urls = format!("{},{}", ours.url().replace("127.0.0.1", "localhost"), theirs.url());
-        let ca_file = Some(keys.join(access::AUTHORITY_FILE));
-        let config = ClientConfig { ca_file, ..ClientConfig::new(urls, Some(admin)) };
-        Client::new(&config).unwrap().status().unwrap();
+        let status = |urls: String, token: String| {
+            let ca_file = Some(keys.join(access::AUTHORITY_FILE));
+            let config = ClientConfig { ca_file, ..ClientConfig::new(urls, Some(token)) };
+            Client::new(&config).unwrap().status().map(|it| it.cluster).map_err(|it| it.kind)
+        };
+        let id = |server: &Server| Ok(server.control.cluster().unwrap().to_string());
+        assert_eq!(status(format!("{},{}", theirs.url(), ours.url()), admin.clone()), id(&ours));
+        assert_eq!(status(theirs.url(), admin), Err(ErrorKind::Unauthenticated));
+        let latest = std::fs::read_to_string(keys.join(access::ADMIN_TOKEN_FILE)).unwrap();
+        assert_eq!(status(theirs.url(), latest.trim().into()), id(&theirs));
+        assert_eq!(status(ours.url(), theirs.admin_token()), Err(ErrorKind::Unauthenticated));
     });
-    for server in [ours, theirs] {
+    for server in [ours, spare, theirs] {
         server.stop().await;
     }
 }

@@ -156,7 +156,6 @@ async fn two_servers_on_one_machine_refuse_uploads() {
     let first = start(member(folder.path(), 0, None)).await;
     let machine = first.config.machine.clone();
     let second = start(Config { machine, ..member(folder.path(), 1, Some(&first)) }).await;
-    [&first, &second].iter().for_each(|server| server.declare_new());
     let (servers, header) = ([first, second], TraceHeader { ranks: 1, ..TraceHeader::default() });
     let client = client(&servers).with_patience(Duration::from_millis(300));
     let refusal = block_in_place(|| Uploader::new(client.clone(), "u").begin(&header)).unwrap_err();

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use ripplecast_api::{ApiError, Client, ClientConfig, ErrorKind, RunRequest, TraceId};
+use ripplecast_api::{
+    ApiError, Client, ClientConfig, ErrorKind, Founded, FoundingRequest, RunRequest, TraceId,
+};
 use ripplecast_control::{Caller, Command, Submission};
-use ripplecast_server::{Config, Founding, Server, run};
+use ripplecast_server::{Config, Server, run};
 use ripplecast_synth::{Pattern, Spec};
 use tokio::task::block_in_place;
 
@@ -43,9 +45,8 @@ async fn a_wiped_founder_with_its_first_settings_rejoins() {
     std::fs::remove_dir_all(&servers[0].config.data).unwrap();
 
     let listen = servers[0].address.clone();
-    let config =
-        Config { listen, founding: Founding::UnlessClaimed, ..member(folder.path(), 0, None) };
-    let again = start(config).await;
+    let again = Server::start(Config { listen, ..member(folder.path(), 0, None) }).await.unwrap();
+    again.ready().await;
     assert_ne!(again.id, servers[0].id);
     again
         .control
@@ -64,11 +65,14 @@ async fn a_wiped_founder_that_nobody_reaches_sends_clients_on_to_the_others() {
     let folder = tempfile::tempdir().unwrap();
     let servers = cluster(folder.path(), 2).await;
     create(&servers[1], "kept").await;
-    let wiped = start(member(folder.path(), 2, None)).await;
+    let wiped = Server::start(member(folder.path(), 2, None)).await.unwrap();
     let client = |url: String| Client::new(&ClientConfig::new(url, None)).unwrap();
     let count = |client: Client| block_in_place(|| client.traces().map(|it| it.traces.len()));
     assert_eq!(count(client(format!("{},{}", wiped.url(), servers[1].url()))), Ok(1));
-    assert_eq!(count(client(wiped.url()).with_patience(Duration::ZERO)), Err(ApiError::alone()));
+    assert_eq!(
+        count(client(wiped.url()).with_patience(Duration::ZERO)),
+        Err(ApiError::unfounded())
+    );
     for server in [&wiped, &servers[0], &servers[1]] {
         server.stop().await;
     }
@@ -77,21 +81,25 @@ async fn a_wiped_founder_that_nobody_reaches_sends_clients_on_to_the_others() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_word_that_a_cluster_is_new_does_not_outlast_its_disk() {
     let folder = tempfile::tempdir().unwrap();
-    let first = start(member(folder.path(), 0, None)).await;
+    let first = Server::start(member(folder.path(), 0, None)).await.unwrap();
     let client = |server: &Server| {
         Client::new(&ClientConfig::new(server.url(), None)).unwrap().with_patience(Duration::ZERO)
     };
     let count = |server| block_in_place(|| client(server).traces().map(|it| it.traces.len()));
-    assert_eq!(count(&first), Err(ApiError::alone()));
-    assert_eq!(block_in_place(|| client(&first).init()).unwrap().id, first.id);
+    assert_eq!(count(&first), Err(ApiError::unfounded()));
+    let start = block_in_place(|| client(&first).server_state(&first.url())).unwrap().start;
+    let request = FoundingRequest { start, ..FoundingRequest::default() };
+    let init =
+        |server| block_in_place(|| client(server).post::<Founded>("/v1/cluster/init", &request));
+    assert_eq!(init(&first).unwrap(), init(&first).unwrap(), "a retry gets the same reply");
+    first.ready().await;
     assert_eq!(count(&first), Ok(0));
 
     first.stop().await;
     std::fs::remove_dir_all(&first.config.data).unwrap();
-    let again = start(first.config.clone()).await;
-    let late = || client(&again).post::<()>(&format!("/v1/servers/{}/init", first.id), &());
-    assert_eq!(block_in_place(late), Err(ApiError::alone()));
-    assert_eq!(count(&again), Err(ApiError::alone()));
+    let again = Server::start(first.config.clone()).await.unwrap();
+    assert_eq!(init(&again).unwrap_err().kind, ErrorKind::Conflict);
+    assert_eq!(count(&again), Err(ApiError::unfounded()));
     again.stop().await;
 }
 
@@ -105,10 +113,8 @@ async fn two_servers_of_a_wiped_machine_answer_nothing_until_their_cluster_calls
     for server in &old {
         server.stop().await;
     }
-    let again = |index: usize| {
-        let (listen, founding) = (old[index].address.clone(), Founding::UnlessClaimed);
-        Config { listen, founding, ..old[index].config.clone() }
-    };
+    let again =
+        |index: usize| Config { listen: old[index].address.clone(), ..old[index].config.clone() };
     let traces = |server: &Server, patience| {
         let client = Client::new(&ClientConfig::new(server.url(), None)).unwrap();
         block_in_place(|| client.with_patience(patience).traces())
@@ -116,15 +122,15 @@ async fn two_servers_of_a_wiped_machine_answer_nothing_until_their_cluster_calls
     let mut servers = Vec::new();
     for index in [0, 3] {
         std::fs::remove_dir_all(&old[index].config.data).unwrap();
-        servers.push(start(again(index)).await);
+        servers.push(Server::start(again(index)).await.unwrap());
     }
     for server in &servers {
-        assert_eq!(traces(server, Duration::ZERO).unwrap_err(), ApiError::alone());
+        assert_eq!(traces(server, Duration::ZERO).unwrap_err(), ApiError::unfounded());
     }
 
     servers.extend(futures::future::join_all([1, 2].map(|index| start(again(index)))).await);
     for server in &servers {
-        server.control.until(|catalogue| catalogue.trace_named("kept").map(drop)).await;
+        server.ready().await;
         assert_eq!(traces(server, Duration::from_secs(60)).unwrap().traces.len(), 1);
     }
     for server in &servers {

@@ -1,6 +1,7 @@
 //! Real servers in this process, on loopback sockets and real disks.
 
 mod access;
+mod adoption;
 mod build;
 mod cleaned;
 mod collect;
@@ -10,5 +11,4 @@ mod lifecycle;
 mod lost_tiles;
 mod recovery;
 mod strangers;
-mod take_overs;
 mod teams;

@@ -178,7 +178,7 @@ async fn a_lone_server_refuses_new_runs_and_holds_queued_ones_until_it_has_a_pee
     idle(&embedded).await;
     embedded.stop().await;
 
-    let (server, by) = (start(config).await, Caller::admin());
+    let (server, by) = (crate::common::recover(config).await, Caller::admin());
     let trace = ended(&server).await;
     let submit = |fresh| {
         run::submit(&server, by.clone(), &trace, RunRequest { fresh, ..RunRequest::default() })

@@ -63,7 +63,6 @@ async fn a_token_goes_through_no_other_users_listener_even_if_that_relays() {
     }
     let folder = tempfile::tempdir().unwrap();
     let server = start(member(folder.path(), 0, None)).await;
-    server.declare_new();
     let address = server.address.parse().unwrap();
     let (stranger, heard) = relay(NOBODY, address);
     block_in_place(|| {
@@ -102,7 +101,6 @@ fn a_token_goes_to_the_server_of_another_user_that_gave_it_out() {
         let (folder, runtime) = (tempfile::tempdir().unwrap(), tokio::runtime::Runtime::new());
         let runtime = runtime.unwrap();
         let server = runtime.block_on(start(member(folder.path(), 0, None)));
-        server.declare_new();
         let owner = Client::new(&ClientConfig::new(server.url(), None)).unwrap();
         let request = TokenRequest { user: Some("ana".into()), ..Default::default() };
         let Token { token, .. } = owner.post("/v1/tokens", &request).unwrap();

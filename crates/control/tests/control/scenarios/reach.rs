@@ -86,12 +86,12 @@ fn a_restarted_voter_that_waits_for_a_dead_one_says_why_and_shows_its_log() {
         world.get(1).unwrap().propose(create("kept")).await.unwrap();
         sleep(ms(500)).await;
         [1, 2].into_iter().for_each(|index| world.kill(index, SimDisk::restart));
-        world.start(1, false);
+        world.start(1);
         sleep(ms(10_000)).await;
         let waiting = world.get(1).unwrap();
         assert!(waiting.check_ready().unwrap_err().cause.contains("old copy"));
         assert!(waiting.last_known().await.trace_named("kept").is_some());
-        world.start(2, false);
+        world.start(2);
         world.settle().await;
         waiting.check_ready().unwrap();
     });
@@ -136,7 +136,7 @@ fn a_reply_that_was_on_its_way_during_a_fetch_starts_no_other() {
                 || voters.iter().map(|it| it.traffic().sent_bytes.load(Relaxed)).sum::<u64>();
             world.kill(spare, SimDisk::restart);
             world.network.set_max_delay_ms(50);
-            world.start(spare, false);
+            world.start(spare);
             let mut calls = tokio::task::JoinSet::new();
             while world.get(spare).is_none_or(|it| it.catalogue().version == 0) {
                 let (spare, name) = (world.get(spare), format!("t{}", calls.len()));

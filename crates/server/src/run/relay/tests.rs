@@ -11,7 +11,7 @@ use ripplecast_trace::{ChunkSink, MemoryTrace, RankId};
 use crate::run::record::{self, Finished};
 use crate::run::results::Results;
 use crate::run::{self, Spec};
-use crate::{Config, Founding, Server};
+use crate::{Config, Server};
 
 fn upload(server: &Server, trace: &MemoryTrace) {
     let config = ClientConfig::new(server.url(), Some(server.admin_token()));
@@ -28,10 +28,9 @@ fn upload(server: &Server, trace: &MemoryTrace) {
 async fn a_saved_slab_that_began_from_a_wrong_baton_is_never_published() {
     let folder = tempfile::tempdir().unwrap();
     let config = Config::new(folder.path(), "127.0.0.1:0");
-    let config = Config { embedded: true, founding: Founding::Now, threads: 4, ..config };
+    let config = Config { embedded: true, alone: true, threads: 4, ..config };
     let server = Server::start(config).await.unwrap();
     server.ready().await;
-    server.declare_new();
     let trace = ripplecast_synth::Spec::new(Pattern::Split, 96, 70, 5).in_memory();
     tokio::task::block_in_place(|| upload(&server, &trace));
     let ready = |all: &Arc<Catalogue>| {

@@ -1,15 +1,15 @@
-//! Servers that give up their history while they run.
+//! Servers that give up their history for another.
 
 use std::sync::Arc;
 
 use ripplecast_api::RunId;
 use ripplecast_control::Command;
-use ripplecast_server::{Config, Server, query};
+use ripplecast_server::{Ended, Server, query};
 use ripplecast_synth::{Pattern, Spec};
 use serde_json::{Value, to_value};
 
 use crate::build::{ended, upload};
-use crate::common::{cluster, member, start};
+use crate::common::{cluster, member, recover, start};
 
 async fn stalls(server: &Arc<Server>, run: RunId) -> Value {
     to_value(
@@ -41,10 +41,10 @@ async fn a_server_answers_nothing_from_a_run_of_the_history_that_it_gave_up() {
     }
     let ids = Vec::from_iter(old.into_iter().map(|server| server.id));
 
-    // Each takes over at a new address, where the other does not look for it.
+    // Each is recovered at a new address, where the other does not look for it.
     let mut halves = Vec::new();
     for index in 0..2 {
-        let heir = start(Config { take_over: true, ..member(folder.path(), index, None) }).await;
+        let heir = recover(member(folder.path(), index, None)).await;
         heir.control.until(|it| (!it.is_alive(ids[1 - index])).then_some(())).await;
         align_runs(&heir).await;
         let helper = start(member(folder.path(), 2 + index, Some(&heir))).await;
@@ -60,12 +60,10 @@ async fn a_server_answers_nothing_from_a_run_of_the_history_that_it_gave_up() {
     let (earlier, earlier_helper, lost_run, lost_answer) = halves.pop().unwrap();
     assert!(run == lost_run && answer != lost_answer);
 
-    // Only the leader probes, and on a busy machine that may be either.
-    for server in [&later, &later_helper] {
-        server.net.set_address(earlier.id, &earlier.address);
-    }
-    earlier.control.until(|catalogue| catalogue.is_alive(later_helper.id).then_some(())).await;
-    earlier.ready().await;
+    later.control.adopt(std::slice::from_ref(&earlier.address), true).await.unwrap();
+    assert_eq!(earlier.ended().await, Ended::Renewed);
+    earlier.stop().await;
+    let earlier = start(earlier.config.clone()).await;
     assert_eq!(stalls(&earlier, run).await, answer);
     for server in [earlier, earlier_helper, later, later_helper] {
         server.stop().await;

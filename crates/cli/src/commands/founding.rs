@@ -1,0 +1,139 @@
+//! `cluster init`, `recover` and `adopt`: the operator's word on which cluster servers belong to.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use clap::Args;
+use ripplecast_api::{Adoption, ApiError, Client, ClientConfig, Founded};
+use ripplecast_server::access::AUTHORITY_FILE;
+
+use crate::files;
+use crate::output::units::counted;
+use crate::output::{Output, Text};
+
+/// How long servers get to start, and then to become ready.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Where the servers are, and how to call them.
+#[derive(Debug, Args)]
+pub struct Servers {
+    /// The servers, as HOST:PORT [default: those in RIPPLECAST_URL]
+    #[arg(value_name = "ADDRESSES", value_delimiter = ',')]
+    pub addresses: Vec<String>,
+    /// Their access folder, instead of RIPPLECAST_CA and RIPPLECAST_TOKEN
+    #[arg(long, value_name = "DIR")]
+    access: Option<PathBuf>,
+}
+
+impl Servers {
+    pub fn config(&self) -> anyhow::Result<ClientConfig> {
+        let mut config = ClientConfig::from_env_with(String::new());
+        if let Some(access) = &self.access {
+            config.token = Some(files::read_token(access)?);
+            config.ca_file = Some(access.join(AUTHORITY_FILE)).filter(|it| it.exists());
+        }
+        let usual = ClientConfig::from_env().map(|it| it.url).unwrap_or_default();
+        let has_tls =
+            config.ca_file.is_some() && (self.access.is_some() || !usual.starts_with("http:"));
+        let url = |address: &String| match address.contains("://") {
+            true => address.clone(),
+            false => format!("{}://{address}", if has_tls { "https" } else { "http" }),
+        };
+        config.url = match &self.addresses[..] {
+            [] if usual.is_empty() => {
+                bail!("no server is named; give their addresses, as HOST:PORT")
+            }
+            [] => usual,
+            addresses => Vec::from_iter(addresses.iter().map(url)).join(","),
+        };
+        Ok(config)
+    }
+}
+
+/// Repeats a call while servers may still be starting.
+fn patiently<T>(mut call: impl FnMut() -> Result<T, ApiError>) -> Result<T, ApiError> {
+    let begun = Instant::now();
+    loop {
+        match call() {
+            Err(error) if error.is_transient() && begun.elapsed() < PATIENCE => {
+                std::thread::sleep(Duration::from_millis(100));
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+fn wait_until_ready(client: &Client, url: &str) -> anyhow::Result<()> {
+    let server = client.at([url])?.with_patience(Duration::ZERO);
+    patiently(|| server.get::<bool>("/readyz", &[("wait_ms", 1000)]))
+        .map(drop)
+        .with_context(|| format!("the server at {url} has not become ready"))
+}
+
+/// Founds a cluster on the empty servers of `config`, and waits until all are ready.
+pub fn init(config: &ClientConfig) -> anyhow::Result<Founded> {
+    let client = Client::new(config)?;
+    let founded = patiently(|| client.init())?;
+    client.servers().iter().try_for_each(|url| wait_until_ready(&client, url))?;
+    Ok(founded)
+}
+
+/// The same if they are in no cluster yet, as before a restore. Gives what the admin calls it with.
+pub fn init_unless_founded(config: ClientConfig) -> anyhow::Result<ClientConfig> {
+    let client = Client::new(&config)?;
+    if patiently(|| client.server_state(&client.servers()[0]))?.cluster.is_some() {
+        return Ok(config);
+    }
+    let Founded { token, .. } = init(&config)?;
+    if let Some(token) = token.as_ref().filter(|&it| Some(it) != config.token.as_ref()) {
+        crate::output::note(format!("note: the new cluster's admin token is {token}"));
+    }
+    Ok(ClientConfig { token, ..config })
+}
+
+pub fn recover(config: &ClientConfig, keep_tokens: bool, output: Output) -> anyhow::Result<()> {
+    let client = Client::new(config)?;
+    let founded = client.recover(keep_tokens)?;
+    output.show(&founded, |text, founded| {
+        describe(text, founded);
+        text.line(format!(
+            "# Its catalogue is that of {}.",
+            founded.source.as_deref().unwrap_or("")
+        ));
+        if !keep_tokens {
+            text.line(
+                "# Earlier tokens do not work in it. `ripplecast access token` makes new ones.",
+            );
+        }
+        if !founded.left_out.is_empty() {
+            text.line(format!("# Left out: {}.", founded.left_out.join(", ")));
+            text.line(
+                "# `ripplecast cluster adopt` takes one that returns, and `forget` gives one up.",
+            );
+        }
+    })?;
+    let has_taken_part =
+        |url: &&String| founded.servers.iter().any(|it| url.ends_with(it.as_str()));
+    client.servers().iter().filter(has_taken_part).try_for_each(|it| wait_until_ready(&client, it))
+}
+
+pub fn adopt(client: &Client, adoption: &Adoption, output: Output) -> anyhow::Result<()> {
+    let adopted: Adoption = client.post("/v1/cluster/adopt", adoption)?;
+    output.show(&adopted, |text, adopted| {
+        let servers = counted(adopted.servers.len() as u64, "server");
+        text.line(format!("Adopted {servers}. Each restarts by itself, and then joins."));
+    })
+}
+
+/// As shell code, which selects the new token.
+pub fn describe(text: &mut Text, founded: &Founded) {
+    let servers = counted(founded.servers.len() as u64, "server");
+    text.line(format!("# Founded cluster {} on {servers}.", founded.cluster));
+    if founded.servers.len() == 1 {
+        text.line("# Add another with --join before this one restarts, or it will wait again.");
+    }
+    if let Some(token) = &founded.token {
+        text.line(format!("export RIPPLECAST_TOKEN={token}"));
+    }
+}

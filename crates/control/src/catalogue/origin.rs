@@ -1,0 +1,138 @@
+//! The first catalogue of a cluster, and what it remembers of its servers' names.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+
+use ripplecast_common::ApiError;
+use ripplecast_trace::ServerId;
+use serde::{Deserialize, Serialize};
+
+use super::{Catalogue, Change, Command, Kernel, Member, Profile, Rules};
+
+const MOST_MOUNTS: usize = 8192;
+
+/// A start of a server, as it asks to join.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entrant {
+    pub profile: Profile,
+    /// None if the operator has named the machine.
+    pub kernel: Option<Kernel>,
+    /// Where the file system of its folder is mounted.
+    pub mount: String,
+    pub free_disk_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Origin {
+    /// The version from which ids are bound to names. None in a catalogue of an earlier release.
+    named_since: Option<u64>,
+    token_salt: u64,
+    /// For each place, the server that was last on a volume there, and that one's mount.
+    mounts: BTreeMap<u32, (ServerId, String)>,
+}
+
+/// What a new cluster's first catalogue is made with.
+pub(crate) struct Founding {
+    pub founders: Vec<Entrant>,
+    pub token_salt: u64,
+    pub keeps_tokens: bool,
+    pub unix_ms: u64,
+    pub roll: u64,
+}
+
+impl Catalogue {
+    /// Makes the admin's first token another than that of other clusters with the same secret.
+    pub fn token_salt(&self) -> u64 {
+        self.origin.token_salt
+    }
+
+    /// Whether a member's last start was under a release that binds ids to names.
+    pub(crate) fn is_named(&self, member: &Member) -> bool {
+        self.origin.named_since.is_some_and(|since| member.starts >= since)
+    }
+
+    /// Makes this the catalogue of a new cluster, in which only the founders are up and none votes yet.
+    pub(crate) fn refound(&mut self, founding: Founding) {
+        let Founding { founders, token_salt, keeps_tokens, unix_ms, roll } = founding;
+        self.rules = Rules::V5;
+        if self.version > 0 {
+            // Whatever the earlier cluster went on to do, nothing new is taken for it.
+            self.skip_lost_history(unix_ms / 1000);
+            self.skip_runs_at_random(roll);
+        }
+        let origin = Arc::make_mut(&mut self.origin);
+        origin.named_since = Some(self.version);
+        if !keeps_tokens {
+            self.tokens.clear();
+            origin.token_salt = token_salt;
+        }
+        for founder in &founders {
+            origin.mounts.remove(&founder.profile.contact().place);
+        }
+        let ids = BTreeSet::from_iter(founders.iter().map(|founder| founder.profile.id));
+        self.retired.retain(|id, _| !ids.contains(id));
+        self.voters.clear();
+        for member in self.members.values_mut().map(Arc::make_mut) {
+            member.draining &= !ids.contains(&member.id);
+            if std::mem::take(&mut member.alive) {
+                member.since_unix_ms = unix_ms;
+            }
+        }
+        self.members_changed();
+        for founder in founders {
+            let (server, boot) = (founder.profile.id, founder.profile.boot);
+            for command in
+                [Command::Enter(founder), Command::SetAlive { server, boot, alive: true }]
+            {
+                self.apply(&Change { unix_ms, command }).expect("a founder is let in");
+            }
+        }
+    }
+
+    pub(super) fn enter(&mut self, entrant: Entrant, unix_ms: u64) -> Result<(), ApiError> {
+        self.note_mount(&entrant)?;
+        if self.origin.named_since.is_none() {
+            // Its folders may be a backup, which an earlier release gave no way to tell.
+            Arc::make_mut(&mut self.origin).named_since = Some(self.version);
+            self.skip_runs_at_random(entrant.profile.boot);
+        }
+        self.join(entrant.profile, entrant.kernel, entrant.free_disk_bytes, unix_ms);
+        Ok(())
+    }
+
+    /// Refuses a folder that lies beneath the volume of its name, where its data would be hidden.
+    fn note_mount(&mut self, Entrant { profile, mount, .. }: &Entrant) -> Result<(), ApiError> {
+        let (id, place) = (profile.id, profile.contact().place);
+        let noted = self.origin.mounts.get(&place);
+        if let Some((owner, volume)) = noted
+            && *owner != id
+            && volume != mount
+            && Path::new(volume).starts_with(mount)
+        {
+            // One that may hold the only copy of something is let in, to hand that over.
+            if self.needed().any(|member| member.id == id) {
+                return Ok(());
+            }
+            let cause = format!(
+                "server {} had its folder on a volume at {volume}, which is not mounted",
+                profile.home
+            );
+            let cure = "mount it and start again; if it is gone for good, give another --name";
+            return Err(ApiError::conflict(cause).cure(cure));
+        }
+        if noted.is_none_or(|(owner, volume)| (*owner, volume) != (id, mount)) {
+            let mounts = &mut Arc::make_mut(&mut self.origin).mounts;
+            if mounts.len() >= MOST_MOUNTS {
+                mounts.retain(|_, (owner, _)| self.members.contains_key(owner));
+            }
+            mounts.insert(place, (id, mount.clone()));
+        }
+        Ok(())
+    }
+
+    /// An operator has given this server up, and its volume with it.
+    pub(super) fn forget_mount(&mut self, server: ServerId) {
+        Arc::make_mut(&mut self.origin).mounts.retain(|_, (owner, _)| *owner != server);
+    }
+}

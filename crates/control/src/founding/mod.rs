@@ -1,0 +1,235 @@
+//! The only way to a cluster id: an operator's `init` or `recover`, and `adopt` for what that missed.
+//!
+//! The server that gets the call surveys the others, holds them still, and sends each the same charter:
+//! a new id, the first catalogue and the voters. Every order names the start that was surveyed, so no
+//! restart and no late message repeats one. Earlier logs are set aside, and never deleted.
+
+mod orders;
+mod survey;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use ripplecast_common::ApiError;
+use ripplecast_net::Payload;
+
+use self::orders::{Act, Charter, Done, Order};
+pub(crate) use self::orders::{Orders, Sequel, register};
+use self::survey::Found;
+use crate::catalogue::Founding;
+use crate::control::Node;
+use crate::identity::{ClusterId, Provenance};
+use crate::leader::choose_voters;
+use crate::{Catalogue, Command, Control, Entrant, records};
+
+/// Long enough to send the largest catalogue.
+const ORDER_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// What an operator asks for.
+#[derive(Clone, Debug, Default)]
+pub struct Plan {
+    /// The server that gets the call takes part in any case.
+    pub addresses: Vec<String>,
+    /// See [`Catalogue::token_salt`].
+    pub token_salt: u64,
+    /// Whether the tokens of the earlier cluster go on working.
+    pub keeps_tokens: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Founded {
+    pub cluster: ClusterId,
+    /// The addresses of the servers that are in it.
+    pub servers: Vec<String>,
+    /// Those of the earlier cluster's members that are not.
+    pub left_out: Vec<String>,
+    /// The address of the server whose catalogue it began with.
+    pub source: Option<String>,
+}
+
+impl Control {
+    /// Founds a cluster on empty servers.
+    pub async fn init(&self, plan: Plan) -> Result<Founded, ApiError> {
+        self.0.found(survey::empty_servers(&self.0, &plan.addresses).await?, plan).await
+    }
+
+    /// Founds a cluster on what is left of one that has no majority, from the newest of their logs.
+    pub async fn recover(&self, plan: Plan) -> Result<Founded, ApiError> {
+        self.0.found(survey::survivors(&self.0, &plan.addresses).await?, plan).await
+    }
+
+    /// Moves servers of another cluster or history into this one, with their packs. They restart.
+    ///
+    /// Unless it `is_forced`, it refuses those whose own cluster works.
+    pub async fn adopt(&self, addresses: &[String], is_forced: bool) -> Result<(), ApiError> {
+        let (node, catalogue) = (&self.0, self.read().await?);
+        let cluster = node.cluster().expect("it has read the catalogue");
+        let voters = catalogue.voters.iter().filter_map(|id| catalogue.members.get(id));
+        let voters = Vec::from_iter(voters.map(|voter| voter.contact()));
+        let strays = survey::strays(node, addresses, is_forced).await?;
+        let (ticket, _) = node.hold(&strays).await?;
+        let adopt = |stray: &Found| {
+            let card = &stray.report.card;
+            // One that has been in this cluster may have voted, so it must not return without its log.
+            let is_expected = |it: &Arc<crate::Member>| {
+                !it.alive && !catalogue.is_named(it) && !catalogue.voters.contains(&it.id)
+            };
+            let keeps_id = card.cluster != Some(cluster)
+                && card.provenance == Provenance::Own
+                && catalogue.members.get(&card.contact.id).is_some_and(is_expected);
+            Act::Move { cluster, voters: voters.clone(), keeps_id }
+        };
+        let moves = strays.iter().map(|stray| node.order(stray, ticket, adopt(stray)));
+        join_all(moves).await.into_iter().try_for_each(|done| done.map(drop))
+    }
+}
+
+impl Node {
+    async fn found(&self, servers: Vec<Found>, plan: Plan) -> Result<Founded, ApiError> {
+        let (ticket, held) = self.hold(&servers).await?;
+        let (source, mut first) = match self.newest_catalogue(&servers, &held, ticket).await {
+            Ok(newest) => newest,
+            Err(error) => return Err(self.release(&servers, ticket, error).await),
+        };
+        let founders = held.into_iter().map(|held| held.entrant).collect();
+        let (cluster, had_data) = (self.begin(&mut first, founders, &plan), source.is_some());
+        let voters = Vec::from_iter(first.voters.iter().map(|id| first.members[id].contact()));
+        let catalogue = Payload(records::encode(&first).into());
+        let charter = |server: &Found| {
+            // The others fetch it as they join.
+            let votes = first.voters.contains(&server.report.card.contact.id);
+            let first = votes.then(|| catalogue.clone());
+            Act::Found(Charter { cluster, voters: voters.clone(), first })
+        };
+        let send = |at: usize| self.order(&servers[at], ticket, charter(&servers[at]));
+        // The source goes last, so that its catalogue is in some log whenever this is cut short.
+        let others = (0..servers.len()).filter(|&at| source != Some(at));
+        let mut sent = join_all(others.map(send)).await;
+        if let Some(source) = source.filter(|_| sent.iter().all(Result::is_ok)) {
+            sent.push(send(source).await);
+        }
+        if let Some(error) = sent.into_iter().find_map(Result::err) {
+            let cure = match had_data {
+                true => "run `ripplecast cluster recover` again, with the servers that wait",
+                false => "if the others do not become ready, run `ripplecast cluster recover`",
+            };
+            return Err(self.release(&servers, ticket, error).await.cure(cure));
+        }
+        crate::raft::stand_first(self).await;
+        let addresses = |is_in| {
+            let members = first.members.values().filter(|it| it.alive == is_in && !it.replaced);
+            members.map(|member| member.address.clone()).collect()
+        };
+        let source = source.map(|at| servers[at].report.card.contact.address.clone());
+        Ok(Founded { cluster, servers: addresses(true), left_out: addresses(false), source })
+    }
+
+    /// Turns `catalogue` into the first of a new cluster, and gives that one's id.
+    fn begin(&self, catalogue: &mut Catalogue, founders: Vec<Entrant>, plan: &Plan) -> ClusterId {
+        let Plan { token_salt, keeps_tokens, .. } = *plan;
+        let (unix_ms, roll) = (self.unix_ms(), self.dice.roll());
+        catalogue.refound(Founding { founders, token_salt, keeps_tokens, unix_ms, roll });
+        let none = BTreeSet::new();
+        let voters =
+            choose_voters(catalogue, &none, self.contact.id, |_| false, &BTreeMap::new(), |_| true);
+        assert!(voters.contains(&self.contact.id), "the server that is called is a founder");
+        let command = Command::SetVoters(voters);
+        catalogue.apply(&crate::Change { unix_ms, command }).expect("it is never refused");
+        ClusterId(self.settings.entropy ^ u128::from(self.dice.roll()))
+    }
+
+    /// Stops these servers' part in their clusters, so that their logs stay as they are.
+    async fn hold(&self, servers: &[Found]) -> Result<(u64, Vec<orders::Held>), ApiError> {
+        let ticket = self.dice.roll();
+        let act = |server: &Found| Act::Hold { cluster: server.report.card.cluster };
+        let mut all = Vec::new();
+        for done in join_all(servers.iter().map(|it| self.order(it, ticket, act(it)))).await {
+            match done {
+                Ok(Done::Held(held)) => all.push(*held),
+                Ok(_) => unreachable!("a hold is answered as one"),
+                Err(error) => return Err(self.release(servers, ticket, error).await),
+            }
+        }
+        Ok((ticket, all))
+    }
+
+    /// A server that misses this goes on by itself, a little later.
+    async fn release(&self, servers: &[Found], ticket: u64, error: ApiError) -> ApiError {
+        let release = servers.iter().map(|server| self.order(server, ticket, Act::Release));
+        tokio::time::timeout(Duration::from_secs(2), join_all(release)).await.ok();
+        error
+    }
+
+    /// That of the longest log, or a later one that a server has in memory. With whose it is.
+    async fn newest_catalogue(
+        &self,
+        servers: &[Found],
+        held: &[orders::Held],
+        ticket: u64,
+    ) -> Result<(Option<usize>, Catalogue), ApiError> {
+        if servers.iter().all(|server| server.report.card.cluster.is_none()) {
+            return Ok((None, Catalogue::default()));
+        }
+        let members = || (0..held.len()).filter(|&at| servers[at].report.card.cluster.is_some());
+        let longest = members().max_by_key(|&at| held[at].log_end).expect("one has a cluster");
+        let latest = members().max_by_key(|&at| held[at].replica_version).expect("the same");
+        let read = async |at: usize| match self.order(&servers[at], ticket, Act::Read).await? {
+            Done::Read(bytes) => records::decode::<Catalogue>(&bytes.0).map_err(ApiError::internal),
+            _ => unreachable!("a read is answered as one"),
+        };
+        let mut newest = (Some(longest), read(longest).await?);
+        if held[latest].replica_version > newest.1.version {
+            newest = (Some(latest), read(latest).await?);
+        }
+        if newest.1.version == 0 {
+            return Err(ApiError::conflict("none of the servers that answer holds the catalogue")
+                .cure(
+                    "start one that was a voter, or restore a backup with `cluster init --from`",
+                ));
+        }
+        Ok(newest)
+    }
+
+    async fn order(&self, to: &Found, ticket: u64, act: Act) -> Result<Done, ApiError> {
+        let order = Order { boot: to.report.card.boot, ticket, act };
+        let reply = match to.report.card.boot == self.settings.profile.boot {
+            true => self.net.call(self.contact.id, &order, ORDER_TIMEOUT).await,
+            false => self.net.call_address(&to.address, &order, ORDER_TIMEOUT).await,
+        };
+        reply.map_err(ApiError::from).flatten().map_err(|error| ApiError {
+            cause: format!("the server at {}: {}", to.address, error.cause),
+            ..error
+        })
+    }
+}
+
+/// Founds a cluster of one on an empty folder, and says whether it has. Refuses a folder with peers.
+pub(crate) async fn found_alone_if_empty(node: &Arc<Node>) -> Result<bool, ApiError> {
+    let (me, identity) = (node.contact.id, node.known.lock().identity.clone());
+    let logged = node.log.standing().await.membership;
+    if identity.voters.iter().map(|it| it.id).chain(logged.voter_ids()).any(|id| id != me) {
+        return Err(ApiError::conflict("its data folder belongs to a cluster of several servers")
+            .cure(
+                "start them with `ripplecast serve` and set RIPPLECAST_URL, or use another folder",
+            ));
+    }
+    if !identity.has_cluster() && node.settings.has_data {
+        let cause = "the data folder holds data, but its control/ files are missing or damaged";
+        return Err(ApiError::conflict(cause).cure("restore them, or use an empty folder"));
+    }
+    // One that stopped before its first snapshot was safe has noted no voter, and starts again.
+    if node.log.damaged || node.log.is_empty() && !identity.voters.is_empty() {
+        return Err(ApiError::internal("the only copy of the catalogue is damaged")
+            .cure("restore the data folder from a backup"));
+    }
+    if !node.log.is_empty() {
+        return Ok(false);
+    }
+    let plan = Plan { token_salt: node.settings.token_salt, ..Plan::default() };
+    let mut first = Catalogue::default();
+    let cluster = node.begin(&mut first, vec![node.entrant().await], &plan);
+    orders::take_charter(node, cluster, Vec::new(), Some(first)).await?;
+    Ok(true)
+}

@@ -1,0 +1,195 @@
+//! What a server does when another founds a cluster with it, or adopts it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ripplecast_common::ApiError;
+use ripplecast_net::{Lane, Payload, Request};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{sleep, timeout};
+
+use crate::control::Node;
+use crate::identity::{ClusterId, Contact, Identity};
+use crate::raft::{self, LogId};
+use crate::{Catalogue, Entrant, records};
+
+/// A server that gets no further order for so long goes on as it would after a restart.
+const HOLD_LASTS: Duration = Duration::from_secs(60);
+/// Lets a reply leave before the server ends.
+const REPLY_TIME: Duration = Duration::from_millis(200);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Order {
+    /// The start that is meant.
+    pub boot: u64,
+    /// The same for all orders of one founding.
+    pub ticket: u64,
+    pub act: Act,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Act {
+    /// Stop taking part in this cluster, and take only orders with this ticket.
+    Hold {
+        cluster: Option<ClusterId>,
+    },
+    /// Give the newest catalogue at hand.
+    Read,
+    Found(Charter),
+    /// Restart in a cluster that runs.
+    Move {
+        cluster: ClusterId,
+        voters: Vec<Contact>,
+        keeps_id: bool,
+    },
+    Release,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Charter {
+    pub cluster: ClusterId,
+    pub voters: Vec<Contact>,
+    /// The first catalogue, for a voter.
+    pub first: Option<Payload>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Done {
+    Held(Box<Held>),
+    Read(Payload),
+    Obeyed,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Held {
+    pub entrant: Entrant,
+    pub log_end: Option<LogId>,
+    pub replica_version: u64,
+}
+
+impl Request for Order {
+    const NAME: &'static str = "control.order";
+    const LANE: Lane = Lane::Control;
+    const IS_INTRODUCTION: bool = true;
+    type Reply = Result<Done, ApiError>;
+}
+
+type Reply = oneshot::Sender<Result<Done, ApiError>>;
+
+/// The orders for this start, which it takes one at a time.
+pub(crate) struct Orders(mpsc::UnboundedReceiver<(Order, Reply)>, Arc<Node>);
+
+pub(crate) struct Hold(u64, Reply);
+
+/// How a server goes on after a hold.
+pub(crate) enum Sequel {
+    Resume,
+    Founded,
+    Restart,
+}
+
+pub(crate) fn register(node: &Arc<Node>) -> Orders {
+    super::survey::register(node);
+    let (sender, orders) = mpsc::unbounded_channel();
+    node.handle(move |node, order: Order| {
+        let sender = sender.clone();
+        async move {
+            let (reply, done) = oneshot::channel();
+            if order.boot == node.settings.profile.boot && !node.settings.is_alone {
+                sender.send((order, reply)).ok();
+            } else {
+                drop(reply);
+            }
+            done.await
+                .map_err(|_| ApiError::conflict("it has changed meanwhile").cure("try again"))?
+        }
+    });
+    Orders(orders, node.clone())
+}
+
+impl Orders {
+    async fn next(&mut self) -> (Order, Reply) {
+        match self.0.recv().await {
+            Some(order) => order,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Refuses all other orders.
+    pub async fn next_hold(&mut self) -> Hold {
+        loop {
+            if let (Order { ticket, act: Act::Hold { cluster }, .. }, reply) = self.next().await
+                && cluster == self.1.cluster()
+            {
+                return Hold(ticket, reply);
+            }
+        }
+    }
+
+    /// Carries out the orders of one founding, on a server that has halted.
+    pub async fn obey(&mut self, node: &Arc<Node>, hold: Hold) -> Result<Sequel, ApiError> {
+        assert!(node.raft().is_none(), "a held server's log stays as it is");
+        let Hold(ticket, reply) = hold;
+        let (log_end, replica_version) = (node.log.standing().await.last, node.replica.version());
+        let held = Held { entrant: node.entrant().await, log_end, replica_version };
+        reply.send(Ok(Done::Held(Box::new(held)))).ok();
+        loop {
+            let Ok((order, reply)) = timeout(HOLD_LASTS, self.next()).await else {
+                return Ok(Sequel::Resume);
+            };
+            let sequel = match order.act {
+                _ if order.ticket != ticket => {
+                    let busy = ApiError::conflict("another founding is under way");
+                    reply.send(Err(busy.cure("wait a minute for it to end"))).ok();
+                    continue;
+                }
+                Act::Hold { .. } => continue,
+                Act::Read => {
+                    let (logged, copy) =
+                        (raft::logged_catalogue(&node.log).await, node.replica.get());
+                    let newest = if copy.version > logged.version { copy } else { logged };
+                    reply.send(Ok(Done::Read(records::encode(&newest).into()))).ok();
+                    continue;
+                }
+                Act::Release => Ok(Sequel::Resume),
+                Act::Found(Charter { cluster, voters, first }) => {
+                    let first = first.map(|bytes| records::decode(&bytes.0)).transpose();
+                    let first = first.map_err(ApiError::internal)?;
+                    take_charter(node, cluster, voters, first).await.map(|()| Sequel::Founded)
+                }
+                Act::Move { cluster, voters, keeps_id } => {
+                    let new = Identity::empty(&node.settings.profile.home, node.dice.roll());
+                    let id = if keeps_id { node.contact.id } else { new.id };
+                    let identity = Identity { id, cluster: Some(cluster), voters, ..new };
+                    node.enter(identity).await.map(|()| Sequel::Restart)
+                }
+            };
+            reply.send(sequel.as_ref().map(|_| Done::Obeyed).map_err(Clone::clone)).ok();
+            if !matches!(sequel, Ok(Sequel::Resume | Sequel::Founded)) {
+                sleep(REPLY_TIME).await;
+            }
+            return sequel;
+        }
+    }
+}
+
+/// Durably becomes a server of a new cluster, under the same id and the present name.
+pub(super) async fn take_charter(
+    node: &Arc<Node>,
+    cluster: ClusterId,
+    mut voters: Vec<Contact>,
+    first: Option<Catalogue>,
+) -> Result<(), ApiError> {
+    assert!(node.cluster() != Some(cluster), "a cluster is founded once");
+    let id = node.contact.id;
+    // It counts itself among them only once it has the log.
+    voters.retain(|voter| voter.id != id);
+    let new = Identity::empty(&node.settings.profile.home, 0);
+    node.enter(Identity { id, cluster: Some(cluster), voters, ..new }).await?;
+    tracing::info!(%cluster, "founded");
+    match first {
+        Some(first) => raft::found(node, &first).await,
+        None => Ok(()),
+    }
+}
