@@ -2,17 +2,18 @@
 //!
 //! What a trace cannot describe is counted by name, and its event is marked.
 
+use ripplecast_timeline::{Ending, Request};
 use ripplecast_trace::setup::{MPICH_SHORT_REDUCE_BYTES, OWN_REDUCES};
 use ripplecast_trace::{
-    Collective, CommId, Nanos, Op, Part, PartKind, RankId, Unmodelled, WriteError,
+    Collective, CommId, Nanos, Op, Part, PartKind, RankId, RankWriter, Unmodelled,
 };
 use rustc_hash::FxHashMap;
 
 use crate::communicators::{Comm, Communicators};
+use crate::handles::{Handles, Purpose, UNKNOWN_SENDERS, Use};
 use crate::rank::{Call, Hello, RawPart};
-use crate::requests::{Handle, Purpose, Requests, UNKNOWN_SENDERS};
 use crate::sites::Site;
-use crate::timeline::{Pattern, Timeline};
+use crate::timeline::Line;
 use crate::wire::{
     ANY, CALLER, MAX_SPARSE_PEERS, NOT_SKIPPED, OWN_OPERATION, UNEVEN, mode, part, verb,
 };
@@ -24,7 +25,9 @@ pub struct Calls {
     rank: RankId,
     /// MPICH and its relatives leave the status of an `MPI_Isendrecv` as an earlier request had it.
     has_sendrecv_status: bool,
-    requests: Requests,
+    handles: Handles,
+    /// Those of the call at hand.
+    posts: Vec<Part>,
     persistent: FxHashMap<u64, (Vec<Part>, Purpose)>,
     /// By message. Another thread may be given a handle before the receive that freed it is read.
     probed: FxHashMap<u64, Vec<Probed>>,
@@ -32,11 +35,10 @@ pub struct Calls {
 
 /// A message that a matched probe has set aside.
 struct Probed {
-    /// None if it has been received already, as far as the trace goes.
-    receive: Option<Part>,
-    /// When the probe returned, and where it ends on the timeline.
+    request: Request,
+    message: Part,
+    /// When the probe returned.
     made: Nanos,
-    placed: Nanos,
 }
 
 fn collective(kind: u8) -> Option<Collective> {
@@ -85,217 +87,129 @@ impl Calls {
             communicators: Communicators::new(hello),
             rank: hello.rank,
             has_sendrecv_status: hello.mpi.starts_with("Open MPI"),
-            requests: Requests::default(),
+            handles: Handles::default(),
+            posts: Vec::new(),
             persistent: FxHashMap::default(),
             probed: FxHashMap::default(),
         }
     }
 
-    /// Puts a call on the timeline.
-    pub fn add(
-        &mut self,
-        timeline: &mut Timeline,
-        site: &Site,
-        call: &Call,
-    ) -> Result<(), WriteError> {
-        timeline.during_call(call.start, |timeline| {
-            let (op, posted) = self.translate(timeline, site, call, call.start);
-            timeline.call(op, site, posted, call.end)
-        })?;
-        if timeline.is_concurrent() {
-            for (message, posted) in timeline.just_received() {
-                self.requests.overtake(message, posted, [call.start, call.end]);
-            }
-        }
-        Ok(())
+    /// Notes that threads may call MPI at once.
+    pub fn expect_races(&mut self) {
+        self.handles.is_concurrent = true;
     }
 
-    /// Puts a call's messages after the rank's last event. It takes no time and waits for nothing.
-    /// They are posted no later than `latest`.
-    pub fn add_in_background(
-        &mut self,
-        timeline: &mut Timeline,
-        site: &Site,
-        call: &Call,
-        latest: Option<Nanos>,
-    ) -> Result<(), WriteError> {
-        // A matched probe takes its message when it returns.
-        let own = if call.mode == mode::MESSAGE { call.end } else { call.start };
-        let posted = timeline.outside_polls(latest.unwrap_or(own).min(own).min(timeline.now()));
-        timeline.during_call(call.start, |timeline| self.post_only(timeline, site, call, posted))
-    }
-
-    fn post_only(
-        &mut self,
-        timeline: &mut Timeline,
-        site: &Site,
-        call: &Call,
-        posted: Nanos,
-    ) -> Result<(), WriteError> {
-        let first = timeline.parts_end();
-        let (_, posted) = self.translate(timeline, site, call, posted);
-        let ending = |kind, number| Part { kind, ..Part::complete(number) };
-        let mut ends = Vec::new();
-        for mut part in timeline.take_back(first) {
-            match (part.kind, part.request) {
-                (PartKind::Probe, _) => continue,
-                (PartKind::Complete, Some(number)) => {
-                    ends.push(ending(PartKind::Freed, number));
-                    continue;
-                }
-                // These wait for their message, so a plain receive takes their place.
-                (PartKind::Matched, Some(number)) => {
-                    ends.push(ending(PartKind::Cancelled, number));
-                    (part.kind, part.request) = (PartKind::Recv, None);
-                }
-                (PartKind::MatchedProbe, Some(number)) => {
-                    let probed = self.probed.get_mut(&call.handle).and_then(|all| all.last_mut());
-                    probed.into_iter().for_each(|probed| probed.receive = None);
-                    self.requests.numbers.free(number);
-                    (part.kind, part.request) = (PartKind::Recv, None);
-                }
-                _ => {}
-            }
-            if part.request.is_none() && !matches!(part.kind, PartKind::From | PartKind::To) {
-                ends.push(ending(PartKind::Freed, *part.request.insert(timeline.fresh_request())));
-                if part.kind == PartKind::Recv && timeline.overlaps(posted) {
-                    let (first, _) = timeline.queue_up(part, Pattern::of(&part), posted);
-                    first.into_iter().for_each(|post| timeline.part(post));
-                    continue;
-                }
-            }
-            timeline.part(part);
-        }
-        ends.into_iter().for_each(|end| timeline.part(end));
-        match timeline.parts_end() > first {
-            true => timeline.call(Op::Start, site, posted.min(timeline.now()), timeline.now()),
-            false => Ok(()),
-        }
-    }
-
-    /// Gives the timeline a call's parts. Returns its operation, and when they are posted, which is
-    /// not before `posted`.
+    /// Gives the timeline a call's parts, and returns its operation.
     #[inline(always)]
-    fn translate(
-        &mut self,
-        timeline: &mut Timeline,
-        site: &Site,
-        call: &Call,
-        mut posted: Nanos,
-    ) -> (Op, Nanos) {
-        (self.requests.start, self.requests.end) = (call.start, call.end);
-        let (first, mut purpose) = (timeline.parts_end(), Purpose::default());
+    pub fn translate(&mut self, line: &mut Line, site: &Site, call: &Call, is_helper: bool) -> Op {
+        let (mut purpose, mut claimed) = (Purpose::default(), None);
         let (mut modelled, mut awaited) = (call.verb != verb::UNMODELLED, None);
-        let mut parts = call.parts;
-        (self.requests.posted, self.requests.moves) = (posted, timeline.overlaps(posted));
+        let (mut parts, mut posts) = (call.parts, std::mem::take(&mut self.posts));
         let too_wide = parts.len() > 1 + MAX_SPARSE_PEERS && self.is_too_wide(&parts[0]);
         if too_wide {
-            timeline.writer.count(TOO_MANY_PEERS, 1);
+            line.output.writer.count(TOO_MANY_PEERS, 1);
             parts = &parts[..1];
         }
+        let series = self.persistent_series(call);
         for mut raw in parts.iter().map(RawPart::from) {
             match raw.kind {
                 part::DONE | part::DONE_CANCELLED => {
-                    awaited = self.end_request(timeline, site, call, raw).or(awaited);
+                    awaited = self.end_request(line, site, call, raw, is_helper).or(awaited);
                 }
                 part::FREE => {
-                    self.end_request(timeline, site, call, raw);
+                    self.end_request(line, site, call, raw, is_helper);
                     self.persistent.remove(&raw.handle);
                 }
-                part::CANCEL => self.requests.cancel(raw),
+                part::CANCEL => self.handles.cancel(raw),
                 part::REPLACED => {
                     let mut old = self.persistent.remove(&raw.bytes);
                     old.iter_mut().for_each(|(_, purpose)| purpose.set_up = Some(call.end));
                     self.persistent.extend(old.map(|old| (raw.handle, old)));
                 }
-                part::START => {
-                    let first = timeline.parts_end();
-                    let Some((parts, purpose)) = self.persistent.get(&raw.handle) else {
-                        modelled = false;
-                        continue;
-                    };
-                    parts.iter().for_each(|&part| timeline.part(part));
-                    self.requests.begin(timeline, raw.handle, first, purpose.clone());
-                }
-                part::PROBED_RECV => posted = posted.max(self.receive_probed(timeline, raw, call)),
+                part::START => match self.persistent.get(&raw.handle) {
+                    Some((parts, purpose)) => {
+                        let handle = (raw.handle, call.end);
+                        self.handles.begin(line, handle, (parts, None), purpose.clone());
+                    }
+                    None => modelled = false,
+                },
+                part::PROBED_RECV => claimed = claimed.or_else(|| self.claim(line, raw, call)),
                 _ => {
                     if too_wide {
                         (raw.kind, raw.bytes) = (part::ALLTOALL, raw.bytes.max(1));
                     }
-                    modelled &= self.post(timeline, raw, call, first, &mut purpose).is_some();
+                    let writer = &mut line.output.writer;
+                    let posted = self.post(writer, raw, (call, series), &mut posts, &mut purpose);
+                    modelled &= posted.is_some();
                 }
             }
         }
-        let moved = timeline.parts_end() > first;
-        let mut is_probe = call.mode == mode::MESSAGE;
-        // A receive that has ended goes ahead of the open ones that raced with it.
-        if moved
-            && timeline.is_concurrent()
-            && let Some(part) = timeline.held_part(timeline.parts_end() - 1)
-            && (is_probe || part.kind == PartKind::Recv && call.mode == mode::BLOCKING)
-            && part.request.is_none()
-            && let Some(rival) = self.requests.first_rival(part)
-        {
-            // A probe has its place at its end, so a plain receive stands in for it.
-            (part.kind, is_probe) = (PartKind::Recv, false);
-            posted = posted.min(rival - Nanos(1));
-        }
+        let moved = line.has_parts() || !posts.is_empty();
         purpose.unmodelled = (!modelled).then_some(site.family);
         let unmodelled = if call.verb == verb::FAILED {
-            timeline.writer.count(&format!("not modelled: {} calls that failed", site.call), 1);
+            line.output.writer.count(&format!("not modelled: {} calls that failed", site.call), 1);
             Some(Unmodelled::Other)
         } else if !modelled {
-            timeline.writer.count(&format!("not modelled: {} calls", site.call), 1);
+            line.output.writer.count(&format!("not modelled: {} calls", site.call), 1);
             purpose.unmodelled
         } else {
             awaited
         };
-        let op = match (unmodelled, site.function) {
+        match (call.mode, &posts[..]) {
+            (mode::IMMEDIATE, posts) => {
+                self.handles.begin(line, (call.handle, call.end), (posts, claimed.take()), purpose)
+            }
+            (mode::PERSISTENT, _) => {
+                purpose.set_up = Some(call.end);
+                self.persistent.insert(call.handle, (posts.clone(), purpose));
+            }
+            (mode::MESSAGE, &[message]) => {
+                let probed = Probed { request: line.reserve(message), message, made: call.end };
+                self.probed.entry(call.handle).or_default().push(probed);
+            }
+            (_, posts) => posts.iter().for_each(|&part| line.part(part)),
+        }
+        if let Some(request) = claimed {
+            line.end(request, Ending::Complete);
+        }
+        posts.clear();
+        self.posts = posts;
+        match (unmodelled, site.function) {
             (Some(family), _) if !moved => Op::Unmodelled(family),
             (_, Some(function)) if moved => Op::Named(function),
             _ => op(call, parts.first().filter(|_| moved).map(|words| words[0] as u8)),
-        };
-        match call.mode {
-            mode::IMMEDIATE => self.requests.begin(timeline, call.handle, first, purpose),
-            mode::PERSISTENT => {
-                purpose.set_up = Some(call.end);
-                self.persistent.insert(call.handle, (timeline.take_back(first), purpose));
-            }
-            mode::MESSAGE => {
-                let (made, placed) = (call.end, call.end.max(timeline.now()));
-                if let Some(part) = timeline.held_part(first) {
-                    let receive = is_probe.then(|| {
-                        part.kind = PartKind::MatchedProbe;
-                        part.request = Some(self.requests.numbers.take());
-                        Part { kind: PartKind::MatchedRecv, ..*part }
-                    });
-                    self.probed.entry(call.handle).or_default().push(Probed {
-                        receive,
-                        made,
-                        placed,
-                    });
-                }
-            }
-            _ => {}
         }
-        (op, posted)
+    }
+
+    /// If a call makes a persistent collective: the communicator on which its starts match.
+    #[inline]
+    fn persistent_series(&self, call: &Call) -> Option<CommId> {
+        let first = RawPart::from(call.parts.first().filter(|_| call.mode == mode::PERSISTENT)?);
+        let among_neighbours = matches!(first.kind, part::NEIGHBOUR_SEND | part::NEIGHBOUR_RECV);
+        let comm = self.communicators.get(first.handle)?;
+        (among_neighbours || call.verb == verb::COLLECTIVE)
+            .then(|| comm.persistent(among_neighbours))
     }
 
     #[inline(always)]
     fn end_request(
         &mut self,
-        timeline: &mut Timeline,
+        line: &mut Line,
         site: &Site,
         call: &Call,
         raw: RawPart,
+        is_helper: bool,
     ) -> Option<Unmodelled> {
+        let has_threads = is_helper || line.has_helpers();
+        let mut how = Use { start: call.start, has_threads, ..Use::default() };
         // Only threads that call MPI at once can have two requests open under a handle that is not shared.
-        let handle = timeline.is_concurrent().then(|| Handle {
-            is_kept: call.verb == verb::LOCAL && raw.kind == part::DONE_CANCELLED || site.peeks,
-            set_up: (self.persistent.get(&raw.handle))
-                .and_then(|(_, purpose)| purpose.set_up.filter(|&at| at <= call.start)),
-        });
-        self.requests.end(timeline, raw, handle.unwrap_or_default())
+        if self.handles.is_concurrent {
+            how.is_kept =
+                call.verb == verb::LOCAL && raw.kind == part::DONE_CANCELLED || site.peeks;
+            how.set_up = (self.persistent.get(&raw.handle))
+                .and_then(|(_, purpose)| purpose.set_up.filter(|&at| at <= call.start));
+        }
+        self.handles.end(line, raw, how)
     }
 
     /// Whether a call with many parts is an all-to-all that cannot name its peers. Between groups, the
@@ -307,30 +221,23 @@ impl Calls {
             && self.communicators.get(handle).is_none_or(|comm| !comm.members.inter)
     }
 
-    /// Returns the earliest time at which the receive can have begun.
-    fn receive_probed(&mut self, timeline: &mut Timeline, raw: RawPart, call: &Call) -> Nanos {
-        let Some(all) = self.probed.get_mut(&raw.handle) else { return Nanos::ZERO };
+    /// Starts to receive a message that a matched probe has set aside.
+    fn claim(&mut self, line: &mut Line, raw: RawPart, call: &Call) -> Option<Request> {
+        let all = self.probed.get_mut(&raw.handle)?;
         let own = all.remove(all.iter().rposition(|it| it.made <= call.start).unwrap_or(0));
         if all.is_empty() {
             self.probed.remove(&raw.handle);
         }
-        let Some(part) = own.receive else { return Nanos::ZERO };
-        timeline.part(part);
-        if let (Some(number), mode::BLOCKING) = (part.request, call.mode) {
-            timeline.part(Part::complete(number));
-            self.requests.numbers.free(number);
-        }
-        own.placed
+        Some(line.claim(own.request, own.message, false))
     }
 
-    /// Adds what `raw` starts to the timeline, or returns None if a trace cannot describe it.
-    /// `first` is the number of the call's first part.
+    /// Adds what `raw` starts to the call's `posts`, or returns None if a trace cannot describe it.
     fn post(
         &self,
-        timeline: &mut Timeline,
+        writer: &mut RankWriter,
         raw: RawPart,
-        call: &Call,
-        first: u64,
+        (call, series): (&Call, Option<CommId>),
+        posts: &mut Vec<Part>,
         purpose: &mut Purpose,
     ) -> Option<()> {
         let comm = self.communicators.get(raw.handle)?;
@@ -348,38 +255,36 @@ impl Calls {
                     }
                     if call.verb == verb::RECV || wildcard && self.has_sendrecv_status {
                         purpose.learns = Some(comm.clone());
-                        let (peer, tag) =
-                            (comm.world_rank(raw.peer), (raw.tag >= 0).then_some(raw.tag));
-                        let is_alone = call.verb == verb::RECV;
-                        purpose.asks = is_alone.then_some(Pattern { comm: id, peer, tag });
+                        purpose.is_receive = call.verb == verb::RECV;
                     } else if wildcard {
-                        timeline.writer.count(UNKNOWN_SENDERS, 1);
+                        writer.count(UNKNOWN_SENDERS, 1);
                     }
                 }
                 PartKind::Recv
             }
+            // It only names the communicator of an exchange that may have no message.
+            part::NEIGHBOUR_SEND if raw.peer == CALLER => return Some(()),
             part::NEIGHBOUR_SEND | part::NEIGHBOUR_RECV => {
-                id = comm.neighbourhood;
+                id = series.unwrap_or(comm.neighbourhood);
                 if raw.kind == part::NEIGHBOUR_SEND { PartKind::Send } else { PartKind::Recv }
             }
             part::FROM | part::TO => {
-                id = timeline.held_part(first)?.comm;
+                id = posts.first()?.comm;
                 if raw.kind == part::FROM { PartKind::From } else { PartKind::To }
             }
             _ if comm.members.size == 1 && !comm.members.inter => return Some(()),
             _ => {
                 if raw.tag == OWN_OPERATION && raw.bytes > MPICH_SHORT_REDUCE_BYTES {
-                    timeline.writer.count(OWN_REDUCES, 1);
+                    writer.count(OWN_REDUCES, 1);
                 }
                 if raw.kind == part::ALLTOALL && raw.tag == UNEVEN {
-                    timeline.writer.count(TOO_MANY_PEERS, 1);
+                    writer.count(TOO_MANY_PEERS, 1);
                 }
-                let id = if call.mode == mode::PERSISTENT { comm.persistent() } else { id };
-                timeline.part(self.collective_part(comm, id, raw)?);
+                posts.push(self.collective_part(comm, series.unwrap_or(id), raw)?);
                 return Some(());
             }
         };
-        timeline.part(Part { kind, peer: peer?, tag, comm: id, bytes: raw.bytes, request: None });
+        posts.push(Part { kind, peer: peer?, tag, comm: id, bytes: raw.bytes, request: None });
         Some(())
     }
 

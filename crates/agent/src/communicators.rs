@@ -16,7 +16,8 @@ pub struct Comm {
     /// Neighbourhood collectives use another number, since they never match ordinary messages.
     pub neighbourhood: CommId,
     pub members: Rc<Members>,
-    persistent: Cell<u64>,
+    /// How many persistent collectives have been made on it: of all members, and among neighbours.
+    persistent: [Cell<u64>; 2],
 }
 
 pub struct Members {
@@ -39,7 +40,7 @@ fn hash(words: &[u64]) -> u64 {
 impl Comm {
     fn new(id: CommId, members: Rc<Members>) -> Rc<Self> {
         let neighbourhood = CommId(hash(&[id.0]));
-        Rc::new(Self { id, neighbourhood, members, persistent: Cell::new(0) })
+        Rc::new(Self { id, neighbourhood, members, persistent: Default::default() })
     }
 
     pub fn world_rank(&self, peer: i32) -> Option<RankId> {
@@ -47,9 +48,13 @@ impl Comm {
         Some(self.members.peers.as_ref().map_or(RankId(peer), |peers| peers[peer as usize]))
     }
 
-    /// A number for the next persistent collective. Members may start those in different orders.
-    pub fn persistent(&self) -> CommId {
-        CommId(hash(&[self.id.0, self.persistent.replace(self.persistent.get() + 1)]))
+    /// A number for the next persistent collective. Those match in the order in which they are made,
+    /// however members start them (MPI 4.0, section 6.13). Those `among_neighbours` are counted apart,
+    /// since a member with no neighbour does not show them.
+    pub fn persistent(&self, among_neighbours: bool) -> CommId {
+        let id = if among_neighbours { self.neighbourhood } else { self.id };
+        let made = &self.persistent[usize::from(among_neighbours)];
+        CommId(hash(&[id.0, made.replace(made.get() + 1)]))
     }
 }
 

@@ -13,6 +13,8 @@ mod calls;
 mod clock;
 mod communicators;
 mod cores;
+mod events;
+mod handles;
 mod launch;
 mod linkage;
 mod lost;
@@ -21,7 +23,6 @@ mod process;
 #[cfg(test)]
 mod races;
 mod rank;
-mod requests;
 #[cfg(test)]
 mod reuse;
 mod setup;
@@ -29,7 +30,6 @@ pub mod signals;
 mod sites;
 mod source;
 pub mod spool;
-mod threads;
 mod timeline;
 mod upload;
 mod watch;

@@ -88,6 +88,11 @@ impl Lost {
         self
     }
 
+    /// Whether the stretch is as long as an event that ends with it.
+    pub fn spans(&self, length: Nanos) -> bool {
+        self.wall_ns.saturating_add(READ_EVERY_NS) >= length.0 as u64
+    }
+
     /// Keeps what belongs to the stretch's last event, which is `length` long. The stretch began
     /// just before that event, unless another thread's call came between.
     pub fn within(mut self, length: Nanos) -> Self {

@@ -151,7 +151,7 @@ fn serve(
     let upload = seat.is_first.then(|| Upload::start(&seat.file, hello.rank)).flatten();
     let mut rank = Rank::new(&hello, &host, &seat.file);
     if let Some(name) = crate::setup::counter(&hello.mpi, |name| std::env::var(name).ok()) {
-        rank.timeline.writer.count(name, 1);
+        rank.timeline.writer().count(name, 1);
     }
     let sync_soon = seat.file.sync_behind()?;
     let mut cores = Cores::new();
@@ -186,11 +186,11 @@ fn serve(
             && saved.elapsed() > SAVE_EVERY[0]
             && (saved.elapsed() > save_every || is_stuck())
         {
-            clock.report(&mut rank.timeline.writer, false);
+            clock.report(rank.timeline.writer(), false);
             let (report, at) =
                 (whereabouts.report(&rank, slots, woken, false), woken + clock.offset());
             let next_by = Some(at + Nanos(2 * save_every.as_nanos() as i64));
-            rank.timeline.writer.report(RankReport { at, next_by, ..report });
+            rank.timeline.writer().report(RankReport { at, next_by, ..report });
             rank.timeline.save(now() - UNSETTLED)?;
             sync_soon();
             saved = Instant::now();
@@ -208,15 +208,15 @@ fn serve(
         source.wait(has_core).into_iter().for_each(|lent| cores.borrow(lent));
         // The second is that of its uploads while it waited.
         for (span, ns) in [batch, cores.account()].into_iter().flatten() {
-            rank.timeline.writer.count(BORROWED_TIME, ns / 1000);
+            rank.timeline.writer().count(BORROWED_TIME, ns / 1000);
             rank.watch.agent_work.add(span, ns);
         }
     };
-    clock.report(&mut rank.timeline.writer, true);
+    clock.report(rank.timeline.writer(), true);
     // A rank that has given its agent up goes on, and nobody knows where.
     if source.ring.abandoned.load(Relaxed) == 0 {
         let report = whereabouts.report(&rank, slots, ended, true);
-        rank.timeline.writer.report(RankReport { at: ended + clock.offset(), ..report });
+        rank.timeline.writer().report(RankReport { at: ended + clock.offset(), ..report });
     }
     rank.count_untraced_threads();
     // A rank that was cut off stays undeclared, so that only `--partial` can seal its trace.

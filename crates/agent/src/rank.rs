@@ -4,16 +4,16 @@
 
 use ripplecast_trace::setup::{KEPT_RANKS, REORDERED_WORLD};
 use ripplecast_trace::{MAX_RANKS, Nanos, OffCpu, Op, RankId, SinkError, WriteError};
+use rustc_hash::FxHashSet;
 
 use crate::calls::Calls;
+use crate::events::Store;
 use crate::lost::Lost;
 use crate::sites::Sites;
-use crate::threads::{Role, Threads};
-use crate::timeline::{Store, Timeline};
+use crate::timeline::Timeline;
 use crate::watch::Watch;
 use crate::wire::{Usage, VERSION, mark, record, verb};
 
-const MAX_DEFERRED: usize = 4096;
 const UNSEEN_WORK: &str = "not modelled: threads that do a rank's work and never call MPI";
 const TRACER_TIME: &str = "microseconds for which ranks waited for the recorder's agents";
 
@@ -132,11 +132,9 @@ pub struct Rank<'a> {
     process: u32,
     pub calls: Calls,
     pub sites: Sites,
-    threads: Threads,
-    /// When the rank's current run of empty polls began.
-    polling_since: Option<Nanos>,
-    /// Background calls, with their sites and parts, that would have cut that run in two.
-    deferred: Vec<(u32, Call<'static>, Vec<[u64; 3]>)>,
+    main_thread: u32,
+    /// How long the threads that the rank's line follows have slept.
+    asleep_ns: u64,
     pub watch: Watch,
     /// Whether the rank has reached `MPI_Finalize`.
     pub ended: bool,
@@ -144,17 +142,16 @@ pub struct Rank<'a> {
 
 impl<'a> Rank<'a> {
     pub fn new(hello: &Hello, host: &str, sink: &'a dyn Store) -> Self {
-        let timeline = Timeline::new(hello.rank, host, hello.start, sink);
+        let timeline = Timeline::new(hello.rank, host, hello.main_thread, hello.start, sink);
         Self {
             timeline,
             start: hello.start,
             process: hello.process,
             calls: Calls::new(hello),
             sites: Sites::default(),
-            threads: Threads::new(hello.main_thread),
+            main_thread: hello.main_thread,
+            asleep_ns: 0,
             watch: Watch::new(hello.process, hello.main_thread),
-            polling_since: None,
-            deferred: Vec::new(),
             ended: false,
         }
     }
@@ -163,86 +160,55 @@ impl<'a> Rank<'a> {
     /// That is enough for workers beside a thread that computes too. It is not if the program itself
     /// runs on such a thread, or if the threads that call MPI sleep for much of the time.
     pub fn count_untraced_threads(&mut self) {
-        let Self { watch, threads, timeline, .. } = self;
+        let Self { watch, timeline, .. } = self;
         watch.look_at_threads();
-        let untraced = || watch.busy.iter().filter(|&&thread| !threads.has_called(thread));
-        let callers_remain = threads.others().all(|thread| watch.alive.contains(&thread));
+        let helpers = FxHashSet::from_iter(timeline.line.helpers());
+        let has_called = |thread| thread == self.main_thread || helpers.contains(&thread);
+        let untraced = || watch.busy.iter().filter(|&&thread| !has_called(thread));
+        let callers_remain = helpers.iter().all(|thread| watch.alive.contains(thread));
         let count = untraced().count().max((watch.ended_busy && callers_remain).into());
         let only_serves = untraced().any(|&thread| thread == self.process)
-            || threads.asleep_ns > (timeline.now() - self.start).0 as u64 / 4;
+            || self.asleep_ns > (timeline.line.now() - self.start).0 as u64 / 4;
         match (count as u64, only_serves) {
             (0, _) => {}
-            (count, true) => timeline.writer.count(UNSEEN_WORK, count),
-            (count, false) => timeline.writer.count("threads that were not traced", count),
+            (count, true) => timeline.writer().count(UNSEEN_WORK, count),
+            (count, false) => timeline.writer().count("threads that were not traced", count),
         }
     }
 
     fn call(&mut self, thread: u32, site: u32, call: Call) -> Result<(), Error> {
-        let (role, idle) = (self.threads.call(thread, &call), call.is_empty_poll());
-        let writer = &mut self.timeline.writer;
+        let (line, site) = (&mut self.timeline.line, self.sites.get(site).ok_or(Error::Damaged)?);
+        let Call { start, end, .. } = call;
         if call.verb == verb::FLUSH {
-            writer.count(TRACER_TIME, (call.end - call.start).0.max(0) as u64 / 1000);
+            line.output.writer.count(TRACER_TIME, (end - start).0.max(0) as u64 / 1000);
         }
-        match role {
-            Role::Leading => {}
-            Role::Reclaiming => self.timeline.rewind(call.start),
-            _ if idle => {
-                writer.count("empty polls of helper threads, left out", 1);
-                return Ok(());
-            }
-            Role::Background => {
-                writer.count("not modelled: waits of background threads", 1);
-                self.timeline.expect_threads();
-                self.deferred.push((site, Call { parts: &[], ..call }, call.parts.to_vec()));
-                let waits = self.polling_since.is_some() && self.deferred.len() < MAX_DEFERRED;
-                return if waits { Ok(()) } else { self.end_polling() };
-            }
-            _ => {
-                writer.count("not modelled: calls on helper threads", 1);
-                self.timeline.expect_threads();
-            }
-        }
-        // So that the run's start is still held when deferred calls are put before it.
-        let goes_on = idle && self.polling_since.is_some() && self.timeline.has_threads();
-        if goes_on && self.timeline.extend_poll(call.start, call.end) {
-            return Ok(());
-        }
-        if !matches!(call.verb, verb::TEST | verb::PROBE) {
-            self.end_polling()?;
-        }
-        self.calls.add(&mut self.timeline, self.sites.get(site).ok_or(Error::Damaged)?, &call)?;
-        if idle {
-            self.polling_since.get_or_insert(call.start);
-            return Ok(());
-        }
-        self.end_polling()
+        let op = self.calls.translate(line, site, &call, thread != self.main_thread);
+        Ok(line.call(ripplecast_timeline::Call { thread, op, site: site.regions, start, end })?)
     }
 
-    /// Puts the deferred calls' messages before the run of polls.
-    #[inline]
-    fn end_polling(&mut self) -> Result<(), Error> {
-        let since = self.polling_since.take();
-        if self.deferred.is_empty() { Ok(()) } else { self.add_deferred(since) }
-    }
-
-    #[cold]
-    fn add_deferred(&mut self, since: Option<Nanos>) -> Result<(), Error> {
-        for (site, call, parts) in self.deferred.drain(..) {
-            let site = self.sites.get(site).ok_or(Error::Damaged)?;
-            let call = Call { parts: &parts, ..call };
-            self.calls.add_in_background(&mut self.timeline, site, &call, since)?;
+    /// Takes how a thread spent the time until `at`.
+    fn note_usage(&mut self, thread: u32, at: Nanos, usage: Usage) {
+        let (line, has_slept) = (&mut self.timeline.line, usage.sleeps > 0);
+        line.note_usage(thread, ripplecast_timeline::Usage { cpu: time(usage.cpu_ns), has_slept });
+        let (is_main, leads) = (thread == self.main_thread, thread == line.leader());
+        if leads && has_slept {
+            let asleep_ns = usage.off_cpu_ns().saturating_sub(usage.queued_ns);
+            self.asleep_ns = self.asleep_ns.saturating_add(asleep_ns);
         }
-        Ok(())
+        if is_main || leads {
+            // The agent watches only the main thread, but a stop is the whole process's.
+            let spells =
+                self.watch.spells.iter().filter(|it| is_main || it.state == OffCpu::Stopped);
+            let lost = Lost::new(at, usage, spells);
+            line.output.lose(lost.explained_by(&mut self.watch));
+        }
+        if leads {
+            self.watch.spells.retain(|spell| spell.last > at);
+        }
     }
 
     pub fn take(&mut self, record: &Record) -> Result<(), Error> {
-        if !matches!(
-            record.kind,
-            record::CALL | record::SITE | record::USAGE | record::BEGUN | record::JOINED
-        ) {
-            self.end_polling()?;
-        }
-        let Self { timeline, calls, sites, threads, watch, ended, .. } = self;
+        let Self { timeline, calls, sites, ended, .. } = self;
         match (record.kind, record.words) {
             (record::CALL, &[how, start, end, handle, ref parts @ ..]) => {
                 let (verb, mode, parts) = (how as u8, (how >> 8) as u8, parts.as_chunks().0);
@@ -252,7 +218,7 @@ impl<'a> Rank<'a> {
             (record::SITE, &[offset, ref names @ ..]) => {
                 let names = text(names);
                 let (call, file) = names.split_once('\n').ok_or(Error::Damaged)?;
-                sites.add(call, file, offset, &mut timeline.writer);
+                sites.add(call, file, offset, timeline.writer());
             }
             (record::COMM, &[handle, parent, tag, ref ranks @ ..]) => {
                 let groups = ranks.split_at_checked(record.aux as usize).ok_or(Error::Damaged)?;
@@ -260,30 +226,22 @@ impl<'a> Rank<'a> {
             }
             (record::USAGE, &[at, ref usage @ ..]) => {
                 let usage = Usage::from(<[u64; 9]>::try_from(usage).or(Err(Error::Damaged))?);
-                threads.note_usage(record.aux, usage);
-                if record.aux == threads.leader {
-                    // The agent watches only the main thread, but a stop is the whole process's.
-                    let main = record.aux == threads.main;
-                    let spells =
-                        watch.spells.iter().filter(|it| main || it.state == OffCpu::Stopped);
-                    timeline.lose(Lost::new(time(at), usage, spells).explained_by(watch));
-                }
-                watch.spells.retain(|spell| record.aux != threads.leader || spell.last > time(at));
+                self.note_usage(record.aux, time(at), usage);
             }
             (record::WORLD, &[handle, ref ranks @ ..]) => {
                 if !ranks.is_sorted() {
-                    timeline.writer.count(REORDERED_WORLD, 1);
+                    timeline.writer().count(REORDERED_WORLD, 1);
                 }
                 calls.communicators.replace_world(handle, ranks)
             }
             (record::COMM_FREE, &[handle]) => calls.communicators.free(handle),
             (record::COMM_RENAME, &[old, new]) => calls.communicators.rename(old, new),
-            (record::BEGUN, &[start]) => timeline.begin_call(time(start)),
+            (record::BEGUN, &[start]) => {
+                calls.expect_races();
+                timeline.line.begin(time(start));
+            }
             (record::MARK, &[at, number, ref name @ ..]) => {
-                timeline.compute_until(time(at))?;
-                if matches!(record.aux, mark::NEXT_STEP | mark::STEP) {
-                    threads.begin_step(time(at));
-                }
+                timeline.mark(time(at))?;
                 match record.aux {
                     mark::NEXT_STEP => timeline.begin_step(None),
                     mark::STEP => timeline.begin_step(Some(number as i32)),
@@ -294,12 +252,19 @@ impl<'a> Rank<'a> {
             }
             // A rank that a tool has kept for itself. At any time, an event would bound the run.
             (record::END, &[at]) if time(at) == self.start => {
-                timeline.writer.count(KEPT_RANKS, 1);
+                timeline.writer().count(KEPT_RANKS, 1);
                 *ended = true;
             }
             (record::END, &[at]) => {
-                let site = sites.add("MPI_Finalize", "", 0, &mut timeline.writer);
-                timeline.call(Op::Other, site, time(at), time(at))?;
+                let site = sites.add("MPI_Finalize", "", 0, timeline.writer()).regions;
+                let (thread, op, start) = (self.main_thread, Op::Other, time(at));
+                timeline.line.call(ripplecast_timeline::Call {
+                    thread,
+                    op,
+                    site,
+                    start,
+                    end: start,
+                })?;
                 *ended = true;
             }
             (record::HELLO | record::JOINED, _) => {}
@@ -334,7 +299,7 @@ mod tests {
             let trace = MemoryTrace::default();
             let hello = Hello { rank: RankId(1), ranks: 3, start: Nanos(0), world: 0, own: 1, process: 0, main_thread: 0, mpi: String::new() };
             let mut rank = Rank::new(&hello, "host", &trace);
-            rank.sites.add("MPI_Send", "", 0, &mut rank.timeline.writer);
+            rank.sites.add("MPI_Send", "", 0, rank.timeline.writer());
             for (kind, aux, words) in &input {
                 let result = rank.take(&Record { kind: *kind, aux: *aux, words });
                 prop_assert!(matches!(result, Ok(()) | Err(Error::Damaged)), "{result:?}");

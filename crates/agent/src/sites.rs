@@ -7,7 +7,7 @@ use std::path::Path;
 
 use object::read::elf::ElfFile64;
 use object::{Endianness, Object, ObjectSymbol, ReadCache, SymbolKind};
-use ripplecast_trace::{Function, MpiCall, RankWriter, RegionKey, Unmodelled};
+use ripplecast_trace::{Function, MpiCall, RankWriter, Unmodelled};
 use rustc_hash::FxHashMap;
 
 pub struct Site {
@@ -21,9 +21,8 @@ pub struct Site {
     pub family: Unmodelled,
     /// Whether it finds requests complete without freeing them.
     pub peeks: bool,
-    pub region: RegionKey,
-    /// The region of the compute that leads up to the call.
-    pub before: RegionKey,
+    /// Of the call, and of the compute that leads up to it.
+    pub regions: ripplecast_timeline::Site,
 }
 
 #[derive(Default)]
@@ -50,6 +49,7 @@ impl Sites {
             function.unwrap_or_else(|| format!("{file_name}+{address:#x}"))
         };
         let (region, before) = (writer.region(&name), writer.region(&format!("before {name}")));
+        let regions = ripplecast_timeline::Site { region, before };
         let function = Function::named(call);
         let family = MpiCall::named(call).unwrap_or(MpiCall::UNKNOWN).family();
         let peeks = call.starts_with("MPI_Request_get_status");
@@ -59,8 +59,7 @@ impl Sites {
             function,
             family,
             peeks,
-            region,
-            before,
+            regions,
         })
     }
 }

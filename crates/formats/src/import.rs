@@ -175,9 +175,13 @@ pub(crate) struct Counters(Vec<(&'static str, u64)>);
 impl Counters {
     #[cold]
     pub fn add(&mut self, name: &'static str) {
+        self.add_many(name, 1);
+    }
+
+    pub fn add_many(&mut self, name: &'static str, amount: u64) {
         match self.0.iter_mut().find(|(known, _)| *known == name) {
-            Some((_, total)) => *total += 1,
-            None => self.0.push((name, 1)),
+            Some((_, total)) => *total += amount,
+            None => self.0.push((name, amount)),
         }
     }
 

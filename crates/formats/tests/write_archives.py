@@ -239,6 +239,43 @@ def race(job: Job) -> None:
         pass
 
 
+def overtaken(job: Job) -> None:
+    """A worker posts a receive during the main thread's, which gets the first message."""
+    world, (main, peer) = job.world, job.ranks
+    worker = job.trace.event_writer("worker", group=job.processes[0])
+    with job.visit(main, "MPI_Recv", 0, 30):
+        main.mpi_recv(30, 1, world, 0, 8)
+    with job.visit(main, "MPI_Send", 40, 41):
+        main.mpi_send(40, 1, world, 0, 8)
+    with job.visit(worker, "MPI_Irecv", 10, 11):
+        worker.mpi_irecv_request(10, 7)
+    with job.visit(worker, "MPI_Wait", 50, 70):
+        worker.mpi_irecv(70, 1, world, 0, 16, 7)
+    with job.visit(peer, "work", 0, 1):
+        pass
+
+
+def polling(job: Job) -> None:
+    """A worker polls for the halo. Another listens for longer than calls are held."""
+    world, (main, peer) = job.world, job.ranks
+    worker, listener = (job.trace.event_writer(it, group=job.processes[0]) for it in "ab")
+    with job.visit(listener, "MPI_Recv", 0, 200_000):
+        listener.mpi_recv(200_000, 1, world, 9, 4)
+    with job.visit(worker, "MPI_Irecv", 10, 11):
+        worker.mpi_irecv_request(10, 7)
+    for now in range(11, 310):
+        with job.visit(worker, "MPI_Test", now, now + 1):
+            pass
+    with job.visit(worker, "MPI_Test", 310, 311):
+        worker.mpi_irecv(311, 1, world, 0, 8, 7)
+    for now in range(400, 70_400):
+        with job.visit(main, "MPI_Barrier", now, now + 1):
+            main.mpi_collective_begin(now)
+            main.mpi_collective_end(now + 1, otf2.CollectiveOp.BARRIER, world, NO_ROOT, 0, 0)
+    with job.visit(peer, "work", 0, 1):
+        pass
+
+
 def long(job: Job) -> None:
     rank, polls, test = job.ranks[0], 270_000, job.region("MPI_Test")
     with job.visit(rank, "MPI_Irecv", 0, 1):
@@ -254,6 +291,7 @@ def long(job: Job) -> None:
 
 def main() -> None:
     archives = ((odd, 4), (eight, 3), (long, 2), (gaps, 2), (tau, 1), (race, 2))
+    archives += ((overtaken, 2), (polling, 2))
     write, ranks = next(one for one in archives if one[0].__name__ == sys.argv[1])
     with otf2.writer.open(sys.argv[2], archive_name="job", timer_resolution=10**6) as trace:
         write(Job(trace, ranks))

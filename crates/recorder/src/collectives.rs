@@ -6,7 +6,7 @@ use crate::entry::{Binding, Call};
 use crate::mpi::{Handle, Mpi, out};
 use crate::wire::{
     ANY, CALLER, MAX_SPARSE_PEERS, NOT_SKIPPED, OWN_OPERATION, UNEVEN, max_peers_between_groups,
-    part, verb,
+    mode, part, verb,
 };
 use crate::world::place_in;
 
@@ -117,6 +117,10 @@ unsafe fn exchange_between_groups(call: &mut Call, layout: &Layout, comm: Handle
         let peers = remote_size.number(comm);
         if 2 * peers.max(call.mpi.comm_size.number(comm)) as usize > MAX_SPARSE_PEERS {
             return false;
+        }
+        // Every member has to count a persistent one, even if it has no message in it.
+        if call.entry.mode == mode::PERSISTENT {
+            call.part(part::NEIGHBOUR_SEND, comm, CALLER, 0, 0);
         }
         for (kind, block) in [(part::NEIGHBOUR_SEND, sent), (part::NEIGHBOUR_RECV, layout.block)] {
             for peer in 0..peers {

@@ -14,8 +14,8 @@ use ripplecast_trace::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::events::Store;
 use crate::process::warn;
-use crate::timeline::Store;
 
 /// With the dash, no flipped bit makes it an earlier version's.
 const MAGIC: &[u8] = b"ripplecast-spool 3\n";

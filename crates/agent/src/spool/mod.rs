@@ -253,7 +253,7 @@ mod tests {
 
     #[test]
     fn a_reserved_chunk_leaves_no_gap_if_its_agent_dies() {
-        use crate::timeline::Store;
+        use crate::events::Store;
         let folder = tempfile::tempdir().unwrap();
         let header = TraceHeader { ranks: 1, ..TraceHeader::default() };
         let file = RankFile::create(folder.path(), RankId(0), &header).unwrap();

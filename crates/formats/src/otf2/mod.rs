@@ -1,7 +1,8 @@
 //! OTF2 archives, read without libotf2.
 //!
 //! Ranks are read side by side and each alone, so memory is a few file chunks per thread and no
-//! file stays open. Records flow `file` -> `records` -> `thread` -> `rank` -> `requests`.
+//! file stays open. Records flow `file` -> `records` -> `thread` -> `rank` -> `stream`, and on
+//! into the timeline that the recorder uses too.
 
 mod acts;
 mod anchor;
@@ -10,7 +11,7 @@ mod definitions;
 mod file;
 mod rank;
 mod records;
-mod requests;
+mod stream;
 mod thread;
 
 use std::path::{Path, PathBuf};

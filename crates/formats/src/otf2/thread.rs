@@ -42,20 +42,10 @@ pub(super) struct Call {
     pub acts: Vec<Act>,
     /// A buffer flush within the call, which delayed either the real call or the return from it.
     pub flush: Option<Flush>,
-    /// The request of its one send, if that was posted before the rest of the call.
-    pub early_send: Option<u64>,
     /// Whether the call has any record of communication.
     recorded: bool,
     /// Whether any says more than that a collective begins, which is all that EZTrace has for some.
     described: bool,
-}
-
-impl Call {
-    /// When it begins a send or a collective, if it has any left.
-    pub fn gives_at(&self) -> Option<Nanos> {
-        let flush = self.flush.filter(|flush| flush.before_call);
-        self.acts.iter().any(Act::gives).then(|| flush.map_or(self.start, |flush| flush.stop))
-    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -100,24 +90,14 @@ pub(super) struct Thread<'a> {
 
 impl<'a> Thread<'a> {
     pub fn open(archive: &'a Archive, rank: RankId, at: Location) -> Result<Self, ImportError> {
-        let (start, end, acts, early_send) = Default::default();
+        let (start, end, acts) = Default::default();
         let (function, flush, recorded, described) = (MpiCall::LOCAL, None, false, false);
         Ok(Self {
             regions: &archive.definitions.regions,
             translator: Translator::new(archive, rank),
             records: Records::open(archive, at.id)?,
             location: at,
-            call: Call {
-                function,
-                is_step: false,
-                start,
-                end,
-                acts,
-                flush,
-                early_send,
-                recorded,
-                described,
-            },
+            call: Call { function, is_step: false, start, end, acts, flush, recorded, described },
             first: None,
             now: Nanos(i64::MIN),
             damage: None,
@@ -278,7 +258,6 @@ impl<'a> Thread<'a> {
         (call.function, call.is_step, call.start) = (function, is_step, self.now);
         (call.flush, call.recorded, call.described, self.bare) = (None, false, false, false);
         call.acts.clear();
-        call.early_send = None;
     }
 
     #[inline(always)]

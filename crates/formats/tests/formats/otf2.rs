@@ -59,7 +59,7 @@ fn the_calls_of_score_p_8_are_read_rightly_or_reported() {
         ("not modelled: MPI-IO calls", 1),
         ("not modelled: persistent collectives and partitioned messages", 1),
         ("defect: matched receives with no record, as before Score-P 9", 1),
-        ("polls on other threads that found nothing, left out", 1),
+        ("not modelled: what other threads did while a helper waited", 2),
     ] {
         assert_eq!(counters.get(name), Some(&count), "{name}: {counters:?}");
     }
@@ -84,6 +84,10 @@ fn calls_of(archive: &str) -> Option<(String, Vec<(String, u64)>)> {
     Some((rows.map(call).collect::<Vec<_>>().join(", "), bearing.collect()))
 }
 
+fn owned((name, count): (&str, u64)) -> (String, u64) {
+    (name.to_owned(), count)
+}
+
 #[test]
 fn score_ps_sizes_of_nothing_late_cancels_and_calls_with_no_record() {
     let Some((calls, counts)) = calls_of("gaps") else { return };
@@ -98,7 +102,7 @@ fn score_ps_sizes_of_nothing_late_cancels_and_calls_with_no_record() {
         ("polls of a", 1),
         ("sends and receives", 1),
     ];
-    assert_eq!(counts, expected.map(|(name, count)| (name.to_owned(), count)));
+    assert_eq!(counts, expected.map(owned));
 }
 
 #[test]
@@ -107,18 +111,69 @@ fn other_tracers_names_are_read_and_their_gaps_counted() {
     assert_eq!(calls, "compute, compute, unmodelled, other, unmodelled, unmodelled, send 1048576");
     let expected =
         [("collectives that the", 2), ("large or synchronous", 1), ("sends and receives", 1)];
-    assert_eq!(counts, expected.map(|(name, count)| (name.to_owned(), count)));
+    assert_eq!(counts, expected.map(owned));
 }
 
 #[test]
 fn what_overlapping_calls_give_is_posted_before_any_reply() {
     let Some((calls, counts)) = calls_of("race") else { return };
     let ops = Vec::from_iter(calls.split(", ").filter_map(|call| call.split(' ').next()));
-    let expected = "issend recv wait ibarrier unmodelled recv wait \
-        isend unmodelled recv other other isend recv wait";
+    let expected = "issend recv wait ibarrier recv wait isend recv other irecv isend wait wait";
     assert_eq!(ops.join(" "), expected);
     assert!(calls.contains("freed:request=0"), "{calls}");
-    assert_eq!(counts, [("calls that overlapped".to_owned(), 4)]);
+    assert_eq!(counts, [("calls that overlapped", 4), ("what other threads", 4)].map(owned));
+}
+
+/// Rank 0's rows from their op on, without the region.
+fn rows_of(archive: &str) -> Option<Vec<String>> {
+    let dir = TempDir::new().unwrap();
+    python("otf2", "write_archives.py", archive, &dir.path().join(archive))?;
+    let csv = read(&dir.path().join(archive), &ImportOptions::default()).unwrap().csv();
+    let rows = csv.lines().filter_map(|row| row.strip_prefix("0,n0,,"));
+    Some(rows.map(|row| row.replacen(",,", ",", 1)).collect())
+}
+
+#[test]
+fn a_send_within_another_threads_wait_keeps_its_time() {
+    let Some(rows) = rows_of("race") else { return };
+    let expected = [
+        "irecv,30000,30000,1,0,0,8,0",
+        "compute,30000,37000,,,,,",
+        "isend,37000,37000,1,0,0,8,1",
+        "wait,37000,39000,,,,,0",
+        "wait,39000,41000,,,,,1",
+    ];
+    assert_eq!(rows[rows.len() - 5..], expected);
+}
+
+#[test]
+fn a_blocking_receive_stays_ahead_of_one_that_was_posted_during_it() {
+    let Some(mut rows) = rows_of("overtaken") else { return };
+    rows.retain(|row| !row.starts_with("compute"));
+    let expected = [
+        "irecv,0,0,1,0,0,8,0",
+        "irecv,10000,11000,1,0,0,16,1",
+        "wait,11000,30000,,,,,0",
+        "send,40000,41000,1,0,0,8,",
+        "wait,50000,70000,,,,,1",
+    ];
+    assert_eq!(rows, expected);
+}
+
+#[test]
+fn a_workers_polls_are_the_ranks_wait_and_a_listeners_receive_is_not() {
+    let Some(mut rows) = rows_of("polling") else { return };
+    rows.retain(|row| !row.starts_with("barrier"));
+    let expected = [
+        "start,0,0,,,,,recv:peer=1:tag=9:comm=0:bytes=4:request=4294967297",
+        "compute,0,10000,,,,,",
+        "irecv,10000,11000,1,0,0,8,0",
+        "test,11000,310000,,,,,",
+        "test,310000,311000,,,,,0",
+        "compute,311000,400000,,,,,",
+        "other,70400000,70400000,,,,,freed:request=4294967297",
+    ];
+    assert_eq!(rows, expected);
 }
 
 #[test]

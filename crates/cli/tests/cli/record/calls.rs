@@ -204,6 +204,27 @@ fn workers_and_a_server_thread_keep_every_message_with_its_partner() {
 }
 
 #[test]
+fn persistent_collectives_match_in_the_order_in_which_they_were_made() {
+    for mpi in MPIS {
+        let site = Site::embedded();
+        if build(&site, mpi, "persistent") {
+            assert_eq!(record(&site, "t", &format!("{} ./persistent", launcher(mpi, 3))), 4);
+            // The communicators on which each size moves.
+            let series = |rank| {
+                let calls = Recorded::new(&site, "t", rank).calls;
+                let started = calls.into_iter().filter(|call| call.1.word() == "start");
+                let parts = started.flat_map(|call| call.2).map(|part| (part.comm.0, part.bytes));
+                std::collections::BTreeSet::from_iter(parts)
+            };
+            let comms = std::collections::BTreeMap::from_iter(series(0));
+            assert_eq!(comms.len(), 4, "{mpi}");
+            assert_eq!(series(0), series(1), "{mpi}");
+            assert_eq!(series(0).intersection(&series(2)).count(), 2, "{mpi}");
+        }
+    }
+}
+
+#[test]
 fn mpi4py_is_recorded() {
     if installed("/usr/lib/python3/dist-packages/mpi4py") {
         let job = format!("{} /usr/bin/python3 {PROGRAMS}/ring.py", launcher("openmpi", 3));

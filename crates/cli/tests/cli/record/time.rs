@@ -53,6 +53,11 @@ fn a_helper_threads_polls_leave_the_main_threads_stall_whole() {
 }
 
 #[test]
+fn a_worker_threads_polls_for_the_halo_are_the_ranks_wait() {
+    each("worker", |site, _| assert_rank_1_is_the_origin(site));
+}
+
+#[test]
 fn a_polling_loop_that_backs_off_is_one_wait() {
     each("polls", |site, _| assert_rank_1_is_the_origin(site));
 }

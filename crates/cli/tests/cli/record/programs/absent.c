@@ -1,6 +1,7 @@
 /* absent HOW: 12 steps. In step 8, rank 1 is `stopped` or `sleeping` for 300 ms inside an allreduce,
  * or is late by as much while a `helper` thread polls, or while rank 0 `polls` and backs off.
- * A `heartbeat` is that with messages between other threads.
+ * A `heartbeat` is that with messages between other threads. With `worker`, it is late while each
+ * rank's halo is exchanged by another thread, which polls.
  * With `untraced`, a thread computes and never calls MPI. */
 #include <pthread.h>
 #include <signal.h>
@@ -50,6 +51,15 @@ static void *beat(void *unused) {
     return unused;
 }
 
+static void *exchange(void *unused) {
+    MPI_Request requests[2];
+    int in, done = 0;
+    MPI_Irecv(&in, 1, MPI_INT, 1 - rank, 0, W, requests);
+    MPI_Isend(&step, 1, MPI_INT, 1 - rank, 0, W, requests + 1);
+    while (!done) MPI_Testall(2, requests, &done, MPI_STATUSES_IGNORE);
+    return unused;
+}
+
 static void *compute(void *unused) {
     struct timespec used = {0};
     while (used.tv_nsec < 200000000) {
@@ -80,7 +90,8 @@ int main(int argc, char **argv) {
     MPI_Barrier(W);
     for (step = 1; step <= 12; step++) {
         ripplecast_step(step);
-        usleep(step == 8 && rank == 1 && (IS("helper") || polls) ? 303000 : 3000);
+        usleep(step == 8 && rank == 1 && (IS("helper") || IS("worker") || polls) ? 303000 : 3000);
+        if (IS("worker")) pthread_create(&thread, NULL, exchange, NULL), pthread_join(thread, NULL);
         if (polls && rank == 1) MPI_Send(&value, 1, MPI_INT, 0, 0, W);
         for (int pause = 10; polls && rank == 0; usleep(pause *= 2)) {
             MPI_Iprobe(1, 0, W, &found, MPI_STATUS_IGNORE);

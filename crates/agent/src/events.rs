@@ -1,0 +1,160 @@
+//! Writes the timeline's events into chunks, each with the time that it lost off the processor.
+
+use std::collections::VecDeque;
+
+use ripplecast_timeline::Output;
+use ripplecast_trace::{
+    Chunk, ChunkSink, Event, Nanos, OffCpu, Op, Part, RankWriter, Reserved, SinkError, Step,
+    WriteError,
+};
+
+use crate::lost::Lost;
+
+/// Where a rank's chunks go.
+pub trait Store: ChunkSink {
+    /// Takes what is to count for a reserved chunk if the agent dies before it has filled that.
+    fn fallback(&self, chunk: Chunk) -> Result<(), SinkError>;
+}
+
+#[cfg(test)]
+impl Store for ripplecast_trace::MemoryTrace {
+    fn fallback(&self, _: Chunk) -> Result<(), SinkError> {
+        Ok(())
+    }
+}
+
+type Freeze = Option<(OffCpu, Nanos)>;
+
+fn longer(one: Freeze, other: Freeze) -> Freeze {
+    one.into_iter().chain(other).max_by_key(|&(_, lost)| lost)
+}
+
+pub struct Events<'a> {
+    pub writer: RankWriter,
+    sink: &'a dyn Store,
+    /// Readings that no event has taken yet, in order of time.
+    lost: VecDeque<Lost>,
+    /// While the last call written is an empty poll: the longest freeze since their run began.
+    run_of_polls: Option<Freeze>,
+}
+
+impl<'a> Events<'a> {
+    pub fn new(writer: RankWriter, sink: &'a dyn Store) -> Self {
+        Self { writer, sink, lost: VecDeque::new(), run_of_polls: None }
+    }
+
+    /// Notes time that was lost in the event that reaches `lost.at`.
+    pub fn lose(&mut self, lost: Lost) {
+        self.lost.insert(self.lost.partition_point(|other| other.at <= lost.at), lost);
+    }
+
+    pub fn flush(&mut self) -> Result<(), WriteError> {
+        Ok(self.writer.flush(self.sink)?)
+    }
+
+    pub fn finish(self) -> Result<(), WriteError> {
+        Ok(self.writer.finish(self.sink)?)
+    }
+
+    #[cold]
+    fn write_with_losses(&mut self, event: Event<'_>) -> Result<(), WriteError> {
+        let Event { op, parts, start, end, .. } = event;
+        let (mut freeze, mut whole) = (None, None);
+        while let Some(lost) = self.lost.pop_front_if(|lost| lost.at <= end) {
+            // A reading of less than a whole block is of a thread that polled beside it.
+            let spans = lost.spans(end - start);
+            if lost.at > start && (spans || op != Op::Compute) {
+                let lost = lost.within(end - start);
+                (freeze, whole) = (longer(freeze, lost.freeze()), Some(lost));
+            }
+        }
+        // A run of polls becomes one call in the graph, so its last poll speaks for all of it.
+        let polls = matches!(op, Op::Test | Op::Probe);
+        if let Some(longest) = self.run_of_polls.take().filter(|_| polls || op == Op::Compute) {
+            match parts.is_empty() {
+                true => self.run_of_polls = Some(longer(longest, freeze)),
+                false => freeze = longer(longest, freeze),
+            }
+        } else if polls && parts.is_empty() {
+            self.run_of_polls = Some(freeze);
+        }
+        match whole.filter(|_| op == Op::Compute) {
+            Some(lost) => self.writer.push(Event { parts: &lost.parts(), ..event }, self.sink)?,
+            None => self.writer.push(event, self.sink)?,
+        }
+        // The tracer's own wait for room is a sleep, and has its name already.
+        match freeze.filter(|_| !matches!(op, Op::Compute | Op::Flush)) {
+            Some((reason, lost)) => self.writer.off_cpu(&event, reason, lost, self.sink),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Output for Events<'_> {
+    #[inline]
+    fn write(&mut self, event: Event<'_>) -> Result<(), WriteError> {
+        let has_losses = self.lost.front().is_some_and(|lost| lost.at <= event.end)
+            || self.run_of_polls.is_some_and(|longest| longest.is_some());
+        if has_losses {
+            return self.write_with_losses(event);
+        }
+        self.run_of_polls = match event.op {
+            Op::Test | Op::Probe => event.parts.is_empty().then_some(None),
+            Op::Compute => self.run_of_polls,
+            _ => None,
+        };
+        self.writer.push(event, self.sink)
+    }
+
+    fn reserve(&mut self, step: Step, at: Nanos) -> Result<Reserved, WriteError> {
+        let place = self.writer.reserve(step, at, self.sink)?;
+        self.sink.fallback(place.chunk(&[])?)?;
+        Ok(place)
+    }
+
+    fn fill(&mut self, place: Reserved, posts: &[Part]) -> Result<(), WriteError> {
+        Ok(self.writer.fill(place, posts, self.sink)?)
+    }
+
+    fn count(&mut self, counter: &'static str, amount: u64) {
+        self.writer.count(counter, amount);
+    }
+}
+
+#[test]
+fn the_poll_that_ends_a_run_carries_a_freeze_from_between_two_others() {
+    use ripplecast_trace::{ChunkBody, MemoryTrace, PartKind, RankId, RegionKey};
+
+    use crate::wire::Usage;
+
+    const MS: i64 = 1_000_000;
+    let trace = MemoryTrace::default();
+    let mut events = Events::new(RankWriter::new(RankId(0), "host"), &trace);
+    let usage = Usage { wall_ns: 300 * MS as u64, preemptions: 1, ..Usage::default() };
+    events.lose(Lost::new(Nanos(301 * MS), usage, [].iter()));
+    let done = [Part::complete(0)];
+    for (op, start_ms, end_ms, parts) in [
+        (Op::Test, 0, 1, &[][..]),
+        (Op::Compute, 1, 301, &[]),
+        (Op::Test, 301, 302, &[]),
+        (Op::Test, 302, 303, &done),
+    ] {
+        let (region, step) = (RegionKey::NONE, Step::NONE);
+        let (start, end) = (Nanos(start_ms * MS), Nanos(end_ms * MS));
+        events.write(Event { op, region, parts, step, start, end }).unwrap();
+    }
+    events.finish().unwrap();
+    let body = ChunkBody::decode(&trace.chunks(RankId(0))[0].bytes).unwrap();
+    let kinds = |parts: &[Part]| Vec::from_iter(parts.iter().map(|part| part.kind));
+    let events = body.events().map(|it| (it.op, (it.end - it.start).0 / MS, kinds(it.parts)));
+    let lost = vec![PartKind::OffCpu(OffCpu::Preempted)];
+    let expected = [
+        (Op::Test, 1, vec![]),
+        (Op::Compute, 300, lost.clone()),
+        (Op::Test, 1, vec![]),
+        (Op::Test, 1, vec![PartKind::Complete]),
+        (Op::OffCpu(OffCpu::Preempted), 0, lost),
+        (Op::Resume, 0, vec![]),
+    ];
+    assert_eq!(Vec::from_iter(events), expected);
+}

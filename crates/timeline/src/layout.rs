@@ -1,0 +1,313 @@
+//! Writes the oldest call that is held, after the posts that lie before its end.
+//!
+//! A call is known only at its end. Left there, its send could come after a reply to it, and the
+//! graph would have a cycle. So its posts go to the time when it began, even within another
+//! thread's wait. If the events there have to be written first, a place is reserved among them.
+
+use ripplecast_trace::{Event, Nanos, Op, Part, PartKind, RegionKey, Step, WriteError};
+
+use crate::ops::{compete, is_post, op_of_parts};
+use crate::requests::Entry;
+use crate::{Held, Moment, Output, Site, Timeline, counter};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Posts {
+    /// Of a call that has not ended.
+    Unknown,
+    /// Of the held call with this number.
+    OfCall(u64),
+    /// Of a receive that was moved, by its request.
+    Moved(usize),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Early {
+    pub at: Moment,
+    pub posts: Posts,
+}
+
+impl Early {
+    pub fn of(held: &Held) -> Self {
+        Self { at: held.posted(), posts: Posts::OfCall(held.number) }
+    }
+}
+
+fn or(region: RegionKey, otherwise: RegionKey) -> RegionKey {
+    if region == RegionKey::NONE { otherwise } else { region }
+}
+
+impl<O: Output> Timeline<O> {
+    pub(crate) fn insert_early(&mut self, early: Early) {
+        self.early.insert(self.early.partition_point(|other| other.at <= early.at), early);
+    }
+
+    fn index_of(&self, call: u64) -> usize {
+        (call - self.held[0].number) as usize
+    }
+
+    fn is_in_background(&self, held: &Held) -> bool {
+        !held.serves_main && self.threads.is_in_background(held.call.thread)
+    }
+
+    /// `None` if that is not known.
+    fn is_of_background(&self, early: &Early) -> Option<bool> {
+        Some(match early.posts {
+            Posts::Unknown => return None,
+            Posts::OfCall(call) => self.is_in_background(&self.held[self.index_of(call)]),
+            Posts::Moved(index) => self.threads.is_in_background(self.requests.open[index].thread),
+        })
+    }
+
+    fn beginnings(&self, posts: Posts) -> impl Iterator<Item = Part> {
+        let (slots, moved) = match posts {
+            Posts::Unknown => (0..0, None),
+            Posts::OfCall(call) => (self.held[self.index_of(call)].slots(), None),
+            Posts::Moved(index) => (0..0, self.requests.open[index].part),
+        };
+        self.requests.beginnings(slots).chain(moved)
+    }
+
+    fn compete(&self, one: Posts, other: Posts) -> bool {
+        self.beginnings(one).any(|own| self.beginnings(other).any(|it| compete(&own, &it)))
+    }
+
+    /// Whether all is known that would be written with the oldest call.
+    #[inline]
+    pub(crate) fn is_front_settled(&self) -> bool {
+        let is_pending = |early: &Early| match early.posts {
+            Posts::OfCall(call) => self.requests.is_pending(self.held[self.index_of(call)].slots()),
+            _ => false,
+        };
+        let front = &self.held[0];
+        !self.requests.is_pending(front.slots())
+            && !self.early.iter().take_while(|early| early.at < front.ended()).any(is_pending)
+    }
+
+    #[inline]
+    pub(crate) fn write_front(&mut self) -> Result<(), WriteError> {
+        match self.receives.is_tracking() {
+            true => self.write_front_beside_threads()?,
+            false => self.write_whole(&self.held[0].clone())?,
+        }
+        let front = self.held.pop_front().expect("a call is held");
+        self.requests.release(front.slots);
+        Ok(())
+    }
+
+    fn write_front_beside_threads(&mut self) -> Result<(), WriteError> {
+        let front = self.held[0];
+        let (thread, is_main) = (front.call.thread, front.call.thread == self.threads.main);
+        if front.is_empty_poll() && self.has_helpers() && !(is_main && self.polls.is_full(thread)) {
+            self.polls.push(front);
+            return Ok(());
+        }
+        if front.call.op != Op::Compute && self.is_in_background(&front) {
+            self.output.count(counter::BACKGROUND_CALLS, 1);
+            return self.write_background_call();
+        }
+        if front.has_posts {
+            self.decide_whether_to_split(&front);
+        }
+        while self.early.front().is_some_and(|early| early.at < front.ended()) {
+            self.write_early(0)?;
+        }
+        let front = self.held[0];
+        if !is_main && front.call.op != Op::Compute {
+            self.output.count(counter::HELPER_CALLS, 1);
+            if front.awaits {
+                self.output.count(counter::HELPER_WAITS, 1);
+            }
+        }
+        let is_spent = front.is_split && !front.awaits && !front.call.op.is_file_call();
+        if is_spent && front.slots().all(|slot| matches!(self.requests.get(slot), Entry::Empty)) {
+            return Ok(());
+        }
+        self.end_polls((is_main || front.awaits).then_some(thread), front.call.start)?;
+        self.end_polls(None, front.call.end)?;
+        self.note_receives(Posts::OfCall(front.number), front.posted());
+        self.write_whole(&front)
+    }
+
+    /// A call stays whole unless a post lies within it that has to come after its own.
+    fn decide_whether_to_split(&mut self, front: &Held) {
+        let own = Early::of(front);
+        if let Some(index) = self.early.iter().position(|early| early.posts == own.posts) {
+            self.early.remove(index);
+        }
+        let has_messages = self.beginnings(own.posts).any(|part| compete(&part, &part));
+        let intrudes = |early: &Early| match self.is_of_background(early) {
+            None => has_messages,
+            Some(is_background) => !is_background || self.compete(own.posts, early.posts),
+        };
+        let within = self.early.iter().take_while(|early| early.at < front.ended());
+        if within.filter(|early| early.at >= own.at).any(intrudes) {
+            self.insert_early(own);
+        }
+    }
+
+    /// Notes that any receives among `posts` are being written.
+    fn note_receives(&mut self, posts: Posts, at: Moment) {
+        if self.beginnings(posts).any(|part| !part.kind.sends() && compete(&part, &part)) {
+            self.receives_written = self.receives_written.max(at);
+        }
+    }
+
+    /// Writes the posts at `index` among the early ones. They have the oldest call's region and step.
+    fn write_early(&mut self, index: usize) -> Result<(), WriteError> {
+        let (early, Held { region, step, .. }) = (self.early[index], self.held[0]);
+        let is_background = self.is_of_background(&early) == Some(true);
+        self.early.remove(index);
+        let (thread, start, site) = match early.posts {
+            Posts::Unknown => {
+                let place = self.output.reserve(step, self.written)?;
+                self.receives_written = self.receives_written.next().max(early.at);
+                self.reserved.push((early.at.time, self.receives_written, place));
+                return Ok(());
+            }
+            Posts::OfCall(call) => {
+                let call = self.held[self.index_of(call)].call;
+                (call.thread, call.start, call.site)
+            }
+            Posts::Moved(index) => {
+                let open = &self.requests.open[index];
+                (open.thread, open.start.min(early.at.time), Site::NONE)
+            }
+        };
+        self.note_receives(early.posts, early.at);
+        if !is_background {
+            self.end_polls(Some(thread).filter(|&it| it == self.threads.main), start)?;
+            self.compute_until(start, or(region, site.before), step)?;
+        }
+        let mut op = None;
+        if let Posts::OfCall(call) = early.posts {
+            let index = self.index_of(call);
+            let mut held = self.held[index];
+            self.split_posts(&mut held, false);
+            (self.held[index], op) = (held, Some(held.call.op).filter(|op| op.is_file_call()));
+        } else if let Posts::Moved(index) = early.posts {
+            self.parts.clear();
+            self.parts.extend(self.requests.write_post(index, false));
+        }
+        self.write_instant(op.unwrap_or(op_of_parts(&self.parts)), or(region, site.region), step)
+    }
+
+    /// Takes a call's posts into `parts`, each with a request, and leaves their completions in it.
+    pub(crate) fn split_posts(&mut self, held: &mut Held, is_past: bool) {
+        self.parts.clear();
+        for slot in held.slots() {
+            let (post, rest) = match self.requests.get(slot) {
+                Entry::Post(index) => (self.requests.write_post(index, is_past), Entry::Empty),
+                Entry::Blocking(part) if matches!(part.kind, PartKind::From | PartKind::To) => {
+                    (Some(part), Entry::Empty)
+                }
+                Entry::Blocking(part) if is_post(part.kind) => {
+                    let index = self.requests.add_post(part);
+                    let post = self.requests.write_post(index, is_past);
+                    (post, Entry::End(index, PartKind::Complete))
+                }
+                rest => (None, rest),
+            };
+            self.parts.extend(post);
+            self.requests.set(slot, rest);
+        }
+        (held.has_posts, held.is_split) = (false, held.is_split || !self.parts.is_empty());
+    }
+
+    /// Its messages go where the line has got to. They take no time, and nothing waits for them.
+    fn write_background_call(&mut self) -> Result<(), WriteError> {
+        let front = self.held[0];
+        let own = Early::of(&front);
+        if front.has_posts && !self.early.iter().any(|early| early.posts == own.posts) {
+            self.insert_early(own);
+        }
+        // Other threads' posts stay for as long as they can, since their calls may yet be whole.
+        let is_due = |line: &Self, early: &Early| line.is_of_background(early) == Some(true);
+        while let Some(index) = (self.early.iter())
+            .take_while(|early| early.at < front.ended())
+            .position(|early| is_due(self, early))
+        {
+            let index = self.write_rivals(self.early[index].posts, index)?;
+            self.write_early(index)?;
+        }
+        self.write_rivals(own.posts, self.early.partition_point(|it| it.at < front.ended()))?;
+        self.note_receives(own.posts, front.ended());
+        self.parts.clear();
+        for slot in front.slots() {
+            let entry = self.requests.get(slot);
+            let Some(part) = self.requests.write(slot, false) else { continue };
+            let end = |kind| Part { request: part.request, ..Part::new(kind) };
+            // A match and a matched probe wait for their message, so a plain receive takes their place.
+            let receive = [Part { kind: PartKind::Recv, ..part }, end(PartKind::Freed)];
+            match (part.kind, entry) {
+                (PartKind::Matched, _) => {
+                    self.parts.push(end(PartKind::Cancelled));
+                    self.parts.extend(receive);
+                }
+                (_, Entry::Reserve(index, _)) => {
+                    self.parts.extend(receive);
+                    self.requests.void(index);
+                }
+                (PartKind::Probe, _) => {}
+                (PartKind::Complete, _) => self.parts.push(end(PartKind::Freed)),
+                _ => self.parts.push(part),
+            }
+        }
+        let op = if self.parts.len() == 1 { Op::Other } else { Op::Start };
+        self.write_instant(op, or(front.region, front.call.site.region), front.step)
+    }
+
+    /// Writes the first `count` early posts, as far as the last that has to be ahead of `posts`.
+    /// Returns how many of them are left.
+    fn write_rivals(&mut self, posts: Posts, count: usize) -> Result<usize, WriteError> {
+        let last = (0..count).rfind(|&index| self.compete(self.early[index].posts, posts));
+        let rivals = last.map_or(0, |index| index + 1);
+        (0..rivals).try_for_each(|_| self.write_early(0))?;
+        Ok(count - rivals)
+    }
+
+    /// Writes all that is left of a call or a mark.
+    #[inline]
+    fn write_whole(&mut self, held: &Held) -> Result<(), WriteError> {
+        if held.call.op == Op::Compute {
+            return self.compute_until(held.call.start, held.region, held.step);
+        }
+        self.parts.clear();
+        self.parts.extend(held.slots().filter_map(|slot| self.requests.write(slot, false)));
+        let keeps_name = !held.is_split || held.call.op.is_file_call();
+        let op = if keeps_name { held.call.op } else { op_of_parts(&self.parts) };
+        self.write_call(held, op, held.call.end)
+    }
+
+    /// Writes the compute before a call, and the call with `parts`.
+    #[inline]
+    pub(crate) fn write_call(&mut self, held: &Held, op: Op, end: Nanos) -> Result<(), WriteError> {
+        let Held { call, region, step, .. } = *held;
+        self.compute_until(call.start, or(region, call.site.before), step)?;
+        let (start, region) = (self.written, or(region, call.site.region));
+        self.written = start.max(end);
+        self.output.write(Event { op, region, parts: &self.parts, step, start, end: self.written })
+    }
+
+    /// Writes `parts`, if there are any, in an event of no length.
+    fn write_instant(&mut self, op: Op, region: RegionKey, step: Step) -> Result<(), WriteError> {
+        let (parts, start) = (&self.parts[..], self.written);
+        match parts {
+            [] => Ok(()),
+            _ => self.output.write(Event { op, region, parts, step, start, end: start }),
+        }
+    }
+
+    #[inline]
+    fn compute_until(
+        &mut self,
+        end: Nanos,
+        region: RegionKey,
+        step: Step,
+    ) -> Result<(), WriteError> {
+        if end <= self.written {
+            return Ok(());
+        }
+        let start = std::mem::replace(&mut self.written, end);
+        self.output.write(Event { op: Op::Compute, region, parts: &[], step, start, end })
+    }
+}

@@ -1,0 +1,379 @@
+//! Lays the MPI calls of a rank's threads on one line of events, with compute between them.
+//!
+//! The recorder's agent and the OTF2 importer both feed a [`Timeline`], with calls in the order of
+//! their ends. It holds the latest back, and settles three things before it writes them:
+//!
+//! - **Requests** get their numbers, and a receive's post gets the message that it matched.
+//! - **Receives** that raced for one source and tag get an order that no reply contradicts.
+//! - **Time** goes to a wait or to compute. A call that overlapped another is split into its post,
+//!   at the time when it began, and its wait. The time up to a post is compute, since that thread
+//!   was not waiting. The time up to a completion is the wait of the call or polls that led to it,
+//!   whichever thread made them. A thread in the background takes none of the rank's time.
+//!
+//! A rank with one thread comes out call for call. `journal/threads-on-one-line.md` has the reasons.
+
+mod layout;
+mod ops;
+mod pace;
+mod polls;
+mod receives;
+mod requests;
+mod threads;
+mod traits;
+
+use std::collections::VecDeque;
+
+use ripplecast_trace::setup::OVERLAPPING_CALLS;
+use ripplecast_trace::{Event, Nanos, Op, Part, RegionKey, Reserved, Step, WriteError};
+
+use self::layout::{Early, Posts};
+pub use self::ops::op_of_parts;
+use self::polls::Polls;
+use self::receives::Receives;
+use self::requests::Requests;
+pub use self::requests::{Ending, Request, Slot};
+use self::threads::Threads;
+pub use self::threads::{Thread, Usage};
+use self::traits::Traits;
+
+/// So many calls are held back, and written together.
+const HELD_CALLS: usize = 256;
+/// With threads: enough to outlast one's time off the processor, and to learn what each is for.
+const HELD_CALLS_WITH_THREADS: usize = 1 << 15;
+const MAX_HELD_PARTS: usize = 1 << 19;
+
+/// The names of counters in the health report.
+pub mod counter {
+    pub const HELPER_CALLS: &str = "calls on other threads, merged into their rank";
+    pub const HELPER_WAITS: &str = "not modelled: what other threads did while a helper waited";
+    pub const BACKGROUND_CALLS: &str = "not modelled: waits of background threads";
+    pub const DROPPED_POLLS: &str = "empty polls of helper threads, left out";
+}
+
+/// Where a rank's events go.
+pub trait Output {
+    fn write(&mut self, event: Event<'_>) -> Result<(), WriteError>;
+    /// Keeps a place for the posts of a call that has not ended.
+    fn reserve(&mut self, step: Step, at: Nanos) -> Result<Reserved, WriteError>;
+    fn fill(&mut self, place: Reserved, posts: &[Part]) -> Result<(), WriteError>;
+    fn count(&mut self, counter: &'static str, amount: u64);
+}
+
+/// The regions that a call and the compute before it have outside the program's own regions.
+#[derive(Clone, Copy, Debug)]
+pub struct Site {
+    pub region: RegionKey,
+    pub before: RegionKey,
+}
+
+impl Site {
+    pub const NONE: Self = Self { region: RegionKey::NONE, before: RegionKey::NONE };
+}
+
+/// One MPI call, or a flush of the tracer's buffer.
+#[derive(Clone, Copy, Debug)]
+pub struct Call {
+    pub thread: Thread,
+    pub op: Op,
+    pub site: Site,
+    pub start: Nanos,
+    pub end: Nanos,
+}
+
+/// A place in the order of a rank's posts and ends. Those of one instant go by their calls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Moment {
+    time: Nanos,
+    call: u64,
+    stage: Stage,
+    /// Tells apart the places that are reserved one after the other.
+    turn: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    Post,
+    /// The post of a receive that this call moved behind another.
+    Moved,
+    End,
+}
+
+impl Moment {
+    const NEVER: Self = Self::new(Nanos(i64::MIN), 0, Stage::Post);
+
+    const fn new(time: Nanos, call: u64, stage: Stage) -> Self {
+        Self { time, call, stage, turn: 0 }
+    }
+
+    fn next(self) -> Self {
+        Self { turn: self.turn + 1, ..self }
+    }
+}
+
+/// A call that has not been written. With [`Op::Compute`], it marks a change of region or step.
+#[derive(Clone, Copy, Debug)]
+struct Held {
+    call: Call,
+    number: u64,
+    /// The program's own region and step when it ended.
+    region: RegionKey,
+    step: Step,
+    first_slot: u64,
+    slots: u32,
+    /// Whether it may have posts that are not written, and whether any were written apart from it.
+    has_posts: bool,
+    is_split: bool,
+    /// Whether it needs something of another rank to end.
+    awaits: bool,
+    /// Whether it completes a request of the main thread, and so is never in the background.
+    serves_main: bool,
+}
+
+impl Held {
+    fn posted(&self) -> Moment {
+        Moment::new(self.call.start, self.number, Stage::Post)
+    }
+
+    fn ended(&self) -> Moment {
+        Moment::new(self.call.end, self.number, Stage::End)
+    }
+
+    fn slots(&self) -> std::ops::Range<u64> {
+        self.first_slot..self.first_slot + u64::from(self.slots)
+    }
+
+    fn is_empty_poll(&self) -> bool {
+        self.slots == 0 && matches!(self.call.op, Op::Test | Op::Probe)
+    }
+}
+
+/// One rank's calls on their way to `output`. A call's parts are added first, and then the call.
+pub struct Timeline<O> {
+    pub output: O,
+    /// The program's innermost region, if it is in one, and its step. [`Self::mark`] comes before a change.
+    pub region: RegionKey,
+    pub step: Step,
+    threads: Threads,
+    requests: Requests,
+    receives: Receives,
+    /// In the order of their ends. Their numbers are consecutive.
+    held: VecDeque<Held>,
+    /// The posts that do not lie at the ends of their calls, in order.
+    early: VecDeque<Early>,
+    /// For calls that have not ended: their starts, and the places that are kept for their posts.
+    reserved: Vec<(Nanos, Moment, Reserved)>,
+    polls: Polls,
+    patience: usize,
+    next_call: u64,
+    /// The ends of the latest call that was no empty poll, and of the latest such call or mark.
+    last_call_end: Nanos,
+    last_end: Nanos,
+    /// The end of the last event that has been written.
+    written: Nanos,
+    /// The last place that a receive has, or may have, in what has been written.
+    receives_written: Moment,
+    parts: Vec<Part>,
+}
+
+impl<O: Output> Timeline<O> {
+    /// `main` started MPI. A post is held back for up to `patience` calls to learn what it matched.
+    pub fn new(output: O, main: Thread, start: Nanos, patience: usize) -> Self {
+        Self {
+            output,
+            region: RegionKey::NONE,
+            step: Step::NONE,
+            threads: Threads::new(main),
+            requests: Requests::default(),
+            receives: Receives::default(),
+            held: VecDeque::new(),
+            early: VecDeque::new(),
+            reserved: Vec::new(),
+            polls: Polls::default(),
+            patience,
+            next_call: 0,
+            last_call_end: start,
+            last_end: start,
+            written: start,
+            receives_written: Moment::NEVER,
+            parts: Vec::new(),
+        }
+    }
+
+    /// The end of the latest call or mark.
+    pub fn now(&self) -> Nanos {
+        let latest = self.held.back().map_or(self.written, |held| held.call.end);
+        latest.max(self.last_end).max(self.polls.end().unwrap_or(latest))
+    }
+
+    /// The threads besides the main one that have made calls.
+    pub fn helpers(&self) -> impl Iterator<Item = Thread> {
+        self.threads.helpers()
+    }
+
+    /// Whether the next call has been given any part.
+    pub fn has_parts(&self) -> bool {
+        self.requests.next_slots().1 > 0
+    }
+
+    pub fn has_helpers(&self) -> bool {
+        self.threads.has_helpers()
+    }
+
+    /// The last thread outside the background to make a call that was no empty poll.
+    pub fn leader(&self) -> Thread {
+        self.threads.leader
+    }
+
+    /// Says how a thread spent the time up to its next call, if the source knows.
+    pub fn note_usage(&mut self, thread: Thread, usage: Usage) {
+        self.threads.note_usage(thread, usage);
+    }
+
+    /// Announces a call that may post something while other threads make calls. Its place is then
+    /// kept however long it lasts.
+    pub fn begin(&mut self, start: Nanos) {
+        self.track_races();
+        let at = Moment::new(start, self.next_call, Stage::Post);
+        self.insert_early(Early { at, posts: Posts::Unknown });
+    }
+
+    /// Says that `thread` was computing at `time`, when the region or the step changed.
+    #[inline]
+    pub fn mark(&mut self, thread: Thread, time: Nanos) -> Result<(), WriteError> {
+        self.last_end = self.last_end.max(time);
+        let (site, end) = (Site::NONE, self.last_end);
+        self.hold(self.describe(Call { thread, op: Op::Compute, site, start: time, end }))
+    }
+
+    /// Says that a step has begun, at the last mark.
+    pub fn begin_step(&mut self, step: Step) {
+        self.step = step;
+        self.threads.begin_step(self.last_end);
+    }
+
+    /// Adds a call with the parts that have been given since the last one.
+    #[inline]
+    pub fn call(&mut self, call: Call) -> Result<(), WriteError> {
+        let end = call.end.max(self.last_end);
+        let mut held = self.describe(Call { start: call.start.min(end), end, ..call });
+        let is_alone = call.thread == self.threads.main && call.start >= self.last_end;
+        if is_alone && !self.receives.is_tracking() {
+            self.threads.note_main_call(&held);
+            self.requests.note_posts(&held, held.posted());
+            held.has_posts = held.slots > 0;
+        } else if !self.add_beside_threads(&mut held, call.start)? {
+            return Ok(());
+        }
+        self.requests.finish_call();
+        if !held.is_empty_poll() {
+            (self.last_call_end, self.last_end) = (end, end);
+        }
+        self.hold(held)
+    }
+
+    /// Returns whether the call is to be held. `begun` is the start with which it was announced.
+    fn add_beside_threads(&mut self, held: &mut Held, begun: Nanos) -> Result<bool, WriteError> {
+        self.track_races();
+        let traits = Traits::of(held, &self.requests, self.threads.main);
+        (held.has_posts, held.awaits) = (traits.posts, traits.awaits);
+        held.serves_main = traits.serves_main;
+        held.call.start = held.call.start.max(traits.probed.unwrap_or(held.call.start));
+        let mut reserved = self.take_announcement(begun);
+        let is_unused = |(at, _): &mut (Moment, _)| !traits.posts || Some(at.time) < traits.probed;
+        if let Some((_, place)) = reserved.take_if(is_unused) {
+            self.output.fill(place, &[])?;
+        }
+        if held.is_empty_poll() {
+            self.threads.note_poll(held);
+            return Ok(!self.extend_held_poll(held));
+        }
+        if held.slots == 0 && held.call.op == Op::Other {
+            return Ok(held.call.thread == self.threads.main);
+        }
+        self.threads.note_call(held, &traits);
+        let (posted, written) = match reserved {
+            Some((at, _)) => (at, Moment::NEVER),
+            None => (held.posted(), self.receives_written),
+        };
+        self.requests.note_posts(held, posted);
+        let has_moved = self.order_receives(held, posted, written);
+        if self.has_helpers() && (has_moved || held.call.start < self.last_call_end) {
+            self.output.count(OVERLAPPING_CALLS, 1);
+        }
+        if let Some((_, place)) = reserved {
+            self.split_posts(held, true);
+            self.output.fill(place, &self.parts)?;
+        } else if held.has_posts && held.call.start < self.last_end {
+            self.insert_early(Early::of(held));
+        }
+        Ok(true)
+    }
+
+    /// Forgets that a call was announced, and gives the place that was kept for it.
+    fn take_announcement(&mut self, start: Nanos) -> Option<(Moment, Reserved)> {
+        let first = self.early.partition_point(|early| early.at.time < start);
+        let mut same = self.early.range(first..).take_while(|early| early.at.time == start);
+        if let Some(index) = same.position(|early| matches!(early.posts, Posts::Unknown)) {
+            self.early.remove(first + index);
+            return None;
+        }
+        let index = self.reserved.iter().position(|&(time, ..)| time == start)?;
+        let (_, at, place) = self.reserved.swap_remove(index);
+        Some((at, place))
+    }
+
+    #[inline(always)]
+    fn describe(&self, call: Call) -> Held {
+        let (first_slot, slots) = self.requests.next_slots();
+        Held {
+            call,
+            number: self.next_call,
+            region: self.region,
+            step: self.step,
+            first_slot,
+            slots: if call.op == Op::Compute { 0 } else { slots },
+            has_posts: false,
+            is_split: false,
+            awaits: false,
+            serves_main: false,
+        }
+    }
+
+    #[inline(always)]
+    fn hold(&mut self, held: Held) -> Result<(), WriteError> {
+        self.held.push_back(held);
+        self.next_call += 1;
+        let keep = if self.has_helpers() { HELD_CALLS_WITH_THREADS } else { HELD_CALLS };
+        let is_full = |line: &Self| line.requests.held_slots() > MAX_HELD_PARTS;
+        if self.held.len() < 2 * keep && !is_full(self) {
+            return Ok(());
+        }
+        while !self.held.is_empty() && is_full(self)
+            || self.held.len() > keep
+                && (self.held.len() > self.patience.max(2 * keep) || self.is_front_settled())
+        {
+            self.write_front()?;
+        }
+        Ok(())
+    }
+
+    /// Writes the calls that had ended by `time`.
+    pub fn save(&mut self, time: Nanos) -> Result<(), WriteError> {
+        while self.held.front().is_some_and(|held| held.call.end <= time) {
+            self.write_front()?;
+        }
+        Ok(())
+    }
+
+    /// Writes all that is held. Calls that never ended have posted nothing.
+    pub fn finish(mut self) -> Result<O, WriteError> {
+        self.early.retain(|early| !matches!(early.posts, Posts::Unknown));
+        for (.., place) in std::mem::take(&mut self.reserved) {
+            self.output.fill(place, &[])?;
+        }
+        self.save(Nanos(i64::MAX))?;
+        self.end_polls(Some(self.threads.main), Nanos(i64::MAX))?;
+        assert!(self.early.is_empty(), "every post lies before the end of a call");
+        Ok(self.output)
+    }
+}

@@ -1,0 +1,354 @@
+//! The parts of the calls that are held back, and the requests that tie their posts to their ends.
+//!
+//! A request gets its number when its post is written: the lowest that is free, so that a loop's
+//! events have the same shapes every time round.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use ripplecast_trace::{Nanos, Part, PartKind, RankId, RequestNumbers};
+
+use crate::{Held, Moment, Output, Thread, Timeline};
+
+/// Numbers from here up are used once each, so they were free at any time in the past.
+const FRESH_NUMBERS: u64 = 1 << 32;
+
+/// An open request. Ending or forgetting it uses it up.
+#[derive(Debug)]
+pub struct Request(usize);
+
+/// The place of a part that is not known yet.
+#[derive(Debug)]
+pub struct Slot(u64);
+
+#[derive(Clone, Copy, Debug)]
+pub enum Ending {
+    Complete,
+    /// It is complete, and only now is it known that it did this.
+    Did(Part),
+    Cancelled,
+    /// The program does not wait for it. Its message still moves.
+    Freed,
+    /// It has turned out to involve no other rank.
+    Void,
+}
+
+/// What a slot holds. Requests are given by their index.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Entry {
+    Empty,
+    /// A later call will show its part.
+    Unknown,
+    Blocking(Part),
+    /// A matched probe, which opens a request and waits.
+    Reserve(usize, Part),
+    /// Its part is its request's.
+    Post(usize),
+    End(usize, PartKind),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Open {
+    /// Its post, as far as that is known.
+    pub part: Option<Part>,
+    pub slot: u64,
+    /// The thread that made the post, and when that call began and returned.
+    pub thread: Thread,
+    pub start: Nanos,
+    pub returned: Nanos,
+    /// The post's place in the order of matching.
+    pub at: Moment,
+    /// Whether the post is worth holding back, since more may be learnt of it.
+    is_pending: bool,
+    pub is_written: bool,
+    number: Option<u64>,
+    /// Whether the trace has ended it before the program, so that its later parts are left out.
+    is_void: bool,
+    is_forgotten: bool,
+}
+
+impl Open {
+    #[inline]
+    fn new(part: Option<Part>, slot: u64) -> Self {
+        Self {
+            part,
+            slot,
+            thread: 0,
+            start: Nanos::ZERO,
+            returned: Nanos::ZERO,
+            at: Moment::NEVER,
+            is_pending: false,
+            is_written: false,
+            number: None,
+            is_void: false,
+            is_forgotten: false,
+        }
+    }
+
+    /// That of a blocking part.
+    pub fn of(part: Part, slot: u64, Held { call, .. }: &Held, at: Moment) -> Self {
+        let (thread, start, returned) = (call.thread, call.start, call.end);
+        Self { thread, start, returned, at, ..Self::new(Some(part), slot) }
+    }
+
+    /// A new request for the same post.
+    pub fn again(self) -> Self {
+        Self { is_written: false, number: None, ..self }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Requests {
+    /// Slots are numbered through the rank's life. These are `first_slot` and up.
+    slots: VecDeque<Entry>,
+    first_slot: u64,
+    /// The first slot of the call that is being put together.
+    next_slot: u64,
+    pub open: Vec<Open>,
+    unused: Vec<usize>,
+    numbers: RequestNumbers,
+    fresh_numbers: u64,
+}
+
+impl<O: Output> Timeline<O> {
+    /// Adds a part that needs no request to the next call.
+    #[inline]
+    pub fn part(&mut self, part: Part) {
+        self.requests.push(Entry::Blocking(Part { request: None, ..part }));
+    }
+
+    /// Adds a part that opens a request.
+    #[inline]
+    pub fn post(&mut self, part: Part) -> Request {
+        self.requests.post(Some(part), false)
+    }
+
+    /// The same, if only [`Ending::Did`] will say what it does. `asked` is written if that is too late.
+    #[inline]
+    pub fn post_unknown(&mut self, asked: Option<Part>) -> Request {
+        self.requests.post(asked, true)
+    }
+
+    /// Adds a matched probe. Its request stands for the message until [`Self::claim`].
+    pub fn reserve(&mut self, message: Part) -> Request {
+        let index = self.requests.add(Open::new(None, self.requests.slots_end()));
+        self.requests.push(Entry::Reserve(index, Part { kind: PartKind::MatchedProbe, ..message }));
+        Request(index)
+    }
+
+    /// Starts to receive the message of a matched probe. If it `is_unknown`, its end will tell more.
+    pub fn claim(&mut self, Request(index): Request, message: Part, is_unknown: bool) -> Request {
+        let slot = self.requests.push(Entry::Post(index));
+        let open = &mut self.requests.open[index];
+        (open.part, open.slot) = (Some(Part { kind: PartKind::MatchedRecv, ..message }), slot);
+        (open.is_pending, open.is_written) = (is_unknown, false);
+        Request(index)
+    }
+
+    /// Keeps the place of a part that a later call will show.
+    pub fn slot(&mut self) -> Slot {
+        Slot(self.requests.push(Entry::Unknown))
+    }
+
+    pub fn fill_slot(&mut self, Slot(slot): Slot, part: Option<Part>) {
+        if slot >= self.requests.first_slot {
+            self.requests.set(slot, part.map_or(Entry::Empty, Entry::Blocking));
+        }
+    }
+
+    /// Ends a request in the next call. Returns false if it is lost, since its post had to be
+    /// written before anything was known of it.
+    #[inline]
+    pub fn end(&mut self, Request(index): Request, ending: Ending) -> bool {
+        let open = &mut self.requests.open[index];
+        let is_lost = open.is_written && open.part.is_none();
+        let lacks_peer = open.is_written && open.part.is_some_and(|it| it.peer == RankId::NONE);
+        let kind = match ending {
+            Ending::Did(_) if lacks_peer => PartKind::Matched,
+            Ending::Complete | Ending::Did(_) => PartKind::Complete,
+            Ending::Cancelled | Ending::Void => PartKind::Cancelled,
+            Ending::Freed => PartKind::Freed,
+        };
+        match ending {
+            Ending::Did(part) => open.part = Some(part),
+            Ending::Void => open.part = None,
+            _ => {}
+        }
+        open.is_pending = false;
+        self.requests.push(Entry::End(index, kind));
+        !is_lost
+    }
+
+    /// Stops holding a post back, since nothing more will be learnt of it.
+    pub fn settle(&mut self, &Request(index): &Request) {
+        self.requests.open[index].is_pending = false;
+    }
+
+    /// Lets go of a request whose end will not come. Its post stands if it `is_kept`, or was written.
+    pub fn forget(&mut self, Request(index): Request, is_kept: bool) {
+        let open = &mut self.requests.open[index];
+        (open.part, open.is_pending, open.is_forgotten) =
+            (open.part.filter(|_| is_kept), false, true);
+        if open.is_written {
+            self.requests.unused.push(index);
+        }
+    }
+}
+
+impl Requests {
+    #[inline]
+    pub fn push(&mut self, entry: Entry) -> u64 {
+        self.slots.push_back(entry);
+        self.slots_end() - 1
+    }
+
+    fn slots_end(&self) -> u64 {
+        self.first_slot + self.slots.len() as u64
+    }
+
+    pub fn held_slots(&self) -> usize {
+        self.slots.len()
+    }
+
+    /// The first slot of the call that is being put together, and how many it has.
+    #[inline]
+    pub fn next_slots(&self) -> (u64, u32) {
+        (self.next_slot, (self.slots_end() - self.next_slot) as u32)
+    }
+
+    #[inline]
+    pub fn get(&self, slot: u64) -> Entry {
+        self.slots[(slot - self.first_slot) as usize]
+    }
+
+    pub fn set(&mut self, slot: u64, entry: Entry) {
+        self.slots[(slot - self.first_slot) as usize] = entry;
+    }
+
+    /// What some slots begin or probe for, as far as that is known.
+    pub fn beginnings(&self, slots: Range<u64>) -> impl Iterator<Item = Part> {
+        slots.filter_map(|slot| match self.get(slot) {
+            Entry::Blocking(part) | Entry::Reserve(_, part) => Some(part),
+            Entry::Post(index) => self.open[index].part,
+            _ => None,
+        })
+    }
+
+    #[inline]
+    pub fn is_pending(&self, mut slots: Range<u64>) -> bool {
+        slots.any(|slot| match self.get(slot) {
+            Entry::Post(index) => self.open[index].is_pending,
+            entry => matches!(entry, Entry::Unknown),
+        })
+    }
+
+    #[inline]
+    pub fn add(&mut self, open: Open) -> usize {
+        let index = self.unused.pop().unwrap_or(self.open.len());
+        match self.open.get_mut(index) {
+            Some(unused) => *unused = open,
+            None => self.open.push(open),
+        }
+        index
+    }
+
+    /// A request for a part that had none.
+    pub fn add_post(&mut self, part: Part) -> usize {
+        self.add(Open::new(Some(part), 0))
+    }
+
+    #[inline]
+    fn post(&mut self, part: Option<Part>, is_pending: bool) -> Request {
+        let index = self.add(Open { is_pending, ..Open::new(part, self.slots_end()) });
+        self.push(Entry::Post(index));
+        Request(index)
+    }
+
+    /// Notes who made the posts of the call that is being put together, and their place.
+    #[inline]
+    pub fn note_posts(&mut self, held: &Held, posted: Moment) {
+        for slot in held.slots() {
+            let (index, at) = match self.get(slot) {
+                Entry::Post(index) => (index, posted),
+                Entry::Reserve(index, _) => (index, held.ended()),
+                _ => continue,
+            };
+            let open = &mut self.open[index];
+            (open.thread, open.start, open.returned, open.at) =
+                (held.call.thread, held.call.start, held.call.end, at);
+        }
+    }
+
+    /// The next slot is another call's.
+    #[inline]
+    pub fn finish_call(&mut self) {
+        self.next_slot = self.slots_end();
+    }
+
+    /// The part that a slot has in the trace. Slots come in the order in which they are written,
+    /// but for a post that `is_past`.
+    #[inline]
+    pub fn write(&mut self, slot: u64, is_past: bool) -> Option<Part> {
+        match self.get(slot) {
+            Entry::Empty | Entry::Unknown => None,
+            Entry::Blocking(part) => Some(part),
+            Entry::Reserve(index, part) => {
+                let part = self.numbered(index, Some(part), is_past);
+                if self.open[index].slot == slot {
+                    self.note_written(index);
+                }
+                part
+            }
+            Entry::Post(index) => self.write_post(index, is_past),
+            Entry::End(index, kind) => {
+                let Open { number, part, .. } = self.open[index];
+                self.unused.push(index);
+                self.numbers.free(number?);
+                let end = part.filter(|_| kind == PartKind::Matched).unwrap_or(Part::new(kind));
+                Some(Part { kind, request: number, ..end })
+            }
+        }
+    }
+
+    #[inline]
+    pub fn write_post(&mut self, index: usize, is_past: bool) -> Option<Part> {
+        self.note_written(index);
+        self.numbered(index, self.open[index].part, is_past)
+    }
+
+    #[inline]
+    fn note_written(&mut self, index: usize) {
+        let open = &mut self.open[index];
+        (open.is_written, open.is_pending) = (true, false);
+        if open.is_forgotten {
+            self.unused.push(index);
+        }
+    }
+
+    #[inline]
+    fn numbered(&mut self, index: usize, part: Option<Part>, is_past: bool) -> Option<Part> {
+        let open = &mut self.open[index];
+        let part = part.filter(|_| !open.is_void)?;
+        if open.number.is_none() {
+            self.fresh_numbers += u64::from(is_past);
+            let fresh = is_past.then_some(FRESH_NUMBERS + self.fresh_numbers);
+            open.number = Some(fresh.unwrap_or_else(|| self.numbers.take()));
+        }
+        Some(Part { request: open.number, ..part })
+    }
+
+    /// Frees the number of a request that the trace ends before the program does.
+    pub fn void(&mut self, index: usize) {
+        self.open[index].is_void = true;
+        if let Some(number) = self.open[index].number.take() {
+            self.numbers.free(number);
+        }
+    }
+
+    /// Drops the slots of a call that has been written.
+    #[inline]
+    pub fn release(&mut self, slots: u32) {
+        (0..slots).for_each(|_| _ = self.slots.pop_front());
+        self.first_slot += u64::from(slots);
+    }
+}

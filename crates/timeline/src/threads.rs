@@ -1,0 +1,177 @@
+//! Tells the threads that a rank waits for from those in the background.
+//!
+//! The main thread is the one that started MPI, and any other is a helper. A helper's waits are
+//! the rank's, unless it shows that the rank goes on without it: it waits on through the start of a
+//! step, or it only sends, and does so on a timer. Even then it is the rank's if it keeps step.
+
+use ripplecast_trace::{Nanos, Op};
+use rustc_hash::FxHashMap;
+
+use crate::Held;
+use crate::pace::{Beat, Pace};
+use crate::traits::Traits;
+
+/// Any number that tells a rank's threads apart.
+pub type Thread = u32;
+
+/// How a thread spent some time.
+#[derive(Clone, Copy, Debug)]
+pub struct Usage {
+    pub cpu: Nanos,
+    pub has_slept: bool,
+}
+
+/// Senders are looked at for so many waits of other threads at once.
+const MAX_SENDERS: usize = 64;
+
+#[derive(Default)]
+struct Helper {
+    /// Its current run of empty polls: when that began, and whether it last probed.
+    polling: Option<(Nanos, bool)>,
+    /// Whether it has done anything but send.
+    takes: bool,
+    /// Whether the main thread has gone on to another step while it waited.
+    was_left_behind: bool,
+    /// Whether it has sent, with no work of its own, while another thread waited.
+    sends_idly: bool,
+    usage: Option<Usage>,
+    beat: Beat,
+    pace: Pace,
+}
+
+pub(crate) struct Threads {
+    pub main: Thread,
+    pub leader: Thread,
+    /// When the main thread's last call began, and its last two collectives. A step counts as two.
+    main_call: Nanos,
+    landmarks: [Nanos; 2],
+    main_polling_since: Option<Nanos>,
+    /// The steps so far, or if the program marks none, the main thread's collectives.
+    round: u64,
+    has_steps: bool,
+    /// The latest helpers that only send.
+    senders: Vec<Thread>,
+    helpers: FxHashMap<Thread, Helper>,
+}
+
+impl Threads {
+    pub fn new(main: Thread) -> Self {
+        let never = Nanos(i64::MIN);
+        Self {
+            main,
+            leader: main,
+            main_call: never,
+            landmarks: [never; 2],
+            main_polling_since: None,
+            round: 0,
+            has_steps: false,
+            senders: Vec::new(),
+            helpers: FxHashMap::default(),
+        }
+    }
+
+    pub fn helpers(&self) -> impl Iterator<Item = Thread> {
+        self.helpers.keys().copied()
+    }
+
+    #[inline]
+    pub fn has_helpers(&self) -> bool {
+        !self.helpers.is_empty()
+    }
+
+    pub fn is_in_background(&self, thread: Thread) -> bool {
+        self.helpers.get(&thread).is_some_and(|helper| {
+            let is_apart = helper.was_left_behind || helper.sends_idly && !helper.takes;
+            is_apart && !helper.pace.is_steady(self.has_steps)
+        })
+    }
+
+    pub fn note_usage(&mut self, thread: Thread, usage: Usage) {
+        if let Some(helper) = self.helpers.get_mut(&thread) {
+            helper.usage = Some(usage);
+        }
+    }
+
+    pub fn begin_step(&mut self, at: Nanos) {
+        if !std::mem::replace(&mut self.has_steps, true) {
+            self.helpers.values_mut().for_each(|helper| helper.pace = Pace::default());
+        }
+        (self.landmarks, self.round) = ([at; 2], self.round + 1);
+    }
+
+    /// Notes a call of the main thread.
+    #[inline]
+    pub fn note_main_call(&mut self, held: &Held) {
+        self.main_call = held.call.start;
+        if matches!(held.call.op, Op::Collective(_) | Op::Icollective(_)) {
+            self.landmarks = [self.landmarks[1], held.call.start];
+            self.round += u64::from(!self.has_steps);
+        }
+    }
+
+    pub fn note_poll(&mut self, &Held { call, .. }: &Held) {
+        if call.thread == self.main {
+            self.main_polling_since.get_or_insert(call.start);
+            return;
+        }
+        let polling = &mut self.helpers.entry(call.thread).or_default().polling;
+        *polling = Some((polling.map_or(call.start, |(since, _)| since), call.op == Op::Probe));
+    }
+
+    /// Notes any call but an empty poll.
+    pub fn note_call(&mut self, held: &Held, traits: &Traits) {
+        let thread = held.call.thread;
+        let polling_since = match thread == self.main {
+            true => {
+                self.note_main_call(held);
+                self.main_polling_since.take()
+            }
+            false => self.note_helper_call(held, traits),
+        };
+        if !self.is_in_background(thread) {
+            self.leader = thread;
+            if traits.awaits && traits.takes {
+                self.note_wait(polling_since.unwrap_or(held.call.start));
+            }
+        }
+    }
+
+    /// Returns when the polls began that led to the call.
+    fn note_helper_call(&mut self, &Held { call, .. }: &Held, traits: &Traits) -> Option<Nanos> {
+        let helper = self.helpers.entry(call.thread).or_default();
+        let polling = helper.polling.take();
+        // Tests cannot have been for what was posted after them.
+        let waiting_since = match (traits.own_post, polling) {
+            (Some(posted), _) => Some(polling.map_or(call.start, |(since, _)| since).max(posted)),
+            (None, Some((since, true))) if traits.blocks => Some(since),
+            (None, _) => traits.blocks.then_some(call.start),
+        };
+        let went_on_at = self.landmarks[0].min(self.main_call);
+        helper.was_left_behind |= waiting_since.is_some_and(|since| since < went_on_at);
+        helper.takes |= traits.takes;
+        if traits.posts || traits.blocks {
+            helper.pace.note_call(self.round);
+        }
+        if traits.posts && !helper.takes {
+            helper.beat.note_send(call.start);
+            if !self.senders.contains(&call.thread) {
+                self.senders.truncate(MAX_SENDERS - 1);
+                self.senders.insert(0, call.thread);
+            }
+        }
+        waiting_since
+    }
+
+    /// Looks at the helpers that have sent during a wait which has just ended.
+    fn note_wait(&mut self, since: Nanos) {
+        for thread in self.senders.drain(..) {
+            let helper = self.helpers.get_mut(&thread).expect("a sender is a helper");
+            let Some(sent) = helper.beat.last().filter(|&sent| sent > since) else { continue };
+            helper.sends_idly |= match (helper.usage, helper.beat.even_since()) {
+                (Some(usage), _) => usage.has_slept && usage.cpu.0 < (sent - since).0 / 4,
+                (None, Some(even_since)) => even_since > since || helper.pace.is_irregular(),
+                (None, None) => false,
+            };
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! Whose wait the rank's time is.
+
+use ripplecast_timeline::{Ending, Thread, Usage};
+use ripplecast_trace::{Collective, Op, Part, PartKind, Step};
+
+use crate::support::*;
+
+const HELPER: Thread = 1;
+const SUM: Op = Op::Collective(Collective::Allreduce);
+
+fn send(line: &mut Line, thread: Thread, start: i64) {
+    line.part(message(PartKind::Send, 1, 9));
+    call(line, thread, Op::Send, [start, start + 1]);
+}
+
+fn receive(line: &mut Line, thread: Thread, times: [i64; 2]) {
+    line.part(message(PartKind::Recv, 1, 5 + thread as i32));
+    call(line, thread, Op::Recv, times);
+}
+
+fn sum(line: &mut Line, times: [i64; 2]) {
+    line.part(Part::new(PartKind::Collective(Collective::Allreduce)));
+    call(line, MAIN, SUM, times);
+}
+
+fn poll(line: &mut Line, thread: Thread, op: Op, [start, end]: [i64; 2]) {
+    (start..end).for_each(|at| call(line, thread, op, [at, at + 1]));
+}
+
+fn begin_step(line: &mut Line, step: i64, at: i64) {
+    line.mark(MAIN, us(at)).unwrap();
+    line.begin_step(Step(step as u32));
+}
+
+/// The events that take time.
+fn spans(line: Line) -> Vec<(Op, [i64; 2])> {
+    let all = finish(line).into_iter().map(|event| (event.op, event.times));
+    all.filter(|(_, [start, end])| start < end).collect()
+}
+
+fn total(spans: &[(Op, [i64; 2])], op: Op) -> i64 {
+    spans.iter().filter(|span| span.0 == op).map(|(_, [start, end])| end - start).sum()
+}
+
+#[test]
+fn polls_for_the_halo_are_the_ranks_wait_whichever_threads_post_and_poll() {
+    for (poster, poller) in [(MAIN, MAIN), (HELPER, HELPER), (MAIN, HELPER), (HELPER, MAIN)] {
+        let mut line = line();
+        sum(&mut line, [0, 5]);
+        let request = line.post(message(PartKind::Recv, 1, 0));
+        call(&mut line, poster, Op::Irecv, [100, 101]);
+        poll(&mut line, poller, Op::Test, [101, 400]);
+        line.end(request, Ending::Complete);
+        call(&mut line, poller, Op::Test, [400, 401]);
+        sum(&mut line, [420, 425]);
+        let spans = spans(line);
+        assert_eq!([Op::Test, Op::Compute].map(|op| total(&spans, op)), [300, 114], "{spans:?}");
+    }
+}
+
+#[test]
+fn a_thread_that_polls_all_the_time_waits_only_from_the_ranks_last_call() {
+    let mut line = line();
+    for step in 0..5 {
+        let at = 1000 * step;
+        begin_step(&mut line, step, at);
+        poll(&mut line, HELPER, Op::Test, [at, at + 600]);
+        let request = line.post(message(PartKind::Recv, 1, 0));
+        call(&mut line, MAIN, Op::Irecv, [at + 600, at + 601]);
+        poll(&mut line, HELPER, Op::Test, [at + 600, at + 900]);
+        line.end(request, Ending::Complete);
+        call(&mut line, HELPER, Op::Test, [at + 900, at + 901]);
+        poll(&mut line, HELPER, Op::Test, [at + 901, at + 1000]);
+    }
+    assert_eq!(total(&spans(line), Op::Test), 5 * 300);
+}
+
+#[test]
+fn a_thread_that_listens_takes_no_time_even_when_it_hears_something() {
+    let mut line = line();
+    for step in 0..3 {
+        begin_step(&mut line, step, 100 * step);
+        poll(&mut line, HELPER, Op::Probe, [100 * step, 100 * step + 50]);
+        if step == 2 {
+            receive(&mut line, HELPER, [250, 251]);
+        }
+        sum(&mut line, [100 * step + 90, 100 * step + 100]);
+    }
+    let step = |at| [(Op::Compute, [at, at + 90]), (SUM, [at + 90, at + 100])];
+    assert_eq!(spans(line), [0, 100, 200].map(step).concat());
+}
+
+#[test]
+fn a_receiver_that_waits_into_every_step_is_the_ranks_only_if_it_keeps_step() {
+    // The rank's halo comes once a step. A heartbeat comes a little more often.
+    for (period, is_the_ranks) in [(1000, true), (830, false)] {
+        let (mut line, mut next, mut since) = (line(), 700, 0);
+        for step in 0..30 {
+            let at = 1000 * step;
+            begin_step(&mut line, step, at);
+            send(&mut line, MAIN, at);
+            while next < at + 1000 {
+                receive(&mut line, HELPER, [since, next]);
+                (since, next) = (next, next + period);
+            }
+        }
+        assert_eq!(total(&spans(line), Op::Wait) > 29 * 690, is_the_ranks);
+    }
+}
+
+#[test]
+fn a_post_within_another_threads_wait_keeps_its_time() {
+    let mut line = line();
+    line.begin(us(290));
+    receive(&mut line, MAIN, [0, 300]);
+    line.part(message(PartKind::SyncSend, 1, 0));
+    call(&mut line, HELPER, Op::Ssend, [290, 310]);
+    let events = Vec::from_iter(finish(line).into_iter().map(|event| (event.op, event.times)));
+    let expected = [
+        (Op::Irecv, [0, 0]),
+        (Op::Compute, [0, 290]),
+        (Op::Issend, [290, 290]),
+        (Op::Wait, [290, 300]),
+        (Op::Wait, [300, 310]),
+    ];
+    assert_eq!(events, expected);
+}
+
+#[test]
+fn a_heartbeat_leaves_a_wait_whole() {
+    for is_metered in [false, true] {
+        let mut line = line();
+        for beat in 1..if is_metered { 3 } else { 30 } {
+            if is_metered {
+                line.note_usage(HELPER, Usage { cpu: us(20), has_slept: true });
+            }
+            send(&mut line, HELPER, 1000 * beat);
+        }
+        sum(&mut line, [500, 30_000]);
+        assert_eq!(spans(line), [(Op::Compute, [0, 500]), (SUM, [500, 30_000])]);
+    }
+}
+
+#[test]
+fn a_worker_that_only_sends_is_no_heartbeat() {
+    // One computes at uneven lengths. The other sleeps while a device works, once in every step.
+    for (cpu_us, sends) in [(900, [1, 3]), (10, [1, 1])] {
+        let mut line = line();
+        for step in 0..10 {
+            begin_step(&mut line, step, 1000 * step);
+            line.note_usage(HELPER, Usage { cpu: us(cpu_us), has_slept: true });
+            for before in (0..sends[usize::from(step % 3 == 0)]).rev() {
+                send(&mut line, HELPER, 1000 * step + 900 - 200 * before);
+            }
+            receive(&mut line, MAIN, [1000 * step, 1000 * step + 1000]);
+        }
+        assert!(total(&spans(line), Op::Compute) > 10 * 890);
+    }
+}
