@@ -11,7 +11,7 @@ use ripplecast_control::{Catalogue, Command, Identity};
 use ripplecast_formats::ImportOptions;
 use ripplecast_net::Lane;
 use ripplecast_net::memory::MemoryNetwork;
-use ripplecast_sim::{Variants, Checkpoint, Frame, MemoryGraph, Model, Protocol, Scenario};
+use ripplecast_sim::{Checkpoint, Frame, MemoryGraph, Model, Protocol, Scenario, Variants};
 use ripplecast_store::disk::{Disk, SimDisk};
 use ripplecast_store::{Settings, Store};
 use ripplecast_tile::Tile;

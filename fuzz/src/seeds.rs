@@ -13,7 +13,7 @@ use ripplecast_control::{Catalogue, Command, Identity, Profile};
 use ripplecast_net::memory::MemoryNetwork;
 use ripplecast_net::{Dialer, Lane, Net, NetOptions, Stream};
 use ripplecast_store::disk::{Disk, SimDisk};
-use ripplecast_store::{CacheKey, Member, Owner, Standing};
+use ripplecast_store::{CacheKey, Member, Membership, Moment, Owner, Standing};
 use ripplecast_synth::{Pattern, Spec};
 use ripplecast_trace::{ChunkSink, MemoryTrace, RankId, ServerId, TraceHeader};
 use tokio::io::{AsyncReadExt, DuplexStream};
@@ -58,10 +58,17 @@ pub fn pack() -> Vec<Vec<u8>> {
     let (packs, cache) = (SimDisk::new(0), SimDisk::new(0));
     runtime().block_on(async {
         let store = open_store(&MemoryNetwork::new(0), &packs, &cache).unwrap();
-        store.set_members(
-            1,
-            &[Member { id: ServerId(1), machine: "m".into(), standing: Standing::Up }],
-        );
+        let member = Member {
+            id: ServerId(1),
+            machine: "m".into(),
+            standing: Standing::Up,
+            changed: Moment::default(),
+            may_be_old: false,
+            struck: Moment::default(),
+            thin: Moment::default(),
+            relabelled: None,
+        };
+        store.set_members(&Membership { epoch: 1, members: vec![member], ..Membership::default() });
         for text in ["one", "two"] {
             store.put(Owner::Trace(1), text.into()).await.unwrap();
             let key = CacheKey { kind: 1, a: 2, b: 3 };

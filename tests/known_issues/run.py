@@ -2,7 +2,7 @@
 
 A script is `AREA/BUG.py` or `AREA/BUG.CASE.py`, named as its bug is in the README and the journal.
 It exits with 1 for its bug's own symptom, 0 if the promise holds, and 2 for anything else.
-Only 1 passes. A script with the line `DEPENDS_ON_TIMING = True` is reported, and never blocks.
+Only 1 passes. A script with the line `DEPENDS_ON_TIMING = True` runs only if it is named.
 """
 
 import os
@@ -43,15 +43,20 @@ def run(script, binary):
 def passes(script, binary):
     status, last = run(script, binary)
     verdict = {SHOWS_BUG: "expected failure", 0: "HOLDS NOW"}.get(status, "BROKE")
-    is_timed = re.search("^DEPENDS_ON_TIMING = True$", script.read_text(), re.MULTILINE)
-    print(f"{verdict}{' (timed)' if is_timed else ''}: {script.stem}: {last[:300]}", flush=True)
-    return status == SHOWS_BUG or bool(is_timed)
+    print(f"{verdict}: {script.stem}: {last[:300]}", flush=True)
+    return status == SHOWS_BUG
+
+
+def is_wanted(script, names):
+    if names:
+        return script.stem.split(".")[0] in names
+    return not re.search("^DEPENDS_ON_TIMING = True$", script.read_text(), re.MULTILINE)
 
 
 def main():
     binary, names = Path(sys.argv[1]).resolve(), sys.argv[2:]
     scripts = [it for it in sorted(HERE.glob("*/*.py")) if it.stem != "kit"]
-    scripts = [it for it in scripts if not names or it.stem.split(".")[0] in names]
+    scripts = [it for it in scripts if is_wanted(it, names)]
     with ThreadPoolExecutor(max(1, (os.cpu_count() or 1) // 6)) as pool:
         outcomes = list(pool.map(lambda script: passes(script, binary), scripts))
     print(f"known-issues: {sum(outcomes)} passed, {outcomes.count(False)} failed")

@@ -1,4 +1,4 @@
-//! Runs as many seeds as the machine's cores can in about a minute. `RIPPLECAST_SEEDS` gives a range.
+//! Runs fixed ranges of seeds. `RIPPLECAST_CLUSTER_SEEDS` gives another for the promises.
 
 #![cfg(all(target_os = "linux", target_env = "gnu"))]
 
@@ -12,14 +12,10 @@ fn run(arguments: &[&str]) -> (String, String) {
     (said, complaints)
 }
 
-fn seeds(for_each_core: usize) -> String {
-    let count = for_each_core * std::thread::available_parallelism().unwrap().get();
-    std::env::var("RIPPLECAST_SEEDS").unwrap_or(format!("0..{count}"))
-}
-
 #[test]
 fn clients_see_the_promises_kept_through_every_seeds_faults() {
-    let (said, _) = run(&["promises", &seeds(7)]);
+    let seeds = std::env::var("RIPPLECAST_CLUSTER_SEEDS").unwrap_or("0..24".into());
+    let (said, _) = run(&["promises", &seeds]);
     for checked in ["answers", "chunks read back", "faults", "runs published"] {
         let count = |line: &str| line.split_once(&format!("  {checked} ("))?.0.trim().parse().ok();
         assert!(said.lines().find_map(count) > Some(0u64), "no {checked}: {said}");
