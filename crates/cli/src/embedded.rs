@@ -31,8 +31,7 @@ struct Address {
     token: String,
     /// A home on a shared file system may be in use on another login node.
     machine: String,
-    /// Earlier releases give none.
-    pid: Option<u32>,
+    pid: u32,
 }
 
 /// This command's part in the embedded server. Dropping it stops the server, if it runs here.
@@ -69,7 +68,7 @@ impl Embedded {
                         address = next;
                         followed.move_to([&address.url])?;
                     }
-                    match address.pid.filter(|&pid| is_suspended(pid)) {
+                    match Some(address.pid).filter(|&pid| is_suspended(pid)) {
                         Some(pid) if last_running.elapsed() > SUSPENSION_PATIENCE => bail!(
                             "the command that serves {}, process {pid}, is suspended; resume it \
                              with `fg` or `kill -CONT {pid}`, or end it",
@@ -154,7 +153,7 @@ impl Keeper {
         let folder = &host.server.folder;
         folder.check_catalogue(&host.server.control.catalogue())?;
         let (url, token) = (host.server.url(), host.server.admin_token());
-        let address = Address { url, token, machine: machine(), pid: Some(std::process::id()) };
+        let address = Address { url, token, machine: machine(), pid: std::process::id() };
         let found_no_room =
             |error: &anyhow::Error| error.chain().any(|it| it.downcast_ref().is_some_and(is_full));
         folder.reserve.lend(found_no_room, || files::write_json(&self.address_file(), &address))?;

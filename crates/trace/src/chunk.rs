@@ -141,11 +141,6 @@ impl ChunkBody {
         open.encode(&self.notes, self.first_event).unwrap_or_else(|error| panic!("{error}"))
     }
 
-    /// The same for chunks with equal contents, however a release has encoded them.
-    pub fn contents_hash(&self) -> ChunkHash {
-        ChunkHash::of(&postcard::to_stdvec(self).expect("a chunk's contents serialise"))
-    }
-
     pub fn len(&self) -> usize {
         self.shape.len()
     }

@@ -184,9 +184,8 @@ impl Transport {
                 })?;
             }
             if ask_fit.take_if(|due| *due <= Instant::now()).is_some() && chosen.is_none() {
-                // An earlier release has no such route.
                 let is_fit =
-                    |reply: Option<Vec<u8>>| News::Fit(reply.is_some_and(|it| it != b"false"));
+                    |reply: Option<Vec<u8>>| News::Fit(reply.is_some_and(|it| it == b"true"));
                 self.probe(format!("{server}/fitz"), FITNESS_TIMEOUT, &sender, is_fit)?;
             }
             let due = ask_alive.into_iter().chain(ask_fit).min();

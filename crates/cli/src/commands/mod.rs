@@ -11,7 +11,6 @@ mod export;
 pub mod founding;
 mod rebuild;
 pub mod record;
-mod reimport;
 mod restep;
 mod run;
 mod scenario;

@@ -10,13 +10,12 @@ use ripplecast_api::upload::Uploader;
 use ripplecast_api::{
     ApiError, Client, ErrorKind, Progress, TraceInfo, TraceState, check_trace_name,
 };
-use ripplecast_formats::{Clocks, ImportError, ImportOptions};
+use ripplecast_formats::{Clocks, ImportOptions};
 use ripplecast_sim::{Clause, duration_ns};
 use ripplecast_synth::{Mode, Pattern, Spec, Stall};
 use ripplecast_trace::{ChunkSink, Nanos, RankId, Step, StepChoice, TracePart};
 
 use super::record::import_spool;
-use super::reimport::{copy_of_pipe, produce_for};
 use super::restep::StepFlags;
 use crate::output::progress::Meter;
 use crate::output::{Output, units};
@@ -107,22 +106,10 @@ impl Import {
         let uploader = Uploader::new(session.client.clone(), &name).with_steps(count);
         // Another part's choice stands.
         let uploader = if part.is_whole() { uploader.forgetting_steps() } else { uploader };
-        let copy = copy_of_pipe((&session.client, &name), &path)?;
-        let input = copy.as_ref().map_or(path.as_path(), |it| it.path());
-        let trace = send(&session.client, &name, part, uploader, |sink, meter, part| {
-            let options = ImportOptions { part, ..options.clone() };
-            ripplecast_formats::import(input, &options, sink, &|read| {
-                meter.set(
-                    &format!("reading {}", path.display()),
-                    read.done_bytes,
-                    read.total_bytes,
-                );
-            })
-            .map_err(|error| match error {
-                ImportError::Refused(text) => ImportError::Refused(
-                    text.replace(&*input.to_string_lossy(), &path.to_string_lossy()),
-                ),
-                other => other,
+        let trace = send(&session.client, &name, part, uploader, |sink, meter| {
+            let doing = format!("reading {}", path.display());
+            ripplecast_formats::import(&path, &options, sink, &|read| {
+                meter.set(&doing, read.done_bytes, read.total_bytes);
             })?;
             Ok(())
         })?;
@@ -194,8 +181,8 @@ impl Generate {
 }
 
 pub fn generate(client: &Client, name: &str, spec: &Spec) -> anyhow::Result<TraceInfo> {
-    upload(client, name, spec.part, None, |sink, meter, part| {
-        ripplecast_synth::generate(&Spec { part, ..spec.clone() }, sink, &|made| {
+    upload(client, name, spec.part, None, |sink, meter| {
+        ripplecast_synth::generate(spec, sink, &|made| {
             meter.set(
                 &format!("generated {}", units::counted(made.events, "event")),
                 made.done,
@@ -215,7 +202,7 @@ pub fn upload(
     name: &str,
     part: TracePart,
     steps: Option<StepChoice>,
-    produce: impl FnMut(&dyn ChunkSink, &Meter, TracePart) -> anyhow::Result<()>,
+    produce: impl FnOnce(&dyn ChunkSink, &Meter) -> anyhow::Result<()>,
 ) -> anyhow::Result<TraceInfo> {
     send(client, name, part, Uploader::new(client.clone(), name).with_steps(steps), produce)
 }
@@ -225,13 +212,12 @@ fn send(
     name: &str,
     part: TracePart,
     uploader: Uploader,
-    mut produce: impl FnMut(&dyn ChunkSink, &Meter, TracePart) -> anyhow::Result<()>,
+    produce: impl FnOnce(&dyn ChunkSink, &Meter) -> anyhow::Result<()>,
 ) -> anyhow::Result<TraceInfo> {
     check_trace_name(name)?;
     let whole = part.is_whole();
     let (uploader, meter) = (if whole { uploader.discardable() } else { uploader }, Meter::new());
-    let produced =
-        produce_for((client, name), (&uploader, part), |sink, part| produce(sink, &meter, part));
+    let produced = produce(&uploader, &meter);
     // The reason for the refusal matters more than a failure to tidy up.
     let remove_refused = || drop(uploader.discard());
     if let Some(error) = uploader.error() {

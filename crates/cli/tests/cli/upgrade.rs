@@ -2,15 +2,13 @@
 //!
 //! The scripts in `data` make them.
 
-use std::io::Write;
 use std::process::{Command, Output, Stdio};
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use ripplecast_api::{Client, ClientConfig, ErrorKind};
 use serde_json::{Value, json};
 
-use crate::support::{Site, eventually, int, succeeded};
+use crate::support::{Site, eventually, int};
 
 const RELEASES: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
 
@@ -320,81 +318,11 @@ fn runs_whose_steps_were_found_otherwise_are_not_compared() {
 }
 
 #[test]
-fn an_import_of_an_earlier_release_can_be_given_again_or_finished() {
-    let (site, _) = stored("changed", "home");
-    let digest = |name: &str| {
-        site.json(&format!("import irregular.csv --name {name}"));
-        site.json(&format!("wait {name}"))["digest"].take()
-    };
-    assert_eq!([digest("irregular"), digest("begun")], [digest("new"), digest("new")]);
-
-    let (site, _) = stored("uneven", "home");
-    std::fs::rename(site.path("accepted"), site.path("home")).unwrap();
-    for flags in ["", "--part 1/2"] {
-        site.json(&format!("import ring.csv --name ring {flags}"));
-    }
-    let other = std::fs::read_to_string(site.path("ring.csv")).unwrap().replace(",8\n", ",9\n");
-    std::fs::write(site.path("other.csv"), other).unwrap();
-    assert!(site.error("import other.csv --name ring").contains("pick another name"));
-}
-
-#[test]
-fn an_earlier_import_can_be_given_again_through_a_pipe() {
-    let (site, _) = stored("uneven", "home");
-    std::fs::rename(site.path("accepted"), site.path("home")).unwrap();
-    let line = "import /dev/stdin --name ring";
-    let give = |table: &str| {
-        let mut command = site.command(line);
-        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
-        let mut import = command.spawn().unwrap();
-        import.stdin.take().unwrap().write_all(table.as_bytes()).unwrap();
-        import.wait_with_output().unwrap()
-    };
-    let table = std::fs::read_to_string(site.path("ring.csv")).unwrap();
-    succeeded(line, give(&table));
-    let refusal = |table: &str| String::from_utf8(give(table).stderr).unwrap();
-    assert!(refusal(&table.replace(",8\n", ",9\n")).contains("pick another name"));
-    assert!(refusal("").contains("/dev/stdin is empty"));
-}
-
-#[test]
-fn an_earlier_import_is_compared_whole_before_another_fingerprint_adds_to_it() {
-    let (site, _) = stored("changed", "home");
-    let table = std::fs::read_to_string(site.path("irregular.csv")).unwrap();
-    let other = table.replacen(",0,551\n", ",0,552\n", 2);
-    std::fs::write(site.path("other.csv"), other).unwrap();
-    assert!(site.error("import other.csv --name begun").contains("rank 0 differs"));
-    site.json("import irregular.csv --name begun");
-}
-
-#[test]
 fn a_part_adds_nothing_to_an_import_that_an_earlier_release_read_otherwise() {
     let (site, _) = stored("begun", "home");
-    let refusal = site.error("import eight --name begun --part 1/2");
-    assert!(refusal.contains("rank 0 differs") && refusal.contains("another name"), "{refusal}");
+    assert!(site.error("import eight --name begun --part 1/2").contains("another name"));
     assert_eq!(site.json("traces begun")["state"], "uploading");
     site.json("import eight --name new");
-}
-
-#[test]
-fn an_upload_token_finishes_an_earlier_import_and_reads_no_events_that_it_lacks() {
-    let (mut site, _) = stored("changed", "home");
-    std::fs::create_dir(site.path("cluster")).unwrap();
-    std::fs::rename(site.path("home/data"), site.path("cluster/server-0")).unwrap();
-    let url = site.up(2)["url"].take();
-    let token = site.json("access token --upload begun")["token"].take();
-    let line = "import irregular.csv --name begun";
-    succeeded(line, site.command(line).env("RIPPLECAST_TOKEN", text(&token)).output().unwrap());
-
-    let client = Client::new(&ClientConfig::new(text(&url), Some(text(&token).into()))).unwrap();
-    let refusal = |name: &str, query: &[(&str, &str)]| {
-        let path = format!("/v1/uploads/{}/chunks/0/0", site.json(&format!("traces {name}"))["id"]);
-        client.download(&path, &query, &mut Vec::new()).unwrap_err().kind
-    };
-    let guess = [("contents", "00000000000000000000000000000000")];
-    assert_eq!(refusal("begun", &[]), ErrorKind::Forbidden);
-    assert_eq!(refusal("begun", &guess), ErrorKind::Conflict);
-    assert_eq!(refusal("irregular", &guess), ErrorKind::Forbidden);
 }
 
 #[test]

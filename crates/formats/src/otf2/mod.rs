@@ -43,6 +43,9 @@ impl Archive {
     }
 }
 
+/// Goes up in any release that reads an archive otherwise, so that no trace mixes two readings.
+const READING: u32 = 5;
+
 pub(crate) fn import(path: &Path, job: &Job<'_>) -> Result<Imported, ImportError> {
     let anchor = Anchor::read(path)?;
     let step_region = job.options.step_region.as_deref();
@@ -74,7 +77,7 @@ pub(crate) fn import(path: &Path, job: &Job<'_>) -> Result<Imported, ImportError
         "" => "OTF2 archive".to_owned(),
         creator => format!("OTF2 archive by {creator}"),
     };
-    job.begin(processes.len() as u32, &source, &archive.anchor.bytes)?;
+    job.begin(processes.len() as u32, &source, (&archive.anchor.bytes, READING))?;
 
     let total_bytes = sizes.iter().flatten().sum();
     let read = |(rank, size): (u32, &Option<u64>)| {

@@ -146,11 +146,6 @@ pub(crate) async fn blobs(server: &Server, trace: &Trace) -> Result<Vec<BlobRef>
     Ok(blobs)
 }
 
-/// Only those ids have no tag.
-pub fn is_of_earlier_release(trace: TraceId) -> bool {
-    Owner::Trace(trace.0).number() == trace.0
-}
-
 /// Whether the trace has a graph of an earlier version.
 pub(crate) fn is_outdated(trace: &Trace) -> bool {
     trace.graph.first().is_some_and(|&version| version < FORMAT_VERSION)

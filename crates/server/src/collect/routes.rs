@@ -19,7 +19,7 @@ use ripplecast_api::{ApiError, Deleted, ErrorKind, TraceId, TraceState};
 use ripplecast_control::{Command, Maker, Opening, Trace};
 use ripplecast_net::Buffer;
 use ripplecast_store::{Admission, GROUP_RANKS, Owner, Upload};
-use ripplecast_trace::{ChunkBody, ChunkHash, RankId};
+use ripplecast_trace::{ChunkHash, RankId};
 use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
@@ -28,7 +28,6 @@ use utoipa_axum::routes;
 
 use crate::Server;
 use crate::auth::{Auth, Caller, LocalAuth};
-use crate::build::is_of_earlier_release;
 use crate::http::{Answer, Failure, Routes};
 
 const COLLECTORS: usize = 8;
@@ -37,8 +36,6 @@ const BODY_PACE: (usize, Duration) = (64 << 10, Duration::from_secs(30));
 /// What a server's bookkeeping for one item takes, and the least that an item takes in a body.
 const ITEM_MEMORY_BYTES: usize = 400;
 const ITEM_BODY_BYTES: usize = 13;
-/// About what the events of a full chunk take once decoded.
-const DECODED_BYTES: u64 = 16 << 20;
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -200,9 +197,6 @@ struct Variant {
     /// The first 16 bytes of the chunk's BLAKE3 hash, in hexadecimal. It picks between uploads of
     /// different bytes that have raced.
     hash: Option<String>,
-    /// For `import` alone: a hash of the decoded events, for a trace of an earlier release. Other
-    /// events give 409. Whoever knows them learns nothing new, so a token for its upload is enough.
-    contents: Option<String>,
 }
 
 /// Reads a chunk back. A reply of 404 means that it was never acknowledged, or has been deleted.
@@ -217,13 +211,8 @@ async fn read_chunk(
     Query(variant): Query<Variant>,
 ) -> Result<Bytes, Failure> {
     let hash = variant.hash.as_deref().map(parse_hash).transpose()?;
-    let contents = variant.contents.as_deref().map(parse_hash).transpose()?;
-    let mut trace = match by.may_read() {
-        Err(_) if contents.is_some() && is_of_earlier_release(TraceId(id)) => {
-            uploadable(&server, &by, id).await?
-        }
-        allowed => allowed.map(|()| find(&server, id))?.await?,
-    };
+    by.may_read()?;
+    let mut trace = find(&server, id).await?;
     if trace.state == TraceState::Uploading {
         // It may have been sealed, and only the seal says which bytes a key has then.
         trace = server.control.read_paced().await?.trace(trace.id)?.clone();
@@ -231,21 +220,7 @@ async fn read_chunk(
     let read = stored_chunk(&server, &trace, RankId(rank), number, hash);
     let found = server.store.unless_cut_off(Owner::Trace(id), [RankId(rank)], read).await?;
     let absent = || ApiError::not_found(format!("rank {rank} has no such chunk {number}"));
-    let found = found.ok_or_else(absent)?;
-    if let Some(contents) = contents {
-        check_contents(&server, found.clone(), contents).await?;
-    }
-    Ok(found)
-}
-
-async fn check_contents(server: &Server, chunk: Bytes, hash: ChunkHash) -> Result<(), ApiError> {
-    let admission = server.store.admit(DECODED_BYTES + 4 * chunk.len() as u64).await?;
-    let decode = tokio::task::spawn_blocking(move || {
-        let _admission = admission;
-        ChunkBody::decode(&chunk).is_ok_and(|body| body.contents_hash() == hash)
-    });
-    let is_same = decode.await.map_err(ApiError::internal)?;
-    is_same.then_some(()).ok_or_else(|| ApiError::conflict("that chunk holds other events"))
+    Ok(found.ok_or_else(absent)?)
 }
 
 async fn stored_chunk(

@@ -288,8 +288,7 @@ pub fn import_spool(
         let is_new = client.trace(name).is_err_and(|error| error.kind == ErrorKind::NotFound);
         ensure!(!is_new, elsewhere());
     }
-    let imported = upload(client, name, options.part, steps, |sink, meter, part| {
-        let options = SendOptions { part, ..options };
+    let imported = upload(client, name, options.part, steps, |sink, meter| {
         Ok(spool.send(options, sink, &|done, total| meter.set("sending ranks", done, total))?)
     });
     imported.map_err(|error| match error.downcast_ref::<ApiError>() {
