@@ -8,9 +8,11 @@ mod seeds;
 use std::path::Path;
 use std::sync::LazyLock;
 
-static DECODER: LazyLock<fn(&[u8])> = LazyLock::new(|| {
+type Decoder = fn(&[u8]);
+
+static DECODER: LazyLock<Decoder> = LazyLock::new(|| {
     let name = std::env::var("DECODER").expect("DECODER is set");
-    let (decode, seeds): (fn(&[u8]), Vec<Vec<u8>>) = match name.as_str() {
+    let (decode, seeds): (Decoder, Vec<Vec<u8>>) = match name.as_str() {
         "batch" => (decoders::batch, seeds::batch()),
         "chunk" => (decoders::chunk, seeds::chunk()),
         "otf2" => (decoders::otf2, seeds::otf2()),
