@@ -224,6 +224,11 @@ impl Truth {
                 Outcome::Right
             }
             Trouble::AllRanks => Outcome::CannotTell,
+            Trouble::Slow
+                if causes.iter().any(|it| it["kind"] == "always_slow" && is_culprit(it)) =>
+            {
+                Outcome::Right
+            }
             _ if causes.iter().find(blames).is_some_and(is_culprit) => Outcome::Right,
             _ if causes.first().is_some_and(|cause| blames(&cause)) => Outcome::WrongRank,
             _ => Outcome::CannotTell,

@@ -80,6 +80,10 @@ impl Cell {
         self.pieces_ns.iter().sum()
     }
 
+    pub fn work(&self) -> Bounds {
+        Bounds { least: self.work_ns(), most: self.work_ns() }
+    }
+
     /// Takes the `time` of an answer's evidence. None if there is no such kind.
     pub fn time(&self, kind: &str) -> Option<Bounds> {
         let (work_ns, pauses_ns) = (self.work_ns(), self.pauses_ns.iter().sum());

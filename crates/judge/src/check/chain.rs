@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use serde_json::Value;
 
 use super::links::{Role, meetings};
+use super::rows::Row;
 use super::{Checker, Claim};
 use crate::json::{int, list, number};
 
@@ -41,8 +42,12 @@ impl Checker<'_> {
         let rows = self.rows.of(rank);
         let (first, last) = (&rows[*span.start()], &rows[*span.end()]);
         let (start_ns, end_ns) = (int(&entry["start_ns"]), int(&entry["end_ns"]));
-        let names = |row: &super::rows::Row| entry["op"] == self.rows.text(row.op);
-        let is_there = (first.start_ns - first.gap_ns..=first.end_ns).contains(&start_ns)
+        let names = |row: &Row| entry["op"] == self.rows.text(row.op);
+        // A mark of no length stands for time off the processor in the call before it.
+        let is_timed = |row: &&Row| row.length_ns() > 0;
+        let call = rows[..*span.start()].iter().rfind(is_timed).filter(|_| first.length_ns() == 0);
+        let earliest_ns = call.map_or(first.start_ns - first.gap_ns, |call| call.start_ns);
+        let is_there = (earliest_ns..=first.end_ns).contains(&start_ns)
             && (start_ns..=last.end_ns).contains(&end_ns)
             && entry["step"].as_u64() == first.step.map(u64::from)
             && (entry["op"] == "compute" || rows[span].iter().any(names));
@@ -61,28 +66,35 @@ impl Checker<'_> {
         let (start_ns, end_ns) = (int(&waiter["start_ns"]), int(&waiter["end_ns"]));
         let met = meetings(&self.rows, rank, calls, partner);
         let theirs = self.rows.of(partner);
-        let posted_then = |roles: &[Role]| {
-            let mut fitting = met.iter().filter(|it| roles.contains(&it.role));
-            fitting.any(|it| theirs[it.partner_row].start_ns == released_ns)
+        let posted = |role| {
+            let fitting = met.iter().filter(move |it| it.role == role);
+            fitting.map(|it| theirs[it.partner_row].start_ns)
         };
+        let is_posted_then = met.iter().any(|it| theirs[it.partner_row].start_ns == released_ns);
+        let is_a_call =
+            theirs.iter().any(|row| row.start_ns == released_ns && !self.rows.is_compute(row));
         let is_linked = match kind {
-            "late_sender" => posted_then(&[Role::Receive, Role::Probe]),
-            "late_receiver" => posted_then(&[Role::Send]),
-            "collective" | "collective_relay" => posted_then(&[Role::Collective]),
-            // Any call of the partner's lets the transfer go on.
-            "full_buffers" | "no_progress" => {
-                !met.is_empty() && theirs.iter().any(|row| row.start_ns == released_ns)
+            // A call that waits for several messages of one partner may be released by any of them.
+            "late_sender" => {
+                is_posted_then
+                    && posted(Role::Receive).chain(posted(Role::Probe)).any(|ns| ns >= start_ns)
             }
+            // A posted receive may take its message only in a later call.
+            "late_receiver" => is_a_call && posted(Role::Send).any(|ns| ns <= released_ns),
+            "collective" | "collective_relay" => {
+                posted(Role::Collective).any(|ns| ns == released_ns)
+            }
+            "full_buffers" | "no_progress" => is_a_call && !met.is_empty(),
             // It claims no dependency, but only that the two overlapped.
             _ => kind == "unlinked",
         };
-        let hop = || format!("rank {rank}'s event {} and rank {partner}", waiter["event"]);
-        self.hold(Claim::Hop, is_linked, || format!("{} have no {kind} at {released_ns}", hop()));
+        let hop = || format!("ranks {rank} and {partner}");
+        self.hold(Claim::Hop, is_linked, || format!("{} have no {kind}: {waiter} {holder}", hop()));
         let is_in_order = int(&holder["start_ns"]) <= released_ns && released_ns <= end_ns;
         let waited_ns = int(&waiter["waited_ns"]);
         let is_timed = kind == "unlinked" || is_in_order && waited_ns == released_ns - start_ns;
         self.hold(Claim::Hop, is_timed, || {
-            format!("{}: {waited_ns} ns in {start_ns}..{end_ns}, released at {released_ns}", hop())
+            format!("{} are out of order: {waiter} {holder}", hop())
         });
     }
 }

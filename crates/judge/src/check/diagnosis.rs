@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use serde_json::Value;
 
-use super::cells::{Bounds, Cell, Cells, Phase};
+use super::cells::{Cell, Cells, Phase};
 use super::mend::Change;
 use super::{Checker, Claim};
 use crate::json::{int, list, numbers, ranges, words};
@@ -178,26 +178,32 @@ impl Checker<'_> {
         let mut peer_groups = list(&diagnosis["peers"]).iter().map(ranges);
         let peers = peer_groups.find(|peers| peers.contains(&rank)).unwrap_or_default();
         let steps = ranges(&finding["steps"]);
-        // By region: its work and its peers', in the finding's steps. Then the same in all other steps.
-        let (mut during, mut otherwise) = (BTreeMap::<_, [i64; 2]>::new(), [0, 0]);
+        // Its work over its peers' in each of the finding's steps, by region, and in all other steps.
+        let (mut during, mut otherwise) = (BTreeMap::<_, (Vec<f64>, i64)>::new(), Vec::new());
         for (&(region, phase), cells) in &self.cells.0 {
-            let Some(cell) = cells.get(&rank) else { continue };
-            let work = |cell: &Cell| Bounds { least: cell.work_ns(), most: cell.work_ns() };
-            let median_ns = self.cells.median(&peers, region, phase, work).most;
-            let sums = match phase {
-                Phase::Step(step) if !steps.is_empty() && !steps.contains(&step) => &mut otherwise,
-                Phase::Step(_) => during.entry(region).or_default(),
-                _ if steps.is_empty() => during.entry(region).or_default(),
-                _ => continue,
-            };
-            *sums = [sums[0] + cell.work_ns(), sums[1] + median_ns];
+            let median_ns = self.cells.median(&peers, region, phase, Cell::work).most;
+            let Some(cell) = cells.get(&rank).filter(|_| median_ns > 0) else { continue };
+            let excess = cell.work_ns() as f64 / median_ns as f64 - 1.0;
+            if steps.is_empty() || matches!(phase, Phase::Step(step) if steps.contains(&step)) {
+                let (excesses, weight_ns) = during.entry(region).or_default();
+                excesses.push(excess);
+                *weight_ns += median_ns;
+            } else if let Phase::Step(_) = phase {
+                otherwise.push(excess);
+            }
         }
-        let pace = |[own_ns, peers_ns]: [i64; 2]| own_ns as f64 / peers_ns.max(1) as f64;
-        let all = during.values().fold([0, 0], |sum, it| [sum[0] + it[0], sum[1] + it[1]]);
-        let is_slower = |sums: &&[i64; 2]| pace(**sums) - 1.0 >= (pace(all) - 1.0) / 3.0;
-        let slower: Vec<_> = during.values().filter(|sums| sums[1] > 0).filter(is_slower).collect();
-        let was_faster = otherwise[1] > 0 && pace(otherwise) - 1.0 < (pace(all) - 1.0) / 2.0;
-        let is_most = 5 * slower.iter().map(|sums| sums[1]).sum::<i64>() >= 4 * all[1];
-        pace(all) > 1.0 && is_most && (slower.len() >= 2 || was_faster)
+        // The middle step leaves out its stalls.
+        let middle = |mut all: Vec<f64>| {
+            all.sort_by(f64::total_cmp);
+            all.get(all.len() / 2).copied()
+        };
+        let regions = during.into_values().filter_map(|(all, ns)| Some((middle(all)?, ns as f64)));
+        let regions: Vec<_> = regions.collect();
+        let all_ns: f64 = regions.iter().map(|it| it.1).sum();
+        let excess = regions.iter().map(|(excess, ns)| excess * ns).sum::<f64>() / all_ns;
+        let slower: Vec<_> = regions.iter().filter(|it| it.0 >= excess / 3.0).collect();
+        let was_faster = middle(otherwise).is_some_and(|before| before < excess / 2.0);
+        let is_most = slower.iter().map(|it| it.1).sum::<f64>() >= 0.8 * all_ns;
+        excess > 0.0 && is_most && (slower.len() >= 2 || was_faster)
     }
 }

@@ -115,7 +115,7 @@ impl Checker<'_> {
         self.hold(Claim::Spent, is_right, || format!("its pieces are {pieces:?}: {item}"));
     }
 
-    /// So many single pieces took this long, against as many of the middle peer's mean.
+    /// So many single pieces took this long, against as many usual ones.
     fn long_pieces(&mut self, item: &Value, subject: &Subject) {
         let (rank, count) = (subject.rank.unwrap_or(0), int(&item["pieces"]) as usize);
         if subject.time != "compute" {
@@ -131,17 +131,20 @@ impl Checker<'_> {
         let mut own = lengths(rank);
         own.sort_unstable();
         let most_ns: i64 = own.iter().rev().take(count).sum();
-        let peers = if subject.peers.is_empty() { vec![rank] } else { subject.peers.clone() };
-        // A rank's own long pieces may be left out of its mean.
-        let mean =
-            Bounds::median(peers.into_iter().map(lengths).filter(|it| !it.is_empty()).map(|all| {
-                let least = all.iter().copied().min().unwrap_or(0);
-                Bounds { least, most: all.iter().sum::<i64>() / all.len() as i64 + 1 }
-            }));
+        // The middle piece, or the mean of pieces like it, of this rank or of the middle peer.
+        let usual = |rank| {
+            let mut all = lengths(rank);
+            all.sort_unstable();
+            let at = |quarter: usize| all.get(all.len() * quarter / 4).copied().unwrap_or(0);
+            Bounds { least: at(0), most: at(3) + at(3) / 100 }
+        };
+        let (own_piece, theirs) =
+            (usual(rank), Bounds::median(subject.peers.iter().copied().map(usual)));
         let is_there = count <= own.len() && int(&item["spent_ns"]) <= most_ns;
         self.hold(Claim::Spent, is_there, || format!("its longest pieces take {most_ns}: {item}"));
-        let is_right = mean.times(count).admit(int(&item["reference_ns"]));
-        self.hold(Claim::Reference, is_right, || format!("a usual piece is {mean:?}: {item}"));
+        let is_right =
+            [own_piece, theirs].iter().any(|it| it.times(count).admit(int(&item["reference_ns"])));
+        self.hold(Claim::Reference, is_right, || format!("a usual piece is {own_piece:?}: {item}"));
     }
 }
 

@@ -157,6 +157,11 @@ impl Rows {
         Ok(rows)
     }
 
+    /// Those of all ops and regions, without the regions around them.
+    pub(crate) fn names(&self) -> impl Iterator<Item = &str> {
+        self.names.iter().flat_map(|path| path.split('/'))
+    }
+
     pub(crate) fn text(&self, name: Name) -> &str {
         &self.names[name.0 as usize]
     }

@@ -20,6 +20,8 @@ enum Figure {
         value: f64,
         within: f64,
     },
+    /// "Under so many percent was lost."
+    LostUnder(f64),
     Rank(u32),
     Node(u32),
     Step(u32),
@@ -44,7 +46,14 @@ fn figures(sentence: &str) -> Vec<Figure> {
             let scale = 1000f64.powi(power as i32);
             found.push(Figure::Time { ns: value * scale, within: within * scale });
         } else if let Some((value, within)) = bare(word).strip_suffix('%').and_then(decimal) {
-            found.push(Figure::Percent { value, within });
+            let is_bound = at > 0
+                && words[at - 1] == "under"
+                && words[at..].iter().any(|it| bare(it) == "lost");
+            found.push(if is_bound {
+                Figure::LostUnder(value)
+            } else {
+                Figure::Percent { value, within }
+            });
         }
         if ["ranks", "nodes", "steps", "peers"].contains(&unit.as_str()) && !word.ends_with(',') {
             found.extend(word.replace(',', "").parse().ok().map(Figure::Count));
@@ -143,6 +152,9 @@ impl Fields {
             Figure::Percent { value, within } => (self.named(&["_ns"]).map(|ns| ns / total_ns))
                 .chain(self.pairs().flat_map(|(one, other)| [one / other, one / other - 1.0]))
                 .any(|share| (100.0 * share - value).abs() <= within),
+            Figure::LostUnder(percent) => {
+                self.named(&["lost_ns"]).all(|ns| 100.0 * ns < percent * total_ns)
+            }
             Figure::Rank(rank) => has(&["rank", "candidates", "peers"], rank),
             Figure::Node(node) => has(&["node"], node),
             Figure::Step(step) => has(&["step"], step),
@@ -160,8 +172,12 @@ impl Checker<'_> {
     pub(super) fn sentence(&mut self, answer: &Value, key: &str) {
         let (sentence, mut fields) = (answer[key].as_str().unwrap_or(""), Fields::default());
         fields.add(answer);
-        for figure in figures(sentence) {
-            let holds = fields.hold(figure, self.rows.total_ns() as f64);
+        let total_ns = answer["judged_ns"].as_i64().unwrap_or_else(|| self.rows.total_ns());
+        // A region's name may look like a figure.
+        let names = self.rows.names().filter(|name| name.contains(' '));
+        let bare = names.fold(sentence.to_owned(), |text, name| text.replace(name, "REGION"));
+        for figure in figures(&bare) {
+            let holds = fields.hold(figure, total_ns as f64);
             self.hold(Claim::Words, holds, || format!("no field has {figure:?}: {sentence}"));
         }
     }

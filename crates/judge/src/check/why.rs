@@ -10,7 +10,7 @@ use super::cells::Phase;
 use super::evidence::is_usual;
 use super::mend::Change;
 use super::{Checker, Claim};
-use crate::json::{int, list, number, numbers, words};
+use crate::json::{int, list, number, numbers, ranges, words};
 
 /// So many of the worst stalls are checked as `why`'s answers are, which takes a replay each.
 const REPLAYED_STALLS: usize = 2;
@@ -128,8 +128,12 @@ impl Checker<'_> {
         self.evidence(origin);
         self.cause(origin, &[rank], |own| own == step, int(&origin["excess_ns"]) / 2);
         let evidence = list(&origin["evidence"]);
-        let shown_ns: i64 = evidence.iter().map(|item| int(&item["excess_ns"])).sum();
-        let is_its = evidence.iter().all(|item| item["rank"] == rank);
+        // Of a delay that lasts for a stretch of steps, it has one step's share.
+        let share =
+            |item: &Value| int(&item["excess_ns"]) / ranges(&item["steps"]).len().max(1) as i64;
+        let shown_ns: i64 = evidence.iter().map(share).sum();
+        let is_alone = |item: &Value| item["rank"].is_null() && item["reference"] == "usual";
+        let is_its = evidence.iter().all(|item| item["rank"] == rank || is_alone(item));
         self.hold(Claim::Spent, is_its && origin["excess_ns"] == shown_ns, || {
             format!("its evidence shows {shown_ns} ns: {origin}")
         });
@@ -174,7 +178,9 @@ impl Checker<'_> {
             is_companion || origin["rank"] == change.rank && is_then
         };
         self.scope(&changes, is_named, &answer["answer"]);
-        self.taken_as_stated(origin, &changes);
+        if list(&origin["evidence"]).iter().all(|item| ranges(&item["steps"]).len() <= 1) {
+            self.taken_as_stated(origin, &changes);
+        }
         Ok(())
     }
 
