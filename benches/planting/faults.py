@@ -15,7 +15,7 @@ WHEN = ["one-off", "recurring", "for a stretch", "lasting"]
 WHERE = ["a rank", "a node", "many ranks"]
 KINDS = [f"{when} on {where}" for when in WHEN for where in WHERE]
 # All ranks that are always as slow are the job's usual pace, so a lasting fault begins later.
-KINDS += [f"{when} on all ranks" for when in ("one-off", "for a stretch", "from a step on")]
+KINDS += [f"{when} on all ranks" for when in ("one-off", "for a stretch", "from some step")]
 KINDS += ["shared core", "slow server", "slower network", "slower network throughout"]
 # The cost that is aimed at lies between these shares of the run, evenly by its logarithm.
 LEAST_COST, MOST_COST = 0.02, 0.3
@@ -103,7 +103,7 @@ def draw_steps(draw: random.Random, steps: list[int], when: str) -> Sequence[int
     if when == "for a stretch":
         length = max(3, round(len(steps) * draw.uniform(0.05, 0.4)))
         return later[draw.randint(0, len(later) - length) :][:length]
-    if when == "from a step on" or draw.random() < 1 / 3:
+    if when == "from some step" or draw.random() < 1 / 3:
         return steps[round(len(steps) * draw.uniform(0.25, 0.75)) :]
     return steps
 
@@ -113,7 +113,7 @@ def draw_fault(draw: random.Random, clean: Recording, kind: str) -> Fault:
     if kind == "slower network throughout":
         return Fault("--network", "latency=+{}ns", 200, 1e8, [], every)
     if kind == "slower network":
-        steps = draw_steps(draw, every, draw.choice(["for a stretch", "from a step on"]))
+        steps = draw_steps(draw, every, draw.choice(["for a stretch", "from some step"]))
         # Other groups pass the same step numbers at other times.
         group = f"rank={listed(clean.ranks)}," if clean.servers else ""
         return Fault("--slow-comm", f"{group}step={listed(steps)},by={{}}%", 30, 1e5, [], steps)

@@ -70,16 +70,17 @@ impl Checker<'_> {
             let fitting = met.iter().filter(move |it| it.role == role);
             fitting.map(|it| theirs[it.partner_row].start_ns)
         };
-        let is_posted_then = met.iter().any(|it| theirs[it.partner_row].start_ns == released_ns);
         let is_a_call =
             theirs.iter().any(|row| row.start_ns == released_ns && !self.rows.is_compute(row));
         let is_linked = match kind {
-            // A call that waits for several messages of one partner may be released by any of them.
+            // The partner's side may move only in a later call, and a call that waits for several
+            // of its messages may be released by any of them.
             "late_sender" => {
-                is_posted_then
+                let is_posted = met.iter().any(|it| theirs[it.partner_row].start_ns <= released_ns);
+                is_a_call
+                    && is_posted
                     && posted(Role::Receive).chain(posted(Role::Probe)).any(|ns| ns >= start_ns)
             }
-            // A posted receive may take its message only in a later call.
             "late_receiver" => is_a_call && posted(Role::Send).any(|ns| ns <= released_ns),
             "collective" | "collective_relay" => {
                 posted(Role::Collective).any(|ns| ns == released_ns)

@@ -131,15 +131,15 @@ impl Checker<'_> {
         let mut own = lengths(rank);
         own.sort_unstable();
         let most_ns: i64 = own.iter().rev().take(count).sum();
-        // The middle piece, or the mean of pieces like it, of this rank or of the middle peer.
-        let usual = |rank| {
-            let mut all = lengths(rank);
-            all.sort_unstable();
-            let at = |quarter: usize| all.get(all.len() * quarter / 4).copied().unwrap_or(0);
-            Bounds { least: at(0), most: at(3) + at(3) / 100 }
-        };
-        let (own_piece, theirs) =
-            (usual(rank), Bounds::median(subject.peers.iter().copied().map(usual)));
+        // From its shortest piece to about its middle one, or to the middle peer's mean.
+        let (shortest_ns, long_ns) =
+            [0, 3].map(|quarter| own.get(own.len() * quarter / 4).copied().unwrap_or(0)).into();
+        let own_piece = Bounds { least: shortest_ns, most: long_ns + long_ns / 100 };
+        let theirs = Bounds::median(subject.peers.iter().map(|&peer| {
+            let all = lengths(peer);
+            let mean_ns = all.iter().sum::<i64>() / all.len().max(1) as i64;
+            Bounds { least: all.into_iter().min().unwrap_or(0), most: mean_ns + mean_ns / 100 + 1 }
+        }));
         let is_there = count <= own.len() && int(&item["spent_ns"]) <= most_ns;
         self.hold(Claim::Spent, is_there, || format!("its longest pieces take {most_ns}: {item}"));
         let is_right =
