@@ -288,6 +288,14 @@ impl Posts {
         Pending { needs: needs.into_vec(), ..pending }
     }
 
+    pub fn omits_counts(&self) -> bool {
+        self.messages.len().max(self.collectives.len() + self.persistent.len()) > MOST_REPORTED
+    }
+
+    pub fn has_wildcards(&self) -> bool {
+        self.requests.values().any(|open| open.wildcard_comm.is_some())
+    }
+
     /// The counters for a report, with what calls that have not ended have `posted`. Without that,
     /// they are those of collectives alone, which show the communicators that the rank is in.
     pub fn counts(&self, posted: Option<&[Counter]>, comms: &Communicators) -> Vec<(Counter, u64)> {

@@ -48,6 +48,13 @@ impl Spans {
         self.0.drain(..self.0.len().saturating_sub(MAX_SPELLS));
     }
 
+    /// Whether the last span has lasted for most of the second before `now`.
+    pub fn covers_latest(&self, now: Nanos) -> bool {
+        let last =
+            self.0.back().map(|(span, _)| span.end - span.start.max(now - Nanos(1_000_000_000)));
+        last > Some(Nanos(500_000_000))
+    }
+
     /// Takes up to `most_ns` of what can lie within `stretch`. Earlier spans are dropped.
     pub fn take(&mut self, stretch: &Range<Nanos>, most_ns: u64) -> u64 {
         while self.0.pop_front_if(|(span, _)| span.end <= stretch.start).is_some() {}

@@ -25,6 +25,8 @@ const INIT: u32 = u32::MAX;
 pub struct Whereabouts {
     posts: Posts,
     main_thread: u32,
+    /// Whether another thread has sent or received, and so may yet end a wait of the main thread's partners.
+    has_other_callers: bool,
     /// When the rank last ended a call other than an empty poll, and when it last began a step.
     moved: Nanos,
     stepped: Nanos,
@@ -82,6 +84,7 @@ impl Whereabouts {
         Self {
             posts: Posts::new(hello),
             main_thread: hello.main_thread,
+            has_other_callers: false,
             moved: hello.start,
             stepped: hello.start,
             left: (INIT, hello.start),
@@ -136,6 +139,7 @@ impl Whereabouts {
             self.end_polling(call.start);
             self.stayed(Doing::InCall, (site, call.start), call.end);
             self.moved = call.end;
+            self.has_other_callers |= thread != self.main_thread;
         }
     }
 
@@ -197,6 +201,8 @@ impl Whereabouts {
     pub fn report(&self, rank: &Rank, slots: &[Slot], now: Nanos, is_last: bool) -> RankReport {
         let (comms, mut report) = (&rank.calls.communicators, RankReport::new(now));
         report.step = rank.timeline.place().0;
+        report.omits_counts = self.posts.omits_counts();
+        report.has_wildcards = self.posts.has_wildcards();
         if rank.ended {
             let (call, counts) = ("MPI_Finalize".into(), self.posts.counts(Some(&[]), comms));
             return RankReport { doing: Doing::Finalized, call, counts, ..report };
@@ -211,6 +217,10 @@ impl Whereabouts {
         };
         report.region = rank.timeline.path_of(self.region).to_owned();
         report.off_cpu = rank.watch.usual_state().filter(|&state| state != OffCpu::Preempted);
+        if doing == Doing::OutsideMpi && rank.watch.disk_waits.covers_latest(now) {
+            report.off_cpu =
+                report.off_cpu.filter(|&it| it == OffCpu::Stopped).or(Some(OffCpu::Io));
+        }
         report.longest_here = self.longest_at.get(&(doing as u8, site, self.region)).copied();
         report.longest = self.longest;
         if report.lasted < RankReport::SETTLED && !is_last {
@@ -231,7 +241,8 @@ impl Whereabouts {
         if let Some(first) = own.first() {
             report.needs_any = first.state & slot::ANY != 0 || own.len() > 1;
             let is_loose = doing == Doing::Polling && first.pause_ns() > TIGHT_POLLS_NS;
-            report.may_work = !first.is_main || is_loose && report.off_cpu.is_none();
+            report.may_work =
+                !first.is_main || self.has_other_callers || is_loose && report.off_cpu.is_none();
         }
         report
     }

@@ -27,7 +27,9 @@ const MOST_LINKS: usize = 32;
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Verdict {
     pub hang: Option<Hang>,
-    /// Sentences on ranks that stand still or have ended, and that `hang` does not name.
+    /// Without a hang, a sentence on the ranks that died before the others, if any did.
+    pub died_first: Option<String>,
+    /// Sentences on ranks that stand still or are silent, and that `hang` does not name.
     pub notes: Vec<String>,
 }
 
@@ -72,7 +74,8 @@ pub fn judge(reports: &[Option<RankReport>]) -> Verdict {
     }
     let hang = describe(&ranks, &graph, &goes_on, &cycles, roots);
     let notes = words::notes(&ranks, &waiters, hang.as_ref());
-    Verdict { hang, notes }
+    let died_first = words::died_first(&ranks).filter(|_| hang.is_none());
+    Verdict { hang, died_first, notes }
 }
 
 /// A rank that polls may give up, or be at work, so it must have been at it for unusually long.

@@ -91,6 +91,27 @@ fn a_send_that_may_have_left_makes_no_cycle() {
 }
 
 #[test]
+fn nor_does_a_need_that_a_partners_counts_cannot_rule_out() {
+    let job = |need, partner| named([needing([need, message(2, 0)]), partner, outside(10_000)]);
+    let (partner, counter) = (needing([message(0, 1)]), Counter::Receives(RankId(0), 0));
+    let master = RankReport { omits_counts: true, ..partner.clone() };
+    assert_eq!(job(message(1, 0), master), Some((vec![2], false)));
+    let listener = RankReport { has_wildcards: true, ..partner };
+    assert_eq!(job(Need { counter, ..message(1, 0) }, listener), Some((vec![2], false)));
+}
+
+#[test]
+fn a_rank_that_died_just_before_the_rest_is_told_and_is_no_hang() {
+    let verdict = |ms| {
+        let crashed = RankReport { at: END - Nanos(ms * MS), ..outside(5) };
+        let verdict =
+            judge(&[Some(RankReport { lasted: Nanos(ms * MS), ..in_barrier() }), Some(crashed)]);
+        (verdict.died_first.is_some(), verdict.hang.is_some())
+    };
+    assert_eq!([10, 1_000, 3_000].map(verdict), [(false, false), (true, false), (false, true)]);
+}
+
+#[test]
 fn a_wildcard_waits_in_vain_only_if_no_rank_can_send() {
     let job = |last| named([wildcard(), needing([message(0, 1)]), finalized(), last]);
     assert_eq!(job(outside(5)), None);

@@ -124,7 +124,14 @@ impl Builder<'_> {
 
     /// If some needs are certain, the rank waits for all of those. Of the rest, one at least holds it.
     fn add_needs(&mut self, rank: RankId, report: &RankReport) {
-        let lacking = report.needs.iter().filter_map(|need| Some((*need, self.lacking(need)?)));
+        let ranks = self.ranks;
+        let doubted = |need: &Need| {
+            let other = need.rank.and_then(|rank| ranks.report(rank));
+            let may_be_met = other.is_some_and(|other| other.may_undercount(need.counter));
+            Need { is_certain: need.is_certain && !may_be_met, ..*need }
+        };
+        let lacking =
+            report.needs.iter().filter_map(|need| Some((doubted(need), self.lacking(need)?)));
         let mut lacking = Vec::from_iter(lacking);
         if !report.needs_any && lacking.iter().any(|(need, _)| need.is_certain) {
             lacking.retain(|(need, _)| need.is_certain);

@@ -135,7 +135,8 @@ pub fn hang(ranks: &Ranks, hang: &Hang, cycle: Option<&[RankId]>) -> String {
         sentences.extend(report.filter(|report| report.doing != Doing::Finalized).map(history));
         if cycle.is_some() {
             sentences.push("Either it is at work meanwhile, or this is a deadlock".into());
-        } else if report.is_some_and(|report| !report.needs.is_empty())
+        } else if report
+            .is_some_and(|report| report.doing != Doing::OutsideMpi && !report.needs.is_empty())
             && !ranks.is_frozen(first.rank)
         {
             sentences.push("Its partners have all come".into());
@@ -161,6 +162,19 @@ pub fn hang(ranks: &Ranks, hang: &Hang, cycle: Option<&[RankId]>) -> String {
     sentences.join(". ")
 }
 
+pub fn died_first(ranks: &Ranks) -> Option<String> {
+    let has_died =
+        |report: &RankReport| report.next_by.is_none() && report.doing != Doing::Finalized;
+    let mut dead =
+        Vec::from_iter(ranks.all().filter(|&rank| ranks.report(rank).is_some_and(has_died)));
+    let first = dead.iter().copied().max_by_key(|&rank| ranks.silence(rank))?;
+    let lead = Some(ranks.silence(first)).filter(|&lead| lead > TOGETHER)?;
+    dead.retain(|&rank| ranks.silence(rank) + TOGETHER > lead);
+    let (early, lead, location) =
+        (capital(names(&dead)), time(lead), location(ranks.report(first)?));
+    Some(format!("{early} ended first, {lead} before the last. Rank {first} was {location}."))
+}
+
 /// `waiters` are the ranks that have waited for long.
 pub fn notes(ranks: &Ranks, waiters: &[RankId], hang: Option<&Hang>) -> Vec<String> {
     let is_new = |rank: &RankId| hang.is_none_or(|hang| hang.ranks.binary_search(rank).is_err());
@@ -178,20 +192,6 @@ pub fn notes(ranks: &Ranks, waiters: &[RankId], hang: Option<&Hang>) -> Vec<Stri
     if hang.is_some() {
         return notes;
     }
-    let is_last = |rank| {
-        ranks.report(rank).is_some_and(|it| it.next_by.is_none() && it.doing != Doing::Finalized)
-    };
-    let dead = those(&is_last);
-    let first = dead.iter().copied().max_by_key(|&rank| ranks.silence(rank));
-    if let Some(first) = first.filter(|&first| ranks.silence(first) > TOGETHER) {
-        let early =
-            those(&|rank| is_last(rank) && ranks.silence(rank) + TOGETHER > ranks.silence(first));
-        let location = ranks.report(first).map(location).unwrap_or_default();
-        let (early, lead) = (capital(names(&early)), time(ranks.silence(first)));
-        notes.push(format!(
-            "{early} ended first, {lead} before the last. Rank {first} was {location}."
-        ));
-    }
     let stands =
         those(&|rank| ranks.lasted(rank) >= LEAST && waiters.binary_search(&rank).is_err());
     let longest = |all: &[RankId]| {
@@ -201,10 +201,16 @@ pub fn notes(ranks: &Ranks, waiters: &[RankId], hang: Option<&Hang>) -> Vec<Stri
             .max_by_key(|&rank| (ranks.is_unusual(rank), ranks.lasted(rank).0 / LEAST.0))
     };
     let rank = longest(&stands).or(longest(waiters));
+    let waited = match ranks.median_longest_here(waiters) {
+        waited if waited < LEAST || stands.is_empty() => String::new(),
+        waited => {
+            format!(" The median waiting rank had waited {} at its place before.", time(waited))
+        }
+    };
     notes.push(match rank.and_then(|rank| Some((rank, ranks.report(rank)?))) {
         Some((rank, report)) => {
             let (location, state, lasted) = (location(report), thread_state(report), time(report.lasted));
-            format!("No hang was found. At its last report, rank {rank} had been {location}, for {lasted}{state}. {}.", history(report))
+            format!("No hang was found. At its last report, rank {rank} had been {location}, for {lasted}{state}. {}.{waited}", history(report))
         }
         None => format!("No hang was found: at their last reports, no rank had been at one place for {}.", time(LEAST)),
     });

@@ -85,7 +85,7 @@ pub struct RankReport {
     /// The longest that it has stayed at this place before, if it has been here, and at any place.
     pub longest_here: Option<Nanos>,
     pub longest: Nanos,
-    /// Whether it may be at work beside its wait: between its polls, or on its main thread.
+    /// Whether it may be at work beside its wait: between its polls, or on another thread.
     pub may_work: bool,
     /// Whether one of `needs` is enough, as for `MPI_Waitany`.
     pub needs_any: bool,
@@ -95,6 +95,9 @@ pub struct RankReport {
     pub entered: Option<Entered>,
     /// In ascending order. Of very many, it has those that were used last.
     pub counts: Vec<(Counter, u64)>,
+    pub omits_counts: bool,
+    /// Whether a wildcard receive is open, which may have matched a message that is not counted yet.
+    pub has_wildcards: bool,
 }
 
 impl RankReport {
@@ -120,7 +123,15 @@ impl RankReport {
             needs: Vec::new(),
             entered: None,
             counts: Vec::new(),
+            omits_counts: false,
+            has_wildcards: false,
         }
+    }
+
+    /// Whether the rank may have posted more than [`Self::count`] says.
+    pub fn may_undercount(&self, counter: Counter) -> bool {
+        self.omits_counts && self.count(counter) == 0
+            || self.has_wildcards && matches!(counter, Counter::Receives(..))
     }
 
     pub fn count(&self, counter: Counter) -> u64 {

@@ -46,8 +46,11 @@ pub(super) fn lead(opened: &Opened, mut diagnosis: Diagnosis) -> Result<Diagnosi
         return Ok(diagnosis);
     }
     let reports = stopping::wait(&opened.runtime, last_reports(opened)).map_err(source_failure)?;
-    let Verdict { hang, notes } = ripplecast_hang::judge(&reports);
+    let Verdict { hang, died_first, notes } = ripplecast_hang::judge(&reports);
     diagnosis.notes.splice(..0, notes);
+    if let Some(died) = died_first {
+        diagnosis.answer = format!("{died} Before that: {}", diagnosis.answer);
+    }
     if let Some(hang) = &hang {
         let (what, lasted) =
             (if hang.is_deadlock { "was deadlocked" } else { "hung" }, time(hang.for_ns));

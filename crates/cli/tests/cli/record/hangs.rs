@@ -160,3 +160,39 @@ fn on_a_cluster_a_hung_job_has_a_hang_and_a_healthy_one_that_was_killed_has_none
         }
     });
 }
+
+#[test]
+fn the_reports_of_many_ranks_are_gathered_from_a_cluster() {
+    use ripplecast_api::upload::Uploader;
+    use ripplecast_trace::*;
+    const RANKS: u32 = 2_048;
+    let site = Site::cluster(3);
+    let (uploader, source) =
+        (Uploader::new(site.client(), "t"), "recorded under MPI, recording 0".into());
+    uploader.begin(&TraceHeader { ranks: RANKS, source, partial: true, first_step: None }).unwrap();
+    for rank in (0..RANKS).map(RankId) {
+        let mut writer = RankWriter::new(rank, &format!("node{}", rank.0 / 32));
+        for step in 1..4 {
+            let (start, end, region) =
+                (Nanos(1000 * step), Nanos(1000 * step + 1000), RegionKey::NONE);
+            let event =
+                Event { op: Op::Compute, region, parts: &[], step: Step(step as u32), start, end };
+            writer.push(event, &uploader).unwrap();
+        }
+        let (from, counter) = (Some(RankId((rank.0 + 1) % RANKS)), Counter::Sends(rank, 0));
+        let needs = vec![Need { rank: from, counter, count: 1, is_certain: true, tag: None }];
+        let doing = if rank.0 == 417 { Doing::OutsideMpi } else { Doing::InCall };
+        let lasted = Nanos(60_000_000_000);
+        writer.report(RankReport { doing, lasted, needs, ..RankReport::new(lasted) });
+        writer.flush(&uploader).unwrap();
+    }
+    uploader.finish().unwrap();
+    eventually("the trace is ready", || site.json("traces t")["state"] == "ready");
+    let diagnosis = site.json("diagnose t");
+    assert!(site.text("diagnose t").lines().count() < 100);
+    let (first, hang) = (&diagnosis["findings"][0], &diagnosis["hang"]);
+    assert_eq!(
+        json!([first["kind"], first["ranks"], hang["links"]]),
+        json!(["hang", [417], RANKS - 1])
+    );
+}
