@@ -27,3 +27,8 @@ under Open MPI for its 143 (143 to 155), and 167 for 166 under MPICH. The solver
 
 Each reading of the kernel's counts adds about 4 us, so at most 0.2% to a rank that computes. After
 a sleep, with cold caches, it took 25 us. An idle agent uses under 0.5% of a core.
+
+## 0.5.0
+
+The slot for each call adds 3 ns to the library's time: 66.3 to 73.7 ns a call (median 67.3) for 0.4.0's 63.4 to 65.4 (64.2). That is the thread's processor time in
+the best of 200 rounds of `Irecv`, `Isend`, `Waitall` and `Allreduce` on one rank of MPICH, in five alternating runs on a busy machine.
