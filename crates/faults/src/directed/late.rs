@@ -98,7 +98,7 @@ pub(super) fn late_calls(cluster: &Cluster) -> anyhow::Result<()> {
         sockets.push(send(cluster, 1, &request)?);
     }
     // A slow link holds up other clients' calls too, which name no version.
-    for change in &changes[2..4] {
+    for change in &changes[..4] {
         sockets.push(send(cluster, 1, &plain_request(change))?);
     }
     sockets.iter_mut().try_for_each(|socket| socket.read_exact(&mut [0]))?;
@@ -107,16 +107,26 @@ pub(super) fn late_calls(cluster: &Cluster) -> anyhow::Result<()> {
     ensure!(client.runs(None)?.runs.len() == 1, "a deleted run is back");
     ensure!(ana.traces().is_ok(), "a late revocation took a newer token");
 
-    // A client that means it now is not held up.
-    let reply = plain_reply(cluster, &changes[0])?;
-    ensure!(reply.contains(" 200 "), "a deleted trace's name cannot be used again: {reply}");
+    // A client that means it now needs only the version in its refusal, and for a new name nothing.
+    let refusal = plain_reply(cluster, &changes[0])?;
+    let version = refusal.lines().find(|line| line.starts_with("ripplecast-version"));
+    let header = format!("\r\n{}\r\n", version.unwrap_or_default());
+    let dated = String::from_utf8(plain_request(&changes[0]))?.replacen("\r\n", &header, 1);
+    for request in [dated.into(), plain_request(&open("new"))] {
+        let reply = reply_to(cluster, &request)?;
+        ensure!(reply.contains(" 200 "), "a trace cannot be opened: {reply}");
+    }
     make(&cluster.client_of(4).with_patience(LIMIT), &changes[1])?;
     plain_removals(cluster, &client)
 }
 
 fn plain_reply(cluster: &Cluster, change: &Change) -> anyhow::Result<String> {
+    reply_to(cluster, &plain_request(change))
+}
+
+fn reply_to(cluster: &Cluster, request: &[u8]) -> anyhow::Result<String> {
     let mut reply = String::new();
-    send(cluster, 2, &plain_request(change))?.read_to_string(&mut reply)?;
+    send(cluster, 2, request)?.read_to_string(&mut reply)?;
     Ok(reply)
 }
 
