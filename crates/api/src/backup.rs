@@ -6,8 +6,8 @@ use utoipa::ToSchema;
 /// What there is to copy, as of one version of the catalogue.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackupPlan {
-    /// The id of the latest trace that was made, or 0. It tells one cluster's history from another's.
-    pub last_trace: u64,
+    /// The latest owners that were made, with commas between them. They tell one history from another.
+    pub history: String,
     pub traces: u64,
     pub published_runs: u64,
     pub holdings: Vec<Holding>,

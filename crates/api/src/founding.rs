@@ -35,6 +35,8 @@ pub struct FoundingRequest {
     /// Lets the earlier cluster's tokens work in the recovered one. Only for one that cannot return.
     #[serde(default)]
     pub keep_tokens: bool,
+    /// For `init --from` alone: the backup whose restore has begun from the cluster's first moment.
+    pub restore: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -93,7 +93,7 @@ fn refusal(
 pub struct Backup<'a> {
     repository: &'a Repository,
     /// The hash of its manifest.
-    pub(crate) id: ChunkHash,
+    pub id: ChunkHash,
     pub(crate) manifest: Manifest,
     /// If this is the latest that was finished, a later one that was cut short or is still going.
     pub unfinished: Option<u64>,

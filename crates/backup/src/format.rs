@@ -101,7 +101,7 @@ pub(crate) struct Manifest {
     pub release: String,
     #[serde(flatten)]
     pub summary: Summary,
-    pub last_trace: u64,
+    pub history: String,
     pub catalogue: Hex,
     /// The catalogue's traces and runs that were deleted while the backup was taken.
     pub deleted: Vec<String>,

@@ -60,7 +60,7 @@ pub fn take(
     }
 }
 
-fn plan(client: &Client, after: u64) -> Result<BackupPlan, ApiError> {
+fn plan(client: &Client, after: &str) -> Result<BackupPlan, ApiError> {
     decode(&client.get_bytes("/v1/backup", &[("after", after)])?)
 }
 
@@ -87,7 +87,7 @@ fn try_to_take(
     let backups = repository.list(BACKUPS)?;
     let (previous, previous_end) = previous(repository, &backups)?.unzip();
     let begun_at = Utc::now().trunc_subsecs(0);
-    let first = plan(client, previous.as_ref().map_or(0, |it| it.last_trace))?;
+    let first = plan(client, previous.as_ref().map_or("", |it| &it.history))?;
     let number = 1 + backups.keys().filter_map(|name| name.number()).max().unwrap_or(0);
     let mark = Name::Begun(number, ChunkHash::of(request_key().as_bytes()));
     repository.put(mark, Bytes::new())?;
@@ -109,7 +109,7 @@ fn try_to_take(
     let copy = |holding| copier.copy(holding);
     let copies: Vec<_> = with_transfers(|| first.holdings.par_iter().map(copy).collect())?;
 
-    let last = plan(client, first.last_trace)?;
+    let last = plan(client, &first.history)?;
     let left = BTreeMap::from_iter(last.holdings.iter().map(|it| (&it.owner, it.is_listed)));
     let is_listed = |owner: &String| left.get(owner) == Some(&true);
     let deleted = first.holdings.iter().filter(|it| it.is_listed && !is_listed(&it.owner));
@@ -141,7 +141,7 @@ fn try_to_take(
         version: VERSION,
         release: env!("CARGO_PKG_VERSION").into(),
         summary: summary.clone(),
-        last_trace: first.last_trace,
+        history: first.history.clone(),
         catalogue: put_index(repository, first.catalogue.clone())?,
         deleted: deleted.map(|it| it.owner.clone()).collect(),
         pages,

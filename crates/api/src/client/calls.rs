@@ -31,21 +31,26 @@ impl Client {
 
     /// Founds a cluster on this client's servers, which must all answer and be empty.
     pub fn init(&self) -> Result<Founded, ApiError> {
-        self.found("/v1/cluster/init", false)
+        self.init_for_restore(None)
+    }
+
+    /// The same, but with a backup's id the cluster answers 503 until that has been restored.
+    pub fn init_for_restore(&self, restore: Option<String>) -> Result<Founded, ApiError> {
+        self.found("/v1/cluster/init", FoundingRequest { restore, ..Default::default() })
     }
 
     /// Founds a new cluster on those of this client's servers that answer, and on all that they know.
     pub fn recover(&self, keep_tokens: bool) -> Result<Founded, ApiError> {
-        self.found("/v1/cluster/recover", keep_tokens)
+        self.found("/v1/cluster/recover", FoundingRequest { keep_tokens, ..Default::default() })
     }
 
     /// The first server that answers does the work.
-    fn found(&self, path: &str, keep_tokens: bool) -> Result<Founded, ApiError> {
+    fn found(&self, path: &str, request: FoundingRequest) -> Result<Founded, ApiError> {
         let (servers, mut failure) = (self.servers().to_vec(), None);
         for url in &servers {
             match self.server_state(url) {
                 Ok(ServerState { start, .. }) => {
-                    let request = FoundingRequest { start, servers: servers.clone(), keep_tokens };
+                    let request = FoundingRequest { start, servers: servers.clone(), ..request };
                     return self.at([url])?.post(path, &request);
                 }
                 Err(error) if error.is_transient() => _ = failure.get_or_insert(error),

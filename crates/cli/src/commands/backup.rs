@@ -3,12 +3,13 @@
 use anyhow::Context;
 use clap::Args;
 use ripplecast_api::backup::RestoreState;
-use ripplecast_api::{ApiError, Client};
+use ripplecast_api::{ApiError, ClientConfig, Founded};
 use ripplecast_backup::{self as backup, Pruned, Repository, Restored, S3, Summary, Taken, Verify};
 
+use super::founding::{self, Servers};
 use crate::output::progress::Meter;
 use crate::output::units::{self, counted};
-use crate::output::{Output, Text, note};
+use crate::output::{Output, note};
 use crate::session::Session;
 
 /// Copy a running cluster or home to a folder or an S3 bucket
@@ -53,7 +54,7 @@ impl Backup {
             metered(|progress| backup.check(progress))?;
             return output.show(backup.summary(), |text, summary| {
                 text.line(format!("Backup {} at {repository} is whole.", summary.backup));
-                describe(text, summary);
+                text.line(format!("It has {}.", contents(summary)));
             });
         }
         let (session, verify) =
@@ -73,7 +74,7 @@ impl Backup {
         output.show(&Outcome { taken, pruned }, |text, Outcome { taken, pruned }| {
             let copied = units::bytes(taken.copied_bytes);
             text.line(format!("Made backup {number} at {repository}, and copied {copied} for it."));
-            describe(text, &taken.summary);
+            text.line(format!("It has {}.", contents(&taken.summary)));
             let Some(Pruned { removed_backups, freed_bytes, waits_for_backup }) = pruned else { return };
             let removed = counted(*removed_backups, "earlier backup");
             text.line(match waits_for_backup {
@@ -105,14 +106,14 @@ fn find<'a>(
     Ok(backup)
 }
 
-fn describe(text: &mut Text, summary: &Summary) {
-    text.line(format!(
-        "It has {} and {} as of {}, in {}.",
+fn contents(summary: &Summary) -> String {
+    format!(
+        "{} and {} as of {}, in {}",
         counted(summary.traces, "trace"),
         counted(summary.published_runs, "published run"),
         summary.begun_at,
         units::bytes(summary.bytes),
-    ));
+    )
 }
 
 /// The backup that `cluster init` restores.
@@ -126,18 +127,50 @@ pub struct Source {
     backup: Option<String>,
 }
 
-impl Source {
-    pub fn restore(&self, url: &str, client: &Client) -> anyhow::Result<Restored> {
-        let repository = Repository::open(url, &S3::from_env(), false)?;
-        let backup = find(&repository, self.backup.as_deref())?;
-        if backup.state_on(client)? == RestoreState::NotBegun {
-            metered(|progress| backup.check(progress))?;
-        }
-        Ok(metered(|progress| backup::restore(client, &backup, progress))?)
-    }
+#[derive(serde::Serialize)]
+struct Restoration {
+    /// Unless the servers were in a cluster already.
+    #[serde(flatten)]
+    founded: Option<Founded>,
+    #[serde(flatten)]
+    restored: Restored,
 }
 
-pub fn describe_restore(text: &mut Text, restored: &Restored) {
-    text.line(format!("Restored backup {}.", restored.summary.backup));
-    describe(text, &restored.summary);
+impl Source {
+    /// Nothing changes until the backup is known to be whole. With no servers, it goes into the home.
+    pub fn restore(&self, url: &str, servers: &Servers, output: Output) -> anyhow::Result<()> {
+        let repository = Repository::open(url, &S3::from_env(), false)?;
+        let backup = find(&repository, self.backup.as_deref())?;
+        let check = || metered(|progress| backup.check(progress));
+        let mut session =
+            if servers.are_named() { Session::remote(servers.config()?) } else { Session::open() }?;
+        let mut founded = None;
+        if servers.are_named() && !founding::is_founded(&session.client)? {
+            check()?;
+            let config = servers.config()?;
+            let token =
+                &founded.insert(founding::init(&config, Some(backup.id.to_string()))?).token;
+            // Now, since whoever resumes the restore needs it.
+            if let Some(token) = token.as_ref().filter(|&it| Some(it) != config.token.as_ref()) {
+                note(format!("note: the new cluster's admin token is {token}"));
+            }
+            session = Session::remote(ClientConfig { token: token.clone(), ..config })?;
+        } else if backup.state_on(&session.client)? == RestoreState::NotBegun {
+            check()?;
+        }
+        let restored = metered(|progress| backup::restore(&session.client, &backup, progress))?;
+        // As shell code, like the output of any founding.
+        output.show(
+            &Restoration { founded, restored },
+            |text, Restoration { founded, restored }| {
+                let summary = &restored.summary;
+                text.line(format!(
+                    "# Restored backup {}, with {}.",
+                    summary.backup,
+                    contents(summary)
+                ));
+                founded.iter().for_each(|founded| founding::describe(text, founded));
+            },
+        )
+    }
 }

@@ -124,19 +124,10 @@ impl Cluster {
                     text.line(format!("export RIPPLECAST_TOKEN={}", cluster.token));
                 })
             }
-            Action::Init {
-                ref servers,
-                source: ref source @ backup::Source { from: Some(ref url), .. },
-            } => {
-                let session = match servers.addresses.is_empty() {
-                    true => Session::open()?,
-                    false => Session::remote(founding::init_unless_founded(servers.config()?)?)?,
-                };
-                output.show(&source.restore(url, &session.client)?, backup::describe_restore)
-            }
-            Action::Init { servers, .. } => {
-                output.show(&founding::init(&servers.config()?)?, founding::describe)
-            }
+            Action::Init { servers, source } => match &source.from {
+                Some(url) => source.restore(url, &servers, output),
+                None => output.show(&founding::init(&servers.config()?, None)?, founding::describe),
+            },
             Action::Recover { servers, keep_tokens } => {
                 founding::recover(&servers.config()?, keep_tokens, output)
             }

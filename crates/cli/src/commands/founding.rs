@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use clap::Args;
-use ripplecast_api::{Adoption, ApiError, Client, ClientConfig, Founded};
+use ripplecast_api::{Adoption, ApiError, Client, ClientConfig, ErrorKind, Founded};
 use ripplecast_server::access::AUTHORITY_FILE;
 
 use crate::files;
@@ -27,6 +27,10 @@ pub struct Servers {
 }
 
 impl Servers {
+    pub fn are_named(&self) -> bool {
+        !self.addresses.is_empty() || self.access.is_some() || ClientConfig::from_env().is_some()
+    }
+
     pub fn config(&self) -> anyhow::Result<ClientConfig> {
         let mut config = ClientConfig::from_env_with(String::new());
         if let Some(access) = &self.access {
@@ -72,24 +76,25 @@ fn wait_until_ready(client: &Client, url: &str) -> anyhow::Result<()> {
 }
 
 /// Founds a cluster on the empty servers of `config`, and waits until all are ready.
-pub fn init(config: &ClientConfig) -> anyhow::Result<Founded> {
+pub fn init(config: &ClientConfig, restore: Option<String>) -> anyhow::Result<Founded> {
     let client = Client::new(config)?;
-    let founded = patiently(|| client.init())?;
+    let founded = patiently(|| client.init_for_restore(restore.clone()))?;
     client.servers().iter().try_for_each(|url| wait_until_ready(&client, url))?;
     Ok(founded)
 }
 
-/// The same if they are in no cluster yet, as before a restore. Gives what the admin calls it with.
-pub fn init_unless_founded(config: ClientConfig) -> anyhow::Result<ClientConfig> {
-    let client = Client::new(&config)?;
-    if patiently(|| client.server_state(&client.servers()[0]))?.cluster.is_some() {
-        return Ok(config);
-    }
-    let Founded { token, .. } = init(&config)?;
-    if let Some(token) = token.as_ref().filter(|&it| Some(it) != config.token.as_ref()) {
-        crate::output::note(format!("note: the new cluster's admin token is {token}"));
-    }
-    Ok(ClientConfig { token, ..config })
+/// Whether the first of these servers that answers is in a cluster.
+pub fn is_founded(client: &Client) -> Result<bool, ApiError> {
+    patiently(|| {
+        let servers = client.servers();
+        let mut states = servers.iter().map(|url| client.server_state(url));
+        let first = states.next().expect("a client has a server");
+        match first.or_else(|error| states.find(Result::is_ok).unwrap_or(Err(error))) {
+            // Other admins' tokens exist only in a cluster.
+            Err(error) if error.kind == ErrorKind::Forbidden => Ok(true),
+            state => state.map(|it| it.cluster.is_some()),
+        }
+    })
 }
 
 pub fn recover(config: &ClientConfig, keep_tokens: bool, output: Output) -> anyhow::Result<()> {

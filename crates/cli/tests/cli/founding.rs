@@ -1,13 +1,14 @@
 //! Real servers on folders that are new, copied, renamed or missing their volume.
 
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use ripplecast_api::{Client, ClientConfig, ServerState};
 use serde_json::{Value, json};
 
 use crate::accidents::copy;
-use crate::support::{Site, eventually, free_address};
+use crate::support::{Site, eventually, free_address, succeeded};
 
 const GENERATE: &str = "generate ring --ranks 8 --steps 3 --name";
 
@@ -202,4 +203,33 @@ fn a_home_that_is_rolled_back_in_place_gives_no_lost_runs_name_to_another() {
         assert!(!names.contains(&name), "{name} again");
         names.push(name);
     }
+}
+
+#[test]
+fn empty_servers_are_founded_from_a_backup_only_if_it_is_whole() {
+    let (home, mut servers) = (Site::embedded(), Servers::new());
+    home.json(&format!("{GENERATE} t"));
+    home.json("backup backups");
+    (0..3).for_each(|index| servers.start(index));
+    let init = format!("cluster init --from {}", home.path("backups").display());
+    std::fs::rename(home.path("backups/bundles"), home.path("away")).unwrap();
+    assert!(servers.site.error(&init).contains("incomplete"));
+    assert_eq!(servers.await_state(0, |_| true).cluster, None);
+
+    std::fs::rename(home.path("away"), home.path("backups/bundles")).unwrap();
+    let (client, is_done) =
+        (servers.client(2).with_patience(Duration::ZERO), AtomicBool::new(false));
+    let restored = std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !is_done.load(Relaxed) {
+                assert!(client.trace("t").err().is_none_or(|error| error.is_transient()));
+            }
+        });
+        let output = servers.site.command(&format!("--json {init}")).output();
+        is_done.store(true, Relaxed);
+        succeeded(&init, output.unwrap())
+    });
+    let restored: Value = serde_json::from_str(&restored).unwrap();
+    assert_eq!(restored["cluster"].as_str(), servers.await_ready(1).cluster.as_deref());
+    assert_eq!(servers.site.json("steps t"), home.json("steps t"));
 }

@@ -13,7 +13,7 @@ use crate::support::{Site, eventually, int};
 const RELEASES: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
 
 /// A site with both stored copies, and what the release said about the one called `name`.
-fn stored(release: &str, name: &str) -> (Site, Value) {
+pub fn stored(release: &str, name: &str) -> (Site, Value) {
     let site = Site::embedded();
     let archive = format!("{}/tests/data/{release}/stored.tar.xz", env!("CARGO_MANIFEST_DIR"));
     let tar = Command::new("tar").args(["-xJf", &archive, "-C"]).arg(site.path("")).status();

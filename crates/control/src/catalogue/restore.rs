@@ -57,9 +57,11 @@ impl Catalogue {
         self.reusing_keys = other.reusing_keys.clone();
     }
 
-    /// The id of the latest trace that was made, or 0.
-    pub fn last_trace(&self) -> u64 {
-        self.last_trace.0
+    /// The latest ids that were given out. Only a catalogue that continues this one has issued them.
+    pub fn latest_ids(&self) -> impl Iterator<Item = Owner> {
+        [Owner::Trace(self.last_trace.0), self.run_owner(self.last_run)]
+            .into_iter()
+            .filter(|owner| owner.id() > 0)
     }
 
     pub fn is_restoring(&self) -> bool {
@@ -95,6 +97,13 @@ impl Catalogue {
         }
     }
 
+    pub(crate) fn begin_restore(&mut self, backup: ChunkHash) {
+        assert_eq!(self.last_trace.0, 0, "only an unused cluster takes a backup");
+        self.restore = Restore::Begun { backup, pieces: BTreeMap::new() };
+        // No id has been given out yet, so the backup's all fall into this era.
+        self.renew_copysets();
+    }
+
     pub(super) fn take_restore_step(
         &mut self,
         by: &Caller,
@@ -104,11 +113,7 @@ impl Catalogue {
         by.may_administer()?;
         self.restore_of(backup)?;
         match (&mut self.restore, step) {
-            (Restore::None, RestoreStep::Begin) => {
-                self.restore = Restore::Begun { backup, pieces: BTreeMap::new() };
-                // No id has been given out yet, so the backup's all fall into this era.
-                self.renew_copysets();
-            }
+            (Restore::None, RestoreStep::Begin) => self.begin_restore(backup),
             (Restore::None, _) => return Err(ApiError::conflict("no restore has begun")),
             (Restore::Complete { .. }, _) | (_, RestoreStep::Begin) => {}
             (Restore::Begun { pieces, .. }, RestoreStep::AddPiece { number, bytes }) => {

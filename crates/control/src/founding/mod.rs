@@ -14,6 +14,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use ripplecast_common::ApiError;
 use ripplecast_net::Payload;
+use ripplecast_trace::ChunkHash;
 
 use self::orders::{Act, Charter, Done, Order};
 pub(crate) use self::orders::{Orders, Sequel, register};
@@ -36,6 +37,8 @@ pub struct Plan {
     pub token_salt: u64,
     /// Whether the tokens of the earlier cluster go on working.
     pub keeps_tokens: bool,
+    /// The backup that an empty cluster is to wait for.
+    pub restores: Option<ChunkHash>,
 }
 
 #[derive(Clone, Debug)]
@@ -137,6 +140,7 @@ impl Node {
         assert!(voters.contains(&self.contact.id), "the server that is called is a founder");
         let command = Command::SetVoters(voters);
         catalogue.apply(&crate::Change { unix_ms, command }).expect("it is never refused");
+        plan.restores.into_iter().for_each(|backup| catalogue.begin_restore(backup));
         ClusterId(self.settings.entropy ^ u128::from(self.dice.roll()))
     }
 

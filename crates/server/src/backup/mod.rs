@@ -60,8 +60,8 @@ fn parse_owner(name: &str) -> Result<Owner, ApiError> {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct Lineage {
-    /// The `last_trace` of the backup that this one is to follow. Another cluster's gives 409.
-    after: Option<u64>,
+    /// The `history` of the backup that this one is to follow. Another cluster's gives 409.
+    after: Option<String>,
 }
 
 /// For `backup` alone: the catalogue as of now, and the owners of the data that it refers to.
@@ -75,7 +75,8 @@ async fn plan_backup(
     by.may_administer()?;
     let catalogue = server.control.read().await?;
     catalogue.check_restored()?;
-    if after.is_some_and(|id| id > 0 && !catalogue.has_issued(Owner::Trace(id))) {
+    let earlier = after.iter().flat_map(|it| it.split_terminator(',')).map(parse_owner);
+    if !earlier.collect::<Result<Vec<_>, _>>()?.into_iter().all(|id| catalogue.has_issued(id)) {
         let cause = "the backups there are of another cluster, or of a later state than this one \
             was restored from";
         return Err(ApiError::conflict(cause).cure("back up to another URL").into());

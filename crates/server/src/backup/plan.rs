@@ -61,7 +61,7 @@ pub(super) fn plan(catalogue: &Catalogue) -> BackupPlan {
     let runs = catalogue.runs.values().map(|run| run_holding(catalogue, run));
     let published = catalogue.runs.values().filter(|run| run.state == RunState::Published);
     BackupPlan {
-        last_trace: catalogue.last_trace(),
+        history: Vec::from_iter(catalogue.latest_ids().map(owner_name)).join(","),
         traces: catalogue.traces.len() as u64,
         published_runs: published.count() as u64,
         holdings: traces.into_values().chain(runs).collect(),

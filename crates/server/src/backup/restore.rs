@@ -83,8 +83,11 @@ async fn restore_state(
 ) -> Answer<RestoreState> {
     by.may_administer()?;
     let catalogue = server.control.read().await?;
-    server.check_has_peer(&catalogue)?;
-    Ok(Json(state(&catalogue, parse_hash(&backup)?)?))
+    let state = state(&catalogue, parse_hash(&backup)?)?;
+    if state == RestoreState::NotBegun {
+        server.check_has_peer(&catalogue)?;
+    }
+    Ok(Json(state))
 }
 
 /// For `cluster init --from` alone: begins a restore. Calls on traces and runs get 503 until it is complete.

@@ -11,6 +11,7 @@ use utoipa_axum::routes;
 use super::{Answer, Routes};
 use crate::Server;
 use crate::auth::{Auth, Operator};
+use crate::collect::parse_hash;
 use crate::start::plain_address;
 
 const MAX_SERVERS: usize = 4096;
@@ -106,7 +107,7 @@ impl Server {
 
     /// Founds a cluster on empty servers, for callers in this process.
     pub async fn init(self: Arc<Self>, servers: Vec<String>) -> Result<Founded, ApiError> {
-        let request = FoundingRequest { start: self.start_mark(), servers, keep_tokens: false };
+        let request = FoundingRequest { start: self.start_mark(), servers, ..Default::default() };
         self.found(request, false).await
     }
 
@@ -116,6 +117,8 @@ impl Server {
         recovers: bool,
     ) -> Result<Founded, ApiError> {
         let addresses = addresses(&request.servers)?;
+        let restores =
+            request.restore.as_deref().filter(|_| !recovers).map(parse_hash).transpose()?;
         to_its_end(async move {
             let mut last = self.last_founding.lock().await;
             // The reply may have been lost.
@@ -128,8 +131,12 @@ impl Server {
                 return Err(ApiError::conflict(cause).cure("make it again, if it is still wanted"));
             }
             let token_salt = self.access.next_token_salt(recovers);
-            let plan =
-                Plan { addresses, token_salt, keeps_tokens: recovers && request.keep_tokens };
+            let plan = Plan {
+                addresses,
+                token_salt,
+                keeps_tokens: recovers && request.keep_tokens,
+                restores,
+            };
             let new = match recovers {
                 true => self.control.recover(plan).await?,
                 false => self.control.init(plan).await?,

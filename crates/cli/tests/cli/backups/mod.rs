@@ -83,6 +83,28 @@ fn a_home_moves_to_a_cluster_and_back_with_the_same_answers() {
     let run = again["run"].as_str().unwrap();
     assert_eq!(answers(&other_home, run), answers(&cluster, run));
     assert_eq!(restore(&other_home, &backups)["sent_bytes"], 0);
+    assert!(home.error("backup backups").contains("another URL"), "the two have parted");
+}
+
+#[test]
+fn what_earlier_releases_stored_is_backed_up_before_it_is_rebuilt() {
+    for release in ["0.1.0", "0.2.0", "0.3.0", "0.4.0"] {
+        let ((home, _), restored) = (crate::upgrade::stored(release, "home"), Site::embedded());
+        home.json("backup backups");
+        restore(&restored, &home.path("backups"));
+        let digests = |site: &Site| {
+            let runs = site.json("runs")["runs"].as_array().unwrap().clone();
+            Vec::from_iter(
+                runs.iter().filter(|run| !run["digest"].is_null()).map(|run| run["digest"].clone()),
+            )
+        };
+        let (kept, all) = (digests(&restored), digests(&home));
+        assert!(!kept.is_empty() && kept.iter().all(|run| all.contains(run)));
+        let traces = home.json("traces")["traces"].as_array().unwrap().clone();
+        let ready = traces.iter().find(|trace| trace["state"] == "ready").unwrap();
+        let run = format!("run {} --jitter share=3%", ready["trace"].as_str().unwrap());
+        assert_eq!(restored.json(&run)["digest"], home.json(&run)["digest"]);
+    }
 }
 
 #[test]
