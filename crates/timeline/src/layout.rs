@@ -111,7 +111,11 @@ impl<O: Output> Timeline<O> {
         while self.early.front().is_some_and(|early| early.at < front.ended()) {
             self.write_early(0)?;
         }
-        let front = self.held[0];
+        let mut front = self.held[0];
+        // Its message may come while the rank still computes. That is past once the rank has sent its own.
+        if self.listens(&front) && *self.unanswered(front.step) <= 0 {
+            (front.call.start, front.awaits) = (front.call.end, false);
+        }
         if !is_main && front.call.op != Op::Compute {
             self.output.count(counter::HELPER_CALLS, 1);
             if front.awaits {
@@ -125,7 +129,29 @@ impl<O: Output> Timeline<O> {
         self.end_polls((is_main || front.awaits).then_some(thread), front.call.start)?;
         self.end_polls(None, front.call.end)?;
         self.note_receives(Posts::OfCall(front.number), front.posted());
-        self.write_whole(&front)
+        self.write_whole(&front)?;
+        match front.call.op {
+            Op::Compute => {}
+            Op::Collective(_) => *self.unanswered(front.step) = 0,
+            _ => *self.unanswered(front.step) += self.sends() - i64::from(front.receives),
+        }
+        Ok(())
+    }
+
+    fn listens(&self, held: &Held) -> bool {
+        held.awaits && !held.serves_main && self.threads.listens(held.call.thread)
+    }
+
+    fn unanswered(&mut self, step: Step) -> &mut i64 {
+        if self.unanswered.0 != step {
+            self.unanswered = (step, 0);
+        }
+        &mut self.unanswered.1
+    }
+
+    /// Those of the event at hand.
+    fn sends(&self) -> i64 {
+        self.parts.iter().filter(|part| part.kind.sends()).count() as i64
     }
 
     /// A call stays whole unless a post lies within it that has to come after its own.
@@ -140,7 +166,7 @@ impl<O: Output> Timeline<O> {
             Some(is_background) => !is_background || self.compete(own.posts, early.posts),
         };
         let within = self.early.iter().take_while(|early| early.at < front.ended());
-        if within.filter(|early| early.at >= own.at).any(intrudes) {
+        if self.listens(front) || within.filter(|early| early.at >= own.at).any(intrudes) {
             self.insert_early(own);
         }
     }
@@ -187,6 +213,9 @@ impl<O: Output> Timeline<O> {
         } else if let Posts::Moved(index) = early.posts {
             self.parts.clear();
             self.parts.extend(self.requests.write_post(index, false));
+        }
+        if !is_background {
+            *self.unanswered(step) += self.sends();
         }
         self.write_instant(op.unwrap_or(op_of_parts(&self.parts)), or(region, site.region), step)
     }

@@ -125,6 +125,7 @@ struct Held {
     is_split: bool,
     /// Whether it needs something of another rank to end.
     awaits: bool,
+    receives: u32,
     /// Whether it completes a request of the main thread, and so is never in the background.
     serves_main: bool,
 }
@@ -172,6 +173,8 @@ pub struct Timeline<O> {
     written: Nanos,
     /// The last place that a receive has, or may have, in what has been written.
     receives_written: Moment,
+    /// The step that is being written, and its sends less its receives since it or a collective began.
+    unanswered: (Step, i64),
     parts: Vec<Part>,
 }
 
@@ -195,6 +198,7 @@ impl<O: Output> Timeline<O> {
             last_end: start,
             written: start,
             receives_written: Moment::NEVER,
+            unanswered: (Step::NONE, 0),
             parts: Vec::new(),
         }
     }
@@ -276,7 +280,7 @@ impl<O: Output> Timeline<O> {
         self.track_races();
         let traits = Traits::of(held, &self.requests, self.threads.main);
         (held.has_posts, held.awaits) = (traits.posts, traits.awaits);
-        held.serves_main = traits.serves_main;
+        (held.serves_main, held.receives) = (traits.serves_main, traits.receives);
         held.call.start = held.call.start.max(traits.probed.unwrap_or(held.call.start));
         let mut reserved = self.take_announcement(begun);
         let is_unused = |(at, _): &mut (Moment, _)| !traits.posts || Some(at.time) < traits.probed;
@@ -335,6 +339,7 @@ impl<O: Output> Timeline<O> {
             has_posts: false,
             is_split: false,
             awaits: false,
+            receives: 0,
             serves_main: false,
         }
     }

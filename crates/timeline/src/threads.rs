@@ -30,13 +30,26 @@ struct Helper {
     polling: Option<(Nanos, bool)>,
     /// Whether it has done anything but send.
     takes: bool,
-    /// Whether the main thread has gone on to another step while it waited.
+    /// From its first call to its last, and how much of that it was in MPI or polled.
+    lifetime: Option<(Nanos, Nanos)>,
+    waited: Nanos,
+    /// Whether the main thread has begun a collective while it waited, and whether another step.
+    was_passed: bool,
     was_left_behind: bool,
     /// Whether it has sent, with no work of its own, while another thread waited.
     sends_idly: bool,
     usage: Option<Usage>,
     beat: Beat,
     pace: Pace,
+}
+
+impl Helper {
+    /// Whether it waits whatever the rank does, so that a wait's start says nothing of the rank.
+    fn listens(&self) -> bool {
+        let lived = self.lifetime.map_or(Nanos::ZERO, |(first, last)| last - first);
+        let always_waits = self.waited.0 > lived.0 / 10 * 9;
+        self.was_left_behind || self.was_passed && always_waits && self.pace.is_irregular()
+    }
 }
 
 pub(crate) struct Threads {
@@ -81,9 +94,13 @@ impl Threads {
 
     pub fn is_in_background(&self, thread: Thread) -> bool {
         self.helpers.get(&thread).is_some_and(|helper| {
-            let is_apart = helper.was_left_behind || helper.sends_idly && !helper.takes;
+            let is_apart = helper.listens() || helper.sends_idly && !helper.takes;
             is_apart && !helper.pace.is_steady(self.has_steps)
         })
+    }
+
+    pub fn listens(&self, thread: Thread) -> bool {
+        self.helpers.get(&thread).is_some_and(Helper::listens)
     }
 
     pub fn note_usage(&mut self, thread: Thread, usage: Usage) {
@@ -146,8 +163,14 @@ impl Threads {
             (None, Some((since, true))) if traits.blocks => Some(since),
             (None, _) => traits.blocks.then_some(call.start),
         };
-        let went_on_at = self.landmarks[0].min(self.main_call);
-        helper.was_left_behind |= waiting_since.is_some_and(|since| since < went_on_at);
+        let since = waiting_since.unwrap_or(call.start);
+        let (first_call, last_end) = helper.lifetime.unwrap_or((since, since));
+        helper.lifetime = Some((first_call, call.end));
+        helper.waited += call.end - since.max(last_end);
+        if let Some(since) = waiting_since.filter(|_| first_call < self.main_call) {
+            helper.was_left_behind |= since < self.landmarks[0];
+            helper.was_passed |= since < self.landmarks[1];
+        }
         helper.takes |= traits.takes;
         if traits.posts || traits.blocks {
             helper.pace.note_call(self.round);
@@ -167,10 +190,10 @@ impl Threads {
         for thread in self.senders.drain(..) {
             let helper = self.helpers.get_mut(&thread).expect("a sender is a helper");
             let Some(sent) = helper.beat.last().filter(|&sent| sent > since) else { continue };
-            helper.sends_idly |= match (helper.usage, helper.beat.even_since()) {
-                (Some(usage), _) => usage.has_slept && usage.cpu.0 < (sent - since).0 / 4,
-                (None, Some(even_since)) => even_since > since || helper.pace.is_irregular(),
-                (None, None) => false,
+            helper.sends_idly |= match helper.usage {
+                Some(usage) => usage.has_slept && usage.cpu.0 < (sent - since).0 / 4,
+                None => (helper.beat.even_since())
+                    .is_some_and(|even_since| even_since > since || helper.pace.is_irregular()),
             };
         }
     }

@@ -13,6 +13,8 @@ pub(crate) struct Traits {
     pub awaits: bool,
     /// Whether it waits for something that has no earlier post.
     pub blocks: bool,
+    /// How many messages it has received by its end.
+    pub receives: u32,
     /// Whether it does anything but send.
     pub takes: bool,
     /// Whether it completes a request of the main thread.
@@ -31,6 +33,7 @@ impl Traits {
             match requests.get(slot) {
                 Entry::Blocking(part) => {
                     all.posts |= is_post(part.kind);
+                    all.receives += u32::from(part.kind == PartKind::Recv);
                     (all.blocks, all.takes) = (true, all.takes || !part.kind.sends());
                 }
                 Entry::Unknown | Entry::Reserve(..) => (all.blocks, all.takes) = (true, true),
@@ -45,8 +48,11 @@ impl Traits {
                 }
                 Entry::End(index, PartKind::Complete | PartKind::Matched) => {
                     let open = &requests.open[index];
+                    let kind = open.part.map(|part| part.kind);
                     all.awaits = true;
-                    all.takes |= open.part.is_some_and(|part| !part.kind.sends());
+                    all.receives +=
+                        u32::from(matches!(kind, Some(PartKind::Recv | PartKind::MatchedRecv)));
+                    all.takes |= kind.is_some_and(|kind| !kind.sends());
                     if open.slot >= held.first_slot {
                         all.blocks = true;
                     } else if open.thread == held.call.thread {

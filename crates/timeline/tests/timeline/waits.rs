@@ -109,6 +109,33 @@ fn a_receiver_that_waits_into_every_step_is_the_ranks_only_if_it_keeps_step() {
 }
 
 #[test]
+fn a_halo_that_comes_before_the_rank_has_sent_its_own_was_not_waited_for() {
+    let (mut line, mut since) = (line(), 0);
+    for step in 0..30 {
+        let at = 1000 * step;
+        begin_step(&mut line, step, at);
+        receive(&mut line, HELPER, [since, at + 700]);
+        send(&mut line, MAIN, at + 800);
+        since = at + 700;
+    }
+    assert_eq!(total(&spans(line), Op::Compute), 29_800 - 29);
+}
+
+#[test]
+fn a_listener_is_known_without_marks_of_steps() {
+    let (mut line, mut since) = (line(), 0);
+    for at in (0..30_000).step_by(1000) {
+        while since + 310 < at + 990 {
+            receive(&mut line, HELPER, [since, since + 310]);
+            since += 310;
+        }
+        sum(&mut line, [at + 900, at + 990]);
+    }
+    let spans = spans(line);
+    assert_eq!([SUM, Op::Compute].map(|op| total(&spans, op)), [30 * 90, 29_990 - 30 * 90]);
+}
+
+#[test]
 fn a_post_within_another_threads_wait_keeps_its_time() {
     let mut line = line();
     line.begin(us(290));
