@@ -1,4 +1,4 @@
-# OTF2 archives whose threads overlap in MPI were refused for a cycle (mostly fixed)
+# OTF2 archives whose threads overlap in MPI were refused for a cycle (fixed)
 
 **Found by** a developer (a model), who looked for [threads-export-moves-ssend](bug-threads-export-moves-ssend.md) in the other importer.
 
@@ -12,4 +12,6 @@
 
 **Cost.** Such a call becomes two events, and its post [may show too early](bug-otf2-early-post-erases-wait.md). The report warns of the overlaps. In those jobs, up to 27 of 400 synchronous sends lost their edge, since receives are still posted late.
 
-**Still open.** A blocking receive goes behind an `MPI_Irecv` that another thread made during it. If both are for one sender and tag, they swap messages, and the archive can be refused or have calls moved. No fix was tried, for lack of time. Posting each receive at its start would not do, since the later of two threads may get the first message: it needs the recorder's queue of receives. `tests/known_issues/answers/otf2-threads-overlap.py` shows it.
+**What remained.** A blocking receive went behind an `MPI_Irecv` that another thread made during it. If both are for one sender and tag, they swap messages, and the archive can be refused or have calls moved. Posting each receive at its start would not do, since the later of two threads may get the first message: it needs the recorder's queue of receives.
+
+**Outcome.** The importer and the recorder now [share that queue](threads-on-one-line.md). The test is `otf2::a_blocking_receive_stays_ahead_of_one_that_was_posted_during_it`.

@@ -105,15 +105,13 @@ impl<O: Output> Timeline<O> {
             self.output.count(counter::BACKGROUND_CALLS, 1);
             return self.write_background_call();
         }
+        self.write_early_until(front.posted())?;
         if front.has_posts {
             self.decide_whether_to_split(&front);
         }
-        while self.early.front().is_some_and(|early| early.at < front.ended()) {
-            self.write_early(0)?;
-        }
+        self.write_early_until(front.ended())?;
         let mut front = self.held[0];
-        // Its message may come while the rank still computes. That is past once the rank has sent its own.
-        if self.listens(&front) && *self.unanswered(front.step) <= 0 {
+        if self.is_unawaited(&front) {
             (front.call.start, front.awaits) = (front.call.end, false);
         }
         if !is_main && front.call.op != Op::Compute {
@@ -138,8 +136,18 @@ impl<O: Output> Timeline<O> {
         Ok(())
     }
 
-    fn listens(&self, held: &Held) -> bool {
-        held.awaits && !held.serves_main && self.threads.listens(held.call.thread)
+    fn write_early_until(&mut self, end: Moment) -> Result<(), WriteError> {
+        while self.early.front().is_some_and(|early| early.at < end) {
+            self.write_early(0)?;
+        }
+        Ok(())
+    }
+
+    /// A thread that always listens gets messages while the rank still computes. The rank is taken
+    /// to wait for one only once it has sent its own.
+    fn is_unawaited(&mut self, held: &Held) -> bool {
+        let listens = held.awaits && !held.serves_main && self.threads.listens(held.call.thread);
+        listens && *self.unanswered(held.step) <= 0
     }
 
     fn unanswered(&mut self, step: Step) -> &mut i64 {
@@ -160,13 +168,16 @@ impl<O: Output> Timeline<O> {
         if let Some(index) = self.early.iter().position(|early| early.posts == own.posts) {
             self.early.remove(index);
         }
+        if self.is_unawaited(front) {
+            return self.insert_early(own);
+        }
         let has_messages = self.beginnings(own.posts).any(|part| compete(&part, &part));
         let intrudes = |early: &Early| match self.is_of_background(early) {
             None => has_messages,
             Some(is_background) => !is_background || self.compete(own.posts, early.posts),
         };
         let within = self.early.iter().take_while(|early| early.at < front.ended());
-        if self.listens(front) || within.filter(|early| early.at >= own.at).any(intrudes) {
+        if within.filter(|early| early.at >= own.at).any(intrudes) {
             self.insert_early(own);
         }
     }

@@ -2,13 +2,15 @@
 
 use ripplecast_trace::Nanos;
 
-/// A thread has so many active rounds to settle into its pace.
-const ROUNDS_TO_SETTLE: u32 = 8;
+/// A thread has so many turns to settle into its pace.
+const TURNS_TO_SETTLE: u32 = 8;
 /// A call that races with the start of a round falls on either side, and is made up for soon.
-const ROUNDS_TO_CATCH_UP: u32 = 3;
+const TURNS_TO_CATCH_UP: u32 = 3;
+/// A slow timer skips the same number of rounds a few times by chance.
+const TURNS_BEYOND_CHANCE: u32 = 6;
 /// Sends that are closer are one beat.
 const SHORTEST_PAUSE_NS: i64 = 100_000;
-const EVEN_PAUSES: u32 = 3;
+const BEATS: usize = 4;
 
 /// So many calls in a round, and then so many rounds until the next with any.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,34 +25,38 @@ enum State {
         last: Option<Turn>,
         turns: u32,
     },
-    /// `surplus` is the calls beyond the usual, times the rounds of a turn.
+    /// `surplus` is the calls beyond the usual, times the rounds of a turn. There were `turns_on`
+    /// with none, and the last `turns_off` had some.
     Steady {
         usual: Turn,
         surplus: i64,
+        turns_on: u32,
         turns_off: u32,
     },
     Irregular,
 }
 
 /// Whether a thread makes the same number of calls round after round. One that follows a timer
-/// drifts away from any such number.
+/// drifts away from any such number, and goes on through a stall.
 #[derive(Debug)]
 pub(crate) struct Pace {
     state: State,
     round: u64,
     calls: i64,
+    /// The most calls in a round, apart from its first, which may be start-up.
+    most_calls: i64,
 }
 
 impl Default for Pace {
     fn default() -> Self {
-        Self { state: State::Settling { last: None, turns: 0 }, round: 0, calls: 0 }
+        Self { state: State::Settling { last: None, turns: 0 }, round: 0, calls: 0, most_calls: 0 }
     }
 }
 
 impl Pace {
-    /// If rounds are steps, a thread that keeps step has calls in each.
-    pub fn is_steady(&self, rounds_are_steps: bool) -> bool {
-        matches!(self.state, State::Steady { usual, .. } if usual.rounds == 1 || !rounds_are_steps)
+    pub fn is_steady(&self) -> bool {
+        matches!(self.state, State::Steady { usual, turns_on, .. }
+            if usual.rounds == 1 || turns_on >= TURNS_BEYOND_CHANCE)
     }
 
     pub fn is_irregular(&self) -> bool {
@@ -63,13 +69,11 @@ impl Pace {
             self.state = self.state.after(Turn { calls: std::mem::take(&mut self.calls), rounds });
         }
         (self.round, self.calls) = (round, self.calls + 1);
-        // A timer goes on through a stall, while the program's own calls can at most catch up.
-        let usual = match self.state {
-            State::Steady { usual, .. } => Some(usual),
-            State::Settling { last, turns } => last.filter(|_| turns > 2),
-            State::Irregular => None,
-        };
-        if usual.is_some_and(|usual| self.calls > 2 * usual.calls + 1) {
+        if !matches!(self.state, State::Settling { last: None, .. }) {
+            self.most_calls = self.most_calls.max(self.calls);
+        }
+        if matches!(self.state, State::Steady { usual, .. } if self.most_calls > 2 * usual.calls + 1)
+        {
             self.state = State::Irregular;
         }
     }
@@ -79,17 +83,20 @@ impl State {
     fn after(self, turn: Turn) -> Self {
         match self {
             Self::Settling { last, .. } if last == Some(turn) => {
-                Self::Steady { usual: turn, surplus: 0, turns_off: 0 }
+                Self::Steady { usual: turn, surplus: 0, turns_on: 0, turns_off: 0 }
             }
-            Self::Settling { turns, .. } if turns < ROUNDS_TO_SETTLE => {
+            Self::Settling { turns, .. } if turns < TURNS_TO_SETTLE => {
                 Self::Settling { last: Some(turn), turns: turns + 1 }
             }
-            Self::Steady { usual, surplus, turns_off } => {
+            Self::Steady { usual, surplus, turns_on, turns_off } => {
                 let surplus = surplus + turn.calls * usual.rounds - usual.calls * turn.rounds;
-                let turns_off = if surplus == 0 { 0 } else { turns_off + 1 };
-                match turns_off <= ROUNDS_TO_CATCH_UP {
-                    true => Self::Steady { usual, surplus, turns_off },
-                    false => Self::Irregular,
+                match surplus {
+                    0 => {
+                        let turns_on = turns_on.saturating_add(1);
+                        Self::Steady { usual, surplus, turns_on, turns_off: 0 }
+                    }
+                    _ if turns_off == TURNS_TO_CATCH_UP => Self::Irregular,
+                    _ => Self::Steady { usual, surplus, turns_on, turns_off: turns_off + 1 },
                 }
             }
             _ => Self::Irregular,
@@ -100,27 +107,31 @@ impl State {
 /// Whether a thread sends at even intervals.
 #[derive(Debug, Default)]
 pub(crate) struct Beat {
-    /// The latest sends, oldest first.
-    sends: [Option<Nanos>; EVEN_PAUSES as usize + 1],
+    /// The latest sends, newest first.
+    sends: [Option<Nanos>; BEATS],
+    /// Its pauses that were within a quarter of the one before, less those that were not.
+    evenness: i64,
 }
 
 impl Beat {
     pub fn note_send(&mut self, at: Nanos) {
         if self.last().is_none_or(|last| (at - last).0 >= SHORTEST_PAUSE_NS) {
-            self.sends.rotate_left(1);
+            if let [Some(last), Some(before), ..] = self.sends {
+                let (pause_ns, earlier_ns) = ((at - last).0, (last - before).0);
+                let is_even = pause_ns.abs_diff(earlier_ns) <= earlier_ns.unsigned_abs() / 4;
+                self.evenness += if is_even { 1 } else { -1 };
+            }
+            self.sends.rotate_right(1);
         }
-        self.sends[EVEN_PAUSES as usize] = Some(at);
+        self.sends[0] = Some(at);
     }
 
     pub fn last(&self) -> Option<Nanos> {
-        self.sends[EVEN_PAUSES as usize]
+        self.sends[0]
     }
 
-    /// The first of the latest sends, if the pauses between them are within a quarter of each other.
+    /// If most of its pauses have been even: the first of its latest few sends.
     pub fn even_since(&self) -> Option<Nanos> {
-        let first = self.sends[0]?;
-        let pauses = || self.sends.windows(2).filter_map(|pair| Some((pair[1]? - pair[0]?).0));
-        let (shortest, longest) = (pauses().min()?, pauses().max()?);
-        (longest - shortest <= shortest / 4).then_some(first)
+        self.sends[BEATS - 1].filter(|_| self.evenness > 0)
     }
 }

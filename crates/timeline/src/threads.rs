@@ -95,7 +95,7 @@ impl Threads {
     pub fn is_in_background(&self, thread: Thread) -> bool {
         self.helpers.get(&thread).is_some_and(|helper| {
             let is_apart = helper.listens() || helper.sends_idly && !helper.takes;
-            is_apart && !helper.pace.is_steady(self.has_steps)
+            is_apart && !helper.pace.is_steady()
         })
     }
 
