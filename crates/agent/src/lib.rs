@@ -29,6 +29,7 @@ mod setup;
 pub mod signals;
 mod sites;
 mod source;
+mod spans;
 pub mod spool;
 mod timeline;
 mod upload;
@@ -37,6 +38,7 @@ mod whereabouts;
 #[allow(dead_code, reason = "each side uses a part")]
 #[path = "../../recorder/src/wire.rs"]
 mod wire;
+mod workers;
 
 pub use linkage::Linkage;
 pub use process::run;

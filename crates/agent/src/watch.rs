@@ -5,18 +5,16 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::fs::{self, File};
-use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use ripplecast_trace::{Nanos, OffCpu};
 
+use crate::spans::Spans;
+use crate::workers::Workers;
+
 /// Enough for any stretch in which a rank's state keeps changing to be judged by its end.
 const MAX_SPELLS: usize = 1024;
-/// Looking at a thread takes some microseconds, so many are looked at in turn.
-const WORKERS_A_LOOK: usize = 16;
-const MAX_WORKERS: usize = 512;
-const LEAST_PAUSE: Nanos = Nanos(10_000_000);
 const LATEST_LOOKS: usize = 25;
 /// A thread counts as busy from this many ticks of 10 ms.
 const BUSY_TICKS: u64 = 5;
@@ -30,44 +28,6 @@ pub struct Spell {
     pub looks: u32,
 }
 
-/// Amounts of time, each within a span, that the rank's events have yet to claim.
-#[derive(Default)]
-pub struct Spans(VecDeque<(Range<Nanos>, u64)>);
-
-impl Spans {
-    pub fn add(&mut self, span: Range<Nanos>, ns: u64) {
-        let is_full = |(span, ns): &(Range<Nanos>, u64)| *ns == (span.end - span.start).0 as u64;
-        match self.0.back_mut() {
-            Some(last)
-                if last.0.end == span.start && is_full(last) && is_full(&(span.clone(), ns)) =>
-            {
-                (last.0.end, last.1) = (span.end, last.1 + ns);
-            }
-            _ => self.0.push_back((span, ns)),
-        }
-        self.0.drain(..self.0.len().saturating_sub(MAX_SPELLS));
-    }
-
-    /// Whether the last span has lasted for most of the second before `now`.
-    pub fn covers_latest(&self, now: Nanos) -> bool {
-        let last =
-            self.0.back().map(|(span, _)| span.end - span.start.max(now - Nanos(1_000_000_000)));
-        last > Some(Nanos(500_000_000))
-    }
-
-    /// Takes up to `most_ns` of what can lie within `stretch`. Earlier spans are dropped.
-    pub fn take(&mut self, stretch: &Range<Nanos>, most_ns: u64) -> u64 {
-        while self.0.pop_front_if(|(span, _)| span.end <= stretch.start).is_some() {}
-        let mut taken_ns = 0;
-        for (span, left_ns) in self.0.iter_mut().take_while(|(span, _)| span.start < stretch.end) {
-            let shared = span.end.min(stretch.end) - span.start.max(stretch.start);
-            let ns = (shared.0.max(0) as u64).min(*left_ns).min(most_ns - taken_ns);
-            (*left_ns, taken_ns) = (*left_ns - ns, taken_ns + ns);
-        }
-        taken_ns
-    }
-}
-
 #[derive(Default)]
 pub struct Watch {
     threads: PathBuf,
@@ -79,13 +39,8 @@ pub struct Watch {
     states: VecDeque<OffCpu>,
     /// The core that the main thread was last on.
     pub core: Option<usize>,
-    /// The stat files of the other threads, those that are looked at next first.
-    workers: VecDeque<File>,
-    main_thread: u32,
-    /// How many threads there were when those were opened, and when they were last looked at.
-    listed: usize,
-    looked: Option<Nanos>,
-    /// When one of them was waiting for a disk.
+    workers: Workers,
+    /// When another thread than the main one was at a disk.
     pub disk_waits: Spans,
     /// The processor time that the agent took on the main thread's core.
     pub agent_work: Spans,
@@ -103,7 +58,12 @@ fn after_name(stat: &[u8]) -> &str {
     str::from_utf8(&stat[start..]).unwrap_or_default().trim_start()
 }
 
-fn read<'a>(file: Option<&File>, buffer: &'a mut [u8]) -> &'a str {
+/// A field of what follows the name, by its number in proc(5).
+pub fn field(stat: &str, number: usize) -> Option<usize> {
+    stat.split(' ').nth(number - 3)?.parse().ok()
+}
+
+pub fn read<'a>(file: Option<&File>, buffer: &'a mut [u8]) -> &'a str {
     let length = file.and_then(|file| file.read_at(buffer, 0).ok()).unwrap_or(0);
     after_name(&buffer[..length])
 }
@@ -115,8 +75,8 @@ impl Watch {
         Self {
             stat: open("stat"),
             schedstat: open("schedstat"),
+            workers: Workers::new(&threads, main_thread),
             threads,
-            main_thread,
             ..Self::default()
         }
     }
@@ -131,9 +91,8 @@ impl Watch {
     pub fn look(&mut self, now: Nanos, is_silent: bool) {
         let mut buffer = [0; 1024];
         let stat = read(self.stat.as_ref(), &mut buffer);
-        let field = |number: usize| stat.split(' ').nth(number - 3)?.parse().ok();
-        self.core = field(39);
-        self.look_at_workers(now, field(20).unwrap_or(0));
+        self.core = field(stat, 39);
+        self.workers.look(now, field(stat, 20).unwrap_or(0), &mut self.disk_waits);
         let state = match stat.bytes().next() {
             Some(b'R') => OffCpu::Preempted,
             Some(b'T' | b't') => OffCpu::Stopped,
@@ -163,33 +122,6 @@ impl Watch {
                 }
                 self.spells.push_back(Spell { state, first: now, last: now, looks: 1 });
             }
-        }
-    }
-
-    /// A thread that is found waiting for a disk counts as having done so since the last look.
-    fn look_at_workers(&mut self, now: Nanos, threads: usize) {
-        let since = *self.looked.get_or_insert(now);
-        if now - since < LEAST_PAUSE {
-            return;
-        }
-        self.looked = Some(now);
-        if std::mem::replace(&mut self.listed, threads) != threads {
-            let main = self.threads.join(self.main_thread.to_string());
-            let all =
-                fs::read_dir(&self.threads).into_iter().flatten().flatten().map(|it| it.path());
-            let open = |thread: PathBuf| File::open(thread.join("stat")).ok();
-            self.workers =
-                all.filter(|it| *it != main).take(MAX_WORKERS).filter_map(open).collect();
-        }
-        for _ in 0..self.workers.len().min(WORKERS_A_LOOK) {
-            match read(self.workers.front(), &mut [0; 128]).bytes().next() {
-                // It stays in front, so that the next look finds it again.
-                Some(b'D') => return self.disk_waits.add(since..now, (now - since).0 as u64),
-                Some(_) => {}
-                // It has ended, and another may have begun.
-                None => self.listed = 0,
-            }
-            self.workers.rotate_left(1);
         }
     }
 
