@@ -3,9 +3,10 @@
 //! A replay never ends sooner for a dearer edge, so a replay at either end bounds the prediction of
 //! every network that the trace allows.
 
+use ripplecast_trace::Collective;
 use serde::{Deserialize, Serialize};
 
-use crate::{Link, Network};
+use crate::{Group, Link, LinkKind, Network};
 
 /// Each end moves out by one part in so many, for what even the true costs leave in residuals.
 const MARGIN: i64 = 25;
@@ -41,6 +42,22 @@ impl Rival {
         let most_ns = if is_hidden { 2 * change_ns.abs() } else { 0 };
         change_ns + (own_ns - fitted_ns).clamp(-most_ns, most_ns)
     }
+
+    /// What it gains if its data took another way than its link has the price of.
+    fn other_change_ns(&self, link: &Link) -> Option<i64> {
+        use Collective::{Bcast, Gather, Reduce, Scatter};
+        let as_message = Link { kind: LinkKind::Message, ..*link };
+        let of_message = || Some(self.changed.change_ns(&self.recorded, &as_message));
+        match link.kind {
+            // The price is that of a tree's longest path, and this member may be next to the root.
+            LinkKind::Collective(Group { kind: Bcast | Scatter, .. }) => of_message(),
+            // The root itself may be the last to come.
+            LinkKind::Collective(Group { kind: Reduce | Gather, .. }) => Some(0),
+            // An eager message may not show before all of it has come.
+            LinkKind::Probe if link.bytes <= self.recorded.off_node.eager_bytes => of_message(),
+            _ => None,
+        }
+    }
 }
 
 impl End {
@@ -51,11 +68,14 @@ impl End {
         let own_ns = fitted.change_ns(&fitted.recorded, link);
         let all = rivals.iter().filter(|_| link.off_node);
         let all = all.map(|rival| rival.change_ns(&fitted.recorded, link));
-        let (low_ns, high_ns) =
-            all.fold((own_ns, own_ns), |ends, ns| (ends.0.min(ns), ends.1.max(ns)));
+        let widened = |(low_ns, high_ns): (i64, i64), ns| (low_ns.min(ns), high_ns.max(ns));
+        let (low_ns, high_ns) = all.fold((own_ns, own_ns), widened);
         let is_in_doubt = high_ns - low_ns > own_ns.abs() / DOUBT_MARGIN;
         let doubt_ns = if is_in_doubt { (high_ns - low_ns) / DOUBT_MARGIN } else { 0 };
         let margin_ns = |end_ns: i64| end_ns.abs() / MARGIN + doubt_ns;
+        let others = rivals.iter().chain([fitted]).filter(|_| link.off_node);
+        let others = others.filter_map(|rival| rival.other_change_ns(link));
+        let (low_ns, high_ns) = others.fold((low_ns, high_ns), widened);
         // A margin never makes a slower network gain time, nor a faster one lose it.
         match self {
             Self::Low => (low_ns - margin_ns(low_ns)).max(if low_ns < 0 { i64::MIN } else { 0 }),

@@ -118,7 +118,13 @@ pub(crate) fn network(
     let mut ends: Vec<_> = ends.into_iter().flatten().filter(|_| nodes > 1).collect();
     ends.sort_by_key(limit);
     ends.dedup_by_key(|fit| limit(fit));
-    let rivals = rivals::networks(&network, &ends, (&classes, &groups), of_sends[1][0].fitted);
+    let mut rivals = rivals::networks(&network, &ends, (&classes, &groups), of_sends[1][0].fitted);
+    // Unless flights tell L from G, any size that no send showed to be eager may have a handshake.
+    if nodes > 1 && (!knows_latency || skips_handshake) {
+        let eager_bytes = lowest_limits[1].max(LOWEST_LIMIT).min(network.off_node.eager_bytes);
+        let off_node = LogGps { eager_bytes, skips_handshake: false, ..network.off_node };
+        rivals.push(Network { off_node, ..network });
+    }
     (network, evidence, rivals)
 }
 

@@ -1,5 +1,6 @@
 //! Edges, costs and residuals follow from the trace alone, wherever windows end and shards fall.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use ripplecast_graph::{MemoryGraph, Tuning, build_in_memory_with};
@@ -31,11 +32,15 @@ fn shaken_with_ends(trace: &MemoryTrace, window_events: u64, label: &str) -> [Ti
         ranks.collect::<Vec<BTreeSet<_>>>()
     };
     let [low, high] = End::ALL.map(|end| at_end(&graph, end));
-    for own in [&low, &high] {
-        let mut ranks = ends_of(&graph).into_iter().zip(ends_of(own));
-        assert!(ranks.all(|(recorded, own)| recorded.is_subset(&own)), "{label}");
-    }
-    [&graph, &low, &high].map(shake)
+    let (recorded, likeliest) = (LazyCell::new(|| ends_of(&graph)), shake(&graph));
+    let [low, high] = [&low, &high].map(|own| {
+        if own.tiles == graph.tiles {
+            return likeliest.clone();
+        }
+        assert!(recorded.iter().zip(ends_of(own)).all(|(all, own)| all.is_subset(&own)), "{label}");
+        shake(own)
+    });
+    [likeliest, low, high]
 }
 
 pub fn assert_same_in_any_windows(trace: &MemoryTrace, sizes: &[u64], label: &str) -> Timeline {
