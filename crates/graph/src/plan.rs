@@ -57,6 +57,7 @@ pub(crate) fn recipe(mut spec: SurveySpec, survey: &Survey, window_calls: u64) -
         evidence: Vec::new(),
         rivals: Vec::new(),
         keeps_node_stalls: false,
+        has_idle_polls: survey.has_idle_polls,
         unmodelled: unmodelled.chain(pauses).map(str::to_owned).chain(caveat).collect(),
         steps_are_found: spec.reading.rule.is_some(),
         clocks_are_estimated: spec.reading.clocks.iter().any(|clock| !clock.estimated.is_zero()),

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use itertools::Itertools;
 use ripplecast_tile::program::{LANES, Mask};
 use ripplecast_tile::{
     End, Evidence, GraphPlan, Network, Parameter, Part, RegionId, Rival, ShardId, TileError,
@@ -488,6 +489,7 @@ impl Model {
     pub fn is_local(&self) -> bool {
         let selected = self.selected_shards().count();
         self.has_only_rules()
+            && !(self.edges == Some(End::Low) && self.plan.has_idle_polls)
             && (1..=self.plan.shards.len() / (2 * RARITY as usize)).contains(&selected)
             && !self.variants.iter().flat_map(|own| &own.rules).any(|rule| rule.floods(&self.plan))
     }
@@ -513,6 +515,23 @@ impl Model {
         let reaches =
             |rule: &Rule| windows.clone().any(|at| rule.reaches(&self.plan, WindowId(at)));
         !self.has_only_rules() || self.variants.iter().flat_map(|own| &own.rules).any(reaches)
+    }
+
+    /// If it is an end of a range: the runs of segments in which it is the same as the likeliest replay.
+    pub fn as_likeliest(&self) -> Vec<Range<u32>> {
+        let Some(end) = self.edges.filter(|_| self.variants.iter().all(|own| own.end.is_none()))
+        else {
+            return Vec::new();
+        };
+        let is_same = |segment: &Range<u32>| {
+            !segment.clone().any(|at| self.plan.windows[at as usize].has_end(end))
+                || !self.touches(segment.clone())
+        };
+        let join = |a: Range<u32>, b: Range<u32>| match a.end == b.start {
+            true => Ok(a.start..b.end),
+            false => Err((a, b)),
+        };
+        self.segments().filter(is_same).coalesce(join).collect()
     }
 
     /// One source's detours for a rank, in order, on the clock of the segment that holds `window`.

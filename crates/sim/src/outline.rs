@@ -134,8 +134,12 @@ impl Tally {
 
     /// Leaves out all other windows.
     pub fn retain(&mut self, windows: &std::ops::Range<u32>) {
-        self.windows.retain(|window, _| windows.contains(&window.0));
-        self.phases.retain(|(window, _), _| windows.contains(&window.0));
+        self.retain_where(|window| windows.contains(&window.0));
+    }
+
+    pub fn retain_where(&mut self, is_kept: impl Fn(WindowId) -> bool) {
+        self.windows.retain(|&window, _| is_kept(window));
+        self.phases.retain(|&(window, _), _| is_kept(window));
     }
 
     /// Adds one tile's part.

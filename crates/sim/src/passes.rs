@@ -23,7 +23,7 @@ impl Model {
     }
 
     /// Whether a scenario's prediction rests on the costs that were fitted between nodes.
-    pub(crate) fn rests_on_fit(plan: &GraphPlan, scenario: &Scenario) -> bool {
+    pub fn rests_on_fit(plan: &GraphPlan, scenario: &Scenario) -> bool {
         plan.nodes.len() > 1 && scenario.first_variant().is_ok_and(|own| !own.network.is_empty())
     }
 

@@ -195,6 +195,9 @@ pub struct GraphPlan {
     /// Whether model costs keep the stalls of calls within a node. Only a calibration sets it.
     #[serde(skip)]
     pub keeps_node_stalls: bool,
+    /// Whether the low end of a range takes some work between polls for waiting. Within such a loop
+    /// it then has other times than the recording.
+    pub has_idle_polls: bool,
     /// What the trace has that is not modelled, in words.
     pub unmodelled: Vec<String>,
     /// Whether the steps were found from the calls, and are not the program's own marks.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use ripplecast_trace::{Nanos, Op, RegionKey, Step};
 
-use super::Route;
+use super::{Doubt, Route};
 use crate::table::{Keyed, Table, op_key};
 
 #[derive(Clone, Copy, Debug)]
@@ -33,8 +33,7 @@ pub(crate) struct Kind {
     pub off_cpu_us: u32,
     /// Whether any half that it closes is not a send.
     pub receives: bool,
-    /// Whether it is a polling loop with a habit of pauses that may have been work.
-    pub may_be_work: bool,
+    pub doubt: Doubt,
 }
 
 impl Keyed for Kind {
@@ -45,6 +44,7 @@ impl Keyed for Kind {
             ^ u64::from(self.closes) << 4
             ^ u64::from(self.opens) << 16
             ^ u64::from(self.events ^ self.off_cpu_us) << 28
+            ^ self.doubt.idle_ns.unwrap_or(0) as u64
     }
 }
 

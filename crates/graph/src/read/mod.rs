@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::batch::{Batch, Call, Half, Kind};
 use self::files::FileCalls;
 pub(crate) use self::loose::{Fates, Nameless};
+pub(crate) use self::polling::Doubt;
 use self::polling::Polling;
 use self::repeats::Repeats;
 use self::requests::{Deed, Lookahead, Requests, Verb};
@@ -319,6 +320,7 @@ impl<'a> Reader<'a> {
         }
         self.number_halves();
         if self.has_polls || self.polling.is_holding() {
+            self.polling.shows_sleep = self.source.reading.library.is_known();
             self.polling.merge(&mut self.batch);
         }
         self.files.mark(&mut self.batch);
@@ -365,7 +367,7 @@ impl<'a> Reader<'a> {
                 closes,
                 off_cpu_us,
                 receives,
-                may_be_work: false,
+                doubt: Doubt::default(),
             };
             let kind = self.batch.kinds.number(kind);
             self.forms.push(Form { deeds, kind, did: (opens, closes, receives) });
@@ -408,6 +410,10 @@ impl<'a> Reader<'a> {
     /// Between the polls of the loops that have been read.
     pub fn long_pauses(&self) -> u64 {
         self.polling.long_pauses
+    }
+
+    pub fn has_idle_polls(&self) -> bool {
+        self.polling.has_idle
     }
 
     pub fn polled_work(&self) -> Waits {

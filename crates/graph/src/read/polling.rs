@@ -9,6 +9,7 @@
 
 use ripplecast_trace::{Op, RegionKey};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use super::{Batch, Call, Kind};
 use crate::health::Waits;
@@ -39,6 +40,16 @@ fn naps(path: &str) -> bool {
     let name = path.rsplit('/').next().and_then(|name| name.split(['(', '<']).next());
     let word = name.and_then(|name| name.trim().rsplit([' ', ':', '.']).next());
     word.is_some_and(|word| NAPS.contains(&word.trim_matches('_')))
+}
+
+/// What else the polls and pauses of a loop may have been than the likeliest graph takes them for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Doubt {
+    /// It is a merged loop, with a habit of pauses that may have been work.
+    pub may_be_work: bool,
+    /// It is a pause or a poll that counts as work, in a run that may have been one wait for the test
+    /// that ends it. That test has the run's length before its own start, and the others have 0.
+    pub idle_ns: Option<i64>,
 }
 
 /// What a rank did between two polls.
@@ -78,6 +89,10 @@ pub(super) struct Polling {
     errand: Option<Errand>,
     /// One that a success ended, until it is known whether its work goes on without polls.
     ended_errand: Option<Errand>,
+    /// Whether the trace tells when a rank slept, so that a long pause is otherwise work.
+    pub shows_sleep: bool,
+    /// Whether any pauses that count as work may have been waiting.
+    pub has_idle: bool,
     /// In all loops so far.
     pub long_pauses: u64,
     /// Long loops of probes that end in no success.
@@ -265,6 +280,20 @@ impl Polling {
         first
     }
 
+    /// Marks the calls before the loop at `first` that may have been waiting for its success too: those
+    /// since the last pause in another region. Gives their length.
+    fn mark_idle(&mut self, first: usize) -> Option<i64> {
+        let Kind { opens, closes, .. } = self.held[self.held.len() - 1].kind;
+        (opens == 0 && closes > 0 && !self.shows_sleep).then_some(())?;
+        let before = &self.pauses[..self.pauses.partition_point(|it| it.until <= first)];
+        let own = before.rsplit(|it| it.length_ns > 0 && it.stray.is_some()).next()?;
+        let from = before[..before.len() - own.len()].last().map_or(0, |stray| stray.until);
+        (own.iter().filter(|it| it.length_ns > 0).count() as i64 >= FEWEST_PAUSES).then_some(())?;
+        self.held[from + 1..first].iter_mut().for_each(|call| call.kind.doubt.idle_ns = Some(0));
+        self.has_idle = true;
+        Some(self.held[first].start_ns - self.held[from].end_ns)
+    }
+
     /// Leaves one held call: the loop that ends with the latest poll.
     fn merge_loop(&mut self, out: &mut Vec<Call>) {
         let first = self.loop_start();
@@ -272,13 +301,15 @@ impl Polling {
         let (pieces, computed_ns) = (self.pauses.iter().filter(computed))
             .fold((0, 0), |(pieces, ns), pause| (pieces + 1, ns + pause.length_ns));
         let length_ns = self.held[self.held.len() - 1].end_ns - self.held[first].start_ns;
-        let may_be_work = self.held[first].kind.may_be_work
+        let may_be_work = self.held[first].kind.doubt.may_be_work
             || pieces >= FEWEST_PAUSES && 2 * computed_ns >= length_ns;
+        let idle_ns = self.mark_idle(first);
         self.long_pauses +=
             self.pauses.drain(..).filter(|it| it.length_ns >= LONG_NS).count() as u64;
         out.extend(self.held.drain(..first));
         let (start_ns, last) = (self.held[0].start_ns, self.held[self.held.len() - 1]);
         let events = self.held.drain(..).map(|call| call.kind.events).sum();
-        self.held.push(Call { start_ns, kind: Kind { events, may_be_work, ..last.kind }, ..last });
+        let kind = Kind { events, doubt: Doubt { may_be_work, idle_ns }, ..last.kind };
+        self.held.push(Call { start_ns, kind, ..last });
     }
 }

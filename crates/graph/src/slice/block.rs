@@ -172,7 +172,7 @@ mod tests {
             opens: 1,
             closes: 1,
             off_cpu_us,
-            may_be_work: false,
+            doubt: Default::default(),
             has_gap,
         };
         let label = Label { role: Role::Send, tag: 3, comm: 0, detached: false, is_started: false };

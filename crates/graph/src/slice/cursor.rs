@@ -89,12 +89,12 @@ impl<'a> Cursor<'a> {
             self.has_marks = false;
         }
         let batch = &self.reader.batch;
-        for &read::Kind { op, region, events, opens, closes, may_be_work, .. } in
+        for &read::Kind { op, region, events, opens, closes, doubt, .. } in
             &batch.kinds.items[self.kinds.len()..]
         {
             let region = self.recipe.region_keys.partition_point(|&known| known < region);
             let (region, off_cpu_us, has_gap) = (RegionId(region as u32), 0, false);
-            let kind = Kind { op, region, events, opens, closes, off_cpu_us, may_be_work, has_gap };
+            let kind = Kind { op, region, events, opens, closes, off_cpu_us, doubt, has_gap };
             let halves = u64::from(closes) << 32 | u64::from(opens);
             self.kinds.push(Listed { halves, events, kind: 2 * tables.kinds.number(kind) });
             self.has_marks |= matches!(op, Op::OffCpu(_));

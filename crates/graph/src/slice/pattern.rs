@@ -10,7 +10,7 @@ use ripplecast_trace::Op;
 use serde::{Deserialize, Serialize};
 
 use super::lengths::{pack_wide, unpack_wide};
-use crate::read::Role;
+use crate::read::{Doubt, Role};
 use crate::table::{Keyed, Table, mix};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -22,7 +22,7 @@ pub(crate) struct Kind {
     pub closes: u32,
     /// For an [`Op::OffCpu`], how much of the call before it stands for.
     pub off_cpu_us: u32,
-    pub may_be_work: bool,
+    pub doubt: Doubt,
     /// Whether it starts later than the call before ends.
     pub has_gap: bool,
 }

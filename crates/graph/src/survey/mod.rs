@@ -143,6 +143,7 @@ pub struct Survey {
     pub(crate) sends: u64,
     pub(crate) polling_loops: u64,
     pub(crate) long_pauses: u64,
+    pub(crate) has_idle_polls: bool,
     pub(crate) vain_probing: Waits,
     pub(crate) polled_work: Waits,
     /// The sum of the channels of all sends, less those of all receives. Zero if all match.
@@ -248,6 +249,7 @@ impl Survey {
         self.is_glance |= other.is_glance;
         self.sends += other.sends;
         self.polling_loops += other.polling_loops;
+        self.has_idle_polls |= other.has_idle_polls;
         self.long_pauses += other.long_pauses;
         self.vain_probing.merge(other.vain_probing);
         self.polled_work.merge(other.polled_work);

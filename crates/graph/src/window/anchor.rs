@@ -48,6 +48,12 @@ pub(super) struct Draft {
     link_cost_ns: Vec<i64>,
 }
 
+impl Draft {
+    fn differs_at(&mut self, end: End) {
+        (self.has_ends[end as usize], self.rests_on_times) = (true, true);
+    }
+}
+
 /// The links of the plain messages of one size, side and path, each with its cost in the model.
 #[derive(Clone, Copy)]
 struct Price {
@@ -153,6 +159,9 @@ impl<'a> Drafter<'a> {
         let own = &mut all_actions[first..];
         let count = as_work(track, plain, (&mut gaps_ns, &mut residuals_ns, own), &mut busy);
         self.costs_ns.clear();
+        if self.window.recipe.plan.has_idle_polls {
+            self.leave_out_idle(track, (&mut gaps_ns, &mut residuals_ns));
+        }
 
         let (index, end_ns, ready_ns, doubted, tied) = Default::default();
         let mut anchor =
@@ -215,6 +224,19 @@ impl<'a> Drafter<'a> {
         draft.tile.edge_cost.extend_ns(&self.costs_ns);
         (self.lengths_ns, self.busy) = ([gaps_ns, residuals_ns], busy);
         Some(())
+    }
+
+    /// At the low end, work that may have been waiting takes no time. The test that ends it waits instead.
+    fn leave_out_idle(&mut self, track: &Track, (gaps_ns, residuals_ns): (&mut [i64], &mut [i64])) {
+        for (index, (_, kind)) in track.each_call().enumerate() {
+            if kind.idle_ns.is_some() {
+                self.draft.differs_at(End::Low);
+            }
+            if kind.idle_ns.is_some() && self.window.end == Some(End::Low) {
+                gaps_ns[index] = 0;
+                residuals_ns[index] *= i64::from(kind.closes > 0);
+            }
+        }
     }
 
     #[inline(always)]
@@ -403,7 +425,8 @@ impl Anchor<'_, '_> {
         let (track, drafter) = (self.track, &mut *self.drafter);
         let (window, layout, end_ns) = (drafter.window, drafter.layout, call.end_ns);
         let is_crowded = window.network.off_node.crowding_fs > 0;
-        (kind.closes > 0 && !is_crowded && !kind.may_be_work).then_some(())?;
+        let is_in_doubt = kind.may_be_work || kind.idle_ns.is_some();
+        (kind.closes > 0 && !is_crowded && !is_in_doubt).then_some(())?;
         let (mut ready_ns, mut hop_ns) = (call.start_ns, 0);
         let mut add = |drafter: &mut Drafter, slot, start_ns: i64, (link, model_ns): (u32, i64)| {
             let cost_ns = model_ns.min(end_ns - start_ns);
@@ -450,6 +473,9 @@ impl Anchor<'_, '_> {
     fn wait(&mut self, mut wait: Wait) -> (i64, bool) {
         let (index, kind) = (wait.index, wait.kind);
         (self.index, self.end_ns, self.ready_ns) = (index, wait.call.end_ns, wait.call.start_ns);
+        if wait.window.end == Some(End::Low) {
+            self.ready_ns -= kind.idle_ns.unwrap_or(0);
+        }
         let first_edge = self.drafter.costs_ns.len();
         wait.add_edges(self);
         self.drafter.draft.rests_on_times |= wait.refused || wait.dropped > 0 || wait.is_far_over();
@@ -538,6 +564,12 @@ impl Edges for Anchor<'_, '_> {
     #[inline]
     fn add(&mut self, source: Source, entry: Entry, link: Link, firmness: Firmness) -> i64 {
         let drafter = &mut *self.drafter;
+        if entry.is_idle {
+            drafter.draft.differs_at(End::Low);
+            if drafter.window.end == Some(End::Low) {
+                return drafter.window.network.anchored_ns(&link);
+            }
+        }
         let (slot, (link, model_ns)) =
             (drafter.layout.slot(drafter.window, source), drafter.link(link));
         let cost_ns = model_ns.min(self.end_ns - entry.start_ns);
@@ -555,7 +587,7 @@ impl Edges for Anchor<'_, '_> {
             self.doubted.push((of[1], entry, link, it));
             return window.network.anchored_ns(&link);
         }
-        (draft.has_ends[End::Low as usize], draft.rests_on_times) = (true, true);
+        draft.differs_at(End::Low);
         self.add(of[0], entry, link, it)
     }
 }

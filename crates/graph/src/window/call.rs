@@ -30,11 +30,13 @@ pub(super) struct Kind {
     pub is_mpi: bool,
     /// Whether it is a polling loop that closes something, and whose pauses may have been work.
     pub may_be_work: bool,
+    /// As in its [`Doubt`](crate::read::Doubt).
+    pub idle_ns: Option<i64>,
 }
 
 impl Kind {
     pub fn of(
-        &slice::Kind { op, region, events, opens, closes, off_cpu_us, may_be_work, .. }: &slice::Kind,
+        &slice::Kind { op, region, events, opens, closes, off_cpu_us, doubt, .. }: &slice::Kind,
     ) -> Self {
         let op_code = Op::all().position(|other| other == op).expect("every op is listed") as u8;
         // Full buffers can hold up even the call that only starts a send, and a library may do all
@@ -58,7 +60,8 @@ impl Kind {
             op,
             op_code,
             is_mpi,
-            may_be_work: may_be_work && closes > 0,
+            may_be_work: doubt.may_be_work && closes > 0,
+            idle_ns: doubt.idle_ns,
         }
     }
 
@@ -93,7 +96,7 @@ impl Call {
     /// It is tight if it starts the instant that a waiting call ends. Only such starts can be on a cycle.
     #[inline(always)]
     pub fn entry(&self) -> Entry {
-        Entry { start_ns: self.start_ns, tight: self.word & TIGHT != 0 }
+        Entry { start_ns: self.start_ns, tight: self.word & TIGHT != 0, is_idle: false }
     }
 
     #[inline(always)]

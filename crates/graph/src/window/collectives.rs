@@ -44,10 +44,12 @@ impl Member {
 }
 
 /// The start of a call that others may depend on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Entry {
     pub start_ns: i64,
     pub tight: bool,
+    /// Whether the low end of a range has that call start earlier, as part of one long wait.
+    pub is_idle: bool,
 }
 
 #[derive(Debug)]
@@ -202,8 +204,11 @@ impl Collectives {
             let prefix = |(present, member): (i32, &Member)| {
                 let place = if by_rank && present > 0 { member.rank as i32 } else { tag(member) };
                 let lacks = !scan.is_whole() && present < place;
-                let before =
-                    if lacks { Some(Entry { start_ns: i64::MAX, tight: false }) } else { last };
+                let before = if lacks {
+                    Some(Entry { start_ns: i64::MAX, ..Entry::default() })
+                } else {
+                    last
+                };
                 last = last.max(Some(member.half(tracks).entry()));
                 Some((member.rank, before?))
             };

@@ -1,8 +1,9 @@
 //! Anchors a window again for an [`End`] of the range, if the trace leaves any of its edges open.
 //!
 //! A call first finds its likeliest edges, as it would for the likeliest tile. The low end then
-//! leaves out those that are not certain, unless the call was seen to wait for them. The high end
-//! adds all that are [possible](super::possible), and takes the pauses of a polling loop for work.
+//! leaves out those that are not certain, unless the call was seen to wait for them, and takes work
+//! between polls for waiting. The high end adds all that are [possible](super::possible), and takes
+//! the pauses of a polling loop for work.
 //! Either way the residual is what gives the recorded end, so every end gives back the recording.
 
 use bytes::Bytes;

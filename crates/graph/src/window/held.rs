@@ -207,7 +207,8 @@ impl<'a> Wait<'a> {
         };
         let best = &best?;
         let call = &peer.calls[best.call as usize];
-        let (explains_ns, entry, origin) = (explains_ns(best), call.entry(), call.origin);
+        let (explains_ns, entry, origin) =
+            (explains_ns(best), peer.entry(best.call as usize), call.origin);
         // Full buffers wait for the receives of earlier messages, and not for the send's own.
         let is_own = |partner: &Half| {
             let is_posted_here = half.partner() >= Some(peer.carried as usize);
@@ -291,11 +292,11 @@ impl<'a> Wait<'a> {
             entries.push((half.entry(), rank, Source::Half(rank, member.half as usize)));
             let track = &self.window.tracks[rank as usize];
             let index = (half.closed_by as usize).wrapping_sub(1);
-            if let Some(wait) = track.calls.get(index)
+            if index < track.calls.len()
                 && track.kind(index).opens == 0
                 && (index > 0 || !track.resumed)
             {
-                entries.push((wait.entry(), rank, Source::Call(rank, index)));
+                entries.push((track.entry(index), rank, Source::Call(rank, index)));
             }
         }
         entries.sort_unstable_by_key(|&(entry, rank, source)| (entry.start_ns, rank, source));

@@ -108,7 +108,7 @@ impl Matched<'_> {
         let cause = match self.need(rank, half) {
             Need::Nothing => return true,
             Need::Missing => return false,
-            Need::Time(start_ns) => Entry { start_ns, tight: false },
+            Need::Time(start_ns) => Entry { start_ns, ..Entry::default() },
             Need::All(index) => self.collectives.all[index].last,
             Need::Half(peer, index) => match half.role {
                 Role::Collective(_) => self.tracks[peer as usize].halves[index].entry(),

@@ -173,8 +173,13 @@ impl Matched<'_> {
         };
         let call = track.calls.get(at)?;
         let end_ns = if is_post || at == closer { i64::MAX } else { call.end_ns };
-        let own =
-            Move { half: index as u32, entry: call.entry(), end_ns, origin: call.origin, is_post };
+        let own = Move {
+            half: index as u32,
+            entry: track.entry(at),
+            end_ns,
+            origin: call.origin,
+            is_post,
+        };
         Some((own, Source::Call(rank, at)))
     }
 

@@ -100,7 +100,7 @@ impl Half {
 
     #[inline]
     pub fn entry(&self) -> Entry {
-        Entry { start_ns: self.start_ns, tight: self.tight }
+        Entry { start_ns: self.start_ns, tight: self.tight, is_idle: false }
     }
 
     #[inline]
@@ -123,7 +123,7 @@ impl Half {
             (_, call) => Source::Call(self.peer, call as usize),
         };
         let tight = self.partner.load(Relaxed) & IS_TIGHT != 0;
-        Some((source, Entry { start_ns: self.partner_ns.load(Relaxed), tight }))
+        Some((source, Entry { start_ns: self.partner_ns.load(Relaxed), tight, is_idle: false }))
     }
 
     /// Makes the half at `index` of `peer` its partner.
@@ -237,6 +237,11 @@ impl Track {
     #[inline(always)]
     pub fn kind(&self, index: usize) -> &Kind {
         &self.kinds[self.calls[index].kind()]
+    }
+
+    /// That of any call, and not only of one that opens a half.
+    pub fn entry(&self, index: usize) -> Entry {
+        Entry { is_idle: self.kind(index).idle_ns.is_some(), ..self.calls[index].entry() }
     }
 
     /// Each call with its kind.

@@ -24,20 +24,23 @@ fn shaken(trace: &MemoryTrace, window_events: Option<u64>) -> Timeline {
 /// The likeliest timeline and those of the ends, each of which must give back the recording.
 fn shaken_with_ends(trace: &MemoryTrace, window_events: u64, label: &str) -> [Timeline; 3] {
     let graph = build(trace, Some(window_events));
-    let ends_of = |graph| {
+    // An end may divide a polling loop, or leave its pauses no length.
+    let ends_of = |graph, is_recording: bool| {
         let of_rank = |entries: Vec<Entry>| {
-            entries.into_iter().map(|it| (it.event + u64::from(it.events), it.end))
+            let lasting = entries.into_iter().filter(|it| it.start < it.end || is_recording);
+            lasting.map(|it| (it.event + u64::from(it.events), it.end)).collect()
         };
-        let ranks = as_recorded(graph).into_iter().map(|entries| of_rank(entries).collect());
+        let ranks = as_recorded(graph).into_iter().map(of_rank);
         ranks.collect::<Vec<BTreeSet<_>>>()
     };
     let [low, high] = End::ALL.map(|end| at_end(&graph, end));
-    let (recorded, likeliest) = (LazyCell::new(|| ends_of(&graph)), shake(&graph));
+    let (recorded, likeliest) = (LazyCell::new(|| ends_of(&graph, true)), shake(&graph));
     let [low, high] = [&low, &high].map(|own| {
         if own.tiles == graph.tiles {
             return likeliest.clone();
         }
-        assert!(recorded.iter().zip(ends_of(own)).all(|(all, own)| all.is_subset(&own)), "{label}");
+        let mut ranks = recorded.iter().zip(ends_of(own, false));
+        assert!(ranks.all(|(all, own)| own.is_subset(all)), "{label}");
         shake(own)
     });
     [likeliest, low, high]

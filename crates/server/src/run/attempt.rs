@@ -71,6 +71,7 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     if let Some(recorded) = recorded.as_ref().filter(|_| done.is_empty()) {
         done = resume::untouched(&server, recorded, &passes).await?;
     }
+    done.extend(resume::skipped(&passes, owner));
     let is_worth_a_baseline = is_recorded && passes[0].is_worth_a_baseline();
     let (text, generation) = (&run.submission.spec, catalogue.trace(run.trace)?.generation());
     let mut leader = Leader {

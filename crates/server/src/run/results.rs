@@ -13,8 +13,12 @@ use serde::{Deserialize, Serialize};
 
 use super::messages::Report;
 use super::record::{self, AS_SUBMITTED, Finished, Manifest, Publication, Stretch};
-use super::{Spec, failure, notes};
+use super::{Spec, failure, notes, resume};
 use crate::Server;
+
+/// The sim crate's `range` test measures this.
+const RANGE_HOLDS: &str = "The range of a change of network held the truth in over 98% of fresh test \
+    programs. Their network was simulated, and had no contention.";
 
 /// Of some tasks. Results merge in any order.
 #[derive(Default, Serialize, Deserialize)]
@@ -85,6 +89,8 @@ impl Results {
         summary.notes.splice(..0, notes::of_values(spec.scenario.sweep.as_ref(), &own));
         let calibration = spec.calibration.iter().flat_map(|(_, own)| [own.in_words(), own.note()]);
         summary.notes.extend(calibration.flatten());
+        let rests_on_fit = Model::rests_on_fit(passes[0].plan(), &spec.scenario);
+        summary.notes.extend((rests_on_fit && !spec.ends.is_empty()).then(|| RANGE_HOLDS.into()));
         summary.notes.extend(Tally::note(unqueued_sends));
         let variant_steps = match count {
             1 => None,
@@ -176,12 +182,23 @@ struct Joined {
 impl Joined {
     fn of(finished: &[Finished], passes: &[Arc<Model>], count: usize) -> Result<Self, ApiError> {
         let mut all = Self { steps: record::encode(&count).into(), ..Self::default() };
+        let tally_of = |(pass, variant): (u32, usize)| {
+            let own = finished.iter().filter(|(stretch, _)| stretch.pass == pass);
+            let mut tally = Tally::default();
+            own.filter_map(|own| own.1.get(variant)).try_for_each(|it| it.add_to(&mut tally))?;
+            Ok::<_, ApiError>(tally)
+        };
+        let mut places = Vec::new();
         for (pass, model) in (0..).zip(passes) {
+            let skipped = resume::as_likeliest(model);
             for variant in 0..model.variants() {
-                let own = finished.iter().filter(|(stretch, _)| stretch.pass == pass);
-                let mut tally = Tally::default();
-                own.filter_map(|own| own.1.get(variant))
-                    .try_for_each(|it| it.add_to(&mut tally))?;
+                places.push((pass, variant));
+                let mut tally = tally_of((pass, variant))?;
+                if !skipped.is_empty() {
+                    let mut likeliest = tally_of(places[all.figures.len() % count])?;
+                    likeliest.retain_where(|at| skipped.iter().any(|own| own.contains(&at.0)));
+                    tally.merge(&likeliest);
+                }
                 let outline = Outline::join(model, &tally).map_err(failure)?;
                 let steps = Vec::from_iter(outline.step_durations(model.plan().main_group()));
                 if all.figures.len() < count {

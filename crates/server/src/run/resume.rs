@@ -1,5 +1,6 @@
 //! Work that a run need not do: what its earlier attempts saved, and what the recording shows.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,11 +8,11 @@ use futures::future::try_join_all;
 use ripplecast_api::{ApiError, Progress, RunId};
 use ripplecast_control::{Attempt, Catalogue};
 use ripplecast_sim::{MODEL_VERSION, Model, Scenario, Tally};
-use ripplecast_store::BlobRef;
+use ripplecast_store::{BlobRef, Owner};
 use ripplecast_tile::{Phase, WindowId};
 
 use super::leader::Leader;
-use super::record::{self, Finished, Saved, Stretch};
+use super::record::{self, Finished, Saved, Stretch, Sums};
 use super::tallies::Packed;
 use super::{PublishedRun, Spec};
 use crate::Server;
@@ -19,6 +20,9 @@ use crate::Server;
 /// Each save is a commit that every server hears of, and most runs end before the first.
 const FIRST_SAVE: Duration = Duration::from_millis(750);
 const SAVE_EVERY: Duration = Duration::from_millis(250);
+
+/// A gap in a pass costs a task more, so none is made for less than this part of its events.
+const LEAST_SKIPPED_PART: u64 = 32;
 
 fn saved_before(attempt: &Attempt) -> Saved {
     let saved = record::decode::<Saved>(&attempt.job.saved).ok();
@@ -121,15 +125,30 @@ pub(super) async fn untouched(
     Ok(parts.into_iter().map(with_tally).collect())
 }
 
-fn untouched_parts(recorded: &[Stretch], passes: &[Arc<Model>]) -> Vec<Stretch> {
+/// The windows that a pass takes from its variants' likeliest replays, if it is an end of their range.
+pub(super) fn as_likeliest(model: &Model) -> Vec<Range<u32>> {
+    let plan = model.plan();
+    let events =
+        |own: &Range<u32>| own.clone().map(|at| plan.windows[at as usize].events).sum::<u64>();
+    let (mut all, least_events) = (model.as_likeliest(), plan.events() / LEAST_SKIPPED_PART);
+    all.retain(|own| events(own) >= least_events);
+    all
+}
+
+/// Those of all passes, as stretches that have no tallies of their own.
+pub(super) fn skipped(passes: &[Arc<Model>], owner: Owner) -> Vec<Finished> {
     let of_pass = |(pass, model): (u32, &Arc<Model>)| {
-        untouched_in(recorded, model).into_iter().map(move |part| Stretch { pass, ..part })
+        let stretch = move |windows| Stretch {
+            pass,
+            ..Stretch::unsimulated(windows, owner, Sums::AsRecorded)
+        };
+        as_likeliest(model).into_iter().map(move |windows| (stretch(windows), Vec::new()))
     };
     (0..).zip(passes).flat_map(of_pass).collect()
 }
 
-/// Every end of a range gives back the recording too.
-fn untouched_in(recorded: &[Stretch], model: &Model) -> Vec<Stretch> {
+fn untouched_parts(recorded: &[Stretch], passes: &[Arc<Model>]) -> Vec<Stretch> {
+    let model = &passes[0];
     let same_segments = Model::new(model.plan().clone(), &Scenario::default())
         .is_ok_and(|recording| recording.segments().eq(model.segments()));
     if model.variants() > 1 || !same_segments {

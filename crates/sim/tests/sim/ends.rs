@@ -55,6 +55,20 @@ fn short_pieces_between_polls_may_be_work_or_waiting() {
     }
 }
 
+/// The same twins with five pieces of 4 ms, which count as work. The one that idles absorbs a delay.
+#[test]
+fn long_pieces_between_polls_may_be_work_or_waiting() {
+    let trace = polled(5, 5, 20);
+    for window_events in [None, Some(3), Some(7)] {
+        let graph = laid_out(&trace, window_events, 1);
+        let added_ms =
+            |flags| added_ns(&graph, flags, 1, Protocol::Ahead).map(|ns| (ns + MS / 2) / MS);
+        assert_eq!(added_ms("--slow-compute rank=1,by=100%"), [0, 400, 400]);
+        assert_eq!(added_ms("--delay rank=1,step=3,for=5ms"), [0, 5, 5]);
+        assert_eq!(added_ns(&graph, "--slow-compute by=0%", 1, Protocol::Ahead), [0; 3]);
+    }
+}
+
 #[test]
 fn a_range_is_the_same_in_any_windows_and_partitions_and_a_point_if_nothing_changes() {
     let mut open = 0;

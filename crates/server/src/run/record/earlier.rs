@@ -1,10 +1,6 @@
 //! Turns what earlier releases stored of a run into the present records.
 
-use std::ops::Range;
-
-use ripplecast_store::Owner;
-
-use super::{Manifest, Publication, Stretch, Sums, TaskId};
+use super::{Manifest, Publication, Stretch, Sums};
 use crate::upgrade::layouts::{Released, v1, v2, v3};
 
 impl Released for Publication {
@@ -39,17 +35,10 @@ impl From<v3::Publication> for Publication {
     }
 }
 
-/// One that is never simulated again, and so has no checkpoints.
-fn stretch(windows: Range<u32>, owner: Owner, totals: Sums) -> Stretch {
-    let task = TaskId { attempt: 0, team: 0, number: 0 };
-    let (pass, baseline, baton, end, servers) = Default::default();
-    Stretch { windows, pass, totals, baseline, baton, end, servers, task, owner }
-}
-
 impl From<v1::Manifest> for Manifest {
     fn from(old: v1::Manifest) -> Self {
         let stretches = old.stretches.into_iter().map(|old| {
-            stretch(
+            Stretch::unsimulated(
                 old.windows,
                 old.tallies.owner,
                 old.totals.map_or(Sums::Relative(None), Sums::Own),
@@ -72,7 +61,7 @@ impl From<v2::Manifest> for Manifest {
                 v2::Sums::Own(blob) => Sums::Own(blob),
                 v2::Sums::Relative(difference) => Sums::Relative(difference),
             };
-            stretch(old.windows, old.tallies.owner, totals)
+            Stretch::unsimulated(old.windows, old.tallies.owner, totals)
         });
         Self {
             outline: old.outline.into(),
@@ -91,7 +80,7 @@ impl From<v3::Manifest> for Manifest {
                 v3::Sums::Simulated => Sums::Simulated,
                 v3::Sums::AsRecorded => Sums::AsRecorded,
             };
-            stretch(old.windows, old.owner, totals)
+            Stretch::unsimulated(old.windows, old.owner, totals)
         });
         Self {
             outline: old.outline.into(),

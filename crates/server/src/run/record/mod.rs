@@ -75,6 +75,13 @@ pub struct Stretch {
 }
 
 impl Stretch {
+    /// One that this release has not simulated, and that so has no checkpoints.
+    pub(super) fn unsimulated(windows: Range<u32>, owner: Owner, totals: Sums) -> Self {
+        let task = TaskId { attempt: 0, team: 0, number: 0 };
+        let (pass, baseline, baton, end, servers) = Default::default();
+        Self { windows, pass, totals, baseline, baton, end, servers, task, owner }
+    }
+
     /// Of the run as recorded, for another run.
     pub(super) fn part(&self, windows: Range<u32>) -> Self {
         let end = self.end.filter(|_| windows.end == self.windows.end);
