@@ -1,4 +1,4 @@
-# Servers on bare mountpoints took uploads that then vanished (partly open)
+# Servers on bare mountpoints took uploads that then vanished (closed)
 
 **Found by** a tester of the operator's tools (a model) that had not written the code.
 
@@ -23,4 +23,5 @@ The test is `custody::servers_on_bare_mountpoints_leave_…`.
 **Failed attempt.** The catalogue [knows which server of a folder came first](bug-stand-ins-return-and-take-data.md), so those were no longer held back. Uploads on three machines then got 200.
 But the first may be the one on the bare mountpoint, and the catalogue sees the same starts either way. With three of seven servers like that, `forget` lost 8 of 256 acknowledged chunks, and none without the change. It was undone.
 
-**Expected failure.** `tests/known_issues/cluster/bare-mountpoint-hides-chunks.py`.
+**Outcome,** by [one cluster id](one-cluster-id.md), which replaced the fixes and tests above. The catalogue remembers each name's mount, and a folder beneath it waits outside. Empty folders on the same mount are wiped disks, and are held back as before.
+The test is `founding::a_server_whose_volume_is_not_mounted_...` in `crates/cli`.

@@ -1,4 +1,4 @@
-# A copy of a folder took its twin's place (partly open)
+# A copy of a folder took its twin's place (closed)
 
 **Found by** a tester of the operator's tools (a model) that had not written the code.
 
@@ -31,4 +31,5 @@ A clone needs root, so the control of the expected failure is what tries one.
 copied off a crashed machine which stays silent, or an old backup on another machine, needs `cluster forget` first. The
 greeting between peers has changed.
 
-**Expected failure.** `tests/known_issues/cluster/copy-joins-original.py`. It clones a loop device, with its serial.
+**Outcome,** by [one cluster id](one-cluster-id.md), which replaced the fixes and tests above. A folder is bound to its server's name, by default its host and path. So a clone on another machine is a new server, and the paused one keeps its place. A clone that is given the same `--name` is a move by the operator's word, and its twin exits when it returns.
+The test is `names::a_clone_under_another_name_...` in `crates/control`.

@@ -1,4 +1,4 @@
-# Volumes are held back if their machines first ran without them (open)
+# Volumes are held back if their machines first ran without them (closed)
 
 **Found by** a tester of the store (a model) that had not written the code. It came with the fix of [stand-ins-return-and-take-data](bug-stand-ins-return-and-take-data.md).
 
@@ -12,4 +12,5 @@ While they were bare, status advised draining the real servers.
 **Why the wait stays.** The catalogue sees the very starts of that other bug, with the roles swapped. Without that fix this case heals, and the other loses acknowledged chunks.
 Telling them apart would need each server to report what its folder is mounted on, which was not tried. `forget` of the two bare servers ends the wait, as it did on real ones.
 
-**Expected failure.** `custody::known_issues_elder_stand_ins_hold_back_volumes` in `crates/control`.
+**Outcome,** by [one cluster id](one-cluster-id.md), which replaced the fixes and tests above. Each server now reports its mount, so the bare ones are refused whichever came first.
+The test is `custody::machines_that_first_ran_without_their_volumes_...` in `crates/control`.

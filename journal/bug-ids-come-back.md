@@ -1,4 +1,4 @@
-# Ids came back, over another job's data (partly open)
+# Ids came back, over another job's data (closed, but for devices that are rolled back)
 
 **Found by** four testers (models) of the store, the runs, recovery and the operator's tools, which had not written the code.
 
@@ -32,4 +32,5 @@ The tests are `restores::each_restore_or_take_over_...` in `crates/control` and 
 from the folder is given twice, and only a clock or chance in the names after every start could prevent it. That would end `run-1`, `run-2`, on which
 the manual and its users' scripts rely. An earlier release's backup is likewise the same as its folder at an upgrade. Files that are unpacked over a folder might be told by their times, which was not tried.
 
-**Expected failure.** `tests/known_issues/cluster/ids-come-back.py`. It puts a home's files back in place, as a rollback does.
+**Outcome,** by [one cluster id](one-cluster-id.md), which replaced the fixes and tests above. A file that is put back no longer matches its own birth, and an upgrade skips numbers too. Devices that are rolled back together are, bit for bit, a restart; the manual has that limit.
+The test is `founding::a_home_that_is_rolled_back_...` in `crates/cli`.

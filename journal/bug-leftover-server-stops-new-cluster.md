@@ -1,4 +1,4 @@
-# A new cluster gave itself up for a dead one's leftover (partly open)
+# A new cluster gave itself up for a dead one's leftover (closed)
 
 **Found by** a tester of the cluster's fixes (a model) that had not written the code. The fix of
 [second-cluster](bug-second-cluster.md) had brought it in.
@@ -22,4 +22,5 @@ before. `leftovers::a_second_cluster_says_nothing_...` shows the refusal that ha
 
 **Cost.** If most voters lose their disks at once, and found a cluster that gets a trace before the rest call, that one answers.
 
-**Expected failure.** `tests/known_issues/cluster/leftover-server-stops-new-cluster.py`. The new cluster has two of four voters' folders.
+**Outcome,** by [one cluster id](one-cluster-id.md), which replaced the fixes and tests above. Clusters with different ids ignore each other.
+The test is `founding::a_new_cluster_and_the_leftover_...` in `crates/control`.

@@ -1,4 +1,4 @@
-# A copy from before the peers came led alone (partly open)
+# A copy from before the peers came led alone (closed)
 
 **Found by** the project's own records, and shown on real processes by a tester of the store (a model) that had not written
 the code.
@@ -31,4 +31,5 @@ What such a copy confirms is no longer lost, also if an empty machine joins it. 
 **Cost.** An only voter with `--join` does not start while none of those answers. That includes a lone survivor whose lost
 machines are silent: it needs `--take-over` again, or no `--join`.
 
-**Expected failure.** `tests/known_issues/cluster/old-disk-leads-alone.py`.
+**Outcome,** by [one cluster id](one-cluster-id.md), which replaced the fixes and tests above. An only voter that restarts waits for a peer, `cluster recover` or `--alone`.
+The test is `old_disks::a_device_from_before_the_peers_came_...` in `crates/control`.

@@ -1,4 +1,4 @@
-# A restart beside a dead voter (open)
+# A restart beside a dead voter (closed, after the first seconds)
 
 **Found by** the project's own records, and shown on real processes by a tester of faults (a model) that had not written the
 code.
@@ -17,4 +17,5 @@ machines avoid the wait.
 
 **Cost.** None.
 
-**Expected failure.** `tests/known_issues/cluster/restart-with-one-dead.py`.
+**Outcome,** by [one cluster id](one-cluster-id.md), which replaced the fixes and tests above. The dead third loses its vote after 4 s, and the other two then restart without it. Before that the 503 stays, with its cause.
+The test is `founding::three_servers_go_on_...` in `crates/control`.

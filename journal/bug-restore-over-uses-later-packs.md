@@ -1,4 +1,4 @@
-# A backup that was unpacked over the folders keeps later chunks (open)
+# A backup that was unpacked over the folders keeps later chunks (a limit)
 
 **Found by** a tester of the operator's tools (a model) that had not written the code. 0.3.0 had it.
 
@@ -16,4 +16,5 @@ and there, hiding them would lose confirmed data.
 But where only two of three servers had `store/` and `roll/` unpacked over them, and the catalogue was current, an acknowledged chunk that lay on both disks got 404, and other bytes under its key got 200.
 Today that chunk is read, and they get 409. A loss and a second value are worse than a chunk that outlives a restore, so it was undone.
 
-**Expected failure.** `tests/known_issues/cluster/restore-over-uses-later-packs.py`. Its control empties the folders, as the manual says, and then the chunk is gone.
+**Outcome,** by [one cluster id](one-cluster-id.md), which replaced the fixes and tests above. Such servers now wait for `cluster recover`, which keeps every acknowledged chunk of an open trace. The 409 is true: that key was acknowledged with other bytes. `backup` and `cluster init --from` give an exact point in time.
+The test is `founding::a_backup_that_is_copied_over_...` in `crates/cli`.

@@ -1,4 +1,4 @@
-# A wiped first server and an empty one made a second cluster (partly open)
+# A wiped first server and an empty one made a second cluster (closed)
 
 **Found by** the project's own records, and shown on real processes by a tester of the store (a model) that had not written
 the code.
@@ -19,4 +19,5 @@ every script that follows the manual of 0.3.0. A first server with `--join` neve
 
 **Cost.** None.
 
-**Expected failure.** `tests/known_issues/cluster/second-cluster.py`.
+**Outcome,** by [one cluster id](one-cluster-id.md), which replaced the fixes and tests above. `serve` founds nothing.
+The test is `a_wiped_first_server_that_is_cut_off_founds_nothing_...` in `crates/control`.

@@ -1,4 +1,4 @@
-# One Slurm job's commands reached another's cluster (partly open)
+# One Slurm job's commands reached another's cluster (closed)
 
 **Found by** a tester of the operator's tools (a model) that had not written the code.
 
@@ -27,5 +27,7 @@ clients, so only the first cluster's calls tell. Watching drained addresses too 
 **Cost.** The leader calls up to 64 addresses once a second. The second cluster's server takes no clients while the first cluster lives. With a secret,
 a command whose several addresses are not those that the servers advertise makes one more round of calls, of up to 1 s if one is silent. That was not measured.
 
-**Expected failure.** `tests/known_issues/cluster/slurm-jobs-answer-for-each-other.py`. Its client has only the address of a drained server.
 The control, which has a second address, must get the first cluster's trace each time.
+
+**Outcome,** by [one cluster id](one-cluster-id.md), which replaced the fixes and tests above. The second cluster of an access folder has another admin token, so the first one's clients get 401 there, also with curl.
+The test is `access::another_cluster_at_a_lost_address_...` in `crates/server`.

@@ -1,4 +1,4 @@
-# A survivor waited for ever for the servers that it had outlived (partly open)
+# A survivor waited for ever for the servers that it had outlived (a limit)
 
 **Found by** a tester of the cluster's fixes (a model) that had not written the code. The fix of
 [old-disk-leads-alone](bug-old-disk-leads-alone.md) had brought it in.
@@ -20,4 +20,5 @@ tell them from later peers that are cut off, and a wait is better than a fork. S
 **Cost.** Such a survivor's disk that is rolled back in place, while later peers at those addresses are stopped, leads alone until they call,
 as one without `--join` does.
 
-**Expected failure.** `tests/known_issues/cluster/survivor-does-not-restart.py`.
+**Outcome,** by [one cluster id](one-cluster-id.md), which replaced the fixes and tests above. A lone survivor's restart cannot be told from [an old disk](bug-old-disk-leads-alone.md), so it always waits, and names `cluster recover` and `--alone`. Any second server ends that.
+The test is `founding::a_lone_survivor_waits_...` in `crates/control`.

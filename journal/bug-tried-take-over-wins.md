@@ -1,4 +1,4 @@
-# A folder that was taken over outranked a cluster that never knew of it (partly open)
+# A folder that was taken over outranked a cluster that never knew of it (closed)
 
 **Found by** the developer of the fix of [tried-backup-wins](bug-tried-backup-wins.md), by reading.
 
@@ -21,4 +21,5 @@ Also left, with no fix tried: a trial that other servers joined. And a restore m
 
 **Cost.** A real take-over's lone survivor that is moved while a voter from before runs answers 503, or is ended if those have a majority, until they are stopped and it gets `--take-over` again.
 
-**Expected failure.** `tests/known_issues/cluster/tried-take-over-wins.py`. The tried folder starts first, without `--join`.
+**Outcome,** by [one cluster id](one-cluster-id.md), which replaced the fixes and tests above. A trial needs `cluster recover`, which gives it another cluster id. The real cluster counts such a folder as a wiped one.
+The test is `founding::a_tried_folder_in_a_lost_ones_place_...` in `crates/control`.

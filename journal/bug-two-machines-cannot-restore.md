@@ -1,4 +1,4 @@
-# Of two machines, a lost one could not be restored (partly open)
+# Of two machines, a lost one could not be restored (closed)
 
 **Found by** a tester of the cluster's fixes (a model) that had not written the code. The fix of
 [copy-joins-original](bug-copy-joins-original.md) had brought it in.
@@ -19,4 +19,5 @@ nothing, since every change was on both.
 
 **Cost.** With two voters, an old copy that is tried while its original is stopped takes its place until it is stopped in turn.
 
-**Expected failure.** `tests/known_issues/cluster/two-machines-cannot-restore.py`. A pause stands for the silence.
+**Outcome,** by [one cluster id](one-cluster-id.md), which replaced the fixes and tests above. Under the lost server's `--name` the backup catches up by itself. Under another it waits, and names `cluster recover`.
+The test is `names::of_two_machines_...` in `crates/control`.
