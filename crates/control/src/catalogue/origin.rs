@@ -53,7 +53,7 @@ impl Catalogue {
     }
 
     /// Makes this the catalogue of a new cluster, in which only the founders are up and none votes yet.
-    pub(crate) fn refound(&mut self, founding: Founding) {
+    pub(crate) fn refound(&mut self, founding: Founding) -> Result<(), ApiError> {
         let Founding { founders, token_salt, keeps_tokens, unix_ms, roll } = founding;
         self.rules = Rules::V5;
         if self.version > 0 {
@@ -66,9 +66,6 @@ impl Catalogue {
         if !keeps_tokens {
             self.tokens.clear();
             origin.token_salt = token_salt;
-        }
-        for founder in &founders {
-            origin.mounts.remove(&founder.profile.contact().place);
         }
         let ids = BTreeSet::from_iter(founders.iter().map(|founder| founder.profile.id));
         self.retired.retain(|id, _| !ids.contains(id));
@@ -85,9 +82,10 @@ impl Catalogue {
             for command in
                 [Command::Enter(founder), Command::SetAlive { server, boot, alive: true }]
             {
-                self.apply(&Change { unix_ms, command }).expect("a founder is let in");
+                self.apply(&Change { unix_ms, command })?;
             }
         }
+        Ok(())
     }
 
     pub(super) fn enter(&mut self, entrant: Entrant, unix_ms: u64) -> Result<(), ApiError> {

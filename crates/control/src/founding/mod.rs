@@ -92,12 +92,15 @@ impl Control {
 impl Node {
     async fn found(&self, servers: Vec<Found>, plan: Plan) -> Result<Founded, ApiError> {
         let (ticket, held) = self.hold(&servers).await?;
-        let (source, mut first) = match self.newest_catalogue(&servers, &held, ticket).await {
-            Ok(newest) => newest,
+        let prepare = async {
+            let (source, mut first) = self.newest_catalogue(&servers, &held, ticket).await?;
+            let founders = held.iter().map(|held| held.entrant.clone()).collect();
+            Ok((self.begin(&mut first, founders, &plan)?, first, source))
+        };
+        let (cluster, first, source) = match prepare.await {
+            Ok(prepared) => prepared,
             Err(error) => return Err(self.release(&servers, ticket, error).await),
         };
-        let founders = held.into_iter().map(|held| held.entrant).collect();
-        let (cluster, had_data) = (self.begin(&mut first, founders, &plan), source.is_some());
         let voters = Vec::from_iter(first.voters.iter().map(|id| first.members[id].contact()));
         let catalogue = Payload(records::encode(&first).into());
         let charter = |server: &Found| {
@@ -114,7 +117,7 @@ impl Node {
             sent.push(send(source).await);
         }
         if let Some(error) = sent.into_iter().find_map(Result::err) {
-            let cure = match had_data {
+            let cure = match source.is_some() {
                 true => "run `ripplecast cluster recover` again, with the servers that wait",
                 false => "if the others do not become ready, run `ripplecast cluster recover`",
             };
@@ -130,10 +133,22 @@ impl Node {
     }
 
     /// Turns `catalogue` into the first of a new cluster, and gives that one's id.
-    fn begin(&self, catalogue: &mut Catalogue, founders: Vec<Entrant>, plan: &Plan) -> ClusterId {
+    fn begin(
+        &self,
+        catalogue: &mut Catalogue,
+        founders: Vec<Entrant>,
+        plan: &Plan,
+    ) -> Result<ClusterId, ApiError> {
+        let mut addresses = BTreeSet::new();
+        if let Some(twice) =
+            founders.iter().map(|it| &it.profile.address).find(|&it| !addresses.insert(it))
+        {
+            return Err(ApiError::conflict(format!("two servers say that they are at {twice}"))
+                .cure("give each its own --advertise"));
+        }
         let Plan { token_salt, keeps_tokens, .. } = *plan;
         let (unix_ms, roll) = (self.unix_ms(), self.dice.roll());
-        catalogue.refound(Founding { founders, token_salt, keeps_tokens, unix_ms, roll });
+        catalogue.refound(Founding { founders, token_salt, keeps_tokens, unix_ms, roll })?;
         let none = BTreeSet::new();
         let voters =
             choose_voters(catalogue, &none, self.contact.id, |_| false, &BTreeMap::new(), |_| true);
@@ -141,7 +156,7 @@ impl Node {
         let command = Command::SetVoters(voters);
         catalogue.apply(&crate::Change { unix_ms, command }).expect("it is never refused");
         plan.restores.into_iter().for_each(|backup| catalogue.begin_restore(backup));
-        ClusterId(self.settings.entropy ^ u128::from(self.dice.roll()))
+        Ok(ClusterId(self.settings.entropy ^ u128::from(self.dice.roll())))
     }
 
     /// Stops these servers' part in their clusters, so that their logs stay as they are.
@@ -233,7 +248,7 @@ pub(crate) async fn found_alone_if_empty(node: &Arc<Node>) -> Result<bool, ApiEr
     }
     let plan = Plan { token_salt: node.settings.token_salt, ..Plan::default() };
     let mut first = Catalogue::default();
-    let cluster = node.begin(&mut first, vec![node.entrant().await], &plan);
+    let cluster = node.begin(&mut first, vec![node.entrant().await], &plan)?;
     orders::take_charter(node, cluster, Vec::new(), Some(first)).await?;
     Ok(true)
 }

@@ -155,6 +155,27 @@ fn servers_on_bare_mountpoints_wait_outside_and_a_new_disk_on_the_same_mount_joi
 }
 
 #[test]
+fn a_recovery_is_refused_with_servers_whose_volumes_are_only_missing() {
+    on_each_seed(&[0, 1, 2], async |world| {
+        kill_all(world);
+        let volumes = [1, 2].map(|index| world.disk(index).snapshot());
+        for index in [1, 2] {
+            world.kill(index, |_| SimDisk::new(0));
+            world.mount(index, "/");
+        }
+        world.start_all();
+        assert_waiting(world, &[0], "mount").await;
+        assert!(world.recover(0..3).await.unwrap_err().cause.contains("not mounted"));
+        for (index, volume) in [1, 2].into_iter().zip(volumes) {
+            world.kill(index, |_| volume);
+            world.mount(index, "/data");
+        }
+        world.start_all();
+        world.settle().await;
+    });
+}
+
+#[test]
 fn a_late_greeting_does_not_bring_an_old_address_back() {
     on_each_seed(&[0, 1, 2, 3, 4], async |world| {
         let leader = world.leader().unwrap();
