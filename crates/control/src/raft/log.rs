@@ -428,6 +428,14 @@ impl RaftLogStorage<Types> for Log {
         self.clone()
     }
 
+    /// Openraft takes the last membership but one for committed, and fails an assertion if it then
+    /// truncates from an earlier commit, as it does to install a snapshot over a conflicting tail.
+    async fn read_committed(&mut self) -> io::Result<Option<LogId>> {
+        let entries = &self.state.lock().image.entries;
+        let mut memberships = entries.values().rev().filter(|it| it.get_membership().is_some());
+        Ok(memberships.nth(1).map(RaftEntry::log_id))
+    }
+
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         self.commit(Edit::Vote(*vote)).await
     }
