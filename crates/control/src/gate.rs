@@ -85,12 +85,16 @@ impl Node {
 
     /// Lets a peer's start in and notes its address, unless another start has a better right to its id.
     pub async fn check_start(&self, card: &Card) -> Result<(), NetError> {
+        self.check_start_knowing(card, self.replica.is_current()).await
+    }
+
+    /// With `is_current`, the catalogue is believed.
+    pub async fn check_start_knowing(&self, card: &Card, is_current: bool) -> Result<(), NetError> {
         let Contact { id, address, .. } = &card.contact;
-        let is_current = self.replica.is_current();
         let rival = if *id == self.contact.id {
             (card.boot != self.settings.profile.boot).then(|| self.contact.address.clone())
         } else {
-            self.find_rival(card).await
+            self.find_rival(card, is_current).await
         };
         match rival {
             None => self.net.set_address(*id, address),
@@ -102,9 +106,9 @@ impl Node {
     }
 
     /// The address of another start of the same server that has superseded this one, or still answers.
-    async fn find_rival(&self, card: &Card) -> Option<String> {
+    async fn find_rival(&self, card: &Card, is_current: bool) -> Option<String> {
         let (Contact { id, address, .. }, catalogue) = (&card.contact, self.replica.get());
-        if let Some(listed) = catalogue.members.get(id).filter(|_| self.replica.is_current()) {
+        if let Some(listed) = catalogue.members.get(id).filter(|_| is_current) {
             let is_superseded = listed.boot != card.boot
                 && listed.address != *address
                 && card.joined_at.is_some_and(|joined_at| joined_at < listed.starts);

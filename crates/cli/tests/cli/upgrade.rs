@@ -254,6 +254,21 @@ fn a_released_cluster_rebuilds_every_trace_by_itself() {
     }
 }
 
+/// Nothing in such a folder shows that it is a copy, and both have one cluster id.
+#[test]
+fn a_released_backup_that_is_tried_beside_its_upgraded_original_takes_no_servers_place() {
+    let [(mut site, said), (trial, _)] = [(); 2].map(|()| stored("0.4.0", "cluster"));
+    site.up(3);
+    site.signal(2, rustix::process::Signal::STOP);
+    let join = text(&site.cluster.as_ref().unwrap()["url"]);
+    let line = format!(
+        "serve --data cluster/server-2 --access cluster/access --listen 127.0.0.1:0 --join {join}"
+    );
+    assert!(trial.error(&line).contains("a copy of this folder"));
+    site.signal(2, rustix::process::Signal::CONT);
+    assert_whole(&site, &said);
+}
+
 /// The traces of `data/uneven`, which release 0.1.0 accepted and 0.2.0 refused.
 fn assert_uneven_traces_open(site: &Site, said: &Value) {
     for then in said["traces"].as_array().unwrap() {

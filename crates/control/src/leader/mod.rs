@@ -56,7 +56,10 @@ pub(crate) fn register(node: &Arc<Node>) {
             let raft = node.raft().filter(|_| ask.cluster == node.cluster())?;
             if let Some(card) = &ask.card {
                 // Its connection may date from before this server knew enough to refuse it.
-                if let Err(refusal) = node.check_start(card).await {
+                if !node.replica.is_current() && !confirm(&node, &raft).await {
+                    return None;
+                }
+                if let Err(refusal) = node.check_start_knowing(card, true).await {
                     return Some(Err(refusal));
                 }
             }
