@@ -23,7 +23,8 @@ static KEY_ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA25
 pub const AUTHORITY_FILE: &str = "ca.pem";
 pub const ADMIN_TOKEN_FILE: &str = "admin.token";
 const AUTHORITY_KEY_FILE: &str = "ca.key";
-const CERTIFICATE_FILE: &str = "server.pem";
+/// Without it, servers on loopback use no TLS.
+pub const CERTIFICATE_FILE: &str = "server.pem";
 const KEY_FILE: &str = "server.key";
 /// The hosts of this setup and of earlier ones, latest first.
 const HOSTS_FILE: &str = "hosts";
@@ -123,16 +124,23 @@ impl Access {
         if is_used || has_predecessor { random() | 1 } else { 0 }
     }
 
-    /// Writes a cluster's token to a file of its own, and if that is news to [`ADMIN_TOKEN_FILE`] too.
     pub fn note_token(&self, cluster: ClusterId, salt: u64) -> io::Result<()> {
         let Some(folder) = &self.folder else { return Ok(()) };
-        let (name, token) = (format!("admin.{cluster}.token"), self.admin_token(salt));
-        if read(folder, &name).is_ok_and(|noted| noted.trim() == token) {
-            return Ok(());
-        }
-        write(folder, ADMIN_TOKEN_FILE, &token)?;
-        write(folder, &name, &token)
+        note_token(folder, &cluster.to_string(), &self.admin_token(salt))
     }
+}
+
+/// Writes a cluster's token to a file of its own, and if that is news to [`ADMIN_TOKEN_FILE`] too.
+pub fn note_token(folder: &Path, cluster: &str, token: &str) -> io::Result<()> {
+    if !cluster.bytes().all(|digit| digit.is_ascii_hexdigit()) {
+        return Err(io::Error::other(format!("{cluster:?} is no cluster's id")));
+    }
+    let name = format!("admin.{cluster}.token");
+    if read(folder, &name).is_ok_and(|noted| noted.trim() == token) {
+        return Ok(());
+    }
+    write(folder, ADMIN_TOKEN_FILE, token)?;
+    write(folder, &name, token)
 }
 
 fn read(folder: &Path, name: &str) -> io::Result<String> {

@@ -22,6 +22,8 @@ use crate::auth::OwnUser;
 use crate::config::{host_name, kernel};
 use crate::{Config, Folder, Server};
 
+/// Room for a host name and any path.
+const MAX_NAME_BYTES: usize = 4352;
 /// Bounds what a restart replays.
 const SNAPSHOT_EVERY: u64 = 500;
 /// A thousand servers may connect at once. The system lowers this to its own limit.
@@ -211,6 +213,14 @@ pub(crate) fn plain_address(server: &str) -> Result<String, ApiError> {
 fn settings(config: &Config, address: &str, access: &Access) -> Result<Settings, ApiError> {
     let path = std::fs::canonicalize(&config.data).unwrap_or_else(|_| config.data.clone());
     let name = config.name.clone().unwrap_or_else(|| format!("{}:{}", host_name(), path.display()));
+    if config
+        .name
+        .as_ref()
+        .is_some_and(|it| it.len() > MAX_NAME_BYTES || it.contains(char::is_control))
+    {
+        let cure = format!("use up to {MAX_NAME_BYTES} bytes of plain text");
+        return Err(ApiError::invalid("that cannot name a server").cure(cure));
+    }
     let profile = Profile {
         id: Default::default(),
         boot: random(),

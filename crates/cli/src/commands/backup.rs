@@ -149,7 +149,7 @@ impl Source {
             check()?;
             let config = servers.config()?;
             let token =
-                &founded.insert(founding::init(&config, Some(backup.id.to_string()))?).token;
+                &founded.insert(founding::init(servers, Some(backup.id.to_string()))?).token;
             // Now, since whoever resumes the restore needs it.
             if let Some(token) = token.as_ref().filter(|&it| Some(it) != config.token.as_ref()) {
                 note(format!("note: the new cluster's admin token is {token}"));

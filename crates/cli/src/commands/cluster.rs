@@ -126,10 +126,10 @@ impl Cluster {
             }
             Action::Init { servers, source } => match &source.from {
                 Some(url) => source.restore(url, &servers, output),
-                None => output.show(&founding::init(&servers.config()?, None)?, founding::describe),
+                None => output.show(&founding::init(&servers, None)?, founding::describe),
             },
             Action::Recover { servers, keep_tokens } => {
-                founding::recover(&servers.config()?, keep_tokens, output)
+                founding::recover(&servers, keep_tokens, output)
             }
             Action::Adopt { servers, force } => {
                 founding::adopt(&Session::open()?.client, &Adoption { servers, force }, output)

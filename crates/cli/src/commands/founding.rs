@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use clap::Args;
 use ripplecast_api::{Adoption, ApiError, Client, ClientConfig, ErrorKind, Founded};
-use ripplecast_server::access::AUTHORITY_FILE;
+use ripplecast_server::access::{self, AUTHORITY_FILE, CERTIFICATE_FILE};
 
 use crate::files;
 use crate::output::units::counted;
-use crate::output::{Output, Text};
+use crate::output::{Output, Text, note};
 
 /// How long servers get to start, and then to become ready.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -35,7 +35,8 @@ impl Servers {
         let mut config = ClientConfig::from_env_with(String::new());
         if let Some(access) = &self.access {
             config.token = Some(files::read_token(access)?);
-            config.ca_file = Some(access.join(AUTHORITY_FILE)).filter(|it| it.exists());
+            config.ca_file =
+                access.join(CERTIFICATE_FILE).exists().then(|| access.join(AUTHORITY_FILE));
         }
         let usual = ClientConfig::from_env().map(|it| it.url).unwrap_or_default();
         let has_tls =
@@ -52,6 +53,16 @@ impl Servers {
             addresses => Vec::from_iter(addresses.iter().map(url)).join(","),
         };
         Ok(config)
+    }
+
+    /// The servers may have copies of the access folder. This one must not serve for a second cluster
+    /// with the same token, or keep a token that no longer works.
+    fn note_token(&self, founded: &Founded) {
+        if let (Some(folder), Some(token)) = (&self.access, &founded.token)
+            && let Err(error) = access::note_token(folder, &founded.cluster, token)
+        {
+            note(format!("warning: cannot note the token in {}: {error}", folder.display()));
+        }
     }
 }
 
@@ -75,10 +86,11 @@ fn wait_until_ready(client: &Client, url: &str) -> anyhow::Result<()> {
         .with_context(|| format!("the server at {url} has not become ready"))
 }
 
-/// Founds a cluster on the empty servers of `config`, and waits until all are ready.
-pub fn init(config: &ClientConfig, restore: Option<String>) -> anyhow::Result<Founded> {
-    let client = Client::new(config)?;
+/// Founds a cluster on these empty servers, and waits until all are ready.
+pub fn init(servers: &Servers, restore: Option<String>) -> anyhow::Result<Founded> {
+    let client = Client::new(&servers.config()?)?;
     let founded = patiently(|| client.init_for_restore(restore.clone()))?;
+    servers.note_token(&founded);
     client.servers().iter().try_for_each(|url| wait_until_ready(&client, url))?;
     Ok(founded)
 }
@@ -97,9 +109,10 @@ pub fn is_founded(client: &Client) -> Result<bool, ApiError> {
     })
 }
 
-pub fn recover(config: &ClientConfig, keep_tokens: bool, output: Output) -> anyhow::Result<()> {
-    let client = Client::new(config)?;
+pub fn recover(servers: &Servers, keep_tokens: bool, output: Output) -> anyhow::Result<()> {
+    let client = Client::new(&servers.config()?)?;
     let founded = client.recover(keep_tokens)?;
+    servers.note_token(&founded);
     output.show(&founded, |text, founded| {
         describe(text, founded);
         text.line(format!(

@@ -109,8 +109,16 @@ fn the_slurm_recipe_founds_a_cluster_that_outlasts_one_node() {
 }
 
 #[test]
-fn the_systemd_recipe_founds_a_cluster() {
-    let hosts = Hosts::new();
+fn the_systemd_recipe_gives_each_cluster_its_own_token_even_from_one_access_folder() {
+    let [first, second] = [(); 2].map(|()| Hosts::new());
+    follow_the_systemd_recipe(&first);
+    crate::accidents::copy(&first.site.path("access"), &second.site.path("access"));
+    follow_the_systemd_recipe(&second);
+    let token = |hosts: &Hosts| std::fs::read(hosts.site.path("access/admin.token")).unwrap();
+    assert_ne!(token(&first), token(&second));
+}
+
+fn follow_the_systemd_recipe(hosts: &Hosts) {
     std::fs::write(hosts.site.path("hosts"), hosts.names.join("\n") + "\n").unwrap();
     let unit = hosts.recipe("[Service]").replace("\\\n", "");
     let setting = |name: &str| {

@@ -262,9 +262,11 @@ fn a_released_backup_that_is_tried_beside_its_upgraded_original_takes_no_servers
     site.signal(2, rustix::process::Signal::STOP);
     let join = text(&site.cluster.as_ref().unwrap()["url"]);
     let line = format!(
-        "serve --data cluster/server-2 --access cluster/access --listen 127.0.0.1:0 --join {join}"
+        "serve --data cluster/server-2 --access {} --listen 127.0.0.1:0 --join {join}",
+        site.path("cluster/access").display()
     );
-    assert!(trial.error(&line).contains("a copy of this folder"));
+    let refusal = trial.error(&line);
+    assert!(refusal.contains("a copy of this folder"), "{refusal}");
     site.signal(2, rustix::process::Signal::CONT);
     assert_whole(&site, &said);
 }
