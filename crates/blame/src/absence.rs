@@ -3,19 +3,11 @@
 //! The graph keeps only a block's length, so the few blocks that an answer names are looked up in
 //! the trace's chunks.
 
-use std::collections::BTreeMap;
-
-use ripplecast_sim::Activity;
 use ripplecast_trace::{ChunkBody, Event, OffCpu, Op, PartKind, RankId};
 
 use crate::answer::OffCpuCause;
-use crate::excess::Overrun;
-use crate::stats::{median_ns, spread};
-use crate::view::track_rows;
+use crate::stats::median_ns;
 use crate::{Result, Run};
-
-/// So many of a loss's overruns are looked up.
-const MOST_OVERRUNS: usize = 5;
 
 /// The trace that a run was made from.
 pub trait Chunks: Send + Sync {
@@ -54,29 +46,5 @@ impl Run {
         });
         let most = unusual.max_by_key(|own| own.1).filter(|own| own.1 >= (excess_ns / 2).max(1));
         Ok(most.map(|own| own.0.into()))
-    }
-
-    /// The reason that most of some overruns of compute have, by their excess.
-    pub(crate) fn absence_among(&self, mut all: Vec<&Overrun>) -> Result<Option<OffCpuCause>> {
-        all.retain(|own| own.activity == Activity::Compute && self.chunks.is_some());
-        all.sort_by(|a, b| a.excess_ns.total_cmp(&b.excess_ns));
-        let (mut sums_ns, mut all_ns) = (BTreeMap::<_, f32>::new(), 0.);
-        for own in spread(&all, MOST_OVERRUNS) {
-            let (shard, track) = self.summary.place_of(own.rank);
-            let sheet = self.sheet(own.window, shard)?;
-            let blocks = track_rows(&sheet.tile, track).filter(|row| {
-                (row.phase, row.action.region, row.action.op)
-                    == (own.phase, own.region, Op::Compute)
-            });
-            let blocks = blocks.map(|row| (row.event, sheet.priced.body_ns[row.entry]));
-            let excess_ns = own.excess_ns as i64;
-            if let Some((event, ns)) = blocks.min_by_key(|it| it.1.abs_diff(own.longest_ns as i64))
-                && let Some(cause) = self.absence_in((own.rank, event), [ns, excess_ns])?
-            {
-                *sums_ns.entry(cause).or_default() += own.excess_ns;
-            }
-            all_ns += own.excess_ns;
-        }
-        Ok(sums_ns.into_iter().find(|own| 2. * own.1 > all_ns).map(|own| own.0))
     }
 }

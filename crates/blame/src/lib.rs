@@ -5,12 +5,16 @@
 
 mod absence;
 mod account;
+#[allow(dead_code, reason = "only `why` still reads it")]
 mod books;
 mod diagnose;
+mod evidence;
+#[allow(dead_code, reason = "only `why` still reads it")]
 mod excess;
 mod groups;
 mod heat;
 mod memo;
+#[allow(dead_code, reason = "only `why` still reads it")]
 mod mend;
 mod mended;
 mod path;
@@ -23,11 +27,13 @@ mod stats;
 mod steps;
 mod summary;
 mod tasks;
+#[allow(dead_code, reason = "only `why` still reads it")]
 mod thresholds;
 mod timelines;
 mod view;
 mod waits;
 mod wake;
+#[allow(dead_code, reason = "it is being rebuilt on the table")]
 mod why;
 mod words;
 

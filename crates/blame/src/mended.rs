@@ -73,7 +73,7 @@ impl Mend {
     /// Takes a share off compute, or off the kinds of time that are given, whatever the table holds.
     pub fn by(share: f64) -> Self {
         Self(Clause::default())
-            .with("by", format!("{}%", (1e3 * share.clamp(0., 1.)).round() / 10.))
+            .with("by", format!("{}%", (1e6 * share.clamp(0., 1.)).round() / 1e4))
     }
 
     /// They ascend. Whole nodes are written as nodes, if that is shorter.
@@ -192,11 +192,20 @@ impl Run {
 
     /// Without its account, only the segments that the mends touch are simulated.
     pub fn mended(&self, mends: &[Mend], with_account: bool) -> Result<Replay> {
+        self.mended_with(mends, with_account.then(|| self.summary.phases(None)).transpose()?)
+    }
+
+    /// The same with the account of some phases.
+    pub(crate) fn mended_with(
+        &self,
+        mends: &[Mend],
+        phases: Option<RangeInclusive<Phase>>,
+    ) -> Result<Replay> {
+        let with_account = phases.is_some();
         let (plan, cuts) = (&self.summary.plan, self.cuts(mends)?);
         let segments = self.replayer.model().segments();
         let parts =
             segments.filter(|segment| with_account || cuts.touch(plan, segment.clone())).collect();
-        let phases = with_account.then(|| self.summary.phases(None)).transpose()?;
         let (tally, account) = self.replay_cut((parts, cuts), phases)?;
         Ok(Replay::new(self, &tally, account))
     }

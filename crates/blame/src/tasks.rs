@@ -278,7 +278,7 @@ impl Run {
     }
 
     /// The time that each of some cuts takes off the run. They share each reading of a tile.
-    pub fn gains_of_cuts(&self, each: Vec<Arc<Cuts>>) -> Result<Vec<i64>> {
+    pub(crate) fn gains_of_cuts(&self, each: Vec<Arc<Cuts>>) -> Result<Vec<i64>> {
         let (plan, count) = (&self.summary.plan, each.len());
         let is_touched =
             |segment: &Range<u32>| each.iter().any(|cuts| cuts.touch(plan, segment.clone()));

@@ -39,6 +39,7 @@ impl Kinds {
         match kind {
             TimeKind::Compute | TimeKind::Polling => Self::of(WorkKind::Compute),
             TimeKind::Calls => Self::CALLS_BUT_FILES,
+            TimeKind::Transfers => Self::EDGES,
             TimeKind::Files => Self::of(WorkKind::File),
             TimeKind::OffCpu => Self::of(WorkKind::OffCpu),
             TimeKind::Tracer => Self::of(WorkKind::Tracer),

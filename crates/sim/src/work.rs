@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use ripplecast_tile::edges::EdgeReader;
 use ripplecast_tile::packed::{PADDING, Pack};
-use ripplecast_tile::program::{Class, Code, Instruction, LANES, Mask, lanes_of};
+use ripplecast_tile::program::{Class, Code, Instruction, LANES, Mask, Preamble, lanes_of};
 use ripplecast_tile::{
     Action, Decoder, GraphPlan, Part, Phase, Program, ShardId, Tile, WindowId, Wiring, WorkKind,
 };
@@ -37,6 +38,8 @@ pub struct Work<'a> {
     pub window: WindowId,
     pub ns: &'a [i64; LANES],
     pub phases: &'a [Phase; LANES],
+    /// Whether it is no work, but the costs of the dearest edges of the calls that follow.
+    pub is_transfer: bool,
 }
 
 #[inline(always)]
@@ -46,7 +49,7 @@ pub fn lanes_where(holds: impl Fn(usize) -> bool) -> Mask {
 
 impl Work<'_> {
     pub fn each(self) -> impl Iterator<Item = Piece> {
-        let Self { bundle, mask, class, window, ns, phases } = self;
+        let Self { bundle, mask, class, window, ns, phases, .. } = self;
         lanes_of(mask).map(move |lane| Piece {
             track: bundle * LANES + lane,
             window,
@@ -62,7 +65,15 @@ impl Piece {
     pub fn as_work<T>(self, take: impl FnOnce(Work<'_>) -> T) -> T {
         let Self { track, window, phase, class, ns } = self;
         let (bundle, mask) = (track / LANES, 1 << (track % LANES));
-        take(Work { bundle, mask, class, window, ns: &[ns; LANES], phases: &[phase; LANES] })
+        take(Work {
+            bundle,
+            mask,
+            class,
+            window,
+            ns: &[ns; LANES],
+            phases: &[phase; LANES],
+            is_transfer: false,
+        })
     }
 }
 
@@ -107,6 +118,10 @@ struct Reader {
     held: Vec<Option<Piece>>,
     /// By bundle: the lanes that hold one, and the phases that they are in.
     bundles: Vec<(Mask, [Phase; LANES])>,
+    /// By bundle: the lanes that have had edges since their last work, and the dearest of those. Empty if
+    /// they are not wanted.
+    transfers: Vec<(Mask, [i64; LANES])>,
+    with_transfers: bool,
     /// The last wiring, and its instructions that are some lanes' last work, from the last to the first.
     lasts: (Option<Arc<Wiring>>, Vec<(usize, Mask)>),
 }
@@ -144,8 +159,11 @@ impl<T: FnMut(Work<'_>)> Vectorised for Reading<'_, T> {
 
     #[inline(always)]
     fn run<V: Vector<Word = i64>>(self) -> bool {
-        let Self { reader: Reader { held, bundles, lasts }, window, program, take } = self;
-        let (wiring, mut times) = (&*program.wiring, program.preamble().rest);
+        let Self { reader: Reader { held, bundles, transfers, lasts, .. }, window, program, take } =
+            self;
+        let (wiring, Preamble { link_cost_ns, rest: mut times, .. }) =
+            (&*program.wiring, program.preamble());
+        let mut edges = EdgeReader { stream: &wiring.edge_stream, lowest: 0 };
         for first in (0..held.len()).step_by(LANES) {
             Pack::take(&mut times, LANES.min(held.len() - first) as u32);
         }
@@ -165,14 +183,34 @@ impl<T: FnMut(Work<'_>)> Vectorised for Reading<'_, T> {
                 if code == Code::Enter {
                     let new = unpack::<V>(&mut times, mask).lanes().0;
                     lanes_of(mask).for_each(|lane| phases[lane] = Phase(new[lane] as u32));
+                } else if code == Code::Edge
+                    && let Some((lanes, dearest_ns)) = transfers.get_mut(bundle)
+                {
+                    let (links, below_ns) =
+                        (edges.take(mask).1, unpack::<V>(&mut times, mask).lanes().0);
+                    for lane in lanes_of(mask) {
+                        let link_ns = link_cost_ns.get(links.of_lane(mask, lane as u32) as usize);
+                        dearest_ns[lane] =
+                            dearest_ns[lane].max(link_ns.map_or(0, |ns| ns - below_ns[lane]));
+                    }
+                    *lanes |= mask;
                 } else if code != Code::Post {
+                    if code == Code::Cut && !transfers.is_empty() {
+                        edges.take(mask);
+                    }
                     Pack::take(&mut times, mask.count_ones());
                 }
                 continue;
             }
             let ns = &unpack::<V>(&mut times, mask).lanes().0;
             let class = wiring.classes[operand as usize];
-            let (mut work, mut last) = (Work { bundle, mask, class, window, ns, phases }, 0);
+            let (mut work, mut last) =
+                (Work { bundle, mask, class, window, ns, phases, is_transfer: false }, 0);
+            if let Some((lanes, ns)) = transfers.get_mut(bundle).filter(|own| own.0 & mask != 0) {
+                take(Work { mask: *lanes & mask, ns, is_transfer: true, ..work });
+                lanes_of(*lanes & mask).for_each(|lane| ns[lane] = 0);
+                *lanes &= !mask;
+            }
             if let Some((&(_, lanes), rest)) = lasts.split_last().filter(|own| own.0.0 == at) {
                 (last, lasts) = (lanes, rest);
             }
@@ -205,7 +243,15 @@ fn hand_over(pieces: impl Iterator<Item = Piece>, take: &mut impl FnMut(Work<'_>
         (ns[lane], phases[lane], mask) = (own_ns, phase, mask | 1 << lane);
         if pieces.peek().is_none_or(|next| (next.class, next.window) != (class, window)) {
             let mask = std::mem::take(&mut mask);
-            take(Work { bundle, mask, class, window, ns: &ns, phases: &phases });
+            take(Work {
+                bundle,
+                mask,
+                class,
+                window,
+                ns: &ns,
+                phases: &phases,
+                is_transfer: false,
+            });
         }
     }
 }
@@ -244,6 +290,9 @@ impl Reader {
         }
         self.held.resize(wiring.tracks as usize, None);
         self.bundles.resize(wiring.bundles(), Default::default());
+        if self.with_transfers {
+            self.transfers.resize(wiring.bundles(), Default::default());
+        }
         let is_whole =
             InstructionSet::default().run(Reading { reader: self, window, program, take });
         is_whole.then_some(()).ok_or(SimError::Inconsistent("a tile's times are damaged"))
@@ -292,11 +341,20 @@ impl WorkSource<'_> {
     /// as far as it is `#[inline(always)]`.
     pub fn work(
         &self,
+        place: (ShardId, Range<u32>),
+        take: impl FnMut(Work<'_>),
+    ) -> Result<(), SimError> {
+        self.work_and_transfers(place, false, take)
+    }
+
+    pub(crate) fn work_and_transfers(
+        &self,
         (shard, windows): (ShardId, Range<u32>),
+        with_transfers: bool,
         mut take: impl FnMut(Work<'_>),
     ) -> Result<(), SimError> {
         let (Self { model, rules, read }, mut decoder) = (*self, Decoder::default());
-        let mut reader = Reader::default();
+        let mut reader = Reader { with_transfers, ..Reader::default() };
         for window in windows.map(WindowId) {
             let program = if model.costs() == Costs::Model
                 || rules.changes_work(model.plan(), window, shard)

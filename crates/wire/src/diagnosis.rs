@@ -1,16 +1,23 @@
 //! `diagnose`: what made a whole run slow, and what mending each would gain.
 
+use std::collections::BTreeMap;
+
 use ripplecast_trace::{Nanos, NodeId, RankId, Step};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::{Hang, OffCpuCause};
+use super::{Evidence, Hang, Interval, OffCpuCause};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
-pub struct DiagnosisQuery {}
+pub struct DiagnosisQuery {
+    /// Judges only these steps, against the whole run's references. Left out, the whole run.
+    #[param(value_type = Option<String>, example = "8..12")]
+    pub steps: Option<Interval>,
+}
 
+/// The shape of a loss. It says nothing about its cause.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum FindingKind {
@@ -22,7 +29,7 @@ pub enum FindingKind {
     Slow,
     /// Most ranks wait for the ordinary work of a few, such as an output server or a serial section.
     Bottleneck,
-    /// A region's work is spread unevenly over the ranks.
+    /// Many ranks lie above their peers, steadily or in turn, and none stands out.
     Imbalance,
     /// Calls and transfers, apart from waiting for late ranks.
     Communication,
@@ -30,12 +37,16 @@ pub enum FindingKind {
     Tracer,
     /// The job stopped making progress. It comes first, and its ranks are those that others wait for.
     Hang,
+    /// Most ranks of one group of peers took longer than in the job's usual step.
+    Slowdown,
+    /// Time in file calls.
+    Io,
 }
 
 impl FindingKind {
     /// Whether a healthy job has none.
     pub fn is_fault(self) -> bool {
-        matches!(self, Self::Stall | Self::Recurring | Self::Slow | Self::Hang)
+        matches!(self, Self::Stall | Self::Recurring | Self::Slow | Self::Slowdown | Self::Hang)
     }
 }
 
@@ -48,6 +59,8 @@ pub struct Finding {
     pub ranks: Vec<RankId>,
     /// The nodes of those ranks, ascending.
     pub nodes: Vec<NodeId>,
+    /// The names of those nodes.
+    pub hosts: Vec<String>,
     /// The innermost region, and all the regions around it. Null unless the time lies in one.
     pub region: Option<String>,
     pub region_path: Option<String>,
@@ -57,10 +70,20 @@ pub struct Finding {
     pub group: u32,
     pub first_step: Option<Step>,
     pub last_step: Option<Step>,
+    /// The first and last of each run of steps in which any of its ranks lost time.
+    pub steps: Vec<[u32; 2]>,
     /// In steps. Null unless it is regular.
     pub period: Option<u32>,
     /// What mending it gives back to the whole run, by simulation: alone, or after those that it is behind.
     pub gain_ns: Nanos,
+    /// What it costs with all other findings mended.
+    pub alone_ns: Nanos,
+    /// In a task farm, an estimate of the gain if the tasks were dealt anew. A replay keeps who did which.
+    pub farm_gain_ns: Option<Nanos>,
+    /// What its text says of the rank that lost most, or of the median rank.
+    pub evidence: Vec<Evidence>,
+    /// The same sums for the rank that lies least above its reference, if it has several.
+    pub least: Option<LeastEvidence>,
     /// Null unless another finding hides it. Then it is that one's index in `findings`.
     pub behind: Option<u32>,
     /// The arguments that make `ripplecast run TRACE` mend it, and those that it is behind.
@@ -70,23 +93,95 @@ pub struct Finding {
     pub scenario: Vec<String>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LeastEvidence {
+    pub rank: RankId,
+    pub spent_ns: Nanos,
+    pub reference_ns: Nanos,
+}
+
+impl Finding {
+    /// One with no text, place or price yet. `node_of` gives a rank's node and its host.
+    pub fn of_ranks(
+        kind: FindingKind,
+        ranks: Vec<RankId>,
+        node_of: impl Fn(RankId) -> (NodeId, String),
+    ) -> Self {
+        let (nodes, hosts) =
+            BTreeMap::from_iter(ranks.iter().copied().map(node_of)).into_iter().unzip();
+        Self {
+            kind,
+            text: String::new(),
+            ranks,
+            nodes,
+            hosts,
+            region: None,
+            region_path: None,
+            cause: None,
+            group: 0,
+            first_step: None,
+            last_step: None,
+            steps: Vec::new(),
+            period: None,
+            gain_ns: Nanos::ZERO,
+            alone_ns: Nanos::ZERO,
+            farm_gain_ns: None,
+            evidence: Vec::new(),
+            least: None,
+            behind: None,
+            scenario: Vec::new(),
+        }
+    }
+
+    /// Time outside all regions has an empty path, and no region to name.
+    pub fn set_region(&mut self, path: Option<String>) {
+        self.region_path = path.filter(|path| !path.is_empty());
+        self.region =
+            self.region_path.as_ref().and_then(|path| path.rsplit('/').next()).map(Into::into);
+    }
+
+    pub fn set_steps(&mut self, steps: Vec<[u32; 2]>) {
+        self.first_step = steps.first().map(|&[first, _]| Step(first));
+        self.last_step = steps.last().map(|&[_, last]| Step(last));
+        self.steps = steps;
+    }
+}
+
+/// What is not lost time. In the replay of `lost_scenario`, no rank's compute in a region and step lies
+/// above its peers' median by more than this share and this time together, unless it has more pieces.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Bound {
+    pub share: f64,
+    pub least_ns: Nanos,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Diagnosis {
     /// The verdict in a sentence or two.
     pub answer: String,
     pub total_ns: Nanos,
-    /// The run less a replay with all work as expected and no waiting for a bottleneck. Ordinary
-    /// communication is not lost time.
+    /// The first and last of the steps that were asked about. Null for the whole run.
+    pub steps: Option<[u32; 2]>,
+    /// How long those took, or else the run. Shares in the answer are of this.
+    pub judged_ns: Nanos,
+    /// The run less a replay with all work at its reference and no waiting for a bottleneck, and the
+    /// arguments for that. Ordinary communication and file calls are not lost time.
     pub lost_ns: Nanos,
+    pub lost_scenario: Vec<String>,
+    pub bound: Bound,
+    /// The groups of ranks that are compared with each other, as the first and last of each run of ranks.
+    pub peers: Vec<Vec<[u32; 2]>>,
     /// `lost_ns` less `gain_ns`, and at least 0.
     pub unexplained_ns: Nanos,
+    /// The ranks that have no steps to compare, or work in a task farm. The bound is not about them.
+    pub without_steps: Vec<[u32; 2]>,
     /// Largest gain first.
     pub findings: Vec<Finding>,
-    /// What mending all faults and bottlenecks together gives back, with the tracer's time and any
-    /// stretch of slow calls, and the arguments for that.
+    /// What mending all findings but ordinary communication and file calls gives back, and the arguments
+    /// for that.
     pub gain_ns: Nanos,
     pub scenario: Vec<String>,
-    /// The hosts of the nodes on which most ranks are slow, for Slurm's `--exclude`.
+    /// The hosts of the nodes on which most ranks are slower in all their work, for Slurm's `--exclude`.
     pub exclude: Vec<String>,
     /// Sentences on what was left out.
     pub notes: Vec<String>,

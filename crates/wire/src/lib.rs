@@ -3,6 +3,7 @@
 //! Times count from the start of the run. A `step` that is null means start-up or shut-down.
 
 mod diagnosis;
+mod evidence;
 mod hang;
 mod interval;
 mod removal;
@@ -10,7 +11,8 @@ mod views;
 mod waits;
 mod why;
 
-pub use diagnosis::{Diagnosis, DiagnosisQuery, Finding, FindingKind};
+pub use diagnosis::{Bound, Diagnosis, DiagnosisQuery, Finding, FindingKind, LeastEvidence};
+pub use evidence::{Evidence, Outside, Reference, TimeSpent};
 pub use hang::{Hang, HangLink, RankPlace, RankState};
 pub use interval::Interval;
 pub use removal::Removal;

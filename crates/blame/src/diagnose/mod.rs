@@ -1,218 +1,215 @@
 //! `diagnose`: everything that made a run slow, each priced by simulating the run without it.
 //!
-//! The books give the time lost, by a replay of their own. Their entries are gathered into losses,
-//! the costliest are priced by exactly the scenarios that are printed, and what mending all of those
-//! does not give back is stated as unexplained.
+//! The loss table's entries are gathered into [`suspects`] by their measured excess. Each becomes a
+//! [`candidate`] with the clauses that mend it, and is [`price`]d by exactly those. The time lost is
+//! that of a replay without any entry, so what the findings do not give back is stated as unexplained.
 
-mod losses;
+mod calls;
+mod candidate;
+mod cause;
+mod exclude;
+mod farm;
+mod lines;
 mod overheads;
 mod price;
-mod spell;
-mod suspect;
+mod suspects;
+mod thresholds;
 mod words;
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
+use itertools::Itertools;
 use ripplecast_sim::Scenario;
-use ripplecast_trace::Nanos;
-use ripplecast_trace::words::{counted, time};
+use ripplecast_sim::loss::{LossTable, Stage};
+use ripplecast_tile::{GraphPlan, Phase};
+use ripplecast_trace::words::counted;
+use ripplecast_trace::{Nanos, Step};
 
-use self::losses::Loss;
-use self::price::{Priced, Pricer};
-use self::suspect::Suspect;
-use crate::answer::{Diagnosis, Finding, FindingKind};
-use crate::books::Books;
-use crate::stats::median_ns;
-use crate::thresholds::{ALIKE, FEWEST, LEAST_PARTS, LONG_STALL_NS, SICK_NODE, SLIGHT_PARTS};
-use crate::{Result, Run};
+use self::price::{Priced, Pricer, together};
+use self::suspects::{Entries, Suspect};
+use self::thresholds::{FEWEST, LATE_PARTS, LEAST_PARTS, LONG_STALL_NS, SLIGHT_PARTS};
+use crate::answer::{Bound, Diagnosis, Finding, Interval};
+use crate::{Mend, Result, Run, evidence};
 
-/// So many losses are priced.
+/// So many suspects are priced one by one. The smaller delays of ranks are priced as one.
 const MOST_PRICED: usize = 16;
-/// A scenario takes 256 clauses. The losses' mends have at most so many: all together, and each.
-const MOST_CLAUSES: usize = 240;
-const CLAUSES: RangeInclusive<usize> = 4..=64;
 
-impl Run {
-    pub fn diagnose(&self) -> Result<Diagnosis> {
-        let (summary, books) = (&*self.summary, self.books()?);
-        let mut notes = Vec::from_iter(books.note());
-        let (total, excess, mut amendments) =
-            (summary.outline.total(), &books.excess, books.as_expected(self));
-        let has_others = excess.specialities.iter().any(|own| own.busy_ns >= total.0 / LEAST_PARTS)
-            || excess
-                .uneven_ns
+/// A run, its table, and the steps that are judged.
+#[derive(Clone)]
+struct Case<'a> {
+    run: &'a Run,
+    plan: &'a GraphPlan,
+    table: &'a LossTable,
+    /// `None` is the whole run.
+    steps: Option<Interval>,
+    /// By step group.
+    phases: Vec<Option<RangeInclusive<Phase>>>,
+    judged_ns: i64,
+    /// By node, how many ranks it has.
+    node_sizes: Vec<usize>,
+}
+
+impl<'a> Case<'a> {
+    fn new(run: &'a Run, table: &'a LossTable, steps: Option<Interval>) -> Result<Self> {
+        let (summary, plan) = (&*run.summary, &*run.summary.plan);
+        let judged_ns = match steps {
+            Some(_) => summary
+                .phases_in_all_groups(steps)?
                 .iter()
-                .any(|(key, &ns)| key.1.is_none() && overheads::is_uneven(summary, ns));
-        let ideal = self.replay(amendments.clone(), has_others)?;
-
-        let [stall_ns, other_ns] =
-            [FindingKind::Stall, FindingKind::Slow].map(|it| self.least_ns(it));
-        let mut losses = losses::gather((self, &books, &ideal), |own| {
-            (ALIKE * own.cost_ns) as i64 >= if own.times < FEWEST { stall_ns } else { other_ns }
-        });
-        let unpriced = losses.split_off(MOST_PRICED.min(losses.len()));
-        if let Some(first) = unpriced.first() {
-            let (more, most) =
-                (counted(unpriced.len() as u64, "more delay"), time(Nanos(first.cost_ns as i64)));
-            notes.push(format!(
-                "The list leaves out {more} of up to {most} each. `stalls` lists stalls one by one."
-            ));
-        }
-        let least_ns = |own: &Suspect| match own.kind {
-            FindingKind::Stall => stall_ns,
-            // It may be priced in some of the steps only.
-            FindingKind::Imbalance => own.steps.map_or(other_ns, |(.., priced)| {
-                other_ns * priced as i64 / summary.plan.groups[own.group].steps.len() as i64
-            }),
-            kind => self.least_ns(kind),
+                .map(|it| summary.span_ns(it))
+                .map(|ns| ns.end - ns.start)
+                .max(),
+            None => None,
         };
-        let mut pricer = Pricer::new(self);
-        let suspects = losses.iter().map(|own| {
-            Suspect::of(self, &books, own, *CLAUSES.end())?.with_absence(self, &books, own)
+        let phases = plan.groups.iter().map(|group| match steps {
+            Some(steps) => group.phases_of(Step(steps.first), Step(steps.last)),
+            None => Some(group.phases()),
         });
-        let bottlenecks = overheads::bottlenecks(summary, excess, &ideal.account);
-        let others = bottlenecks.iter().map(|own| own.suspect(summary));
-        let [suspects, others] = [
-            suspects.collect::<Result<Vec<_>>>()?,
-            others.chain(overheads::tracer(excess)).collect(),
-        ];
-        let communication = overheads::communication(summary);
-        pricer
-            .learn(suspects.iter().chain(&others).chain([&communication]).map(|own| &own.mend))?;
-        let mut found = pricer.price_all(suspects.into_iter())?;
-        let mut mend = self.mend_all(&books, &losses, &found)?;
-        let profiles = Vec::from_iter(losses.iter().map(|own| own.profile(summary.plan.phases())));
-        pricer.look_behind((&mut found, &profiles), least_ns)?;
-
-        found.extend(pricer.price_all(others.into_iter())?);
-        mend = found[losses.len()..].iter().fold(mend, |all, own| all.and(&own.suspect.mend));
-        amendments.extend(bottlenecks.iter().flat_map(|own| own.amendments(self)));
-        let lost_ns = match bottlenecks.is_empty() {
-            true => ideal.gain_ns,
-            false => self.replay(amendments, false)?.gain_ns,
-        };
-        let is_listed = |own: &Priced| own.gain_ns >= least_ns(&own.suspect);
-        let known = Vec::from_iter(found.iter().filter(|own| is_listed(own)).map(|it| &it.suspect));
-        let (mended, mend) =
-            (known.len(), if known.is_empty() { Scenario::default() } else { mend });
-        let gain_ns = pricer.gain_ns(&mend)?;
-        let slight_ns: i64 = found.iter().filter(|own| !is_listed(own)).map(|it| it.gain_ns).sum();
-        if mended > 0 && slight_ns >= other_ns {
-            notes.push("Mending all includes delays that are too small to list.".into());
-        }
-
-        let unpriced_ns: i64 = unpriced.iter().map(|own| own.excess_ns as i64).sum();
-        let known = (&known[..], [unpriced_ns, lost_ns]);
-        let imbalance = has_others
-            .then(|| overheads::imbalance(summary, (excess, &ideal.account), known, &mut notes));
-        let rest = imbalance.flatten().into_iter().chain([communication]);
-        found.extend(pricer.price_all(rest)?);
-        let mut order = Vec::from_iter((0..found.len()).filter(|&at| is_listed(&found[at])));
-        order.sort_by_key(|&at| Reverse(found[at].gain_ns));
-        if !self.replayer.scenario().jitter.is_empty() {
-            notes.push(
-                "The scenario's jitter is not among the findings. `compare` gives its cost.".into(),
-            );
-        }
-        let [lost_ns, gain_ns, unexplained_ns] =
-            [lost_ns, gain_ns, (lost_ns - gain_ns).max(0)].map(Nanos);
-        let findings = Vec::from_iter(order.iter().map(|&at| self.finding(&found[at], &order)));
-        let uneven = findings.iter().find(|own| own.kind == FindingKind::Imbalance);
-        Ok(Diagnosis {
-            answer: words::answer(
-                [total, lost_ns, gain_ns, unexplained_ns],
-                mended,
-                uneven.map(|own| own.gain_ns),
-            ),
-            total_ns: total,
-            lost_ns,
-            unexplained_ns,
-            gain_ns,
-            scenario: self.arguments(&mend),
-            exclude: self.sick_hosts(&findings),
-            findings,
-            notes,
-            hang: None,
-        })
+        let mut node_sizes = vec![0; plan.nodes.len()];
+        plan.rank_node.iter().for_each(|&node| node_sizes[node as usize] += 1);
+        let judged_ns = judged_ns.unwrap_or(summary.outline.total().0);
+        Ok(Self { run, plan, table, steps, phases: phases.collect(), judged_ns, node_sizes })
     }
 
-    /// The mends of all the losses. If they are too many, each has its cost's share of the clauses.
-    fn mend_all(&self, books: &Books, losses: &[Loss], priced: &[Priced]) -> Result<Scenario> {
-        let all = priced.iter().fold(Scenario::default(), |all, own| all.and(&own.suspect.mend));
-        if clauses(&all) <= MOST_CLAUSES {
-            return Ok(all);
-        }
-        let all_ns: f32 = losses.iter().map(|own| own.cost_ns).sum();
-        let spare = (MOST_CLAUSES - losses.len() * CLAUSES.start()) as f32;
-        losses.iter().try_fold(Scenario::default(), |all, own| {
-            let most = CLAUSES.start() + (spare * own.cost_ns / all_ns) as usize;
-            Ok(all.and(&Suspect::of(self, books, own, most.min(*CLAUSES.end()))?.mend))
-        })
-    }
-
-    /// The least gain that is worth a line.
-    fn least_ns(&self, kind: FindingKind) -> i64 {
-        let (summary, total_ns) = (&self.summary, self.summary.outline.total().0);
-        let (share_ns, slight_ns) = (total_ns / LEAST_PARTS, total_ns / SLIGHT_PARTS);
-        1.max(match kind {
-            FindingKind::Stall if !summary.group().steps.is_empty() => {
-                let step_ns =
-                    median_ns(summary.outline.step_durations(summary.group()).map(|own| own.0));
-                (step_ns / 2).max(slight_ns.min(LONG_STALL_NS)).min(share_ns)
+    /// The least gain that is worth a line. A stall that shows in any plot of the steps needs less, and a
+    /// loss that still lasts at the end goes by what it costs now.
+    fn least_ns(&self, Suspect { line, ranks, .. }: &Suspect) -> i64 {
+        let (share_ns, slight_ns) = (self.judged_ns / LEAST_PARTS, self.judged_ns / SLIGHT_PARTS);
+        let [first, last] = [*line.extent().start(), *line.extent().end()].map(Phase);
+        let step_ns = self.table.peers_of(ranks[0]).step_ns;
+        let judged = self.phases[self.plan.group_at(first)].as_ref().map_or(last, |it| *it.end());
+        let end = self.plan.groups[self.plan.group_at(first)].shut_down().0 - 1;
+        let least_ns = match line.steps as usize {
+            _ if step_ns == 0 || Stage::of(self.plan, first) != Stage::Steps => share_ns,
+            ..FEWEST => (step_ns / 2).max(slight_ns.min(LONG_STALL_NS)),
+            steps if last.0 + 1 >= judged.0.min(end) && 8 * steps >= 7 * line.extent().count() => {
+                let span_ns = self.run.summary.span_ns(&(first..=last));
+                (span_ns.end - span_ns.start) / LATE_PARTS
             }
-            FindingKind::Tracer => slight_ns,
             _ => share_ns,
-        })
-    }
-
-    fn sick_hosts(&self, found: &[Finding]) -> Vec<String> {
-        let slow = found.iter().filter(|own| own.kind == FindingKind::Slow);
-        let ranks: BTreeSet<_> = slow.flat_map(|own| &own.ranks).collect();
-        let nodes = words::nodes_of(&self.summary.plan, ranks.into_iter(), SICK_NODE);
-        // Slurm knows a node by its name without the domain.
-        let hosts = nodes.iter().filter_map(|(node, _)| node.host.split('.').next());
-        hosts.filter(|host| !host.is_empty()).map(str::to_owned).collect()
+        };
+        least_ns.min(share_ns).max(1)
     }
 
     /// Those of the run's own scenario, with a mend.
     fn arguments(&self, mend: &Scenario) -> Vec<String> {
-        let own = self.replayer.scenario();
+        let own = self.run.replayer.scenario();
         Scenario { seed: own.seed.filter(|_| !own.jitter.is_empty()), ..own.then(mend) }.words()
     }
 
-    /// `order` has the places of those that are listed.
-    fn finding(&self, priced: &Priced, order: &[usize]) -> Finding {
-        let (summary, suspect) = (&*self.summary, &priced.suspect);
-        let behind = order.iter().position(|&at| Some(at) == priced.behind);
-        let nodes: BTreeSet<_> =
-            suspect.ranks.iter().map(|&rank| summary.plan.node_of(rank).id).collect();
-        let region = suspect.region.filter(|&region| !summary.region_path(region).is_empty());
-        Finding {
-            kind: suspect.kind,
-            nodes: nodes.into_iter().collect(),
-            region: region.map(|region| summary.region_name(region).to_owned()),
-            region_path: region.map(|region| summary.region_path(region).to_owned()),
-            cause: suspect.cause,
-            group: suspect.group as u32,
-            first_step: suspect.steps.map(|steps| steps.0),
-            last_step: suspect.steps.map(|steps| steps.1),
-            period: suspect.period,
-            gain_ns: Nanos(priced.gain_ns),
-            behind: behind.map(|at| at as u32),
-            scenario: self.arguments(&priced.scenario()),
-            ranks: suspect.ranks.iter().copied().collect(),
-            text: match behind {
-                Some(at) => {
-                    format!("{}; this gains only once finding {} is mended", suspect.text, at + 1)
-                }
-                None => suspect.text.clone(),
-            },
+    /// Largest gain first.
+    fn findings(&self, listed: Vec<Priced>) -> Vec<Finding> {
+        let gain =
+            |finding: &Finding| finding.gain_ns.max(finding.farm_gain_ns.unwrap_or_default());
+        let order = (0..listed.len())
+            .sorted_by_key(|&at| Reverse(gain(&listed[at].candidate.finding)))
+            .collect_vec();
+        let finding = |&at: &usize| {
+            let mut finding = listed[at].candidate.finding.clone();
+            let place = |at: u32| order.iter().position(|&other| other == at as usize);
+            finding.behind = finding.behind.and_then(place).map(|place| place as u32);
+            finding.scenario = self.arguments(&listed[at].scenario);
+            if let Some(place) = finding.behind {
+                finding.text += &format!("; this gains only once finding {} is mended", place + 1);
+            }
+            finding
+        };
+        order.iter().map(finding).collect()
+    }
+
+    fn diagnose(&self) -> Result<Diagnosis> {
+        let (mut pricer, mut notes) = (Pricer::new(self), Vec::new());
+        let ideal = Vec::from_iter(
+            [self.in_judged_steps(Mend::all())].into_iter().chain(self.tracer_mend()),
+        );
+        let awaitable = self.awaitable();
+        let accounted =
+            self.phases.iter().flatten().next().filter(|_| self.steps.is_some()).cloned();
+        let accounted = accounted.map_or_else(|| self.run.summary.phases(None), Ok)?;
+        let replay = self.run.mended_with(&ideal, (!awaitable.is_empty()).then_some(accounted))?;
+        let bottlenecks = self.bottlenecks(awaitable, &replay.account);
+        let mut lost = Mend::scenario(&ideal);
+        pricer.remember(lost.clone(), replay.gain_ns);
+
+        let mut suspects = self.suspects();
+        // A replay seldom gives back more than the excess.
+        let (mut apart, mut small): (Vec<_>, Vec<_>) =
+            suspects.apart.drain(..).partition(|it| 3 * it.line.lost_ns >= 2 * self.least_ns(it));
+        let rest = apart.split_off(MOST_PRICED.min(apart.len()));
+        let in_steps = |it: &Suspect| it.entries == Entries::Delays(Some(Stage::Steps));
+        let (rest, unpriced): (Vec<_>, Vec<_>) = rest.into_iter().partition(in_steps);
+        if !unpriced.is_empty() {
+            notes.push(format!(
+                "{} more are too small to be among those priced.",
+                counted(unpriced.len() as u64, "finding")
+            ));
         }
+        apart.extend((!rest.is_empty()).then(|| Suspect::joined(rest)));
+        small.retain(in_steps);
+        let folded_ns =
+            small.iter().map(|it| *it.sizes_ns.end()).fold(suspects.folded_ns, i64::max);
+        let mut candidates =
+            apart.iter().map(|suspect| self.candidate(suspect)).collect::<Result<Vec<_>>>()?;
+        candidates.extend(self.imbalance(folded_ns, &apart.iter().collect_vec())?);
+        lost = together([&lost].into_iter().chain(bottlenecks.iter().map(|it| &it.mend)));
+        candidates.extend(bottlenecks.into_iter().chain(self.tracer()).chain(self.file_calls()));
+        candidates.push(self.communication());
+        let mut listed = pricer.list(candidates)?;
+        pricer.finish(&mut listed)?;
+
+        let mend = together(listed.iter().map(|it| &it.candidate.mend));
+        let [lost_ns, gain_ns] = pricer.gains_ns(&[lost.clone(), mend.clone()])?[..] else {
+            unreachable!("two were priced")
+        };
+        if !self.run.replayer.scenario().jitter.is_empty() {
+            notes.push(
+                "The scenario's jitter is not among the findings. `compare` gives its cost.".into(),
+            );
+        }
+        let judged_steps = evidence::steps_of(self.plan, self.phases.iter().flatten().cloned());
+        let mended = listed.iter().filter(|it| !it.candidate.mend.mend.is_empty()).count();
+        let least_ns = self.table.peers.iter().map(|peers| peers.least_ns).max().unwrap_or(0);
+        let mut diagnosis = Diagnosis {
+            answer: String::new(),
+            total_ns: self.run.summary.outline.total(),
+            steps: self
+                .steps
+                .and(judged_steps.first().zip(judged_steps.last()))
+                .map(|(first, last)| [first[0], last[1]]),
+            judged_ns: Nanos(self.judged_ns),
+            lost_ns: Nanos(lost_ns),
+            lost_scenario: self.arguments(&lost),
+            unexplained_ns: Nanos((lost_ns - gain_ns).max(0)),
+            gain_ns: Nanos(gain_ns),
+            scenario: self.arguments(&mend),
+            exclude: self.sick_hosts(listed.iter().map(|it| &it.candidate))?,
+            findings: self.findings(listed),
+            peers: self.table.peers.iter().map(evidence::ranks_of).collect(),
+            bound: Bound { share: self.table.bound_share, least_ns: Nanos(3 * least_ns) },
+            without_steps: self
+                .table
+                .peers
+                .iter()
+                .filter(|it| !it.has_steps)
+                .flat_map(evidence::ranks_of)
+                .sorted()
+                .collect(),
+            notes,
+            hang: None,
+        };
+        diagnosis.answer = words::answer(&diagnosis, mended);
+        Ok(diagnosis)
     }
 }
 
-fn clauses(mend: &Scenario) -> usize {
-    mend.clauses().count()
+impl Run {
+    pub fn diagnose(&self) -> Result<Diagnosis> {
+        self.diagnose_steps(None)
+    }
+
+    /// Judges some steps alone, against the whole run's references.
+    pub fn diagnose_steps(&self, steps: Option<Interval>) -> Result<Diagnosis> {
+        Case::new(self, &*self.losses()?, steps)?.diagnose()
+    }
 }

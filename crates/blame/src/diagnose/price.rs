@@ -1,123 +1,148 @@
-//! Prices suspects by simulating the run without them: each alone, or behind one that hides it.
+//! Prices findings by simulating the run without them.
 
-use ripplecast_sim::Scenario;
+use ripplecast_sim::{Scenario, SimError};
+use ripplecast_trace::Nanos;
 
-use super::MOST_CLAUSES;
-use super::suspect::Suspect;
-use crate::answer::FindingKind;
-use crate::thresholds::{ALIKE, CLOSE, LEAST_PARTS};
-use crate::{Result, Run};
+use super::Case;
+use super::candidate::Candidate;
+use super::thresholds::OTHER_KIND;
+use crate::Result;
 
-#[derive(Clone, Debug)]
-pub(super) struct Priced {
-    pub suspect: Suspect,
-    pub gain_ns: i64,
-    /// The place of the one that must be mended first, and the mends of that and of all before it.
-    pub behind: Option<usize>,
-    pub before: Scenario,
-}
-
-impl Priced {
-    pub fn scenario(&self) -> Scenario {
-        self.before.and(&self.suspect.mend)
-    }
-}
+/// A finding is behind no more clauses than this, so that its flags stay short.
+const MOST_AHEAD: usize = 4;
 
 /// Prices scenarios, each only once.
 pub(super) struct Pricer<'a> {
-    run: &'a Run,
+    case: &'a Case<'a>,
     known: Vec<(Scenario, i64)>,
 }
 
-impl<'a> Pricer<'a> {
-    pub fn new(run: &'a Run) -> Self {
-        Self { run, known: vec![(Scenario::default(), 0)] }
+/// The clauses of some scenarios, each once.
+pub(super) fn together<'a>(each: impl IntoIterator<Item = &'a Scenario>) -> Scenario {
+    let mut all = Scenario::default();
+    for clause in each.into_iter().flat_map(|scenario| &scenario.mend) {
+        all.mend.extend((!all.mend.contains(clause)).then(|| clause.clone()));
+    }
+    all
+}
+
+/// A candidate with its prices. Its finding's `behind` is a place among those that were priced with it.
+pub(super) struct Priced {
+    pub candidate: Candidate,
+    /// Its mend, with those of the findings that it is behind.
+    pub scenario: Scenario,
+}
+
+impl Priced {
+    fn is_mendable(&self) -> bool {
+        !self.candidate.mend.mend.is_empty()
     }
 
-    /// Prices those of some mends that are new, in one pass over the run.
-    pub fn learn<'s>(&mut self, mends: impl IntoIterator<Item = &'s Scenario>) -> Result<()> {
+    /// The most that any of its prices says it is worth.
+    pub fn worth_ns(&self) -> i64 {
+        let finding = &self.candidate.finding;
+        finding.gain_ns.max(finding.alone_ns).max(finding.farm_gain_ns.unwrap_or_default()).0
+    }
+}
+
+impl<'a> Pricer<'a> {
+    pub fn new(case: &'a Case<'a>) -> Self {
+        Self { case, known: vec![(Scenario::default(), 0)] }
+    }
+
+    pub fn remember(&mut self, mend: Scenario, gain_ns: i64) {
+        self.known.push((mend, gain_ns));
+    }
+
+    /// What each gives back. The new ones share each pass over the run.
+    pub fn gains_ns(&mut self, each: &[Scenario]) -> Result<Vec<i64>> {
+        let Case { run, plan, table, .. } = *self.case;
         let mut new = Vec::new();
-        for mend in mends.into_iter().filter(|&it| self.known.iter().all(|own| own.0 != *it)) {
+        for mend in each.iter().filter(|&mend| self.known.iter().all(|known| known.0 != *mend)) {
             new.extend((!new.contains(mend)).then(|| mend.clone()));
         }
-        let gains_ns = if new.is_empty() { Vec::new() } else { self.run.gains_ns(&new)? };
-        self.known.extend(new.into_iter().zip(gains_ns));
+        let (others, mends): (Vec<_>, Vec<_>) = new.into_iter().partition(|it| it.mend.is_empty());
+        if !mends.is_empty() {
+            let cuts = mends.iter().map(|mend| Ok(table.cuts(plan, mend)?.into()));
+            let gains_ns =
+                run.gains_of_cuts(cuts.collect::<std::result::Result<_, SimError>>()?)?;
+            self.known.extend(mends.into_iter().zip(gains_ns));
+        }
+        if !others.is_empty() {
+            let gains_ns = run.gains_ns(&others)?;
+            self.known.extend(others.into_iter().zip(gains_ns));
+        }
+        let known = |mend: &Scenario| {
+            self.known.iter().find(|known| known.0 == *mend).map_or(0, |known| known.1)
+        };
+        Ok(each.iter().map(known).collect())
+    }
+
+    /// Each one's cost with all the others mended.
+    fn price_alone(
+        &mut self,
+        all: &mut [Priced],
+        is_wanted: impl Fn(&Priced) -> bool,
+    ) -> Result<()> {
+        let without = |left_out: usize| {
+            let others = all.iter().enumerate().filter(|(at, _)| *at != left_out);
+            together(others.map(|(_, other)| &other.candidate.mend))
+        };
+        let wanted = Vec::from_iter(
+            (0..all.len()).filter(|&at| all[at].is_mendable() && is_wanted(&all[at])),
+        );
+        if wanted.is_empty() {
+            return Ok(());
+        }
+        let gains_ns =
+            self.gains_ns(&Vec::from_iter(wanted.iter().copied().chain([all.len()]).map(without)))?;
+        for (&at, others_ns) in wanted.iter().zip(&gains_ns) {
+            all[at].candidate.finding.alone_ns = Nanos(gains_ns[wanted.len()] - others_ns);
+        }
         Ok(())
     }
 
-    pub fn gain_ns(&mut self, mend: &Scenario) -> Result<i64> {
-        self.learn([mend])?;
-        Ok(self.known.iter().find(|own| own.0 == *mend).map_or(0, |own| own.1))
+    /// Prices candidates, costliest first, and keeps those that are worth a line by any of their prices.
+    pub fn list(&mut self, candidates: Vec<Candidate>) -> Result<Vec<Priced>> {
+        let gains_ns =
+            self.gains_ns(&Vec::from_iter(candidates.iter().map(|it| it.mend.clone())))?;
+        let mut all =
+            Vec::from_iter(candidates.into_iter().zip(gains_ns).map(|(mut candidate, gain_ns)| {
+                (candidate.finding.gain_ns, candidate.finding.alone_ns) =
+                    (Nanos(gain_ns), Nanos(gain_ns));
+                Priced { scenario: candidate.mend.clone(), candidate }
+            }));
+        let is_listed = |it: &Priced| it.worth_ns() >= it.candidate.least_ns;
+        self.price_alone(&mut all, |it| !is_listed(it))?;
+        all.retain(is_listed);
+        Ok(all)
     }
 
-    pub fn price_all(&mut self, suspects: impl Iterator<Item = Suspect>) -> Result<Vec<Priced>> {
-        let suspects = Vec::from_iter(suspects);
-        self.learn(suspects.iter().map(|own| &own.mend))?;
-        let price = |suspect: Suspect| {
-            let gain_ns = self.gain_ns(&suspect.mend)?;
-            Ok(Priced { suspect, gain_ns, behind: None, before: Scenario::default() })
-        };
-        suspects.into_iter().map(price).collect()
-    }
-
-    /// Prices again each fault that gains too little alone, with the costlier one mended that
-    /// lost as much in the same steps. If that gains nothing alone either, the two are one finding.
-    /// `profiles` say what each lost in each phase, and `least_ns` what it must gain to be listed.
-    pub fn look_behind(
-        &mut self,
-        (faults, profiles): (&mut [Priced], &[Vec<f32>]),
-        least_ns: impl Fn(&Suspect) -> i64,
-    ) -> Result<()> {
-        let share_ns = self.run.summary.outline.total().0 / LEAST_PARTS;
-        // Where each has gone, if another took it in.
-        let mut places = Vec::from_iter(0..faults.len());
-        let first_stall = faults.iter().position(|own| own.suspect.kind == FindingKind::Stall);
-        for at in 1..faults.len() {
-            // `stalls` leads with the costliest stall, so that one is worth a line however it is hidden.
-            let share_ns =
-                if Some(at) == first_stall { least_ns(&faults[at].suspect) } else { share_ns };
-            let shared_ns =
-                Vec::from_iter(profiles[..at].iter().map(|other| {
-                    other.iter().zip(&profiles[at]).map(|(a, &b)| a.min(b)).sum::<f32>()
-                }));
-            let (own, most_ns) = (&faults[at], shared_ns.iter().copied().fold(0., f32::max));
-            // The last of several is itself behind the others.
-            let hider = shared_ns.iter().rposition(|ns| ns * ALIKE.sqrt() > most_ns);
-            let is_hidden =
-                own.gain_ns < least_ns(&own.suspect) && most_ns as i64 + own.gain_ns >= share_ns;
-            // Of two that lose about as much in the same steps, each hides a part of the other.
-            let all_ns = |at: usize| profiles[at].iter().sum::<f32>();
-            let is_twin = |&other: &usize| ALIKE * shared_ns[other] > all_ns(other).max(all_ns(at));
-            let is_short = (ALIKE * own.gain_ns as f32) < all_ns(at);
-            let twin = (0..at)
-                .rfind(is_twin)
-                .filter(|_| is_short && own.gain_ns >= least_ns(&own.suspect));
-            let Some(hider) = hider.filter(|_| is_hidden).or(twin) else { continue };
-            let (hider, before) = (places[hider], faults[places[hider]].scenario());
-            let both = before.and(&own.suspect.mend);
-            if super::clauses(&both) > MOST_CLAUSES {
+    /// Gives those that are listed their last prices. A fault that a costlier one hides is priced with that
+    /// one mended.
+    pub fn finish(&mut self, all: &mut [Priced]) -> Result<()> {
+        self.price_alone(all, |_| true)?;
+        for at in 1..all.len() {
+            let Candidate { finding, line: Some(line), mend, .. } = &all[at].candidate else {
                 continue;
+            };
+            let shares = |other: &Priced| {
+                let other = other.candidate.line.as_ref();
+                other.is_some_and(|it| 2 * it.shared_steps(line) >= line.steps.min(it.steps))
+            };
+            let hider =
+                all[..at].iter().rposition(|it| shares(it) && it.scenario.mend.len() <= MOST_AHEAD);
+            let is_hidden = OTHER_KIND * (finding.gain_ns.0 as f64) < finding.alone_ns.0 as f64;
+            if let Some(hider) = hider.filter(|_| is_hidden) {
+                let both = together([&all[hider].scenario, mend]);
+                all[at].scenario = both;
+                all[at].candidate.finding.behind = Some(hider as u32);
             }
-            let gain_ns = self.gain_ns(&both)? - self.gain_ns(&before)?;
-            if twin.is_some() && (gain_ns as f32) < CLOSE * own.gain_ns as f32 {
-                continue;
-            }
-            if twin.is_none() && faults[hider].gain_ns < least_ns(&faults[hider].suspect) {
-                let suspect = own.suspect.clone();
-                faults[hider].suspect.absorb(suspect);
-                faults[hider].gain_ns += gain_ns;
-                (faults[at].gain_ns, places[at]) = (0, hider);
-            } else if gain_ns >= share_ns.max(least_ns(&own.suspect)) {
-                (faults[at].gain_ns, faults[at].behind) = (gain_ns, Some(hider));
-                faults[at].before = before;
-                // It would be listed ahead of the slower ranks, though they lose all that time too.
-                let [own, slower] = [at, hider].map(|it| &faults[it]);
-                let are_slow = [own, slower].iter().all(|it| it.suspect.kind == FindingKind::Slow);
-                if is_hidden && are_slow && gain_ns as f32 > CLOSE * slower.gain_ns as f32 {
-                    let ranks = slower.suspect.ranks.clone();
-                    faults[at].suspect.share_with(ranks);
-                }
-            }
+        }
+        let gains_ns = self.gains_ns(&Vec::from_iter(all.iter().map(|it| it.scenario.clone())))?;
+        for (priced, gain_ns) in all.iter_mut().zip(&gains_ns) {
+            let finding = &mut priced.candidate.finding;
+            finding.gain_ns = Nanos(gain_ns - finding.behind.map_or(0, |at| gains_ns[at as usize]));
         }
         Ok(())
     }

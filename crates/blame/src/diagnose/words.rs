@@ -1,167 +1,271 @@
-//! Findings in words.
+//! Findings in words. Every figure is a field of the finding, or a sum over its evidence.
 
-use std::collections::BTreeMap;
-
-use ripplecast_tile::{GraphPlan, NodeInfo};
+use itertools::Itertools;
+use ripplecast_trace::Nanos;
 use ripplecast_trace::words::{count, counted, ranks, time};
-use ripplecast_trace::{Nanos, RankId};
 
-use super::losses::Loss;
-use super::suspect::Suspect;
-use crate::Summary;
-use crate::answer::FindingKind;
-use crate::thresholds::LEAST_PARTS;
+use super::Case;
+use super::thresholds::LEAST_PARTS;
+use crate::answer::{Diagnosis, Evidence, Finding, FindingKind, Outside, Reference, TimeSpent};
 
-/// The nodes on which some ranks are at least `part` of all, ascending, with how many they are there.
-pub(super) fn nodes_of<'a>(
-    plan: &GraphPlan,
-    own: impl Iterator<Item = &'a RankId>,
-    part: f64,
-) -> Vec<(&NodeInfo, usize)> {
-    let mut counts = BTreeMap::<u32, (usize, usize)>::new();
-    own.for_each(|rank| counts.entry(plan.rank_node[rank.index()]).or_default().0 += 1);
-    for node in &plan.rank_node {
-        counts.entry(*node).and_modify(|(_, all)| *all += 1);
+fn sum(evidence: &[Evidence], of: fn(&Evidence) -> i64) -> i64 {
+    evidence.iter().map(of).sum()
+}
+
+/// Whether some evidence is to be read for each piece, since the numbers of pieces differ.
+fn goes_by_pieces(evidence: &[Evidence]) -> bool {
+    let [pieces, theirs] =
+        [sum(evidence, |it| it.pieces as i64), sum(evidence, |it| it.reference_pieces as i64)];
+    evidence.iter().all(|it| it.time == TimeSpent::Polling) && pieces != theirs
+}
+
+/// The time spent as a share of its reference.
+pub(super) fn pace(evidence: &[Evidence]) -> f64 {
+    let pace = sum(evidence, |it| it.spent_ns.0) as f64
+        / sum(evidence, |it| it.reference_ns.0).max(1) as f64;
+    match goes_by_pieces(evidence) {
+        true => {
+            pace * sum(evidence, |it| it.reference_pieces as i64) as f64
+                / sum(evidence, |it| it.pieces as i64) as f64
+        }
+        false => pace,
     }
-    let full = counts.into_iter().filter(|&(_, (own, all))| own as f64 >= part * all as f64);
-    full.map(|(node, (own, _))| (&plan.nodes[node as usize], own)).collect()
+}
+
+fn percent(pace: f64) -> String {
+    format!("{}%", count((100. * (pace - 1.)).round() as u64))
 }
 
 /// Whole nodes as nodes, and otherwise ranks. Also whether they are several.
-fn who(summary: &Summary, suspect: &Suspect) -> (String, bool) {
-    let nodes = nodes_of(&summary.plan, suspect.ranks.iter(), 1.);
-    let on_them: usize = nodes.iter().map(|(_, ranks)| ranks).sum();
-    if on_them == suspect.ranks.len()
-        && (nodes.len() + 1..summary.plan.ranks() as usize).contains(&on_them)
-    {
-        (
-            ranks(nodes.iter().map(|(node, _)| node.id.0)).replacen("rank", "node", 1),
-            nodes.len() > 1,
-        )
-    } else {
-        (ranks(suspect.ranks.iter().map(|rank| rank.0)), suspect.ranks.len() > 1)
+fn who(case: &Case, finding: &Finding) -> (String, bool) {
+    let nodes = finding.ranks.iter().map(|rank| case.plan.rank_node[rank.index()]).unique();
+    let (named, on_them) =
+        (finding.ranks.len(), nodes.map(|node| case.node_sizes[node as usize]).sum::<usize>());
+    let of_nodes = || ranks(finding.nodes.iter().map(|node| node.0)).replacen("rank", "node", 1);
+    let is_wide = finding.nodes.len() < case.plan.nodes.len() && named > 2 * finding.nodes.len();
+    match named {
+        3.. if named == case.plan.ranks() as usize && finding.kind != FindingKind::Slowdown => {
+            ("all ranks".into(), true)
+        }
+        _ if named == on_them
+            && (finding.nodes.len() + 1..case.plan.ranks() as usize).contains(&named) =>
+        {
+            (of_nodes(), finding.nodes.len() > 1)
+        }
+        8.. if is_wide
+            && finding.kind.is_fault()
+            && finding.kind != FindingKind::Slowdown
+            && 2 * named > on_them =>
+        {
+            (format!("{} of {}", counted(named as u64, "rank"), of_nodes()), true)
+        }
+        _ => (ranks(finding.ranks.iter().map(|rank| rank.0)), named > 1),
     }
 }
 
-fn place(summary: &Summary, suspect: &Suspect) -> String {
-    match suspect.region.map(|region| summary.region_name(region)) {
-        None | Some("") => String::new(),
-        Some(name) => format!(" in {name}"),
-    }
+fn place(finding: &Finding) -> String {
+    finding.region.as_ref().map_or(String::new(), |name| format!(" in {name}"))
 }
 
-fn during(summary: &Summary, suspect: &Suspect) -> String {
-    let Some((first, last, count)) = suspect.steps else { return String::new() };
-    let all = &summary.plan.groups[suspect.group].steps;
-    let within = all.partition_point(|&own| own <= last) - all.partition_point(|&own| own < first);
-    match (suspect.period, first == all[0], last == all[all.len() - 1]) {
+/// The steps of some evidence.
+fn steps_of(evidence: &[Evidence]) -> usize {
+    evidence
+        .iter()
+        .flat_map(|it| &it.steps)
+        .flat_map(|&[first, last]| first..=last)
+        .unique()
+        .count()
+}
+
+fn during(case: &Case, finding: &Finding) -> String {
+    let (Some(first), Some(last)) = (finding.first_step, finding.last_step) else {
+        return match finding.evidence.first().and_then(|evidence| evidence.outside) {
+            Some(Outside::StartUp) => ", before the first step".into(),
+            Some(Outside::ShutDown) => ", after the last step".into(),
+            _ => String::new(),
+        };
+    };
+    let all = &case.plan.groups[finding.group as usize].steps;
+    let within =
+        all.partition_point(|&step| step <= last) - all.partition_point(|&step| step < first);
+    let hit = finding.steps.iter().map(|[first, last]| (last - first + 1) as usize).sum::<usize>();
+    match (finding.period, Some(&first) == all.first(), Some(&last) == all.last()) {
         _ if first == last => format!(", in step {first}"),
+        _ if hit == 2 => format!(", in steps {first} and {last}"),
         (Some(period), ..) => format!(", every {period} steps from {first} to {last}"),
-        _ if count < within => format!(", in {} of {first}..{last}", counted(count as u64, "step")),
+        _ if hit < within => format!(", in {} of {first}..{last}", counted(hit as u64, "step")),
         (_, true, true) => ", throughout".into(),
         (_, false, true) => format!(", from step {first} on"),
         _ => format!(", in steps {first}..{last}"),
     }
 }
 
-pub(super) fn loss(summary: &Summary, suspect: &Suspect, loss: &Loss, in_calls: bool) -> String {
-    let ((who, several), place) = (who(summary, suspect), place(summary, suspect));
-    let (each, during) =
-        (time(Nanos(suspect.excess_ns / loss.times as i64)), during(summary, suspect));
-    let average = if loss.times > 1 && suspect.period.is_none() { " on average" } else { "" };
-    let even_ns: f32 = loss.slowdowns().map(|own| own.excess_ns).sum();
-    let is_even = 2. * even_ns > loss.excess_ns * suspect.ranks.len() as f32;
-    match suspect.cause {
-        _ if suspect.kind == FindingKind::Communication => {
-            format!("calls and transfers took longer than usual{place}{during}")
+/// By how much the evidence lies above its reference: a share if it lasts, and otherwise a time.
+fn amount(finding: &Finding) -> String {
+    let evidence = &finding.evidence[..];
+    let (pace, steps) = (pace(evidence), steps_of(evidence) as i64);
+    let lasts = matches!(finding.kind, FindingKind::Slow | FindingKind::Slowdown)
+        && steps != 1
+        && pace < 10.;
+    let up_to = if finding.least.is_some() { "up to " } else { "" };
+    if goes_by_pieces(evidence) {
+        return format!("{up_to}{} a piece", percent(pace));
+    }
+    let more_ns = sum(evidence, |it| it.spent_ns.0 - it.reference_ns.0);
+    match finding.least.map(|least| least.spent_ns.0 as f64 / least.reference_ns.0.max(1) as f64) {
+        Some(least) if lasts && percent(least) != percent(pace) => {
+            format!("{} to {}", percent(least), percent(pace))
         }
-        _ if loss.owners.is_empty() => {
-            format!(
-                "{who} lost {each} inside calls{place}{during}; the trace cannot tell which began it"
-            )
-        }
-        Some(_) => {
-            let (verb, state) =
-                (if several { "were" } else { "was" }, crate::words::not_running(suspect.cause));
-            format!("{who} {verb} {state} for {each}{average}{place}{during}")
-        }
-        None if in_calls => format!("{who} lost {each}{average} inside calls{place}{during}"),
-        None if is_even => {
-            let paces =
-                loss.slowdowns().filter(|own| own.activity == ripplecast_sim::Activity::Compute);
-            let percents = paces.map(|own| {
-                (100. * (if suspect.region.is_some() { own.pace } else { own.overall_pace } - 1.))
-                    .round() as u64
-            });
-            let amount = match (percents.clone().min().unwrap_or(0), percents.max().unwrap_or(0)) {
-                (least, most) if 5 * least >= 4 * most => {
-                    format!("{}%", count(least.midpoint(most)))
-                }
-                (least, most) => format!("{}% to {}%", count(least), count(most)),
-            };
-            let [verb, their] = if several { ["compute", "their"] } else { ["computes", "its"] };
-            format!("{who} {verb} {amount} longer than {their} peers{place}{during}")
-        }
-        None => format!("{who} computed {each} too long{average}{place}{during}"),
+        _ if lasts => percent(pace),
+        _ if steps > 1 => format!("{up_to}{} a step", time(Nanos(more_ns / steps))),
+        _ => format!("{up_to}{}", time(Nanos(more_ns))),
     }
 }
 
-pub(super) fn bottleneck(summary: &Summary, suspect: &Suspect) -> String {
-    let ((who, several), place) = (who(summary, suspect), place(summary, suspect));
-    let (verb, held) = (if several { "hold" } else { "holds" }, time(Nanos(suspect.excess_ns)));
+pub(super) fn loss(case: &Case, finding: &Finding) -> String {
+    let ((who, several), place, during) =
+        (who(case, finding), place(finding), during(case, finding));
+    let Some(evidence) = finding.evidence.first() else {
+        return format!("{who} lost time{during}");
+    };
+    let (amount, [their, was]) =
+        (amount(finding), if several { ["their", "were"] } else { ["its", "was"] });
+    let than = match evidence.reference {
+        Reference::Usual => "than in the usual step".to_owned(),
+        Reference::Piece if finding.kind == FindingKind::Slow => {
+            format!("than {their} peers for each task")
+        }
+        Reference::Piece => format!(
+            "than usual in {}",
+            counted(sum(&finding.evidence, |it| it.pieces as i64) as u64, "piece")
+        ),
+        _ => format!("than {their} peers"),
+    };
+    let state = crate::words::not_running(finding.cause);
+    let who = match finding.kind {
+        FindingKind::Communication => {
+            return format!(
+                "calls and transfers took {amount} longer {}{place}{during}, as on a slower network",
+                match evidence.reference {
+                    Reference::Usual => "than in the usual step",
+                    Reference::Piece => "than usual",
+                    _ => "on some ranks than on their peers",
+                }
+            );
+        }
+        FindingKind::Slowdown | FindingKind::Io
+            if finding.ranks.len() == case.plan.ranks() as usize =>
+        {
+            "most ranks".to_owned()
+        }
+        FindingKind::Slowdown | FindingKind::Io if several => format!("most of {who}"),
+        _ => who,
+    };
+    match evidence.time {
+        TimeSpent::OffCpu | TimeSpent::Tracer => {
+            format!("{who} {was} {state} for {amount}{place}{during}")
+        }
+        TimeSpent::Calls | TimeSpent::Transfers => {
+            format!("{who} spent {amount} longer {than} inside calls{place}{during}")
+        }
+        TimeSpent::Files => {
+            format!("{who} spent {amount} longer {than} in file calls{place}{during}")
+        }
+        TimeSpent::Polling => {
+            format!("{who} took {amount} longer {than} between polls{place}{during}")
+        }
+        TimeSpent::Compute if finding.cause.is_some() => {
+            format!("{who} {was} {state}, and took {amount} longer {than}{place}{during}")
+        }
+        TimeSpent::Compute => format!("{who} computed {amount} longer {than}{place}{during}"),
+    }
+}
+
+pub(super) fn bottleneck(case: &Case, finding: &Finding, is_serial: bool) -> String {
+    let (who, place) = (who(case, finding).0, place(finding));
+    match is_serial {
+        true => format!(
+            "ranks wait for each other's ordinary work{place}, which few of them do at a time"
+        ),
+        false => format!("the others wait for the ordinary work of {who}{place}"),
+    }
+}
+
+pub(super) fn imbalance(case: &Case, finding: &Finding) -> String {
+    let (who, place) = (who(case, finding).0, place(finding));
+    let excess = time(Nanos(sum(&finding.evidence, |it| it.excess_ns.0)));
     format!(
-        "the others wait for the ordinary work of {who}{place}, which {verb} the critical path for {held}"
+        "the load{place} is uneven, with no one fault: most lies on {who}, with up to {excess} more than the median rank in all"
     )
 }
 
-pub(super) fn imbalance(summary: &Summary, suspect: &Suspect, a_step_ns: i64) -> String {
-    let (place, ahead, who) =
-        (place(summary, suspect), time(Nanos(a_step_ns)), who(summary, suspect).0);
+pub(super) fn file_calls(case: &Case, finding: &Finding) -> String {
     format!(
-        "the load{place} is uneven: a step's busiest rank computes about {ahead} more than the \
-         mean, and most waiting begins on {who}"
+        "file calls of {}{}, without waiting for late ranks",
+        who(case, finding).0,
+        place(finding)
     )
 }
 
-/// `mended` counts the findings that make up `gain`, and `uneven` is what balancing the load gains.
-pub(super) fn answer(
-    [total, lost, gain, unexplained]: [Nanos; 4],
-    mended: usize,
-    uneven: Option<Nanos>,
-) -> String {
+fn capitalised(text: &str) -> String {
+    let mut letters = text.chars();
+    letters.next().into_iter().flat_map(char::to_uppercase).chain(letters).collect()
+}
+
+/// `mended` counts the findings that make up the diagnosis's gain.
+pub(super) fn answer(diagnosis: &Diagnosis, mended: usize) -> String {
+    let Diagnosis { total_ns, judged_ns, lost_ns, gain_ns, unexplained_ns, findings, .. } =
+        diagnosis;
     let share = |part: Nanos| {
-        format!("{} ({:.1}%)", time(part), 100. * part.0 as f64 / total.0.max(1) as f64)
+        format!("{} ({:.1}%)", time(part), 100. * part.0 as f64 / judged_ns.0.max(1) as f64)
     };
-    let (took, is_left) = (time(total), unexplained.0 * LEAST_PARTS >= total.0.max(1));
-    let balanced =
-        uneven.map(|own| format!(" Balancing its uneven load would give back {}.", share(own)));
-    let which = match (mended, &balanced) {
-        (0, _) if is_left => {
-            return format!(
-                "The run took {took}, and lost {} to small delays that no one finding explains.{}",
-                share(lost),
-                balanced.unwrap_or_default()
-            );
-        }
-        (0, Some(balanced)) => {
-            return format!("The run took {took}. No rank stands out as a fault.{balanced}");
-        }
-        (0, None) => {
-            return format!(
-                "The run took {took}. No fault was found, and under 1% of it was lost."
-            );
-        }
-        (1, _) => "one finding".to_owned(),
-        _ => format!("{mended} findings"),
+    let took = match diagnosis.steps {
+        Some([first, last]) => format!("Steps {first}..{last} took {}", time(*judged_ns)),
+        None => format!("The run took {}", time(*total_ns)),
     };
+    let is_loss = |finding: &&Finding| {
+        finding.scenario.iter().any(|word| diagnosis.scenario.contains(word) && word.contains('='))
+    };
+    let first = findings.iter().find(|finding| finding.kind.is_fault());
+    let lead = findings
+        .iter()
+        .find(|it| mended > 0 && it.behind.is_none() && (it.kind.is_fault() || is_loss(it)));
+    let is_left = unexplained_ns.0 * LEAST_PARTS >= judged_ns.0.max(1);
+    let Some(lead) = lead else {
+        let largest = findings.first().filter(|finding| 10 * finding.gain_ns.0 >= judged_ns.0);
+        let largest = largest.map_or(String::new(), |finding| {
+            let what = if finding.kind == FindingKind::Io {
+                "File calls take"
+            } else {
+                "Communication takes"
+            };
+            format!(" {what} {}.", share(finding.gain_ns))
+        });
+        return match is_left {
+            true => format!(
+                "{took}, and lost {} to small delays that no one finding explains.{largest}",
+                share(*lost_ns)
+            ),
+            false => format!(
+                "{took}. No fault was found, and under 1% of it was lost to ranks that were slower than \
+                 their peers or steps that were slower than usual.{largest}"
+            ),
+        };
+    };
+    let no_fault = if first.is_none() { "No rank stands out as a fault. " } else { "" };
+    let which = if mended == 1 { "that".to_owned() } else { format!("{mended} findings") };
     let left = if is_left {
-        format!(", and {} is unexplained", share(unexplained))
+        format!(", and {} is unexplained", share(*unexplained_ns))
     } else {
         String::new()
     };
+    let farm = lead.farm_gain_ns.map_or(String::new(), |gain| {
+        format!(" With the farm's tasks dealt anew, the first gives back about {}.", share(gain))
+    });
     format!(
-        "The run took {took}, and lost {}. Mending {which} would give back {}{left}.",
-        time(lost),
-        share(gain)
+        "{no_fault}{}. {took}, and lost {}. Mending {which} would give back {}{left}.{farm}",
+        capitalised(&lead.text),
+        time(*lost_ns),
+        share(*gain_ns)
     )
 }

@@ -109,14 +109,16 @@ fn the_unusual_steps_are_those_that_stalls_lists() {
 }
 
 #[test]
-fn neither_scatter_nor_a_drift_is_a_slow_stretch() {
+fn scatter_is_no_fault_and_a_drift_is_one_slowdown() {
     for drift_us in [0, 5, 20, 100] {
         let work_ns = |rank, step| {
             10 * MS + i64::from(step) * drift_us * US + scatter_ns([1, rank, step], MS)
         };
         let built = Built::new(&job(8, 500, work_ns));
         let found = built.run.diagnose().unwrap();
-        assert!(found.findings.iter().all(|own| !own.kind.is_fault()), "{drift_us}: {found:?}");
+        let faults = found.findings.iter().filter(|own| own.kind.is_fault());
+        let expected = if drift_us > 0 { &[FindingKind::Slowdown][..] } else { &[] };
+        assert_eq!(Vec::from_iter(faults.map(|own| own.kind)), expected, "{}", found.answer);
         assert_eq!(built.stalls().stalls, [], "{drift_us}");
     }
 }
@@ -376,21 +378,17 @@ fn every_loss_beside_a_slow_rank_is_checked_however_many_there_are() {
 }
 
 #[test]
-fn the_slowest_rank_is_in_the_first_finding_and_gains_more_for_getting_slower() {
-    let gain_ns = |load: i64| {
+fn the_slowest_rank_is_behind_no_other_and_the_gains_add_up_to_its_cost() {
+    for load in [150, 170, 195, 220] {
         let work_ns = |rank: u32, step| {
             [100, 100, 100, load, 100, 180][rank as usize] * 100 * US
                 + scatter_ns([8, rank, step], 300 * US)
         };
         let found = diagnosis(&Built::new(&job(6, 40, work_ns))).findings;
-        assert!(found[0].ranks.contains(&RankId(if load > 180 { 3 } else { 5 })), "{found:?}");
-        let own = found.iter().filter(|own| own.ranks.contains(&RankId(3)));
-        own.map(|own| own.gain_ns.0).sum()
-    };
-    for load in [150, 170, 195, 220] {
-        // One that is nearly as slow as the other is one finding with it.
-        let cost_ns = 40 * (if load == 170 { 180 } else { load } - 100) * 100 * US;
-        assert_near(gain_ns(load), cost_ns, 20 * MS);
+        let first = found.iter().find(|own| own.behind.is_none()).unwrap();
+        assert!(first.ranks.contains(&RankId(if load > 180 { 3 } else { 5 })), "{found:?}");
+        let gains_ns = found.iter().map(|own| own.gain_ns.0).sum();
+        assert_near(gains_ns, 40 * (load.max(180) - 100) * 100 * US, 20 * MS);
     }
 }
 
@@ -420,14 +418,12 @@ fn a_rank_that_is_asked_about_is_told_that_it_stalled_itself() {
 }
 
 #[test]
-fn more_slow_ranks_add_to_the_lost_time_and_hide_none() {
-    let [before, after] = [[107, 110], [122, 142]].map(|[first, second]| {
+fn lost_time_is_what_the_slowest_rank_takes_beyond_the_median_that_is_stated() {
+    for (first, second, median) in [(107, 110, 107), (122, 142, 111)] {
         let loads = [first, second, 100, 104, 111, 135];
-        let work_ns = |rank: u32, step| {
-            loads[rank as usize] * 100 * US + scatter_ns([6, rank, step], 300 * US)
-        };
-        Built::new(&job(6, 40, work_ns)).run.diagnose().unwrap()
-    });
-    let cost_ns = (after.total_ns - before.total_ns).0;
-    assert_near((after.lost_ns - before.lost_ns).0, cost_ns, cost_ns / 4);
+        let work_ns = |rank: u32, _| loads[rank as usize] * 100 * US;
+        let found = Built::new(&job(6, 40, work_ns)).run.diagnose().unwrap();
+        assert_near(found.lost_ns.0, 40 * (second.max(135) - median) * 100 * US, MS);
+        assert_near(found.findings[0].evidence[0].reference_ns.0, 40 * median * 100 * US, MS);
+    }
 }

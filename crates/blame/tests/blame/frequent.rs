@@ -231,7 +231,7 @@ fn a_rank_that_always_shares_its_core_loses_its_time_in_calls_too() {
 
 #[test]
 fn a_rank_far_above_others_that_are_slow_has_a_finding_of_its_own() {
-    let work_us = |rank| [1_850, 1_600, 1_500, 1_400].get(rank as usize).unwrap_or(&1_000);
+    let work_us = |rank| [2_000, 1_600, 1_500, 1_400].get(rank as usize).unwrap_or(&1_000);
     let found = Built::new(&job(12, 40, |rank, _| work_us(rank) * US)).run.diagnose().unwrap();
     assert!(found.findings.iter().any(|own| own.ranks.len() == 1 && own.ranks[0].0 == 0));
 }

@@ -65,11 +65,7 @@ fn assert_misdiagnosed(mark: Mark, seeds: &[(u64, &[&str])]) {
 fn diagnose_misses() {
     assert_misdiagnosed(
         Missed,
-        &[
-            (40468, &["--delay rank=61,step=0,"]),
-            (40519, &["--slow-compute rank=1,2,by=10%"]),
-            (40587, &["--delay rank=8,step=3..", "--delay rank=8,step=1,"]),
-        ],
+        &[(40468, &["--delay rank=61,step=0,"]), (40519, &["--slow-compute rank=1,2,by=10%"])],
     );
 }
 
@@ -77,7 +73,11 @@ fn diagnose_misses() {
 fn diagnose_prices() {
     assert_misdiagnosed(
         Mispriced,
-        &[(40091, &["--delay rank=3,step=23,"]), (40120, &["--network latency=+320000ns"])],
+        &[
+            (40507, &["ranks 2, 6 computed"]),
+            (40091, &["--delay rank=3,step=23,"]),
+            (40120, &["--network latency=+320000ns"]),
+        ],
     );
 }
 

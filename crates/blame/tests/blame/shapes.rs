@@ -105,7 +105,7 @@ fn a_farm_that_works_in_rounds_has_its_slow_worker_priced() {
     assert_eq!(slow.run.summary.plan.groups[0].steps.len(), 10);
     let (first, cost_ns) = (&diagnosis(&slow).findings[0], slow.total_ns() - clean.total_ns());
     assert_eq!(Vec::from_iter(first.ranks.iter().map(|it| it.0)), [2], "{}", first.text);
-    assert_near(first.gain_ns.0, cost_ns, cost_ns / 4);
+    assert_near(first.farm_gain_ns.unwrap().0, cost_ns, cost_ns / 4);
 }
 
 #[test]
@@ -131,7 +131,7 @@ fn a_farm_stays_one_if_its_slow_worker_ends_each_round_or_its_master_stalls() {
             job.allreduce();
         }));
         let found = diagnosis(&built).findings;
-        let mut own = found.iter().filter(|it| it.text.contains("made up for it"));
+        let mut own = found.iter().filter(|it| it.farm_gain_ns.is_some());
         assert_eq!(own.next().map(|it| it.ranks[0].0), Some(2), "{master_ns}: {found:?}");
     }
 }

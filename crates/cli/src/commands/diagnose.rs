@@ -1,7 +1,7 @@
 //! `diagnose`: what made a whole run slow.
 
 use clap::Args;
-use ripplecast_api::queries::{Diagnosis, DiagnosisQuery, FindingKind, Reply};
+use ripplecast_api::queries::{Diagnosis, DiagnosisQuery, FindingKind, Interval, Reply};
 
 use crate::output::units::time;
 use crate::output::{Output, Table, Text};
@@ -14,20 +14,24 @@ const MOST_FLAG_BYTES: usize = 240;
 
 /// List what made a run slow, and what mending each would gain
 ///
-/// It finds stalls, recurring stalls, slow ranks and nodes, bottlenecks, load imbalance, and the time that
-/// communication and the tracer take. Each gain comes from simulating the job without it.
+/// It finds stalls, recurring stalls, slow ranks and nodes, slowdowns of the whole job, bottlenecks, uneven
+/// load, and the time that communication, file calls and the tracer take. Each gain comes from simulating the job without it.
 #[derive(Debug, Args)]
 #[command(after_help = "Examples:
   ripplecast diagnose ocean
+  ripplecast diagnose ocean --steps 8100..
   sbatch --exclude=\"$(ripplecast diagnose ocean --json | jq -r '.exclude | join(\",\")')\" job.sh")]
 pub struct Diagnose {
     /// A run's id, or a trace's name for its as-recorded run
     run: String,
+    /// Judge only these steps, against the whole run's references: 8100..8120
+    #[arg(long, value_name = "A..B")]
+    steps: Option<Interval>,
 }
 
 impl Diagnose {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
-        output.show(&ask(&Session::open()?, &self.run)?, |text, reply| {
+        output.show(&ask(&Session::open()?, &self.run, self.steps)?, |text, reply| {
             let Diagnosis { findings, notes, .. } = &reply.body;
             list(text, &reply.body, findings.len());
             if findings.iter().any(|finding| !finding.scenario.is_empty()) {
@@ -49,14 +53,14 @@ impl Diagnose {
     }
 }
 
-fn ask(session: &Session, run: &str) -> anyhow::Result<Reply<Diagnosis>> {
-    session.ask(run, "diagnose", &DiagnosisQuery {})
+fn ask(session: &Session, run: &str, steps: Option<Interval>) -> anyhow::Result<Reply<Diagnosis>> {
+    session.ask(run, "diagnose", &DiagnosisQuery { steps })
 }
 
 /// The top lines on a trace that has just come in. It is stored whether or not they can be had.
 pub fn top_lines(session: &Session, trace: &str) -> Text {
     let mut text = Text::default();
-    match ask(session, trace) {
+    match ask(session, trace, None) {
         Ok(reply) => list(&mut text, &reply.body, TOP_FINDINGS),
         Err(error) => text.line(format!("It could not be diagnosed: {error}")),
     }
@@ -67,12 +71,14 @@ fn list(text: &mut Text, diagnosis: &Diagnosis, most: usize) {
     text.line(&diagnosis.answer);
     let mut table = Table::new(&[">", ">gain", ">share", "finding"]);
     for (number, finding) in (1..).zip(diagnosis.findings.iter().take(most)) {
-        let share = 100. * finding.gain_ns.0 as f64 / diagnosis.total_ns.0 as f64;
+        // A farm's workers make up for each other, which the replay does not show.
+        let (about, gain) = finding.farm_gain_ns.map_or(("", finding.gain_ns), |gain| ("~", gain));
+        let share = 100. * gain.0 as f64 / diagnosis.judged_ns.0 as f64;
         match finding.kind {
             FindingKind::Hang => table.row(&[&number, &"-", &"-", &finding.text]),
             _ => table.row(&[
                 &number,
-                &time(finding.gain_ns),
+                &format!("{about}{}", time(gain)),
                 &format!("{share:.1}%"),
                 &finding.text,
             ]),

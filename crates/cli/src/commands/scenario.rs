@@ -44,7 +44,7 @@ pub struct ScenarioFlags {
     /// In each step, the selected ranks' compute takes the mean of theirs: region=physics
     #[arg(long, value_name = "SETTINGS")]
     balance: Vec<String>,
-    /// Take what `diagnose` finds back to its reference, after all other changes: of=delays|levels|slowdowns|all,rank=7[,time=compute,polling,calls,files,off-cpu,tracer][,in=start-up|steps|shut-down][,over=5ms,under=9ms], or by=60% of that time
+    /// Take what `diagnose` finds back to its reference, after all other changes: of=delays|levels|slowdowns|all,rank=7[,time=compute,polling,calls,transfers,files,off-cpu,tracer][,in=start-up|steps|shut-down][,over=5ms,under=9ms], or by=60% of that time
     #[arg(long, value_name = "SETTINGS")]
     mend: Vec<String>,
     /// Change the network between nodes: latency=+1us,bandwidth=50%

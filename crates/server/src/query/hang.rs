@@ -1,7 +1,5 @@
 //! Puts a hang at the head of a diagnosis, from the reports in the last chunks of a killed job.
 
-use std::collections::BTreeSet;
-
 use futures::{StreamExt, TryStreamExt, stream};
 use ripplecast_api::ApiError;
 use ripplecast_api::queries::{Diagnosis, Finding, FindingKind, Hang};
@@ -10,7 +8,7 @@ use ripplecast_hang::Verdict;
 use ripplecast_store::SealedTrace;
 use ripplecast_tile::GraphPlan;
 use ripplecast_trace::words::time;
-use ripplecast_trace::{ChunkBody, Nanos, RankId, RankReport};
+use ripplecast_trace::{ChunkBody, RankId, RankReport};
 
 use super::opened::Opened;
 use crate::build;
@@ -42,7 +40,7 @@ async fn last_reports(opened: &Opened) -> Result<Vec<Option<RankReport>>, ApiErr
 /// It blocks while it reads.
 pub(super) fn lead(opened: &Opened, mut diagnosis: Diagnosis) -> Result<Diagnosis, BlameError> {
     let is_whole = build::summary(&opened.trace).is_none_or(|summary| summary.partial.is_none());
-    if is_whole || !opened.trace.header.is_recording() {
+    if is_whole || diagnosis.steps.is_some() || !opened.trace.header.is_recording() {
         return Ok(diagnosis);
     }
     let reports = stopping::wait(&opened.runtime, last_reports(opened)).map_err(source_failure)?;
@@ -68,22 +66,11 @@ pub(super) fn lead(opened: &Opened, mut diagnosis: Diagnosis) -> Result<Diagnosi
 
 fn finding(hang: &Hang, plan: &GraphPlan) -> Finding {
     let first = &hang.places[0];
-    let nodes = BTreeSet::from_iter(hang.ranks.iter().map(|&rank| plan.node_of(rank).id));
-    let region = first.region_path.as_ref().and_then(|path| path.rsplit('/').next());
-    Finding {
-        kind: FindingKind::Hang,
-        text: hang.text.clone(),
-        ranks: hang.ranks.clone(),
-        nodes: nodes.into_iter().collect(),
-        region: region.map(str::to_owned),
-        region_path: first.region_path.clone(),
-        cause: first.cause,
-        group: plan.group_at(plan.group_of(first.rank).start_up) as u32,
-        first_step: first.step,
-        last_step: first.step,
-        period: None,
-        gain_ns: Nanos::ZERO,
-        behind: None,
-        scenario: Vec::new(),
-    }
+    let mut finding = Finding::of_ranks(FindingKind::Hang, hang.ranks.clone(), |rank| {
+        (plan.node_of(rank).id, plan.node_of(rank).host.clone())
+    });
+    finding.set_region(first.region_path.clone());
+    finding.set_steps(Vec::from_iter(first.step.map(|step| [step.0; 2])));
+    let group = plan.rank_group[first.rank.index()].into();
+    Finding { text: hang.text.clone(), cause: first.cause, group, ..finding }
 }

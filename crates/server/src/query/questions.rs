@@ -60,7 +60,12 @@ impl Question for DiagnosisQuery {
 
     async fn answer(self, opened: Opened) -> Result<Diagnosis, ApiError> {
         let work = Work::Sweep { events: opened.summary.plan.events() };
-        opened.ask(&self, work, |opened, run| super::hang::lead(opened, run?.diagnose()?)).await
+        let steps = self.steps;
+        opened
+            .ask(&self, work, move |opened, run| {
+                super::hang::lead(opened, run?.diagnose_steps(steps)?)
+            })
+            .await
     }
 }
 

@@ -86,10 +86,14 @@ pub(super) fn read_into<S: Sink>(
 ) -> Result<S, SimError> {
     let ranks = source.plan().shards[shard.index()].ranks.len();
     let mut bundles = vec![Polls::default(); ranks.div_ceil(LANES)];
-    source.work(
+    source.work_and_transfers(
         (shard, windows),
+        true,
         #[inline(always)]
-        |work| bundles[work.bundle].take(work, &mut sink),
+        |work| match work.is_transfer {
+            true => sink.add(TimeKind::Transfers, work),
+            false => bundles[work.bundle].take(work, &mut sink),
+        },
     )?;
     bundles.iter_mut().for_each(|polls| polls.release(Mask::MAX, TimeKind::Compute, &mut sink));
     Ok(sink)
@@ -148,7 +152,7 @@ impl Cells {
 impl Sink for Cells {
     #[inline(always)]
     fn add(&mut self, kind: TimeKind, work: Work<'_>) {
-        let Work { bundle, mask, class, window, ns, phases } = work;
+        let Work { bundle, mask, class, window, ns, phases, .. } = work;
         let at =
             (bundle * self.regions + class.region.index()) * TimeKind::ALL.len() + kind as usize;
         if self.places[at] == 0 {

@@ -10,19 +10,25 @@ use serde::{Deserialize, Serialize};
 
 use super::cells::{EachPiece, read_into};
 use super::column::{Amount, Column, TimeKind};
+use super::stats::usual_level;
 use super::thresholds::USUAL_PARTS;
 use crate::SimError;
 use crate::work::{Piece, WorkSource};
 
 const LONGEST_KEPT: usize = 5;
+/// A rank's pieces are divided into up to so many runs of one length.
+const MOST_RUNS: usize = 32;
 
 /// One rank's pieces in one column.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Pieces {
     pub amount: Amount,
     squares: u128,
     /// Descending.
     pub longest_ns: [i64; LONGEST_KEPT],
+    /// The longest of each run of pieces, in order. A run has two to the power of `run_bits`.
+    peaks_ns: Vec<i64>,
+    run_bits: u32,
 }
 
 impl Pieces {
@@ -34,7 +40,26 @@ impl Pieces {
         }
     }
 
+    fn join_runs(&mut self) {
+        self.peaks_ns =
+            self.peaks_ns.chunks(2).map(|pair| pair[0].max(pair[pair.len() - 1])).collect();
+        self.run_bits += 1;
+    }
+
+    /// The lowest that the longest pieces stay for an eighth of the time, if there are enough to tell.
+    pub fn usual_peak_ns(&self) -> Option<f64> {
+        let peaks = Vec::from_iter(self.peaks_ns.iter().map(|&ns| ns as f64));
+        (self.amount.pieces >= 2 * MOST_RUNS as u64).then(|| usual_level(&peaks, 1.))
+    }
+
     fn add(&mut self, ns: i64) {
+        if self.amount.pieces >> self.run_bits == MOST_RUNS as u64 {
+            self.join_runs();
+        }
+        match self.peaks_ns.get_mut((self.amount.pieces >> self.run_bits) as usize) {
+            Some(peak_ns) => *peak_ns = ns.max(*peak_ns),
+            None => self.peaks_ns.push(ns),
+        }
         self.amount += Amount { ns, pieces: 1 };
         self.squares += u128::from(ns.unsigned_abs()).pow(2);
         self.rank(ns);
@@ -43,6 +68,7 @@ impl Pieces {
     fn merge(&mut self, other: &Self) {
         self.amount += other.amount;
         self.squares += other.squares;
+        self.peaks_ns.extend(&other.peaks_ns);
         other.longest_ns.iter().for_each(|&ns| self.rank(ns));
     }
 
@@ -94,11 +120,13 @@ impl Census {
     pub fn read(source: &WorkSource<'_>, place: (ShardId, Range<u32>)) -> Result<Self, SimError> {
         let ranks = &source.plan().shards[place.0.index()].ranks;
         let mut tracks = vec![(FxHashMap::<Column, Pieces>::default(), [0; 2]); ranks.len()];
-        let take = |column, Piece { track, class, ns, .. }| {
+        let take = |column: Column, Piece { track, class, ns, .. }| {
             let (columns, [collectives, messages]) = &mut tracks[track];
             columns.entry(column).or_default().add(ns);
-            *collectives += u64::from(class.kind == WorkKind::Collective);
-            *messages += u64::from(class.kind == WorkKind::PointToPoint);
+            if column.kind == TimeKind::Calls {
+                *collectives += u64::from(class.kind == WorkKind::Collective);
+                *messages += u64::from(class.kind == WorkKind::PointToPoint);
+            }
         };
         read_into(source, place, EachPiece(take))?;
         let profiles = tracks.into_iter().map(|(columns, [collectives, messages])| Profile {

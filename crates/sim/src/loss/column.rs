@@ -15,14 +15,23 @@ pub enum TimeKind {
     Polling,
     /// The residuals of MPI calls.
     Calls,
+    /// For each call, the cost of its dearest edge. The fit decides how much of a transfer lies there.
+    Transfers,
     Files,
     OffCpu,
     Tracer,
 }
 
 impl TimeKind {
-    pub const ALL: [Self; 6] =
-        [Self::Compute, Self::Polling, Self::Calls, Self::Files, Self::OffCpu, Self::Tracer];
+    pub const ALL: [Self; 7] = [
+        Self::Compute,
+        Self::Polling,
+        Self::Calls,
+        Self::Transfers,
+        Self::Files,
+        Self::OffCpu,
+        Self::Tracer,
+    ];
 
     /// Only its neighbours tell whether compute is polling.
     #[inline(always)]
@@ -42,6 +51,7 @@ impl TimeKind {
             Self::Compute => "compute",
             Self::Polling => "polling",
             Self::Calls => "calls",
+            Self::Transfers => "transfers",
             Self::Files => "files",
             Self::OffCpu => "off-cpu",
             Self::Tracer => "tracer",
@@ -50,6 +60,10 @@ impl TimeKind {
 
     pub fn is_compute(self) -> bool {
         matches!(self, Self::Compute | Self::Polling)
+    }
+
+    pub fn is_call(self) -> bool {
+        matches!(self, Self::Calls | Self::Transfers)
     }
 
     /// Whether the rank was not running its program. The reference for such time is none at all.

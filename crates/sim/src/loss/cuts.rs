@@ -31,8 +31,6 @@ pub(super) enum Shortening {
         kept: f64,
         under_ns: i64,
     },
-    /// Keeps a share of calls, and of the transfers that they wait for.
-    Transfers(f64),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,7 +53,7 @@ impl Shortening {
     pub fn kept(self) -> f64 {
         match self {
             Self::Trim { .. } => 1.,
-            Self::Scale { kept, .. } | Self::Transfers(kept) => kept,
+            Self::Scale { kept, .. } => kept,
         }
     }
 
@@ -72,7 +70,6 @@ impl Cut {
         match self.by {
             Shortening::Trim { over_ns, to_ns } => Edit { over_ns, most_ns: to_ns, ..all },
             Shortening::Scale { kept, under_ns } => Edit { kept, under_ns, ..all },
-            Shortening::Transfers(kept) => Edit { kept, ..all },
         }
     }
 
@@ -212,12 +209,11 @@ impl Cuts {
                 for action in own.clone().map(|entry| tile.action_of(entry)) {
                     let costs = &mut lengths.cost_ns[edge..edge + action.edges as usize];
                     edge += action.edges as usize;
-                    let transfers = cuts.iter().filter(|cut| {
-                        matches!(cut.by, Shortening::Transfers(_))
-                            && cut.covers(action.region, TimeKind::of(WorkKind::of(action.op)))
-                    });
-                    for edit in transfers.map(|cut| cut.edit()) {
-                        costs.iter_mut().for_each(|ns| *ns = edit.left_ns(*ns));
+                    let transfers =
+                        cuts.iter().filter(|cut| cut.covers(action.region, TimeKind::Transfers));
+                    for ns in costs {
+                        *ns =
+                            transfers.clone().fold(*ns, |ns, cut| cut.edit().left_ns(ns)).min(*ns);
                     }
                 }
             }

@@ -64,8 +64,7 @@ pub(super) struct Series<'a> {
     pub cells: &'a [Cell],
     pub paired: Vec<Paired<'a>>,
     pub level: f64,
-    /// `None` if the region runs in no step.
-    pub scatter: Option<f64>,
+    pub scatter: f64,
 }
 
 /// One rank in one epoch.
@@ -96,7 +95,7 @@ impl Over<'_> {
         let (excess_ns, mean_ns) = (self.excess_ns as f64, amount.piece_ns() / self.ratio());
         let even_ns = self.piece_ns * self.ratio();
         amount.pieces == 1
-            || kind == TimeKind::Polling
+            || matches!(kind, TimeKind::Polling | TimeKind::Transfers)
             || amount.ns == self.excess_ns
             || longest_ns as f64 <= LONG_PIECE * even_ns
                 && off(even_ns) <= off(self.piece_ns + excess_ns).min(off(mean_ns + excess_ns))
@@ -125,10 +124,17 @@ impl Judge<'_> {
         }
         // A level is of the steps, and says nothing about start-up.
         let level = |pair: &Paired| if self.is_step(pair.cell.row) { series.level } else { 1. };
-        let ratios = series.paired.iter().map(|pair| pair.ratio(least_ns) / level(pair));
-        let ratios = Vec::from_iter(ratios);
-        let scatter = series.scatter.unwrap_or(MOST_SCATTER);
-        let marks = stand_out(&ratios, scatter, kind.least_share());
+        let ratio = |pair: &Paired| pair.ratio(least_ns) / level(pair);
+        let in_steps = series.paired.iter().filter(|pair| self.is_step(pair.cell.row));
+        let marks =
+            stand_out(&Vec::from_iter(in_steps.map(ratio)), series.scatter, kind.least_share());
+        let mut marks = marks.into_iter();
+        // Nothing tells how much start-up scatters.
+        let bar = 1. + DEVIATIONS * series.scatter.max(MOST_SCATTER);
+        let marks = series.paired.iter().map(|pair| match self.is_step(pair.cell.row) {
+            true => marks.next() == Some(true),
+            false => ratio(pair) > bar,
+        });
         let over = |(pair, is_marked): (&Paired<'a>, bool)| {
             let Paired { cell, median, expected_ns } = *pair;
             let expected_ns = (expected_ns + least_ns as f64) * level(pair) - least_ns as f64;
@@ -198,7 +204,7 @@ impl Judge<'_> {
     /// How many cells from the first are one entry: steps in a row that are evenly long, and alike.
     fn stretch(&self, series: &Series, overs: &[Over]) -> usize {
         let (kind, mut sum) = (series.column.kind, 0.);
-        let reach = (DEVIATIONS * series.scatter.unwrap_or(0.)).max(kind.least_share() / 2.);
+        let reach = (DEVIATIONS * series.scatter).max(kind.least_share() / 2.);
         let goes_on = |(at, over): &(u32, &Over)| {
             let mean = if *at == 0 { over.ratio() } else { sum / f64::from(*at) };
             sum += over.ratio();

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::column::{Amount, Column};
 
-/// A rank's compute lies above its peers' all through the steps. Cells with a delay are in no sum.
+/// A rank's time lies above its peers' all through the steps. Cells with a delay are in no sum.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Level {
     pub rank: RankId,

@@ -108,7 +108,7 @@ impl Survey {
             // Each epoch counts by its share of the steps, to a sixty-fourth of the mean.
             let copies = |count: u32| (64 * epochs.len() * count as usize).div_ceil(steps);
             let each = epochs.iter().flat_map(|&(level, count)| vec![level as f64; copies(count)]);
-            let reach = all.scatter((rank_peers[rank.index()], column)).unwrap_or(0.);
+            let reach = all.scatter((rank_peers[rank.index()], column));
             let level = usual_level(&Vec::from_iter(each), reach.max(column.kind.least_share()));
             if level * UNIT > 1. {
                 all.levels.insert((rank, column), level as u64);
@@ -125,8 +125,8 @@ impl Levels {
     }
 
     /// The median rank's standard deviation from step to step, as a share.
-    pub fn scatter(&self, key: SeriesKey) -> Option<f64> {
-        self.scatters.get(&key).map(|&scatter| scatter as f64 * UNIT)
+    pub fn scatter(&self, key: SeriesKey) -> f64 {
+        self.scatters.get(&key).map_or(0., |&scatter| scatter as f64 * UNIT)
     }
 
     /// The widest of any compute.

@@ -15,7 +15,6 @@ use super::column::{Column, TimeKind};
 use super::cuts::{Cut, Cuts, Shortening};
 use super::entries::{Delay, Level, Slowdown};
 use super::table::LossTable;
-use super::thresholds::FEWEST;
 use crate::scenario::changes::{Change, Changes};
 use crate::scenario::select::Selection;
 use crate::{Scenario, ScenarioError};
@@ -34,7 +33,7 @@ pub(crate) enum Mended {
 }
 
 /// A part of a run's phases.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 pub enum Stage {
     StartUp,
     Steps,
@@ -69,7 +68,7 @@ pub(crate) struct Scope {
     pub of: Mended,
     pub kinds: Vec<TimeKind>,
     pub stage: Option<Stage>,
-    /// Delays count only where their rank loses so much in the step, in the selected regions and time.
+    /// Entries count only where their rank or peers lose so much in the step, in the selected regions and time.
     pub lost_ns: Range<i64>,
     /// Its table is that of the run with the mends of all earlier rounds.
     pub round: u32,
@@ -117,6 +116,16 @@ impl Mend<'_> {
             (false, None) => vec![phases],
             _ => ranges(each(&phases).filter(|&phase| self.has_phase(phase))),
         }
+    }
+
+    fn has_slowdown(&self, table: &LossTable, slowdown: &Slowdown) -> bool {
+        let is_wanted =
+            |it: &&Slowdown| it.peers == slowdown.peers && self.has(Mended::Slowdowns, it.column);
+        let lost_ns =
+            || table.slowdowns_in(slowdown.phase).filter(is_wanted).map(|it| it.excess_ns).sum();
+        is_wanted(&slowdown)
+            && self.has_phase(slowdown.phase)
+            && self.scope.lost_ns.contains(&lost_ns())
     }
 
     /// For each of one rank's delays, the phases of it that are selected.
@@ -207,25 +216,13 @@ impl LossTable {
         }
         for ((peers, places), ranks) in sets {
             let is_selected = |slowdown: &&Slowdown| {
-                let has = |mend: &Mend| {
-                    mend.has(Mended::Slowdowns, slowdown.column) && mend.has_phase(slowdown.phase)
-                };
-                slowdown.peers == peers && places.iter().any(|&at| has(&mends[at]))
+                slowdown.peers == peers
+                    && places.iter().any(|&at| mends[at].has_slowdown(self, slowdown))
             };
             let slowdowns = self.slowdowns.iter().filter(is_selected).collect_vec();
             selected.slowdowns.extend((!slowdowns.is_empty()).then_some((ranks, slowdowns)));
         }
         selected
-    }
-
-    /// Whether the steps around a slowdown of calls have it too, as on a slower network.
-    fn lasts(&self, slowdown: &Slowdown) -> bool {
-        let has_it = |phase: &u32| {
-            let mut others = self.slowdowns_in(Phase(*phase));
-            others.any(|other| (other.peers, other.column) == (slowdown.peers, slowdown.column))
-        };
-        let before = (0..slowdown.phase.0).rev().take(FEWEST).take_while(has_it).count();
-        before + (slowdown.phase.0..).take(FEWEST).take_while(has_it).count() >= FEWEST
     }
 
     pub(crate) fn cuts_of(&self, plan: &GraphPlan, mends: &[Mend]) -> Cuts {
@@ -239,7 +236,7 @@ impl LossTable {
             region: Some(column.region),
             kind: column.kind,
             by,
-            needs_events: matches!(by, Shortening::Transfers(_))
+            needs_events: column.kind == TimeKind::Transfers
                 || column.kind.is_compute() && polled.contains(&column.region),
         };
         let kept = |all_ns: i64, excess_ns: i64| {
@@ -261,13 +258,7 @@ impl LossTable {
             let cuts = slowdowns.iter().map(|slowdown| {
                 let (column, kept) =
                     (slowdown.column, kept(slowdown.median.ns, slowdown.excess_ns));
-                let has_transfers = column.kind == TimeKind::Calls && self.lasts(slowdown);
-                let by = if has_transfers {
-                    Shortening::Transfers(kept)
-                } else {
-                    Shortening::scale(kept)
-                };
-                cut(column, slowdown.phase..=slowdown.phase, by)
+                cut(column, slowdown.phase..=slowdown.phase, Shortening::scale(kept))
             });
             (ranks.clone(), cuts.collect_vec())
         }));
@@ -347,7 +338,8 @@ impl Mend<'_> {
         let cuts =
             cuts.filter(|&(_, region, &kind)| kind != TimeKind::Polling || has_polls(region));
         let cuts = cuts.map(|(phases, region, &kind)| {
-            let needs_events = kind.is_compute() && has_polls(region);
+            let needs_events =
+                kind == TimeKind::Transfers || kind.is_compute() && has_polls(region);
             Cut { phases, region, kind, by: Shortening::scale(1. - share), needs_events }
         });
         Some((ranks.collect(), cuts.collect()))

@@ -18,6 +18,7 @@ mod delays;
 mod entries;
 mod levels;
 mod mend;
+mod outliers;
 mod passes;
 mod peers;
 mod references;

@@ -20,6 +20,7 @@ pub(super) struct Median {
     pub amount: Amount,
     /// The longest piece. For polling it is the mean one.
     pub piece_ns: i64,
+    pub mean_ns: i64,
 }
 
 impl Median {
@@ -31,6 +32,9 @@ impl Median {
         }
         if own.pieces <= peers.pieces || peers.pieces == 0 {
             return peers.ns as f64;
+        }
+        if kind.is_call() {
+            return peers.piece_ns() * own.pieces as f64;
         }
         let at_pace_ns = own.ns as f64 * self.piece_ns as f64 / cell.longest_ns.max(1) as f64;
         at_pace_ns.min(peers.piece_ns() * own.pieces as f64).max(peers.ns as f64)
@@ -132,9 +136,10 @@ impl Tallies {
                 TimeKind::Compute => self.visitors[&(key, row)],
                 _ => count,
             };
+            let mean_ns = (histograms[0].sum() / u128::from(ranks)) as i64;
             let [ns, pieces, piece_ns] = histograms.map(|values| values.median(ranks - count));
             let (amount, piece_ns) = (Amount { ns: ns as i64, pieces }, piece_ns as i64);
-            all.entry(key).or_default().push(Median { row, ranks, amount, piece_ns });
+            all.entry(key).or_default().push(Median { row, ranks, amount, piece_ns, mean_ns });
         }
         all
     }

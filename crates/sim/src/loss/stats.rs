@@ -35,6 +35,10 @@ impl Histogram {
         self.0.iter().map(|bucket| bucket.1).sum()
     }
 
+    pub fn sum(&self) -> u128 {
+        self.0.iter().map(|&(value, count)| u128::from(value) * u128::from(count)).sum()
+    }
+
     /// The lower median, as if it had so many more zeros.
     pub fn median(&self, zeros: u32) -> u64 {
         let (place, mut seen) = ((self.count() + zeros).saturating_sub(1) / 2, zeros);

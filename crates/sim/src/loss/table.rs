@@ -11,9 +11,10 @@ use super::column::{Amount, Column, TimeKind};
 use super::delays::{CELL_PARTS, Found};
 use super::entries::{Delay, Level, Pace, Slowdown};
 use super::levels::Levels;
+use super::outliers::slow_ranks;
 use super::peers::PeerGroup;
 use super::references::{Median, Medians, SeriesKey, median_in};
-use super::thresholds::{DEVIATIONS, LEAST_SHARE, WIDE_GAP};
+use super::thresholds::{DEVIATIONS, LEAST_SHARE, USUAL_PARTS};
 use super::usual;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -31,8 +32,9 @@ pub struct LossTable {
     pub paces: Vec<Pace>,
     /// By rank: all its time in each column. Summed by node, it is a summary that outlives the events.
     pub totals: Vec<Vec<(Column, Amount)>>,
-    /// Compute that is in no entry lies at most this share above its reference at the rank's level.
+    /// With all entries mended, a rank's compute in a step lies at most this share above its reference.
     pub bound_share: f64,
+    slow: Vec<RankId>,
     medians: Medians,
     /// Like `medians`, for steps alone: the rows of the usual step of its like, and of all.
     usual_rows: BTreeMap<SeriesKey, Vec<[u32; 2]>>,
@@ -74,23 +76,30 @@ impl LossTable {
             delays: found.delays,
             paces: vec![Pace::default(); ranks],
             totals: vec![Vec::new(); ranks],
-            bound_share: (DEVIATIONS * levels.most_scatter()).max(LEAST_SHARE),
             medians,
             ..Self::default()
         };
+        let (mut highest, mut in_calls) = (1f64, Vec::new());
         for ((rank, column), sums) in found.sums {
             table.totals[rank.index()].push((column, sums.all));
+            if column.kind == TimeKind::Calls && sums.spent.ns > 2 * sums.expected_ns {
+                let (spent, reference, excess_ns) =
+                    (sums.spent, sums.reference, sums.spent.ns - sums.expected_ns);
+                in_calls.push(Level { rank, column, spent, reference, excess_ns });
+            }
             if !column.kind.is_compute() {
                 continue;
             }
             let (spent, reference, excess_ns) =
                 (sums.spent, sums.reference, sums.spent.ns - sums.expected_ns);
-            let scatter = levels.scatter((table.rank_peers[rank.index()], column)).unwrap_or(0.);
+            let scatter = levels.scatter((table.rank_peers[rank.index()], column));
             let share = (DEVIATIONS * scatter / (sums.cells.max(1) as f64).sqrt())
                 .max(column.kind.least_share());
             let least_ns = table.peers_of(rank).least_ns / CELL_PARTS * sums.cells.max(1) as i64;
             let is_level = excess_ns >= least_ns.max((share * sums.expected_ns as f64) as i64);
-            if is_level {
+            if !is_level && column.kind == TimeKind::Compute {
+                highest = highest.max(levels.of(rank, column));
+            } else if is_level {
                 table.levels.push(Level { rank, column, spent, reference, excess_ns });
             }
             if is_level || column.kind == TimeKind::Compute {
@@ -98,6 +107,20 @@ impl LossTable {
                 table.paces[rank.index()].expected_ns += sums.expected_ns;
             }
         }
+        table.bound_share =
+            highest * (1. + (DEVIATIONS * levels.most_scatter()).max(LEAST_SHARE)) - 1.;
+        table.slow = slow_ranks(plan, &table.peers, &table.paces);
+        table
+            .slow
+            .retain(|rank| table.levels.binary_search_by_key(rank, |level| level.rank).is_ok());
+        // Ranks differ in their calls by design. One that shares its core loses time there too.
+        in_calls.retain(|level| {
+            let pace = table.paces[level.rank.index()];
+            table.slow.binary_search(&level.rank).is_ok()
+                && USUAL_PARTS as i64 * level.excess_ns >= pace.spent_ns - pace.expected_ns
+        });
+        table.levels.extend(in_calls);
+        table.levels.sort_by_key(|level| (level.rank, level.column));
         table.index_delays();
         table.find_slowdowns(plan);
         table
@@ -227,17 +250,7 @@ impl LossTable {
 
     /// The ranks whose levels stand out from the spread of their peers' paces, ascending.
     pub fn slow_ranks(&self) -> Vec<RankId> {
-        let mut slow = Vec::new();
-        for peers in &self.peers {
-            let pace = |&rank: &RankId| Some((self.paces[rank.index()].ratio()?, rank));
-            let mut paces = Vec::from_iter(peers.ranks.iter().filter_map(pace));
-            paces.sort_by(|left, right| left.0.total_cmp(&right.0));
-            let first = first_outlier(&Vec::from_iter(paces.iter().map(|pace| pace.0)));
-            slow.extend(paces[first..].iter().map(|pace| pace.1));
-        }
-        slow.retain(|&rank| !self.levels_of(rank).is_empty());
-        slow.sort_unstable();
-        slow
+        self.slow.clone()
     }
 
     /// About what it takes in memory.
@@ -251,21 +264,4 @@ impl LossTable {
             + totals * size_of::<(Column, Amount)>()
             + self.rank_peers.len() * 48
     }
-}
-
-/// Of some ascending paces, the first from which the upper ones stand out: beyond the spread of those
-/// below and clear of them, or by a wide gap. It is their number if none does.
-fn first_outlier(paces: &[f64]) -> usize {
-    // The largest of n normal values lies about sqrt(2 ln n) deviations out.
-    let deviations = DEVIATIONS.max(1.5 + (2. * libm::log(paces.len() as f64)).sqrt());
-    let stands_out = |&first: &usize| {
-        let (below, pace) = (&paces[..first], paces[first]);
-        let at = |percent: usize| below[(below.len() * percent / 100).min(below.len() - 1)];
-        let (middle, next) = (at(50), at(100));
-        // A few ranks may well lie closer together than their loads scatter.
-        let deviation = (at(84) - at(16)) / 2. * (1. + 2. / below.len() as f64);
-        let bar = (deviations * deviation).max(LEAST_SHARE * middle);
-        pace - middle >= bar && pace - next >= bar / 4. || pace >= next * (1. + WIDE_GAP)
-    };
-    (paces.len().div_ceil(2).max(1)..paces.len()).find(stands_out).unwrap_or(paces.len())
 }

@@ -31,6 +31,7 @@ pub(super) struct Bars(BTreeMap<(RankId, Column), [i64; 2]>);
 fn middles<'a>(
     census: &Census,
     ranks: impl Iterator<Item = &'a RankId>,
+    are_tasks: bool,
 ) -> BTreeMap<Column, [f64; 2]> {
     let mut columns = BTreeMap::<Column, Vec<&Pieces>>::new();
     for (column, pieces) in ranks.flat_map(|rank| &census.0[rank].columns) {
@@ -39,7 +40,10 @@ fn middles<'a>(
     columns.retain(|_, all| all.len() > 1);
     let middle = |all: &[&Pieces]| {
         let longest_ns = median(all.iter().map(|pieces| pieces.longest_ns[0] as f64));
-        [longest_ns, median(all.iter().map(|pieces| pieces.ordinary_ns()[1]))]
+        let [common_ns, mean_ns] =
+            [0, 1].map(|at| median(all.iter().map(|it| it.ordinary_ns()[at])));
+        // Most of a few workers may have had a stall.
+        [if are_tasks { longest_ns.min(2. * common_ns - mean_ns) } else { longest_ns }, mean_ns]
     };
     columns.into_iter().map(|(column, all)| (column, middle(&all))).collect()
 }
@@ -50,8 +54,16 @@ fn bar(kind: TimeKind, pieces: &Pieces, peers: Option<&[f64; 2]>) -> Option<[f64
     let (longest_ns, mean_ns) = match peers {
         _ if kind.is_away() => return Some([0., 0.]),
         _ if kind == TimeKind::Polling => return None,
-        // A slow rank's pieces are all longer.
-        Some(&[longest_ns, peers_ns]) if count >= FEWEST => {
+        // A slower network is slow for all peers.
+        _ if kind.is_call()
+            && let Some(peak_ns) = pieces.usual_peak_ns() =>
+        {
+            return Some([SPIKE * peak_ns, peak_ns]);
+        }
+        // A slow rank's pieces are all longer. If its longest are out of proportion, they raised its mean.
+        Some(&[longest_ns, peers_ns])
+            if count >= FEWEST && common_ns * peers_ns <= LONG_PIECE * longest_ns * mean_ns =>
+        {
             (longest_ns * (mean_ns / peers_ns.max(1.)).max(1.), mean_ns)
         }
         Some(&middle) => middle.into(),
@@ -77,9 +89,9 @@ impl Bars {
         if unstepped.is_empty() {
             return bars;
         }
-        let of_job = middles(census, census.0.keys());
+        let of_job = middles(census, census.0.keys(), false);
         for peers in unstepped {
-            let of_peers = middles(census, peers.ranks.iter());
+            let of_peers = middles(census, peers.ranks.iter(), peers.master.is_some());
             for &rank in &peers.ranks {
                 for (column, pieces) in &census.0[&rank].columns {
                     // A stall may have left a rank no time for its steps, and so without peers.

@@ -13,6 +13,8 @@ use super::thresholds::{DEVIATIONS, FEWEST, MOST_SCATTER, RHYTHM_SHARE, SPIKE, U
 
 /// Every period up to this is tried, and as many of the commonest distances between heavy steps.
 const SHORT_PERIODS: u32 = 64;
+/// Rhythms are looked for among the steps that are at least so many times as long as usual.
+const TIERS: [f64; 4] = [8., 3., 1.6, 1.];
 const MOST_RHYTHMS: usize = 3;
 
 /// One step of a series against the usual one.
@@ -59,12 +61,13 @@ impl Series<'_> {
         }
     }
 
+    fn ratio(&self, at: usize, usual: usize) -> f64 {
+        (self.steps[at].amount.ns as f64 + self.least_ns)
+            / (self.expected_ns(at, usual) + self.least_ns)
+    }
+
     fn heavy(&self, usual: &[usize]) -> Vec<bool> {
-        let ratio = |at: usize| {
-            (self.steps[at].amount.ns as f64 + self.least_ns)
-                / (self.expected_ns(at, usual[at]) + self.least_ns)
-        };
-        let ratios = Vec::from_iter((0..self.steps.len()).map(ratio));
+        let ratios = Vec::from_iter((0..self.steps.len()).map(|at| self.ratio(at, usual[at])));
         stand_out(&ratios, self.scatter, self.kind.least_share())
     }
 
@@ -131,22 +134,33 @@ pub(super) fn compare(kind: TimeKind, steps: &[Median], least_ns: i64) -> Vec<Co
     let base = series.usual_among(&Vec::from_iter(0..steps.len()));
     let mut usual = vec![base; steps.len()];
     let mut heavy = series.heavy(&usual);
-    for _ in 0..MOST_RHYTHMS {
-        let beats = series.rhythm(&heavy);
-        if beats.is_empty() {
-            break;
+    // The heaviest steps come first, since lighter losses may fill most of those between them.
+    for least in TIERS {
+        for _ in 0..MOST_RHYTHMS {
+            let is_in_tier = |at: usize| heavy[at] && series.ratio(at, usual[at]) >= least;
+            let tier = Vec::from_iter((0..steps.len()).map(is_in_tier));
+            let beats = series.rhythm(&tier);
+            if beats.is_empty() {
+                break;
+            }
+            for mut places in beats {
+                places.retain(|&at| heavy[at]);
+                let like = series.usual_among(&places);
+                places.into_iter().for_each(|at| usual[at] = like);
+            }
+            heavy = series.heavy(&usual);
         }
-        for places in beats {
-            // A few of them may be light, or else heavier still.
-            let hit = Vec::from_iter(places.iter().copied().filter(|&at| heavy[at]));
-            let like = series.usual_among(&hit);
-            hit.into_iter().for_each(|at| usual[at] = like);
-        }
-        heavy = series.heavy(&usual);
     }
+    // Work that only moves between ranks moves their median too, but not their mean.
+    let means = Vec::from_iter(steps.iter().map(|step| step.mean_ns as f64));
+    let usual_mean_ns = usual_level(&means, (DEVIATIONS * series.scatter).max(kind.least_share()));
     let compared = |at: usize| {
         let excess_ns = steps[at].amount.ns - series.expected_ns(at, usual[at]) as i64;
-        Compared { usual: usual[at], base, excess_ns: if heavy[at] { excess_ns.max(0) } else { 0 } }
+        let has_risen = kind != TimeKind::Compute
+            || series.ratio(at, usual[at]) >= SPIKE
+            || 3. * (means[at] - usual_mean_ns) >= excess_ns as f64;
+        let excess_ns = if heavy[at] && has_risen { excess_ns.max(0) } else { 0 };
+        Compared { usual: usual[at], base, excess_ns }
     };
     (0..steps.len()).map(compared).collect()
 }
@@ -160,7 +174,7 @@ mod tests {
     fn slow_steps(count: u32, ms: impl Fn(u32) -> i64) -> Vec<u32> {
         let step = |row| {
             let ns = ms(row) * 1_000_000 + i64::from(row * 7_919 % 101) * 300;
-            Median { row, ranks: 8, amount: Amount { ns, pieces: 1 }, piece_ns: ns }
+            Median { row, ranks: 8, amount: Amount { ns, pieces: 1 }, piece_ns: ns, mean_ns: ns }
         };
         let compared = compare(TimeKind::Compute, &Vec::from_iter((0..count).map(step)), 100_000);
         (0..).zip(compared).filter(|(_, step)| step.excess_ns > 0).map(|(row, _)| row).collect()

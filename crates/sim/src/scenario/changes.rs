@@ -344,8 +344,8 @@ fn mend(reader: &mut Reader<'_>) -> Read<Change> {
     kinds.dedup();
     let stage = reader.choice("in", &Stage::ALL.map(|stage| (stage.name(), stage)))?;
     let [over_ns, under_ns] = [reader.maybe("over", length_ns)?, reader.maybe("under", length_ns)?];
-    if over_ns.or(under_ns).is_some() && of != Mended::Delays {
-        return refuse("over and under go with of=delays");
+    if over_ns.or(under_ns).is_some() && !matches!(of, Mended::Delays | Mended::Slowdowns) {
+        return refuse("over and under go with of=delays or of=slowdowns");
     }
     let lost_ns = over_ns.unwrap_or(0)..under_ns.unwrap_or(i64::MAX);
     match reader.maybe("round", whole)?.unwrap_or(1) {

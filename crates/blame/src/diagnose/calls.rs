@@ -1,0 +1,168 @@
+//! Says whose a loss in calls is.
+//!
+//! Time in a call may be a wait that no edge shows. So it is a rank's own only if no other rank lost
+//! about as much then. Otherwise it is the echo of a loss outside calls, or else nobody's, as on a
+//! slower network.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use ripplecast_sim::loss::{Delay, Stage, TimeKind};
+use ripplecast_tile::Phase;
+use ripplecast_trace::RankId;
+
+use super::Case;
+use super::lines::{Line, Span, divide};
+use super::thresholds::DENSE_SHARE;
+
+/// A wait is passed on within so many steps.
+const ECHO_STEPS: u32 = 2;
+
+/// The largest losses in one phase.
+#[derive(Clone, Copy, Default)]
+struct Worst {
+    outside_ns: i64,
+    /// Those of two different ranks.
+    calls: [(i64, RankId); 2],
+    /// Of the median rank's calls.
+    slowdown_ns: i64,
+    /// Of any rank's transfers, and of the median rank's.
+    transfers_ns: [i64; 2],
+}
+
+pub(super) struct Calls {
+    /// By phase.
+    worst: Vec<Worst>,
+    /// By phase: the most that a rank lost in calls, where that is not its own.
+    shared_ns: BTreeMap<u32, i64>,
+}
+
+/// Other ranks' calls took so long in some phases, after a loss in another.
+pub(super) struct Echo {
+    pub source: u32,
+    pub span: Span,
+}
+
+fn each(spans: &[Span]) -> impl Iterator<Item = (usize, i64)> {
+    spans.iter().flat_map(|span| span.phases.clone().map(|at| (at as usize, span.step_ns)))
+}
+
+impl Calls {
+    pub fn new(case: &Case) -> Self {
+        let mut all = vec![Worst::default(); case.plan.phases()];
+        for delays in case.by_rank() {
+            let of = |is_its: fn(TimeKind) -> bool| {
+                case.spans(delays.iter().filter(|it| is_its(it.column.kind)))
+            };
+            for (at, ns) in each(&of(|kind| !kind.is_call())) {
+                all[at].outside_ns = ns.max(all[at].outside_ns);
+            }
+            for (at, ns) in each(&of(|kind| kind == TimeKind::Calls)) {
+                let (own, [first, second]) = ((ns, delays[0].rank), all[at].calls);
+                all[at].calls = [own.max(first), own.min(first).max(second)];
+            }
+            for (at, ns) in each(&of(|kind| kind == TimeKind::Transfers)) {
+                all[at].transfers_ns[0] = ns.max(all[at].transfers_ns[0]);
+            }
+        }
+        for slowdown in case.table.slowdowns.iter().filter(|it| case.judges(it.phase.0)) {
+            let worst = &mut all[slowdown.phase.index()];
+            match slowdown.column.kind {
+                TimeKind::Calls => worst.slowdown_ns += slowdown.excess_ns,
+                TimeKind::Transfers => worst.transfers_ns[1] += slowdown.excess_ns,
+                _ => {}
+            }
+        }
+        Self { worst: all, shared_ns: BTreeMap::new() }
+    }
+
+    fn near(&self, phase: u32) -> RangeInclusive<u32> {
+        phase.saturating_sub(ECHO_STEPS)..=(phase + ECHO_STEPS).min(self.worst.len() as u32 - 1)
+    }
+
+    /// What one rank lost, without the steps in which that is mostly time in calls that is not its own.
+    pub fn own_spans(&mut self, case: &Case, delays: &[Delay]) -> Vec<Span> {
+        let own = delays
+            .iter()
+            .filter(|it| !matches!(it.column.kind, TimeKind::Tracer | TimeKind::Transfers));
+        let calls = case.spans(own.clone().filter(|it| it.column.kind == TimeKind::Calls));
+        let mut spans = case.spans(own);
+        spans.retain(|span| {
+            let (first, ns) = (*span.phases.start(), span.step_ns);
+            let next = calls.get(calls.partition_point(|it| *it.phases.end() < first));
+            let calls_ns = next.filter(|it| it.phases.contains(&first)).map_or(0, |it| it.step_ns);
+            let is_shared = self.near(first).map(|at| &self.worst[at as usize]).any(|worst| {
+                let others = worst.calls.iter().filter(|it| it.1 != delays[0].rank).map(|it| it.0);
+                2 * others
+                    .chain([worst.outside_ns, worst.slowdown_ns, worst.transfers_ns[0]])
+                    .max()
+                    .unwrap_or(0)
+                    >= ns
+            });
+            // A rank without steps has no step in which to compare, and many long calls are no one stall.
+            let is_many = !case.table.peers_of(delays[0].rank).has_steps
+                && delays.iter().any(|it| it.column.kind.is_call() && it.spent.pieces > 2);
+            let is_own = 3 * calls_ns <= 2 * ns || !is_shared && !is_many;
+            for at in span.phases.clone().filter(|_| !is_own) {
+                let shared_ns = self.shared_ns.entry(at).or_default();
+                *shared_ns = calls_ns.max(*shared_ns);
+            }
+            is_own
+        });
+        spans
+    }
+
+    /// The phase of a loss outside calls that a span's calls may have waited for.
+    fn source(&self, span: &Span, last: Option<&Echo>) -> Option<u32> {
+        let (at, ns) = (*span.phases.start(), span.step_ns);
+        let is_like = |other_ns: i64| (ns / 2..=3 * ns).contains(&other_ns);
+        let passed_on =
+            last.filter(|it| at <= it.span.phases.end() + ECHO_STEPS && is_like(it.span.step_ns));
+        let near = [at]
+            .into_iter()
+            .chain(self.near(at))
+            .find(|&it| is_like(self.worst[it as usize].outside_ns));
+        let transfers_ns = self.worst[at as usize].transfers_ns.iter().sum::<i64>();
+        near.or(passed_on.map(|it| it.source)).filter(|_| 3 * transfers_ns < ns)
+    }
+
+    /// Once every rank has had its own: the echoes, and by step group the lines that are nobody's.
+    pub fn rest(&self, case: &Case) -> (Vec<Echo>, Vec<(usize, Line)>) {
+        let (mut echoes, mut unowned) = (Vec::new(), Vec::new());
+        for (index, group) in case.plan.groups.iter().enumerate() {
+            let span = |at: u32| {
+                let worst = &self.worst[at as usize];
+                let step_ns = self.shared_ns.get(&at).unwrap_or(&0)
+                    + worst.slowdown_ns
+                    + worst.transfers_ns.iter().sum::<i64>();
+                (step_ns > 0).then_some(Span { phases: at..=at, step_ns })
+            };
+            let spans = (group.start_up.0..=group.shut_down().0).filter_map(span).collect();
+            for line in divide(spans, group.steps.len() as u32) {
+                let (mut own, mut left) = (Vec::<Echo>::new(), Vec::new());
+                for span in line.spans.iter().cloned() {
+                    match self.source(&span, own.last()) {
+                        Some(source) => own.push(Echo { source, span }),
+                        None => left.push(span),
+                    }
+                }
+                // A slower network may well meet another fault in some of its steps.
+                let echo_ns = own.iter().map(|echo| echo.span.step_ns).sum::<i64>();
+                match echo_ns as f64 >= DENSE_SHARE * line.lost_ns as f64
+                    || line.steps < 2 * ECHO_STEPS
+                {
+                    true => echoes.extend(own),
+                    false => left = line.spans,
+                }
+                // In start-up, ranks wait for each other in calls that no edge links.
+                left.retain(|span| {
+                    group.steps.is_empty()
+                        || Stage::of(case.plan, Phase(*span.phases.start())) == Stage::Steps
+                });
+                unowned.extend((!left.is_empty()).then(|| (index, Line::new(left))));
+            }
+        }
+        echoes.sort_by_key(|echo| *echo.span.phases.start());
+        (echoes, unowned)
+    }
+}

@@ -1,0 +1,332 @@
+//! A finding before it has a price: its clauses, and what the entries that those select come to.
+//!
+//! The evidence is read back through the clauses, so a finding says exactly what its flags mend.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use itertools::Itertools;
+use ripplecast_sim::loss::{Delay, Selected, Stage, TimeKind};
+use ripplecast_sim::{Scenario, SimError};
+use ripplecast_tile::Phase;
+use ripplecast_trace::{Nanos, RankId};
+
+use super::lines::Line;
+use super::suspects::{Entries, Suspect};
+use super::thresholds::{FEWEST, ONE_REGION, OWN_WORK};
+use super::{Case, farm, words};
+use crate::answer::{Evidence, Finding, FindingKind, LeastEvidence, TimeSpent};
+use crate::{Mend, Result, evidence};
+
+/// A clause lists up to so many ranges of steps. Otherwise it selects by the size of the loss.
+const LISTED_RANGES: usize = 6;
+
+#[derive(Clone, Debug)]
+pub(super) struct Candidate {
+    /// Without its prices and its scenario.
+    pub finding: Finding,
+    pub mend: Scenario,
+    /// What it lost in each phase. `None` if it neither hides a fault nor is hidden as one.
+    pub line: Option<Line>,
+    /// The least gain that is worth a line.
+    pub least_ns: i64,
+}
+
+/// Rounds to two digits, down or up.
+fn round(ns: i64, up: bool) -> i64 {
+    let unit = 10i64.pow(ns.max(1).ilog10().saturating_sub(1));
+    (ns / unit + i64::from(up)) * unit
+}
+
+/// A bound for `--mend under=` that takes in a loss.
+pub(super) fn just_above(ns: i64) -> Option<i64> {
+    Some(round(ns, true))
+}
+
+fn phases(range: &RangeInclusive<u32>) -> RangeInclusive<Phase> {
+    Phase(*range.start())..=Phase(*range.end())
+}
+
+/// The key that has over a share of the sum.
+pub(super) fn most<K: Ord>(parts: impl Iterator<Item = (K, i64)>, share: f64) -> Option<K> {
+    let mut sums = BTreeMap::<K, i64>::new();
+    parts.for_each(|(key, ns)| *sums.entry(key).or_default() += ns);
+    let all_ns = sums.values().sum::<i64>() as f64;
+    sums.into_iter()
+        .max_by_key(|sum| sum.1)
+        .filter(|sum| sum.1 as f64 > share * all_ns)
+        .map(|sum| sum.0)
+}
+
+/// The one distance between all of some steps, if there are enough of them to tell.
+fn period(steps: &[[u32; 2]]) -> Option<u32> {
+    let distances = steps.windows(2).map(|pair| pair[1][0] - pair[0][0]);
+    let is_regular = steps.len() > FEWEST && steps.iter().all(|[first, last]| first == last);
+    distances.dedup().exactly_one().ok().filter(|_| is_regular)
+}
+
+impl Case<'_> {
+    /// With the judged steps, if those are not all.
+    pub fn in_judged_steps(&self, mend: Mend) -> Mend {
+        match self.steps {
+            Some(_) => mend.steps(self.plan, self.phases.iter().flatten().cloned()),
+            None => mend,
+        }
+    }
+
+    fn in_steps_of(&self, mend: Mend, suspect: &Suspect, by_size: bool) -> Mend {
+        let (ranges, sizes_ns) = (suspect.line.phases(), &suspect.sizes_ns);
+        if ranges.len() <= LISTED_RANGES || !by_size {
+            return mend.steps(self.plan, ranges.iter().map(phases));
+        }
+        let mend = mend.losing(Some(round(*sizes_ns.start(), false)), just_above(*sizes_ns.end()));
+        mend.steps(self.plan, [phases(&suspect.line.extent())])
+    }
+
+    /// The tracer's time and slow transfers are findings of their own.
+    fn delays_of(&self, Suspect { ranks, line, .. }: &Suspect) -> Mend {
+        let delays = ranks.iter().flat_map(|&rank| self.table.delays_of(rank));
+        let delays = delays.filter(|it| {
+            it.phases.start().0 <= *line.extent().end()
+                && *line.extent().start() <= it.phases.end().0
+        });
+        let kinds = BTreeSet::from_iter(delays.map(|delay| delay.column.kind));
+        let own = kinds
+            .iter()
+            .copied()
+            .filter(|kind| !matches!(kind, TimeKind::Tracer | TimeKind::Transfers))
+            .collect_vec();
+        match own.len() < kinds.len() && !own.is_empty() {
+            true => Mend::delays().ranks(self.plan, ranks).kinds(&own),
+            false => Mend::delays().ranks(self.plan, ranks),
+        }
+    }
+
+    fn mends(&self, suspect: &Suspect) -> Vec<Mend> {
+        let (plan, ranks) = (self.plan, &suspect.ranks[..]);
+        let calls = || Mend::all().kinds(&[TimeKind::Calls, TimeKind::Transfers]);
+        let mut mends = match suspect.entries {
+            Entries::Delays(Some(Stage::Steps)) => {
+                // Several ranks' steps may differ, and each has other delays in the others' steps.
+                let is_exact = ranks.len() == 1 || suspect.line.steps < FEWEST as u32;
+                let over_ns = (!is_exact).then(|| round(*suspect.sizes_ns.start(), false));
+                let under_ns = just_above(*suspect.sizes_ns.end()).filter(|_| !is_exact);
+                vec![self.in_steps_of(
+                    self.delays_of(suspect).losing(over_ns, under_ns),
+                    suspect,
+                    true,
+                )]
+            }
+            Entries::Delays(Some(stage)) => vec![self.delays_of(suspect).stage(stage)],
+            Entries::Delays(None) => {
+                let sizes_ns = &suspect.sizes_ns;
+                let mend = self.delays_of(suspect);
+                vec![self.in_judged_steps(
+                    mend.losing(Some(round(*sizes_ns.start(), false)), just_above(*sizes_ns.end())),
+                )]
+            }
+            Entries::Levels { with_delays_ns } => {
+                let small = self
+                    .delays_of(suspect)
+                    .stage(Stage::Steps)
+                    .losing(None, just_above(with_delays_ns));
+                let both = [Mend::levels().ranks(plan, ranks)]
+                    .into_iter()
+                    .chain((with_delays_ns > 0).then_some(small));
+                both.map(|mend| self.in_judged_steps(mend)).collect()
+            }
+            Entries::Slowdowns { kind, region } => {
+                let is_its = |it: &TimeKind| *it == kind || it.is_compute() && kind.is_compute();
+                let within = self
+                    .table
+                    .slowdowns
+                    .iter()
+                    .filter(|it| suspect.line.extent().contains(&it.phase.0));
+                let mut mend = Mend::slowdowns().ranks(plan, ranks);
+                if !within.map(|it| it.column.kind).all(|kind| is_its(&kind)) {
+                    mend = mend.kinds(&TimeKind::ALL.into_iter().filter(is_its).collect_vec());
+                }
+                vec![self.in_steps_of(
+                    region.into_iter().fold(mend, |mend, it| mend.regions(plan, &[it])),
+                    suspect,
+                    true,
+                )]
+            }
+            Entries::Calls if self.plan.group_of(ranks[0]).steps.is_empty() => {
+                vec![calls().ranks(plan, ranks)]
+            }
+            Entries::Calls => {
+                let inside = |it: &RangeInclusive<u32>| {
+                    let group = plan.group_of(ranks[0]);
+                    Phase(*it.start().max(&group.phase_at(0).0))
+                        ..=Phase(*it.end().min(&(group.shut_down().0 - 1)))
+                };
+                let is_short = suspect.line.phases().len() <= LISTED_RANGES;
+                let all =
+                    if is_short { suspect.line.phases() } else { vec![suspect.line.extent()] };
+                vec![calls().ranks(plan, ranks).steps(plan, all.iter().map(inside))]
+            }
+        };
+        mends.extend(suspect.elsewhere.iter().flat_map(|other| self.mends(other)));
+        mends
+    }
+
+    fn echo_mend(&self, suspect: &Suspect) -> Option<Mend> {
+        let (first, calls) =
+            (Phase(*suspect.echo.first()?.start()), Mend::all().kinds(&[TimeKind::Calls]));
+        let is_step = |phases: &RangeInclusive<Phase>| {
+            [phases.start(), phases.end()].iter().all(|it| self.plan.step_of(**it).is_some())
+        };
+        let steps = suspect.echo.iter().map(phases).filter(is_step).collect_vec();
+        Some(if steps.is_empty() {
+            calls.phase(self.plan, first)
+        } else {
+            calls.steps(self.plan, steps)
+        })
+    }
+
+    pub fn selected(&self, mends: &[Mend]) -> Result<Selected<'_>> {
+        Ok(self.table.selected(self.plan, &Mend::scenario(mends)).map_err(SimError::from)?)
+    }
+
+    /// For each rank that has any, what its selected entries come to. A stretch counts if most of it is
+    /// selected, or if the rank has nothing else.
+    pub fn evidence_by_rank(&self, selected: &Selected) -> BTreeMap<RankId, Vec<Evidence>> {
+        let (source, mut all) = ((self.plan, self.table), BTreeMap::<_, Vec<_>>::new());
+        for (level, _) in &selected.levels {
+            all.entry(level.rank).or_default().push(evidence::of_level(source, level));
+        }
+        for own in selected.delays.chunk_by(|left, right| left.0.rank == right.0.rank) {
+            let is_most = |(delay, phases): &&(&Delay, Vec<RangeInclusive<Phase>>)| {
+                2 * phases.iter().map(|it| it.end().0 - it.start().0 + 1).sum::<u32>()
+                    >= delay.steps()
+            };
+            let has_any = own.iter().any(|it| is_most(&it));
+            let delays = own.iter().filter(|it| !has_any || is_most(it)).map(|it| it.0);
+            all.entry(own[0].0.rank).or_default().extend(evidence::of_delays(source, delays));
+        }
+        all
+    }
+
+    /// A finding that says nothing yet.
+    pub fn blank(&self, kind: FindingKind, ranks: Vec<RankId>) -> Finding {
+        let group = ranks.first().map_or(0, |rank| self.plan.rank_group[rank.index()].into());
+        Finding {
+            group,
+            ..Finding::of_ranks(kind, ranks, |rank| {
+                let node = self.plan.node_of(rank);
+                (node.id, node.host.clone())
+            })
+        }
+    }
+
+    /// Gives a finding the evidence of its worst rank. That is narrowed to one kind of time, and to one
+    /// region if that holds nearly all of all its ranks' excess, since the sentence is about just that.
+    pub fn add_evidence(&self, finding: &mut Finding, mut each: Vec<Vec<Evidence>>) {
+        let excess = |all: &Vec<Evidence>| all.iter().map(|it| it.excess_ns.0).sum::<i64>();
+        let Some(time) = most(each.iter().flatten().map(|it| (it.time, it.excess_ns.0)), 0.) else {
+            return;
+        };
+        each.iter_mut().for_each(|all| all.retain(|it| it.time == time));
+        let path = most(
+            each.iter().flatten().map(|it| (it.region_path.clone(), it.excess_ns.0)),
+            ONE_REGION,
+        );
+        each.iter_mut().for_each(|all| {
+            all.retain(|it| path.as_ref().is_none_or(|path| it.region_path == *path))
+        });
+        each.retain(|all| !all.is_empty());
+        let least =
+            each.iter().min_by(|left, right| words::pace(left).total_cmp(&words::pace(right)));
+        finding.least = least.filter(|_| each.len() > 1).and_then(|all| {
+            let sum = |of: fn(&Evidence) -> Nanos| Nanos(all.iter().map(|it| of(it).0).sum());
+            Some(LeastEvidence {
+                rank: all[0].rank?,
+                spent_ns: sum(|it| it.spent_ns),
+                reference_ns: sum(|it| it.reference_ns),
+            })
+        });
+        finding.evidence = each.into_iter().rev().max_by_key(excess).unwrap_or_default();
+        finding.set_region(path);
+    }
+
+    pub fn add_steps(
+        &self,
+        finding: &mut Finding,
+        phases: impl Iterator<Item = RangeInclusive<Phase>>,
+    ) {
+        finding.set_steps(evidence::steps_of(self.plan, phases));
+        finding.period = period(&finding.steps);
+    }
+
+    /// The kind that a loss's shape gives it.
+    fn kind(&self, suspect: &Suspect, finding: &Finding) -> FindingKind {
+        let sum = |of: fn(&Evidence) -> i64| finding.evidence.iter().map(of).sum::<i64>();
+        let Suspect { line, entries, ranks, .. } = suspect;
+        let is_dense = 8 * line.steps as usize >= 7 * line.extent().count();
+        match entries {
+            Entries::Calls => FindingKind::Communication,
+            Entries::Slowdowns { kind: TimeKind::Files, .. } => FindingKind::Io,
+            Entries::Slowdowns { .. } if ranks.len() > 1 => FindingKind::Slowdown,
+            Entries::Levels { .. }
+                if sum(|it| it.spent_ns.0) > OWN_WORK * sum(|it| it.reference_ns.0) =>
+            {
+                FindingKind::Bottleneck
+            }
+            Entries::Levels { .. } => FindingKind::Slow,
+            Entries::Delays(None) if sum(|it| it.pieces as i64) >= FEWEST as i64 => {
+                FindingKind::Recurring
+            }
+            _ if line.steps < FEWEST as u32 => FindingKind::Stall,
+            _ if is_dense => FindingKind::Slow,
+            _ => FindingKind::Recurring,
+        }
+    }
+
+    pub fn candidate(&self, suspect: &Suspect) -> Result<Candidate> {
+        let mut mends = self.mends(suspect);
+        // An echo is mended with it, but is not what it says.
+        let own = self.selected(&mends[..mends.len() - suspect.elsewhere.len()])?;
+        mends.extend(self.echo_mend(suspect));
+        let mut finding = self.blank(FindingKind::Stall, suspect.ranks.clone());
+        let slowdowns = own.slowdowns.iter().flat_map(|set| &set.1).copied();
+        let mut each = Vec::from_iter(self.evidence_by_rank(&own).into_values());
+        let mut of_all = evidence::of_slowdowns((self.plan, self.table), slowdowns.clone());
+        if let ([rank], Entries::Slowdowns { .. }) = (&suspect.ranks[..], suspect.entries) {
+            of_all.iter_mut().for_each(|evidence| evidence.rank = Some(*rank));
+        }
+        each.push(of_all);
+        self.add_evidence(&mut finding, each);
+        let listed = own.delays.iter().map(|it| &it.1).chain(own.levels.iter().map(|it| &it.1));
+        self.add_steps(
+            &mut finding,
+            listed.flatten().cloned().chain(slowdowns.map(|it| it.phase..=it.phase)),
+        );
+        if !self.table.peers_of(suspect.ranks[0]).has_steps && self.plan.steps_are_found {
+            // Each of a farm's workers has its own tasks for steps.
+            (finding.first_step, finding.last_step, finding.steps, finding.period) =
+                Default::default();
+        }
+        finding.kind = self.kind(suspect, &finding);
+        if suspect.entries == Entries::Calls {
+            (finding.ranks, finding.nodes, finding.hosts) = Default::default();
+        }
+        let time = finding.evidence.first().map(|evidence| evidence.time);
+        if let (Entries::Delays(_), Some(time @ (TimeSpent::OffCpu | TimeSpent::Compute))) =
+            (suspect.entries, time)
+        {
+            let kind = if time == TimeSpent::OffCpu { TimeKind::OffCpu } else { TimeKind::Compute };
+            let delays = own.delays.iter().map(|it| it.0).filter(|delay| delay.column.kind == kind);
+            finding.cause = self.run.cause_among(delays.collect())?;
+        }
+        if let Some((workers, share)) = farm::saving(self.table, &own) {
+            let cuts = self
+                .run
+                .cuts(&[self.in_judged_steps(Mend::by(share).ranks(self.plan, workers))])?;
+            finding.farm_gain_ns = Some(Nanos(self.run.gains_of_cuts(vec![cuts])?[0]));
+        }
+        finding.text = words::loss(self, &finding);
+        let (mend, line) = (Mend::scenario(&mends), Some(suspect.line.clone()));
+        Ok(Candidate { finding, mend, line, least_ns: self.least_ns(suspect) })
+    }
+}

@@ -1,0 +1,83 @@
+//! The hosts to avoid. More work in one region is no fault of a host's, so that takes more evidence.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use itertools::Itertools;
+use ripplecast_sim::SimError;
+use ripplecast_sim::loss::{Column, TimeKind};
+use ripplecast_trace::RankId;
+
+use super::Case;
+use super::candidate::Candidate;
+use super::thresholds::{DENSE_SHARE, SICK_NODE};
+use crate::Result;
+use crate::answer::{FindingKind, OffCpuCause};
+
+impl Case<'_> {
+    /// Whether a rank is slower alike in nearly all its compute: in two regions or more, or in one if it
+    /// kept up at other times. `slower` has its excess and its time in each region.
+    fn is_slower_in_all(
+        &self,
+        rank: RankId,
+        slower: &BTreeMap<Column, [i64; 2]>,
+        kept_up: bool,
+    ) -> bool {
+        let totals =
+            self.table.totals[rank.index()].iter().filter(|it| it.0.kind == TimeKind::Compute);
+        let share = |[excess_ns, spent_ns]: [i64; 2]| excess_ns as f64 / spent_ns.max(1) as f64;
+        let overall =
+            share(slower.values().fold([0, 0], |sum, it| [sum[0] + it[0], sum[1] + it[1]]));
+        let is_alike = |column| {
+            slower.get(column).is_some_and(|&it| (overall / 2.0..2. * overall).contains(&share(it)))
+        };
+        let alike = totals.clone().filter(|it| is_alike(&it.0)).map(|it| it.1.ns).collect_vec();
+        let all_ns = totals.map(|it| it.1.ns).sum::<i64>();
+        alike.iter().sum::<i64>() as f64 >= DENSE_SHARE.sqrt() * all_ns as f64
+            && (alike.len() > 1 || kept_up)
+    }
+
+    fn sick_ranks(&self, Candidate { finding, mend, .. }: &Candidate) -> Result<Vec<RankId>> {
+        if matches!(finding.cause, Some(OffCpuCause::Preempted | OffCpuCause::PageFaults)) {
+            return Ok(finding.ranks.clone());
+        }
+        let selected = self.table.selected(self.plan, mend).map_err(SimError::from)?;
+        let levels =
+            selected.levels.iter().map(|(it, _)| (it.rank, it.column, it.excess_ns, it.spent.ns));
+        let delays = selected
+            .delays
+            .iter()
+            .filter(|(it, _)| it.is_even() && finding.kind == FindingKind::Slow);
+        let delays = delays.map(|(it, _)| (it.rank, it.column, it.excess_ns, it.spent.ns));
+        let mut ranks = BTreeMap::<RankId, BTreeMap<Column, [i64; 2]>>::new();
+        for (rank, column, excess_ns, spent_ns) in
+            levels.chain(delays).filter(|it| it.1.kind == TimeKind::Compute)
+        {
+            let sums = ranks.entry(rank).or_default().entry(column).or_default();
+            *sums = [sums[0] + excess_ns, sums[1] + spent_ns];
+        }
+        ranks.retain(|&rank, slower| {
+            self.is_slower_in_all(rank, slower, selected.levels.is_empty())
+        });
+        Ok(ranks.into_keys().collect())
+    }
+
+    pub fn sick_hosts<'c>(
+        &self,
+        listed: impl Iterator<Item = &'c Candidate>,
+    ) -> Result<Vec<String>> {
+        let mut sick = BTreeSet::new();
+        for candidate in listed
+            .filter(|it| matches!(it.finding.kind, FindingKind::Slow | FindingKind::Recurring))
+        {
+            sick.extend(self.sick_ranks(candidate)?);
+        }
+        let nodes = sick.iter().map(|rank| self.plan.rank_node[rank.index()] as usize).counts();
+        let nodes = nodes
+            .into_iter()
+            .filter(|&(node, count)| count as f64 >= SICK_NODE * self.node_sizes[node] as f64);
+        // Slurm knows a node by its name without the domain.
+        let hosts =
+            nodes.sorted().filter_map(|(node, _)| self.plan.nodes[node].host.split('.').next());
+        Ok(hosts.filter(|host| !host.is_empty()).map(str::to_owned).collect())
+    }
+}

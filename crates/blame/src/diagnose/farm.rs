@@ -1,0 +1,76 @@
+//! Task farms, in which workers take tasks as they become free and so make up for each other.
+//!
+//! A replay keeps who did which task, so it cannot show what one worker's loss cost. Here the tasks are
+//! dealt anew, as if each worker's were all equally long.
+
+use ripplecast_sim::loss::{LossTable, Selected, TimeKind};
+use ripplecast_trace::RankId;
+
+#[derive(Clone, Copy)]
+struct Worker {
+    tasks: f64,
+    task_ns: f64,
+    stalled_ns: f64,
+}
+
+impl Worker {
+    fn new(table: &LossTable, rank: RankId) -> Self {
+        let totals = table.totals[rank.index()].iter().filter(|total| !total.0.kind.is_call());
+        let main =
+            totals.clone().filter(|it| it.0.kind == TimeKind::Compute).max_by_key(|it| it.1.ns);
+        let tasks = main.map_or(1, |total| total.1.pieces) as f64;
+        let delays = table.delays_of(rank).iter().filter(|delay| !delay.column.kind.is_call());
+        let stalled_ns = delays.map(|delay| delay.excess_ns).sum::<i64>() as f64;
+        let task_ns = (totals.map(|total| total.1.ns).sum::<i64>() as f64 - stalled_ns) / tasks;
+        Self { tasks, task_ns: task_ns.max(1.), stalled_ns }
+    }
+
+    fn busy_ns(&self) -> f64 {
+        self.stalled_ns + self.tasks * self.task_ns
+    }
+
+    /// How many tasks it has begun by some time. Its stalls come in the first.
+    fn begun(&self, by_ns: f64) -> f64 {
+        ((by_ns - self.stalled_ns).max(0.) / self.task_ns).floor() + 1.
+    }
+}
+
+/// How long all tasks take if each goes to the first worker that is free.
+fn dealt_ns(workers: &[Worker], most_ns: f64) -> f64 {
+    let tasks = workers.iter().map(|worker| worker.tasks).sum::<f64>();
+    // Finds when the last task is dealt, by bisection.
+    let (mut early_ns, mut late_ns) = (0f64, 2. * most_ns);
+    while late_ns - early_ns > most_ns * 1e-9 {
+        let middle_ns = early_ns.midpoint(late_ns);
+        let is_enough = workers.iter().map(|worker| worker.begun(middle_ns)).sum::<f64>() >= tasks;
+        *if is_enough { &mut late_ns } else { &mut early_ns } = middle_ns;
+    }
+    let ends_ns = workers.iter().map(|it| it.stalled_ns + it.begun(late_ns) * it.task_ns);
+    ends_ns.fold(0., f64::max)
+}
+
+/// If some entries are of a farm's workers: all those, and the share of their time that dealing anew
+/// without the entries saves.
+pub(super) fn saving<'a>(table: &'a LossTable, selected: &Selected) -> Option<(&'a [RankId], f64)> {
+    let delays = selected.delays.iter().map(|(it, _)| (it.rank, it.column, it.excess_ns, 0));
+    let levels = selected.levels.iter().map(|(it, _)| (it.rank, it.column, 0, it.excess_ns));
+    let mut lost = delays.chain(levels).filter(|it| !it.1.kind.is_call()).peekable();
+    let farm = Some(table.peers_of(lost.peek()?.0)).filter(|peers| peers.master.is_some())?;
+    let was = Vec::from_iter(farm.ranks.iter().map(|&rank| Worker::new(table, rank)));
+    let mut workers = was.clone();
+    for (rank, _, stalled_ns, slower_ns) in lost {
+        let worker = &mut workers[farm.ranks.binary_search(&rank).ok()?];
+        worker.stalled_ns -= stalled_ns as f64;
+        worker.task_ns = (worker.task_ns - slower_ns as f64 / worker.tasks).max(1.);
+    }
+    // The real farm's end counts, since a stall or a slow worker may have had the last task.
+    let end_ns = was.iter().map(Worker::busy_ns).fold(1., f64::max);
+    // No worker stood idle while tasks were left, so one that computed less took longer to fetch them.
+    let dealing_ns =
+        was.iter().filter(|it| it.stalled_ns == 0.).map(Worker::busy_ns).fold(0., f64::max);
+    let last_ns = was.iter().map(|worker| worker.task_ns).fold(0., f64::max);
+    for (worker, was) in workers.iter_mut().zip(&was) {
+        worker.task_ns += (dealing_ns - last_ns - was.busy_ns()).max(0.) / was.tasks;
+    }
+    Some((&farm.ranks, (1. - dealt_ns(&workers, end_ns) / end_ns).max(0.)))
+}

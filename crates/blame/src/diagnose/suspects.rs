@@ -1,0 +1,423 @@
+//! Gathers the table's entries into suspects: losses that a reader would see as one.
+//!
+//! Ranks that lose alike in the same steps are one suspect, since mending one of them alone may gain
+//! nothing. Losses that most steps have, on changing ranks, are the program's uneven load.
+
+use std::cmp::Reverse;
+use std::ops::RangeInclusive;
+
+use itertools::Itertools;
+use ripplecast_sim::loss::{Column, Delay, Slowdown, Stage, TimeKind};
+use ripplecast_tile::{Phase, RegionId};
+use ripplecast_trace::RankId;
+
+use super::Case;
+use super::calls::Calls;
+use super::lines::{Line, Span, divide, sum};
+use super::thresholds::{
+    ALIKE, DENSE_SHARE, FEW_RANKS, FEWEST, MOVING_STEPS, ONE_MOVER, OTHER_KIND, SLIGHT_PARTS,
+    WIDEST_LINE,
+};
+use crate::mended::joined;
+
+/// No more suspects are told apart. The smaller ones are folded, and lose nothing by that.
+const MOST_SUSPECTS: usize = 256;
+
+/// Which of the table's entries a suspect has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Entries {
+    /// Delays of its ranks in one part of the run. Ranks without steps have no parts.
+    Delays(Option<Stage>),
+    /// The levels of its ranks, and their delays of less than so much a step.
+    Levels { with_delays_ns: i64 },
+    /// Slowdowns of its ranks' compute or file calls, in one region if few of the peers run that.
+    Slowdowns { kind: TimeKind, region: Option<RegionId> },
+    /// Delays and slowdowns in many ranks' calls, which the trace ties to no rank.
+    Calls,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Suspect {
+    pub entries: Entries,
+    /// Ascending.
+    pub ranks: Vec<RankId>,
+    /// What the worst of them lost in each phase.
+    pub line: Line,
+    /// The least and the most that any of them lost in one of its phases.
+    pub sizes_ns: RangeInclusive<i64>,
+    /// The phases in which other ranks' calls took as much longer, as unlinked ones do that wait for it.
+    pub echo: Vec<RangeInclusive<u32>>,
+    /// Whether it is all of some nodes' ranks, in the same steps. A program's work does not keep to those bounds.
+    is_of_nodes: bool,
+    /// For calls: what other step groups lost in theirs at the same time.
+    pub elsewhere: Vec<Suspect>,
+}
+
+impl Suspect {
+    fn new(entries: Entries, ranks: Vec<RankId>, line: Line) -> Self {
+        Self {
+            entries,
+            ranks,
+            sizes_ns: line.sizes_ns(),
+            line,
+            echo: Vec::new(),
+            is_of_nodes: false,
+            elsewhere: Vec::new(),
+        }
+    }
+
+    /// Takes at least one.
+    pub fn joined(all: Vec<Self>) -> Self {
+        if all.len() == 1 {
+            return all.into_iter().next().expect("there is one");
+        }
+        let sizes = all.iter().flat_map(|it| [*it.sizes_ns.start(), *it.sizes_ns.end()]);
+        let (least_ns, most_ns) = sizes.minmax().into_option().expect("there is one");
+        Self {
+            entries: all[0].entries,
+            ranks: all.iter().flat_map(|it| &it.ranks).copied().sorted_unstable().dedup().collect(),
+            line: Line::worst(all.iter().map(|it| &it.line)),
+            sizes_ns: least_ns..=most_ns,
+            echo: joined(all.iter().flat_map(|it| it.echo.clone()).sorted_by_key(|it| *it.start())),
+            is_of_nodes: all.iter().all(|it| it.is_of_nodes),
+            elsewhere: all.into_iter().flat_map(|it| it.elsewhere).collect(),
+        }
+    }
+
+    fn has_steps_of(&self, other: &Self) -> bool {
+        let shared = self.line.shared_steps(&other.line);
+        let either = self.line.steps + other.line.steps - shared;
+        self.entries == other.entries && f64::from(shared) >= DENSE_SHARE * f64::from(either)
+    }
+}
+
+fn are_alike(one_ns: i64, other_ns: i64, within: f64) -> bool {
+    one_ns.max(other_ns) as f64 <= within * one_ns.min(other_ns) as f64
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Suspects {
+    /// Costliest first.
+    pub apart: Vec<Suspect>,
+    /// The most that a rank lost in a step of a loss that is not among those.
+    pub folded_ns: i64,
+}
+
+impl Case<'_> {
+    /// The part of some phases that is judged.
+    fn judged(&self, phases: &RangeInclusive<Phase>) -> Option<RangeInclusive<u32>> {
+        let all = &self.phases[self.plan.group_at(*phases.start())];
+        let all = all.as_ref()?;
+        Some(phases.start().max(all.start()).0..=phases.end().min(all.end()).0)
+            .filter(|it| !it.is_empty())
+    }
+
+    pub fn judges(&self, phase: u32) -> bool {
+        self.judged(&(Phase(phase)..=Phase(phase))).is_some()
+    }
+
+    pub fn spans<'a>(&self, delays: impl Iterator<Item = &'a Delay>) -> Vec<Span> {
+        sum(delays.filter_map(|it| {
+            Some(Span { phases: self.judged(&it.phases)?, step_ns: it.step_ns() })
+        }))
+    }
+
+    fn slowdown_spans<'a>(&self, slowdowns: impl Iterator<Item = &'a Slowdown>) -> Vec<Span> {
+        let span = |it: &Slowdown| {
+            Some(Span { phases: self.judged(&(it.phase..=it.phase))?, step_ns: it.excess_ns })
+        };
+        sum(slowdowns.filter_map(span))
+    }
+
+    pub fn by_rank(&self) -> impl Iterator<Item = &[Delay]> {
+        self.table.delays.chunk_by(|left, right| left.rank == right.rank)
+    }
+
+    fn lines_of_ranks(&self, calls: &mut Calls) -> Vec<Suspect> {
+        let mut lines = Vec::new();
+        for delays in self.by_rank() {
+            let (rank, steps) =
+                (delays[0].rank, self.plan.group_of(delays[0].rank).steps.len() as u32);
+            let stage = |span: &Span| {
+                self.table
+                    .peers_of(rank)
+                    .has_steps
+                    .then(|| Stage::of(self.plan, Phase(*span.phases.start())))
+            };
+            let by_stage = calls.own_spans(self, delays).into_iter().into_group_map_by(stage);
+            for (stage, spans) in by_stage.into_iter().sorted_by_key(|it| it.0) {
+                let each = divide(spans, steps).into_iter();
+                lines.extend(
+                    each.map(|line| Suspect::new(Entries::Delays(stage), vec![rank], line)),
+                );
+            }
+        }
+        lines
+    }
+
+    /// Losses in calls that are nobody's are one suspect if they come at one time, in whichever groups.
+    fn of_calls(&self, mut lines: Vec<(usize, Line)>) -> Vec<Suspect> {
+        lines.sort_by_key(|(_, line)| Reverse(line.lost_ns));
+        let span_ns = |line: &Line| {
+            self.run.summary.span_ns(&(Phase(*line.extent().start())..=Phase(*line.extent().end())))
+        };
+        let mut found = Vec::<Suspect>::new();
+        for (group, line) in lines {
+            let new = Suspect::new(Entries::Calls, self.plan.group_ranks(group).collect(), line);
+            let takes = |known: &&mut Suspect| {
+                let (one, two) = (span_ns(&known.line), span_ns(&new.line));
+                let is_alike = known.ranks != new.ranks
+                    || are_alike(known.line.step_ns(), new.line.step_ns(), WIDEST_LINE / 2.);
+                let shorter_ns = (one.end - one.start).min(two.end - two.start);
+                let overlap_ns = one.end.min(two.end) - one.start.max(two.start);
+                let is_near =
+                    known.ranks != new.ranks || 2 * (one.end - one.start) >= two.end - two.start;
+                is_alike
+                    && is_near
+                    && (2 * overlap_ns >= shorter_ns
+                        || overlap_ns >= 0 && known.line.steps.min(new.line.steps) > 1)
+            };
+            match found.iter_mut().find(takes) {
+                Some(known) if known.ranks == new.ranks => {
+                    *known = Suspect::joined(vec![known.clone(), new])
+                }
+                Some(known) => known.elsewhere.push(new),
+                None => found.push(new),
+            }
+        }
+        found
+    }
+
+    /// Joins lines of one size that many of a node's ranks have, and few others. A slow or a noisy node
+    /// has those, in the same steps or in turn.
+    fn join_nodes(&self, lines: Vec<Suspect>) -> Vec<Suspect> {
+        let size = |line: &Suspect| line.line.step_ns().max(1).ilog2() as usize;
+        let mut job_ns = [0; 65];
+        lines.iter().for_each(|line| job_ns[size(line)] += line.line.lost_ns);
+        let by_node =
+            lines.into_iter().into_group_map_by(|line| self.plan.rank_node[line.ranks[0].index()]);
+        let least_share = (FEW_RANKS as f64 / self.plan.nodes.len() as f64).min(DENSE_SHARE);
+        let mut found = Vec::new();
+        for (node, mut lines) in by_node.into_iter().sorted_by_key(|it| it.0) {
+            lines.sort_by_key(|line| Reverse(line.line.step_ns()));
+            while let Some(first) = lines.first() {
+                let (top, top_ns, entries) = (size(first), first.line.step_ns(), first.entries);
+                let count = lines
+                    .iter()
+                    .take_while(|it| it.entries == entries && 2 * it.line.step_ns() >= top_ns)
+                    .count();
+                let ranks = lines[..count].iter().map(|line| line.ranks[0]).unique().count();
+                let lost_ns = lines[..count].iter().map(|line| line.line.lost_ns).sum::<i64>();
+                let like_ns = job_ns[top.saturating_sub(1)..=top].iter().sum::<i64>();
+                let size = self.node_sizes[node as usize];
+                let together =
+                    lines[..count].iter().filter(|line| first.has_steps_of(line)).count();
+                let is_whole = together > 1
+                    && (4 * together >= 3 * size || together >= FEW_RANKS.max(size / 2));
+                let stretches =
+                    lines[..count].iter().map(|it| it.line.phases().len()).sum::<usize>();
+                let is_noisy = self.plan.nodes.len() >= FEW_RANKS
+                    && ranks >= FEW_RANKS.max(size / 4)
+                    && lines[..count].iter().map(|it| it.line.steps as usize).sum::<usize>()
+                        <= FEWEST * stretches;
+                let is_node = self.plan.nodes.len() > 1
+                    && (is_whole || is_noisy)
+                    && lost_ns as f64 >= least_share * like_ns as f64;
+                let mut own = lines.drain(..if is_node { count } else { 1 }).collect_vec();
+                if is_node {
+                    // Its lighter ranks rise less far above their peers.
+                    let all = Suspect::joined(own);
+                    let is_part = |it: &mut Suspect| {
+                        !all.ranks.contains(&it.ranks[0]) && all.has_steps_of(it)
+                    };
+                    own = lines.extract_if(.., is_part).collect();
+                    own.insert(0, all);
+                }
+                found.push(Suspect { is_of_nodes: is_node && is_whole, ..Suspect::joined(own) });
+            }
+        }
+        found
+    }
+
+    /// Joins the lines that lose alike in the same steps. Also gives those that there was no room for.
+    fn join_alike(&self, mut lines: Vec<Suspect>) -> (Vec<Suspect>, Vec<Suspect>) {
+        lines.sort_by_key(|line| (Reverse(line.line.lost_ns), line.ranks[0]));
+        let (mut sets, mut left) = (Vec::<Vec<Suspect>>::new(), Vec::new());
+        for line in lines {
+            let takes = |set: &&mut Vec<Suspect>| {
+                are_alike(set[0].line.step_ns(), line.line.step_ns(), ALIKE)
+                    && set[0].has_steps_of(&line)
+            };
+            let has_room = sets.len() < MOST_SUSPECTS;
+            match sets.iter_mut().find(takes) {
+                Some(set) => set.push(line),
+                None if has_room => sets.push(vec![line]),
+                None => left.push(line),
+            }
+        }
+        (sets.into_iter().map(Suspect::joined).collect(), left)
+    }
+
+    /// Tells whether most other steps have as large a loss as a suspect's, of several other suspects, or
+    /// many other ranks lose as much in theirs.
+    fn are_moving(&self, all: &[&Suspect]) -> impl Fn(&Suspect) -> bool + use<'_> {
+        // By phase, the two largest losses with their suspects.
+        let mut worst = vec![[(0, 0); 2]; self.plan.phases()];
+        for (at, suspect) in all.iter().enumerate() {
+            for (phase, ns) in suspect
+                .line
+                .spans
+                .iter()
+                .flat_map(|it| it.phases.clone().map(|at| (at, it.step_ns)))
+            {
+                let [first, second] = worst[phase as usize];
+                worst[phase as usize] = [first.max((ns, at)), first.min((ns, at)).max(second)];
+            }
+        }
+        let mut rank_ns = vec![0; self.plan.ranks() as usize];
+        for (suspect, rank) in all.iter().flat_map(|it| it.ranks.iter().map(move |rank| (it, rank)))
+        {
+            rank_ns[rank.index()] = suspect.line.step_ns().max(rank_ns[rank.index()]);
+        }
+        let lasting = all.iter().filter(|it| it.line.steps as usize >= FEWEST);
+        let lasting =
+            lasting.map(|it| (it.line.step_ns(), it.line.lost_ns, it.ranks.len())).collect_vec();
+        move |suspect| {
+            let (group, ns) = (self.plan.group_of(suspect.ranks[0]), suspect.line.step_ns());
+            let others = (group.start_up.0 + 1..group.shut_down().0)
+                .filter(|&at| !suspect.line.has(at) && self.judges(at));
+            let others = others.map(|at| worst[at as usize]).collect_vec();
+            let counts = others.iter().filter(|it| 2 * it[0].0 >= ns).map(|it| it[0].1).counts();
+            let (hit, most) =
+                (counts.values().sum::<usize>() as f64, counts.values().max().copied());
+            let together =
+                others.iter().filter(|it| 2 * it[0].0 >= ns && 4 * it[1].0 >= ns).count() as f64;
+            let is_on_few_nodes = || {
+                suspect.is_of_nodes
+                    && 3 * rank_ns.iter().filter(|&&it| 2 * it >= ns).count() <= rank_ns.len()
+            };
+            let fills_the_rest = others.len() as u32 >= suspect.line.steps / 2
+                && hit >= MOVING_STEPS * others.len() as f64
+                && most.is_some_and(|most| {
+                    most as f64 <= ONE_MOVER * hit || together >= DENSE_SHARE * hit
+                });
+            let like =
+                lasting.iter().filter(|it| 3 * it.0 >= ns && 3 * it.1 >= suspect.line.lost_ns);
+            let peers = self.table.peers_of(suspect.ranks[0]).ranks.len();
+            let is_common = suspect.line.steps as usize >= FEWEST
+                && like.clone().count() >= FEW_RANKS
+                && 3 * like.map(|it| it.2).sum::<usize>() > peers;
+            suspect.entries == Entries::Delays(Some(Stage::Steps))
+                && (fills_the_rest || is_common)
+                && !is_on_few_nodes()
+        }
+    }
+
+    /// The ranks whose levels stand out, parted where one's excess is far above the next one's. Each set
+    /// takes in the lines of its ranks that are smaller than their level, or like it in most steps.
+    fn of_levels(&self, lines: &mut Vec<Suspect>) -> Vec<Suspect> {
+        let excess = |rank: RankId| self.table.paces[rank.index()].ratio().unwrap_or(1.) - 1.;
+        let by_peers = self
+            .table
+            .slow_ranks()
+            .into_iter()
+            .into_group_map_by(|&rank| self.table.peers_index(rank));
+        let mut found = Vec::new();
+        for (_, mut ranks) in by_peers.into_iter().sorted_by_key(|it| it.0) {
+            ranks.sort_by(|&left, &right| excess(right).total_cmp(&excess(left)));
+            let node = |rank: RankId| self.plan.rank_node[rank.index()];
+            let on_node = ranks.iter().map(|&rank| node(rank)).counts();
+            let is_whole = |rank| {
+                self.plan.nodes.len() > 1
+                    && 2 * on_node[&node(rank)] > self.node_sizes[node(rank) as usize].max(2)
+            };
+            let goes_on = |&left: &RankId, &right: &RankId| {
+                excess(left) <= ALIKE * excess(right)
+                    || is_whole(left)
+                        && is_whole(right)
+                        && excess(left) <= 2. * ALIKE * excess(right)
+            };
+            for set in ranks.chunk_by(goes_on) {
+                let (group, ranks) =
+                    (self.plan.group_of(set[0]), set.iter().copied().sorted().collect_vec());
+                let all = match self.table.peers_of(set[0]).has_steps {
+                    true => group.phase_at(0)..=group.phase_at(group.steps.len() - 1),
+                    false => group.phases(),
+                };
+                let Some(phases) = self.judged(&all) else { continue };
+                let lost_ns =
+                    self.table.levels_of(set[0]).iter().map(|level| level.excess_ns).sum::<i64>();
+                let step_ns = (lost_ns / i64::from(all.end().0 - all.start().0 + 1)).max(1);
+                let is_part = |line: &mut Suspect| {
+                    line.entries == Entries::Delays(Some(Stage::Steps))
+                        && (*line.sizes_ns.end() < step_ns
+                            || 2 * line.line.steps as usize > phases.clone().count()
+                                && are_alike(line.line.step_ns(), step_ns, OTHER_KIND))
+                        && line.ranks.iter().all(|rank| ranks.binary_search(rank).is_ok())
+                };
+                let parts = lines.extract_if(.., is_part).map(|line| *line.sizes_ns.end() + 1);
+                let entries = Entries::Levels { with_delays_ns: parts.max().unwrap_or(0) };
+                found.push(Suspect::new(entries, ranks, Line::new(vec![Span { phases, step_ns }])));
+            }
+        }
+        found
+    }
+
+    fn of_slowdowns(&self) -> Vec<Suspect> {
+        let key = |it: &&Slowdown| {
+            let is_rare = 2 * it.ranks as usize <= self.table.peers[it.peers as usize].ranks.len();
+            let kind = if it.column.kind.is_compute() { TimeKind::Compute } else { it.column.kind };
+            (it.peers, kind, is_rare.then_some(it.column.region))
+        };
+        let all = self.table.slowdowns.iter().filter(|it| !it.column.kind.is_call());
+        let mut found = Vec::new();
+        for ((peers, kind, region), slowdowns) in
+            all.into_group_map_by(key).into_iter().sorted_by_key(|it| it.0)
+        {
+            let peers = &self.table.peers[peers as usize];
+            let runs_it = |rank: &RankId| {
+                let mut totals = self.table.totals[rank.index()].iter();
+                region.is_none_or(|region| totals.any(|total| total.0 == Column { region, kind }))
+            };
+            let ranks = peers.ranks.iter().copied().filter(runs_it).collect_vec();
+            let steps = self.plan.groups[peers.group].steps.len() as u32;
+            let lines = divide(self.slowdown_spans(slowdowns.into_iter()), steps).into_iter();
+            let lines = lines.filter(|_| !ranks.is_empty());
+            found.extend(lines.map(|line| {
+                Suspect::new(Entries::Slowdowns { kind, region }, ranks.clone(), line)
+            }));
+        }
+        found
+    }
+
+    pub fn suspects(&self) -> Suspects {
+        let mut calls = Calls::new(self);
+        let mut lines = self.lines_of_ranks(&mut calls);
+        let (echoes, unowned) = calls.rest(self);
+        let mut apart = self.of_levels(&mut lines);
+        let (alike, left) = self.join_alike(self.join_nodes(lines));
+        let is_moving = self.are_moving(&alike.iter().chain(&left).collect_vec());
+        let is_slight =
+            |it: &Suspect| it.line.lost_ns < self.least_ns(it).min(self.judged_ns / SLIGHT_PARTS);
+        let (folded, kept): (Vec<_>, Vec<_>) =
+            alike.into_iter().partition(|it| is_slight(it) || is_moving(it));
+        let in_steps = folded
+            .iter()
+            .chain(&left)
+            .filter(|it| it.entries == Entries::Delays(Some(Stage::Steps)));
+        let folded_ns = in_steps.map(|it| *it.sizes_ns.end()).max().unwrap_or(0);
+        apart.extend(kept.into_iter().chain(self.of_slowdowns()));
+        for suspect in apart.iter_mut().filter(|it| matches!(it.entries, Entries::Delays(Some(_))))
+        {
+            let own = echoes.iter().filter(|echo| {
+                suspect.line.has(echo.source) && 2 * suspect.sizes_ns.end() >= echo.span.step_ns
+            });
+            if 3 * own.clone().map(|echo| echo.span.step_ns).sum::<i64>() >= suspect.line.lost_ns {
+                suspect.echo = joined(own.map(|echo| echo.span.phases.clone()));
+            }
+        }
+        apart.extend(self.of_calls(unowned));
+        apart.sort_by_key(|it| (Reverse(it.line.lost_ns), it.ranks[0]));
+        Suspects { apart, folded_ns }
+    }
+}

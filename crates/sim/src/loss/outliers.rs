@@ -1,0 +1,50 @@
+//! Which ranks' paces stand out from the spread of their peers'. The others' levels are uneven load.
+
+use itertools::Itertools;
+use ripplecast_tile::GraphPlan;
+use ripplecast_trace::RankId;
+
+use super::entries::Pace;
+use super::peers::PeerGroup;
+use super::stats::median;
+use super::thresholds::{DEVIATIONS, FEWEST, LEAST_SHARE, WIDE_GAP};
+
+/// Of some paces, the upper ones that stand out: beyond the spread of those below and clear of them, or by
+/// a wide gap.
+fn outliers<T>(mut all: Vec<(f64, T)>) -> impl Iterator<Item = T> {
+    all.sort_by(|left, right| left.0.total_cmp(&right.0));
+    // The largest of n normal values lies about sqrt(2 ln n) deviations out.
+    let deviations = DEVIATIONS.max(1.5 + (2. * libm::log(all.len() as f64)).sqrt());
+    let stands_out = |&first: &usize| {
+        let at = |percent: usize| all[(first * percent / 100).min(first - 1)].0;
+        let (pace, middle, next) = (all[first].0, at(50), at(100));
+        // A few ranks may well lie closer together than their loads scatter.
+        let deviation = (at(84) - at(16)) / 2. * (1. + 2. / first as f64);
+        // Loads that lie in tight clusters have no such spread, however far apart those are.
+        let gap = median(all[..first].windows(2).map(|pair| pair[1].0 - pair[0].0));
+        let deviation = if first > FEWEST { deviation.min(gap * first as f64) } else { deviation };
+        let bar = (deviations * deviation).max(LEAST_SHARE * middle);
+        pace - middle >= bar && pace - next >= bar / 4. || pace >= next * (1. + WIDE_GAP)
+    };
+    let first = (all.len().div_ceil(2).max(1)..all.len()).find(stands_out).unwrap_or(all.len());
+    all.into_iter().skip(first).map(|(_, whose)| whose)
+}
+
+/// Ascending. A node's ranks together scatter less than each, so nodes are compared too.
+pub(super) fn slow_ranks(plan: &GraphPlan, groups: &[PeerGroup], paces: &[Pace]) -> Vec<RankId> {
+    let mut slow = Vec::new();
+    for peers in groups {
+        let ranks =
+            peers.ranks.iter().filter_map(|&rank| Some((paces[rank.index()].ratio()?, rank)));
+        let nodes = ranks.clone().into_group_map_by(|(_, rank)| plan.rank_node[rank.index()]);
+        let nodes =
+            nodes.into_iter().sorted_by_key(|node| node.0).filter(|node| node.1.len() > FEWEST);
+        let nodes =
+            nodes.map(|(_, ranks)| (median(ranks.iter().map(|rank| rank.0)), ranks)).collect_vec();
+        if nodes.len() > FEWEST {
+            slow.extend(outliers(nodes).flatten().map(|(_, rank)| rank));
+        }
+        slow.extend(outliers(ranks.collect()));
+    }
+    slow.into_iter().sorted_unstable().dedup().collect()
+}
