@@ -54,6 +54,10 @@ pub fn batch(bytes: &[u8]) {
     let _ = Batch::decode(Bytes::copy_from_slice(bytes));
 }
 
+pub fn bundle(bytes: &[u8]) {
+    let _ = postcard::from_bytes::<ripplecast_store::backup::Bundle>(bytes).map(|it| it.is_whole());
+}
+
 pub fn chunk(bytes: &[u8]) {
     if let Ok(body) = ChunkBody::decode(bytes) {
         assert_eq!(body.events().count(), body.len());

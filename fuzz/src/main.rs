@@ -14,6 +14,7 @@ static DECODER: LazyLock<Decoder> = LazyLock::new(|| {
     let name = std::env::var("DECODER").expect("DECODER is set");
     let (decode, seeds): (Decoder, Vec<Vec<u8>>) = match name.as_str() {
         "batch" => (decoders::batch, seeds::batch()),
+        "bundle" => (decoders::bundle, seeds::bundle()),
         "chunk" => (decoders::chunk, seeds::chunk()),
         "otf2" => (decoders::otf2, seeds::otf2()),
         "pack" => (decoders::pack, seeds::pack()),

@@ -38,6 +38,11 @@ pub fn batch() -> Vec<Vec<u8>> {
     vec![batch.finish().into()]
 }
 
+/// One item, for chunk 2 of rank 1, and then its bytes.
+pub fn bundle() -> Vec<Vec<u8>> {
+    vec![[&[1, 0, 1, 2][..], &ripplecast_trace::ChunkHash::of(b"x").0, &[1, 1, b'x']].concat()]
+}
+
 pub fn chunk() -> Vec<Vec<u8>> {
     let trace = |pattern| Spec::new(pattern, 64, 1, 1).in_memory();
     Pattern::APPLICATIONS.map(|it| trace(it).chunks(RankId(0))[0].bytes.to_vec()).into()

@@ -185,7 +185,8 @@ fn unknown_url(url: &str) -> ApiError {
 }
 
 fn folder(path: &str, may_create: bool) -> Result<Box<dyn ObjectStore>, ApiError> {
-    if path.is_empty() {
+    // `s3:/bucket` or `host:path` is not meant to make a folder of that name here.
+    if path.is_empty() || path.split('/').next().is_some_and(|first| first.contains(':')) {
         return Err(unknown_url(path));
     }
     let unusable = |error: std::io::Error| {

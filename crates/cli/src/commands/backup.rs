@@ -34,9 +34,12 @@ pub struct Backup {
     /// Afterwards remove all but the latest N backups, and the data that only they used
     #[arg(long, value_name = "N")]
     keep: Option<std::num::NonZeroUsize>,
-    /// Take no backup: check every hash of the latest one, or of this one. It needs no cluster
-    #[arg(long, value_name = "NUMBER", conflicts_with_all = ["verify", "keep"])]
-    check: Option<Option<String>>,
+    /// Take no backup, but check every hash of the latest one. It needs no cluster
+    #[arg(long, conflicts_with_all = ["verify", "keep"])]
+    check: bool,
+    /// Check this backup instead of the latest
+    #[arg(long, value_name = "NUMBER", requires = "check")]
+    backup: Option<String>,
 }
 
 #[derive(serde::Serialize)]
@@ -48,9 +51,9 @@ struct Outcome {
 
 impl Backup {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
-        let repository = Repository::open(&self.url, &S3::from_env(), self.check.is_none())?;
-        if let Some(wanted) = &self.check {
-            let backup = find(&repository, wanted.as_deref())?;
+        let repository = Repository::open(&self.url, &S3::from_env(), !self.check)?;
+        if self.check {
+            let backup = find(&repository, self.backup.as_deref())?;
             metered(|progress| backup.check(progress))?;
             return output.show(backup.summary(), |text, summary| {
                 text.line(format!("Backup {} at {repository} is whole.", summary.backup));

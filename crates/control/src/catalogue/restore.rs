@@ -162,5 +162,10 @@ fn decode(bytes: &[u8], hash: ChunkHash) -> Result<Catalogue, ApiError> {
         ApiError::invalid(format!("the backup's catalogue cannot be read: {error}"))
             .cure("restore it with the release that made it, or a later one")
     })?;
+    let traces = catalogue.runs.values().map(|run| run.trace);
+    let mut traces = traces.chain(catalogue.jobs.values().map(|job| job.trace));
+    if traces.any(|id| !catalogue.traces.contains_key(&id)) {
+        return Err(ApiError::invalid("the backup's catalogue has work on a trace that it lacks"));
+    }
     Ok(catalogue)
 }

@@ -2,6 +2,7 @@
 
 use std::process::{Child, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -50,7 +51,11 @@ fn a_cluster_restored_from_a_backup_taken_under_load_and_faults_gives_the_same_a
     site.json(GENERATE);
     let (client, stops, acknowledged) = (site.client(), AtomicBool::new(false), AtomicU32::new(0));
     let trace = open(&client, "open", RANKS);
-    let going = || (0..).take_while(|_| !stops.load(SeqCst));
+    // The pauses only bound how much there is to compare afterwards.
+    let going = |pause_ms| {
+        let turns = (0..).take_while(|_| !stops.load(SeqCst));
+        turns.inspect(move |_| std::thread::sleep(Duration::from_millis(pause_ms)))
+    };
     let restart = |server| {
         site.signal(server, Signal::KILL);
         eventually("it is restarted", || site.json("cluster up --dir cluster")["started"] == 1);
@@ -59,13 +64,13 @@ fn a_cluster_restored_from_a_backup_taken_under_load_and_faults_gives_the_same_a
     let (made, saved_batches, saved_runs) = std::thread::scope(|scope| {
         let _stop = Stop(&stops);
         scope.spawn(|| {
-            for number in going() {
+            for number in going(20) {
                 upload(&client, trace, batch(number)).unwrap();
                 acknowledged.store(number + 1, SeqCst);
             }
         });
         scope.spawn(|| {
-            for seed in going() {
+            for seed in going(500) {
                 site.json(&format!("run sea --jitter share=2% --seed {seed}"));
                 site.json(&format!("generate ring --name brief-{seed} --ranks 16 --steps 4"));
                 site.json(&format!("delete brief-{seed}"));
@@ -102,7 +107,7 @@ fn a_cluster_restored_from_a_backup_taken_under_load_and_faults_gives_the_same_a
 
     let restored = Site::cluster(3);
     let mut killed = begin(&restored, &s3, "cluster init --from");
-    let once = restored.client().with_patience(std::time::Duration::ZERO);
+    let once = restored.client().with_patience(Duration::ZERO);
     eventually("the restore has begun", || once.traces().map_or(true, |it| !it.traces.is_empty()));
     killed.kill().ok();
     killed.wait().unwrap();
@@ -111,12 +116,17 @@ fn a_cluster_restored_from_a_backup_taken_under_load_and_faults_gives_the_same_a
     assert_eq!(finish(resumed)["backup"], made["backup"]);
 
     let client = restored.client();
-    for (rank, number, bytes) in (0..saved_batches).flat_map(batch) {
-        assert!(
-            read(&client, trace, rank, number).unwrap() == bytes,
-            "chunk {number} of rank {rank}"
-        );
-    }
+    let check_chunks = |first| {
+        for (rank, number, bytes) in (first..saved_batches).step_by(8).flat_map(batch) {
+            assert!(
+                read(&client, trace, rank, number).unwrap() == bytes,
+                "chunk {number} of rank {rank}"
+            );
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..8).for_each(|first| drop(scope.spawn(move || check_chunks(first))))
+    });
     // Runs that were going are made again, and must come out the same too.
     let mut runs = restored.json("runs")["runs"].as_array().unwrap().clone();
     runs.retain(|run| run["trace"] == "sea");

@@ -7,11 +7,11 @@ use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use ripplecast_api::ErrorKind;
+use ripplecast_api::{ErrorKind, RunState};
 use serde_json::{Value, json};
 
 use crate::accidents::files;
-use crate::support::{Site, int};
+use crate::support::{Site, eventually, int};
 use crate::uploads::{open, opening, read, upload};
 
 const GENERATE: &str =
@@ -158,7 +158,7 @@ fn a_backup_with_any_object_lost_or_damaged_is_refused_and_the_next_one_mends_it
     for accident in accidents {
         accident(&bundle);
         assert_eq!(home.json("backup backups")["mended_objects"], 1);
-        home.json("backup backups --check 1");
+        home.json("backup backups --check --backup 1");
     }
     // Decay changes no file's time.
     flip_a_bit(&bundle);
@@ -223,6 +223,27 @@ fn a_restore_answers_nothing_until_it_is_complete_and_resumes() {
 }
 
 #[test]
+fn a_large_catalogue_is_restored_whole_with_the_work_that_was_going() {
+    let (site, restored) = (Site::cluster(2), Site::cluster(3));
+    for number in 0..4 {
+        let mut request = opening(&format!("wordy-{number}"), 4);
+        request["header"]["source"] = "x".repeat(700_000).into();
+        site.client().post::<Value>("/v1/uploads", &request).unwrap();
+    }
+    site.json(GENERATE);
+    // Two fine sources cut into each other, so this hour never ends.
+    let endless =
+        "--delay rank=0..15,for=60min --jitter share=40%,detour=1us --jitter share=40%,period=3us";
+    let run = site.json(&format!("run sea {endless} --detach"))["run"].as_str().unwrap().to_owned();
+    assert_eq!(site.json("backup backups")["published_runs"], 1);
+    site.json(&format!("cancel {run}"));
+    restore(&restored, &site.path("backups"));
+    assert_eq!(restored.json("traces"), site.json("traces"));
+    let state = || restored.client().run(&run).unwrap().state;
+    eventually("the run starts over", || state() == RunState::Running);
+}
+
+#[test]
 fn two_histories_are_never_mixed() {
     let (home, other) = (Site::embedded(), Site::embedded());
     home.json(GENERATE);
@@ -252,9 +273,9 @@ fn keep_frees_what_only_removed_backups_used_but_not_while_another_may_be_going(
     mark.set_modified(std::time::UNIX_EPOCH).unwrap();
     let pruned = &home.json("backup backups --keep 2")["pruned"];
     assert!(int(&pruned["freed_bytes"]) > both - int(&second["bytes"]), "{pruned}");
-    home.json("backup backups --check 3");
-    home.json("backup backups --check 4");
-    home.error("backup backups --check 2");
+    home.json("backup backups --check --backup 3");
+    home.json("backup backups --check --backup 4");
+    home.error("backup backups --check --backup 2");
 }
 
 #[test]
@@ -269,4 +290,6 @@ fn a_bucket_whose_server_does_not_listen_is_refused_with_the_cause() {
         .unwrap();
     let refusal = String::from_utf8(output.stderr).unwrap();
     assert!(output.status.code() == Some(1) && refusal.contains("refused"), "{refusal}");
+    home.error("backup s3:/bucket");
+    assert!(!home.path("s3:").exists());
 }

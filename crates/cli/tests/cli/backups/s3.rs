@@ -111,5 +111,10 @@ impl S3Server {
 impl Drop for S3Server {
     fn drop(&mut self) {
         self.kill();
+        // No flag moves these, and it had no time to remove them.
+        for (flag, port) in PORTS.iter().zip(self.ports) {
+            let part = flag.replace(".port.", "-");
+            std::fs::remove_file(format!("/tmp/seaweedfs-{part}-{port}.sock")).ok();
+        }
     }
 }
