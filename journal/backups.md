@@ -42,3 +42,14 @@ All hashes are checked before the restore begins, which reads the backup twice. 
 ## Freeing space
 
 Object stores have no locks, and conditional writes are missing from some. `--keep` therefore frees nothing while another backup's mark is under a day old, and a backup whose mark has been removed takes its manifest back.
+
+## Times
+
+One run each, of a test build, with all files in memory, on 32 cores that had over twice as much work as they could do. They show the shape, and are no benchmark.
+
+| What | First backup | Next, with nothing new | Restore |
+|---|---|---|---|
+| A home with one trace of 340 MiB, to a folder, and then to 26 servers | 0.5 s | 0.1 s | 1.0 s, and 32 s for the first `why`, which makes all tiles again |
+| Three servers with 2,001 small runs, to SeaweedFS | 17.5 s | 2.7 s | 24.6 s |
+
+Small runs cost 9 to 12 ms each, since all 64 groups of each are listed on three holders. One call for a whole page would end that.

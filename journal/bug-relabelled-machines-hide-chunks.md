@@ -24,5 +24,6 @@ Another label, such as a zone, needs only to change what `Member::machine` is.
 | Refuse the new name until the data has moved | The old name is then false for longer, and the operator has a new state to learn |
 
 **Tests.** `relabelling::*` in `crates/store` (150 seeds of merges, splits and swaps), and `custody::servers_given_one_machines_name_…` in `crates/control`.
+Taking out any one of the store's three parts (proofs, witnesses, authorities) fails them.
 
 **Cost.** If several renamed servers fail before the count, their traces wait, even if they always were on one machine.

@@ -47,7 +47,8 @@ pub fn restore(
         return Ok(Restored { summary, sent_bytes });
     }
     for passes in 1.. {
-        let pass = Pass { client, backup, progress, done_bytes: 0.into(), sent: 0.into() };
+        let doing = if passes == 1 { "restoring" } else { "checking that all is restored" };
+        let pass = Pass { client, backup, progress, doing, done_bytes: 0.into(), sent: 0.into() };
         let pages = backup.manifest.pages.par_iter();
         sent_bytes += with_transfers(|| pages.map(|page| pass.send(page)).sum::<Result<u64, _>>())?;
         if pass.sent.into_inner() == 0 {
@@ -76,6 +77,7 @@ struct Pass<'a> {
     client: &'a Client,
     backup: &'a Backup<'a>,
     progress: Progress<'a>,
+    doing: &'a str,
     done_bytes: AtomicU64,
     /// How many bundles it has had to send.
     sent: AtomicU64,
@@ -95,7 +97,7 @@ impl Pass<'_> {
                 self.sent.fetch_add(1, Relaxed);
             }
             let done_bytes = self.done_bytes.fetch_add(bytes, Relaxed) + bytes;
-            (self.progress)("restoring", done_bytes, self.backup.summary().bytes);
+            (self.progress)(self.doing, done_bytes, self.backup.summary().bytes);
             Ok(if is_saved { 0 } else { bytes })
         };
         self.backup.index(page)?.par_iter().map(send).sum()
