@@ -32,3 +32,7 @@ a sleep, with cold caches, it took 25 us. An idle agent uses under 0.5% of a cor
 
 The slot for each call adds 3 ns to the library's time: 66.3 to 73.7 ns a call (median 67.3) for 0.4.0's 63.4 to 65.4 (64.2). That is the thread's processor time in
 the best of 200 rounds of `Irecv`, `Isend`, `Waitall` and `Allreduce` on one rank of MPICH, in five alternating runs on a busy machine.
+
+The agent took 167 to 210 ns of processor time for each of those calls, built without link-time optimisation, and 0.4.0's release 93 to 114 (four alternating runs of 8 million calls).
+Leaving out the counts for reports gave 144 to 162 for 176 to 198, so they cost about 37 ns. A small cache in front of the table of longest stays took back about 12.
+The rest came with the shared timeline or the build's settings, which were not measured apart.

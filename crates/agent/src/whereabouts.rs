@@ -22,6 +22,9 @@ const MOST_NEEDS: usize = 1 << 16;
 /// The site before the first call.
 const INIT: u32 = u32::MAX;
 
+/// A [`Doing`], a site and a region.
+type Place = (u8, u32, RegionKey);
+
 pub struct Whereabouts {
     posts: Posts,
     main_thread: u32,
@@ -37,7 +40,9 @@ pub struct Whereabouts {
     region: RegionKey,
     /// When it was last in each of the regions that it has been through since its last call.
     marked: BTreeMap<RegionKey, Nanos>,
-    longest_at: FxHashMap<(u8, u32, RegionKey), Nanos>,
+    longest_at: FxHashMap<Place, Nanos>,
+    /// Its entries that were used last, by a hash of their place. Few stays are longer than those.
+    recent: [Option<(Place, Nanos)>; 256],
     longest: Nanos,
 }
 
@@ -92,6 +97,7 @@ impl Whereabouts {
             region: RegionKey::NONE,
             marked: BTreeMap::new(),
             longest_at: FxHashMap::default(),
+            recent: [None; 256],
             longest: Nanos::ZERO,
         }
     }
@@ -162,8 +168,15 @@ impl Whereabouts {
 
     fn stayed(&mut self, doing: Doing, (site, since): (u32, Nanos), until: Nanos) {
         let since = if doing == Doing::InCall { since } else { since.max(self.stepped) };
-        let longest = self.longest_at.entry((doing as u8, site, self.region)).or_default();
+        let place = (doing as u8, site, self.region);
+        let recent =
+            &mut self.recent[usize::from((site as u8).wrapping_mul(3).wrapping_add(place.0))];
+        if recent.is_some_and(|(known, longest)| known == place && longest >= until - since) {
+            return;
+        }
+        let longest = self.longest_at.entry(place).or_default();
         *longest = (*longest).max(until - since);
+        *recent = Some((place, *longest));
         self.longest = self.longest.max(*longest);
     }
 
