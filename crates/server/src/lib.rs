@@ -31,7 +31,7 @@ pub use context::Server;
 pub use folder::Folder;
 pub use ripplecast_control::Ended;
 pub use ripplecast_store::disk::is_full;
-pub use start::yield_to_control;
+pub use start::{plain_address, yield_to_control};
 
 /// Each driver adds its handlers, job runners and background tasks, before any request is served.
 fn register(server: &Arc<Server>) {

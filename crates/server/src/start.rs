@@ -199,7 +199,7 @@ fn bind(socket: SocketAddr, config: &Config) -> Result<(TcpListener, String), Ap
 }
 
 /// A server's URL is accepted for its address.
-pub(crate) fn plain_address(server: &str) -> Result<String, ApiError> {
+pub fn plain_address(server: &str) -> Result<String, ApiError> {
     let address = server.rsplit("://").next().unwrap_or(server).trim().trim_end_matches('/');
     match address.rsplit_once(':') {
         Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(address.into()),

@@ -7,6 +7,7 @@ use anyhow::{Context, bail};
 use clap::Args;
 use ripplecast_api::{Adoption, ApiError, Client, ClientConfig, ErrorKind, Founded};
 use ripplecast_server::access::{self, AUTHORITY_FILE, CERTIFICATE_FILE};
+use ripplecast_server::plain_address;
 
 use crate::files;
 use crate::output::units::counted;
@@ -32,6 +33,8 @@ impl Servers {
     }
 
     pub fn config(&self) -> anyhow::Result<ClientConfig> {
+        // At once, since a server that does not answer is waited for.
+        self.addresses.iter().try_for_each(|address| plain_address(address).map(drop))?;
         let mut config = ClientConfig::from_env_with(String::new());
         if let Some(access) = &self.access {
             config.token = Some(files::read_token(access)?);

@@ -87,6 +87,7 @@ fn empty_servers_say_what_they_wait_for_and_are_founded_once() {
     servers.await_state(0, |state| state.cluster.is_none());
     assert!(servers.site.error("traces").contains("cluster init"));
     assert!(servers.site.error("cluster recover").contains("cluster init"));
+    assert!(servers.site.error("cluster init 127.0.0.1:").contains("HOST:PORT"));
     let founded = servers.site.json(&format!("cluster init {}", servers.addresses[..2].join(" ")));
     assert_eq!(json!(servers.await_ready(2).cluster), founded["cluster"]);
     assert!(servers.site.error("cluster init").contains("already belongs"));
