@@ -245,7 +245,7 @@ impl Client {
             let servers = self.servers();
             let first = if answered < servers.len() { answered } else { start % servers.len() };
             let (mut silences, mut all_are_empty) = (Vec::new(), true);
-            let mut asked_pause = Duration::MAX;
+            let (mut asked_pause, mut denied) = (Duration::MAX, None);
             let mut order: Vec<usize> = (first..servers.len()).chain(0..first).collect();
             order.sort_by_cached_key(|&index| self.is_shunned(&servers[index]));
             for (at, &first) in order.iter().enumerate() {
@@ -272,6 +272,12 @@ impl Client {
                         asked_pause = asked_pause.min(asked);
                         said = Some(error);
                     }
+                    // After a recovery, the old cluster may still run at some of the addresses.
+                    Err(Failure::Error(error))
+                        if error.kind == crate::ErrorKind::Unauthenticated =>
+                    {
+                        denied = Some(error);
+                    }
                     Err(Failure::Error(error)) => {
                         self.answered.store(index, Ordering::Relaxed);
                         return Err(error);
@@ -283,7 +289,7 @@ impl Client {
                 }
                 first_failure.get_or_insert_with(Instant::now);
             }
-            self.ended.get().cloned().map_or(Ok(()), Err)?;
+            self.ended.get().cloned().or(denied).map_or(Ok(()), Err)?;
             let no_cluster = nobody_listens || all_are_empty;
             let limit = if no_cluster { NO_CLUSTER_PATIENCE } else { Duration::MAX };
             let waited = first_failure.map_or(Duration::ZERO, |since| since.elapsed());

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::accidents::{copy, files};
@@ -196,6 +197,24 @@ fn a_survivor_shows_its_log_and_is_recovered_without_using_a_lost_runs_name() {
     for mut server in others.into_iter().chain([survivor]) {
         server.kill().and_then(|()| server.wait()).unwrap();
     }
+}
+
+#[test]
+fn clients_with_the_new_token_pass_by_an_old_majority_that_was_only_paused() {
+    let mut site = Site::cluster(3);
+    import(&site, "kept", 2);
+    [0, 1].into_iter().for_each(|index| site.signal(index, Signal::STOP));
+    let old = site.cluster.clone().unwrap();
+    let founded =
+        site.json(&format!("cluster recover {}", old["servers"][2]["url"].as_str().unwrap()));
+    [0, 1].into_iter().for_each(|index| site.signal(index, Signal::CONT));
+    let answering = |site: &Site| site.client().status().unwrap().cluster;
+    eventually("the old majority goes on", || {
+        site.client().status().is_ok_and(|it| it.leader.is_some())
+    });
+    assert_ne!(answering(&site), founded["cluster"]);
+    site.cluster.as_mut().unwrap()["token"] = founded["token"].clone();
+    (0..10).for_each(|_| assert_eq!(answering(&site), founded["cluster"]));
 }
 
 fn number_of_next_run(site: &Site) -> u64 {
