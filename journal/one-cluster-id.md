@@ -45,6 +45,15 @@ The servers note that in the folder. Two clusters that are founded from separate
 **A dead voter is dropped only if the others could not restart beside it:** one of three, or the second of five. Dropping every dead voter would let a slow shutdown shrink five to two, after which one particular pair must return.
 The cost: if the third was only paused or cut off, and a survivor dies before it has its vote back, the cluster waits for that survivor where it used to go on.
 
+Measured on three real processes of a debug build, on a busy machine. With one dead for 6 s, a survivor answered 0.1 to 1.6 s after its restart, in 6 of 6 tries.
+With the third paused for 7 s, a survivor was killed as it resumed: the cluster waited when the kill came at the same moment (1 try), and went on in all 7 tries at 0.05 to 1 s later.
+
+**An old majority that was only cut off goes on.** It could stop on meeting one of its members in another cluster, but then a mistaken `recover`, or a trial in one server's folder, would stop the real cluster.
+Only a voter that restarts waits for such a member. Tokens keep the clients apart, and a client tries its other addresses after a 401.
+
+**It did not get smaller.** The change took 2,400 lines out of the servers and the command line and put 3,100 in, of which founding, recovery and adoption with their calls and commands are about 1,200.
+What the catalogue does about stand-ins stays, since old logs must replay as they did.
+
 ## Why `allow_log_reversion` is safe here
 
 Openraft's switch lets a follower come back with a shorter log, and its documentation warns that this can lose committed entries. That takes a voter which forgets an entry or a vote, and then helps to elect a leader without it.
@@ -61,4 +70,7 @@ A founder's log begins with `install_full_snapshot`, as openraft documents for a
 ## Wrong guesses on the way
 
 - An empty server without `--join` was claimed only by a call to its old address. After all addresses had changed, nobody called there. A greeting now lists the places of the caller's voters.
+- One of 1,500 seeds of the control plane's simulation tripped an assertion in openraft. A deposed leader restarted, and got a snapshot over its conflicting tail. Openraft truncates from its last known commit, which after a restart was before a membership that it counts as committed. The log now reports that membership as committed.
+- `recover` at first forgot the mounts of all that took part, as the operator's word. But a majority that is "lost" may only be unmounted, and would have gone on bare. It is now refused.
+- Hosts get copies of the access folder, so noting the token only on the servers left the operator's folder unused, and the next cluster took the same token.
 - Two containers with one machine and path are told apart by a note in the identity. It was written only when the voters changed, which a newcomer that copies them from its first answer never sees.
