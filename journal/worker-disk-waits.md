@@ -14,6 +14,8 @@ barrier, and the rank "computed too long" or "was asleep".
 22 of 80 looks, and in the kernel at the rest: 160 and 228 ms of a stall of 500 were named, and the old words stayed. Adding the worker's ticks in the kernel between two finds named 208 to 364 ms, and the cause was right in 4 of 6 runs.
 Now all of a stretch counts in which the worker was found waiting, and neither slept nor gained a tick of user time: 412 to 508 ms were named, and the cause was right in 10 of 10 runs.
 
+On a busy machine the spinning thread was also preempted for over half of the stall, and that was given as the cause. A core would not have helped it, so the worker's time now replaces that as well.
+
 **Left.** Nothing shows that the main thread spins, and does not work. If it computes longer just while a background thread writes unusually much, the cause is given as `io`.
 
 **Tests.** `record::time::a_rank_whose_worker_waits_for_a_disk_does_so_whether_it_spins_or_sleeps`, and `lost::tests` in `crates/agent`.

@@ -25,6 +25,8 @@ pub struct Lost {
     pub at: Nanos,
     wall_ns: u64,
     shares: Vec<Share>,
+    /// How long another thread of the rank was at a disk.
+    at_disk_ns: u64,
 }
 
 impl Lost {
@@ -60,7 +62,7 @@ impl Lost {
             };
             Share { reason, ns, switches, frozen_ns }
         };
-        Self { at, wall_ns: usage.wall_ns, shares: shares.map(share).to_vec() }
+        Self { at, wall_ns: usage.wall_ns, shares: shares.map(share).to_vec(), at_disk_ns: 0 }
     }
 
     /// Gives two causes their due that the thread's own counts cannot show.
@@ -69,16 +71,11 @@ impl Lost {
     /// thread of the rank waited for a disk, this one slept or spun for that, as at an OpenMP barrier.
     pub fn explained_by(mut self, watch: &mut Watch) -> Self {
         let stretch = self.at - Nanos(self.wall_ns.min(1 << 60) as i64)..self.at;
-        let all_ns = self.shares.iter().fold(0, |all, share| share.ns.saturating_add(all));
-        let ran_ns = self.wall_ns.saturating_sub(all_ns);
-        let [_, preempted, sleeping, disk, _] = &mut self.shares[..] else { return self };
+        let [_, preempted, ..] = &mut self.shares[..] else { return self };
         let agent_ns = watch.agent_work.take(&stretch, preempted.ns);
         preempted.ns -= agent_ns;
         preempted.frozen_ns = preempted.frozen_ns.saturating_sub(agent_ns);
-        let waited_ns = watch.disk_waits.take(&stretch, sleeping.ns.saturating_add(ran_ns));
-        // A call is not frozen by it, since it may just as well have waited for a message.
-        sleeping.ns = sleeping.ns.saturating_sub(waited_ns);
-        disk.ns = disk.ns.saturating_add(waited_ns);
+        self.at_disk_ns = watch.disk_waits.take(&stretch, self.wall_ns);
         self.shares.push(Share {
             reason: OffCpu::Tracer,
             ns: agent_ns,
@@ -102,18 +99,35 @@ impl Lost {
             share.ns = share.ns.saturating_sub(earlier).min(length);
             share.frozen_ns = share.frozen_ns.min(share.ns);
         }
-        self.shares.retain(|share| share.ns >= LEAST_LOST_NS);
+        self.at_disk_ns = self.at_disk_ns.saturating_sub(earlier).min(length);
+        self.wall_ns = self.wall_ns.min(length);
         self
     }
 
-    /// For a compute block.
+    /// For a compute block. Another thread's time at a disk stands for this one's sleep first, and
+    /// then alike for its running and its waits for a core, since it would only have spun.
     pub fn parts(&self) -> Vec<Part> {
-        let part = |share: &Share| Part {
-            bytes: share.ns,
-            tag: share.switches.try_into().unwrap_or(i32::MAX),
-            ..Part::new(PartKind::OffCpu(share.reason))
+        use OffCpu::{Io, Preempted, Sleeping};
+        let ns_of =
+            |reason| self.shares.iter().find(|it| it.reason == reason).map_or(0, |it| it.ns);
+        let others = self.shares.iter().filter(|share| share.reason != Preempted);
+        let runnable_ns = others.fold(self.wall_ns, |ns, share| ns.saturating_sub(share.ns));
+        let slept_ns = self.at_disk_ns.min(ns_of(Sleeping));
+        let spun_ns = (self.at_disk_ns - slept_ns).min(runnable_ns);
+        let part = |share: &Share| {
+            let ns = match share.reason {
+                Io => share.ns.saturating_add(slept_ns + spun_ns),
+                Sleeping => share.ns - slept_ns,
+                Preempted if spun_ns > 0 => {
+                    let left = u128::from(runnable_ns - spun_ns);
+                    (u128::from(share.ns) * left / u128::from(runnable_ns)) as u64
+                }
+                _ => share.ns,
+            };
+            let tag = share.switches.try_into().unwrap_or(i32::MAX);
+            Part { bytes: ns, tag, ..Part::new(PartKind::OffCpu(share.reason)) }
         };
-        self.shares.iter().map(part).collect()
+        self.shares.iter().map(part).filter(|part| part.bytes >= LEAST_LOST_NS).collect()
     }
 
     /// For a call: the main reason why it stood still, and for how long.
@@ -161,6 +175,7 @@ mod tests {
         assert_eq!(parts(slept, 0, 200), [(sleeping, 100), (io, 200)]);
         assert_eq!(parts(slept, 0, 900), [(sleeping, 50), (io, 250)]);
         let shared = Usage { cpu_ns: 250 * MS, ..Usage::default() };
+        assert_eq!(parts(shared, 0, 240), [(preempted, 10), (io, 240)]);
         assert_eq!(parts(shared, 20, 0), [(preempted, 30), (tracer, 20)]);
         assert_eq!(parts(shared, 40, 0), [(preempted, 20), (tracer, 30)]);
     }
