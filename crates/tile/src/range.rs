@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Group, Link, LinkKind, Network};
 
 /// Each end moves out by one part in so many, for what even the true costs leave in residuals.
-const MARGIN: i64 = 25;
+const MARGIN: i64 = 16;
 /// Where rivals differ by over one part in so many, the truth may be none of them. Each end then also
 /// moves out by that part of the distance between them.
 const DOUBT_MARGIN: i64 = 4;
@@ -45,16 +45,21 @@ impl Rival {
 
     /// What it gains if its data took another way than its link has the price of.
     fn other_change_ns(&self, link: &Link) -> Option<i64> {
-        use Collective::{Bcast, Gather, Reduce, Scatter};
-        let as_message = Link { kind: LinkKind::Message, ..*link };
-        let of_message = || Some(self.changed.change_ns(&self.recorded, &as_message));
+        use Collective::{Alltoall, Bcast, Gather, Reduce, Scatter};
+        let of = |kind| Some(self.changed.change_ns(&self.recorded, &Link { kind, ..*link }));
         match link.kind {
             // The price is that of a tree's longest path, and this member may be next to the root.
-            LinkKind::Collective(Group { kind: Bcast | Scatter, .. }) => of_message(),
+            LinkKind::Collective(Group { kind: Bcast | Scatter, .. }) => of(LinkKind::Message),
             // The root itself may be the last to come.
             LinkKind::Collective(Group { kind: Reduce | Gather, .. }) => Some(0),
+            // Of two that swap blocks, the one that sends has less of the handshake to wait for.
+            LinkKind::Collective(Group { kind: Alltoall, members: 2, .. }) => {
+                of(LinkKind::Rendezvous)
+            }
             // An eager message may not show before all of it has come.
-            LinkKind::Probe if link.bytes <= self.recorded.off_node.eager_bytes => of_message(),
+            LinkKind::Probe if link.bytes <= self.recorded.off_node.eager_bytes => {
+                of(LinkKind::Message)
+            }
             _ => None,
         }
     }

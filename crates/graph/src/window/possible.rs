@@ -60,8 +60,14 @@ impl Matched<'_> {
                         .into_iter()
                         .any(|moment| self.holders_of(rank, half, moment) != Holders::default())
             }
-            _ => self.doubts_handshake(half) || self.may_await_move(half),
+            _ => self.doubts_handshake(half) || self.may_await_move(half) || self.may_pull(half),
         }
+    }
+
+    /// Whether it is a large block of a sparse all-to-all, which may set out only once both sides have come.
+    #[inline]
+    fn may_pull(&self, half: &Half) -> bool {
+        matches!(half.role, Role::From | Role::To) && half.off_node && !self.is_eager(half)
     }
 
     fn holder(&self, member: Member, moment: Moment) -> Option<Holder> {
@@ -115,11 +121,12 @@ impl Wait<'_> {
         let (window, half) = (self.window, &self.track.halves[index]);
         let is_in_time = |(_, entry): &(Source, Entry)| entry.start_ns < self.call.end_ns;
         let Some((source, entry)) = half.cause().filter(is_in_time) else { return };
-        if window.is_eager(half) && window.doubts_handshake(half) {
+        let may_shake_hands = window.is_eager(half) && window.doubts_handshake(half);
+        if may_shake_hands {
             add(source, entry, half.link(LinkKind::Rendezvous));
-            if half.start_ns < self.call.end_ns {
-                add(Source::Half(self.rank, index), half.entry(), half.link(LinkKind::Pull));
-            }
+        }
+        if (may_shake_hands || window.may_pull(half)) && half.start_ns < self.call.end_ns {
+            add(Source::Half(self.rank, index), half.entry(), half.link(LinkKind::Pull));
         }
         if half.peer != self.rank && window.may_await_move(half) && !window.awaits_move(half) {
             let moved = half.partner().and_then(|other| window.move_of(half.peer, other));
