@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Group, Link, LinkKind, Network};
 
-/// Each end moves out by one part in so many, for what even the true costs leave in residuals.
-const MARGIN: i64 = 16;
+/// Each end moves out by one part in so many, for what even the true costs leave in residuals. Such
+/// time follows the network too, so more is allowed for a change that is larger than predicted.
+const MARGINS: [i64; 2] = [20, 8];
 /// Where rivals differ by over one part in so many, the truth may be none of them. Each end then also
 /// moves out by that part of the distance between them.
 const DOUBT_MARGIN: i64 = 4;
@@ -77,7 +78,9 @@ impl End {
         let (low_ns, high_ns) = all.fold((own_ns, own_ns), widened);
         let is_in_doubt = high_ns - low_ns > own_ns.abs() / DOUBT_MARGIN;
         let doubt_ns = if is_in_doubt { (high_ns - low_ns) / DOUBT_MARGIN } else { 0 };
-        let margin_ns = |end_ns: i64| end_ns.abs() / MARGIN + doubt_ns;
+        let is_outer = |end_ns: i64| (end_ns > 0) == (self == Self::High);
+        let margin_ns =
+            |end_ns: i64| end_ns.abs() / MARGINS[usize::from(is_outer(end_ns))] + doubt_ns;
         let others = rivals.iter().chain([fitted]).filter(|_| link.off_node);
         let others = others.filter_map(|rival| rival.other_change_ns(link));
         let (low_ns, high_ns) = others.fold((low_ns, high_ns), widened);

@@ -320,7 +320,6 @@ impl<'a> Reader<'a> {
         }
         self.number_halves();
         if self.has_polls || self.polling.is_holding() {
-            self.polling.shows_sleep = self.source.reading.library.is_known();
             self.polling.merge(&mut self.batch);
         }
         self.files.mark(&mut self.batch);

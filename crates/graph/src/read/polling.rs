@@ -5,7 +5,7 @@
 //! from work, so a pause between two polls counts as waiting only if the run makes a habit of such
 //! pauses, or if the loop has already lasted long beside it. Any other pause is work: it stays
 //! compute, and the loop begins after it. Work that stops as soon as a poll succeeds may have been
-//! waiting all the same, so it is counted.
+//! waiting all the same, so it is counted. Either choice may be wrong, and a [`Doubt`] says so.
 
 use ripplecast_trace::{Op, RegionKey};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -89,8 +89,8 @@ pub(super) struct Polling {
     errand: Option<Errand>,
     /// One that a success ended, until it is known whether its work goes on without polls.
     ended_errand: Option<Errand>,
-    /// Whether the trace tells when a rank slept, so that a long pause is otherwise work.
-    pub shows_sleep: bool,
+    /// For so many more calls of the batch, the ended errand can still turn out not to have been idle.
+    undecided: usize,
     /// Whether any pauses that count as work may have been waiting.
     pub has_idle: bool,
     /// In all loops so far.
@@ -133,9 +133,14 @@ impl Polling {
             let (start_ns, end_ns, step) = (read.start[next].0, read.end[next].0, read.step[next]);
             let kind = batch.kinds.items[kind as usize];
             self.push(Call { start_ns, end_ns, step, kind }, &mut calls);
-            calls.drain(..).for_each(|call| batch.push(&call));
+            // Work that follows another message or collective belongs to the program's next turn.
+            self.undecided = if kind.opens > 0 { 0 } else { self.undecided.saturating_sub(1) };
+            if self.undecided == 0 || self.ended_errand.is_none() {
+                calls.drain(..).for_each(|call| batch.push(&call));
+            }
             next += 1;
         }
+        calls.iter().for_each(|call| batch.push(call));
     }
 
     /// Adds what is held back when the rank ends.
@@ -190,7 +195,10 @@ impl Polling {
             // A shorter block may be only the way out of the loop.
             let is_piece =
                 |it: &Errand| call.end_ns - call.start_ns >= it.length_ns / it.pieces / 2;
-            self.ended_errand.take_if(|it| it.region == call.kind.region && is_piece(it));
+            let goes_on = |it: &mut Errand| it.region == call.kind.region && is_piece(it);
+            if self.ended_errand.take_if(goes_on).is_some() {
+                out.iter_mut().for_each(|call| call.kind.doubt.idle_ns = None);
+            }
         }
         if let Some(first) = self.held.first() {
             let goes_on = call.step == first.step && first.kind.events < 1 << 30;
@@ -215,6 +223,7 @@ impl Polling {
                 }
                 if !is_empty {
                     self.ended_errand = self.errand.filter(|it| it.pieces >= FEWEST_PAUSES);
+                    self.undecided = MAX_CALLS_IN_PAUSE;
                     self.flush(out);
                 }
                 return;
@@ -281,12 +290,14 @@ impl Polling {
     }
 
     /// Marks the calls before the loop at `first` that may have been waiting for its success too: those
-    /// since the last pause in another region. Gives their length.
+    /// since the last pause in a region that is neither the loop's nor its errand's. Gives their length.
     fn mark_idle(&mut self, first: usize) -> Option<i64> {
         let Kind { opens, closes, .. } = self.held[self.held.len() - 1].kind;
-        (opens == 0 && closes > 0 && !self.shows_sleep).then_some(())?;
+        (opens == 0 && closes > 0).then_some(())?;
         let before = &self.pauses[..self.pauses.partition_point(|it| it.until <= first)];
-        let own = before.rsplit(|it| it.length_ns > 0 && it.stray.is_some()).next()?;
+        let errand = self.errand.filter(|it| it.pieces >= FEWEST_PAUSES).map(|it| it.region);
+        let strays = |it: &Pause| it.length_ns > 0 && it.stray.is_some() && it.stray != errand;
+        let own = before.rsplit(strays).next()?;
         let from = before[..before.len() - own.len()].last().map_or(0, |stray| stray.until);
         (own.iter().filter(|it| it.length_ns > 0).count() as i64 >= FEWEST_PAUSES).then_some(())?;
         self.held[from + 1..first].iter_mut().for_each(|call| call.kind.doubt.idle_ns = Some(0));

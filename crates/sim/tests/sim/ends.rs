@@ -19,10 +19,10 @@ fn added_ns(graph: &MemoryGraph, flags: &str, partitions: u32, protocol: Protoco
 
 /// In each step rank 1 has so many pieces of 20 ms in all, with a test after each. That after the
 /// `success`th completes a receive, and rank 0 sends just before.
-fn polled(pieces: i64, success: i64, steps: i64) -> MemoryTrace {
+fn polled(pieces: i64, success: i64, region: &str) -> MemoryTrace {
     let (mut trace, piece_ns) = (TraceBuilder::new(2), 20 * MS / pieces);
     let sum = Part { bytes: 8, ..Part::new(PartKind::Collective(Collective::Allreduce)) };
-    for step in 0..steps {
+    for step in 0..20 {
         let (start_ns, end_ns) = (step * 20_020 * US, (step + 1) * 20_020 * US);
         let sent_ns = start_ns + success * piece_ns - 100 * US;
         trace.rank(0).step(step as u32).compute_until(sent_ns).send(1, sent_ns + US);
@@ -30,7 +30,7 @@ fn polled(pieces: i64, success: i64, steps: i64) -> MemoryTrace {
         for piece in 1..=pieces {
             let (at_ns, done) =
                 (start_ns + piece * piece_ns, Vec::from_iter((piece == success).then_some(0)));
-            poller.compute_until(at_ns - 200).test(&done, at_ns);
+            poller.region(region).compute_until(at_ns - 200).region("").test(&done, at_ns);
         }
         for rank in 0..2 {
             trace.rank(rank).call(Op::Collective(Collective::Allreduce), &[sum], end_ns);
@@ -43,7 +43,7 @@ fn polled(pieces: i64, success: i64, steps: i64) -> MemoryTrace {
 /// speed. The other idles until its message comes, so that only its last 10 pieces count.
 #[test]
 fn short_pieces_between_polls_may_be_work_or_waiting() {
-    let trace = polled(100, 90, 20);
+    let trace = polled(100, 90, "");
     for window_events in [None, Some(7)] {
         let graph = laid_out(&trace, window_events, 1);
         let [low, likeliest, high] =
@@ -58,7 +58,7 @@ fn short_pieces_between_polls_may_be_work_or_waiting() {
 /// The same twins with five pieces of 4 ms, which count as work. The one that idles absorbs a delay.
 #[test]
 fn long_pieces_between_polls_may_be_work_or_waiting() {
-    let trace = polled(5, 5, 20);
+    let trace = polled(5, 5, "");
     for window_events in [None, Some(3), Some(7)] {
         let graph = laid_out(&trace, window_events, 1);
         let added_ms =
@@ -66,6 +66,15 @@ fn long_pieces_between_polls_may_be_work_or_waiting() {
         assert_eq!(added_ms("--slow-compute rank=1,by=100%"), [0, 400, 400]);
         assert_eq!(added_ms("--delay rank=1,step=3,for=5ms"), [0, 5, 5]);
         assert_eq!(added_ns(&graph, "--slow-compute by=0%", 1, Protocol::Ahead), [0; 3]);
+    }
+}
+
+#[test]
+fn pieces_in_a_region_of_their_own_are_surely_work_if_they_go_on_after_the_message() {
+    for (success, low_ms) in [(90, 400), (100, 0)] {
+        let graph = laid_out(&polled(100, success, "work"), Some(50), 1);
+        let added = added_ns(&graph, "--slow-compute rank=1,by=100%", 1, Protocol::Ahead);
+        assert_eq!(added.map(|ns| (ns + MS / 2) / MS), [low_ms, 400, 400]);
     }
 }
 
