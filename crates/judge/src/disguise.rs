@@ -42,6 +42,7 @@ impl Disguise {
         match self {
             Self::CoarseTimer => retime(table, |_, time_ns| time_ns / 1000 * 1000),
             Self::ClockOffsets | Self::ClockDrift => {
+                table.has_wrong_clocks = true;
                 let most_ppm = if self == Self::ClockDrift { 50 } else { 0 };
                 let clock = |_| (rng.i64(0..1_000_000_000), rng.i64(-most_ppm..=most_ppm));
                 let clocks: Vec<_> = table.ranks.iter().map(clock).collect();

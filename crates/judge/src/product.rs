@@ -59,7 +59,13 @@ impl Product {
     pub(crate) fn import(&self, table: &Table, name: &str) -> Result<Value> {
         let file = tempfile::Builder::new().suffix(".csv").tempfile_in(self.folder())?;
         table.save(file.path())?;
-        self.ask(&["import", &file.path().to_string_lossy(), "--name", name])
+        let words = ["import", &file.path().to_string_lossy(), "--name", name, "--repair-clocks"];
+        // Where a late start and a wrong clock look alike, the product rightly asks which it is.
+        self.ask(&words[..4]).or_else(|refusal| {
+            ensure!(table.has_wrong_clocks && refusal.to_string().contains(words[4]), refusal);
+            let _ = self.ask(&["delete", name]);
+            self.ask(&words)
+        })
     }
 
     /// The change in a trace's total time that a scenario is said to make, and whether the answer

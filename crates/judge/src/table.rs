@@ -4,7 +4,7 @@ use std::fmt::Write as _;
 use std::ops::Range;
 use std::path::Path;
 
-use ripplecast_formats::{ImportOptions, import};
+use ripplecast_formats::{Clocks, ImportOptions, import};
 use ripplecast_trace::MemoryTrace;
 
 use crate::program::Message;
@@ -12,6 +12,8 @@ use crate::program::Message;
 #[derive(Clone, Debug, Default)]
 pub struct Table {
     pub(crate) ranks: Vec<RankRows>,
+    /// Whether its nodes' clocks were set apart.
+    pub has_wrong_clocks: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -88,12 +90,6 @@ impl Table {
         text
     }
 
-    /// Gives a row the step and times that a run has for it.
-    pub fn retime(&mut self, rank: u32, row: u64, step: Option<u32>, times: Range<i64>) {
-        let row = &mut self.ranks[rank as usize].rows[row as usize];
-        (row.step, row.start_ns, row.end_ns) = (step, times.start, times.end);
-    }
-
     pub fn times(&self, rank: u32, row: u64) -> Range<i64> {
         let row = &self.ranks[rank as usize].rows[row as usize];
         row.start_ns..row.end_ns
@@ -105,10 +101,20 @@ impl Table {
 
     /// The trace that importing it gives.
     pub fn import(&self) -> anyhow::Result<MemoryTrace> {
+        self.import_with(None)
+    }
+
+    /// Takes what the user would say of its clocks.
+    pub fn import_with(&self, clocks: Option<Clocks>) -> anyhow::Result<MemoryTrace> {
         let file = tempfile::Builder::new().suffix(".csv").tempfile()?;
         self.save(file.path())?;
         let trace = MemoryTrace::default();
-        import(file.path(), &ImportOptions::default(), &trace, &|_| ())?;
+        import(
+            file.path(),
+            &ImportOptions { clocks, ..ImportOptions::default() },
+            &trace,
+            &|_| (),
+        )?;
         Ok(trace)
     }
 }

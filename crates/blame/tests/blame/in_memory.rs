@@ -1,7 +1,10 @@
 //! Answers the judge's questions about one of its tables, without a server.
 
 use anyhow::Result;
+use ripplecast_formats::Clocks;
+use ripplecast_graph::build_in_memory;
 use ripplecast_judge::{Answers, Rows, Table};
+use ripplecast_sim::{MemoryGraph, Scenario};
 use ripplecast_trace::{Nanos, RankId, Step};
 use serde_json::{Value, to_value};
 
@@ -9,12 +12,23 @@ use crate::support::Built;
 
 pub struct InMemory<'a> {
     table: &'a Table,
+    rows: Rows,
     built: Built,
 }
 
 impl<'a> InMemory<'a> {
     pub fn new(table: &'a Table) -> Self {
-        Self { table, built: Built::new(&table.import().unwrap()) }
+        let rows = Rows::read(table.csv().as_bytes()).unwrap();
+        // Where a late start and a wrong clock look alike, the build rightly asks which it is.
+        let built = match build_in_memory(&table.import().unwrap()) {
+            Err(refusal) if table.has_wrong_clocks && refusal.to_string().contains("clock") => {
+                build_in_memory(&table.import_with(Some(Clocks::Differ)).unwrap())
+            }
+            built => built,
+        };
+        let built = built.unwrap();
+        let graph = MemoryGraph::encoded(built.plan, built.tiles);
+        Self { table, rows, built: Built::of(graph, &Scenario::default()) }
     }
 
     fn under(&self, scenario: &[String]) -> Built {
@@ -43,7 +57,7 @@ impl Answers for InMemory<'_> {
 
     /// As the server's export does it: the table's events, at the run's times.
     fn rows(&self, scenario: &[String]) -> Result<Rows> {
-        let (run, mut table) = (self.under(scenario).run, self.table.clone());
+        let (run, mut all) = (self.under(scenario).run, Vec::new());
         let (phases, ranks) = (run.summary.phases_in_all_groups(None)?, run.summary.ranks(None)?);
         for own in run.retimer(phases, ranks).next_batch(usize::MAX)?.into_iter().flatten() {
             let (rank, mut row) = (own.rank.0, own.first_event);
@@ -57,12 +71,12 @@ impl Answers for InMemory<'_> {
                         Nanos(recorded.start)..Nanos(recorded.end),
                         first_start,
                     );
-                    table.retime(rank, row, step, times.start.0..times.end.0);
+                    all.push((rank, row, step, times.start.0..times.end.0));
                     row += 1;
                 }
             }
         }
-        Rows::read(table.csv().as_bytes())
+        Ok(self.rows.retimed(all))
     }
 
     fn total_ns(&self, scenario: &[String]) -> Result<i64> {

@@ -2,9 +2,12 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::iter::Sum;
-use std::ops::Add;
+use std::ops::{Add, Range};
 
 use super::rows::{Name, Row, Rows};
+
+/// An hour, so that sums of it do not overflow.
+const LONGEST_TRANSFERS_NS: i64 = 3_600_000_000_000;
 
 /// A rank without steps is always in start-up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -93,6 +96,8 @@ impl Cell {
             }
             "polling" => Bounds::up_to(pauses_ns),
             "calls" => Bounds::up_to(self.calls_ns + pauses_ns),
+            // A transfer goes on beside the rank's own rows, which do not show its length.
+            "transfers" => Bounds::up_to(LONGEST_TRANSFERS_NS),
             "files" => Bounds::up_to(self.files_ns),
             "off_cpu" => Bounds::up_to(self.off_cpu_ns),
             "tracer" => Bounds { least: self.tracer_ns, most: self.tracer_ns + self.agent_ns },
@@ -114,18 +119,9 @@ impl Cells {
     pub fn new(rows: &Rows) -> Self {
         let mut cells = Self::default();
         for (rank, own) in (0..).zip(&rows.ranks) {
-            let mut phase = Phase::StartUp;
-            let mut first = 0;
-            for stay in own.chunk_by(|one, next| (one.region, one.step) == (next.region, next.step))
-            {
-                phase = match stay[0].step {
-                    Some(step) => Phase::Step(step),
-                    None if phase == Phase::StartUp => phase,
-                    None => Phase::ShutDown,
-                };
-                let cell = cells.0.entry((stay[0].region, phase)).or_default().entry(rank);
-                add_stay(cell.or_default(), rows, own, first..first + stay.len());
-                first += stay.len();
+            for (stay, phase) in stays(own) {
+                let cell = cells.0.entry((own[stay.start].region, phase)).or_default().entry(rank);
+                add_stay(cell.or_default(), rows, own, stay);
             }
         }
         cells
@@ -153,8 +149,22 @@ impl Cells {
     }
 }
 
-/// Adds consecutive rows of one region and step. A piece of compute ends at a call, or with the stay.
-fn add_stay(cell: &mut Cell, rows: &Rows, own: &[Row], stay: std::ops::Range<usize>) {
+/// The runs of a rank's rows that have one region and step.
+pub(super) fn stays(rows: &[Row]) -> impl Iterator<Item = (Range<usize>, Phase)> {
+    let (mut phase, mut end) = (Phase::StartUp, 0);
+    rows.chunk_by(|one, next| (one.region, one.step) == (next.region, next.step)).map(move |stay| {
+        phase = match stay[0].step {
+            Some(step) => Phase::Step(step),
+            None if phase == Phase::StartUp => phase,
+            None => Phase::ShutDown,
+        };
+        end += stay.len();
+        (end - stay.len()..end, phase)
+    })
+}
+
+/// Adds a stay's rows. A piece of compute ends at a call, or with the stay.
+fn add_stay(cell: &mut Cell, rows: &Rows, own: &[Row], stay: Range<usize>) {
     let (mut piece_ns, last) = (0, stay.end - 1);
     for at in stay {
         let (row, is_compute) = (&own[at], rows.is_compute(&own[at]));
@@ -176,7 +186,7 @@ fn add_stay(cell: &mut Cell, rows: &Rows, own: &[Row], stay: std::ops::Range<usi
 }
 
 /// Whether the compute in this row, or in its gap, follows a failed poll or lies between two polls.
-fn is_pause(rows: &Rows, own: &[Row], at: usize) -> bool {
+pub(super) fn is_pause(rows: &Rows, own: &[Row], at: usize) -> bool {
     let is_call = |row: &&Row| !rows.is_compute(row);
     let is_poll = |row: &Row| matches!(rows.text(row.op), "test" | "probe");
     own[..at].iter().rfind(is_call).is_some_and(|before| {

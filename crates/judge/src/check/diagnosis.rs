@@ -20,9 +20,6 @@ fn clauses(scenario: &Value) -> Vec<Vec<String>> {
 
 impl Checker<'_> {
     pub fn diagnosis(&mut self, diagnosis: &Value) -> Result<()> {
-        if diagnosis.get("bound").is_none() {
-            return Ok(());
-        }
         let total_ns = self.rows.total_ns();
         let said_ns = int(&diagnosis["total_ns"]);
         self.hold(Claim::Time, said_ns == total_ns, || {
@@ -120,6 +117,8 @@ impl Checker<'_> {
         let (share, least_ns) = (bound["share"].as_f64().unwrap_or(0.0), int(&bound["least_ns"]));
         let (left, mut worst) = (Cells::new(&mended), None);
         let peer_groups: Vec<_> = list(&diagnosis["peers"]).iter().map(ranges).collect();
+        // Their work is judged piece by piece, and the bound is of steps.
+        let unbounded = BTreeSet::from_iter(ranges(&diagnosis["without_steps"]));
         for (&(region, phase), cells) in
             left.0.iter().filter(|(key, _)| matches!(key.1, Phase::Step(_)))
         {
@@ -127,8 +126,8 @@ impl Checker<'_> {
                 let compute = |cell: &Cell| cell.time("compute").unwrap_or_default();
                 let reference_ns = self.cells.median(peers, region, phase, compute).most as f64;
                 let pieces = self.cells.median(peers, region, phase, Cell::pieces).least.max(1);
-                for (rank, cell) in peers.iter().filter_map(|rank| Some((*rank, cells.get(rank)?)))
-                {
+                let bounded = peers.iter().filter(|rank| !unbounded.contains(rank));
+                for (rank, cell) in bounded.filter_map(|rank| Some((*rank, cells.get(rank)?))) {
                     let more_work = (cell.pieces().most as f64 / pieces as f64).max(1.0);
                     let most_ns = ((1.0 + share) * reference_ns * more_work) as i64 + least_ns;
                     let over_ns = compute(cell).least - most_ns;

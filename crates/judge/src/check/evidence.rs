@@ -131,9 +131,11 @@ impl Checker<'_> {
         let mut own = lengths(rank);
         own.sort_unstable();
         let most_ns: i64 = own.iter().rev().take(count).sum();
-        // From its shortest piece to about its middle one, or to the middle peer's mean.
+        // From its shortest piece to about its middle one or the mean of its others, or to the middle peer's mean.
         let (shortest_ns, long_ns) =
             [0, 3].map(|quarter| own.get(own.len() * quarter / 4).copied().unwrap_or(0)).into();
+        let others = &own[..own.len().saturating_sub(count)];
+        let long_ns = long_ns.max(others.iter().sum::<i64>() / others.len().max(1) as i64);
         let own_piece = Bounds { least: shortest_ns, most: long_ns + long_ns / 100 };
         let theirs = Bounds::median(subject.peers.iter().map(|&peer| {
             let all = lengths(peer);

@@ -98,7 +98,7 @@ fn linked_sides(rows: &Rows, rank: u32) -> Vec<(Link, Side)> {
 fn sides(rows: &Rows, rank: u32) -> Vec<Side> {
     let (mut sides, mut open) = (Vec::<Side>::new(), HashMap::<u64, usize>::new());
     for (number, row) in rows.of(rank).iter().enumerate() {
-        for &part in &row.parts {
+        for &part in row.parts.iter() {
             let word = rows.text(part.kind);
             if let Some(role) = role_of(word, part.kind == row.op) {
                 open.extend(part.request.map(|request| (request, sides.len())));

@@ -1,10 +1,10 @@
 //! "At Y, the replay is Z shorter": a mend changes the work that its answer names, and no other.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::Value;
 
-use super::cells::{Bounds, Cells, Phase};
+use super::cells::{Bounds, Cell, Phase, is_pause, stays};
 use super::rows::{Name, Rows};
 use super::{Checker, Claim};
 use crate::json::{int, list};
@@ -21,17 +21,25 @@ pub(super) struct Change {
 impl Checker<'_> {
     /// What `after` takes off the work of `before`. All three have the same rows, at other times.
     pub(super) fn changes(&self, before: Option<&Rows>, after: &Rows) -> Vec<Change> {
-        let (before, after) = (before.map(Cells::new), Cells::new(after));
-        let mut changes = Vec::new();
-        for (&(region, phase), cells) in &before.as_ref().unwrap_or(&self.cells).0 {
-            for (&rank, cell) in cells {
-                let left_ns = after.get(rank, region, phase).map_or(0, |it| it.work_ns());
-                changes.push(Change { rank, region, phase, taken_ns: cell.work_ns() - left_ns });
+        let before = before.unwrap_or(&self.rows);
+        let mut taken = BTreeMap::<_, i64>::new();
+        for (rank, (was, is)) in (0..).zip(before.ranks.iter().zip(&after.ranks)) {
+            for (stay, phase) in stays(was) {
+                for at in stay {
+                    let shorter_ns = was[at].length_ns() - is[at].length_ns();
+                    let in_block_ns =
+                        if shorter_ns != 0 && before.is_compute(&was[at]) { shorter_ns } else { 0 };
+                    let taken_ns = was[at].gap_ns - is[at].gap_ns + in_block_ns;
+                    if taken_ns != 0 && !is_pause(before, was, at) {
+                        // Each export numbers its names anew.
+                        *taken.entry((rank, phase, self.rows.of(rank)[at].region)).or_default() +=
+                            taken_ns;
+                    }
+                }
             }
         }
-        changes.retain(|it| it.taken_ns != 0);
-        changes.sort_by_key(|it| (it.rank, it.phase, it.region));
-        changes
+        let change = |((rank, phase, region), taken_ns)| Change { rank, region, phase, taken_ns };
+        taken.into_iter().filter(|it| it.1 != 0).map(change).collect()
     }
 
     /// The changes only shorten, and only cells that `is_named`.
@@ -83,9 +91,8 @@ impl Checker<'_> {
             if !unshown.contains(&rank) {
                 continue;
             }
-            let piece =
-                |cell: &super::cells::Cell| cell.work_ns() / cell.pieces_ns.len().max(1) as i64;
-            let is_above = |measure: &dyn Fn(&super::cells::Cell) -> i64| {
+            let piece = |cell: &Cell| cell.work_ns() / cell.pieces_ns.len().max(1) as i64;
+            let is_above = |measure: &dyn Fn(&Cell) -> i64| {
                 let exact = |cell: &_| Bounds { least: measure(cell), most: measure(cell) };
                 let median = self.cells.median(&subject.peers, region, phase, exact);
                 self.cells.get(rank, region, phase).is_some_and(|cell| measure(cell) > median.most)

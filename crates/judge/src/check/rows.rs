@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::io::Read;
 use std::ops::Range;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 
@@ -17,7 +18,7 @@ const OFF_CPU: [(&str, &str); 6] = [
 ];
 
 /// Times count from the run's first row, as answers give them.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Rows {
     /// By rank, in the rank's own order, so that an event's number is its row's index.
     pub(crate) ranks: Vec<Vec<Row>>,
@@ -36,7 +37,7 @@ pub(crate) struct Row {
     pub gap_ns: i64,
     pub start_ns: i64,
     pub end_ns: i64,
-    pub parts: Vec<Part>,
+    pub parts: Arc<[Part]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -88,9 +89,8 @@ impl Reader {
         }
         let (op, region) = (self.name(&cells[3]), self.name(unguarded(&cells[4])));
         let (start_ns, end_ns) = (cells[5].parse()?, cells[6].parse()?);
-        let gap_ns = self.rows.ranks[rank].last().map_or(0, |last| start_ns - last.end_ns);
-        let (step, parts) = (cells[2].parse().ok(), self.parts(op, cells)?);
-        self.rows.ranks[rank].push(Row { step, op, region, gap_ns, start_ns, end_ns, parts });
+        let (step, parts) = (cells[2].parse().ok(), self.parts(op, cells)?.into());
+        self.rows.ranks[rank].push(Row { step, op, region, gap_ns: 0, start_ns, end_ns, parts });
         Ok(())
     }
 
@@ -148,13 +148,34 @@ impl Rows {
         while table.read_record(&mut cells)? {
             reader.row(&cells).with_context(|| format!("in the exported row {cells:?}"))?;
         }
-        let mut rows = reader.rows;
-        let firsts = rows.ranks.iter().filter_map(|own| own.first());
-        let origin_ns = firsts.map(|row| row.start_ns).min().unwrap_or(0);
-        for row in rows.ranks.iter_mut().flatten() {
-            (row.start_ns, row.end_ns) = (row.start_ns - origin_ns, row.end_ns - origin_ns);
+        Ok(reader.rows.settled())
+    }
+
+    /// The same events in another run. Takes a rank, an event's number, its step and its times.
+    pub fn retimed(
+        &self,
+        times: impl IntoIterator<Item = (u32, u64, Option<u32>, Range<i64>)>,
+    ) -> Self {
+        let mut rows = self.clone();
+        for (rank, event, step, time) in times {
+            let row = &mut rows.ranks[rank as usize][event as usize];
+            (row.step, row.start_ns, row.end_ns) = (step, time.start, time.end);
         }
-        Ok(rows)
+        rows.settled()
+    }
+
+    /// Counts times from the first row, and works out the gaps.
+    fn settled(mut self) -> Self {
+        let firsts = self.ranks.iter().filter_map(|own| own.first());
+        let origin_ns = firsts.map(|row| row.start_ns).min().unwrap_or(0);
+        for rows in &mut self.ranks {
+            let mut last_end_ns = None;
+            for row in rows {
+                (row.start_ns, row.end_ns) = (row.start_ns - origin_ns, row.end_ns - origin_ns);
+                row.gap_ns = row.start_ns - last_end_ns.replace(row.end_ns).unwrap_or(row.start_ns);
+            }
+        }
+        self
     }
 
     /// Those of all ops and regions, without the regions around them.
