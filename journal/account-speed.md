@@ -1,6 +1,6 @@
 # What the account costs
 
-[Cost](../docs/diagnose.md#cost) has today's figures. This follows [account.md](account.md) and [expectation.md](expectation.md).
+[Cost](../docs/diagnose.md#the-loss-table) has today's figures. This follows [account.md](account.md) and [expectation.md](expectation.md).
 
 ## The problem
 

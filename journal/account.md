@@ -1,7 +1,7 @@
 # One account of lost time
 
 This replaces the rules in [what-is-usual.md](what-is-usual.md), [finding-the-origin.md](finding-the-origin.md) and
-the sweep in [diagnosis.md](diagnosis.md). [The books](../docs/diagnose.md#the-books) says how it works now.
+the sweep in [diagnosis.md](diagnosis.md). [The books](../docs/diagnose.md#the-loss-table) says how it works now.
 
 ## The problem
 

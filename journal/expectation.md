@@ -1,6 +1,6 @@
 # An expectation that faults do not move
 
-[The books](../docs/diagnose.md#the-books) says how it works now. This follows [account.md](account.md) and the misses
+[The books](../docs/diagnose.md#the-loss-table) says how it works now. This follows [account.md](account.md) and the misses
 in [planted-faults.md](planted-faults.md).
 
 ## The problem

@@ -1,6 +1,6 @@
 # Few peers, and faults beside a recording's own
 
-This follows [expectation.md](expectation.md). [The books](../docs/diagnose.md#the-books) says how it works now.
+This follows [expectation.md](expectation.md). [The books](../docs/diagnose.md#the-loss-table) says how it works now.
 
 ## The problem
 

@@ -88,6 +88,16 @@ fn summed<K: Ord, T>(
     sums.into_values().map(with_steps).collect()
 }
 
+/// For work that the peers, or the usual step, do not have at all.
+fn without_empty_reference(evidence: Evidence) -> Evidence {
+    match (evidence.time, evidence.reference_pieces) {
+        (TimeSpent::Compute, 0) => {
+            Evidence { reference: Reference::None, usual_step: None, ..evidence }
+        }
+        _ => evidence,
+    }
+}
+
 /// One for each rank and column.
 pub(crate) fn of_delays<'a>(
     (plan, table): (&GraphPlan, &LossTable),
@@ -110,10 +120,11 @@ pub(crate) fn of_delays<'a>(
         };
         Evidence { rank: Some(rank), outside, ..new(plan, table.peers_of(rank), column, reference) }
     };
-    summed(plan, keyed, start, |evidence, delay| {
+    let all = summed(plan, keyed, start, |evidence, delay| {
         add(evidence, [delay.spent, delay.reference], delay.excess_ns);
         delay.phases.clone()
-    })
+    });
+    all.into_iter().map(without_empty_reference).collect()
 }
 
 pub(crate) fn of_level((plan, table): (&GraphPlan, &LossTable), level: &Level) -> Evidence {
@@ -140,8 +151,9 @@ pub(crate) fn of_slowdowns<'a>(
         usual_step: plan.step_of(usual),
         ..new(plan, &table.peers[peers as usize], column, Reference::Usual)
     };
-    summed(plan, keyed, start, |evidence, slowdown| {
+    let all = summed(plan, keyed, start, |evidence, slowdown| {
         add(evidence, [slowdown.median, slowdown.usual], slowdown.excess_ns);
         slowdown.phase..=slowdown.phase
-    })
+    });
+    all.into_iter().map(without_empty_reference).collect()
 }

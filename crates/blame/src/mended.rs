@@ -36,7 +36,7 @@ pub(crate) fn joined(
     ranges.coalesce(join).collect()
 }
 
-fn listed(ranges: impl IntoIterator<Item = RangeInclusive<u32>>) -> String {
+pub(crate) fn listed(ranges: impl IntoIterator<Item = RangeInclusive<u32>>) -> String {
     let text = |range: RangeInclusive<u32>| match range.into_inner() {
         (first, last) if first == last => first.to_string(),
         (first, last) => format!("{first}..{last}"),

@@ -147,6 +147,15 @@ impl Finding {
     }
 }
 
+/// Such as a solver's further iterations. It is not lost time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MoreWork {
+    /// The median rank's further pieces, at their usual length.
+    pub extra_ns: Nanos,
+    /// The region that has most of it.
+    pub region_path: Option<String>,
+}
+
 /// What is not lost time. In the replay of `lost_scenario`, no rank's compute in a region and step lies
 /// above its peers' median by more than this share and this time together, unless it has more pieces.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -175,6 +184,8 @@ pub struct Diagnosis {
     pub unexplained_ns: Nanos,
     /// The ranks that have no steps to compare, or work in a task farm. The bound is not about them.
     pub without_steps: Vec<[u32; 2]>,
+    /// Null unless a twentieth of the time went to more pieces of work than the usual step has.
+    pub more_work: Option<MoreWork>,
     /// Largest gain first.
     pub findings: Vec<Finding>,
     /// What mending all findings but ordinary communication and file calls gives back, and the arguments

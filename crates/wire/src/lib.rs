@@ -11,7 +11,9 @@ mod views;
 mod waits;
 mod why;
 
-pub use diagnosis::{Bound, Diagnosis, DiagnosisQuery, Finding, FindingKind, LeastEvidence};
+pub use diagnosis::{
+    Bound, Diagnosis, DiagnosisQuery, Finding, FindingKind, LeastEvidence, MoreWork,
+};
 pub use evidence::{Evidence, Outside, Reference, TimeSpent};
 pub use hang::{Hang, HangLink, RankPlace, RankState};
 pub use interval::Interval;

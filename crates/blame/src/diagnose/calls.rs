@@ -128,6 +128,9 @@ impl Calls {
 
     /// Once every rank has had its own: the echoes, and by step group the lines that are nobody's.
     pub fn rest(&self, case: &Case) -> (Vec<Echo>, Vec<(usize, Line)>) {
+        // Only calls that the graph does not link pass a wait on. A rank that is frozen in a call holds up the others there.
+        let is_unlinked = !case.plan.unmodelled.is_empty();
+        let has_frozen = case.table.delays.iter().any(|delay| delay.column.kind.is_away());
         let (mut echoes, mut unowned) = (Vec::new(), Vec::new());
         for (index, group) in case.plan.groups.iter().enumerate() {
             let span = |at: u32| {
@@ -141,14 +144,19 @@ impl Calls {
             for line in divide(spans, group.steps.len() as u32) {
                 let (mut own, mut left) = (Vec::<Echo>::new(), Vec::new());
                 for span in line.spans.iter().cloned() {
-                    match self.source(&span, own.last()) {
+                    match self.source(&span, own.last().filter(|_| is_unlinked)) {
                         Some(source) => own.push(Echo { source, span }),
                         None => left.push(span),
                     }
                 }
                 // A slower network may well meet another fault in some of its steps.
+                let is_brief = line
+                    .phases()
+                    .iter()
+                    .all(|phases| phases.clone().count() <= 1 + ECHO_STEPS as usize);
                 let echo_ns = own.iter().map(|echo| echo.span.step_ns).sum::<i64>();
                 match echo_ns as f64 >= DENSE_SHARE * line.lost_ns as f64
+                    && (is_unlinked || has_frozen || is_brief)
                     || line.steps < 2 * ECHO_STEPS
                 {
                     true => echoes.extend(own),

@@ -30,6 +30,15 @@ pub(super) struct Candidate {
     pub line: Option<Line>,
     /// The least gain that is worth a line.
     pub least_ns: i64,
+    /// Whether it is all the delays that are too many to list one by one.
+    pub is_the_rest: bool,
+}
+
+impl Candidate {
+    pub fn of_the_rest(mut self) -> Self {
+        self.finding.text = format!("the smaller delays together: {}", self.finding.text);
+        Self { is_the_rest: true, ..self }
+    }
 }
 
 /// Rounds to two digits, down or up.
@@ -203,7 +212,19 @@ impl Case<'_> {
             };
             let has_any = own.iter().any(|it| is_most(&it));
             let delays = own.iter().filter(|it| !has_any || is_most(it)).map(|it| it.0);
-            all.entry(own[0].0.rank).or_default().extend(evidence::of_delays(source, delays));
+            let known = all.entry(own[0].0.rank).or_default();
+            for mut item in evidence::of_delays(source, delays) {
+                // The rank's level lies beneath its delays, and is mended there too.
+                let is_beneath = |it: &&Evidence| {
+                    (&it.region_path, it.time, it.outside) == (&item.region_path, item.time, None)
+                        && item.outside.is_none()
+                };
+                if let Some(level) = known.iter().find(is_beneath) {
+                    let share = level.excess_ns.0 as f64 / level.spent_ns.0 as f64;
+                    item.excess_ns.0 += (share * (item.spent_ns - item.excess_ns).0 as f64) as i64;
+                }
+                known.push(item);
+            }
         }
         all
     }
@@ -291,7 +312,9 @@ impl Case<'_> {
         let mut finding = self.blank(FindingKind::Stall, suspect.ranks.clone());
         let slowdowns = own.slowdowns.iter().flat_map(|set| &set.1).copied();
         let mut each = Vec::from_iter(self.evidence_by_rank(&own).into_values());
-        let mut of_all = evidence::of_slowdowns((self.plan, self.table), slowdowns.clone());
+        let widest =
+            own.slowdowns.iter().max_by_key(|set| set.0.len()).into_iter().flat_map(|set| &set.1);
+        let mut of_all = evidence::of_slowdowns((self.plan, self.table), widest.copied());
         if let ([rank], Entries::Slowdowns { .. }) = (&suspect.ranks[..], suspect.entries) {
             of_all.iter_mut().for_each(|evidence| evidence.rank = Some(*rank));
         }
@@ -327,6 +350,6 @@ impl Case<'_> {
         }
         finding.text = words::loss(self, &finding);
         let (mend, line) = (Mend::scenario(&mends), Some(suspect.line.clone()));
-        Ok(Candidate { finding, mend, line, least_ns: self.least_ns(suspect) })
+        Ok(Candidate { finding, mend, line, least_ns: self.least_ns(suspect), is_the_rest: false })
     }
 }

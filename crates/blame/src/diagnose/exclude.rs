@@ -55,6 +55,11 @@ impl Case<'_> {
             let sums = ranks.entry(rank).or_default().entry(column).or_default();
             *sums = [sums[0] + excess_ns, sums[1] + spent_ns];
         }
+        // No sick host is that slow, so many of them have the work that the others lack.
+        let is_common = 4 * finding.nodes.len() > self.plan.nodes.len();
+        ranks.retain(|_, slower| {
+            !is_common || slower.values().any(|&[excess_ns, ns]| 3 * excess_ns < 2 * ns)
+        });
         ranks.retain(|&rank, slower| {
             self.is_slower_in_all(rank, slower, selected.levels.is_empty())
         });

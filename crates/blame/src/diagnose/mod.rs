@@ -21,19 +21,25 @@ use std::ops::RangeInclusive;
 
 use itertools::Itertools;
 use ripplecast_sim::Scenario;
+use ripplecast_sim::loss::thresholds::RARE_STEPS;
 use ripplecast_sim::loss::{LossTable, Stage};
-use ripplecast_tile::{GraphPlan, Phase};
-use ripplecast_trace::words::counted;
+use ripplecast_tile::{GraphPlan, Phase, RegionId};
 use ripplecast_trace::{Nanos, Step};
 
+use self::candidate::Candidate;
 use self::price::{Priced, Pricer, together};
-use self::suspects::{Entries, Suspect};
-use self::thresholds::{FEWEST, LATE_PARTS, LEAST_PARTS, LONG_STALL_NS, SLIGHT_PARTS};
-use crate::answer::{Bound, Diagnosis, Finding, Interval};
+use self::suspects::{Entries, Suspect, Suspects};
+use self::thresholds::{
+    FEWEST, FIRST_FINDINGS, LATE_PARTS, LEAST_PARTS, LONG_STALL_NS, MORE_WORK_PARTS, SLIGHT_PARTS,
+};
+use crate::answer::{Bound, Diagnosis, Finding, Interval, MoreWork};
 use crate::{Mend, Result, Run, evidence};
 
 /// So many suspects are priced one by one. The smaller delays of ranks are priced as one.
 const MOST_PRICED: usize = 16;
+
+/// The answer leads with a fault unless another loss is so many times as large.
+const FAULT_WEIGHT: i64 = 4;
 
 /// A run, its table, and the steps that are judged.
 #[derive(Clone)]
@@ -74,7 +80,7 @@ impl<'a> Case<'a> {
 
     /// The least gain that is worth a line. A stall that shows in any plot of the steps needs less, and a
     /// loss that still lasts at the end goes by what it costs now.
-    fn least_ns(&self, Suspect { line, ranks, .. }: &Suspect) -> i64 {
+    fn least_ns(&self, Suspect { line, ranks, entries, .. }: &Suspect) -> i64 {
         let (share_ns, slight_ns) = (self.judged_ns / LEAST_PARTS, self.judged_ns / SLIGHT_PARTS);
         let [first, last] = [*line.extent().start(), *line.extent().end()].map(Phase);
         let step_ns = self.table.peers_of(ranks[0]).step_ns;
@@ -82,6 +88,10 @@ impl<'a> Case<'a> {
         let end = self.plan.groups[self.plan.group_at(first)].shut_down().0 - 1;
         let least_ns = match line.steps as usize {
             _ if step_ns == 0 || Stage::of(self.plan, first) != Stage::Steps => share_ns,
+            // All ranks of many a program do more in their first step, or where two rhythms meet.
+            ..FEWEST if ranks.len() > 1 && matches!(entries, Entries::Slowdowns { .. }) => {
+                (RARE_STEPS[1] * step_ns).max(slight_ns.min(LONG_STALL_NS))
+            }
             ..FEWEST => (step_ns / 2).max(slight_ns.min(LONG_STALL_NS)),
             steps if last.0 + 1 >= judged.0.min(end) && 8 * steps >= 7 * line.extent().count() => {
                 let span_ns = self.run.summary.span_ns(&(first..=last));
@@ -98,8 +108,8 @@ impl<'a> Case<'a> {
         Scenario { seed: own.seed.filter(|_| !own.jitter.is_empty()), ..own.then(mend) }.words()
     }
 
-    /// Largest gain first.
-    fn findings(&self, listed: Vec<Priced>) -> Vec<Finding> {
+    /// Largest gain first, with the place of the loss that the answer leads with.
+    fn findings(&self, listed: &[Priced]) -> (Vec<Finding>, Option<usize>) {
         let gain =
             |finding: &Finding| finding.gain_ns.max(finding.farm_gain_ns.unwrap_or_default());
         let order = (0..listed.len())
@@ -115,49 +125,95 @@ impl<'a> Case<'a> {
             }
             finding
         };
-        order.iter().map(finding).collect()
+        // A fault is news, where uneven load and bottlenecks are the program's own.
+        let leads = order.iter().map(|&at| &listed[at]).enumerate().filter(|it| it.1.may_lead());
+        let weight = |it: &Priced| {
+            it.worth_ns() * if it.candidate.finding.kind.is_fault() { FAULT_WEIGHT } else { 1 }
+        };
+        let lead = leads.rev().max_by_key(|it| weight(it.1)).map(|it| it.0);
+        (order.iter().map(finding).collect(), lead)
     }
 
-    fn diagnose(&self) -> Result<Diagnosis> {
-        let (mut pricer, mut notes) = (Pricer::new(self), Vec::new());
+    fn more_work(&self) -> Option<MoreWork> {
+        let all = self.table.more_work_ns(self.plan, |phase| self.judges(phase.0));
+        let sum = |regions: &[(u32, RegionId, i64)]| regions.iter().map(|it| it.2).sum::<i64>();
+        let regions = all.chunk_by(|left, right| left.0 == right.0).max_by_key(|it| sum(it))?;
+        let path = &self.plan.regions[regions.iter().max_by_key(|it| it.2)?.1.index()].path;
+        let region_path = Some(path.clone()).filter(|path| !path.is_empty());
+        (sum(regions) * MORE_WORK_PARTS >= self.judged_ns.max(1))
+            .then_some(MoreWork { extra_ns: Nanos(sum(regions)), region_path })
+    }
+
+    /// The mends of all that is lost, and the bottlenecks among that.
+    fn lost(&self, pricer: &mut Pricer) -> Result<(Scenario, Vec<Candidate>)> {
         let ideal = Vec::from_iter(
             [self.in_judged_steps(Mend::all())].into_iter().chain(self.tracer_mend()),
         );
         let awaitable = self.awaitable();
-        let accounted =
-            self.phases.iter().flatten().next().filter(|_| self.steps.is_some()).cloned();
-        let accounted = accounted.map_or_else(|| self.run.summary.phases(None), Ok)?;
+        let accounted = self.phases.iter().flatten().next().filter(|_| self.steps.is_some());
+        let accounted = accounted.cloned().map_or_else(|| self.run.summary.phases(None), Ok)?;
         let replay = self.run.mended_with(&ideal, (!awaitable.is_empty()).then_some(accounted))?;
-        let bottlenecks = self.bottlenecks(awaitable, &replay.account);
-        let mut lost = Mend::scenario(&ideal);
-        pricer.remember(lost.clone(), replay.gain_ns);
+        let mut bottlenecks = self.bottlenecks(awaitable, &replay.account);
+        let ideal = Mend::scenario(&ideal);
+        pricer.remember(ideal.clone(), replay.gain_ns);
+        let with =
+            |all: &[Candidate]| together([&ideal].into_iter().chain(all.iter().map(|it| &it.mend)));
+        bottlenecks.extend(self.serial_work(pricer, &with(&bottlenecks))?);
+        Ok((with(&bottlenecks), bottlenecks))
+    }
 
-        let mut suspects = self.suspects();
+    /// The findings that are worth a line, with their prices. What the others lost is in the imbalance.
+    fn listed(&self, pricer: &mut Pricer, bottlenecks: Vec<Candidate>) -> Result<Vec<Priced>> {
+        let Suspects { apart, folded_ns } = self.suspects();
         // A replay seldom gives back more than the excess.
-        let (mut apart, mut small): (Vec<_>, Vec<_>) =
-            suspects.apart.drain(..).partition(|it| 3 * it.line.lost_ns >= 2 * self.least_ns(it));
-        let rest = apart.split_off(MOST_PRICED.min(apart.len()));
+        let (mut priced, mut left): (Vec<_>, Vec<_>) =
+            apart.into_iter().partition(|it| 3 * it.line.lost_ns >= 2 * self.least_ns(it));
         let in_steps = |it: &Suspect| it.entries == Entries::Delays(Some(Stage::Steps));
-        let (rest, unpriced): (Vec<_>, Vec<_>) = rest.into_iter().partition(in_steps);
-        if !unpriced.is_empty() {
-            notes.push(format!(
-                "{} more are too small to be among those priced.",
-                counted(unpriced.len() as u64, "finding")
-            ));
+        let rest =
+            priced.extract_if(MOST_PRICED.min(priced.len()).., |it| in_steps(it)).collect_vec();
+        priced.truncate(2 * MOST_PRICED);
+        let mut candidates: Vec<_> = priced.iter().map(|it| self.candidate(it)).try_collect()?;
+        if !rest.is_empty() {
+            priced.push(Suspect::joined(rest));
+            candidates.push(self.candidate(&priced[priced.len() - 1])?.of_the_rest());
         }
-        apart.extend((!rest.is_empty()).then(|| Suspect::joined(rest)));
-        small.retain(in_steps);
-        let folded_ns =
-            small.iter().map(|it| *it.sizes_ns.end()).fold(suspects.folded_ns, i64::max);
-        let mut candidates =
-            apart.iter().map(|suspect| self.candidate(suspect)).collect::<Result<Vec<_>>>()?;
-        candidates.extend(self.imbalance(folded_ns, &apart.iter().collect_vec())?);
-        lost = together([&lost].into_iter().chain(bottlenecks.iter().map(|it| &it.mend)));
+        for candidate in
+            candidates.iter_mut().skip(FIRST_FINDINGS).filter(|it| it.least_ns < LONG_STALL_NS)
+        {
+            let is_brief =
+                candidate.line.as_ref().is_some_and(|line| (line.steps as usize) < FEWEST);
+            candidate.least_ns = if is_brief {
+                (self.judged_ns / LEAST_PARTS).clamp(1, LONG_STALL_NS)
+            } else {
+                candidate.least_ns
+            };
+        }
+        let mends = candidates.iter().map(|it| it.mend.clone()).collect_vec();
         candidates.extend(bottlenecks.into_iter().chain(self.tracer()).chain(self.file_calls()));
         candidates.push(self.communication());
-        let mut listed = pricer.list(candidates)?;
-        pricer.finish(&mut listed)?;
+        let mut listed = pricer.add_listed(Vec::new(), candidates)?;
 
+        let is_listed =
+            |it: &(Suspect, Scenario)| listed.iter().any(|own| own.candidate.mend == it.1);
+        let (kept, dropped): (Vec<_>, Vec<_>) = priced.into_iter().zip(mends).partition(is_listed);
+        left.extend(dropped.into_iter().map(|it| it.0));
+        let sizes_ns = left.iter().filter(|it| in_steps(it)).map(|it| *it.sizes_ns.end());
+        let imbalance = self.imbalance(
+            sizes_ns.fold(folded_ns, i64::max),
+            &kept.iter().map(|it| &it.0).collect_vec(),
+        )?;
+        listed = pricer.add_listed(listed, imbalance.into_iter().collect())?;
+        if listed.iter().all(|it| it.candidate.mend.mend.is_empty()) {
+            listed = pricer.add_listed(listed, self.scatter().into_iter().collect())?;
+        }
+        pricer.finish(&mut listed)?;
+        Ok(listed)
+    }
+
+    fn diagnose(&self) -> Result<Diagnosis> {
+        let (mut pricer, mut notes) = (Pricer::new(self), Vec::new());
+        let (lost, bottlenecks) = self.lost(&mut pricer)?;
+        let listed = self.listed(&mut pricer, bottlenecks)?;
         let mend = together(listed.iter().map(|it| &it.candidate.mend));
         let [lost_ns, gain_ns] = pricer.gains_ns(&[lost.clone(), mend.clone()])?[..] else {
             unreachable!("two were priced")
@@ -170,6 +226,7 @@ impl<'a> Case<'a> {
         let judged_steps = evidence::steps_of(self.plan, self.phases.iter().flatten().cloned());
         let mended = listed.iter().filter(|it| !it.candidate.mend.mend.is_empty()).count();
         let least_ns = self.table.peers.iter().map(|peers| peers.least_ns).max().unwrap_or(0);
+        let (findings, lead) = self.findings(&listed);
         let mut diagnosis = Diagnosis {
             answer: String::new(),
             total_ns: self.run.summary.outline.total(),
@@ -184,7 +241,8 @@ impl<'a> Case<'a> {
             gain_ns: Nanos(gain_ns),
             scenario: self.arguments(&mend),
             exclude: self.sick_hosts(listed.iter().map(|it| &it.candidate))?,
-            findings: self.findings(listed),
+            more_work: self.more_work(),
+            findings,
             peers: self.table.peers.iter().map(evidence::ranks_of).collect(),
             bound: Bound { share: self.table.bound_share, least_ns: Nanos(3 * least_ns) },
             without_steps: self
@@ -198,7 +256,7 @@ impl<'a> Case<'a> {
             notes,
             hang: None,
         };
-        diagnosis.answer = words::answer(&diagnosis, mended);
+        diagnosis.answer = words::answer(&diagnosis, mended, lead);
         Ok(diagnosis)
     }
 }

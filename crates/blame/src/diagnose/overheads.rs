@@ -5,16 +5,20 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use ripplecast_sim::loss::{Stage, TimeKind};
-use ripplecast_sim::{Clause, Scenario};
+use ripplecast_sim::{Clause, MAX_BALANCED, Scenario};
 use ripplecast_tile::RegionId;
 use ripplecast_trace::{Nanos, RankId};
 
 use super::candidate::{Candidate, just_above, most};
+use super::price::{Pricer, together};
 use super::suspects::{Entries, Suspect};
-use super::thresholds::{DENSE_SHARE, HEADROOM, LEAST_PARTS, ONE_REGION, SLIGHT_PARTS};
+use super::thresholds::{
+    HEADROOM, LEAST_PARTS, ONE_REGION, SERIAL_PARTS, SLIGHT_PARTS, WIDE_SCATTER,
+};
 use super::{Case, words};
 use crate::account::Account;
 use crate::answer::{Finding, FindingKind};
+use crate::mended::{listed, runs};
 use crate::{Mend, Result};
 
 const MOST_BOTTLENECKS: usize = 3;
@@ -32,7 +36,13 @@ pub(super) struct Work {
 
 impl Case<'_> {
     fn overhead(&self, finding: Finding, mend: Scenario) -> Candidate {
-        Candidate { finding, mend, line: None, least_ns: (self.judged_ns / LEAST_PARTS).max(1) }
+        Candidate {
+            finding,
+            mend,
+            line: None,
+            least_ns: (self.judged_ns / LEAST_PARTS).max(1),
+            is_the_rest: false,
+        }
     }
 
     /// Each rank's time of one kind, by region.
@@ -44,25 +54,22 @@ impl Case<'_> {
         })
     }
 
-    /// The work that few ranks have. If ranks wait for much of the run, also that which all have, since
-    /// they may do it one after another.
-    pub fn awaitable(&self) -> Vec<Work> {
-        let (all, total_ns) = (self.plan.ranks() as usize, self.run.summary.outline.total().0);
-        let busy_ns = self.table.totals.iter().flatten().map(|(_, amount)| amount.ns).sum::<i64>();
-        let waits_much = (busy_ns as f64) < DENSE_SHARE * all as f64 * total_ns as f64;
-        let mut found = Vec::new();
+    /// Each region's compute, with the ranks that have a share of it.
+    fn regions(&self) -> impl Iterator<Item = Work> {
         let by_region = self.totals(TimeKind::Compute).into_group_map_by(|total| total.1);
-        for (region, mut totals) in by_region.into_iter().sorted_by_key(|it| it.0) {
+        by_region.into_iter().sorted_by_key(|it| it.0).map(|(region, mut totals)| {
             let most_ns = totals.iter().map(|total| total.2).max().unwrap_or(0);
             totals.retain(|total| SHARE_PARTS * total.2 >= most_ns);
             let (ranks, busy_ns) =
-                (totals.iter().map(|it| it.0).collect_vec(), totals.iter().map(|it| it.2).sum());
-            found.extend((2 * ranks.len() <= all || waits_much).then_some(Work {
-                ranks,
-                region: Some(region),
-                busy_ns,
-            }));
-        }
+                (totals.iter().map(|it| it.0).collect(), totals.iter().map(|it| it.2).sum());
+            Work { ranks, region: Some(region), busy_ns }
+        })
+    }
+
+    /// The work that few ranks have.
+    pub fn awaitable(&self) -> Vec<Work> {
+        let all = self.plan.ranks() as usize;
+        let mut found = self.regions().filter(|work| 2 * work.ranks.len() <= all).collect_vec();
         for peers in self.table.peers.iter().filter(|peers| 2 * peers.ranks.len() <= all) {
             let totals = peers.ranks.iter().flat_map(|rank| &self.table.totals[rank.index()]);
             let totals =
@@ -89,14 +96,6 @@ impl Case<'_> {
         };
         let held_ns = of_ranks(&account.path_ns).min(work.busy_ns);
         let (ranks, busy_ns) = (work.ranks.len() as i64, work.busy_ns as f64);
-        if 2 * ranks > all {
-            // Work that is done in turn makes more waiting than it takes.
-            let caused_ns = *account.region_caused_ns.get(work.region?.index())?;
-            let is_serial = caused_ns >= work.busy_ns && caused_ns / all >= least_ns;
-            return is_serial.then(|| {
-                (held_ns.min(caused_ns / all), 1. - busy_ns / (busy_ns + caused_ns as f64))
-            });
-        }
         let waited_ns = of_ranks(&account.caused_ns) / (all - ranks);
         // A server's own waiting is charged to those who keep it idle, but its clients wait for it.
         let most_ns = waited_ns.max(of_ranks(&account.direct_ns) / (all - ranks));
@@ -110,33 +109,58 @@ impl Case<'_> {
         let awaited =
             all.into_iter().filter_map(|work| Some((self.awaited(&work, account)?, work)));
         let (mut kept, mut few) = (Vec::<(f64, Work)>::new(), BTreeSet::new());
-        let is_few = |count: usize| 2 * count <= self.plan.ranks() as usize;
         for ((_, share), work) in awaited.sorted_by_key(|((held_ns, _), _)| Reverse(*held_ns)) {
             let covers = |(_, other): &(f64, Work)| {
                 other.region.zip(work.region).is_none_or(|(one, two)| one == two)
                     && other.ranks.contains(&work.ranks[0])
             };
-            let own = if is_few(work.ranks.len()) { &work.ranks[..] } else { &[] };
-            let more = own.iter().filter(|rank| !few.contains(*rank)).count();
-            if kept.len() < MOST_BOTTLENECKS && is_few(few.len() + more) && !kept.iter().any(covers)
-            {
-                few.extend(own.iter().copied());
+            let more = work.ranks.iter().filter(|rank| !few.contains(*rank)).count();
+            let are_few = 2 * (few.len() + more) <= self.plan.ranks() as usize;
+            if kept.len() < MOST_BOTTLENECKS && are_few && !kept.iter().any(covers) {
+                few.extend(work.ranks.iter().copied());
                 kept.push((share, work));
             }
         }
-        let candidate = |(share, Work { ranks, region, .. }): (f64, Work)| {
-            let mend =
-                region.into_iter().fold(Mend::by((100. * share).ceil() / 100.), |mend, it| {
-                    mend.regions(self.plan, &[it])
-                });
-            let (mend, is_serial) =
-                (self.in_judged_steps(mend.ranks(self.plan, &ranks)), !is_few(ranks.len()));
-            let mut finding = self.blank(FindingKind::Bottleneck, ranks);
-            finding.set_region(region.map(|region| self.plan.regions[region.index()].path.clone()));
-            finding.text = words::bottleneck(self, &finding, is_serial);
-            self.overhead(finding, Mend::scenario(&[mend]))
+        kept.iter().map(|(share, work)| self.bottleneck(work, *share)).collect()
+    }
+
+    fn bottleneck(&self, Work { ranks, region, .. }: &Work, share: f64) -> Candidate {
+        let mend = Mend::by((100. * share).ceil() / 100.).ranks(self.plan, ranks);
+        let mend = region.iter().fold(mend, |mend, &region| mend.regions(self.plan, &[region]));
+        let mut finding = self.blank(FindingKind::Bottleneck, ranks.clone());
+        finding.set_region(region.map(|region| self.plan.regions[region.index()].path.clone()));
+        finding.text =
+            words::bottleneck(self, &finding, 2 * ranks.len() > self.plan.ranks() as usize);
+        self.overhead(finding, Mend::scenario(&[self.in_judged_steps(mend)]))
+    }
+
+    /// Work that most ranks have, and do one after another: a run without it is shorter by far more than
+    /// any rank spends on it. It is looked for if ranks still wait much with all that is `lost` mended.
+    /// A job's main work is left out, since a pipeline does that in turn by design.
+    pub fn serial_work(&self, pricer: &mut Pricer, lost: &Scenario) -> Result<Vec<Candidate>> {
+        let (all, total_ns) = (i64::from(self.plan.ranks()), self.run.summary.outline.total().0);
+        let lost_ns = pricer.gains_ns(std::slice::from_ref(lost))?[0];
+        let busy_ns = self.table.totals.iter().flatten().map(|(_, amount)| amount.ns).sum::<i64>();
+        let waiting_ns = total_ns - lost_ns - busy_ns / all;
+        let is_wanted = |work: &Work| {
+            2 * work.ranks.len() as i64 > all
+                && 2 * work.busy_ns < busy_ns
+                && SERIAL_PARTS * work.busy_ns >= total_ns
         };
-        kept.into_iter().map(candidate).collect()
+        if SERIAL_PARTS * waiting_ns < total_ns {
+            return Ok(Vec::new());
+        }
+        let regions = self.regions().filter(is_wanted).sorted_by_key(|work| Reverse(work.busy_ns));
+        let regions = regions.take(2 * MOST_BOTTLENECKS).collect_vec();
+        let without = regions.iter().map(|work| together([lost, &self.bottleneck(work, 1.).mend]));
+        let gains_ns = pricer.gains_ns(&without.collect_vec())?;
+        let serial = regions.iter().zip(gains_ns).filter_map(|(work, gain_ns)| {
+            let own = self.totals(TimeKind::Compute).filter(|it| Some(it.1) == work.region);
+            let (each_ns, held_ns) = (own.map(|it| it.2).max()?, gain_ns - lost_ns);
+            (held_ns >= 2 * each_ns)
+                .then(|| self.bottleneck(work, 1. - each_ns as f64 / held_ns as f64))
+        });
+        Ok(serial.take(MOST_BOTTLENECKS).collect())
     }
 
     /// The levels that do not stand out, and the delays of up to `folded_ns` a step that are not `listed`.
@@ -184,6 +208,8 @@ impl Case<'_> {
             regions.chain(selected.levels.iter().map(|(it, _)| (it.column.region, it.excess_ns))),
             ONE_REGION,
         );
+        let single = selected.delays.iter().filter(|it| it.0.steps() == 1).map(|it| it.0.excess_ns);
+        let in_turn = 2 * single.sum::<i64>() > lost_ns.values().sum();
         let mut own = selected;
         own.delays
             .retain(|it| it.0.rank == worst && region.is_none_or(|own| own == it.0.column.region));
@@ -191,8 +217,31 @@ impl Case<'_> {
             .retain(|it| it.0.rank == worst && region.is_none_or(|own| own == it.0.column.region));
         finding.evidence = self.evidence_by_rank(&own).remove(&worst).unwrap_or_default();
         finding.set_region(region.map(|region| self.plan.regions[region.index()].path.clone()));
-        finding.text = words::imbalance(self, &finding);
+        finding.text = words::imbalance(self, &finding, in_turn);
         Ok(Some(self.overhead(finding, Mend::scenario(&mends))))
+    }
+
+    /// Scatter is in no entry, but the last rank of each step still sets the pace. Balancing would mend
+    /// any other finding too, so this is for a run that has none.
+    pub fn scatter(&self) -> Option<Candidate> {
+        let peers =
+            self.table.peers.iter().filter(|it| it.has_steps).max_by_key(|it| it.ranks.len())?;
+        let phases = self.phases[peers.group].as_ref()?;
+        let fits =
+            (phases.end().index() + 1 - phases.start().index()) * peers.ranks.len() <= MAX_BALANCED;
+        let mut clause = self.all_off(true);
+        clause.0.remove("by");
+        if peers.ranks.len() < self.plan.ranks() as usize {
+            clause.0.insert("rank".into(), listed(runs(peers.ranks.iter().map(|rank| rank.0))));
+        }
+        let mut finding = self.blank(FindingKind::Imbalance, peers.ranks.clone());
+        finding.text =
+            "the load scatters from step to step, and each step's last rank sets the pace".into();
+        let is_wide = self.table.bound_share >= WIDE_SCATTER
+            && self.run.replayer.scenario().balance.is_empty();
+        let mend = Scenario { balance: vec![clause], ..Scenario::default() };
+        (fits && is_wide && self.run.replayer.scenario().mend.is_empty())
+            .then(|| self.overhead(finding, mend))
     }
 
     /// Takes all the time off, in the judged steps if those are not all.

@@ -38,6 +38,10 @@ impl Priced {
         !self.candidate.mend.mend.is_empty()
     }
 
+    pub fn may_lead(&self) -> bool {
+        self.is_mendable() && !self.candidate.is_the_rest && self.candidate.finding.behind.is_none()
+    }
+
     /// The most that any of its prices says it is worth.
     pub fn worth_ns(&self) -> i64 {
         let finding = &self.candidate.finding;
@@ -102,16 +106,19 @@ impl<'a> Pricer<'a> {
         Ok(())
     }
 
-    /// Prices candidates, costliest first, and keeps those that are worth a line by any of their prices.
-    pub fn list(&mut self, candidates: Vec<Candidate>) -> Result<Vec<Priced>> {
+    /// Prices candidates, costliest first, and adds those that are worth a line by any of their prices.
+    pub fn add_listed(
+        &mut self,
+        mut all: Vec<Priced>,
+        candidates: Vec<Candidate>,
+    ) -> Result<Vec<Priced>> {
         let gains_ns =
             self.gains_ns(&Vec::from_iter(candidates.iter().map(|it| it.mend.clone())))?;
-        let mut all =
-            Vec::from_iter(candidates.into_iter().zip(gains_ns).map(|(mut candidate, gain_ns)| {
-                (candidate.finding.gain_ns, candidate.finding.alone_ns) =
-                    (Nanos(gain_ns), Nanos(gain_ns));
-                Priced { scenario: candidate.mend.clone(), candidate }
-            }));
+        all.extend(candidates.into_iter().zip(gains_ns).map(|(mut candidate, gain_ns)| {
+            (candidate.finding.gain_ns, candidate.finding.alone_ns) =
+                (Nanos(gain_ns), Nanos(gain_ns));
+            Priced { scenario: candidate.mend.clone(), candidate }
+        }));
         let is_listed = |it: &Priced| it.worth_ns() >= it.candidate.least_ns;
         self.price_alone(&mut all, |it| !is_listed(it))?;
         all.retain(is_listed);

@@ -4,10 +4,11 @@
 //! nothing. Losses that most steps have, on changing ranks, are the program's uneven load.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use itertools::Itertools;
-use ripplecast_sim::loss::{Column, Delay, Slowdown, Stage, TimeKind};
+use ripplecast_sim::loss::{Amount, Column, Delay, Slowdown, Stage, TimeKind};
 use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::RankId;
 
@@ -155,6 +156,27 @@ impl Case<'_> {
         lines
     }
 
+    /// Whether a rank's own time is as in its other steps, and only its peers' median has moved.
+    fn kept_its_pace(&self, Suspect { ranks, line, entries, .. }: &Suspect) -> bool {
+        let steps = self.plan.group_of(ranks[0]).steps.len();
+        let is_its = |it: &&Delay| it.is_even() && line.has(it.phases.start().0);
+        let delays = self.table.delays_of(ranks[0]).iter().filter(is_its);
+        if *entries != Entries::Delays(Some(Stage::Steps))
+            || (line.steps as usize) < FEWEST.max(steps / 8)
+        {
+            return false;
+        }
+        let mut columns = BTreeMap::<Column, Amount>::new();
+        delays.clone().for_each(|delay| *columns.entry(delay.column).or_default() += delay.spent);
+        let rise_ns = self.table.totals[ranks[0].index()].iter().filter_map(|(column, all)| {
+            let own = columns.get(column)?;
+            let others = Amount { ns: all.ns - own.ns, pieces: all.pieces - own.pieces };
+            Some(own.ns as f64 - others.piece_ns() * own.pieces as f64)
+        });
+        let excess_ns = delays.map(|delay| delay.excess_ns).sum::<i64>();
+        2 * excess_ns > line.lost_ns && 4. * rise_ns.sum::<f64>().abs() < excess_ns as f64
+    }
+
     /// Losses in calls that are nobody's are one suspect if they come at one time, in whichever groups.
     fn of_calls(&self, mut lines: Vec<(usize, Line)>) -> Vec<Suspect> {
         lines.sort_by_key(|(_, line)| Reverse(line.lost_ns));
@@ -217,6 +239,7 @@ impl Case<'_> {
                 let stretches =
                     lines[..count].iter().map(|it| it.line.phases().len()).sum::<usize>();
                 let is_noisy = self.plan.nodes.len() >= FEW_RANKS
+                    && stretches >= 2 * FEW_RANKS
                     && ranks >= FEW_RANKS.max(size / 4)
                     && lines[..count].iter().map(|it| it.line.steps as usize).sum::<usize>()
                         <= FEWEST * stretches;
@@ -345,12 +368,24 @@ impl Case<'_> {
                     false => group.phases(),
                 };
                 let Some(phases) = self.judged(&all) else { continue };
-                let lost_ns =
-                    self.table.levels_of(set[0]).iter().map(|level| level.excess_ns).sum::<i64>();
+                // A level holds beneath the rank's delays too.
+                let lost_ns = self.table.levels_of(set[0]).iter().map(|level| {
+                    let delays = self
+                        .table
+                        .delays_of(level.rank)
+                        .iter()
+                        .filter(|it| it.column == level.column);
+                    let beneath_ns = delays.map(|delay| delay.reference.ns).sum::<i64>();
+                    level.excess_ns as f64
+                        * (1. + beneath_ns as f64 / level.reference.ns.max(1) as f64)
+                });
+                let lost_ns = lost_ns.sum::<f64>() as i64;
                 let step_ns = (lost_ns / i64::from(all.end().0 - all.start().0 + 1)).max(1);
                 let is_part = |line: &mut Suspect| {
                     line.entries == Entries::Delays(Some(Stage::Steps))
                         && (*line.sizes_ns.end() < step_ns
+                            || line.line.steps as f64
+                                >= DENSE_SHARE * phases.clone().count() as f64
                             || 2 * line.line.steps as usize > phases.clone().count()
                                 && are_alike(line.line.step_ns(), step_ns, OTHER_KIND))
                         && line.ranks.iter().all(|rank| ranks.binary_search(rank).is_ok())
@@ -395,7 +430,9 @@ impl Case<'_> {
         let mut lines = self.lines_of_ranks(&mut calls);
         let (echoes, unowned) = calls.rest(self);
         let mut apart = self.of_levels(&mut lines);
-        let (alike, left) = self.join_alike(self.join_nodes(lines));
+        let steady = lines.extract_if(.., |line| self.kept_its_pace(line)).collect_vec();
+        let (alike, mut left) = self.join_alike(self.join_nodes(lines));
+        left.extend(steady);
         let is_moving = self.are_moving(&alike.iter().chain(&left).collect_vec());
         let is_slight =
             |it: &Suspect| it.line.lost_ns < self.least_ns(it).min(self.judged_ns / SLIGHT_PARTS);
@@ -406,7 +443,8 @@ impl Case<'_> {
             .chain(&left)
             .filter(|it| it.entries == Entries::Delays(Some(Stage::Steps)));
         let folded_ns = in_steps.map(|it| *it.sizes_ns.end()).max().unwrap_or(0);
-        apart.extend(kept.into_iter().chain(self.of_slowdowns()));
+        let (slowdowns, more) = self.join_alike(self.of_slowdowns());
+        apart.extend(kept.into_iter().chain(slowdowns).chain(more));
         for suspect in apart.iter_mut().filter(|it| matches!(it.entries, Entries::Delays(Some(_))))
         {
             let own = echoes.iter().filter(|echo| {

@@ -131,7 +131,13 @@ pub(super) fn loss(case: &Case, finding: &Finding) -> String {
     let (amount, [their, was]) =
         (amount(finding), if several { ["their", "were"] } else { ["its", "was"] });
     let than = match evidence.reference {
-        Reference::Usual => "than in the usual step".to_owned(),
+        Reference::Usual => {
+            match finding.evidence.iter().max_by_key(|it| it.excess_ns).and_then(|it| it.usual_step)
+            {
+                Some(step) => format!("than in a usual step (such as step {step})"),
+                None => "than in a usual step".to_owned(),
+            }
+        }
         Reference::Piece if finding.kind == FindingKind::Slow => {
             format!("than {their} peers for each task")
         }
@@ -174,6 +180,14 @@ pub(super) fn loss(case: &Case, finding: &Finding) -> String {
         TimeSpent::Polling => {
             format!("{who} took {amount} longer {than} between polls{place}{during}")
         }
+        TimeSpent::Compute if finding.evidence.iter().all(|it| it.reference == Reference::None) => {
+            let whose = if evidence.rank.is_some() {
+                format!("{their} peers do")
+            } else {
+                "the usual step does".into()
+            };
+            format!("{who} spent {amount} on work{place} that {whose} not have{during}")
+        }
         TimeSpent::Compute if finding.cause.is_some() => {
             format!("{who} {was} {state}, and took {amount} longer {than}{place}{during}")
         }
@@ -191,11 +205,17 @@ pub(super) fn bottleneck(case: &Case, finding: &Finding, is_serial: bool) -> Str
     }
 }
 
-pub(super) fn imbalance(case: &Case, finding: &Finding) -> String {
+/// `in_turn` says that it lies in single steps of changing ranks.
+pub(super) fn imbalance(case: &Case, finding: &Finding, in_turn: bool) -> String {
     let (who, place) = (who(case, finding).0, place(finding));
     let excess = time(Nanos(sum(&finding.evidence, |it| it.excess_ns.0)));
+    let shape = if in_turn {
+        "from step to step, as many ranks take longer in turn"
+    } else {
+        "from rank to rank"
+    };
     format!(
-        "the load{place} is uneven, with no one fault: most lies on {who}, with up to {excess} more than the median rank in all"
+        "the load{place} is uneven {shape}: {who} computed up to {excess} more than the median rank in all"
     )
 }
 
@@ -212,8 +232,8 @@ fn capitalised(text: &str) -> String {
     letters.next().into_iter().flat_map(char::to_uppercase).chain(letters).collect()
 }
 
-/// `mended` counts the findings that make up the diagnosis's gain.
-pub(super) fn answer(diagnosis: &Diagnosis, mended: usize) -> String {
+/// `mended` counts the findings that make up the diagnosis's gain, and `lead` is the one to begin with.
+pub(super) fn answer(diagnosis: &Diagnosis, mended: usize, lead: Option<usize>) -> String {
     let Diagnosis { total_ns, judged_ns, lost_ns, gain_ns, unexplained_ns, findings, .. } =
         diagnosis;
     let share = |part: Nanos| {
@@ -223,36 +243,46 @@ pub(super) fn answer(diagnosis: &Diagnosis, mended: usize) -> String {
         Some([first, last]) => format!("Steps {first}..{last} took {}", time(*judged_ns)),
         None => format!("The run took {}", time(*total_ns)),
     };
-    let is_loss = |finding: &&Finding| {
-        finding.scenario.iter().any(|word| diagnosis.scenario.contains(word) && word.contains('='))
-    };
-    let first = findings.iter().find(|finding| finding.kind.is_fault());
-    let lead = findings
-        .iter()
-        .find(|it| mended > 0 && it.behind.is_none() && (it.kind.is_fault() || is_loss(it)));
+    let lead = lead.map(|at| &findings[at]);
     let is_left = unexplained_ns.0 * LEAST_PARTS >= judged_ns.0.max(1);
+    let more = diagnosis.more_work.as_ref().map_or(String::new(), |more| {
+        let place = more.region_path.as_ref().and_then(|path| path.rsplit('/').next());
+        let place = place.map_or(String::new(), |name| format!(", most in {name}"));
+        format!(
+            " About {} went to more pieces of work than the usual step has{place}.",
+            share(more.extra_ns)
+        )
+    });
     let Some(lead) = lead else {
-        let largest = findings.first().filter(|finding| 10 * finding.gain_ns.0 >= judged_ns.0);
+        let scatter = match diagnosis.bound.share {
+            ..0.05 => String::new(),
+            share => format!(", beyond a scatter of up to {}", percent(1. + share)),
+        };
+        let largest = findings
+            .first()
+            .filter(|it| it.kind == FindingKind::Imbalance || 10 * it.gain_ns.0 >= judged_ns.0);
         let largest = largest.map_or(String::new(), |finding| {
-            let what = if finding.kind == FindingKind::Io {
-                "File calls take"
-            } else {
-                "Communication takes"
+            let what = match finding.kind {
+                FindingKind::Io => "File calls take",
+                FindingKind::Imbalance => "Balancing each step's load would give back",
+                _ => "Communication takes",
             };
             format!(" {what} {}.", share(finding.gain_ns))
         });
         return match is_left {
             true => format!(
-                "{took}, and lost {} to small delays that no one finding explains.{largest}",
+                "{took}, and lost {} to small delays that no one finding explains.{more}{largest}",
                 share(*lost_ns)
             ),
             false => format!(
-                "{took}. No fault was found, and under 1% of it was lost to ranks that were slower than \
-                 their peers or steps that were slower than usual.{largest}"
+                "{took}.{more}{largest} No fault was found, and under 1% of it was lost to ranks that \
+                 were slower than their peers or to steps that were slower than usual{scatter}."
             ),
         };
     };
-    let no_fault = if first.is_none() { "No rank stands out as a fault. " } else { "" };
+    let is_uneven =
+        lead.kind == FindingKind::Imbalance && !findings.iter().any(|it| it.kind.is_fault());
+    let no_fault = if is_uneven { "No rank stands out as a fault. " } else { "" };
     let which = if mended == 1 { "that".to_owned() } else { format!("{mended} findings") };
     let left = if is_left {
         format!(", and {} is unexplained", share(*unexplained_ns))
@@ -263,7 +293,7 @@ pub(super) fn answer(diagnosis: &Diagnosis, mended: usize) -> String {
         format!(" With the farm's tasks dealt anew, the first gives back about {}.", share(gain))
     });
     format!(
-        "{no_fault}{}. {took}, and lost {}. Mending {which} would give back {}{left}.{farm}",
+        "{no_fault}{}. {took}, and lost {}. Mending {which} would give back {}{left}.{farm}{more}",
         capitalised(&lead.text),
         time(*lost_ns),
         share(*gain_ns)

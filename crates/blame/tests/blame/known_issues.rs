@@ -6,7 +6,6 @@ use ripplecast_judge::Mark::{self, Mispriced, Missed};
 use ripplecast_judge::{Case, Mixed, Report};
 
 use crate::judged::{diagnosed, reports};
-use crate::support::real;
 
 const FIXED: &str = "fixed: remove it from the known issues";
 
@@ -79,13 +78,4 @@ fn diagnose_prices() {
             (40120, &["--network latency=+320000ns"]),
         ],
     );
-}
-
-#[test]
-fn fault_on_a_slow_rank() {
-    let Some(built) = real("lammps-melt-4-flush", None) else { return };
-    let slower = built.under(&[("slow-compute", "rank=3,step=689..1380,by=64%")]);
-    let findings = slower.run.diagnose().unwrap().findings;
-    let first = findings.iter().find(|own| own.ranks.iter().map(|it| it.0).eq([3])).unwrap();
-    assert!(first.first_step.is_some_and(|own| own.0 < 600), "{} is {FIXED}", first.text);
 }

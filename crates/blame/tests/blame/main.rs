@@ -17,6 +17,7 @@ mod regions;
 mod seeded;
 mod shapes;
 mod sizes;
+mod statements;
 mod sums;
 mod support;
 mod unlinked;

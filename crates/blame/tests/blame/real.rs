@@ -107,6 +107,15 @@ fn a_fault_makes_no_moved_work_of_an_unsteady_peers_stretches() {
 }
 
 #[test]
+fn a_fault_on_a_rank_that_is_slow_on_and_off_has_a_finding_within_its_steps() {
+    let Some(built) = real("lammps-melt-4-flush", None) else { return };
+    let slower = built.under(&[("slow-compute", "rank=3,step=689..1380,by=64%")]);
+    let found = faults(&slower.run.diagnose().unwrap());
+    let is_its = |[first, last]: [u32; 2]| first >= 689 && last <= 1380 && last - first > 400;
+    assert!(found.iter().any(|own| own.1 == [3] && is_its(own.2)), "{found:?}");
+}
+
+#[test]
 fn a_far_slower_stretch_of_an_unsteady_rank_is_a_finding_of_its_own() {
     let Some(built) = real("lammps-melt-4-flush", None) else { return };
     for (first, last, by) in [(1143, 1508, 146), (2041, 2397, 62)] {

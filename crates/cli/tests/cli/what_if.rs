@@ -234,8 +234,13 @@ fn a_run_with_the_most_changes_answers_questions() {
 fn the_mends_of_a_run_with_the_most_changes_can_be_run() {
     let site = Site::embedded();
     site.json("generate ocean --name t --ranks 64 --steps 8 --stall rank=7,step=3,for=300ms");
-    for flag in ["--delay rank=1,for=1us ", "--trim rank=1,to=1s "] {
-        let run = site.json(&format!("run t {}", flag.repeat(256)));
+    let most = [
+        ("--delay rank=1,for=1us ", 256),
+        ("--trim rank=1,to=1s ", 1024),
+        ("--balance rank=1..2 ", 8),
+    ];
+    for (flag, count) in most {
+        let run = site.json(&format!("run t {}", flag.repeat(count)));
         let found = site.json(&format!("diagnose {}", run["run"].as_str().unwrap()));
         let findings = found["findings"].as_array().unwrap();
         assert!(findings.len() > 1);

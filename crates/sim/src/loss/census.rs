@@ -49,7 +49,7 @@ impl Pieces {
     /// The lowest that the longest pieces stay for an eighth of the time, if there are enough to tell.
     pub fn usual_peak_ns(&self) -> Option<f64> {
         let peaks = Vec::from_iter(self.peaks_ns.iter().map(|&ns| ns as f64));
-        (self.amount.pieces >= 2 * MOST_RUNS as u64).then(|| usual_level(&peaks, 1.))
+        (self.amount.pieces >= MOST_RUNS as u64 / 2).then(|| usual_level(&peaks, 0.5))
     }
 
     fn add(&mut self, ns: i64) {

@@ -76,7 +76,7 @@ pub struct Slowdown {
     pub ranks: u32,
     pub median: Amount,
     pub usual: Amount,
-    /// A step that has the usual value.
+    /// A step that has the usual value, unless that is no time at all.
     pub usual_phase: Phase,
     /// The difference, less what more pieces explain.
     pub excess_ns: i64,
@@ -87,9 +87,15 @@ pub struct Slowdown {
 pub struct Pace {
     pub spent_ns: i64,
     pub expected_ns: i64,
+    /// By how much the scatter of the steps could move that.
+    pub error_ns: i64,
 }
 
 impl Pace {
+    pub(super) fn error(self) -> f64 {
+        self.error_ns as f64 / self.expected_ns.max(1) as f64
+    }
+
     /// `None` if it has no such compute.
     pub fn ratio(self) -> Option<f64> {
         (self.expected_ns > 0).then(|| self.spent_ns as f64 / self.expected_ns as f64)

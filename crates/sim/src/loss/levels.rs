@@ -10,7 +10,7 @@ use super::column::{Column, TimeKind};
 use super::peers::PeerGroup;
 use super::references::{Median, SeriesKey, median_in};
 use super::stats::{Histogram, scatter, usual_level};
-use super::thresholds::{DEVIATIONS, FEWEST, MOST_SCATTER};
+use super::thresholds::{DEVIATIONS, FEWEST, MOST_SCATTER, WIDEST_SCATTER};
 
 /// Ratios are kept as whole numbers of this part.
 const UNIT: f64 = 1e-5;
@@ -36,10 +36,6 @@ impl<'a> Paired<'a> {
     pub fn ratio(&self, least_ns: i64) -> f64 {
         (self.cell.amount.ns + least_ns) as f64 / (self.expected_ns + least_ns as f64)
     }
-}
-
-fn most_scatter(kind: TimeKind, peers: &PeerGroup) -> f64 {
-    (MOST_SCATTER * (peers.ranks.len() as f64 / 4.).sqrt().max(1.)).max(kind.least_share())
 }
 
 /// The levels that ranks keep in some epochs. Those of other ranks and of later epochs merge into it.
@@ -71,12 +67,18 @@ impl Survey {
                 .contains(&(step.cell.amount.ns - step.median.amount.ns))
         });
         let telling = Vec::from_iter(telling.map(|(_, &ratio)| ratio));
-        let own = scatter(&telling).min(most_scatter(key.1.kind, peers));
-        let level = usual_level(&ratios, (DEVIATIONS * own).max(key.1.kind.least_share()));
+        let (own, least) = (scatter(&telling), key.1.kind.least_share());
+        let capped = own.min(MOST_SCATTER.max(least));
+        let level = usual_level(&ratios, (DEVIATIONS * capped).max(least));
         self.levels.insert((rank, key.1), vec![((level / UNIT) as u64, steps.len() as u32)]);
-        if 4 * telling.len() >= ratios.len() {
-            self.scatters.entry(key).or_default().push((own / UNIT) as u64);
-        }
+        // Of two peers, the one that tells may be the one that stalls all the time.
+        let own = match (4 * telling.len() >= ratios.len(), peers.ranks.len() < FEWEST) {
+            (true, true) => capped,
+            (true, false) => own.min(WIDEST_SCATTER),
+            (false, true) => return,
+            (false, false) => 0.,
+        };
+        self.scatters.entry(key).or_default().push((own / UNIT) as u64);
     }
 
     /// Makes it ready to merge.

@@ -7,11 +7,11 @@ use ripplecast_trace::RankId;
 use super::entries::Pace;
 use super::peers::PeerGroup;
 use super::stats::median;
-use super::thresholds::{DEVIATIONS, FEWEST, LEAST_SHARE, WIDE_GAP};
+use super::thresholds::{DEVIATIONS, FEWEST, KNOWN_ERROR, LEAST_SHARE, WIDE_GAP};
 
 /// Of some paces, the upper ones that stand out: beyond the spread of those below and clear of them, or by
-/// a wide gap.
-fn outliers<T>(mut all: Vec<(f64, T)>) -> impl Iterator<Item = T> {
+/// a wide gap. Each is known to within `error`.
+fn outliers<T>(mut all: Vec<(f64, T)>, error: f64) -> impl Iterator<Item = T> {
     all.sort_by(|left, right| left.0.total_cmp(&right.0));
     // The largest of n normal values lies about sqrt(2 ln n) deviations out.
     let deviations = DEVIATIONS.max(1.5 + (2. * libm::log(all.len() as f64)).sqrt());
@@ -23,8 +23,11 @@ fn outliers<T>(mut all: Vec<(f64, T)>) -> impl Iterator<Item = T> {
         // Loads that lie in tight clusters have no such spread, however far apart those are.
         let gap = median(all[..first].windows(2).map(|pair| pair[1].0 - pair[0].0));
         let deviation = if first > FEWEST { deviation.min(gap * first as f64) } else { deviation };
+        // The part of the spread that is only the scatter of the steps is known, and need not be estimated.
+        let deviation = (deviation - 2. * error).max(KNOWN_ERROR * error);
         let bar = (deviations * deviation).max(LEAST_SHARE * middle);
-        pace - middle >= bar && pace - next >= bar / 4. || pace >= next * (1. + WIDE_GAP)
+        pace - middle >= bar && pace - next >= (bar / 4.).max(LEAST_SHARE)
+            || pace >= next * (1. + WIDE_GAP.max(deviations * error))
     };
     let first = (all.len().div_ceil(2).max(1)..all.len()).find(stands_out).unwrap_or(all.len());
     all.into_iter().skip(first).map(|(_, whose)| whose)
@@ -36,15 +39,16 @@ pub(super) fn slow_ranks(plan: &GraphPlan, groups: &[PeerGroup], paces: &[Pace])
     for peers in groups {
         let ranks =
             peers.ranks.iter().filter_map(|&rank| Some((paces[rank.index()].ratio()?, rank)));
+        let error = median(peers.ranks.iter().map(|rank| paces[rank.index()].error()));
         let nodes = ranks.clone().into_group_map_by(|(_, rank)| plan.rank_node[rank.index()]);
         let nodes =
             nodes.into_iter().sorted_by_key(|node| node.0).filter(|node| node.1.len() > FEWEST);
         let nodes =
             nodes.map(|(_, ranks)| (median(ranks.iter().map(|rank| rank.0)), ranks)).collect_vec();
         if nodes.len() > FEWEST {
-            slow.extend(outliers(nodes).flatten().map(|(_, rank)| rank));
+            slow.extend(outliers(nodes, error).flatten().map(|(_, rank)| rank));
         }
-        slow.extend(outliers(ranks.collect()));
+        slow.extend(outliers(ranks.collect(), error));
     }
     slow.into_iter().sorted_unstable().dedup().collect()
 }

@@ -22,7 +22,7 @@ use super::census::Census;
 use super::delays::{Found, Judge, Series, find_long_pieces};
 use super::levels::{Levels, Paired, Survey};
 use super::peers::{self, PeerGroup};
-use super::references::{Medians, Tallies};
+use super::references::{Medians, Tallies, count_absent_peers};
 use super::stats::median;
 use super::table::LossTable;
 use super::thresholds::{FEWEST, LEAST_NS, STEP_PARTS};
@@ -355,6 +355,7 @@ impl LossTable {
             medians.entry(key).or_default().extend(later);
         }
         measure_steps(plan, &mut groups, &medians);
+        count_absent_peers(plan, &groups, &mut medians);
         (pass.peers, pass.medians) = (Arc::new(groups), Arc::new(medians));
         pass.levels =
             Arc::new(read(&pass, Sought::Levels, epochs.clone())?.survey.levels(&pass.rank_peers));

@@ -46,6 +46,12 @@ fn shared(profile: &Profile, other: &Profile) -> f64 {
     if all > 0. { both / all } else { 1. }
 }
 
+/// Whether most of its compute lies in a region that has a name, and so tells what its work is.
+fn has_names(plan: &GraphPlan, profile: &Profile) -> bool {
+    let main = profile.compute().max_by_key(|(_, pieces)| pieces.amount.ns);
+    main.is_some_and(|(column, _)| !plan.regions[column.region.index()].path.is_empty())
+}
+
 fn makes_collectives_of(profile: &Profile, other: &Profile) -> bool {
     (profile.collectives + 1) as f64 >= SAME_WORK * other.collectives as f64
 }
@@ -124,7 +130,9 @@ fn join_small(plan: &GraphPlan, mut roles: Vec<Role<'_>>) -> Vec<PeerGroup> {
             role.peers.ranks.len() < FEWEST
                 && plan.groups[role.peers.group].steps == plan.groups[other.peers.group].steps
                 && shared(other.profile, role.profile) >= SAME_WORK
-                && makes_collectives_of(role.profile, other.profile)
+                && (makes_collectives_of(role.profile, other.profile)
+                    || shared(role.profile, other.profile) >= SAME_WORK
+                        && has_names(plan, role.profile))
         };
         match joined.iter_mut().find(takes) {
             Some(other) => other.peers.ranks.extend(role.peers.ranks),

@@ -3,17 +3,20 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use ripplecast_tile::GraphPlan;
 use serde::{Deserialize, Serialize};
 
 use super::cells::{Cell, Track};
 use super::column::{Amount, Column, TimeKind};
+use super::peers::PeerGroup;
 use super::stats::Histogram;
+use super::thresholds::{FEWEST, RARE_STEPS};
 
 /// A group of peers by its index, and one of its columns.
 pub(super) type SeriesKey = (u32, Column);
 
 /// Each figure is a median by itself, over the peers that were in the region.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Median {
     pub row: u32,
     pub ranks: u32,
@@ -21,6 +24,8 @@ pub(super) struct Median {
     /// The longest piece. For polling it is the mean one.
     pub piece_ns: i64,
     pub mean_ns: i64,
+    /// The lower quartile.
+    pub low_ns: i64,
 }
 
 impl Median {
@@ -43,6 +48,29 @@ impl Median {
 
 /// By row, ascending.
 pub(super) type Medians = BTreeMap<SeriesKey, Vec<Median>>;
+
+/// The part of a series that lies in the steps of a group with so many.
+pub(super) fn in_steps(series: &[Median], steps: usize) -> Range<usize> {
+    let [first, end] = [1, steps as u32 + 1].map(|row| series.partition_point(|it| it.row < row));
+    first..end
+}
+
+/// Compute that a few peers do only once or twice is compared with the others, who have none.
+pub(super) fn count_absent_peers(plan: &GraphPlan, groups: &[PeerGroup], medians: &mut Medians) {
+    for (&(peers, _), series) in medians.iter_mut().filter(|it| it.0.1.kind == TimeKind::Compute) {
+        let peers = &groups[peers as usize];
+        let steps = in_steps(series, plan.groups[peers.group].steps.len());
+        let is_rare = steps.len() < FEWEST;
+        for median in series[steps].iter_mut().filter(|median| {
+            is_rare
+                && 2 * (median.ranks as usize) < peers.ranks.len()
+                && median.amount.ns >= RARE_STEPS[0] * peers.step_ns
+        }) {
+            *median =
+                Median { row: median.row, ranks: peers.ranks.len() as u32, ..Median::default() };
+        }
+    }
+}
 
 /// The median in a row.
 pub(super) fn median_in(series: &[Median], row: u32) -> Option<&Median> {
@@ -136,10 +164,18 @@ impl Tallies {
                 TimeKind::Compute => self.visitors[&(key, row)],
                 _ => count,
             };
+            let low_ns = histograms[0].quantile(4, ranks - count) as i64;
             let mean_ns = (histograms[0].sum() / u128::from(ranks)) as i64;
             let [ns, pieces, piece_ns] = histograms.map(|values| values.median(ranks - count));
             let (amount, piece_ns) = (Amount { ns: ns as i64, pieces }, piece_ns as i64);
-            all.entry(key).or_default().push(Median { row, ranks, amount, piece_ns, mean_ns });
+            all.entry(key).or_default().push(Median {
+                row,
+                ranks,
+                amount,
+                piece_ns,
+                mean_ns,
+                low_ns,
+            });
         }
         all
     }

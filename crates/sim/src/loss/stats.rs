@@ -41,7 +41,12 @@ impl Histogram {
 
     /// The lower median, as if it had so many more zeros.
     pub fn median(&self, zeros: u32) -> u64 {
-        let (place, mut seen) = ((self.count() + zeros).saturating_sub(1) / 2, zeros);
+        self.quantile(2, zeros)
+    }
+
+    /// The value that has one part in so many below it.
+    pub fn quantile(&self, parts: u32, zeros: u32) -> u64 {
+        let (place, mut seen) = ((self.count() + zeros).saturating_sub(1) / parts, zeros);
         if place < zeros {
             return 0;
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use ripplecast_tile::{GraphPlan, Phase};
+use ripplecast_tile::{GraphPlan, Phase, RegionId};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
@@ -13,8 +13,8 @@ use super::entries::{Delay, Level, Pace, Slowdown};
 use super::levels::Levels;
 use super::outliers::slow_ranks;
 use super::peers::PeerGroup;
-use super::references::{Median, Medians, SeriesKey, median_in};
-use super::thresholds::{DEVIATIONS, LEAST_SHARE, USUAL_PARTS};
+use super::references::{Median, Medians, SeriesKey, in_steps, median_in};
+use super::thresholds::{DEVIATIONS, FEWEST, LEAST_SHARE, RARE_STEPS, USUAL_PARTS};
 use super::usual;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -53,12 +53,6 @@ pub struct StepReference {
     /// In the usual step of its like. That is `base` unless the step is part of a rhythm.
     pub usual: Amount,
     pub base: Amount,
-}
-
-/// The part of a series that lies in the steps of a group with so many.
-fn in_steps(series: &[Median], steps: usize) -> &[Median] {
-    let [first, end] = [1, steps as u32 + 1].map(|row| series.partition_point(|it| it.row < row));
-    &series[first..end]
 }
 
 impl LossTable {
@@ -105,6 +99,10 @@ impl LossTable {
             if is_level || column.kind == TimeKind::Compute {
                 table.paces[rank.index()].spent_ns += spent.ns;
                 table.paces[rank.index()].expected_ns += sums.expected_ns;
+                let error_ns =
+                    scatter * sums.expected_ns as f64 / (sums.cells.max(1) as f64).sqrt();
+                let known_ns = &mut table.paces[rank.index()].error_ns;
+                *known_ns = libm::hypot(*known_ns as f64, error_ns) as i64;
             }
         }
         table.bound_share =
@@ -139,31 +137,51 @@ impl LossTable {
     }
 
     fn find_slowdowns(&mut self, plan: &GraphPlan) {
-        let mut lost_ns = BTreeMap::<(u32, Phase), i64>::new();
+        let (mut slowdowns, mut lost_ns) = (Vec::new(), BTreeMap::<(u32, Phase), i64>::new());
         for (&(peers, column), series) in &self.medians {
-            let PeerGroup { group, least_ns, .. } = self.peers[peers as usize];
-            let steps = in_steps(series, plan.groups[group].steps.len());
+            let PeerGroup { group, least_ns, step_ns, .. } = self.peers[peers as usize];
+            let steps = &series[in_steps(series, plan.groups[group].steps.len())];
             let phase = |step: &Median| Phase(plan.groups[group].start_up.0 + step.row);
             let compared = usual::compare(column.kind, steps, least_ns);
             for (step, found) in steps.iter().zip(&compared) {
-                if found.excess_ns >= least_ns / CELL_PARTS {
-                    *lost_ns.entry((peers, phase(step))).or_default() += found.excess_ns;
-                    self.slowdowns.push(Slowdown {
-                        peers,
-                        column,
-                        phase: phase(step),
-                        ranks: step.ranks,
-                        median: step.amount,
-                        usual: steps[found.usual].amount,
-                        usual_phase: phase(&steps[found.usual]),
-                        excess_ns: found.excess_ns,
-                    });
-                }
+                let slowdown = Slowdown {
+                    peers,
+                    column,
+                    phase: phase(step),
+                    ranks: step.ranks,
+                    median: step.amount,
+                    usual: steps[found.usual].amount,
+                    usual_phase: phase(&steps[found.usual]),
+                    excess_ns: found.excess_ns,
+                };
+                // Ranks with delays move the median up among the others, who need not have changed.
+                let delayed = || {
+                    self.delays_in(slowdown.phase).filter(|it| it.column == column).count() as f64
+                };
+                let moved_ns = || {
+                    (step.amount.ns - step.low_ns) as f64
+                        * (4. * delayed() / f64::from(step.ranks)).min(1.)
+                };
+                let is_rare = steps.len() < FEWEST && column.kind == TimeKind::Compute;
+                let slowdown = match found.excess_ns {
+                    _ if is_rare && step.amount.ns >= RARE_STEPS[1] * step_ns.max(least_ns) => {
+                        Slowdown { usual: Amount::default(), excess_ns: step.amount.ns, ..slowdown }
+                    }
+                    ns if ns >= least_ns / CELL_PARTS
+                        && (column.kind.is_call() || ns as f64 > moved_ns()) =>
+                    {
+                        slowdown
+                    }
+                    _ => continue,
+                };
+                *lost_ns.entry((peers, slowdown.phase)).or_default() += slowdown.excess_ns;
+                slowdowns.push(slowdown);
             }
             let rows =
                 compared.iter().map(|found| [found.usual, found.base].map(|at| steps[at].row));
             self.usual_rows.insert((peers, column), rows.collect());
         }
+        self.slowdowns = slowdowns;
         let groups = &self.peers;
         self.slowdowns
             .retain(|it| lost_ns[&(it.peers, it.phase)] >= groups[it.peers as usize].least_ns);
@@ -212,7 +230,7 @@ impl LossTable {
         let (row, steps) =
             (phase.0 - plan.groups[group].start_up.0, plan.groups[group].steps.len());
         self.medians.iter().filter_map(move |(&(peers, column), series)| {
-            let series = Some(in_steps(series, steps))
+            let series = Some(&series[in_steps(series, steps)])
                 .filter(|_| self.peers[peers as usize].group == group)?;
             let at = series.binary_search_by_key(&row, |median| median.row).ok()?;
             let [usual, base] =
@@ -229,6 +247,29 @@ impl LossTable {
         })
     }
 
+    /// For each group of peers and region, the compute in some phases that comes from more pieces than
+    /// the usual step has. It is more work, and no loss.
+    pub fn more_work_ns(
+        &self,
+        plan: &GraphPlan,
+        has_phase: impl Fn(Phase) -> bool,
+    ) -> Vec<(u32, RegionId, i64)> {
+        let of_series = |(&(peers, column), series): (&SeriesKey, &Vec<Median>)| {
+            let group = &plan.groups[self.peers[peers as usize].group];
+            let steps = &series[in_steps(series, group.steps.len())];
+            let each = steps.iter().zip(&self.usual_rows[&(peers, column)]).filter_map(
+                |(step, &[usual, _])| {
+                    let (own, usual) = (step.amount, median_in(steps, usual)?.amount);
+                    let more_ns = usual.piece_ns() * own.pieces.checked_sub(usual.pieces)? as f64;
+                    has_phase(Phase(group.start_up.0 + step.row))
+                        .then_some((more_ns as i64).min(own.ns - usual.ns).max(0))
+                },
+            );
+            (peers, column.region, each.sum())
+        };
+        self.medians.iter().filter(|it| it.0.1.kind == TimeKind::Compute).map(of_series).collect()
+    }
+
     /// The phases in which a level's cells lie: the steps that have peers in its column, and no delay.
     pub fn phases_of(&self, plan: &GraphPlan, level: &Level) -> Vec<RangeInclusive<Phase>> {
         let (group, key) =
@@ -236,7 +277,9 @@ impl LossTable {
         let Some(series) = self.medians.get(&key) else { return vec![group.phases()] };
         let delays = self.delays_of(level.rank).iter().filter(|delay| delay.column == level.column);
         let (mut delays, mut ranges) = (delays.peekable(), Vec::<RangeInclusive<Phase>>::new());
-        for median in in_steps(series, group.steps.len()).iter().filter(|median| median.ranks > 1) {
+        for median in
+            series[in_steps(series, group.steps.len())].iter().filter(|median| median.ranks > 1)
+        {
             let phase = Phase(group.start_up.0 + median.row);
             while delays.next_if(|delay| *delay.phases.end() < phase).is_some() {}
             match ranges.last_mut() {

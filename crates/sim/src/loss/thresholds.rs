@@ -9,9 +9,11 @@ pub const ERRORS: f64 = 6.;
 pub const LEAST_SHARE: f64 = 0.02;
 /// The same for calls, whose own time is small and varies with who comes first.
 pub const LEAST_CALLS_SHARE: f64 = 0.2;
-/// Among four peers, frequent stalls could pass for scatter, so no more than this share counts as a
-/// standard deviation. More peers allow more, by the root of their number.
+/// In one rank's series, frequent stalls could pass for scatter, so no more than this share counts as a
+/// standard deviation.
 pub const MOST_SCATTER: f64 = 0.0625;
+/// The same for the median rank of three or more.
+pub const WIDEST_SCATTER: f64 = 0.25;
 /// What a rank loses in a step counts from one part in so many of a usual step's work.
 pub const STEP_PARTS: i64 = 100;
 /// And from this length, which any interrupt takes.
@@ -34,5 +36,10 @@ pub const USUAL_PARTS: usize = 8;
 pub const SAME_WORK: f64 = 0.75;
 /// Steps at a fixed period are the program's rhythm if this share of them is heavy.
 pub const RHYTHM_SHARE: f64 = 0.8;
+/// A region that runs in too few steps to have a usual length is a loss if it takes as long as so many
+/// whole steps: on a few ranks, and on most.
+pub const RARE_STEPS: [i64; 2] = [1, 4];
+/// The standard error of a rank's pace counts for this share, which names a rank in one clean run of some hundreds.
+pub const KNOWN_ERROR: f64 = 0.9;
 /// A rank this share above the next one stands out, however widely the loads below it spread.
 pub const WIDE_GAP: f64 = 0.12;

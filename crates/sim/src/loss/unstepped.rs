@@ -18,7 +18,7 @@ use super::entries::{Delay, Trim};
 use super::peers::PeerGroup;
 use super::stats::median;
 use super::thresholds::{
-    DEVIATIONS, FEWEST, LEAST_NS, LEAST_SHARE, LONG_PIECE, SPIKE, USUAL_PARTS,
+    DEVIATIONS, FEWEST, LEAST_NS, LEAST_SHARE, LONG_PIECE, RUN_PARTS, SPIKE, USUAL_PARTS,
 };
 use crate::SimError;
 use crate::work::{Piece, WorkSource};
@@ -58,7 +58,7 @@ fn bar(kind: TimeKind, pieces: &Pieces, peers: Option<&[f64; 2]>) -> Option<[f64
         _ if kind.is_call()
             && let Some(peak_ns) = pieces.usual_peak_ns() =>
         {
-            return Some([SPIKE * peak_ns, peak_ns]);
+            return Some([2. * peak_ns, peak_ns]);
         }
         // A slow rank's pieces are all longer. If its longest are out of proportion, they raised its mean.
         Some(&[longest_ns, peers_ns])
@@ -66,6 +66,7 @@ fn bar(kind: TimeKind, pieces: &Pieces, peers: Option<&[f64; 2]>) -> Option<[f64
         {
             (longest_ns * (mean_ns / peers_ns.max(1.)).max(1.), mean_ns)
         }
+        Some(&[longest_ns, _]) if count < FEWEST => (longest_ns, longest_ns),
         Some(&middle) => middle.into(),
         None if count >= FEWEST => (common_ns, mean_ns),
         None => return None,
@@ -95,9 +96,9 @@ impl Bars {
             for &rank in &peers.ranks {
                 for (column, pieces) in &census.0[&rank].columns {
                     // A stall may have left a rank no time for its steps, and so without peers.
-                    let has_history = pieces.amount.pieces >= FEWEST as u64;
-                    let middle =
-                        of_peers.get(column).or(of_job.get(column).filter(|_| !has_history));
+                    let is_lost = pieces.amount.pieces < FEWEST as u64
+                        && 2 * pieces.longest_ns[0] > least_ns * RUN_PARTS;
+                    let middle = of_peers.get(column).or(of_job.get(column).filter(|_| is_lost));
                     if let Some([over_ns, to_ns]) = bar(column.kind, pieces, middle) {
                         let over_ns = (over_ns as i64).max(to_ns as i64 + least_ns);
                         let is_passed = pieces.longest_ns[0] > over_ns;

@@ -14,7 +14,7 @@ use super::thresholds::{DEVIATIONS, FEWEST, MOST_SCATTER, RHYTHM_SHARE, SPIKE, U
 /// Every period up to this is tried, and as many of the commonest distances between heavy steps.
 const SHORT_PERIODS: u32 = 64;
 /// Rhythms are looked for among the steps that are at least so many times as long as usual.
-const TIERS: [f64; 4] = [8., 3., 1.6, 1.];
+const TIERS: [f64; 5] = [1., 1.6, 3., 8., 1.];
 const MOST_RHYTHMS: usize = 3;
 
 /// One step of a series against the usual one.
@@ -134,7 +134,7 @@ pub(super) fn compare(kind: TimeKind, steps: &[Median], least_ns: i64) -> Vec<Co
     let base = series.usual_among(&Vec::from_iter(0..steps.len()));
     let mut usual = vec![base; steps.len()];
     let mut heavy = series.heavy(&usual);
-    // The heaviest steps come first, since lighter losses may fill most of those between them.
+    // Lighter losses may fill most of the steps between a rhythm's, which then shows only in a higher tier.
     for least in TIERS {
         for _ in 0..MOST_RHYTHMS {
             let is_in_tier = |at: usize| heavy[at] && series.ratio(at, usual[at]) >= least;
@@ -174,7 +174,14 @@ mod tests {
     fn slow_steps(count: u32, ms: impl Fn(u32) -> i64) -> Vec<u32> {
         let step = |row| {
             let ns = ms(row) * 1_000_000 + i64::from(row * 7_919 % 101) * 300;
-            Median { row, ranks: 8, amount: Amount { ns, pieces: 1 }, piece_ns: ns, mean_ns: ns }
+            Median {
+                row,
+                ranks: 8,
+                amount: Amount { ns, pieces: 1 },
+                piece_ns: ns,
+                mean_ns: ns,
+                low_ns: ns,
+            }
         };
         let compared = compare(TimeKind::Compute, &Vec::from_iter((0..count).map(step)), 100_000);
         (0..).zip(compared).filter(|(_, step)| step.excess_ns > 0).map(|(row, _)| row).collect()
