@@ -49,8 +49,8 @@ pub struct Settings {
     pub is_alone: bool,
     /// For such a cluster. See [`Catalogue::token_salt`].
     pub token_salt: u64,
-    /// Whether its folder holds packs or a log.
-    pub has_data: bool,
+    /// Whether its folder held packs as it started.
+    pub has_packs: bool,
     /// Random bits, for the id of a cluster that this start is told to found.
     pub entropy: u128,
     /// How many entries of the log lie between snapshots.
@@ -350,6 +350,9 @@ impl Control {
         let address = &self.0.contact.address;
         Err(match (provenance, &known.obstacle, trouble) {
             (Provenance::Empty, ..) => ApiError::unfounded(),
+            (Provenance::Renamed, _, Some(NetError::OtherCluster(other))) => {
+                Obstacle::Rival(other).explain(address)
+            }
             (Provenance::Renamed, ..) => {
                 let (id, was) = (known.identity.id, &known.identity.name);
                 let cause =
@@ -360,10 +363,8 @@ impl Control {
                 ))
             }
             (_, Some(obstacle), _) => obstacle.explain(address),
-            (.., Some(NetError::Parted(rival))) => Obstacle::Rival(rival).explain(address),
-            (.., Some(trouble @ NetError::OtherCluster(_))) => {
-                ApiError::unavailable(format!("this server finds no majority, and {trouble}"))
-                    .cure(format!("to join that, run `ripplecast cluster adopt {address}` on it"))
+            (.., Some(NetError::Parted(other) | NetError::OtherCluster(other))) => {
+                Obstacle::Rival(other).explain(address)
             }
             _ => ApiError::unavailable("this server has not caught up with its cluster yet")
                 .cure(no_majority().cure.unwrap_or_default()),

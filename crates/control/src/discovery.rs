@@ -48,14 +48,16 @@ pub(crate) struct Known {
     pub hints: BTreeMap<ServerId, Contact>,
     /// The addresses of servers that called from a voter's place or with its id, and are not it.
     pub stand_ins: BTreeSet<String>,
+    /// The addresses of its cluster's servers that have called before it had joined.
+    pub visitors: BTreeSet<String>,
     /// Why this server has not joined, as far as it knows.
     pub obstacle: Option<Obstacle>,
 }
 
 impl Known {
     pub fn new(identity: Identity) -> Self {
-        let (callers, hints, stand_ins) = Default::default();
-        Self { identity, joined_at: None, callers, hints, stand_ins, obstacle: None }
+        let (callers, hints, stand_ins, visitors) = Default::default();
+        Self { identity, joined_at: None, callers, hints, stand_ins, visitors, obstacle: None }
     }
 }
 
@@ -130,6 +132,15 @@ impl Node {
             self.known.lock().callers.insert(from.contact.id, from.contact.clone());
         }
         self.note_stand_in(&from.contact, is_peer);
+        // A renamed folder may be a trial, which has nothing to do with its original.
+        let is_renamed = |it: &Card| it.provenance == Provenance::Renamed;
+        if own.cluster.is_some()
+            && own.cluster == from.cluster
+            && is_renamed(&own) == is_renamed(&from)
+            && own.joined_at.is_none()
+        {
+            self.known.lock().visitors.insert(from.contact.address.clone());
+        }
         let mut standing = None;
         if let (true, Purpose::Standing(fence)) = (is_peer, purpose) {
             if let Some(fence) = fence {

@@ -11,7 +11,7 @@ use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
 use crate::Profile;
-use crate::raft::{LOG_FILE, Log};
+use crate::raft::Log;
 use crate::records::{self, RecordFile};
 
 /// Ids stay exact as JSON numbers.
@@ -117,11 +117,6 @@ impl Identity {
             Self { is_copy: true, .. } => Provenance::Copied,
             _ => Provenance::Own,
         }
-    }
-
-    /// Whether a Raft log lies on the disk.
-    pub fn has_log(disk: &dyn Disk) -> io::Result<bool> {
-        Ok(disk.list()?.iter().any(|name| name == LOG_FILE))
     }
 
     /// Makes the lost identity of a server without peers again, if its log has one voter.

@@ -71,14 +71,14 @@ async fn serve(node: &Arc<Node>, mut is_new: bool) -> Result<Ended, ApiError> {
         Provenance::Empty => {
             let View { card, voters, .. } = find_cluster(node).await;
             let identity = node.known.lock().identity.clone();
-            node.enter(Identity { cluster: card.cluster, voters, ..identity }).await?;
+            node.enter(Identity { cluster: card.cluster, voters, ..identity }, "join").await?;
             is_new = true;
         }
         Provenance::Renamed => {
             let View { card, voters, .. } = find_cluster(node).await;
             tracing::warn!(name, "this folder was another server's, and joins as a new one");
             let new = Identity::empty(name, node.dice.roll());
-            node.enter(Identity { cluster: card.cluster, voters, ..new }).await?;
+            node.enter(Identity { cluster: card.cluster, voters, ..new }, "join").await?;
             return Ok(Ended::Renewed);
         }
     }
@@ -125,8 +125,8 @@ impl Node {
         }
     }
 
-    /// Sets any earlier log aside, and durably takes this identity.
-    pub async fn enter(&self, identity: Identity) -> Result<(), ApiError> {
+    /// Sets any earlier log aside under the name of the `occasion`, and durably takes this identity.
+    pub async fn enter(&self, identity: Identity, occasion: &str) -> Result<(), ApiError> {
         assert!(identity.has_cluster() && self.raft().is_none());
         let cannot = |error: io::Error| {
             let kind = if is_full(&error) { ErrorKind::Full } else { ErrorKind::Internal };
@@ -134,7 +134,7 @@ impl Node {
         };
         if !self.log.is_empty() || self.log.damaged {
             self.log.flushed().await;
-            let aside = format!("{}.until-{}", raft::LOG_FILE, self.unix_ms());
+            let aside = format!("{}.until-{occasion}-{}", raft::LOG_FILE, self.unix_ms());
             tracing::warn!(file = aside, "setting this server's log aside");
             let set_aside = self.write(move |disk| match disk.rename(raft::LOG_FILE, &aside) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
@@ -196,6 +196,7 @@ async fn join(node: &Arc<Node>) {
     let mut known = node.known.lock();
     (known.joined_at, known.obstacle) = (Some(node.replica.version()), None);
     known.stand_ins.clear();
+    known.visitors.clear();
 }
 
 /// Returns once this server has been retired.

@@ -42,7 +42,7 @@ pub(crate) enum Obstacle {
     /// So many voters have lost their logs that the rest are no majority.
     Lost,
     OnlyVoter,
-    /// The voter at this address has gone on in another history.
+    /// The server at this address has gone on in another cluster or history.
     Rival(String),
     /// The leader has refused its join.
     Refused(ApiError),
@@ -223,10 +223,10 @@ impl Obstacle {
                 format!("if none did, run {RECOVER}, or start it with --alone"),
             ),
             Self::Rival(rival) => (
-                format!("the voter at {rival} has gone on with another history of the catalogue"),
+                format!("the server at {rival} has gone on in another cluster or history"),
                 format!(
-                    "to follow that, run `ripplecast cluster adopt {address}` on its cluster; to \
-                     keep this server's, run `ripplecast cluster recover {address}`"
+                    "if that one works, run `ripplecast cluster adopt {address}` there; otherwise, or \
+                     to keep this side, run `ripplecast cluster recover {address}` and adopt the other"
                 ),
             ),
         };

@@ -112,7 +112,7 @@ impl Folder {
     pub(crate) fn identify(&self, settings: &mut Settings) -> io::Result<Identity> {
         let (control, name) = (&*self.control, &settings.profile.home);
         let mut identity = Identity::load(control, name, crate::access::random())?;
-        settings.has_data = Identity::has_log(control)? || !self.packs.list()?.is_empty();
+        settings.has_packs = !self.packs.list()?.is_empty();
         if settings.is_alone && !identity.has_cluster() {
             identity = Identity::of_only_voter(control, name)?.unwrap_or(identity);
         }

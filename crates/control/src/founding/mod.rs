@@ -21,7 +21,7 @@ pub(crate) use self::orders::{Orders, Sequel, register};
 use self::survey::Found;
 use crate::catalogue::Founding;
 use crate::control::Node;
-use crate::identity::{ClusterId, Provenance};
+use crate::identity::ClusterId;
 use crate::leader::choose_voters;
 use crate::{Catalogue, Command, Control, Entrant, records};
 
@@ -80,7 +80,6 @@ impl Control {
                 !it.alive && !catalogue.is_named(it) && !catalogue.voters.contains(&it.id)
             };
             let keeps_id = card.cluster != Some(cluster)
-                && card.provenance == Provenance::Own
                 && catalogue.members.get(&card.contact.id).is_some_and(is_expected);
             Act::Move { cluster, voters: voters.clone(), keeps_id }
         };
@@ -119,7 +118,7 @@ impl Node {
         if let Some(error) = sent.into_iter().find_map(Result::err) {
             let cure = match source.is_some() {
                 true => "run `ripplecast cluster recover` again, with the servers that wait",
-                false => "if the others do not become ready, run `ripplecast cluster recover`",
+                false => "run it again, unless the servers become ready",
             };
             return Err(self.release(&servers, ticket, error).await.cure(cure));
         }
@@ -188,19 +187,28 @@ impl Node {
         held: &[orders::Held],
         ticket: u64,
     ) -> Result<(Option<usize>, Catalogue), ApiError> {
-        if servers.iter().all(|server| server.report.card.cluster.is_none()) {
+        if servers.iter().all(|server| server.report.is_blank) {
             return Ok((None, Catalogue::default()));
         }
         let members = || (0..held.len()).filter(|&at| servers[at].report.card.cluster.is_some());
         let longest = members().max_by_key(|&at| held[at].log_end).expect("one has a cluster");
         let latest = members().max_by_key(|&at| held[at].replica_version).expect("the same");
-        let read = async |at: usize| match self.order(&servers[at], ticket, Act::Read).await? {
+        let read = async |at: usize, act| match self.order(&servers[at], ticket, act).await? {
             Done::Read(bytes) => records::decode::<Catalogue>(&bytes.0).map_err(ApiError::internal),
             _ => unreachable!("a read is answered as one"),
         };
-        let mut newest = (Some(longest), read(longest).await?);
+        let mut newest = (Some(longest), read(longest, Act::Read).await?);
         if held[latest].replica_version > newest.1.version {
-            newest = (Some(latest), read(latest).await?);
+            newest = (Some(latest), read(latest, Act::Read).await?);
+        }
+        if newest.1.version == 0 {
+            // A recovery was cut short before any new log was safe.
+            for at in members() {
+                let aside = read(at, Act::ReadAside).await?;
+                if aside.version > newest.1.version {
+                    newest = (Some(at), aside);
+                }
+            }
         }
         if newest.1.version == 0 {
             return Err(ApiError::conflict("none of the servers that answer holds the catalogue")
@@ -234,7 +242,7 @@ pub(crate) async fn found_alone_if_empty(node: &Arc<Node>) -> Result<bool, ApiEr
                 "start them with `ripplecast serve` and set RIPPLECAST_URL, or use another folder",
             ));
     }
-    if !identity.has_cluster() && node.settings.has_data {
+    if !identity.has_cluster() && !node.is_blank().await {
         let cause = "the data folder holds data, but its control/ files are missing or damaged";
         return Err(ApiError::conflict(cause).cure("restore them, or use an empty folder"));
     }

@@ -3,19 +3,22 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use ripplecast_common::ApiError;
 use ripplecast_net::{Lane, Payload, Request};
+use ripplecast_store::disk::offload;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 use crate::control::Node;
 use crate::identity::{ClusterId, Contact, Identity};
-use crate::raft::{self, LogId};
+use crate::raft::{self, Log, LogId};
 use crate::{Catalogue, Entrant, records};
 
 /// A server that gets no further order for so long goes on as it would after a restart.
 const HOLD_LASTS: Duration = Duration::from_secs(60);
+const FOUNDING: &str = "founding";
 /// Lets a reply leave before the server ends.
 const REPLY_TIME: Duration = Duration::from_millis(200);
 
@@ -36,6 +39,8 @@ pub(super) enum Act {
     },
     /// Give the newest catalogue at hand.
     Read,
+    /// Give that of the log which the last founding set aside.
+    ReadAside,
     Found(Charter),
     /// Restart in a cluster that runs.
     Move {
@@ -152,6 +157,14 @@ impl Orders {
                     reply.send(Ok(Done::Read(records::encode(&newest).into()))).ok();
                     continue;
                 }
+                Act::ReadAside => {
+                    let log = node.log_before_founding().await;
+                    let logged = OptionFuture::from(log.as_ref().map(raft::logged_catalogue)).await;
+                    reply
+                        .send(Ok(Done::Read(records::encode(&logged.unwrap_or_default()).into())))
+                        .ok();
+                    continue;
+                }
                 Act::Release => Ok(Sequel::Resume),
                 Act::Found(Charter { cluster, voters, first }) => {
                     let first = first.map(|bytes| records::decode(&bytes.0)).transpose();
@@ -162,7 +175,7 @@ impl Orders {
                     let new = Identity::empty(&node.settings.profile.home, node.dice.roll());
                     let id = if keeps_id { node.contact.id } else { new.id };
                     let identity = Identity { id, cluster: Some(cluster), voters, ..new };
-                    node.enter(identity).await.map(|()| Sequel::Restart)
+                    node.enter(identity, "adoption").await.map(|()| Sequel::Restart)
                 }
             };
             reply.send(sequel.as_ref().map(|_| Done::Obeyed).map_err(Clone::clone)).ok();
@@ -171,6 +184,27 @@ impl Orders {
             }
             return sequel;
         }
+    }
+}
+
+impl Node {
+    pub(super) async fn log_before_founding(&self) -> Option<Log> {
+        let disk = self.disk.clone();
+        let open = move || {
+            let prefix = format!("{}.until-{FOUNDING}-", raft::LOG_FILE);
+            let latest = disk.list().ok()?.into_iter().rfind(|name| name.starts_with(&prefix))?;
+            Log::open_file(&*disk, &latest).ok()
+        };
+        offload(&self.disk, open).await
+    }
+
+    /// Whether it holds nothing of any cluster, though it may have been given an id.
+    pub(super) async fn is_blank(&self) -> bool {
+        let has_log = !self.log.is_empty() || self.log.damaged;
+        !has_log
+            && !self.settings.has_packs
+            && self.replica.version() == 0
+            && self.log_before_founding().await.is_none()
     }
 }
 
@@ -186,7 +220,7 @@ pub(super) async fn take_charter(
     // It counts itself among them only once it has the log.
     voters.retain(|voter| voter.id != id);
     let new = Identity::empty(&node.settings.profile.home, 0);
-    node.enter(Identity { id, cluster: Some(cluster), voters, ..new }).await?;
+    node.enter(Identity { id, cluster: Some(cluster), voters, ..new }, FOUNDING).await?;
     tracing::info!(%cluster, "founded");
     match first {
         Some(first) => raft::found(node, &first).await,

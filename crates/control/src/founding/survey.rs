@@ -25,9 +25,9 @@ pub(super) struct Report {
     pub card: Card,
     history: Option<History>,
     has_majority: bool,
-    /// Whether it has no cluster, and yet holds packs or a log.
-    has_orphans: bool,
-    /// The addresses of its `--join`.
+    /// Whether it holds no log and no pack.
+    pub is_blank: bool,
+    /// The addresses of its `--join`, and of its cluster's servers that have called it.
     joins: Vec<String>,
     /// Where it last knew its cluster's servers to be.
     members: Vec<Contact>,
@@ -59,9 +59,10 @@ pub(super) fn register(node: &Arc<Node>) {
             let logged = logged_catalogue(&node.log).await;
             members.extend(logged.members.values().map(|member| member.contact()));
         }
-        let has_orphans = card.cluster.is_none() && node.settings.has_data;
-        let (history, joins) = (node.log.history(), node.settings.join.clone());
-        Ok(Report { card, history, has_majority, has_orphans, joins, members })
+        let is_blank = !has_majority && node.is_blank().await;
+        let (history, mut joins) = (node.log.history(), node.settings.join.clone());
+        joins.extend(node.known.lock().visitors.iter().cloned());
+        Ok(Report { card, history, has_majority, is_blank, joins, members })
     });
 }
 
@@ -103,7 +104,8 @@ pub(super) async fn empty_servers(
     addresses: &[String],
 ) -> Result<Vec<Found>, ApiError> {
     let answers = ask_with_self(node, addresses).await;
-    for Found { address, report } in answers.iter().flatten() {
+    if let Some(Found { address, report }) = answers.iter().flatten().find(|it| !it.report.is_blank)
+    {
         if let Some(cluster) = report.card.cluster {
             let cure = match report.has_majority {
                 true => "to add servers to it, start them with --join",
@@ -112,11 +114,9 @@ pub(super) async fn empty_servers(
             let cause = format!("the server at {address} already belongs to cluster {cluster}");
             return Err(ApiError::conflict(cause).cure(cure));
         }
-        if report.has_orphans {
-            let cause = format!("the server at {address} holds data, but has lost its identity");
-            return Err(ApiError::conflict(cause)
-                .cure("let it join its cluster with --join, or start it on an empty folder"));
-        }
+        let cause = format!("the server at {address} holds data, but has lost its identity");
+        return Err(ApiError::conflict(cause)
+            .cure("let it join its cluster with --join, or start it on an empty folder"));
     }
     answers.into_iter().collect()
 }
@@ -141,7 +141,14 @@ pub(super) async fn survivors(node: &Node, addresses: &[String]) -> Result<Vec<F
         let known = servers.iter().flat_map(|it| &it.report.joins).chain(members);
         let next = Vec::from_iter(known.filter(|&it| asked.insert(it.clone())).cloned());
         if next.is_empty() {
-            return check_survivors(&servers).map(|()| servers);
+            check_survivors(&servers)?;
+            if servers.iter().all(|it| it.report.is_blank || it.report.card.cluster.is_none()) {
+                return Err(ApiError::conflict(
+                    "none of the servers that answer holds a cluster's data",
+                )
+                .cure("start one that does; `ripplecast cluster init` founds an empty cluster"));
+            }
+            return Ok(servers);
         }
         for found in join_all(next.into_iter().map(|it| ask(node, it))).await.into_iter().flatten()
         {
@@ -171,10 +178,6 @@ fn check_survivors(servers: &[Found]) -> Result<(), ApiError> {
             }
         };
         return Err(ApiError::conflict(cause).cure(cure));
-    }
-    if servers.iter().all(|it| it.report.card.cluster.is_none()) {
-        return Err(ApiError::conflict("none of the servers that answer has been in a cluster")
-            .cure("name one that has; `ripplecast cluster init` founds an empty one"));
     }
     for (at, one) in servers.iter().enumerate() {
         let id = one.report.card.contact.id;

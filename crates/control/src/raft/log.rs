@@ -180,7 +180,12 @@ pub(crate) struct Log {
 
 impl Log {
     pub fn open(disk: &dyn Disk) -> io::Result<Self> {
-        let contents = records::read(disk, FILE)?.unwrap_or_default();
+        Self::open_file(disk, FILE)
+    }
+
+    /// One that was set aside, to look at.
+    pub fn open_file(disk: &dyn Disk, name: &str) -> io::Result<Self> {
+        let contents = records::read(disk, name)?.unwrap_or_default();
         let mut state = State::default();
         for record in &contents.records {
             records::decode::<Vec<Edit>>(record)?

@@ -22,7 +22,8 @@ use crate::collect::{Unreachable, unreachable};
 
 const MAJORITY_TIMEOUT: Duration = Duration::from_secs(2);
 const NO_MAJORITY: &str = "this server cannot reach a majority of the cluster's voters";
-const NEEDED: &str = "the servers that are down may hold the only copy of some data, so start them; \
+const NEEDED: &str = "the servers that are down may hold the only copy of some data, so start them, \
+    and `ripplecast cluster adopt` any that a recovery left out; \
     if their disks are gone for good, give that data up with";
 const LOST: &str = "chunks that are lost or damaged on every server";
 const LOST_CURE: &str =

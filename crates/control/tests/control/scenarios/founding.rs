@@ -127,6 +127,37 @@ fn a_recovery_that_is_cut_short_loses_nothing_and_can_be_repeated() {
 }
 
 #[test]
+fn a_founding_that_is_cut_short_between_any_two_writes_can_be_repeated() {
+    for (changes, recovers) in (0..14).flat_map(|changes| [(changes, false), (changes, true)]) {
+        on_each_seed(&[0, 1, 2], async |world| {
+            commit(world, 0, "kept").await;
+            let servers = if recovers { 0..1 } else { 0..3 };
+            kill_all(world);
+            if recovers {
+                world.start(0)
+            } else {
+                wipe_all(world)
+            }
+            sleep(ms(3000)).await;
+            let found = async || match recovers {
+                true => world.recover(servers.clone()).await,
+                false => world.init(servers.clone()).await,
+            };
+            servers.clone().for_each(|index| world.disk(index).fail_after(changes));
+            timeout(ms(5000), found()).await.ok();
+            servers.clone().for_each(|index| world.kill(index, SimDisk::power_loss));
+            servers.clone().for_each(|index| world.start(index));
+            sleep(ms(10_000)).await;
+            if !world.get(0).unwrap().is_ready() && found().await.is_err() {
+                world.recover(servers.clone()).await.unwrap();
+            }
+            ready(world, 0).await;
+            assert_eq!(has(world, 0, "kept").await, recovers, "after {changes} changes");
+        });
+    }
+}
+
+#[test]
 fn a_lone_survivor_waits_after_a_restart_only_until_it_has_a_peer() {
     on_each_seed(&[0, 1, 2], async |world| {
         commit(world, 0, "kept").await;

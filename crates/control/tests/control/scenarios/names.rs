@@ -62,6 +62,25 @@ fn a_trial_under_other_names_leaves_the_running_original_alone() {
 }
 
 #[test]
+fn a_recovery_finds_all_moved_folders_that_call_in_and_a_late_one_is_adopted_as_itself() {
+    on_each_seed(&[0, 1, 2, 3, 4, 5, 6], async |world| {
+        let ids = Vec::from_iter(world.newest().members.keys().copied());
+        kill_all(world);
+        let moved = Vec::from_iter((0..7).map(|index| world.add_copy(world.disk(index).copy())));
+        moved.iter().for_each(|&index| world.join_at(index, Some(moved[0])));
+        moved[..6].iter().for_each(|&index| world.start(index));
+        sleep(ms(1000)).await;
+        assert_eq!(world.recover([moved[0]]).await.unwrap().servers.len(), 6);
+        world.start(moved[6]);
+        assert_waiting(world, &[moved[6]], "cluster adopt").await;
+        world.get(moved[0]).unwrap().adopt(&[address(moved[6])], false).await.unwrap();
+        sleep(ms(1000)).await;
+        world.settle().await;
+        assert!(world.newest().workers().map(|it| &it.id).eq(&ids));
+    });
+}
+
+#[test]
 fn a_copy_under_the_same_name_ends_while_its_original_answers() {
     for copy in [SimDisk::snapshot, SimDisk::copy] {
         on_each_seed(&[0, 1, 2], async |world| {
