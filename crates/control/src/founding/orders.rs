@@ -9,7 +9,7 @@ use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_store::disk::offload;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::control::Node;
 use crate::identity::{ClusterId, Contact, Identity};
@@ -18,6 +18,8 @@ use crate::{Catalogue, Entrant, records};
 
 /// A server that gets no further order for so long goes on as it would after a restart.
 const HOLD_LASTS: Duration = Duration::from_secs(60);
+/// After so long it gives way to another founding, since the server that began this may have died.
+const HOLD_YIELDS: Duration = Duration::from_secs(10);
 const FOUNDING: &str = "founding";
 /// Lets a reply leave before the server ends.
 const REPLY_TIME: Duration = Duration::from_millis(200);
@@ -135,21 +137,25 @@ impl Orders {
     /// Carries out the orders of one founding, on a server that has halted.
     pub async fn obey(&mut self, node: &Arc<Node>, hold: Hold) -> Result<Sequel, ApiError> {
         assert!(node.raft().is_none(), "a held server's log stays as it is");
-        let Hold(ticket, reply) = hold;
-        let (log_end, replica_version) = (node.log.standing().await.last, node.replica.version());
-        let held = Held { entrant: node.entrant().await, log_end, replica_version };
-        reply.send(Ok(Done::Held(Box::new(held)))).ok();
+        let Hold(mut ticket, reply) = hold;
+        reply.send(Ok(node.held().await)).ok();
+        let mut last_order = Instant::now();
         loop {
-            let Ok((order, reply)) = timeout(HOLD_LASTS, self.next()).await else {
+            let Ok((order, reply)) = timeout_at(last_order + HOLD_LASTS, self.next()).await else {
                 return Ok(Sequel::Resume);
             };
+            let is_hold = matches!(order.act, Act::Hold { cluster } if cluster == node.cluster());
+            if order.ticket != ticket && !(is_hold && last_order.elapsed() > HOLD_YIELDS) {
+                let busy = ApiError::conflict("another founding is under way");
+                reply.send(Err(busy.cure("try again in 10 s"))).ok();
+                continue;
+            }
+            (ticket, last_order) = (order.ticket, Instant::now());
             let sequel = match order.act {
-                _ if order.ticket != ticket => {
-                    let busy = ApiError::conflict("another founding is under way");
-                    reply.send(Err(busy.cure("wait a minute for it to end"))).ok();
+                Act::Hold { .. } => {
+                    reply.send(Ok(node.held().await)).ok();
                     continue;
                 }
-                Act::Hold { .. } => continue,
                 Act::Read => {
                     let (logged, copy) =
                         (raft::logged_catalogue(&node.log).await, node.replica.get());
@@ -188,6 +194,11 @@ impl Orders {
 }
 
 impl Node {
+    async fn held(&self) -> Done {
+        let (log_end, replica_version) = (self.log.standing().await.last, self.replica.version());
+        Done::Held(Box::new(Held { entrant: self.entrant().await, log_end, replica_version }))
+    }
+
     pub(super) async fn log_before_founding(&self) -> Option<Log> {
         let disk = self.disk.clone();
         let open = move || {

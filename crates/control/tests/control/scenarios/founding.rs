@@ -158,6 +158,26 @@ fn a_founding_that_is_cut_short_between_any_two_writes_can_be_repeated() {
 }
 
 #[test]
+fn servers_that_are_held_by_a_founder_that_died_give_way_to_the_next() {
+    let refusals = std::cell::Cell::new(0);
+    for after_ms in (0..30).step_by(2) {
+        on_each_seed(&[0, 1, 2], async |world| {
+            restore_all(world, &copy_all(world));
+            sleep(ms(3000)).await;
+            timeout(ms(after_ms), world.recover(0..3)).await.ok();
+            world.kill(0, SimDisk::restart);
+            let begun = Instant::now();
+            while world.recover([1]).await.is_err_and(|it| it.cause.contains("under way")) {
+                refusals.set(refusals.get() + 1);
+                assert!(begun.elapsed() < ms(15_000));
+                sleep(ms(2000)).await;
+            }
+        });
+    }
+    assert!(refusals.get() > 0, "no server was held");
+}
+
+#[test]
 fn a_lone_survivor_waits_after_a_restart_only_until_it_has_a_peer() {
     on_each_seed(&[0, 1, 2], async |world| {
         commit(world, 0, "kept").await;
