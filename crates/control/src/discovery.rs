@@ -177,11 +177,11 @@ impl Node {
         })
     }
 
-    /// Whether a leader of this server's cluster has a majority, or had one a moment ago.
+    /// Whether a leader of this server's cluster has a majority, after this call began.
     pub async fn has_majority(self: &Arc<Self>) -> bool {
         let control = Control(self.clone());
         let may_have = self.own_card().provenance != Provenance::Empty && !control.needs_recovery();
-        let read = control.read_within(Duration::from_millis(100));
+        let read = control.read_paced();
         may_have && matches!(timeout(MAJORITY_WAIT, read).await, Ok(Ok(_)))
     }
 

@@ -291,7 +291,6 @@ fn a_new_cluster_and_the_leftover_of_an_old_one_ignore_each_other() {
         on_each_seed(&Vec::from_iter(0..size), async |world| {
             commit(world, 0, "old").await;
             (0..size - 1).for_each(|index| world.kill(index, |_| SimDisk::new(0)));
-            sleep(ms(200)).await;
             (0..2).for_each(|index| world.start(index));
             sleep(ms(5000)).await;
             world.init(0..2).await.unwrap();
