@@ -13,6 +13,8 @@ use crate::{Result, Run};
 pub trait Chunks: Send + Sync {
     /// The chunk that holds an event. It may block.
     fn holding(&self, rank: RankId, event: u64) -> Result<ChunkBody>;
+    /// Whether a long block with no absence is known to have run.
+    fn has_cpu_times(&self) -> bool;
 }
 
 /// Its time off the processor, by reason.

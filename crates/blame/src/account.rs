@@ -7,12 +7,14 @@
 use std::borrow::Cow;
 use std::ops::{Range, RangeInclusive};
 
+use ripplecast_sim::loss::{LossTable, TimeKind};
 use ripplecast_sim::{Model, Wait, WaitBatch};
 use ripplecast_tile::{GraphPlan, Phase, RegionId, WindowId};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
-use crate::excess::Overrun;
+use crate::Summary;
+use crate::incident::Entry;
 
 /// Two ranks' last meeting is looked for among so many of each one's waits.
 const RECENT_WAITS: usize = 32;
@@ -91,7 +93,49 @@ impl Root {
     }
 }
 
-/// The books' overruns, which say where a delay lies.
+/// One rank's entry of the loss table in a single step.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Overrun {
+    rank: RankId,
+    pub phase: Phase,
+    region: RegionId,
+    /// The first and the last window that may hold it.
+    windows: [WindowId; 2],
+    excess_ns: i64,
+    longest_ns: i64,
+}
+
+impl Overrun {
+    pub fn all(summary: &Summary, table: &LossTable) -> Vec<Self> {
+        let delays = table
+            .delays
+            .iter()
+            .filter(|delay| delay.steps() == 1 && delay.column.kind != TimeKind::Transfers)
+            .map(|delay| Self {
+                rank: delay.rank,
+                phase: delay.phase,
+                region: delay.column.region,
+                windows: [delay.window; 2],
+                excess_ns: delay.excess_ns,
+                longest_ns: delay.longest_ns,
+            });
+        let lone = table.slowdowns.iter().filter_map(|slowdown| {
+            let (phase, windows) =
+                (slowdown.phase, summary.windows_of(&(slowdown.phase..=slowdown.phase)));
+            Some(Self {
+                rank: Entry::of_slowdown(table, slowdown).rank()?,
+                phase,
+                region: slowdown.column.region,
+                windows: [windows.start, windows.end - 1].map(WindowId),
+                excess_ns: slowdown.excess_ns,
+                longest_ns: slowdown.excess_ns,
+            })
+        });
+        delays.chain(lone).collect()
+    }
+}
+
+/// The overruns, which say where a delay lies.
 #[derive(Default)]
 pub(crate) struct Delays {
     /// Ascending by rank and window.
@@ -102,7 +146,7 @@ pub(crate) struct Delays {
 
 impl Delays {
     pub fn new(mut all: Vec<Overrun>) -> Self {
-        all.sort_by_key(|own| (own.rank, own.window));
+        all.sort_by_key(|own| (own.rank, own.windows));
         let mut firsts = Vec::new();
         (0..).zip(&all).for_each(|(at, own)| firsts.resize(own.rank.index() + 1, at));
         firsts.push(all.len() as u32);
@@ -259,7 +303,7 @@ impl<'a> Accountant<'a> {
         let since = (self.since.map_or(last.window, |cut| cut.max(last.window)), last.phase);
         let overruns =
             overruns_since(self.delays.of(wait.cause), self.model.plan(), (since, free_ns), wait);
-        let most_ns = overruns.clone().map(|own| own.excess_ns as i64).max();
+        let most_ns = overruns.clone().map(|own| own.excess_ns).max();
         let share = match most_ns.filter(|&ns| ns > delay_ns) {
             Some(ns) if count > 0 => share.min((length_ns - ns).max(0) as f64 / other_ns as f64),
             _ => share,
@@ -283,10 +327,9 @@ impl<'a> Accountant<'a> {
             (left_ns, most) =
                 (left_ns - ns, most.max((ns as u128) << 64 | u128::from(passed.root.0)));
         }
-        let is_like =
-            |own: &&Overrun| (own.excess_ns / 2.0..2. * own.excess_ns).contains(&(left_ns as f32));
+        let is_like = |own: &&Overrun| (own.excess_ns / 2..2 * own.excess_ns).contains(&left_ns);
         // A cause that has not waited since may have older ones, whose waits are charged already.
-        let latest = overruns.filter(is_like).max_by_key(|own| (own.phase, own.excess_ns as i64));
+        let latest = overruns.filter(is_like).max_by_key(|own| (own.phase, own.excess_ns));
         let region = latest.map_or(wait.cause_region, |own| own.region);
         let direct = Root::new(wait.cause, region);
         book(direct, left_ns);
@@ -344,9 +387,9 @@ fn overruns_since<'a>(
     let is_later = move |own: &Overrun| {
         own.phase > wait.phase && plan.group_at(own.phase) == plan.group_at(wait.phase)
     };
-    let before = all[..all.partition_point(|own| own.window <= wait.window)].iter().rev();
-    // Its length is rounded.
-    let fits = move |own: &&Overrun| own.longest_ns.max(own.excess_ns) * 0.999 <= free_ns as f32;
-    let since = before.take_while(move |own| own.window >= window);
+    let before = all[..all.partition_point(|own| own.windows[0] <= wait.window)].iter().rev();
+
+    let fits = move |own: &&Overrun| own.longest_ns.max(own.excess_ns) <= free_ns;
+    let since = before.take_while(move |own| own.windows[1] >= window);
     since.filter(move |own| own.phase >= phase && !is_later(own)).take(RECENT_WAITS).filter(fits)
 }

@@ -1,21 +1,21 @@
 //! Why a run was slow: its waits, their chains, and where they began.
 //!
-//! A [`Summary`] answers from what a run stored, and a [`Run`] by re-simulating a few windows.
+//! A [`Summary`] answers from what a run stored. A [`Run`] reads the run's loss table, and prices what
+//! that holds by replaying a few windows.
 //! Nothing here does I/O. An answer depends on the run alone, never on what has been cached.
 
 mod absence;
 mod account;
 #[allow(dead_code, reason = "only `why` still reads it")]
-mod books;
+mod bounds;
 mod diagnose;
 mod evidence;
 #[allow(dead_code, reason = "only `why` still reads it")]
-mod excess;
 mod groups;
 mod heat;
+mod incident;
 mod memo;
 #[allow(dead_code, reason = "only `why` still reads it")]
-mod mend;
 mod mended;
 mod path;
 mod read_ahead;
@@ -28,14 +28,11 @@ mod steps;
 mod summary;
 mod tasks;
 #[allow(dead_code, reason = "only `why` still reads it")]
-mod thresholds;
 mod timelines;
 mod view;
 mod waits;
-mod wake;
 #[allow(dead_code, reason = "it is being rebuilt on the table")]
 mod why;
-mod words;
 
 pub use absence::Chunks;
 pub use account::Account;
@@ -46,7 +43,7 @@ pub use ripplecast_sim::DETAIL_BYTES_PER_EVENT;
 use ripplecast_sim::SimError;
 pub use ripplecast_wire as answer;
 pub use ripplecast_wire::Removal;
-pub use run::{Cache, Run, path_bytes};
+pub use run::{Cache, Run, Tables, path_bytes};
 pub use summary::Summary;
 pub use tasks::{Cluster, Outcome, PART_EVENTS, Pending, Task};
 pub use waits::Stored;

@@ -7,11 +7,12 @@
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use ripplecast_tile::{Phase, RegionId, ShardId, WindowId};
+use ripplecast_sim::loss::thresholds::PAUSE_NS;
+use ripplecast_sim::loss::{Column, TimeKind};
+use ripplecast_tile::{Phase, RegionId, ShardId, WindowId, WorkKind};
 use ripplecast_trace::{Op, RankId};
 
 use crate::answer::WaitKind;
-use crate::thresholds::PAUSE_NS;
 use crate::view::{Call, Need, Place, Source, View, track_rows};
 use crate::{Result, Run, Summary};
 
@@ -81,11 +82,6 @@ impl Piece {
         }
     }
 
-    /// Stands for another rank's work at the same time, of which only the phase is known.
-    pub fn on(&self, rank: RankId) -> Self {
-        Self { place: Place { rank, ..self.place }, ..*self }
-    }
-
     pub fn rank(&self) -> RankId {
         self.place.rank
     }
@@ -101,6 +97,17 @@ impl Piece {
 
     pub fn is_compute(&self) -> bool {
         self.gap || self.op == Op::Compute
+    }
+
+    /// Where the loss table has its time. Compute between polls counts as compute.
+    pub fn column(&self) -> Column {
+        let kind = if self.gap { TimeKind::Compute } else { TimeKind::of(WorkKind::of(self.op)) };
+        Column { region: self.region, kind }
+    }
+
+    /// Its part that is work: all of it, or of a call what no message's cost explains.
+    pub fn work_ns(&self) -> i64 {
+        if self.is_compute() { self.length_ns() } else { self.residual_ns }
     }
 
     /// Whether its residual can be a pause between polls. How long that is follows from how long
@@ -304,5 +311,47 @@ impl<'a> Path<'a> {
         self.view = None;
         self.events += self.run.summary.plan.windows[window.index()].events;
         Ok(self.view.insert(self.run.view(window)?).clone())
+    }
+}
+
+impl Run {
+    /// Follows consecutive legs whole, from the last, with their windows made ready ahead of the path.
+    pub(crate) fn follow(&self, legs: &[Leg], mut take: impl FnMut(&Leg, Piece)) -> Result<()> {
+        let Some(first) = legs.first() else { return Ok(()) };
+        let (first, mut ready) = (self.summary.window_at(first.span_ns.start + 1), u32::MAX);
+        let mut prefetch = |window: u32| {
+            if window >= ready || window < first {
+                return Ok(());
+            }
+            let ahead = self.summary.last_windows(first..window + 1, self.prefetch_events());
+            ready = ahead.start.min(window);
+            self.prefetch(&[ahead])
+        };
+        for leg in legs.iter().rev() {
+            prefetch(self.summary.window_at(leg.span_ns.end))?;
+            let mut path = Path::new(self, leg.anchor)?;
+            while let Some(piece) = path.back_to(leg.span_ns.start)? {
+                prefetch(piece.place.window.0)?;
+                take(leg, piece);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Summary {
+    /// The first window that reaches a time.
+    pub(crate) fn window_at(&self, time_ns: i64) -> u32 {
+        let windows = &self.outline.windows;
+        windows.partition_point(|window| window.end.0 < time_ns).min(windows.len() - 1) as u32
+    }
+
+    /// As many of the last of some windows as have at most `events`.
+    pub(crate) fn last_windows(&self, windows: Range<u32>, mut events: u64) -> Range<u32> {
+        let fits = |&window: &u32| {
+            let left = events.checked_sub(self.events_in(window..window + 1));
+            left.map(|left| events = left).is_some()
+        };
+        windows.clone().rev().take_while(fits).last().unwrap_or(windows.end)..windows.end
     }
 }

@@ -3,47 +3,61 @@
 //! It says how long a step is beside the others, and never whose fault that is. It is all that a run
 //! offers if it cannot be simulated again.
 
-use crate::stats::{median_ns, usual};
-use crate::thresholds::{
-    LEAST_STEP_SHARE, NOTABLE_NS, SLOW_DEVIATIONS, USUAL_PARTS, USUAL_STEP_SHARE,
-};
+use ripplecast_sim::loss::thresholds::{DEVIATIONS, FEWEST, LEAST_SHARE, STEP_PARTS};
+use ripplecast_sim::loss::{stand_out, usual_level};
+
+use crate::stats::median_ns;
+
+/// About a scheduler's tick, below which every real machine has hiccups on every rank.
+const TICK_NS: i64 = 800_000;
 
 /// The lost time that is worth a word in any step of this usual length.
 pub fn notable_ns(usual_step_ns: i64) -> i64 {
-    least_ns(usual_step_ns).max(usual_step_ns.min(NOTABLE_NS))
+    least_ns(usual_step_ns).max(usual_step_ns.min(TICK_NS))
 }
 
 /// A step of this usual length that loses less is healthy.
 pub fn least_ns(usual_step_ns: i64) -> i64 {
-    ((LEAST_STEP_SHARE as f64 * usual_step_ns as f64) as i64).max(1)
+    (usual_step_ns / STEP_PARTS).max(1)
 }
 
 #[derive(Clone, Debug)]
 pub struct Rhythm {
     values: Vec<i64>,
     pub usual_ns: i64,
+    /// The step that took that long. With under three steps none is usual.
+    pub usual_step: Option<usize>,
     /// How far above that steps reach in the normal course of things.
-    scatter_ns: i64,
-    /// By how much each step is longer than the one before, if they grow or shrink all through the run.
-    drift_ns: f64,
+    pub scatter_ns: i64,
+    /// Which steps lie in a stretch that is long as a whole, though each is within the scatter.
+    in_stretch: Vec<bool>,
 }
 
 impl Rhythm {
     pub fn new(values: Vec<i64>) -> Self {
-        let mut rhythm = Self { drift_ns: drift_ns(&values), values, usual_ns: 0, scatter_ns: 0 };
-        let values = Vec::from_iter((0..rhythm.values.len()).map(|step| rhythm.excess_ns(step)));
         let paced = values
             .iter()
             .zip(catching_up(&values))
             .filter(|&(&ns, is_hurried)| ns > 0 && !is_hurried);
-        let paced = Vec::from_iter(paced.map(|(&ns, _)| ns));
-        let level = usual(paced.iter().map(|&ns| ns as f32).collect(), 2. * USUAL_STEP_SHARE);
-        let usual_ns = paced.iter().copied().find(|&ns| ns as f32 == level).unwrap_or(0);
-        // A normal distribution's standard deviation is 1.5 times its median absolute one.
-        let below_ns = median_ns(paced.iter().filter(|&&ns| ns < usual_ns).map(|ns| usual_ns - ns));
-        let scatter_ns = (1.5 * SLOW_DEVIATIONS * below_ns as f32) as i64;
-        (rhythm.usual_ns, rhythm.scatter_ns) = (usual_ns, scatter_ns.min(usual_ns));
-        rhythm
+        let paced = Vec::from_iter(paced.map(|(&ns, _)| ns as f64));
+        let reach = (DEVIATIONS * scatter(&paced)).min(1.);
+        // The lowest eighth of a normal distribution lies over a deviation below its middle.
+        let usual_ns = usual_level(&paced, (1.5 * reach).max(LEAST_SHARE)) as i64;
+        // The first step's path may hold a pipeline's fill.
+        let usual_step =
+            values.iter().rposition(|&ns| ns == usual_ns).filter(|_| values.len() >= FEWEST);
+        let ratios = Vec::from_iter(values.iter().map(|&ns| ns as f64 / usual_ns.max(1) as f64));
+        let marks = stand_out(&ratios, reach / DEVIATIONS, 1. / STEP_PARTS as f64);
+        let in_stretch = marks
+            .chunk_by(|one, next| one == next)
+            .flat_map(|run| run.iter().map(|&mark| mark && run.len() >= FEWEST));
+        Self {
+            values,
+            usual_ns,
+            usual_step,
+            scatter_ns: (reach * usual_ns as f64) as i64,
+            in_stretch: in_stretch.collect(),
+        }
     }
 
     pub fn value_ns(&self, step: usize) -> i64 {
@@ -51,47 +65,40 @@ impl Rhythm {
     }
 
     pub fn excess_ns(&self, step: usize) -> i64 {
-        self.value_ns(step) - self.usual_at(step)
+        self.value_ns(step) - self.usual_ns
     }
 
-    pub fn usual_at(&self, step: usize) -> i64 {
-        self.usual_ns + (self.drift_ns * (step as f64 - self.values.len() as f64 / 2.)) as i64
+    /// From this excess on a step is long, if losses count from `least_ns` on.
+    pub fn bound_ns(&self, step: usize, least_ns: i64) -> i64 {
+        if self.in_stretch[step] { least_ns } else { self.scatter_ns.max(least_ns) }
+    }
+
+    pub fn is_in_stretch(&self, step: usize) -> bool {
+        self.in_stretch[step]
     }
 
     pub fn is_long(&self, step: usize) -> bool {
-        self.is_over(step, notable_ns(self.usual_ns))
-    }
-
-    pub fn is_over(&self, step: usize, least_ns: i64) -> bool {
-        self.excess_ns(step) >= self.scatter_ns.max(least_ns)
-    }
-
-    /// The nearest other step that is about as long as usual.
-    pub fn usual_near(&self, step: usize) -> Option<usize> {
-        let others = (0..self.values.len()).filter(|&other| other != step);
-        others.min_by_key(|&other| {
-            (
-                4 * self.excess_ns(other).abs() / self.scatter_ns.max(least_ns(self.usual_ns)),
-                other == 0,
-                other.abs_diff(step),
-            )
-        })
+        self.excess_ns(step) >= self.bound_ns(step, notable_ns(self.usual_ns))
     }
 }
 
-/// The slope between the medians of equal parts of a series, if nearly all go the same way. What
-/// begins or ends abruptly has none.
-fn drift_ns(values: &[i64]) -> f64 {
-    let length = values.len() / (USUAL_PARTS + 1);
-    if length < USUAL_PARTS {
-        return 0.;
-    }
-    let levels =
-        Vec::from_iter(values.chunks_exact(length).map(|own| median_ns(own.iter().copied())));
-    let rises = Vec::from_iter(levels.windows(2).map(|pair| pair[1] - pair[0]));
-    let rise_ns = median_ns(rises.iter().copied());
-    let against = rises.iter().filter(|own| own.signum() != rise_ns.signum()).count();
-    if against <= 1 { rise_ns as f64 / length as f64 } else { 0. }
+/// A series' standard deviation as a share, from the smaller changes between nearby values, less their
+/// trend. Neither a drift nor stalls in most steps add to it.
+fn scatter(values: &[f64]) -> f64 {
+    let change = |(one, other): (&f64, &f64)| (other - one) / one.min(*other);
+    let changes = |apart: usize| values.iter().zip(&values[apart.min(values.len())..]).map(change);
+    let lowest = |mut all: Vec<f64>, parts: usize| match all.len() {
+        0 => 0.,
+        count => *all.select_nth_unstable_by((count - 1) / parts, f64::total_cmp).1,
+    };
+    let sizes = |trend: f64| {
+        let each = (1..=FEWEST)
+            .flat_map(|apart| changes(apart).map(move |it| (it - trend * apart as f64).abs()));
+        // For a normal distribution a quarter of the changes are under 0.45 deviations.
+        lowest(each.collect(), 4) / 0.45
+    };
+    let trend = lowest(changes(1).collect(), 2);
+    if changes(1).all(|change| change * trend > 0.) { sizes(trend) } else { sizes(0.) }
 }
 
 /// Marks the short steps that follow a long one, for as long as they only make up for it.

@@ -3,7 +3,7 @@
 //! A cache only saves time. No answer depends on what is in it.
 
 use std::any::Any;
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -14,18 +14,16 @@ use ripplecast_sim::{
 };
 use ripplecast_tile::{GraphPlan, Phase, ShardId, Tile, WindowId};
 
-use crate::books::Books;
-use crate::excess::{Epoch, Excess, Peers};
 use crate::read_ahead::ReadAhead;
 use crate::view::View;
-use crate::{BlameError, Chunks, Cluster, Memo, Removal, Result, Summary};
+use crate::{BlameError, Chunks, Cluster, Memo, Mend, Removal, Result, Summary};
 
 const SHEET_BYTES_PER_ENTRY: usize = 36;
 /// A path may well pass through all of so few shards.
 const PREFETCHED_SHARDS: usize = 64;
 const PATH_SHARDS: usize = 16;
 const LOG_BYTES_PER_EVENT: u64 = 6;
-const BOOKS_BYTES_PER_ENTRY: usize = 112;
+
 const PLACES_BYTES: usize = 64 << 20;
 
 /// About what a window of so many events takes while a path is followed through it.
@@ -49,8 +47,8 @@ enum Part {
     /// With what was taken out of it.
     View(Vec<Removal>),
     Sheet(ShardId),
-    /// Of the epoch that begins in the window, by its phases and windows. The flag says whether it has rows.
-    Peers(RangeInclusive<Phase>, Range<u32>, bool),
+    /// What each phase of the whole run lost.
+    Lost,
 }
 
 type Kept = Arc<dyn Any + Send + Sync>;
@@ -59,22 +57,27 @@ type Kept = Arc<dyn Any + Send + Sync>;
 pub struct Cache {
     /// By run and window. Views and sheets share their room, since a question needs mostly one kind.
     parts: Memo<(u64, WindowId, Part), Kept>,
-    books: Memo<u64, Books>,
+
     losses: Memo<u64, LossTable>,
 }
 
 impl Cache {
     pub fn new(limit_bytes: usize) -> Self {
-        let (books, losses) = (Memo::new(limit_bytes / 8), Memo::new(limit_bytes / 8));
-        Self { parts: Memo::new(limit_bytes / 8 * 6), books, losses }
+        Self { parts: Memo::new(limit_bytes / 4 * 3), losses: Memo::new(limit_bytes / 4) }
     }
 
     /// Drops all but what the runs with these keys have left.
     pub fn retain(&self, keys: &[u64]) {
         self.parts.retain(|(key, ..)| keys.contains(key));
-        self.books.retain(|key| keys.contains(key));
+
         self.losses.retain(|key| keys.contains(key));
     }
+}
+
+/// Where loss tables are kept between questions: the recording's, and the run's own. Calls may block.
+pub trait Tables: Send + Sync {
+    fn load(&self, of_recording: bool) -> Option<LossTable>;
+    fn save(&self, of_recording: bool, table: &LossTable);
 }
 
 /// Its methods block, and simulate on rayon's current pool.
@@ -89,7 +92,7 @@ pub struct Run {
     abandoned: Arc<AtomicBool>,
     pub(crate) cluster: Option<Arc<dyn Cluster>>,
     pub(crate) chunks: Option<Arc<dyn Chunks>>,
-    pub(crate) least_epochs: u64,
+    tables: Option<Arc<dyn Tables>>,
 }
 
 impl Run {
@@ -104,7 +107,7 @@ impl Run {
             abandoned,
             cluster: None,
             chunks: None,
-            least_epochs: 1,
+            tables: None,
         }
     }
 
@@ -112,12 +115,6 @@ impl Run {
     pub fn alone(replayer: Replayer) -> Self {
         let summary = Summary::new(replayer.plan().clone(), replayer.outline().clone());
         Self::new(Arc::new(summary), replayer, Arc::new(Cache::new(512 << 20)), 0)
-    }
-
-    /// The same, whose books are read in at least so many epochs where the steps allow, as those of a
-    /// far larger run are.
-    pub fn alone_in_epochs(replayer: Replayer, least_epochs: u64) -> Self {
-        Self { least_epochs, ..Self::alone(replayer) }
     }
 
     pub fn replayer(&self) -> &Replayer {
@@ -138,7 +135,7 @@ impl Run {
 
     fn with(&self, summary: Arc<Summary>, replayer: Replayer) -> Self {
         let run = Self::new(summary, replayer, self.cache.clone(), self.key);
-        let run = Self { least_epochs: self.least_epochs, chunks: self.chunks.clone(), ..run };
+        let run = Self { chunks: self.chunks.clone(), tables: self.tables.clone(), ..run };
         run.until(self.abandoned.clone()).on(self.cluster.clone())
     }
 
@@ -152,6 +149,11 @@ impl Run {
     #[must_use]
     pub fn of_trace(self, chunks: Arc<dyn Chunks>) -> Self {
         Self { chunks: Some(chunks), ..self }
+    }
+
+    #[must_use]
+    pub fn with_tables(self, tables: Arc<dyn Tables>) -> Self {
+        Self { tables: Some(tables), ..self }
     }
 
     /// Makes work stop at the next window once the flag is set.
@@ -237,43 +239,36 @@ impl Run {
         Ok(Sheet { priced: Priced::new(self.replayer.model(), shard, &tile), tile })
     }
 
-    /// An epoch's peers, from its survey until its entries are read.
-    pub(crate) fn kept_peers(
-        &self,
-        epoch: &Epoch,
-        make: impl FnOnce() -> Result<Peers>,
-    ) -> Result<Arc<Peers>> {
-        let (window, part) = (
-            WindowId(epoch.windows.start),
-            Part::Peers(epoch.phases.clone(), epoch.windows.clone(), epoch.has_rows()),
-        );
-        // No entry is locked meanwhile: its thread might take up work that waits for it.
-        let known = self.cache.parts.peek(&(self.key, window, part.clone()));
-        if let Some(peers) = known.and_then(|own| Kept::clone(&own).downcast().ok()) {
-            return Ok(peers);
-        }
-        let peers = make()?;
-        let bytes = peers.bytes();
-        self.kept(window, part, || Ok((peers, bytes)))
-    }
-
     /// The run's loss table. Every question reads it, so no two answers name different ranks for one loss.
     pub fn losses(&self) -> Result<Arc<LossTable>> {
         self.cache.losses.get(&self.key, || {
-            let table = self.make_losses()?;
+            let (tables, of_recording) =
+                (self.tables.as_ref(), self.replayer.model().has_recorded_table());
+            let table = match tables.and_then(|tables| tables.load(of_recording)) {
+                Some(table) => table,
+                None => {
+                    let table = self.make_losses()?;
+                    tables.inspect(|tables| tables.save(of_recording, &table));
+                    table
+                }
+            };
             let bytes = table.bytes();
             Ok((table, bytes))
         })
     }
 
-    pub(crate) fn kept_books(&self, make: impl FnOnce() -> Result<Books>) -> Result<Arc<Books>> {
-        self.cache.books.get(&self.key, || {
-            let books = make()?;
-            let Excess { overruns, slowdowns, heavier, .. } = &books.excess;
-            let bytes =
-                BOOKS_BYTES_PER_ENTRY * (1 + overruns.len() + slowdowns.len() + heavier.len());
-            Ok((books, bytes))
-        })
+    /// By phase: how much shorter it is in a replay without the table's delays and slowdowns.
+    pub(crate) fn lost_by_phase(&self) -> Result<Arc<Vec<i64>>> {
+        // No entry is locked meanwhile: its thread might take up work that waits for it.
+        let known = self.cache.parts.peek(&(self.key, WindowId(0), Part::Lost));
+        if let Some(lost_ns) = known.and_then(|own| Kept::clone(&own).downcast().ok()) {
+            return Ok(lost_ns);
+        }
+        let replay = self.mended(&[Mend::delays(), Mend::slowdowns()], false)?;
+        let phases = (0..self.summary.plan.phases() as u32).map(Phase);
+        let lost_ns = Vec::from_iter(phases.map(|phase| replay.lost_ns(self, phase)));
+        let bytes = size_of_val(&*lost_ns);
+        self.kept(WindowId(0), Part::Lost, || Ok((lost_ns, bytes)))
     }
 
     /// The run just before `window`, going on without some work.
@@ -282,7 +277,15 @@ impl Run {
             return self.walk(window);
         }
         let mends = Removal::scenario(removed);
-        Ok(self.walk(window)?.under(&self.replayer.scenario().then(&mends))?)
+        if mends.mend.is_empty() {
+            return Ok(self.walk(window)?.under(&self.replayer.scenario().then(&mends))?);
+        }
+        assert!(
+            mends.shorten.is_empty(),
+            "a `--mend` after other changes needs a table of its own"
+        );
+        let cuts = self.losses()?.cuts(&self.summary.plan, &mends).map_err(SimError::from)?;
+        Ok(self.walk(window)?.cut(&Arc::new(cuts)))
     }
 
     /// The run as it was, just before `window`.

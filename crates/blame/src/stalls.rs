@@ -1,52 +1,64 @@
-//! `stalls`: the steps that lost time by the books, worst first, each with what `why` says of it.
+//! `stalls`: what lost time, worst first, each with what `why` says of it.
 //!
-//! A step's loss is what a replay without the books' incidents takes off it. Long steps that no rank
-//! stalled in are listed as one, or only noted, so that they bury no stall. Where the books lack
-//! a scenario's noise, steps go by their lengths.
+//! A step's loss is what one replay without the table's delays and slowdowns takes off it. The table
+//! lacks a scenario's noise and the time of transfers, so a long step with no more work counts too.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
-use ripplecast_sim::Activity;
+use ripplecast_sim::loss::thresholds::FEWEST;
+use ripplecast_sim::loss::{LossTable, TimeKind};
+use ripplecast_tile::Phase;
+use ripplecast_trace::words::{count, counted, time};
 use ripplecast_trace::{Nanos, RankId};
 
-use crate::answer::{CauseKind, Stall, StallKind, Stalls, StallsQuery, Verdict, Why};
-use crate::books::Books;
-use crate::excess::{Overrun, Speciality};
-use crate::rhythm::least_ns;
-use crate::stats::{median_ns, period};
-use crate::thresholds::{FEWEST, OTHER_KIND, SLOW_GAP};
-use crate::why::Incident;
-use crate::{BlameError, Result, Run, Summary, words};
+use crate::answer::{AlikeSteps, Stall, StallKind, Stalls, StallsQuery, Verdict, Why};
+use crate::bounds::{Bounds, OTHER_KIND, routine_ns};
+use crate::incident::{Entry, Incident};
+use crate::rhythm::notable_ns;
+use crate::stats::median_ns;
+use crate::why::words;
+use crate::{BlameError, Result, Run, Summary};
 
 const DEFAULT_STALLS: u32 = 10;
 const MAX_STALLS: u32 = 100;
-/// So many sorts of long step are judged, and so many overruns that lie in no step of the group.
-const JUDGED_SORTS: usize = 5;
-const MOST_OVERRUNS: usize = 32;
-/// So many steps that only an earlier stall can have lengthened are asked about.
-const MOST_ECHOES: usize = 32;
+/// Steps that are so far apart can still be one entry.
+const NEAR_STEPS: usize = 3;
+/// A node's stalls in so many steps in a row are one entry.
+const LASTING_STEPS: usize = 8;
+/// A step has more work if that is one part in so many of its excess.
+const MORE_WORK_PARTS: i64 = 16;
 
 /// Something to list.
-#[derive(Clone, Default)]
-struct Entry {
-    step: usize,
-    /// The rank that waited, if it is a wait.
-    rank: Option<RankId>,
-    /// The answer, if it is about one piece of work.
-    work: Option<Box<Why>>,
+#[derive(Clone)]
+struct Item<'a> {
+    what: What<'a>,
     excess_ns: i64,
-    /// The long steps that it stands for, if no rank stalled in them.
-    alike: Vec<usize>,
-    is_last: bool,
 }
 
-#[derive(Default)]
-struct Listing {
-    entries: Vec<Entry>,
-    answers: BTreeMap<(usize, Option<RankId>), Why>,
-    notes: Vec<String>,
+#[derive(Clone)]
+enum What<'a> {
+    /// With all the steps that it stands for and their losses, in order.
+    Step(usize, Vec<(usize, i64)>),
+    Wait(usize, RankId),
+    Work(Incident<'a>),
+}
+
+impl Item<'_> {
+    fn step(step: usize, excess_ns: i64) -> Self {
+        Self { what: What::Step(step, Vec::new()), excess_ns }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Whose {
+    /// The table has no entry for it, as when ranks wait for an output server.
+    Program,
+    Nobody,
+    /// By its place in the plan. Which of a slow node's ranks is worst changes from step to step.
+    Node(u32),
 }
 
 fn limit(query: &StallsQuery) -> Result<usize> {
@@ -58,371 +70,403 @@ fn limit(query: &StallsQuery) -> Result<usize> {
     }
 }
 
-/// Ranks the entries, and gives those that were asked for.
-fn page<'a>(
-    entries: &'a mut [Entry],
-    query: &StallsQuery,
-) -> Result<impl Iterator<Item = &'a Entry> + use<'a>> {
-    entries.sort_by_key(|own| (own.is_last, own.rank.is_some(), Reverse(own.excess_ns)));
-    Ok(entries.iter().skip(query.offset.unwrap_or(0) as usize).take(limit(query)?))
-}
-
 impl Summary {
-    fn long_step(&self, step: usize) -> Entry {
-        Entry { step, excess_ns: self.lengths.excess_ns(step).max(0), ..Entry::default() }
-    }
-
-    /// Gives the page that was asked for with what `explain` says of each entry.
-    fn list(
+    /// Gives the page that was asked for with what `explain` says of each item.
+    fn list<'a>(
         &self,
         query: &StallsQuery,
-        mut entries: Vec<Entry>,
-        mut explain: impl FnMut(&Entry) -> Result<Why>,
+        mut items: Vec<Item<'a>>,
+        mut explain: impl FnMut(&What<'a>) -> Result<Option<Why>>,
     ) -> Result<Stalls> {
-        let (found, page) = (entries.len() as u32, page(&mut entries, query)?);
-        let stall = |entry: &Entry| {
-            let Why { verdict, origin, candidates, answer, duration_ns, .. } = explain(entry)?;
-            let (kind, duration_ns) = match (&entry.work, entry.rank) {
-                (Some(_), _) => (StallKind::Work, duration_ns),
-                (None, Some(_)) => (StallKind::Wait, duration_ns),
-                (None, None) => (StallKind::Step, Nanos(self.lengths.value_ns(entry.step))),
+        items.sort_by_key(|item| Reverse(item.excess_ns));
+        let mut stalls = Vec::new();
+        for Item { what, excess_ns } in
+            items.iter().skip(query.offset.unwrap_or(0) as usize).take(limit(query)?)
+        {
+            let Some(Why { step, rank, verdict, origin, candidates, answer, duration_ns, .. }) =
+                explain(what)?
+            else {
+                continue;
             };
-            let (step, excess_ns) =
-                (self.group().steps[entry.step], Nanos(entry.excess_ns).min(duration_ns));
+            let (kind, alike) = match what {
+                What::Step(_, alike) => (StallKind::Step, self.alike(alike)),
+                What::Wait(..) => (StallKind::Wait, None),
+                What::Work(_) => (StallKind::Work, None),
+            };
+            let (excess_ns, duration_ns) = (Nanos(*excess_ns), duration_ns.max(Nanos(*excess_ns)));
             let usual_ns = duration_ns - excess_ns;
-            Ok(Stall {
-                step,
-                kind,
-                rank: entry.rank,
-                duration_ns,
-                usual_ns,
-                excess_ns,
-                verdict,
-                origin,
-                candidates,
-                answer,
-            })
-        };
+            #[rustfmt::skip]
+            stalls.push(Stall {
+                step, kind, rank, duration_ns, usual_ns, excess_ns, verdict, origin, candidates, answer, alike,
+            });
+        }
         let lengths = self.step_indices(query.steps)?.map(|step| self.lengths.value_ns(step));
+        let notes = stalls.iter().filter_map(|stall| Some((stall.step, stall.alike?))).map(|(step, alike)| {
+            format!(
+                "{} from step {} to {} are alike, and are listed as step {step}. They lost {} in all.",
+                counted(alike.steps, "long step"), alike.first_step, alike.last_step, time(alike.excess_ns)
+            )
+        });
         Ok(Stalls {
-            stalls: page.map(stall).collect::<Result<_>>()?,
-            found,
+            notes: notes.collect(),
+            stalls,
+            found: items.len() as u32,
             median_step_ns: Nanos(median_ns(lengths)),
             slow_ranks: Vec::new(),
-            notes: Vec::new(),
         })
     }
 
-    /// The stalls of a run that cannot be re-simulated. `reason` stands in for each answer.
-    pub fn stalls(&self, query: &StallsQuery, reason: &str) -> Result<Stalls> {
-        let why = Why { verdict: Verdict::Undecided, answer: reason.to_owned(), ..Why::default() };
-        let long = self.step_indices(query.steps)?.filter(|&step| self.lengths.is_long(step));
-        self.list(query, long.map(|step| self.long_step(step)).collect(), |_| Ok(why.clone()))
+    fn alike(&self, steps: &[(usize, i64)]) -> Option<AlikeSteps> {
+        let [(first, _), .., (last, _)] = steps else { return None };
+        Some(AlikeSteps {
+            steps: steps.len() as u32,
+            first_step: self.group().steps[*first],
+            last_step: self.group().steps[*last],
+            excess_ns: Nanos(steps.iter().map(|&(_, ns)| ns).sum()),
+        })
     }
+
+    /// The long steps of a run that cannot be re-simulated. `reason` stands in for each answer.
+    pub fn stalls(&self, query: &StallsQuery, reason: &str) -> Result<Stalls> {
+        let long = self.step_indices(query.steps)?.filter(|&step| self.lengths.is_long(step));
+        let item = |step| Item::step(step, self.lengths.excess_ns(step));
+        self.list(query, long.map(item).collect(), |what| {
+            let &What::Step(step, _) = what else { return Ok(None) };
+            Ok(Some(Why {
+                step: self.group().steps[step],
+                duration_ns: Nanos(self.lengths.value_ns(step)),
+                verdict: Verdict::Undecided,
+                answer: reason.to_owned(),
+                ..Why::default()
+            }))
+        })
+    }
+}
+
+struct Listing<'a> {
+    run: &'a Run,
+    table: &'a LossTable,
+    bounds: Bounds,
+    /// By phase: how much shorter it is in the replay.
+    lost_ns: Arc<Vec<i64>>,
+    group_ranks: usize,
+    items: Vec<Item<'a>>,
+    /// Steps that follow each other with like losses, and those losses.
+    series: BTreeMap<Whose, Vec<Vec<(usize, i64)>>>,
+    /// The long steps that have more work and no loss.
+    heavier: Vec<usize>,
 }
 
 impl Run {
     pub fn stalls(&self, query: &StallsQuery) -> Result<Stalls> {
         limit(query)?;
         let (summary, steps) = (&*self.summary, self.summary.step_indices(query.steps)?);
-        let books = self.books()?;
-        let mut listing = self.listing(&books, steps.clone())?;
-        self.add_overruns(&books, &mut listing, steps)?;
-        let entries = std::mem::take(&mut listing.entries);
-        let found = summary.list(query, entries, |entry| listing.explain(self, entry))?;
-        let slow_ranks = summary.always_slow(&books);
-        let slow =
-            words::always_slow(&slow_ranks).map(|text| format!("Throughout the run, {text}."));
-        let shut_down = if query.steps.is_none() { self.long_in_shut_down()? } else { None };
-        let notes =
-            slow.into_iter().chain(listing.notes).chain(shut_down).chain(books.note()).collect();
-        Ok(Stalls { notes, slow_ranks, ..found })
+        let table = self.losses()?;
+        let mut listing = Listing::new(self, &table, steps.clone())?;
+        listing.add_others(steps)?;
+        let mut found = summary.list(query, listing.items.clone(), |what| listing.explain(what))?;
+        found.slow_ranks = summary.always_slow(&table);
+        let slow = words::always_slow(&summary.plan, &found.slow_ranks)
+            .map(|text| format!("Throughout the run, {text}."));
+        found.notes.splice(..0, slow);
+        found.notes.extend(listing.heavier_note());
+        found.notes.extend(listing.outside_notes().filter(|_| query.steps.is_none()));
+        Ok(found)
     }
 
-    /// Those of some steps that an entry of `stalls` is about, or stands for.
-    pub(crate) fn stalled_steps(&self, steps: Range<usize>) -> Result<BTreeSet<usize>> {
-        let entries = self.listing(&*self.books()?, steps)?.entries.into_iter();
-        Ok(entries
-            .filter(|own| own.rank.is_none())
-            .flat_map(|own| own.alike.into_iter().chain([own.step]))
-            .collect())
+    /// The steps that an entry of `stalls` is about, or stands for.
+    pub(crate) fn stalled_steps(&self) -> Result<BTreeSet<usize>> {
+        let (table, mut steps) = (self.losses()?, BTreeSet::new());
+        for item in Listing::new(self, &table, 0..self.summary.group().steps.len())?.items {
+            if let What::Step(step, alike) = item.what {
+                steps.extend(alike.into_iter().map(|(step, _)| step).chain([step]));
+            }
+        }
+        Ok(steps)
     }
+}
 
-    fn listing(&self, books: &Books, steps: Range<usize>) -> Result<Listing> {
-        let (summary, group, mut listing) =
-            (&*self.summary, self.summary.group(), Listing::default());
-        let (lengths, has_steps) = (&summary.lengths, group.steps.len() >= FEWEST);
-        let replay = has_steps.then(|| self.without_incidents(books)).transpose()?;
-        let (notable_ns, mut network, mut long) =
-            (books.notable_ns(lengths.usual_ns), Vec::new(), Vec::new());
-        let longest = |step: usize| summary.outline.phases[group.phase_at(step).index()].longest;
-        let usual_wait_ns = median_ns((0..group.steps.len()).map(|step| longest(step).length.0));
-        let (mut absorbed, mut echoes) = (Vec::new(), Vec::new());
-        for step in steps.clone() {
-            let phase = group.phase_at(step);
-            let lost_ns = |phase| replay.as_ref().map_or(0, |own| own.lost_ns(self, phase));
-            let (own_ns, waited_ns) = (lost_ns(phase), longest(step).length.0 - usual_wait_ns);
-            let is_raised = own_ns >= least_ns(lengths.usual_ns) || waited_ns >= notable_ns;
-            let excess_ns = lengths.excess_ns(step);
-            let all = if (is_raised || excess_ns >= notable_ns) && replay.is_some() {
-                Incident::all_in(books, phase)
-            } else {
-                BTreeMap::new()
-            };
-            let worst = all.iter().max_by_key(|own| own.1.size_ns());
-            let (owner, size_ns) = worst.map_or((None, 0), |(owner, own)| (*owner, own.size_ns()));
-            let recurs = owner.is_some_and(|rank| books.stands_out(rank))
-                && own_ns >= least_ns(lengths.usual_ns);
-            let is_network = worst.is_some_and(|(_, own)| {
-                // Slow calls add up along a chain of ranks, to more than any one of those lost.
-                (2 * size_ns >= own_ns || all.values().all(Incident::is_in_calls))
-                    && books.is_network(self, phase, owner, own)
-            });
-            let stall_ns = all.values().map(|own| own.outside_calls_ns().min(own.size_ns())).max();
-            let shows = stall_ns.filter(|&ns| has_steps && books.shows_in(ns, step, summary));
-            if let Some(ns) = shows.filter(|_| own_ns < notable_ns) {
-                listing.entries.push(Entry {
-                    step,
-                    excess_ns: ns.min(excess_ns),
-                    ..Entry::default()
-                });
-            } else if is_network && own_ns >= least_ns(lengths.usual_ns) {
-                // An earlier stall may have come through with those calls.
-                let entry = Entry { step, excess_ns: own_ns, ..Entry::default() };
-                if 2 * size_ns < own_ns
-                    && lengths.is_over(step, notable_ns)
-                    && books.has_stall_before(self, phase, excess_ns / 2)
-                    && listing.explain(self, &entry)?.verdict == Verdict::Origin
-                {
-                    listing.entries.push(entry);
-                } else {
-                    network.extend((step > 0).then_some(step));
-                }
-            } else if own_ns >= notable_ns || recurs && 2 * size_ns >= own_ns {
-                let is_echo = all.is_empty() && !lengths.is_over(step, notable_ns);
-                let entries = if is_echo { &mut echoes } else { &mut listing.entries };
-                entries.push(Entry { step, excess_ns: own_ns, ..Entry::default() });
-            } else if lengths.is_over(step, notable_ns) {
-                long.push(step);
-            } else if !is_network
-                // It cost no step anything, so it must be more than any machine's hiccup.
-                && size_ns >= crate::rhythm::notable_ns(lengths.usual_ns)
-                && 2 * waited_ns >= size_ns
-                && 2 * lost_ns(group.phase_at(step + 1)) < size_ns
-            {
-                let rank = Some(longest(step).rank);
-                listing.entries.push(Entry {
-                    step,
-                    rank,
-                    excess_ns: size_ns.min(waited_ns),
-                    ..Entry::default()
-                });
-            } else if has_steps && summary.plan.clocks_are_estimated {
-                let own = books.overruns_in(phase).filter(|own| !own.is_ordinary);
-                let own = own.filter(|own| own.activity == Activity::Compute);
-                let most_ns = own.map(|own| own.excess_ns as i64).max();
-                absorbed.extend(most_ns.filter(|&ns| ns >= notable_ns).map(|ns| (ns, step)));
-            }
-        }
-        listing.add_echoes(self, echoes)?;
-        // The slack that seems to absorb a stall is an estimate too, where the clocks are.
-        absorbed.sort_by_key(|own| Reverse(own.0));
-        for (_, step) in absorbed.into_iter().take(JUDGED_SORTS) {
-            let entry = Entry { is_last: true, ..summary.long_step(step) };
-            if listing.explain(self, &entry)?.verdict == Verdict::Undecided {
-                listing.entries.push(entry);
-            }
-        }
-        listing.drop_outweighed(self, books)?;
-        // Slow calls are judged by the middle one of the steps that they made longer than usual. The
-        // longest may have more work too.
-        network.sort_by_key(|&step| Reverse(lengths.excess_ns(step)));
-        match (network.partition_point(|&step| lengths.excess_ns(step) > 0), network.len()) {
-            (0, _) => network.clear(),
-            (longer, all) => network.swap(longer / 2, all / 2),
-        }
-        long.sort_by_key(|&step| Reverse(lengths.excess_ns(step)));
-        let is_alike = |&a: &usize, &b: &usize| {
-            (lengths.excess_ns(a) as f32) < OTHER_KIND.sqrt() * lengths.excess_ns(b) as f32
+impl<'a> Listing<'a> {
+    /// With the steps and waits.
+    fn new(run: &'a Run, table: &'a LossTable, steps: Range<usize>) -> Result<Self> {
+        let (bounds, lost_ns) = (Bounds::new(&run.summary, table), run.lost_by_phase()?);
+        let mut listing = Self {
+            run,
+            table,
+            bounds,
+            lost_ns,
+            group_ranks: run.summary.plan.group_ranks(run.summary.group_index).count(),
+            items: Vec::new(),
+            series: BTreeMap::new(),
+            heavier: Vec::new(),
         };
-        let is_known = replay.is_some() && self.replayer.scenario().jitter.is_empty();
-        for (at, sort) in [&network[..]].into_iter().chain(long.chunk_by(is_alike)).enumerate() {
-            // Some step of many is the longest, and by a little, with nothing wrong.
-            let is_slight = |&step: &usize| {
-                lengths.excess_ns(step)
-                    < crate::rhythm::notable_ns(lengths.usual_ns)
-                        .max(2 * least_ns(lengths.usual_ns))
-            };
-            if is_known && at > 0 && sort.len() < FEWEST && sort.iter().all(is_slight) {
-                continue;
-            } else if !sort.is_empty()
-                && at <= JUDGED_SORTS
-                && (is_known || sort.len() >= FEWEST || sort[0] == 0)
-            {
-                listing.judge(self, sort, is_known)?;
-            } else if !is_known {
-                listing.entries.extend(sort.iter().map(|&step| summary.long_step(step)));
-            }
-        }
-        // A heavier stage among the group's own ranks holds up every step, so that none stands out.
-        let is_heavier = |own: &Speciality| {
-            own.region.is_none()
-                && summary.plan.group_of(own.ranks[0]) == group
-                && own.beyond() > f64::from(SLOW_GAP)
-        };
-        if is_known
-            && listing.entries.is_empty()
-            && books.excess.specialities.iter().any(is_heavier)
-        {
-            listing.judge(self, &Vec::from_iter(steps), is_known)?;
+        let (summary, all) = (&run.summary, 0..run.summary.group().steps.len());
+        // Only delays that move from rank to rank are routine, and not what all ranks lose.
+        let routine_ns = routine_ns(all.clone().map(|step| listing.lost_in(step)).collect())
+            .min(FEWEST as i64 * bounds.routine_ns);
+        let waits =
+            all.map(|step| summary.outline.phases[summary.group().phase_at(step).index()].longest);
+        let usual_wait_ns = median_ns(waits.map(|wait| wait.length.0));
+        if listing.has_steps(summary.group_index) {
+            steps.for_each(|step| listing.add_step(step, routine_ns, usual_wait_ns));
+            listing.add_series();
         }
         Ok(listing)
     }
 
-    /// Adds those that lie in no step of the group, or in a farm, unless a listed step has them already.
-    fn add_overruns(
-        &self,
-        books: &Books,
-        listing: &mut Listing,
-        steps: Range<usize>,
-    ) -> Result<()> {
-        let (group, usual_ns) = (self.summary.group(), self.summary.lengths.usual_ns);
-        let has_steps = group.steps.len() >= FEWEST;
-        let is_elsewhere = |own: &&Overrun| {
-            let is_in_steps = has_steps
-                && group.step_index(own.phase).is_some()
-                && books.excess.farm_of(own.rank).is_none();
-            let is_large = !has_steps || own.excess_ns as i64 >= books.notable_ns(usual_ns);
-            // Where others' calls are held too, the stall is their owner's.
-            !is_in_steps
-                && is_large
-                && own.owner == Some(own.rank)
-                && (own.activity != Activity::Calls || group.phases().contains(&own.phase))
+    fn has_steps(&self, group: usize) -> bool {
+        let first = self.run.summary.plan.group_ranks(group).next();
+        first.is_some_and(|rank| self.table.peers_of(rank).has_steps)
+    }
+
+    fn lost_by_group(&self) -> i64 {
+        let phases = self.run.summary.group().phases();
+        self.lost_ns[phases.start().index()..=phases.end().index()].iter().sum()
+    }
+
+    fn lost_in(&self, step: usize) -> i64 {
+        self.lost_ns[self.run.summary.group().phase_at(step).index()]
+    }
+
+    fn add_step(&mut self, step: usize, routine_ns: i64, usual_wait_ns: i64) {
+        let (summary, table) = (&*self.run.summary, self.table);
+        let (bounds, phase) = (self.bounds.in_step(summary, step), summary.group().phase_at(step));
+        let (replayed_ns, excess_ns) = (self.lost_in(step), summary.lengths.excess_ns(step));
+        let bound_ns = summary.lengths.bound_ns(step, bounds.notable_ns);
+        let (is_long, wait) =
+            (excess_ns >= bound_ns, summary.outline.phases[phase.index()].longest);
+        let (waited_ns, least_wait_ns) =
+            (wait.length.0 - usual_wait_ns, notable_ns(summary.lengths.usual_ns));
+        if !is_long && replayed_ns < bounds.notable_ns && 2 * waited_ns < least_wait_ns {
+            return;
+        }
+        let incidents = Incident::all_in(table, phase);
+        let stall = incidents.iter().find(|incident| !incident.is_network(summary, table));
+        let stall_ns = stall.map_or(0, Incident::size_ns);
+        let shared_ns = Entry::all_in(table, phase).map(Entry::excess_ns).sum::<i64>() - stall_ns;
+        // Where ranks seldom meet, a stall also changes which of them is last in other steps.
+        let is_its_own = 4 * stall_ns >= replayed_ns
+            && bounds.is_beyond(bounds.routine_ns, stall_ns.max(replayed_ns))
+            || 4 * shared_ns >= replayed_ns && replayed_ns >= least_wait_ns.min(2 * bound_ns);
+        let is_lost = bounds.is_beyond(routine_ns, replayed_ns) && (is_long || is_its_own);
+        // What only a few ranks do more of holds the others up.
+        let is_of_most = |ranks: u32| 2 * ranks as usize >= self.group_ranks;
+        let more_ns = || {
+            summary
+                .more_work_ns(table, step)
+                .iter()
+                .filter(|it| is_of_most(it.0.ranks))
+                .map(|it| it.1)
+                .sum::<i64>()
         };
-        let mut long = Vec::from_iter(books.excess.faults().0.filter(is_elsewhere));
-        long.sort_by_key(|own| Reverse(own.excess_ns as i64));
-        let mut worst = listing.entries.clone();
-        worst.sort_by_key(|own| Reverse(own.excess_ns));
-        let mut known = Vec::new();
-        let first = worst.iter().take(if long.is_empty() { 0 } else { DEFAULT_STALLS as usize });
-        for entry in first {
-            known.push(listing.explain(self, entry)?);
-        }
-        let is_cut_short = worst.len() > known.len();
-        for own in long.into_iter().take(if has_steps { JUDGED_SORTS } else { MOST_OVERRUNS }) {
-            let is_it = |why: &Why| {
-                let is_again = |it: &crate::answer::Origin| is_cut_short && it.recurrence.is_some();
-                why.origin.as_ref().is_some_and(|it| it.rank == own.rank && is_again(it))
-            };
-            let Some(why) = self.explain_overrun(books, own)?.filter(|_| !known.iter().any(is_it))
-            else {
-                continue;
-            };
-            let is_in = |other: &Why| {
-                other
-                    .removal
-                    .iter()
-                    .any(|it| why.removal.first().map(|own| own.place()) == Some(it.place()))
-            };
-            let step = group.steps.partition_point(|&step| step < why.step);
-            if steps.contains(&step) && !known.iter().any(is_in) {
-                known.push(why.clone());
-                listing.entries.push(Entry {
-                    step,
-                    excess_ns: why.excess_ns.0,
-                    work: Some(Box::new(why)),
-                    ..Entry::default()
-                });
-            }
-        }
-        Ok(())
-    }
-}
-
-impl Listing {
-    fn explain(&mut self, run: &Run, entry: &Entry) -> Result<Why> {
-        let (key, step) = ((entry.step, entry.rank), run.summary.group().steps[entry.step]);
-        if let Some(why) = entry.work.as_deref().or(self.answers.get(&key)) {
-            return Ok(why.clone());
-        }
-        let why = run.explain(step, entry.rank, false)?;
-        Ok(self.answers.entry(key).or_insert(why).clone())
-    }
-
-    /// Steps that are not long and have no incident, yet are shorter in the replay. Without a stall
-    /// other ranks end the later steps, which moves those a little. A healthy one shows how much.
-    fn add_echoes(&mut self, run: &Run, mut echoes: Vec<Entry>) -> Result<()> {
-        echoes.sort_by_key(|own| Reverse(own.excess_ns));
-        for (at, own) in echoes.into_iter().enumerate() {
-            if at < MOST_ECHOES && self.explain(run, &own)?.verdict == Verdict::Healthy {
-                break;
-            }
-            self.entries.push(own);
-        }
-        Ok(())
-    }
-
-    /// Drops the steps that lost little beside what the ranks that are always slow cost each, and in
-    /// which `why` therefore sees no stall.
-    fn drop_outweighed(&mut self, run: &Run, books: &Books) -> Result<()> {
-        let slow_ns = run.summary.always_slow(books).first().map_or(0, |own| own.excess_ns.0);
-        let lengths = &run.summary.lengths;
-        // They cost a step with more work so much more.
-        let weight_ns = |own: &Entry| {
-            let work =
-                (lengths.value_ns(own.step) - own.excess_ns) as f64 / lengths.usual_ns as f64;
-            (own.excess_ns as f64 / work.max(1.)) as i64
+        let is_heavier = is_long && MORE_WORK_PARTS * more_ns() >= excess_ns;
+        // The first step also holds a pipeline's fill, and some step of many is the longest by a little.
+        let is_plain = is_long
+            && !is_heavier
+            && (step > 0 && excess_ns >= 2 * bound_ns || 2 * stall_ns >= excess_ns);
+        let lost_ns = if is_plain && (!is_lost || excess_ns > 2 * replayed_ns) {
+            excess_ns
+        } else if is_lost {
+            replayed_ns
+        } else {
+            self.heavier.extend(is_heavier.then_some(step));
+            // It cost no step anything, so it must be more than any machine's hiccup.
+            let is_absorbed = stall_ns >= least_wait_ns
+                && bounds.is_beyond(bounds.routine_ns, stall_ns)
+                && (stall_ns / 2..2 * stall_ns).contains(&waited_ns)
+                && 2 * self.lost_in(step + 1) < stall_ns;
+            let item =
+                Item { what: What::Wait(step, wait.rank), excess_ns: stall_ns.min(waited_ns) };
+            return self.items.extend(is_absorbed.then_some(item));
         };
-        let group = run.summary.group();
-        for own in std::mem::take(&mut self.entries) {
-            // An origin must give back half of what slow ranks cost the path, and they may not be on it.
-            if slow_ns > 0 && weight_ns(&own) < 2 * slow_ns {
-                let key = (group.phase_at(own.step), own.rank);
-                let known = books.outweighed.lock().get(&key).copied();
-                let is_outweighed = match known {
-                    Some(known) => known,
-                    None => {
-                        let why = run.explain(group.steps[own.step], own.rank, false)?;
-                        why.verdict == Verdict::AlwaysSlow
-                    }
-                };
-                books.outweighed.lock().insert(key, is_outweighed);
-                if is_outweighed {
-                    continue;
+        // A stall of an earlier step may be what made it long, and so may a detour.
+        let is_shared = self.run.replayer.scenario().jitter.is_empty()
+            && (shared_ns > stall_ns || 2 * replayed_ns < lost_ns);
+        match stall.filter(|_| 4 * stall_ns >= lost_ns).and_then(|stall| stall.rank) {
+            Some(rank) => {
+                self.fold(Whose::Node(summary.plan.rank_node[rank.index()]), step, lost_ns)
+            }
+            None if is_shared && 4 * shared_ns < lost_ns => {
+                self.fold(Whose::Program, step, lost_ns)
+            }
+            None if is_shared => self.fold(Whose::Nobody, step, lost_ns),
+            None if lost_ns >= self.bounds.notable_ns => self.items.push(Item::step(step, lost_ns)),
+            None => {}
+        }
+    }
+
+    /// Adds a step to the latest series of its like, or begins one.
+    fn fold(&mut self, whose: Whose, step: usize, lost_ns: i64) {
+        let goes_on = |series: &&mut Vec<(usize, i64)>| {
+            let (last, last_ns) = series[series.len() - 1];
+            let near = match whose {
+                Whose::Program => usize::MAX,
+                Whose::Nobody => NEAR_STEPS.max(series.len() / 2),
+                Whose::Node(_) => 1 + series.len() / LASTING_STEPS,
+            };
+            step - last <= near
+                && (lost_ns.max(last_ns) as f64) < OTHER_KIND * lost_ns.min(last_ns) as f64
+        };
+        let all = self.series.entry(whose).or_default();
+        match all.iter_mut().rev().take(NEAR_STEPS).find(goes_on) {
+            Some(series) => series.push((step, lost_ns)),
+            None => all.push(vec![(step, lost_ns)]),
+        }
+    }
+
+    /// Lists each series as its worst step, if all its steps add up to more than any machine's hiccup.
+    /// A few stalls in a row are listed one by one.
+    fn add_series(&mut self) {
+        let (lengths, least_ns) = (&self.run.summary.lengths, self.bounds.notable_ns);
+        let shared_ns = (2 * lengths.scatter_ns.max(least_ns)).min(notable_ns(lengths.usual_ns));
+        for (whose, all) in std::mem::take(&mut self.series) {
+            for series in all {
+                let &(worst, excess_ns) =
+                    series.iter().max_by_key(|&&(_, ns)| ns).expect("it has a step");
+                if matches!(whose, Whose::Node(_)) && series.len() < LASTING_STEPS {
+                    let notable = series.into_iter().filter(|&(_, ns)| ns >= least_ns);
+                    self.items.extend(notable.map(|(step, ns)| Item::step(step, ns)));
+                } else if series.iter().map(|&(_, ns)| ns).sum::<i64>() >= shared_ns {
+                    self.items.push(Item { what: What::Step(worst, series), excess_ns });
                 }
             }
-            self.entries.push(own);
         }
-        self.entries.sort_by_key(|own| own.step);
+    }
+
+    /// Adds the incidents that lie in no step of the group, unless a listed step began with them.
+    fn add_others(&mut self, steps: Range<usize>) -> Result<()> {
+        let (summary, table) = (&*self.run.summary, self.table);
+        let span_ns = match steps.len() == summary.group().steps.len() {
+            true => i64::MIN..i64::MAX,
+            false => summary.span_ns(
+                &(summary.group().phase_at(steps.start)..=summary.group().phase_at(steps.end - 1)),
+            ),
+        };
+        let is_listed = |phase: &Phase| {
+            self.has_steps(summary.group_index) && summary.group().step_index(*phase).is_some()
+        };
+        let phases = (0..summary.plan.phases() as u32).map(Phase).filter(|phase| !is_listed(phase));
+        let is_meanwhile = |phase: &Phase| {
+            let own_ns = summary.span_ns(&(*phase..=*phase));
+            own_ns.start < span_ns.end && own_ns.end >= span_ns.start
+        };
+        let mut others = Vec::from_iter(
+            phases.filter(is_meanwhile).flat_map(|phase| Incident::all_in(table, phase)),
+        );
+        others.retain(|incident| self.is_stall(incident));
+        if others.is_empty() || summary.group().steps.is_empty() {
+            return Ok(());
+        }
+        // Only a step that has no such loss of its own can have begun with one.
+        let mut echoes = self.items.clone();
+        echoes.retain(|item| match item.what {
+            What::Step(step, _) => Incident::all_in(table, summary.group().phase_at(step))
+                .first()
+                .is_none_or(|it| it.is_in_calls() || 2 * it.size_ns() < item.excess_ns),
+            _ => false,
+        });
+        echoes.sort_by_key(|item| Reverse(item.excess_ns));
+        for item in echoes.iter().take(DEFAULT_STALLS as usize) {
+            let Some(origin) = self.explain(&item.what)?.and_then(|why| why.origin) else {
+                continue;
+            };
+            let has_more = echoes.len() > DEFAULT_STALLS as usize;
+            others.retain(|it| {
+                let is_named = it.rank.is_some_and(|rank| {
+                    rank == origin.rank || origin.companion_ranks.contains(&rank)
+                });
+                !(is_named && (has_more || summary.plan.step_of(it.phase) == origin.step))
+            });
+        }
+        // Ranks that stall alike in one step share an entry.
+        others.dedup_by(|next, it| {
+            next.phase == it.phase
+                && next.entries[0].column() == it.entries[0].column()
+                && self.has_steps(summary.plan.group_at(it.phase))
+                && 2 * next.size_ns() >= it.size_ns()
+        });
+        self.items.extend(
+            others
+                .into_iter()
+                .map(|incident| Item { excess_ns: incident.size_ns(), what: What::Work(incident) }),
+        );
         Ok(())
     }
 
-    /// Judges steps of one sort by a typical one. `is_known` if the books have all their incidents.
-    fn judge(&mut self, run: &Run, sort: &[usize], is_known: bool) -> Result<()> {
-        let (summary, mut alike) = (&*run.summary, sort.to_vec());
-        let mut entry = summary.long_step(sort[sort.len() / 2]);
-        if self.explain(run, &entry)?.verdict == Verdict::Healthy {
-            let worst = sort.iter().max_by_key(|&&step| summary.lengths.excess_ns(step));
-            entry = summary.long_step(*worst.unwrap_or(&entry.step));
+    /// Whether an incident outside the group's steps is notable, and cost its own group time.
+    fn is_stall(&self, incident: &Incident) -> bool {
+        let (plan, phase, size_ns) = (&self.run.summary.plan, incident.phase, incident.size_ns());
+        let Some(peers) = incident.rank.map(|rank| self.table.peers_of(rank)) else { return false };
+        let (group, is_away) =
+            (&plan.groups[plan.group_at(phase)], incident.entries[0].column().kind.is_away());
+        let is_in_step = group.step_index(phase).is_some();
+        let later = phase.index()..=(phase.index() + 1).min(group.shut_down().index());
+        let lost_ns = self.lost_ns[later].iter().map(|&ns| ns.max(0)).sum::<i64>();
+        // Beside a far larger loss, the replay does not show what a slight one cost.
+        let has_cost =
+            4 * lost_ns.min(if peers.has_steps { i64::MAX } else { self.lost_by_group() })
+                >= size_ns
+                && (lost_ns <= 8 * size_ns || size_ns >= notable_ns(peers.step_ns));
+        let least_ns = match self.run.summary.lengths.usual_step {
+            Some(_) => self.bounds.notable_ns,
+            None => peers.least_ns,
+        };
+        // Start-up and shut-down have no like, so only a record tells a stall there from reading input.
+        size_ns >= least_ns
+            && (is_away
+                || (is_in_step || group.steps.is_empty())
+                    && !incident.is_network(&self.run.summary, self.table)
+                    && !(incident.is_in_calls() && plan.clocks_are_estimated)
+                    && (has_cost
+                        || peers.master.is_some()
+                        || group.steps == self.run.summary.group().steps && peers.has_steps))
+    }
+
+    fn explain(&self, what: &What<'a>) -> Result<Option<Why>> {
+        let (losses, steps) = ((self.table, self.bounds), &self.run.summary.group().steps);
+        match what {
+            What::Step(step, _) => self.run.explain(losses, (steps[*step], None), false).map(Some),
+            What::Wait(step, rank) => {
+                self.run.explain(losses, (steps[*step], Some(*rank)), false).map(Some)
+            }
+            What::Work(incident) => self.run.explain_incident(losses, incident),
         }
-        let why = self.explain(run, &entry)?;
-        if why.verdict == Verdict::Origin || !is_known && why.verdict == Verdict::Undecided {
-            self.entries.extend(sort.iter().map(|&step| summary.long_step(step)));
-        } else if why.verdict == Verdict::NoSingleOrigin && sort != [0] {
-            // A pipeline fills only once. If it does again, its stages have ceased to overlap.
-            let is_lost = why.causes.first().is_none_or(|own| {
-                own.kind != CauseKind::MoreWork
-                    && (own.kind != CauseKind::OneAfterAnother || !sort.contains(&0))
-            });
-            alike.sort_unstable();
-            let numbers = Vec::from_iter(alike.iter().map(|&step| summary.group().steps[step].0));
-            self.notes.push(words::alike_steps(&numbers, period(&numbers), &why, is_lost));
-            self.entries.extend(is_lost.then_some(Entry {
-                is_last: why.causes.first().is_some_and(|own| own.kind != CauseKind::SlowTransfers),
-                alike,
-                ..entry
-            }));
-        }
-        Ok(())
+    }
+
+    fn heavier_note(&self) -> Option<String> {
+        let summary = &self.run.summary;
+        let worst = *self.heavier.iter().max_by_key(|&&step| summary.lengths.excess_ns(step))?;
+        let more = summary.more_work_ns(self.table, worst).into_iter().max_by_key(|&(_, ns)| ns)?;
+        let region = words::in_region(summary.region_name(more.0.column.region));
+        let step = summary.group().steps[worst];
+        Some(match self.heavier.len() {
+            1 => format!(
+                "Step {step} is long because it has more work{region}, so it is not listed."
+            ),
+            steps => format!(
+                "{} long steps have more work, so they are not listed. The longest is step {step}, which has more work{region}.",
+                count(steps as u64)
+            ),
+        })
+    }
+
+    /// On compute in start-up and shut-down that held the job up for longer than a step.
+    fn outside_notes(&self) -> impl Iterator<Item = String> {
+        let (summary, group) = (&self.run.summary, self.run.summary.group());
+        let least_ns = summary.lengths.usual_ns.max(summary.outline.total().0 / 20);
+        let ends = [
+            (group.start_up, "Before the first step", "reading input"),
+            (group.shut_down(), "After the last step", "final output"),
+        ];
+        ends.into_iter().filter(|_| !group.steps.is_empty()).filter_map(move |(phase, when, example)| {
+            let delays = self.table.delays_in(phase).filter(|delay| delay.column.kind == TimeKind::Compute);
+            let most = delays.max_by_key(|delay| delay.excess_ns).filter(|delay| delay.excess_ns > least_ns)?;
+            Some(format!(
+                "{when}, rank {} computed {} longer than its peers. The trace cannot tell whether it \
+                 stalled, or did work of its own such as {example}.",
+                most.rank,
+                time(Nanos(most.excess_ns))
+            ))
+        })
     }
 }

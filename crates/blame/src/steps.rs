@@ -31,7 +31,7 @@ impl Run {
     pub fn steps(&self, steps: Option<Interval>) -> Result<Steps> {
         let mut all = self.summary.steps(steps)?;
         let asked = self.summary.step_indices(steps)?;
-        let stalled = self.stalled_steps(0..self.summary.group().steps.len())?;
+        let stalled = self.stalled_steps()?;
         all.steps
             .iter_mut()
             .zip(asked)
@@ -39,9 +39,7 @@ impl Run {
         for own in &mut all.groups {
             own.unusual = match own.group == all.group {
                 true => stalled.len(),
-                false => {
-                    self.of_group(own.group as usize).stalled_steps(0..own.steps as usize)?.len()
-                }
+                false => self.of_group(own.group as usize).stalled_steps()?.len(),
             } as u32;
         }
         Ok(all)

@@ -205,11 +205,4 @@ impl Summary {
     pub(crate) fn cut_before_ns(&self, window: u32) -> i64 {
         (0..window).rfind(|&at| self.ends_at_cut(at)).map_or(0, |at| self.window_end_ns(at))
     }
-
-    /// The shards that have ranks of the group at an index into the plan's.
-    pub(crate) fn shards_of(&self, group: usize) -> Vec<ShardId> {
-        let is_member = |rank: &RankId| usize::from(self.plan.rank_group[rank.index()]) == group;
-        let shards = (0..).map(ShardId).zip(&self.plan.shards);
-        shards.filter(|(_, shard)| shard.ranks.iter().any(is_member)).map(|(id, _)| id).collect()
-    }
 }

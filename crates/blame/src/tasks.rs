@@ -10,22 +10,19 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use ripplecast_sim::loss::{self, Cuts, LossTable, Pass};
 use ripplecast_sim::{
-    Amendment, Amendments, DETAIL_BYTES_PER_EVENT, Probe, Rerun, Scenario, SimError, Tally, Totals,
-    WaitBatch,
+    Amendments, DETAIL_BYTES_PER_EVENT, Probe, Rerun, Scenario, SimError, Tally, Totals, WaitBatch,
 };
 use ripplecast_tile::{GraphPlan, Phase};
 use serde::{Deserialize, Serialize};
 
-use crate::account::{Account, Accountant, Delays};
-use crate::books::Books;
-use crate::excess::{Epoch, Excess, Norms, Overrun, Pages, Reading, Survey};
+use crate::account::{Account, Accountant, Delays, Overrun};
 use crate::heat::{HeatSums, Map};
 use crate::{BlameError, Result, Run, Stored};
 
 /// Fewer events do not pay for a part's start, and more would leave threads idle.
 pub const PART_EVENTS: Range<u64> = 250_000..4_000_000;
 const PLENTY_OF_PARTS: u64 = 64;
-/// What reading an epoch takes.
+/// What making the loss table takes.
 const TABLE_BYTES_PER_EVENT: u64 = 16;
 const MOST_TABLE_BYTES: u64 = 256 << 20;
 
@@ -49,12 +46,8 @@ pub struct Task {
 /// Where a job has a plain list, it has one item for each part.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Job {
-    Survey(Epochs),
-    /// The norms are those of the groups that have several epochs.
-    Table(Epochs, Norms),
     /// With `phases`, it keeps the account of their waits, and `overruns` say where delays lie.
     Replay {
-        amendments: Vec<Amendment>,
         cuts: Arc<Cuts>,
         phases: Option<Phases>,
         overruns: Vec<Overrun>,
@@ -67,26 +60,6 @@ enum Job {
     Gain(String),
     Totals(Vec<Sum>),
     Heat(Map),
-}
-
-/// Epochs by their numbers, which go by the steps or not.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Epochs {
-    by_steps: bool,
-    numbers: Vec<usize>,
-}
-
-impl Epochs {
-    fn only(&self, wanted: Range<usize>) -> Self {
-        Self { by_steps: self.by_steps, numbers: self.numbers[wanted].to_vec() }
-    }
-}
-
-/// Whether the epoch at a place among all shares its group with others.
-fn is_one_of_several(all: &[Epoch], at: usize) -> bool {
-    [at.wrapping_sub(1), at + 1]
-        .iter()
-        .any(|&it| all.get(it).is_some_and(|it| it.group == all[at].group))
 }
 
 type Phases = RangeInclusive<Phase>;
@@ -104,8 +77,6 @@ pub(crate) struct Sum {
 /// A job fills only its own fields.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Outcome {
-    survey: Survey,
-    pages: Pages,
     losses: loss::Reading,
     tally: Tally,
     account: Account,
@@ -117,8 +88,6 @@ pub struct Outcome {
 impl Outcome {
     /// Takes in that of the parts that follow.
     pub fn merge(&mut self, later: Self) {
-        self.survey.merge(later.survey);
-        self.pages.merge(later.pages);
         self.losses.merge(later.losses);
         self.tally.merge(&later.tally);
         self.account.merge(later.account);
@@ -146,24 +115,25 @@ impl Task {
         let only_cuts =
             |cuts: &Arc<Cuts>| Arc::new(cuts.only(plan, parts.iter().cloned().flatten()));
         let job = match &self.job {
-            Job::Survey(epochs) => Job::Survey(epochs.only(wanted)),
-            Job::Table(epochs, norms) => Job::Table(epochs.only(wanted), norms.clone()),
             Job::Losses(pass, all) => {
                 Job::Losses(pass.only(&all[wanted.clone()]), all[wanted].to_vec())
             }
             Job::Mends(each) => Job::Mends(each.iter().map(only_cuts).collect()),
             Job::Totals(sums) => Job::Totals(sums[wanted].to_vec()),
             job @ (Job::Gain(_) | Job::Heat(_)) => job.clone(),
-            Job::Replay { amendments, cuts, phases, overruns } => {
+            Job::Replay { cuts, phases, overruns } => {
                 let held = plan.phases_in(parts.iter().cloned().flatten());
                 let meets = |own: &Phases| {
                     held.iter().any(|it| it.start() <= own.end() && own.start() <= it.end())
                 };
                 Job::Replay {
-                    amendments: amendments.iter().filter(|it| meets(&it.phases)).cloned().collect(),
                     cuts: only_cuts(cuts),
                     phases: phases.clone(),
-                    overruns: overruns.iter().filter(|it| meets(&it.phases)).cloned().collect(),
+                    overruns: overruns
+                        .iter()
+                        .filter(|it| meets(&(it.phase..=it.phase)))
+                        .cloned()
+                        .collect(),
                 }
             }
         };
@@ -190,9 +160,7 @@ impl Task {
         let window_bytes =
             windows.map(|it| it.weight()).max().unwrap_or(0) * DETAIL_BYTES_PER_EVENT;
         match self.job {
-            Job::Survey(_) | Job::Table(..) | Job::Losses(..) => {
-                (self.events(plan) * TABLE_BYTES_PER_EVENT).min(MOST_TABLE_BYTES)
-            }
+            Job::Losses(..) => (self.events(plan) * TABLE_BYTES_PER_EVENT).min(MOST_TABLE_BYTES),
             _ => window_bytes / 2 * threads.min(self.parts.len()).min(4) as u64,
         }
     }
@@ -223,18 +191,13 @@ impl Run {
     ) -> Result<Outcome> {
         let mut outcome = Outcome::default();
         match job {
-            Job::Survey(epochs) => {
-                let read = |own: Reading, _| own.survey();
-                self.read_each(&epochs, read, |own| outcome.survey.merge(own))?;
-            }
-            Job::Table(epochs, norms) => {
-                let read = |own: Reading, has_norms: bool| own.pages(has_norms.then_some(&norms));
-                self.read_each(&epochs, read, |own| outcome.pages.merge(own))?;
-            }
-            Job::Replay { amendments, cuts, phases, overruns } => {
-                let amendments = Arc::new(Amendments::new(&self.summary.plan, amendments));
-                (outcome.tally, outcome.account) =
-                    self.account_here(parts, (&amendments, &cuts), phases, &Delays::new(overruns))?;
+            Job::Replay { cuts, phases, overruns } => {
+                (outcome.tally, outcome.account) = self.account_here(
+                    parts,
+                    (&Arc::default(), &cuts),
+                    phases,
+                    &Delays::new(overruns),
+                )?;
             }
             Job::Losses(pass, parts) => outcome.losses = self.read_losses(&pass, &parts)?,
             Job::Mends(each) => {
@@ -295,75 +258,21 @@ impl Run {
         (ranges, cuts): (Vec<Range<u32>>, Arc<Cuts>),
         phases: Option<Phases>,
     ) -> Result<(Tally, Account)> {
-        let job = Job::Replay { amendments: Vec::new(), cuts, phases, overruns: Vec::new() };
+        let job = Job::Replay { cuts, phases, overruns: Vec::new() };
         let outcome = self.gather(job, self.joined(ranges))?;
         Ok((outcome.tally, outcome.account))
     }
 
-    fn epochs(&self, by_steps: bool) -> Vec<Epoch> {
-        if by_steps { Epoch::all(self) } else { Epoch::without_steps(self) }
-    }
-
-    /// The unsorted table of the whole run.
-    pub(crate) fn table(&self, by_steps: bool) -> Result<Excess> {
-        let all = self.epochs(by_steps);
-        let gather = |numbers: Vec<usize>, job: &dyn Fn(Epochs) -> Job| {
-            let parts = numbers.iter().map(|&at| all[at].windows.clone()).collect();
-            self.gather(job(Epochs { by_steps, numbers }), parts)
-        };
-        let divided = Vec::from_iter((0..all.len()).filter(|&at| is_one_of_several(&all, at)));
-        let norms = match divided.is_empty() {
-            true => Norms::default(),
-            false => gather(divided, &Job::Survey)?.survey.norms(&self.summary.plan),
-        };
-        let pages = gather((0..all.len()).collect(), &|own| Job::Table(own, norms.clone()))?.pages;
-        Ok(pages.bind(self, &all))
-    }
-
-    /// Reads some epochs here, and hands over what each gives in their order. `read` is told whether
-    /// an epoch is one of several.
-    fn read_each<T: Send>(
-        &self,
-        epochs: &Epochs,
-        read: impl Fn(Reading, bool) -> Result<T> + Sync,
-        mut take: impl FnMut(T),
-    ) -> Result<()> {
-        let all = self.epochs(epochs.by_steps);
-        // Many shards keep the threads busy by themselves, and each open epoch holds its peers.
-        let together = (rayon::current_num_threads() / self.summary.plan.shards.len()).clamp(1, 4);
-        let read = |&at: &usize| read(Reading::new(self, &all[at]), is_one_of_several(&all, at));
-        for numbers in epochs.numbers.chunks(together) {
-            numbers
-                .par_iter()
-                .map(read)
-                .collect::<Result<Vec<_>>>()?
-                .into_iter()
-                .for_each(&mut take);
-        }
-        Ok(())
-    }
-
-    /// Replays some ascending ranges of windows side by side. It keeps the account of the waits in
-    /// some phases, if they are given.
-    pub(crate) fn account_of(
-        &self,
-        (ranges, amendments): (Vec<Range<u32>>, &Arc<Amendments>),
-        phases: Option<Phases>,
-    ) -> Result<(Tally, Account)> {
-        self.start_account((ranges, amendments), phases, None)()
-    }
-
+    /// Sets off a replay of some ascending ranges of windows that keeps the account of some phases' waits.
     pub(crate) fn start_account(
         &self,
-        (ranges, amendments): (Vec<Range<u32>>, &Arc<Amendments>),
-        phases: Option<Phases>,
-        books: Option<&Books>,
-    ) -> Pending<'_, (Tally, Account)> {
-        let overruns = books.map(|own| own.excess.overruns.clone()).unwrap_or_default();
-        let job =
-            Job::Replay { amendments: amendments.list(), cuts: Arc::default(), phases, overruns };
+        ranges: Vec<Range<u32>>,
+        phases: Phases,
+        overruns: Vec<Overrun>,
+    ) -> Pending<'_, Account> {
+        let job = Job::Replay { cuts: Arc::default(), phases: Some(phases), overruns };
         let outcome = self.start(Task { job, parts: self.joined(ranges) }, None);
-        Box::new(|| outcome().map(|own| (own.tally, own.account)))
+        Box::new(|| Ok(outcome()?.account))
     }
 
     /// Joins consecutive ranges of windows into parts.

@@ -7,7 +7,7 @@ use ripplecast_trace::{Nanos, Op, RankId};
 
 use crate::answer::{Bar, BarKind, RankTimeline, Timelines, TimelinesQuery};
 use crate::view::Call;
-use crate::{BlameError, Result, Run, Summary, words};
+use crate::{BlameError, Result, Run, Summary};
 
 const MAX_RANKS: usize = 64;
 const DEFAULT_COLUMNS: u32 = 1_000;
@@ -149,7 +149,7 @@ impl Run {
             start_ns: Nanos(span_ns.start),
             end_ns: Nanos(span_ns.end),
             kind: label.kind,
-            op: words::op(label.op),
+            op: label.op.word().to_owned(),
             region: summary.region_name(label.region).to_owned(),
             step: summary.plan.step_of(label.phase),
             pieces,

@@ -27,6 +27,7 @@ pub use waits::{
     Waits, WaitsQuery,
 };
 pub use why::{
-    Cause, CauseKind, ChainEntry, OffCpuCause, Origin, OriginKind, Reach, Recurrence, Stall,
-    StallKind, Stalls, StallsQuery, Unexplained, Verdict, WaitKind, Why, WhyQuery,
+    AlikeSteps, CallSite, Cause, CauseKind, ChainEntry, GainTo, OffCpuCause, Origin, OriginKind,
+    Reach, Recurrence, Stall, StallKind, Stalls, StallsQuery, Unexplained, Verdict, WaitKind, Why,
+    WhyQuery,
 };

@@ -7,7 +7,7 @@ use ripplecast_trace::{Nanos, NodeId, OffCpu, RankId, Step};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::Interval;
+use super::{Evidence, Interval};
 use crate::Removal;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, IntoParams)]
@@ -28,7 +28,7 @@ pub struct WhyQuery {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Verdict {
-    /// No time was lost, and no rank holds the others up.
+    /// It is within `bound_ns` of the usual length, and no delay costs it `least_gain_ns`.
     #[default]
     Healthy,
     /// One rank's work explains the lost time. See the origin.
@@ -57,9 +57,29 @@ pub enum OriginKind {
     Noise,
     /// The rank was not running, inside an MPI call. See the cause.
     OffCpu,
+    /// Time inside a file call.
+    Io,
 }
 
-/// Why a rank was not running.
+/// What a gain is measured on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum GainTo {
+    Step,
+    Wait,
+    /// The stall lies in or beside the step, but another step or step group pays for it.
+    Run,
+}
+
+/// One call on a rank's stack.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CallSite {
+    pub function: String,
+    pub file: Option<String>,
+    pub line: Option<u32>,
+}
+
+/// Why a rank was not running, or that it was.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum OffCpuCause {
@@ -70,6 +90,8 @@ pub enum OffCpuCause {
     Io,
     /// The recorder's agent had the rank's core.
     Tracer,
+    /// It was on its processor, so it had more work or a slower core.
+    Running,
 }
 
 impl From<OffCpu> for OffCpuCause {
@@ -128,14 +150,21 @@ pub struct Origin {
     /// All the regions around it, such as `step/dynamics/halo`.
     pub region_path: String,
     pub kind: OriginKind,
-    /// Null unless the trace shows that the rank was not running.
+    /// Null unless the trace has a record of whether the rank was running.
     pub cause: Option<OffCpuCause>,
-    /// How much longer it took than usual.
+    /// How much longer it took than its reference.
     pub excess_ns: Nanos,
-    /// How much its removal gives back to the step or wait asked about, by re-simulation.
+    /// What was measured, and against what. Empty for noise.
+    pub evidence: Vec<Evidence>,
+    /// How much its removal gives back, by re-simulation. For noise it is an estimate.
     pub gain_ns: Nanos,
+    pub gain_to: GainTo,
+    /// The arguments that make `ripplecast run` remove it.
+    pub scenario: Vec<String>,
     /// Other ranks that stalled in the same way at the same time. `gain_ns` is for removing all.
     pub companions: u32,
+    /// Up to 128 of them.
+    pub companion_ranks: Vec<RankId>,
     /// How many pieces the excess is spread over. The fields below describe the longest.
     pub pieces: u32,
     /// Null if it happened only once or twice, and in a runner-up.
@@ -148,6 +177,8 @@ pub struct Origin {
     pub op: String,
     /// Whether the time lies in the gap before the event, and not in the event itself.
     pub before_event: bool,
+    /// The calls around the piece, innermost first. Empty if the trace has none.
+    pub call_path: Vec<CallSite>,
 }
 
 /// How one rank came to wait for another.
@@ -192,7 +223,9 @@ pub struct ChainEntry {
     pub is_origin: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum CauseKind {
     /// The region ran more often than usual, as with more solver iterations.
@@ -213,6 +246,10 @@ pub enum CauseKind {
     SlowTransfers,
     /// Ranks did their usual work in turn rather than side by side, as while a pipeline fills.
     OneAfterAnother,
+    /// File calls took longer.
+    Io,
+    /// Detours of the scenario's noise.
+    Noise,
 }
 
 /// A part of the lost time, when no one piece explains it.
@@ -226,7 +263,13 @@ pub struct Cause {
     pub node: NodeId,
     /// How many ranks have a share.
     pub ranks: u32,
+    /// The critical path spent `spent_ns` there. `reference_ns` is what that of the usual step did, or
+    /// in a step that is not long, what it would with `evidence` at its reference.
     pub excess_ns: Nanos,
+    pub spent_ns: Nanos,
+    pub reference_ns: Nanos,
+    /// What the rank, or most ranks, spent there in all, and against what. Empty if no sum stands out.
+    pub evidence: Vec<Evidence>,
     /// How many events of the region lie on the critical path, and how many usually do.
     pub events: u64,
     pub usual_events: u64,
@@ -271,6 +314,12 @@ pub struct Why {
     pub duration_ns: Nanos,
     pub usual_ns: Nanos,
     pub excess_ns: Nanos,
+    /// The step that took `usual_ns`. Null if that is the length without the origin.
+    pub usual_step: Option<Step>,
+    /// From this excess on a step is long.
+    pub bound_ns: Nanos,
+    /// The least gain that makes an origin.
+    pub least_gain_ns: Nanos,
     pub origin: Option<Origin>,
     /// If the verdict is `undecided`: the ranks that may have begun it, and the calls. Of over
     /// 128 candidates only some are listed.
@@ -281,7 +330,7 @@ pub struct Why {
     pub removal: Vec<Removal>,
     /// Other pieces that ran long but whose removal gives less back, best first.
     pub runners_up: Vec<Origin>,
-    /// Largest first.
+    /// Where the time went that no origin explains, largest first.
     pub causes: Vec<Cause>,
     /// The victim first and the origin last, from `chain_offset` on.
     pub chain: Vec<ChainEntry>,
@@ -291,7 +340,7 @@ pub struct Why {
     /// The whole chain in a sentence. Empty if there is none.
     pub chain_summary: String,
     pub reach: Option<Reach>,
-    /// Sentences on any limit that the search met, and on what the path crosses that is not modelled.
+    /// Sentences on what the answer rests on that the trace does not hold.
     pub notes: Vec<String>,
 }
 
@@ -335,6 +384,18 @@ pub struct Stall {
     pub candidates: Vec<RankId>,
     /// What `why` says of it, in one sentence.
     pub answer: String,
+    /// Null unless it stands for several steps.
+    pub alike: Option<AlikeSteps>,
+}
+
+/// Neighbouring steps that lost time alike: to no one rank, or for eight steps or more to one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AlikeSteps {
+    pub steps: u32,
+    pub first_step: Step,
+    pub last_step: Step,
+    /// Of them all.
+    pub excess_ns: Nanos,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -346,7 +407,7 @@ pub struct Stalls {
     pub median_step_ns: Nanos,
     /// The ranks that are always slow, slowest first.
     pub slow_ranks: Vec<Cause>,
-    /// Sentences on those, and on long steps that are listed last or not at all.
+    /// Sentences on those, and on long steps that are listed as one or not at all.
     pub notes: Vec<String>,
 }
 

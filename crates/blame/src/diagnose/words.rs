@@ -147,7 +147,7 @@ pub(super) fn loss(case: &Case, finding: &Finding) -> String {
         ),
         _ => format!("than {their} peers"),
     };
-    let state = crate::words::not_running(finding.cause);
+    let state = crate::why::words::not_running(finding.cause);
     let who = match finding.kind {
         FindingKind::Communication => {
             return format!(

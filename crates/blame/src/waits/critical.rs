@@ -4,14 +4,14 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 
 use ripplecast_tile::{Phase, RegionId, WindowId};
 use ripplecast_trace::words::time;
 use ripplecast_trace::{Nanos, RankId};
 
 use crate::answer::{CriticalPath, Efficiency, PathRank, PathRegion, Waits};
-use crate::path::{Leg, Path};
+use crate::path::{Leg, Path, Piece};
 use crate::{Result, Run, Summary};
 
 /// A range of up to this many events is followed whole.
@@ -30,63 +30,25 @@ struct Tally {
 }
 
 impl Tally {
-    /// Follows consecutive legs from the last, with their windows made ready ahead of the path.
-    fn follow_whole(&mut self, run: &Run, legs: &[Leg], first_window: u32) -> Result<()> {
-        let mut ready = u32::MAX;
-        let mut prefetch = |window: u32| {
-            if window > ready || ready == 0 {
-                return Ok(());
-            }
-            let ahead = last_windows(run, first_window..window + 1, run.prefetch_events());
-            ready = if ahead.start > first_window { ahead.start } else { 0 };
-            run.prefetch(&[ahead])
-        };
-        for leg in legs.iter().rev() {
-            prefetch(last_window(run, leg))?;
-            self.follow(run, leg, u64::MAX, &mut prefetch)?;
-        }
-        Ok(())
+    fn add(&mut self, leg: &Leg, piece: Piece) {
+        let time_ns = piece.within_ns(&leg.span_ns);
+        *if piece.is_compute() { &mut self.compute_ns } else { &mut self.transfer_ns } += time_ns;
+        self.hops += u64::from(piece.hop.is_some());
+        *self.ranks_ns.entry(piece.rank()).or_default() += time_ns;
+        *self.regions_ns.entry(piece.region).or_default() += time_ns;
     }
 
-    /// Follows a leg until it ends or has taken more than `most_events`, and tells `reached` of
-    /// each piece's window.
-    fn follow(
-        &mut self,
-        run: &Run,
-        leg: &Leg,
-        most_events: u64,
-        reached: &mut dyn FnMut(u32) -> Result<()>,
-    ) -> Result<()> {
+    /// Follows a leg until it ends or has taken more than `most_events`.
+    fn sample(&mut self, run: &Run, leg: &Leg, most_events: u64) -> Result<()> {
         let mut path = Path::new(run, leg.anchor)?;
         let most_events = most_events.max(path.events);
         while path.events <= most_events
             && let Some(piece) = path.back_to(leg.span_ns.start)?
         {
-            reached(piece.place.window.0)?;
-            let time_ns = piece.within_ns(&leg.span_ns);
-            *if piece.is_compute() { &mut self.compute_ns } else { &mut self.transfer_ns } +=
-                time_ns;
-            self.hops += u64::from(piece.hop.is_some());
-            *self.ranks_ns.entry(piece.rank()).or_default() += time_ns;
-            *self.regions_ns.entry(piece.region).or_default() += time_ns;
+            self.add(leg, piece);
         }
         Ok(())
     }
-}
-
-/// The window in which a leg ends.
-fn last_window(run: &Run, leg: &Leg) -> u32 {
-    let windows = &run.summary.outline.windows;
-    windows.partition_point(|window| window.end.0 < leg.span_ns.end).min(windows.len() - 1) as u32
-}
-
-/// As many of the last of some windows as have at most `events`.
-fn last_windows(run: &Run, windows: Range<u32>, mut events: u64) -> Range<u32> {
-    let fits = |&window: &u32| {
-        let left = events.checked_sub(run.summary.events_in(window..window + 1));
-        left.map(|left| events = left).is_some()
-    };
-    windows.clone().rev().take_while(fits).last().unwrap_or(windows.end)..windows.end
 }
 
 /// A critical path, with how long its span would take with free communication.
@@ -107,7 +69,7 @@ pub(super) fn follow(
         (summary.events_in(summary.windows_of(phases)), span_ns.end - span_ns.start);
     let (legs, mut tally) = (Leg::of_phases(summary, phases), Tally::default());
     let free_ns = if whole_path || events <= WHOLE_EVENTS {
-        let whole = || tally.follow_whole(run, &legs, summary.windows_of(phases).start);
+        let whole = || run.follow(&legs, |leg, piece| tally.add(leg, piece));
         let (followed, free_ns) = rayon::join(whole, || free_elapsed_ns(run, phases));
         followed.and(free_ns)? as f64
     } else {
@@ -215,8 +177,9 @@ fn sample(tally: &mut Tally, run: &Run, phases: &RangeInclusive<Phase>, events: 
         }
     }
     let most_events = 2 * budget / count;
-    let ahead =
-        |leg: &Leg| last_windows(run, 0..last_window(run, leg) + 1, leg.events.min(most_events));
+    let ahead = |leg: &Leg| {
+        summary.last_windows(0..summary.window_at(leg.span_ns.end) + 1, leg.events.min(most_events))
+    };
     let mut windows = Vec::from_iter(chosen.iter().flat_map(ahead));
     windows.sort_unstable();
     windows.dedup();
@@ -224,7 +187,7 @@ fn sample(tally: &mut Tally, run: &Run, phases: &RangeInclusive<Phase>, events: 
     {
         run.prefetch(&super::runs(&windows))?;
     }
-    chosen.iter().try_for_each(|leg| tally.follow(run, leg, most_events, &mut |_| Ok(())))
+    chosen.iter().try_for_each(|leg| tally.sample(run, leg, most_events))
 }
 
 /// How long the phases would take if every call and transfer took no time.

@@ -4,6 +4,7 @@ use std::ops::{Range, RangeInclusive};
 
 use ripplecast_tile::{Phase, WindowId};
 
+use crate::account::Overrun;
 use crate::{Pending, Result, Run, Summary};
 
 /// The windows from the last cut before some phases, since a delay may have begun in any of them.
@@ -35,16 +36,15 @@ pub(super) fn moved_ns<'a>(
         own.end = if is_fresh(next.start) { own.end } else { next.end };
         !is_fresh(next.start)
     });
-    let books = run.books()?;
-    let account =
-        run.start_account((parts, &Default::default()), Some(phases.clone()), Some(&books));
+    let overruns = Overrun::all(summary, &*run.losses()?);
+    let account = run.start_account(parts, phases.clone(), overruns);
     let moved = |caused: &[i64], direct: &[i64], length: usize| {
         Vec::from_iter(
             (0..length).map(|at| caused.get(at).zip(direct.get(at)).map_or(0, |(a, b)| a - b)),
         )
     };
     Ok(Box::new(move || {
-        let (_, account) = account()?;
+        let account = account()?;
         Ok([
             moved(&account.caused_ns, &account.direct_ns, lengths[0]),
             moved(&account.region_caused_ns, &account.region_direct_ns, lengths[1]),

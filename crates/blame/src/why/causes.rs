@@ -1,87 +1,94 @@
-//! What a step or a wait without an origin went to instead.
+//! Where the time of a step or a wait went, apart from its origin.
 //!
-//! The books say what was lost on its path. What else makes it long is the difference between its
-//! path and a usual step's, region by region. Only a step with neither is healthy.
+//! A long step's path is compared with the usual step's, region by region, and the loss table says what
+//! kind each difference is. Otherwise the causes are the table's entries that lie on the path.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ripplecast_sim::Activity;
-use ripplecast_tile::RegionId;
+use ripplecast_sim::loss::{Column, LossTable, PeerGroup, TimeKind};
+use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::{Nanos, RankId};
 
-use super::search::{Heading, Search, Share, follow};
-use super::suspect::{Incident, activity_of};
+use super::finding::Finding;
+use super::ledger::{Heading, Share, on_path};
+use super::search::Search;
 use super::target::Target;
-use crate::answer::{Cause, CauseKind, Verdict};
-use crate::books::Books;
+use crate::answer::{Cause, CauseKind};
+use crate::incident::Entry;
 use crate::path::Piece;
-use crate::rhythm::least_ns;
-use crate::thresholds::FEWEST;
-use crate::{Result, Summary};
+use crate::{Result, Summary, evidence};
 
-const MOST_CAUSES: usize = 5;
-
-impl Books {
-    /// Whether a stall is notable, and can be why its step is longer than usual.
-    pub(crate) fn shows_in(&self, stall_ns: i64, step: usize, summary: &Summary) -> bool {
-        let (lengths, excess_ns) = (&summary.lengths, summary.lengths.excess_ns(step));
-        let notable_ns = self.notable_ns(lengths.usual_ns);
-        stall_ns.min(excess_ns) >= notable_ns
-            && excess_ns < 3 * stall_ns
-            && (3 * excess_ns >= stall_ns || lengths.is_over(step, notable_ns))
-    }
-}
+/// A difference of under one part in so many of a step's excess is left out.
+const SLIGHT_PARTS: i64 = 16;
+/// Up to so many delays are several, and more are many.
+const SEVERAL: u32 = 3;
+const COMPARED_RANKS: usize = 16;
 
 impl Summary {
     fn cause(
         &self,
         kind: CauseKind,
-        rank: RankId,
-        region: Option<RegionId>,
-        excess_ns: i64,
+        (rank, region): (RankId, RegionId),
+        [spent_ns, excess_ns]: [i64; 2],
     ) -> Cause {
         Cause {
             kind,
-            region: region.map_or("", |own| self.region_name(own)).to_owned(),
-            region_path: region.map_or("", |own| self.region_path(own)).to_owned(),
+            region: self.region_name(region).to_owned(),
+            region_path: self.region_path(region).to_owned(),
             rank,
             node: self.plan.node_of(rank).id,
             ranks: 1,
             excess_ns: Nanos(excess_ns),
+            spent_ns: Nanos(spent_ns),
+            reference_ns: Nanos(spent_ns - excess_ns),
+            evidence: Vec::new(),
             events: 0,
             usual_events: 0,
         }
     }
 
-    /// The ranks that are slow throughout, slowest first, each with its excess in one of its steps.
-    pub(crate) fn always_slow(&self, books: &Books) -> Vec<Cause> {
-        let mut ranks = BTreeMap::<RankId, (f32, u32, Option<RegionId>)>::new();
-        for own in books.excess.slowdowns.iter().filter(|own| own.is_throughout) {
-            let sum = ranks.entry(own.rank).or_insert((0., 0, Some(own.main_region)));
-            (sum.0, sum.1) = (sum.0 + own.excess_ns - own.outside_steps_ns, sum.1 + own.repeats);
-        }
-        // With so few steps, what repeats is a piece of work.
-        let steps = |rank, repeats| match self.plan.group_of(rank).steps.len() {
-            ..FEWEST => self.group().steps.len().max(1) as u32,
-            _ => repeats,
+    /// The ranks that stand out throughout, slowest first, each with its excess in one step.
+    pub(crate) fn always_slow(&self, table: &LossTable) -> Vec<Cause> {
+        let slow = table.slow_ranks();
+        let cause = |&rank: &RankId| {
+            let levels = table.levels_of(rank);
+            let most = levels.iter().max_by_key(|level| level.excess_ns)?;
+            let steps = match table.peers_of(rank).has_steps {
+                true => table
+                    .phases_of(&self.plan, most)
+                    .iter()
+                    .map(|it| f64::from(it.end().0 - it.start().0 + 1))
+                    .sum(),
+                // Its level is of the whole run, which is as long as so many mean steps.
+                false => {
+                    let lengths_ns = Vec::from_iter(self.outline.step_durations(self.group()));
+                    let mean_ns = lengths_ns.iter().map(|ns| ns.0 as f64).sum::<f64>()
+                        / lengths_ns.len().max(1) as f64;
+                    if mean_ns > 0. { self.outline.total().0 as f64 / mean_ns } else { 1. }
+                }
+            };
+            let sums_ns = [
+                levels.iter().map(|it| it.spent.ns).sum(),
+                levels.iter().map(|it| it.excess_ns).sum(),
+            ];
+            let a_step_ns = sums_ns.map(|ns: i64| (ns as f64 / steps.max(1.)) as i64);
+            Some(Cause {
+                ranks: slow.len() as u32,
+                evidence: levels
+                    .iter()
+                    .map(|level| evidence::of_level((&self.plan, table), level))
+                    .collect(),
+                ..self.cause(CauseKind::AlwaysSlow, (rank, most.column.region), a_step_ns)
+            })
         };
-        let cause = |(&rank, &(ns, repeats, region)): (&RankId, &(f32, u32, _))| Cause {
-            ranks: ranks.len() as u32,
-            ..self.cause(
-                CauseKind::AlwaysSlow,
-                rank,
-                region,
-                (f64::from(ns) / f64::from(steps(rank, repeats))) as i64,
-            )
-        };
-        let mut all = Vec::from_iter(ranks.iter().map(cause));
-        all.sort_by_key(|own| Reverse(own.excess_ns));
+        let mut all = Vec::from_iter(slow.iter().filter_map(cause));
+        all.sort_by_key(|cause| Reverse(cause.excess_ns));
         all
     }
 }
 
-/// A path's time in one region, outside calls or inside them.
+/// A path's time in one column.
 #[derive(Default)]
 struct Spent {
     ns: i64,
@@ -89,186 +96,219 @@ struct Spent {
     ranks_ns: BTreeMap<RankId, i64>,
 }
 
-fn spent(path: &[Piece], target: &Target) -> BTreeMap<(RegionId, bool), Spent> {
-    let mut all = BTreeMap::<_, Spent>::new();
-    for piece in path {
-        let (own, ns) = (
-            all.entry((piece.region, activity_of(piece) == Activity::Calls)).or_default(),
-            piece.within_ns(&target.span_ns),
-        );
-        (own.ns, own.events) = (own.ns + ns, own.events + 1);
-        *own.ranks_ns.entry(piece.rank()).or_default() += ns;
+impl Spent {
+    fn busiest(&self) -> RankId {
+        let busiest = self.ranks_ns.iter().max_by_key(|&(rank, ns)| (ns, Reverse(rank)));
+        *busiest.expect("a path spent it").0
     }
-    all
 }
 
-impl Search<'_> {
-    /// The shares under some headings as causes, the largest first.
-    fn booked(&self, kind_of: impl Fn(&Heading, &Share) -> Option<CauseKind>) -> Vec<Cause> {
-        let cause = |(heading, share): (&Heading, &Share)| {
-            let piece = share.longest.1;
-            let rank = if let Heading::Incident(Some(owner), ..) = *heading {
-                owner
-            } else {
-                piece.rank()
+fn spend(all: &mut BTreeMap<Column, Spent>, target: &Target, piece: &Piece) {
+    let (spent, ns) = (all.entry(piece.column()).or_default(), piece.within_ns(&target.span_ns));
+    (spent.ns, spent.events) = (spent.ns + ns, spent.events + 1);
+    *spent.ranks_ns.entry(piece.rank()).or_default() += ns;
+}
+
+/// Whether time of that kind is lost, and not the program's own work.
+pub(super) fn is_loss(kind: CauseKind) -> bool {
+    !matches!(kind, CauseKind::MoreWork | CauseKind::OneAfterAnother | CauseKind::Bottleneck)
+}
+
+fn is_origins(heading: Heading, origin: Option<&Finding>) -> bool {
+    origin.is_some_and(|origin| match heading {
+        Heading::Incident(phase, rank) => {
+            phase == origin.piece.phase
+                && rank
+                    .is_none_or(|rank| rank == origin.rank() || origin.companions.contains(&rank))
+        }
+        Heading::Noise(rank) => rank == origin.rank() && origin.entries.is_empty(),
+        _ => false,
+    })
+}
+
+impl<'a> Search<'a> {
+    /// The table's entries on the path, by kind and column, largest first. Levels are left out.
+    pub fn booked(&self, origin: Option<&Finding>) -> Vec<(Column, Cause)> {
+        let mut sums = BTreeMap::<_, (Share, BTreeMap<RankId, i64>)>::new();
+        for (&(heading, column), &share) in &self.ledger.shares {
+            let (kind, rank) = match (heading, column.kind) {
+                _ if is_origins(heading, origin) => continue,
+                (Heading::Level(_), _) => continue,
+                (Heading::Noise(rank), _) => (CauseKind::Noise, rank),
+                (Heading::Incident(_, Some(rank)), _)
+                    if share.entry.is_some_and(|it| it.rank() != Some(rank)) =>
+                {
+                    (CauseKind::SeveralDelays, rank)
+                }
+                (_, TimeKind::Calls) => (CauseKind::SlowTransfers, share.piece.rank()),
+                (_, TimeKind::Files) => (CauseKind::Io, share.piece.rank()),
+                (Heading::Slowdown(_), _) => (CauseKind::AllRanks, share.piece.rank()),
+                _ => (CauseKind::SeveralDelays, share.piece.rank()),
             };
-            let cause = self.run.summary.cause(
-                kind_of(heading, share)?,
-                rank,
-                Some(piece.region),
-                share.ns,
+            let sum = sums.entry((column, kind)).and_modify(|sum| sum.0.add(share));
+            *sum.or_insert((share, BTreeMap::new())).1.entry(rank).or_default() += share.excess_ns;
+        }
+        let summary = &self.run.summary;
+        let cause = |((column, kind), (share, ranks_ns)): ((Column, _), (Share, _))| {
+            let ranks = Spent { ranks_ns, ..Spent::default() };
+            let is_many = kind == CauseKind::SeveralDelays && share.pieces > SEVERAL;
+            let kind = if is_many { CauseKind::ManySmallDelays } else { kind };
+            let cause = summary.cause(
+                kind,
+                (ranks.busiest(), column.region),
+                [share.spent_ns, share.excess_ns],
             );
-            Some(Cause { events: share.pieces.into(), usual_events: share.pieces.into(), ..cause })
+            let entry =
+                share.entry.filter(|entry| entry.rank().is_none_or(|rank| rank == cause.rank));
+            let ranks = match entry {
+                Some(Entry::Slowdown(slowdown, _)) => slowdown.ranks,
+                _ => ranks.ranks_ns.len() as u32,
+            };
+            let evidence =
+                entry.map(|entry| entry.evidence((&summary.plan, self.table))).unwrap_or_default();
+            let events = share.pieces.into();
+            (column, Cause { ranks, evidence, events, usual_events: events, ..cause })
         };
-        let mut all = Vec::from_iter(self.shares.iter().filter_map(cause));
-        all.sort_by_key(|own| Reverse(own.excess_ns));
+        let mut all = Vec::from_iter(sums.into_iter().map(cause));
+        all.sort_by_key(|(_, cause)| Reverse(cause.excess_ns));
         all
     }
 
-    pub fn judge_without_origin(&self) -> Result<(Verdict, Vec<Cause>)> {
+    /// The columns in which the step's path is longer than the usual step's, largest first.
+    pub fn against_usual_step(
+        &self,
+        usual_step: usize,
+        origin: Option<&Finding>,
+    ) -> Result<Vec<Cause>> {
         let (summary, target) = (&*self.run.summary, self.target);
-        let sum_ns = |causes: &[Cause]| causes.iter().map(|own| own.excess_ns.0).sum::<i64>();
-        let mut lost = self.booked(|heading, share| match heading {
-            Heading::Incident(owner, ..)
-                if owner.is_none()
-                    || self.network.iter().any(|own| own.longest.1.is(&share.longest.1)) =>
-            {
-                Some(CauseKind::SlowTransfers)
-            }
-            Heading::Overslept => Some(CauseKind::SlowTransfers),
-            Heading::Incident(..) | Heading::Noise(_) if share.pieces as usize > FEWEST => {
-                Some(CauseKind::ManySmallDelays)
-            }
-            Heading::Incident(..) | Heading::Noise(_) => Some(CauseKind::SeveralDelays),
-            _ => None,
-        });
-        let slow = self.booked(|heading, _| {
-            matches!(heading, Heading::AlwaysSlow(_)).then_some(CauseKind::AlwaysSlow)
-        });
-        let uneven = self.booked(|heading, _| {
-            matches!(heading, Heading::Uneven(..)).then_some(CauseKind::Imbalance)
-        });
-        let held = self.booked(|heading, _| {
-            matches!(heading, Heading::Bottleneck(_)).then_some(CauseKind::Bottleneck)
-        });
-        let least_ns = least_ns(summary.lengths.usual_ns.max(target.duration_ns()));
-        let is_long =
-            target.wait.is_none() && summary.lengths.is_over(target.step, self.notable_ns());
-        // What an incident adds to a step of usual length is hidden by something else.
-        let gained_ns = self
-            .tried
-            .iter()
-            .map(|own| own.gain_ns.max(0))
-            .chain(self.network.iter().map(|own| own.ns))
-            .sum::<i64>();
-        let untried_ns = if self.tried.is_empty() { sum_ns(&lost) } else { 0 };
-        let is_most = target.wait.is_some() && 2 * sum_ns(&lost) >= target.duration_ns();
-        let lost_ns = if is_long || is_most { sum_ns(&lost) } else { gained_ns.max(untried_ns) };
-        // Ranks that wait for a slow one in polling loops oversleep because of it.
-        let overslept_ns = self.shares.get(&Heading::Overslept).map_or(0, |own| own.ns);
-        let always = summary.always_slow(&self.books);
-        if !always.is_empty()
-            && (target.wait.is_none() || !slow.is_empty())
-            && lost_ns - overslept_ns < least_ns.max(2 * sum_ns(&slow))
-        {
-            return Ok((Verdict::AlwaysSlow, always));
-        }
-        lost.retain(|_| lost_ns >= least_ns);
-        lost.extend(held.into_iter().filter(|own| own.excess_ns.0 >= self.notable_ns()));
-        let unreplayed = self.unreplayed();
-        if let Some(own) = unreplayed.filter(|own| 2 * own.excess_ns.0 > sum_ns(&lost)) {
-            lost.retain(|other| other.rank != own.rank);
-            lost.push(own);
-        }
-        if is_long && 2 * sum_ns(&lost) < target.excess_ns() {
-            lost.extend(self.beside_a_usual_step()?);
-        }
-        lost.sort_by_key(|own| Reverse(own.excess_ns));
-        lost.truncate(MOST_CAUSES);
-        Ok(if sum_ns(&uneven) >= self.notable_ns().max(sum_ns(&lost)) {
-            (Verdict::Imbalance, uneven.into_iter().take(MOST_CAUSES).collect())
-        } else if is_long || !lost.is_empty() {
-            (Verdict::NoSingleOrigin, lost)
-        } else if !always.is_empty() && target.wait.is_none() {
-            (Verdict::AlwaysSlow, always)
-        } else {
-            (Verdict::Healthy, Vec::new())
-        })
-    }
-
-    /// The step's largest stall, if the step is about that much longer. A replay may not give it
-    /// back, since pauses between polls stay as they were recorded.
-    fn unreplayed(&self) -> Option<Cause> {
-        let (summary, target) = (&*self.run.summary, self.target);
-        let all = Incident::all_in(&self.books, target.phase);
-        let (owner, own) = all.iter().max_by_key(|own| own.1.outside_calls_ns())?;
-        let (rank, ns) = ((*owner)?, own.outside_calls_ns().min(own.size_ns()));
-        (target.wait.is_none() && self.books.shows_in(ns, target.step, summary)).then(|| {
-            let region = own.place(rank).and_then(|own| own.1);
-            summary.cause(CauseKind::SeveralDelays, rank, region, ns.min(target.excess_ns()))
-        })
-    }
-
-    /// The regions in which the step's path is longer than that of a usual step.
-    fn beside_a_usual_step(&self) -> Result<Vec<Cause>> {
-        let (summary, target) = (&*self.run.summary, self.target);
-        let Some(model) = summary.lengths.usual_near(target.step) else { return Ok(Vec::new()) };
-        let model = Target::step(self.run, summary.group().phase_at(model));
-        let (usual, none) = (spent(&follow(self.run, &model.legs)?.0, &model), Spent::default());
-        let heavier = Vec::from_iter(self.books.heavier_in(target.phase));
+        let usual_target = Target::step(self.run, summary.group().phase_at(usual_step));
+        let (mut all, mut usual, nothing) = (BTreeMap::new(), BTreeMap::new(), Spent::default());
+        self.path.iter().for_each(|piece| spend(&mut all, target, piece));
+        self.run.follow(&usual_target.legs, |_, piece| spend(&mut usual, &usual_target, &piece))?;
+        let (booked, more) = (self.booked(origin), summary.more_work_ns(self.table, target.step));
+        // More iterations make more calls too.
+        let repeats =
+            more.iter().map(|(it, ns)| it.median.ns as f64 / (it.median.ns - ns).max(1) as f64);
+        let repeats = repeats.fold(1., f64::max);
         let mut causes = Vec::new();
-        for (key @ (region, is_call), own) in spent(&self.path, target) {
-            let usual = usual.get(&key).unwrap_or(&none);
-            let (excess_ns, all) =
-                (own.ns - usual.ns, heavier.iter().find(|it| it.region == region));
-            // The time that its further events take at their usual length.
-            let more_ns = if usual.events == 0 {
-                excess_ns
-            } else {
-                usual.ns * (own.events as i64 - usual.events as i64) / usual.events as i64
-            };
-            // More iterations make more calls, but a path also has more where transfers no longer hide.
-            let repeats = heavier
+        for (&column, spent) in &all {
+            let (usual, rank) = (usual.get(&column).unwrap_or(&nothing), spent.busiest());
+            let of_origin = self
+                .ledger
+                .shares
                 .iter()
-                .map(|it| f64::from(it.pieces) / f64::from(it.usual_pieces))
-                .fold(1., f64::max);
-            let kind = match (2 * more_ns >= excess_ns, all) {
-                _ if is_call
-                    && repeats > 1.
-                    && usual.ns > 0
-                    && own.ns as f64 > 2. * repeats * usual.ns as f64 =>
+                .filter(|(key, _)| key.1 == column && is_origins(key.0, origin));
+            let spent_ns = spent.ns - of_origin.map(|(_, share)| share.excess_ns).sum::<i64>();
+            let is_apart = |(own, cause): &&(Column, Cause)| {
+                let ns = cause.excess_ns.0;
+                (*own, cause.kind) == (column, CauseKind::AllRanks)
+                    && 2 * ns < spent_ns - usual.ns
+                    && SLIGHT_PARTS * ns >= target.excess_ns()
+            };
+            // A slowdown is a cause of its own beside a larger difference of another kind.
+            let apart = booked.iter().find(|it| it.0 == column).filter(is_apart).map(|it| &it.1);
+            causes.extend(apart.cloned());
+            let spent_ns = spent_ns - apart.map_or(0, |cause| cause.excess_ns.0);
+            let excess_ns = spent_ns - usual.ns;
+            if SLIGHT_PARTS * excess_ns < target.excess_ns() {
+                continue;
+            }
+            let in_table = booked
+                .iter()
+                .find(|it| it.0 == column && 2 * it.1.excess_ns.0 >= excess_ns && apart.is_none());
+            let has_more_events = 2 * usual.ns * (spent.events as i64 - usual.events as i64)
+                >= excess_ns * usual.events as i64;
+            let is_more = more
+                .iter()
+                .any(|(it, ns)| on_path(it.column) == column && SLIGHT_PARTS * ns >= excess_ns);
+            let kind = match (in_table, column.kind) {
+                (Some((_, cause)), _) => cause.kind,
+                (_, TimeKind::Files) => CauseKind::Io,
+                _ if is_more && self.is_peer(rank) => CauseKind::MoreWork,
+                (_, TimeKind::Calls)
+                    if has_more_events
+                        && repeats > 1.
+                        && spent_ns as f64 <= 2. * repeats * usual.ns as f64 =>
                 {
-                    CauseKind::SlowTransfers
-                }
-                (true, _) if heavier.iter().any(|it| it.pieces > it.usual_pieces) => {
                     CauseKind::MoreWork
                 }
-                (false, _) if is_call => CauseKind::SlowTransfers,
-                (true, _) if own.ranks_ns.len() > usual.ranks_ns.len() => {
+                (_, TimeKind::Calls) => CauseKind::SlowTransfers,
+                _ if !self.is_peer(rank) => CauseKind::Bottleneck,
+                _ if has_more_events && spent.ranks_ns.len() > usual.ranks_ns.len() => {
                     CauseKind::OneAfterAnother
                 }
-                (true, _) if is_call && usual.events > 0 => CauseKind::SlowTransfers,
-                (true, _) => CauseKind::MoreWork,
-                (_, Some(all)) if 2. * all.excess_ns >= excess_ns as f32 => CauseKind::AllRanks,
                 _ => CauseKind::ManySmallDelays,
             };
-            let Some((&rank, _)) = own.ranks_ns.iter().max_by_key(|own| (own.1, Reverse(own.0)))
-            else {
-                continue;
+            let rank = match (kind, in_table) {
+                (CauseKind::ManySmallDelays, None) => {
+                    self.most_grown(column, spent, usual_target.phase)?
+                }
+                _ => rank,
             };
-            let ranks = if kind == CauseKind::AllRanks {
-                summary.plan.group_ranks(summary.group_index).count()
-            } else {
-                own.ranks_ns.len()
+            let on_path = summary.cause(kind, (rank, column.region), [spent_ns, excess_ns]);
+            let whose = match in_table {
+                Some((_, cause)) => cause.clone(),
+                None => Cause { ranks: spent.ranks_ns.len() as u32, ..on_path.clone() },
             };
-            let cause = summary.cause(kind, rank, Some(region), excess_ns);
-            causes.extend((16 * excess_ns >= target.excess_ns()).then_some(Cause {
-                ranks: ranks as u32,
-                events: own.events,
+            let Cause { rank, node, ranks, evidence, .. } = whose;
+            causes.push(Cause {
+                rank,
+                node,
+                ranks,
+                evidence,
+                events: spent.events,
                 usual_events: usual.events,
-                ..cause
-            }));
+                ..on_path
+            });
         }
+        causes.sort_by_key(|cause| Reverse(cause.excess_ns));
         Ok(causes)
+    }
+
+    /// Of the ranks that the path spent longest on, the one whose time grew most since the usual step.
+    fn most_grown(&self, column: Column, spent: &Spent, usual: Phase) -> Result<RankId> {
+        let mut ranks = Vec::from_iter(&spent.ranks_ns);
+        ranks.sort_by_key(|&(_, ns)| Reverse(ns));
+        let mut most = (i64::MIN, spent.busiest());
+        for (&rank, _) in ranks.into_iter().take(COMPARED_RANKS) {
+            let [now_ns, then_ns] =
+                [self.target.phase, usual].map(|phase| self.run.cell_ns((rank, column, phase)));
+            most = most.max((now_ns? - then_ns?, rank));
+        }
+        Ok(most.1)
+    }
+
+    /// The peers of the rank that waited, or else most of the step group.
+    fn peers(&self) -> Option<&'a PeerGroup> {
+        let in_group =
+            self.table.peers.iter().filter(|peers| peers.group == self.run.summary.group_index);
+        let largest = || in_group.max_by_key(|peers| (peers.ranks.len(), Reverse(peers.ranks[0])));
+        self.target.wait.map(|wait| self.table.peers_of(wait.rank)).or_else(largest)
+    }
+
+    fn is_peer(&self, rank: RankId) -> bool {
+        self.peers().is_none_or(|peers| peers.ranks.binary_search(&rank).is_ok())
+    }
+
+    /// The ordinary work of ranks with another role, if most of the time went to waiting for it.
+    pub fn bottleneck(&self) -> Option<Cause> {
+        let (mut all, duration_ns) = (BTreeMap::new(), self.target.duration_ns());
+        let theirs =
+            self.path.iter().filter(|piece| piece.is_compute() && !self.is_peer(piece.rank()));
+        theirs.for_each(|piece| spend(&mut all, self.target, piece));
+        let spent_ns = all.values().map(|spent| spent.ns).sum::<i64>();
+        let idle_ns =
+            duration_ns - if self.target.wait.is_some() { 0 } else { self.peers()?.step_ns };
+        let (column, most) = all.iter().max_by_key(|(_, spent)| spent.ns)?;
+        let (place, excess_ns) = ((most.busiest(), column.region), spent_ns.min(idle_ns));
+        let cause = self.run.summary.cause(CauseKind::Bottleneck, place, [spent_ns, excess_ns]);
+        (2 * spent_ns >= duration_ns && excess_ns >= self.bounds.notable_ns.max(duration_ns / 4))
+            .then_some(cause)
+    }
+
+    /// Whether the path runs through the extra time of a rank that is always slow.
+    pub fn meets_any(&self, slow: &[Cause]) -> bool {
+        let slow = BTreeSet::from_iter(slow.iter().map(|cause| Heading::Level(cause.rank)));
+        self.ledger.shares.keys().any(|(heading, _)| slow.contains(heading))
     }
 }

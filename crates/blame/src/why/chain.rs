@@ -6,12 +6,12 @@
 use ripplecast_trace::{Nanos, RankId};
 use rustc_hash::FxHashMap;
 
-use super::suspect::Finding;
+use super::finding::Finding;
 use super::target::Target;
 use super::wave::Wave;
 use crate::answer::{ChainEntry, Why};
 use crate::path::{Anchor, Leg, Path, Piece};
-use crate::{Result, Run, words};
+use crate::{Result, Run};
 
 /// Adds a finding's chain and, if it is the origin, its reach.
 pub(super) fn trace(run: &Run, why: &mut Why, target: &Target, finding: &Finding) -> Result<()> {
@@ -42,10 +42,33 @@ pub(super) fn trace(run: &Run, why: &mut Why, target: &Target, finding: &Finding
         }
     }
     let hops = hops.unwrap_or_default();
+    let last = &last_before(run, &hops, last)?;
     if !finding.is_undecided() || !hops.is_empty() {
         why.chain = chain(run, &hops, last, !finding.is_undecided());
     }
     Ok(())
+}
+
+/// An origin of several pieces may have delayed others before its largest began. The chain then ends at
+/// the piece of that region which came before the first release.
+fn last_before(run: &Run, hops: &[Piece], largest: &Piece) -> Result<Piece> {
+    let from_it =
+        hops.iter().filter(|piece| piece.hop.is_some_and(|hop| hop.cause == largest.rank()));
+    let Some(first) =
+        from_it.min_by_key(|piece| piece.start_ns).filter(|it| it.start_ns < largest.start_ns)
+    else {
+        return Ok(*largest);
+    };
+    let (mut last, view) = (None, run.view(first.place.window)?);
+    for call in view.calls(largest.rank())?.take_while(|call| call.before_ns <= first.start_ns) {
+        let pieces = [Piece::gap_before(&call), view.own_part(&call).0].into_iter();
+        let done = pieces.filter(|piece| piece.end_ns <= first.start_ns && piece.length_ns() > 0);
+        last = last
+            .into_iter()
+            .chain(done)
+            .max_by_key(|piece| (piece.column() == largest.column(), piece.end_ns));
+    }
+    Ok(last.unwrap_or(*largest))
 }
 
 /// The chain of a wait that has no origin ends at the rank that held it up longest.
@@ -82,7 +105,6 @@ fn chain(run: &Run, hops: &[Piece], origin: &Piece, is_origin: bool) -> Vec<Chai
     let (mut chain, mut released_ns, mut next) = (Vec::new(), None, 0);
     while let Some((piece, hop)) = hops.get(next).and_then(|piece| Some((piece, piece.hop?))) {
         chain.push(ChainEntry {
-            start_ns: Nanos(hop.entered_ns),
             waited_ns: Nanos((piece.start_ns - hop.entered_ns).max(0)),
             wait: Some(hop.kind),
             ..entry(run, piece, released_ns)
@@ -103,10 +125,10 @@ fn entry(run: &Run, piece: &Piece, released_ns: Option<Nanos>) -> ChainEntry {
         rank: piece.rank(),
         node: summary.plan.node_of(piece.rank()).id,
         step: summary.plan.step_of(piece.phase),
-        op: if piece.gap { "compute".to_owned() } else { words::op(piece.op) },
+        op: if piece.gap { "compute".to_owned() } else { piece.op.word().to_owned() },
         region: summary.region_name(piece.region).to_owned(),
         event: piece.event,
-        start_ns: Nanos(piece.start_ns),
+        start_ns: Nanos(piece.hop.map_or(piece.start_ns, |hop| hop.entered_ns)),
         end_ns: Nanos(piece.end_ns),
         waited_ns: Nanos::ZERO,
         wait: None,

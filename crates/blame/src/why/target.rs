@@ -22,8 +22,6 @@ pub(super) struct Target {
     pub legs: Vec<Leg>,
     /// The usual length of the step. Of a wait it is not known, and counts as zero.
     pub usual_ns: i64,
-    /// Whether gains are to the whole run, since what is weighed lies outside the group's steps.
-    pub whole_run: bool,
 }
 
 impl Target {
@@ -35,8 +33,7 @@ impl Target {
             wait: None,
             span_ns: summary.span_ns(&phases),
             legs: Leg::of_phases(summary, &phases),
-            usual_ns: summary.lengths.usual_at(summary.step_index(phase)),
-            whole_run: false,
+            usual_ns: summary.lengths.usual_ns,
         }
     }
 
@@ -78,7 +75,7 @@ impl Target {
         Ok(longest.map(|(place, span_ns)| {
             let legs =
                 vec![Leg { anchor: Anchor::Wait(place), span_ns: span_ns.clone(), events: 0 }];
-            Self { phase, step, wait: Some(place), span_ns, legs, usual_ns: 0, whole_run: false }
+            Self { phase, step, wait: Some(place), span_ns, legs, usual_ns: 0 }
         }))
     }
 

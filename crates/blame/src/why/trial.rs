@@ -8,13 +8,11 @@ use std::sync::Arc;
 use ripplecast_sim::Walk;
 use ripplecast_tile::{Phase, WindowId};
 
-use super::suspect::Finding;
+use super::finding::Finding;
 use super::target::Target;
+use crate::answer::GainTo;
 use crate::view::View;
 use crate::{Removal, Result, Run};
-
-/// Where there is no cut, a gain to the whole run is that after so many more events.
-const FOLLOWED_EVENTS: u64 = 12_000_000;
 
 /// The run without a finding's excess, from the first window that differs.
 pub(super) struct Trial<'a> {
@@ -50,7 +48,9 @@ pub(super) fn gain_ns(run: &Run, target: &Target, finding: &Finding) -> Result<i
     }
     let mut trial = Trial::new(run, finding)?;
     match target.wait {
-        None if target.whole_run => run_gain_ns(run, trial.walk, finding.windows.end - 1),
+        _ if finding.gain_to == GainTo::Run => {
+            run_gain_ns(run, trial.walk, finding.windows.end - 1)
+        }
         None => step_gain_ns(run, target.phase, trial.walk, finding.windows.end - 1),
         Some(wait) if wait.window < trial.first => Ok(0),
         Some(wait) => Ok(target.duration_ns() - trial.view(wait.window)?.call(wait)?.waited_ns()),
@@ -62,8 +62,7 @@ fn run_gain_ns(run: &Run, mut walk: Walk, last: u32) -> Result<i64> {
     for window in walk.next_window().0..summary.plan.windows.len() as u32 {
         let walked = run.step(&mut walk, false)?;
         end_ns = walked.outline.end.0.max(end_ns);
-        let is_far = summary.events_in(last.min(window)..window) > FOLLOWED_EVENTS;
-        if window >= last && summary.ends_at_cut(window) || is_far {
+        if window >= last && summary.ends_at_cut(window) {
             return Ok(summary.window_end_ns(window) - walked.outline.end.0);
         }
     }

@@ -10,13 +10,14 @@ use ripplecast_tile::{Phase, ShardId, WindowId};
 use ripplecast_trace::{Nanos, RankId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::suspect::Finding;
+use super::finding::Finding;
 use super::target::Target;
 use super::trial::Trial;
+use super::words;
 use crate::answer::Reach;
 use crate::path::Piece;
 use crate::view::{Call, View};
-use crate::{Removal, Result, Run, words};
+use crate::{Removal, Result, Run};
 
 /// The most events to follow a wave through, unless the chain needs more.
 const WAVE_EVENTS: u64 = 8_000_000;
@@ -51,7 +52,7 @@ type Rating = (bool, i64, i64, Reverse<RankId>);
 pub(super) struct Wave<'a> {
     run: &'a Run,
     target: &'a Target,
-    origin: &'a Finding,
+    origin: &'a Finding<'a>,
     /// A rank counts as hit once it is this late.
     least_ns: i64,
     latest_ns: Vec<i64>,

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use ripplecast_blame::answer::{FindingKind, Verdict, WaitsQuery};
+use ripplecast_blame::answer::{FindingKind, StallsQuery, Verdict, WaitsQuery};
 use ripplecast_trace::{Collective, MemoryTrace, RankId, Step, TraceBuilder};
 
 use crate::diagnosed::diagnosis;
@@ -119,16 +119,19 @@ fn scatter_is_no_fault_and_a_drift_is_one_slowdown() {
         let faults = found.findings.iter().filter(|own| own.kind.is_fault());
         let expected = if drift_us > 0 { &[FindingKind::Slowdown][..] } else { &[] };
         assert_eq!(Vec::from_iter(faults.map(|own| own.kind)), expected, "{}", found.answer);
-        assert_eq!(built.stalls().stalls, [], "{drift_us}");
+        let stalls = built.stalls().stalls;
+        stalls.iter().for_each(|it| assert_eq!(it.origin, None, "{}", it.answer));
+        assert_eq!(stalls.is_empty(), drift_us == 0);
     }
 }
 
 #[test]
-fn a_slow_drift_is_no_stall_and_hides_none() {
+fn a_slow_drift_is_one_entry_without_an_origin_and_hides_no_stall() {
     let built = Built::new(&job(4, 2_000, |rank, step| {
         100 * MS + i64::from(step) * MS / 10 + 50 * MS * i64::from((rank, step) == (1, 700))
     }));
-    assert_eq!(stalled_steps(&built), [700]);
+    assert_eq!(stalled_steps(&built), [1999, 700]);
+    assert_eq!(place(&built.why(1999)), None);
     assert_eq!(place(&built.why(700)), Some((1, 700)));
 }
 
@@ -310,7 +313,7 @@ fn a_step_is_no_stall_for_being_the_longest_of_a_healthy_job() {
 }
 
 #[test]
-fn a_step_in_which_why_sees_no_stall_is_not_listed() {
+fn a_slow_rank_is_listed_in_just_the_steps_in_which_why_sees_it_stall() {
     let built = Built::new(&job(8, 60, |rank, step| {
         let extra_ns = match (rank, step) {
             (5, 8) => 50 * MS,
@@ -320,8 +323,10 @@ fn a_step_in_which_why_sees_no_stall_is_not_listed() {
         };
         10 * MS + scatter_ns([4, rank, step], 20 * US) + extra_ns
     }));
-    assert_eq!((built.why(20).verdict, stalled_steps(&built)), (Verdict::AlwaysSlow, vec![8]));
-    assert_eq!(built.run.steps(None).unwrap().steps.iter().filter(|own| own.unusual).count(), 1);
+    assert_eq!(stalled_steps(&built), [8, 20, 33]);
+    let has_stall = |&step: &u32| built.why(step).verdict != Verdict::AlwaysSlow;
+    assert_eq!(Vec::from_iter((0..60).filter(has_stall)), [8, 20, 33]);
+    assert_eq!(built.run.steps(None).unwrap().steps.iter().filter(|own| own.unusual).count(), 3);
 }
 
 fn is_hit(step: u32) -> bool {
@@ -355,7 +360,7 @@ fn a_slow_rank_that_delays_nobody_hides_no_stall() {
 #[test]
 fn every_loss_beside_a_slow_rank_is_checked_however_many_there_are() {
     assert_eq!(beside_an_idle_slow_rank(7_070).stalls().found, 1_010);
-    // The slow rank outweighs its own 1,200 losses, but not the ocean's smaller ones in its heavy steps.
+    // The slow rank has 1,200 losses of its own, and the ocean 30 smaller ones in its heavy steps.
     let built = Built::new(&Job::run(12, 3_600, |job| {
         for rank in 0..12 {
             let (region, work_ms) = match rank {
@@ -372,9 +377,11 @@ fn every_loss_beside_a_slow_rank_is_checked_however_many_there_are() {
         job.allreduce();
     }));
     for found in [built.stalls(), built.stalls()] {
-        assert_eq!(found.found, 30);
-        assert!(found.stalls.iter().all(|own| own.step.0 % 120 == 1), "{found:?}");
+        assert_eq!(found.found, 1_230);
+        assert!(found.stalls.iter().all(|own| own.step.0 % 3 == 0), "{found:?}");
     }
+    let last = built.run.stalls(&StallsQuery { offset: Some(1_200), ..Default::default() });
+    assert!(last.unwrap().stalls.iter().all(|own| own.step.0 % 120 == 1));
 }
 
 #[test]
@@ -409,7 +416,7 @@ fn stalls_of_a_rank_that_is_slow_anyway_are_a_finding_of_their_own() {
 fn a_rank_that_is_asked_about_is_told_that_it_stalled_itself() {
     let built =
         Built::new(&job(4, 20, |rank, step| 10 * MS + 50 * MS * i64::from((rank, step) == (2, 8))));
-    assert!(built.why_rank(8, 2).answer.starts_with("Rank 2 itself stalled for 50.0"));
+    assert!(built.why_rank(8, 2).answer.starts_with("Rank 2 itself stalled for longer"));
     assert!(
         ![built.why_rank(8, 1), built.why_rank(7, 2)]
             .iter()

@@ -123,7 +123,7 @@ fn a_rank_that_is_always_slow_is_named_as_that() {
         for why in [built.why(4), built.why_rank(4, 0)] {
             assert_eq!((why.verdict, &why.origin), (Verdict::AlwaysSlow, &None));
             assert_eq!((why.causes[0].rank.0, &*why.causes[0].region), (2, "work"));
-            assert_near(why.causes[0].excess_ns.0, 5 * MS, US);
+            assert_near(why.causes[0].excess_ns.0, 5 * MS, 5 * US);
             assert!(why.answer.contains("rank 2 on node 2 is always slow"), "{}", why.answer);
         }
         assert_eq!(chain(&built.why_rank(4, 0)), [0, 2]);

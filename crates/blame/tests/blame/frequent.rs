@@ -1,6 +1,6 @@
 //! Time that is lost often, for a while, or throughout.
 
-use ripplecast_blame::answer::{CauseKind, FindingKind, Verdict};
+use ripplecast_blame::answer::{CauseKind, FindingKind, StallsQuery, Verdict};
 use ripplecast_trace::MemoryTrace;
 
 use crate::job::Job;
@@ -32,7 +32,13 @@ fn is_found(hit: impl Fn(u32) -> bool, lost_ns: i64, period: Option<u32>) {
         Built::new(&job(4, 300, |rank, step| 2 * MS + lost_ns * i64::from(rank == 2 && hit(step))));
     let (steps, stalls): (Vec<_>, _) =
         ((0..300).filter(|&step| hit(step)).collect(), built.stalls());
-    assert_eq!(stalls.found as usize, steps.len());
+    let all = StallsQuery { limit: Some(100), ..StallsQuery::default() };
+    let pages = (0..stalls.found).step_by(100).map(|at| StallsQuery { offset: Some(at), ..all });
+    let listed = pages.flat_map(|page| built.run.stalls(&page).unwrap().stalls);
+    assert_eq!(
+        listed.map(|it| it.alike.map_or(1, |alike| alike.steps)).sum::<u32>() as usize,
+        steps.len()
+    );
     assert!(stalls.stalls.iter().all(|stall| stall.origin.as_ref().unwrap().rank.0 == 2));
     for step in [steps[0], steps[steps.len() / 2], steps[steps.len() - 1]] {
         let why = built.why(step);
@@ -102,10 +108,10 @@ fn a_loss_that_all_ranks_share_is_not_healthy_and_buries_no_stall() {
     }));
     let (why, stalls) = (built.why(250), built.stalls());
     assert_eq!((why.verdict, why.causes[0].kind), (Verdict::NoSingleOrigin, CauseKind::AllRanks));
-    assert_eq!((stalls.found, stalls.stalls[0].step.0), (2, 50));
-    assert!(stalls.stalls[1].step.0 >= 200, "{stalls:?}");
-    let all = "100 long steps from step 200 to 299 are listed as one";
-    assert!(stalls.notes[0].starts_with(all), "{stalls:?}");
+    assert_eq!((stalls.found, stalls.stalls[1].step.0), (2, 50));
+    let alike = stalls.stalls[0].alike.unwrap();
+    assert_eq!((alike.steps, alike.first_step.0, alike.last_step.0), (100, 200, 299));
+    assert_near(alike.excess_ns.0, 2_000 * MS, 30 * MS);
 }
 
 #[test]

@@ -30,21 +30,43 @@ fn assert_misjudged(seeds: &[Judged]) {
 }
 
 #[test]
-fn judge_wrong_rank() {
-    assert_misjudged(&[
-        (2100799, "FalseHealthy stalls", "", "stalls: none"),
-        (9001429, "", "WrongRank stalls", "because rank 5 on node 1"),
-    ]);
-}
-
-#[test]
 fn judge_false_healthy() {
     let healthy = "and is healthy";
     assert_misjudged(&[
-        (2100117, "", "FalseHealthy why 36", healthy),
+        (30366, "FalseHealthy why 44", "FalseHealthy why 44", healthy),
+        (
+            2001157,
+            "FalseHealthy stalls, FalseHealthy why 12, FalseHealthy why 13",
+            "FalseHealthy stalls, FalseHealthy why 13, FalseHealthy why 14",
+            healthy,
+        ),
+        (2003414, "", "FalseHealthy stalls", "stalls: none"),
+        (2006770, "", "FalseHealthy why 41 --rank 2", "no delay that it waited for"),
+        (2007575, "", "FalseHealthy why 41 --rank 28", "no delay that it waited for"),
+        (
+            2008747,
+            "FalseHealthy why 149 --rank 2",
+            "FalseHealthy why 149 --rank 0",
+            "no delay that it waited for",
+        ),
+        (2013288, "FalseHealthy why 3", "FalseHealthy why 3", healthy),
+        (
+            2014080,
+            "CannotTell stalls, CannotTell why 18, CannotTell why 33, FalseHealthy why 21 --rank 45",
+            "CannotTell stalls, CannotTell why 18, CannotTell why 33, FalseHealthy why 21 --rank 45",
+            "no delay that it waited for",
+        ),
+        (2100117, "", "FalseHealthy stalls, FalseHealthy why 36", healthy),
+        (2101249, "", "FalseHealthy stalls, FalseHealthy why 12", healthy),
         (2101925, "", "FalseHealthy stalls, FalseHealthy why 12", healthy),
+        (
+            2200553,
+            "FalseHealthy why 18 --rank 11",
+            "FalseHealthy why 18 --rank 11",
+            "no delay that it waited for",
+        ),
         (9000598, "FalseHealthy why 16", "FalseHealthy why 16", healthy),
-        (9001536, "FalseHealthy stalls", "FalseHealthy stalls", "stalls: none"),
+        (9002873, "", "FalseHealthy stalls, FalseHealthy why 28", healthy),
     ]);
 }
 

@@ -20,5 +20,6 @@ mod sizes;
 mod statements;
 mod sums;
 mod support;
+mod together;
 mod unlinked;
 mod waves;

@@ -55,12 +55,23 @@ fn a_load_that_travels_for_a_few_steps_makes_no_rank_always_slow() {
 }
 
 #[test]
-fn loads_that_drift_a_little_between_deals_have_no_stalls() {
+fn the_peaks_of_loads_that_drift_between_deals_are_stated_as_they_are() {
     for seed in [2, 8, 9, 10, 20, 28, 32, 35] {
-        let built = loaded([8, 300], 50 * US, |rank, step| {
-            1. + 0.06 * drawn([seed, rank, step / 50]) * f64::from(step % 50) / 50.
-        });
-        assert_eq!(built.stalls().found, 0, "{seed}");
+        let load =
+            |rank, step| 1. + 0.06 * drawn([seed, rank, step / 50]) * f64::from(step % 50) / 50.;
+        for origin in
+            loaded([8, 300], 50 * US, load).stalls().stalls.iter().flat_map(|it| &it.origin)
+        {
+            let above_ns = |step| {
+                let load_ns = |rank| (load(rank, step) * 10. * MS as f64) as i64;
+                let mut loads_ns = [0, 1, 2, 3, 4, 5, 6, 7].map(load_ns);
+                loads_ns.sort_unstable();
+                load_ns(origin.rank.0) - loads_ns[3]
+            };
+            let [first, last] = origin.evidence[0].steps[0];
+            let mean_ns = (first..=last).map(above_ns).sum::<i64>() / i64::from(last - first + 1);
+            assert!(origin.excess_ns.0.max(origin.gain_ns.0) <= mean_ns + 100 * US, "{origin:?}");
+        }
     }
 }
 

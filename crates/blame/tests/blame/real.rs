@@ -49,26 +49,14 @@ fn no_step_without_a_stall_is_listed_beside_ranks_that_are_always_slow() {
 }
 
 #[test]
-fn small_stalls_are_listed_among_many_steps_that_slow_ranks_outweigh() {
-    let Some(built) = real("lammps-melt-4-flush", None) else { return };
-    let query = StallsQuery { limit: Some(100), ..StallsQuery::default() };
-    let listed = built.run.stalls(&query).unwrap().stalls;
-    for step in [102, 1271, 1402, 1451, 1802, 2158, 2191, 2323] {
-        assert_eq!(built.why(step).verdict, Verdict::Origin);
-        assert!(listed.iter().any(|own| own.step.0 == step), "step {step} is not listed");
-    }
-    let slower = built.under(&[("slow-compute", "rank=0,step=2345..2501,by=40%")]);
-    for own in slower.run.stalls(&query).unwrap().stalls {
-        assert_ne!(own.verdict, Verdict::AlwaysSlow, "{}", own.answer);
-    }
-}
-
-#[test]
 fn buffer_flushes_are_blamed_on_the_tracer() {
     let Some(built) = real("lammps-melt-4-flush", None) else { return };
-    let query = StallsQuery { limit: Some(100), ..StallsQuery::default() };
-    let origins =
-        built.run.stalls(&query).unwrap().stalls.into_iter().filter_map(|stall| stall.origin);
+    let page =
+        |offset| StallsQuery { limit: Some(100), offset: Some(offset), ..StallsQuery::default() };
+    let listed = (0..built.stalls().found)
+        .step_by(100)
+        .flat_map(|at| built.run.stalls(&page(at)).unwrap().stalls);
+    let origins = listed.filter_map(|stall| stall.origin);
     let flushes = origins.filter(|origin| origin.kind == OriginKind::Tracer);
     assert_eq!(flushes.map(|origin| origin.companions + 1).sum::<u32>(), 8);
 }

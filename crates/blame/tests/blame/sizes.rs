@@ -1,4 +1,4 @@
-//! What makes a job large changes no answer: its epochs, its many ranks, and how those are numbered.
+//! What makes a job large changes no answer: its its many ranks, and how those are numbered.
 
 use ripplecast_blame::Run;
 use ripplecast_blame::answer::{Diagnosis, FindingKind, StallsQuery, Verdict};
@@ -37,8 +37,8 @@ pub fn faults(found: &Diagnosis) -> Vec<(FindingKind, Vec<u32>, [u32; 2])> {
 }
 
 /// 64 ranks in 320 steps of 10 ms, with more time in their work and their calls. Every answer must be
-/// the same in up to ten epochs as in one. It gives the diagnosis.
-fn alike_in_any_epochs(more_ns: impl Fn(u32, u32) -> [i64; 2]) -> Diagnosis {
+/// the same in many windows as in one. It gives the diagnosis.
+fn alike_in_any_windows(more_ns: impl Fn(u32, u32) -> [i64; 2]) -> Diagnosis {
     let work = |rank, step| {
         ("physics", 10 * MS + scatter_ns([1, rank, step], 50 * US) + more_ns(rank, step)[0])
     };
@@ -46,7 +46,8 @@ fn alike_in_any_epochs(more_ns: impl Fn(u32, u32) -> [i64; 2]) -> Diagnosis {
         let ns = 20 * US + more_ns(rank, step)[1];
         ns + scatter_ns([2, rank, step], ns / 20)
     };
-    let built = Built::windowed(&job([64, 8, 320], work, call_ns), Some(1_000));
+    let trace = job([64, 8, 320], work, call_ns);
+    let built = Built::new(&trace);
     let answers = |run: &Run| {
         let stalls = run.stalls(&StallsQuery::default()).unwrap();
         let mut slow = Vec::from_iter(stalls.slow_ranks.iter().map(|own| own.rank));
@@ -61,13 +62,13 @@ fn alike_in_any_epochs(more_ns: impl Fn(u32, u32) -> [i64; 2]) -> Diagnosis {
         (stalls.found, slow, unusual, whys)
     };
     let (whole, expected) = (built.run.diagnose().unwrap(), answers(&built.run));
-    for epochs in [2, 3, 5, 10] {
-        let run = Run::alone_in_epochs(built.local.replayer.clone(), epochs);
+    for events in [1_000, 5_000] {
+        let run = Built::windowed(&trace, Some(events)).run;
         let found = run.diagnose().unwrap();
-        assert_eq!(faults(&found), faults(&whole), "in {epochs} epochs");
+        assert_eq!(faults(&found), faults(&whole), "in windows of {events}");
         assert_near(found.lost_ns.0, whole.lost_ns.0, whole.lost_ns.0 / 20);
         assert_near(found.gain_ns.0, whole.gain_ns.0, whole.gain_ns.0 / 20);
-        assert_eq!(answers(&run), expected, "in {epochs} epochs");
+        assert_eq!(answers(&run), expected, "in windows of {events}");
     }
     whole
 }
@@ -77,9 +78,9 @@ fn when(holds: bool, ns: i64) -> i64 {
 }
 
 #[test]
-fn a_stretch_that_fills_epochs_is_not_slow_throughout() {
+fn a_stretch_that_fills_windows_is_not_slow_throughout() {
     for [first, last] in [[64, 191], [63, 257], [66, 189], [160, 319], [0, 106]] {
-        let found = alike_in_any_epochs(|rank, step| {
+        let found = alike_in_any_windows(|rank, step| {
             [when(rank == 9 && (first..=last).contains(&step), 3 * MS), 0]
         });
         assert_eq!(faults(&found), [(FindingKind::Slow, vec![9], [first, last])]);
@@ -87,9 +88,9 @@ fn a_stretch_that_fills_epochs_is_not_slow_throughout() {
 }
 
 #[test]
-fn a_stretch_is_measured_from_its_own_ranks_load_in_other_epochs() {
+fn a_stretch_is_measured_from_its_own_ranks_load_in_other_steps() {
     // The loads are spread evenly, so that the rank stands out from no other.
-    let found = alike_in_any_epochs(|rank, step| {
+    let found = alike_in_any_windows(|rank, step| {
         let load_ns = -i64::from(rank) * 90 * US;
         [load_ns + when(rank == 3 && (96..224).contains(&step), 2 * MS), 0]
     });
@@ -122,18 +123,18 @@ fn a_light_rank_that_is_slowed_to_just_above_its_peers_pace_is_named() {
 }
 
 #[test]
-fn a_slow_node_is_one_finding_and_may_be_slower_still_for_some_epochs() {
-    let found = alike_in_any_epochs(|rank, _| [when(rank / 8 == 2, 2 * MS), 0]);
+fn a_slow_node_is_one_finding_and_may_be_slower_still_for_a_while() {
+    let found = alike_in_any_windows(|rank, _| [when(rank / 8 == 2, 2 * MS), 0]);
     assert_eq!(faults(&found), [(FindingKind::Slow, (16..24).collect(), [0, 319])]);
-    let found = alike_in_any_epochs(|rank, step| {
+    let found = alike_in_any_windows(|rank, step| {
         [when(rank == 5, 2 * MS) + when(rank == 5 && (160..256).contains(&step), 9 * MS), 0]
     });
     assert_near(found.lost_ns.0, (320 * 2 + 96 * 9) * MS, 40 * MS);
 }
 
 #[test]
-fn stalls_on_changing_ranks_that_fill_epochs_are_not_ordinary() {
-    let found = alike_in_any_epochs(|rank, step| {
+fn stalls_on_changing_ranks_that_fill_a_stretch_are_not_ordinary() {
+    let found = alike_in_any_windows(|rank, step| {
         [
             when(
                 (96..224).contains(&step) && rank == step * 7 % 64,
@@ -146,10 +147,10 @@ fn stalls_on_changing_ranks_that_fill_epochs_are_not_ordinary() {
 }
 
 #[test]
-fn a_network_that_is_slow_for_whole_epochs_or_nearly_all_steps_is_lost_time() {
+fn a_network_that_is_slow_for_a_long_stretch_or_nearly_all_steps_is_lost_time() {
     for [first, last] in [[64, 191], [160, 319], [15, 319]] {
         let found =
-            alike_in_any_epochs(|_, step| [0, when((first..=last).contains(&step), 5 * MS)]);
+            alike_in_any_windows(|_, step| [0, when((first..=last).contains(&step), 5 * MS)]);
         assert_eq!(faults(&found), [(FindingKind::Communication, vec![], [first, last])]);
         let lost_ns = i64::from(last - first + 1) * 5 * MS;
         assert_near(found.lost_ns.0, lost_ns, lost_ns / 20);
@@ -157,16 +158,16 @@ fn a_network_that_is_slow_for_whole_epochs_or_nearly_all_steps_is_lost_time() {
 }
 
 #[test]
-fn more_work_on_all_ranks_and_stalls_that_recur_are_told_alike_in_any_epochs() {
-    let found = alike_in_any_epochs(|_, step| [when((160..256).contains(&step), 5 * MS), 0]);
+fn more_work_on_all_ranks_and_stalls_that_recur_are_told_alike_in_any_windows() {
+    let found = alike_in_any_windows(|_, step| [when((160..256).contains(&step), 5 * MS), 0]);
     assert_eq!(faults(&found), [(FindingKind::Slowdown, (0..64).collect(), [160, 255])]);
     assert_near(found.lost_ns.0, 96 * 5 * MS, 5 * MS);
-    let found = alike_in_any_epochs(|rank, step| [when(rank == 7 && step % 10 == 0, 20 * MS), 0]);
+    let found = alike_in_any_windows(|rank, step| [when(rank == 7 && step % 10 == 0, 20 * MS), 0]);
     assert_eq!(faults(&found), [(FindingKind::Recurring, vec![7], [0, 310])]);
 }
 
 #[test]
-fn loads_that_are_dealt_out_anew_are_no_fault_in_any_epochs() {
+fn loads_that_are_dealt_out_anew_are_no_fault() {
     let mut wrong = Vec::new();
     for deals in [2, 3, 4, 5, 6, 12] {
         let work = |rank: u32, step: u32| {
@@ -175,13 +176,11 @@ fn loads_that_are_dealt_out_anew_are_no_fault_in_any_epochs() {
             ("physics", ns + scatter_ns([5, rank, step], 100 * US))
         };
         let built = Built::windowed(&job([12, 4, 600], work, |_, _| 5 * US), Some(200));
-        for epochs in [1, 2, 3, 4, 6, 12] {
-            let run = Run::alone_in_epochs(built.local.replayer.clone(), epochs);
-            let found = faults(&run.diagnose().unwrap());
-            let stalls = run.stalls(&StallsQuery::default()).unwrap().found;
-            if (&found[..], stalls) != (&[(FindingKind::Stall, vec![3], [250, 250])], 1) {
-                wrong.push((deals, epochs, stalls, found.len()));
-            }
+        let run = &built.run;
+        let found = faults(&run.diagnose().unwrap());
+        let stalls = run.stalls(&StallsQuery::default()).unwrap().found;
+        if (&found[..], stalls) != (&[(FindingKind::Stall, vec![3], [250, 250])], 1) {
+            wrong.push((deals, stalls, found.len()));
         }
     }
     assert_eq!(wrong, []);
@@ -195,10 +194,8 @@ fn a_slow_stretch_stands_out_from_loads_that_are_dealt_out_anew() {
         ("physics", 10 * MS + load_ns + slow_ns + scatter_ns([5, rank, step], 100 * US))
     };
     let built = Built::windowed(&job([12, 4, 600], work, |_, _| 5 * US), Some(200));
-    for epochs in [1, 3, 6] {
-        let found = Run::alone_in_epochs(built.local.replayer.clone(), epochs).diagnose().unwrap();
-        assert_eq!(faults(&found), [(FindingKind::Slow, vec![3], [200, 399])], "in {epochs}");
-    }
+    let found = built.run.diagnose().unwrap();
+    assert_eq!(faults(&found), [(FindingKind::Slow, vec![3], [200, 399])]);
 }
 
 #[test]
@@ -214,13 +211,11 @@ fn nodes_that_are_slow_in_turn_are_not_taken_for_loads_that_move() {
         };
         let built = Built::windowed(&job([12, 4, steps], work, |_, _| 5 * US), Some(200));
         let of_node = |at| (FindingKind::Slow, Vec::from_iter(4 * at..4 * at + 4), span(at));
-        for epochs in [1, 3, 12] {
-            let run = Run::alone_in_epochs(built.local.replayer.clone(), epochs);
-            let mut found = faults(&run.diagnose().unwrap());
-            found.sort_by_key(|own| own.2);
-            if found != [0, 1, 2].map(of_node) {
-                wrong.push((steps, epochs, found));
-            }
+        let run = &built.run;
+        let mut found = faults(&run.diagnose().unwrap());
+        found.sort_by_key(|own| own.2);
+        if found != [0, 1, 2].map(of_node) {
+            wrong.push((steps, found));
         }
     }
     assert_eq!(wrong, []);
@@ -238,12 +233,10 @@ fn a_fault_on_half_of_the_ranks_makes_the_others_no_lighter() {
             ("physics", ns + scatter_ns([10, rank, step], 170 * US))
         };
         let built = Built::windowed(&job([8, 4, 600], work, |_, _| 5 * US), Some(200));
-        for epochs in [1, 3] {
-            let run = Run::alone_in_epochs(built.local.replayer.clone(), epochs);
-            let found = faults(&run.diagnose().unwrap());
-            if !found.contains(&(FindingKind::Slow, vec![4, 5, 6, 7], [400, 519])) {
-                wrong.push((lost_ns, epochs, found));
-            }
+        let run = &built.run;
+        let found = faults(&run.diagnose().unwrap());
+        if !found.contains(&(FindingKind::Slow, vec![4, 5, 6, 7], [400, 519])) {
+            wrong.push((lost_ns, found));
         }
     }
     assert_eq!(wrong, []);
@@ -266,13 +259,12 @@ fn one_rebalancing_hides_no_later_fault_that_is_smaller() {
             ("physics", 10 * MS + load_ns + lost_ns + scatter_ns([6, rank, step], 100 * US))
         };
         let built = Built::windowed(&job([12, 4, 600], work, |_, _| 5 * US), Some(200));
-        for epochs in [1, 2, 3, 6] {
-            let run = Run::alone_in_epochs(built.local.replayer.clone(), epochs);
-            let stalls = run.stalls(&StallsQuery::default()).unwrap().found;
-            let named = place(&run.why(Step(last), None).unwrap());
-            if stalls != last - first + 1 || named.is_none_or(|own| !ranks.contains(&own.0)) {
-                wrong.push((ranks, epochs, stalls, named));
-            }
+        let run = &built.run;
+        let listed = built.stalls().stalls.into_iter().filter(|it| it.step.0 >= 200);
+        let stalls = listed.map(|it| it.alike.map_or(1, |alike| alike.steps)).sum::<u32>();
+        let named = place(&run.why(Step(last), None).unwrap());
+        if stalls != last - first + 1 || named.is_none_or(|own| !ranks.contains(&own.0)) {
+            wrong.push((ranks, stalls, named));
         }
     }
     assert_eq!(wrong, []);
@@ -358,7 +350,9 @@ fn a_noisy_node_is_named_whatever_its_number() {
         let found = built.run.diagnose().unwrap();
         assert_eq!(faults(&found), [(FindingKind::Slow, (0..16).map(&number).collect(), [0, 29])]);
         assert_near(found.findings[0].gain_ns.0, 90 * MS, 5 * MS);
-        assert_eq!(place(&built.why(3)), Some((number(5), 3)));
+        // Every step has such a loss, so none of them is an origin.
+        let why = built.why(3);
+        assert_eq!((why.verdict, why.causes[0].rank.0), (Verdict::Imbalance, number(5)));
     }
 }
 

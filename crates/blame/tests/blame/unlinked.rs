@@ -37,7 +37,9 @@ fn the_only_rank_that_leaves_a_collective_late_is_the_origin() {
             (Some((2, STEP)), OriginKind::Transfer)
         );
         assert!(why.notes[0].starts_with("No late partner explains"), "{:?}", why.notes);
-        assert!(built.why_rank(STEP, 2).notes[0].contains("300.0 ms in allreduce"));
+        assert!(
+            built.why_rank(STEP, 2).answer.starts_with("Rank 2 itself lost more time in calls")
+        );
     }
 }
 
@@ -103,8 +105,8 @@ fn a_network_that_stays_slow_is_no_frozen_rank() {
     );
     let stalls = built.stalls();
     assert_eq!((stalls.found, stalls.stalls[0].verdict), (1, Verdict::NoSingleOrigin));
-    let all = "8 long steps from step 20 to 27 are listed as one";
-    assert!(stalls.notes[0].starts_with(all), "{stalls:?}");
+    let alike = stalls.stalls[0].alike.unwrap();
+    assert_eq!((alike.steps, alike.first_step.0, alike.last_step.0), (8, 20, 27));
 }
 
 #[test]

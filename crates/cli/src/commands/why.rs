@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use clap::Args;
 use ripplecast_api::queries::{
-    self, CauseKind, ChainEntry, Interval, Origin, OriginKind, Reply, StallKind, StallsQuery,
-    Verdict, WaitKind, WhyQuery,
+    self, CauseKind, ChainEntry, Interval, OffCpuCause, Origin, OriginKind, Reply, StallKind,
+    StallsQuery, Verdict, WaitKind, WhyQuery,
 };
 use ripplecast_trace::{RankId, Step};
 
@@ -61,7 +61,14 @@ pub fn describe_stalls(text: &mut Text, reply: &Reply<queries::Stalls>, run: &st
             let what = match (stall.kind, stall.rank) {
                 (_, Some(rank)) => format!("a wait of rank {rank}"),
                 (StallKind::Work, _) => "one piece".into(),
-                _ => "the step".into(),
+                _ => stall.alike.map_or("the step".into(), |alike| {
+                    format!(
+                        "the worst of {} in {}..{}",
+                        count(alike.steps),
+                        alike.first_step,
+                        alike.last_step
+                    )
+                }),
             };
             let origin = match (&stall.origin, stall.verdict) {
                 (Some(origin), _) => place(origin),
@@ -161,9 +168,18 @@ pub fn describe_why(text: &mut Text, reply: &Reply<queries::Why>, shorten: bool)
                 CauseKind::AllRanks => "slower on most ranks",
                 CauseKind::SlowTransfers => "slow transfers",
                 CauseKind::Bottleneck => "bottleneck",
+                CauseKind::Io => "file calls",
+                CauseKind::Noise => "jitter",
                 CauseKind::OneAfterAnother => "one after another",
             };
-            let most_on = format!("rank {} (node {})", cause.rank, cause.node);
+            let most_on = match cause.kind {
+                CauseKind::AllRanks
+                | CauseKind::MoreWork
+                | CauseKind::SlowTransfers
+                | CauseKind::OneAfterAnother
+                | CauseKind::Io => "-".to_owned(),
+                _ => format!("rank {} (node {})", cause.rank, cause.node),
+            };
             let (events, usually) = (count(cause.events), count(cause.usual_events));
             table.row(&[
                 &time(cause.excess_ns),
@@ -264,11 +280,14 @@ fn place(origin: &Origin) -> String {
         format!(" ({host})")
     };
     let what = match origin.kind {
-        OriginKind::Compute if origin.cause.is_some() => "not running".into(),
+        OriginKind::Compute if origin.cause.is_some_and(|cause| cause != OffCpuCause::Running) => {
+            "not running".into()
+        }
         OriginKind::Compute => "compute".into(),
         OriginKind::Transfer => format!("a slow {op}"),
         OriginKind::Tracer => "the tracer's buffer flush".into(),
         OriginKind::Noise => "a detour of the noise".into(),
+        OriginKind::Io => format!("a slow {op}"),
         OriginKind::OffCpu => "not running inside a call".into(),
     };
     let within = if region_path.is_empty() { String::new() } else { format!(" in {region_path}") };

@@ -154,7 +154,7 @@ test('a step group is chosen once, and every view follows it', async () => {
   await open('/runs/pair');
   const stalls = await text(region('Stalls'));
   assert.equal(await region('Stalls').locator('tbody tr').count(), 1);
-  assert.match(stalls, /Around step 29, rank 4 on node 2 computed 50.00 ms too long in work during step 7/);
+  assert.match(stalls, /Around step 29, rank 4 on node 2 computed 50.00 ms longer than [a-z ]+ in work during step 7/);
   assert.match(stalls, /those of group 0, ranks 0..2. Group 1, ranks 3..4, has 10 steps, 1 of them unusual/);
   await page.getByLabel('Step group').selectOption('1');
   await arrive(/group=1/);

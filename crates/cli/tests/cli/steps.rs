@@ -55,10 +55,12 @@ fn every_question_is_about_one_step_group() {
     }
     for (flags, step, rank) in [("", 12, 1), ("--group 1", 7, 4)] {
         let stalls = site.json(&format!("stalls t {flags}"));
-        let worst = &stalls["stalls"][0];
+        // The other group's stall is listed too, as work.
+        let own =
+            stalls["stalls"].as_array().unwrap().iter().find(|it| it["kind"] == "step").unwrap();
         assert_eq!(
-            [&stalls["found"], &worst["step"], &worst["origin"]["rank"]].map(int),
-            [1, step, rank]
+            [&stalls["found"], &own["step"], &own["origin"]["rank"]].map(int),
+            [2, step, rank]
         );
         let why = site.json(&format!("why t --step {step} {flags}"));
         assert_eq!([&why["origin"]["rank"], &why["origin"]["step"]].map(int), [rank, step]);

@@ -87,10 +87,10 @@ fn assert_old_waits_are_kept(site: &Site, said: &Value, is_asked: fn(&str) -> bo
                 own["caused_ns"] = int(&began[rank]["caused_ns"]).into();
             }
         }
-        // Release 0.3.0 did not store where waiting began, and passed an overrun of rank 6 on to
-        // rank 7, which it had waited for. See journal/bug-waits-blames-innocent-rank.md.
-        if run == "run-16" && text(&said["release"]) < "0.4.0" {
-            for (rank, moved_ns) in [(6, 8_437_140), (7, -8_437_140)] {
+        // No release stored where waiting began. Release 0.4.0 alone took one piece of rank 6 for an
+        // overrun, though this run gives all ranks the same sum in that region.
+        if run == "run-16" && text(&said["release"]) == "0.4.0" {
+            for (rank, moved_ns) in [(6, -8_437_140), (7, 8_437_140)] {
                 ranks[rank]["caused_ns"] = (int(&ranks[rank]["caused_ns"]) + moved_ns).into();
             }
         }

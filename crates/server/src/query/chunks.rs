@@ -9,6 +9,10 @@ use super::opened::Opened;
 use crate::run::{source_failure, stopping};
 
 impl Chunks for Opened {
+    fn has_cpu_times(&self) -> bool {
+        self.trace.header.is_recording()
+    }
+
     fn holding(&self, rank: RankId, event: u64) -> Result<ChunkBody, BlameError> {
         let read = async { seek(&self.server.open_trace(&self.trace).await?, rank, event).await };
         Ok(stopping::wait(&self.runtime, read).map_err(source_failure)?.1)

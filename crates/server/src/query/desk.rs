@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, Refusal};
-use ripplecast_blame::{BlameError, Cache, DETAIL_BYTES_PER_EVENT, Memo, Run, Summary};
+use ripplecast_blame::{BlameError, Cache, DETAIL_BYTES_PER_EVENT, Memo, Run, Summary, Tables};
 use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
@@ -248,10 +248,17 @@ impl Opened {
                 Run::new(self.summary.clone(), replayer, self.desk.cache.clone(), self.run.key)
                     .until(abandoned)
                     .of_trace(self.clone())
+                    .with_tables(self.clone())
                     .on(is_spread.then(|| Arc::new(Holders(self.clone())) as _))
             });
             let result = stopping::on_own_threads(("query", ticket.threads), has_left, || {
                 let _runtime = self.runtime.enter();
+                if let Some(model) = run.as_ref().map(|run| run.replayer().model())
+                    && model.needs_recorded_table()
+                    && let Some(table) = self.load(true)
+                {
+                    model.take_recorded_table(&table);
+                }
                 if ticket.is_background {
                     rayon::broadcast(|_| crate::start::lower_priority(BACKGROUND_PRIORITY));
                 }

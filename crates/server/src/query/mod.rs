@@ -3,6 +3,16 @@
 //! A question opens its run once and pins its data, so the answer comes from that run alone, even
 //! if the run is deleted meanwhile. Answers never change, so they are kept and shared. A question goes
 //! to a server that holds its steps ([`route`]), and its wide work to those that hold the rest ([`spread`]).
+//! Each is defined once, in [`questions`]. The [`desk`] admits its work and keeps its answer.
+//!
+//! If a holder fails or is silent for 0.6 s, the second takes over. That one is also asked a question
+//! other than `diagnose` that has taken 1.5 s. A question's replay is divided only at cuts and never
+//! relayed, so one server replays a run that has none.
+//!
+//! Of a server's memory, quick questions share an eighth, shares of others' questions a quarter, and wide
+//! questions and exports a sixteenth each. Work that needs more than its queue has runs alone. A quick
+//! question does not wait for memory that runs or builds hold, if a sixteenth of `--memory` beyond the
+//! server's room is enough: caches go instead. An export that has waited for 20 s is refused.
 
 mod chunks;
 mod desk;
@@ -16,6 +26,7 @@ mod queue;
 mod route;
 mod shares;
 mod spread;
+mod tables;
 mod tiles;
 
 use std::sync::Arc;
@@ -32,10 +43,15 @@ pub use self::opened::Opened;
 pub use self::questions::Question;
 pub(crate) use self::route::accept;
 pub use self::route::answer;
-pub(crate) use self::spread::register;
+pub(crate) use self::tables::make_table_of;
 use crate::Server;
 
 type Answered<T> = Result<Reply<T>, ApiError>;
+
+pub(crate) fn register(server: &Arc<Server>) {
+    spread::register(server);
+    accept::<tables::MakeTable>(server);
+}
 
 /// Answers a question on this server.
 pub async fn ask<Q: Question>(

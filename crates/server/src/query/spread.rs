@@ -49,7 +49,7 @@ impl Request for Perform {
     type Reply = Result<Payload, ApiError>;
 }
 
-pub(crate) fn register(server: &Arc<Server>) {
+pub(super) fn register(server: &Arc<Server>) {
     server.handle(|server, _, Perform { run, version, task, as_leader }| async move {
         let opened = Opened::for_peer(&server, run, version).await?;
         let gathering = Gathering { opened: Arc::new(opened), has_memory: false };

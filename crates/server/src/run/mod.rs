@@ -29,6 +29,7 @@ mod spec;
 mod speeds;
 pub(crate) mod stopping;
 mod sums;
+mod tables;
 mod tallies;
 mod teams;
 mod totals;
@@ -36,8 +37,9 @@ mod totals;
 use std::sync::Arc;
 
 use ripplecast_api::ApiError;
-use ripplecast_control::JobKind;
+use ripplecast_control::{JobId, JobKind};
 use ripplecast_sim::SimError;
+use ripplecast_store::Owner;
 
 pub(crate) use kept::drop_kept;
 pub(crate) use published::is_former;
@@ -48,6 +50,7 @@ pub(crate) use record::{
 };
 pub(crate) use removals::removals;
 pub use spec::{Gives, Spec, as_recorded, submit, submit_for};
+pub use tables::Keepers;
 
 use crate::Server;
 
@@ -59,14 +62,22 @@ pub(crate) fn register(server: &Arc<Server>) {
     relay::register(server);
     removals::register(server);
     sums::register(server);
+    tables::register(server);
     teams::register(server);
     server.lead(JobKind::Run, |server, attempt| async move {
         renew::renew(&server, &attempt).await?;
-        attempt::lead(server, attempt).await
+        let (job, finished) = (attempt.job.id, attempt::lead(server.clone(), attempt).await?);
+        let catalogue = server.control.catalogue();
+        if let JobId::Run(run) = job
+            && catalogue.trace(catalogue.run(run)?.trace)?.recorded_run == Some(run)
+        {
+            crate::query::make_table_of(&server, run);
+        }
+        Ok(finished)
     });
 }
 
-/// Reads what the passes' `--balance` clauses need to know of the whole trace.
+/// Reads what the passes' `--balance` and `--mend` clauses need to know of the whole trace.
 async fn measure(
     server: &Arc<crate::Server>,
     graph: &Arc<crate::build::Graph>,
@@ -74,6 +85,14 @@ async fn measure(
 ) -> Result<(), ApiError> {
     if passes.iter().all(|model| model.is_measured()) {
         return Ok(());
+    }
+    if passes.iter().any(|model| model.needs_recorded_table())
+        && let Some(table) = Keepers::new(server, graph, Owner::Trace(graph.trace.0)).load().await
+    {
+        let passes = passes.to_vec();
+        server
+            .compute(move || passes.iter().for_each(|model| model.take_recorded_table(&table)))
+            .await;
     }
     let (server, graph, passes) = (server.clone(), graph.clone(), passes.to_vec());
     let runtime = tokio::runtime::Handle::current();

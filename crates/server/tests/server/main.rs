@@ -11,4 +11,5 @@ mod lifecycle;
 mod lost_tiles;
 mod recovery;
 mod strangers;
+mod tables;
 mod teams;

@@ -48,6 +48,12 @@ function questionCard(visit) {
     form({ class: 'row' }, open, h('label', {}, 'Step', step), h('label', {}, 'Rank', rank), h('button', { id: 'ask' }, 'Ask')));
 }
 
+/** Where time is no rank's, a cause's rank is only the one that the path went through. @param {Cause} cause */
+function whose({ kind, rank, ranks }) {
+  if (['all_ranks', 'more_work', 'slow_transfers', 'one_after_another', 'io'].includes(kind)) return '';
+  return `, on ${ranks > 1 && kind !== 'always_slow' ? `${counted(ranks, 'rank')}, most on ` : ''}rank ${rank}`;
+}
+
 /** @param {RunVisit} visit @param {Why} why */
 function answerCards(visit, why) {
   const { origin, causes, runners_up: others } = why;
@@ -61,15 +67,14 @@ function answerCards(visit, why) {
         ['Origin', `rank ${origin.rank}, ${origin.step === null ? 'outside the steps' : `step ${origin.step}`}`],
         ['Node', [`${origin.node} `, faint(hostName(origin))]],
         ['Region', origin.region_path],
-        ['Excess', `${time(origin.excess_ns)} of ${origin.kind}`],
+        ['Excess', `${time(origin.excess_ns)} of ${spaced(origin.kind)}`],
         ['Chain', why.chain_summary],
         ['Reach', why.reach && unbroken(why.reach.text)],
       ]),
       notes(why.notes),
       (origin || why.verdict === 'undecided') && !flags(visit.run.scenario) && [button('Run without this stall', remove), trouble]),
     causes.length > 0 && card('Where the time went', null, table(['Cause', '>Time'], causes.map((cause) => [
-      `${spaced(cause.kind)}${cause.region_path && ` in ${cause.region_path}`}, on ${cause.ranks > 1 && cause.kind !== 'always_slow' ? `${counted(cause.ranks, 'rank')}, most on ` : ''}rank ${cause.rank}`,
-      time(cause.excess_ns),
+      `${spaced(cause.kind)}${cause.region_path && ` in ${cause.region_path}`}${whose(cause)}`, time(cause.excess_ns),
     ]))),
     others.length > 0 && card('Also long, but not the origin', null, table(['Rank', '>Excess', '>Gives back'], others.map((other) => [
       `${other.rank}${other.region && ` in ${other.region}`}`, time(other.excess_ns), time(other.gain_ns),

@@ -59,6 +59,16 @@ impl Delay {
         self.excess_ns / i64::from(self.steps())
     }
 
+    /// The part of its excess that lies in one of its pieces.
+    pub fn excess_in(&self, piece_ns: i64) -> i64 {
+        let cut_ns = self.trim.map_or(0, |trim| trim.cut_ns);
+        let left_ns =
+            self.trim.filter(|trim| piece_ns > trim.over_ns).map_or(piece_ns, |trim| trim.to_ns);
+        let share =
+            (self.excess_ns - cut_ns).max(0) as f64 / (self.spent.ns - cut_ns).max(1) as f64;
+        piece_ns - left_ns + (left_ns as f64 * share) as i64
+    }
+
     /// Whether all its pieces are long alike, and not just a few.
     pub fn is_even(&self) -> bool {
         self.trim.is_none()

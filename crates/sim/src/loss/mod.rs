@@ -35,7 +35,7 @@ pub(crate) use mend::{Mend, Mended, Scope};
 pub use mend::{Selected, Stage};
 pub use passes::{Part, Pass, Reading};
 pub use peers::PeerGroup;
-pub use stats::usual_level;
+pub use stats::{stand_out, usual_level};
 pub use table::{LossTable, StepReference};
 
 /// Goes up whenever the same work would give another table, or the table gets another layout.

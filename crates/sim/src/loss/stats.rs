@@ -3,7 +3,7 @@
 use itertools::{EitherOrBoth, Itertools};
 use serde::{Deserialize, Serialize};
 
-use super::thresholds::{DEVIATIONS, ERRORS, FEWEST, USUAL_PARTS};
+use super::thresholds::{DEVIATIONS, ERRORS, FEWEST, SPIKE, USUAL_PARTS};
 
 /// A histogram keeps so many leading bits of a value, so a median is at most 0.05% too low.
 const SIGNIFICANT_BITS: u32 = 12;
@@ -76,14 +76,20 @@ pub(super) fn scatter(values: &[f64]) -> f64 {
 }
 
 /// The lowest level that positive values keep for an eighth of their number, which is one of them.
-/// Values that lie up to `reach`, a share, above the lowest eighth belong to that level.
+/// Values that lie up to `reach`, a share, above the lowest eighth belong to that level. A level that
+/// eight values keep is enough, if it is [`SPIKE`] times as low.
 pub fn usual_level(values: &[f64], reach: f64) -> f64 {
     let lowest = (values.len() / USUAL_PARTS).max(usize::from(values.len() > FEWEST + 1));
-    level_from(values, lowest, reach)
+    let usual = level_from(values, lowest, reach);
+    if values.len() <= USUAL_PARTS {
+        return usual;
+    }
+    let quick = level_from(values, USUAL_PARTS - 1, reach);
+    if SPIKE * quick <= usual { quick } else { usual }
 }
 
 /// The same from the value that has `lowest` others below it.
-pub(super) fn level_from(values: &[f64], lowest: usize, reach: f64) -> f64 {
+fn level_from(values: &[f64], lowest: usize, reach: f64) -> f64 {
     if values.is_empty() {
         return 0.;
     }
@@ -93,7 +99,7 @@ pub(super) fn level_from(values: &[f64], lowest: usize, reach: f64) -> f64 {
 
 /// Marks the values of a series that stand out above 1: alone, or as part of a stretch that does. They
 /// scatter by a share, and no `least` share counts.
-pub(super) fn stand_out(ratios: &[f64], scatter: f64, least: f64) -> Vec<bool> {
+pub fn stand_out(ratios: &[f64], scatter: f64, least: f64) -> Vec<bool> {
     let bar = 1. + (DEVIATIONS * scatter).max(least);
     let mut marks = Vec::from_iter(ratios.iter().map(|&ratio| ratio > bar));
     // A stretch is a run with the greatest sum above a margin, among the values that are left.

@@ -8,7 +8,7 @@ use itertools::Itertools;
 
 use super::column::TimeKind;
 use super::references::Median;
-use super::stats::{level_from, scatter, stand_out, usual_level};
+use super::stats::{scatter, stand_out, usual_level};
 use super::thresholds::{DEVIATIONS, FEWEST, MOST_SCATTER, RHYTHM_SHARE, SPIKE, USUAL_PARTS};
 
 /// Every period up to this is tried, and as many of the commonest distances between heavy steps.
@@ -44,11 +44,7 @@ impl Series<'_> {
     fn usual_among(&self, places: &[usize]) -> usize {
         let values = Vec::from_iter(places.iter().map(|&at| self.value(at)));
         let reach = (DEVIATIONS * self.scatter).max(self.kind.least_share());
-        let mut usual = usual_level(&values, reach);
-        if values.len() > USUAL_PARTS {
-            let quick = level_from(&values, USUAL_PARTS - 1, reach);
-            usual = if SPIKE * quick <= usual { quick } else { usual };
-        }
+        let usual = usual_level(&values, reach);
         places[values.iter().position(|&value| value == usual).expect("it is one of them")]
     }
 

@@ -1,28 +1,25 @@
 //! Answers as sentences. Every figure in one is also a field of its answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+use ripplecast_tile::GraphPlan;
 
 use ripplecast_trace::words::{count, counted, time};
-use ripplecast_trace::{Nanos, Op, RankId, Step};
+use ripplecast_trace::{Nanos, RankId, Step};
 
 use crate::answer::{
-    Cause, CauseKind, ChainEntry, OffCpuCause, Origin, OriginKind, Reach, Unexplained, Verdict,
-    WaitKind, Why,
+    Cause, CauseKind, ChainEntry, Evidence, GainTo, OffCpuCause, Origin, OriginKind, Reach,
+    Reference, Unexplained, Verdict, WaitKind, Why,
 };
 
 /// The most ranks that a sentence names.
 const NAMED_RANKS: usize = 8;
 
-/// An op's word in an event table.
-pub(crate) fn op(op: Op) -> String {
-    op.word().to_owned()
-}
-
 pub(crate) fn step(step: Option<Step>) -> String {
     step.map_or_else(|| "start-up".to_owned(), |step| format!("step {step}"))
 }
 
-fn in_region(region: &str) -> String {
+pub(crate) fn in_region(region: &str) -> String {
     if region.is_empty() { String::new() } else { format!(" in {region}") }
 }
 
@@ -38,6 +35,17 @@ fn ranks(named: impl Iterator<Item = RankId>, all: u32) -> String {
     }
 }
 
+/// "all ranks of node 3" or "of nodes 3 and 5", if these are just those of some nodes that have several.
+fn whole_nodes(plan: &GraphPlan, named: impl Iterator<Item = RankId>) -> Option<String> {
+    let places = Vec::from_iter(named.map(|rank| plan.rank_node[rank.index()]));
+    let nodes = BTreeSet::from_iter(places.iter().copied());
+    let on_them = plan.rank_node.iter().filter(|node| nodes.contains(node)).count();
+    let numbers = nodes.iter().map(|&node| RankId(plan.nodes[node as usize].id.0));
+    (on_them == places.len() && nodes.len() < on_them).then(|| {
+        format!("all ranks of {}", ranks(numbers, nodes.len() as u32).replacen("rank", "node", 1))
+    })
+}
+
 pub(crate) fn not_running(cause: Option<OffCpuCause>) -> &'static str {
     match cause {
         Some(OffCpuCause::Preempted) => "preempted",
@@ -46,113 +54,110 @@ pub(crate) fn not_running(cause: Option<OffCpuCause>) -> &'static str {
         Some(OffCpuCause::PageFaults) => "taking page faults",
         Some(OffCpuCause::Io) => "waiting for I/O",
         Some(OffCpuCause::Tracer) => "held up by the recorder",
-        None => "not running",
+        Some(OffCpuCause::Running) | None => "not running",
     }
 }
 
-pub(crate) fn answer(why: &Why) -> String {
-    let (duration, usual) = (time(why.duration_ns), time(why.usual_ns));
-    let subject = match (why.rank, why.verdict) {
-        (Some(rank), Verdict::Healthy) if why.duration_ns.0 == 0 => {
-            return format!("Rank {rank} waited for nobody in step {}.", why.step);
+pub(crate) fn answer(plan: &GraphPlan, why: &Why) -> String {
+    let (step, duration, usual) = (why.step, time(why.duration_ns), time(why.usual_ns));
+    let origin = why.origin.as_ref();
+    let again = origin
+        .and_then(|origin| origin.recurrence)
+        .map(|again| format!(" It happens {again}."))
+        .unwrap_or_default();
+    let subject = match why.rank {
+        Some(rank) if why.duration_ns.0 == 0 => {
+            return format!("Rank {rank} waited for nobody in step {step}.");
         }
-        (Some(rank), _) => format!("Rank {rank} waited {duration} in step {}", why.step),
-        (None, Verdict::AlwaysSlow | Verdict::Imbalance) => {
-            format!("Step {} took {duration}", why.step)
+        Some(rank) => format!("Rank {rank} waited {duration} in step {step}"),
+        None if why.usual_step.is_none() && why.excess_ns.0 == 0 => {
+            format!("Step {step} took {duration}")
         }
-        (None, Verdict::Origin)
-            if why.excess_ns.0 < why.origin.as_ref().map_or(0, |own| own.excess_ns.0 / 100) =>
+        None if why.verdict == Verdict::Origin
+            && why.causes.is_empty()
+            && origin.is_some_and(|it| it.gain_to != GainTo::Run) =>
         {
-            return format!("Step {} took {duration}, and meanwhile {}.", why.step, finding(why));
+            format!("Step {step} took {duration} instead of {usual}")
         }
-        (None, Verdict::Origin | Verdict::Undecided) => {
-            format!("Step {} took {duration} instead of {usual}", why.step)
+        None if why.usual_step.is_none() => {
+            format!("Step {step} took {duration} instead of {usual}")
         }
-        (None, _) => format!("Step {} took {duration} against the usual {usual}", why.step),
+        None => format!("Step {step} took {duration} against the usual {usual}"),
     };
-    if let Some(origin) = &why.origin {
-        let again =
-            origin.recurrence.map(|again| format!(" It happens {again}.")).unwrap_or_default();
-        return format!("{subject} because {}.{again}", blame(origin, why.step));
-    } else if let Some(lost) = &why.unexplained {
-        return format!("{subject}: {}.", undecided(lost, &why.candidates));
-    }
-    match (why.verdict, &why.causes[..]) {
-        (Verdict::AlwaysSlow, slow) => {
-            format!("{subject} with no stall, but {}.", always_slow(slow).unwrap_or_default())
+    match (why.verdict, origin, &why.causes[..]) {
+        (_, Some(origin), [first, ..])
+            if first.excess_ns > origin.gain_ns && origin.gain_to != GainTo::Run =>
+        {
+            format!("{subject}: {}. Besides, {}.{again}", cause(first), blame(plan, origin, step))
         }
-        (Verdict::Imbalance, [uneven, ..]) => {
+        (_, Some(origin), _) if origin.gain_to == GainTo::Run => {
+            format!("{subject}, and meanwhile {}.{again}", blame(plan, origin, step))
+        }
+        (_, Some(origin), _) => format!("{subject} because {}.{again}", blame(plan, origin, step)),
+        (Verdict::Undecided, ..) => format!("{subject}: {}.", finding(plan, why)),
+        (Verdict::AlwaysSlow, _, all) => {
+            let (slow, rest) =
+                all.split_at(all.partition_point(|cause| cause.kind == CauseKind::AlwaysSlow));
+            let besides = rest
+                .first()
+                .map(|first| format!(" Besides, {}.", cause(first)))
+                .unwrap_or_default();
+            format!(
+                "{subject} with no stall, but {}.{besides}",
+                always_slow(plan, slow).unwrap_or_default()
+            )
+        }
+        (Verdict::Imbalance, _, [uneven, ..]) => {
             format!("{subject} with no stall, but the work is uneven: {}.", cause(uneven))
         }
-        (Verdict::NoSingleOrigin, _) => format!("{subject}, with no single origin{}.", causes(why)),
-        (Verdict::Undecided, _) if why.candidates.is_empty() => {
-            format!("{subject}, and the trace cannot tell what else held it up.")
+        (Verdict::NoSingleOrigin, ..) => {
+            format!("{subject}, with no single origin{}.", causes(why))
         }
-        (Verdict::Undecided, _) => format!(
-            "{subject}, and the trace cannot tell whether {} began that by computing too long, or \
-             something else did, such as the network.",
-            ranks(why.candidates.iter().copied(), why.candidates.len() as u32)
+        _ if why.rank.is_some() => {
+            format!(
+                "{subject}, and no delay that it waited for cost it {} or more.",
+                time(why.least_gain_ns)
+            )
+        }
+        _ if why.usual_step.is_none() => {
+            format!(
+                "{subject}, and is healthy: no delay cost it {} or more.",
+                time(why.least_gain_ns)
+            )
+        }
+        _ => format!(
+            "{subject}, and is healthy: it is less than {} longer, and no delay cost it {} or more.",
+            time(why.bound_ns),
+            time(why.least_gain_ns)
         ),
-        _ if why.rank.is_none() => format!("{subject}, and is healthy."),
-        _ => format!("{subject}, and nothing that it waited for ran unusually long."),
     }
 }
 
-/// The answer for one piece of work, whether or not its step was long.
-pub(crate) fn overrun(why: &Why) -> String {
+/// The answer for one incident, whether or not its step was long.
+pub(crate) fn incident(plan: &GraphPlan, why: &Why) -> String {
     let within = why.origin.as_ref().is_none_or(|origin| origin.step == Some(why.step));
-    format!("{} step {}, {}.", if within { "In" } else { "Around" }, why.step, finding(why))
+    format!("{} step {}, {}.", if within { "In" } else { "Around" }, why.step, finding(plan, why))
 }
 
-fn finding(why: &Why) -> String {
-    let what = why.origin.as_ref().map(|origin| blame(origin, why.step));
+fn finding(plan: &GraphPlan, why: &Why) -> String {
+    let what = why.origin.as_ref().map(|origin| blame(plan, origin, why.step));
     what.or(why.unexplained.as_ref().map(|lost| undecided(lost, &why.candidates)))
         .unwrap_or_default()
 }
 
-pub(crate) fn always_slow(slow: &[Cause]) -> Option<String> {
+pub(crate) fn always_slow(plan: &GraphPlan, slow: &[Cause]) -> Option<String> {
     let Cause { rank, node, region, excess_ns, ranks: all, .. } = slow.first()?;
     let mostly = if region.is_empty() { "" } else { ", mostly" };
     let who = match all {
         1 => format!("rank {rank} on node {node} is always slow: it"),
         _ => {
-            let all = ranks(slow.iter().map(|own| own.rank), *all);
+            let slow = || slow.iter().map(|own| own.rank);
+            let all = whole_nodes(plan, slow()).unwrap_or_else(|| ranks(slow(), *all));
             format!("{all} are always slow: rank {rank} on node {node}")
         }
     };
     let (excess, region) = (time(*excess_ns), in_region(region));
     Some(format!("{who} computes {excess} a step longer than its peers{mostly}{region}"))
-}
-
-/// What became of some long steps of one kind, of which `why` explains one.
-pub(crate) fn alike_steps(steps: &[u32], period: Option<u32>, why: &Why, listed: bool) -> String {
-    let number = counted(steps.len() as u64, "long step");
-    let (step, excess, causes) = (why.step, time(why.excess_ns), causes(why));
-    let &[first, .., last] = steps else {
-        let fate = if listed { "" } else { ", so it is not listed" };
-        return format!(
-            "No rank stalled in step {step}{fate}. It took {excess} more than usual{causes}."
-        );
-    };
-    let when = spread(first, last, period);
-    let fate = if listed { "are listed as one" } else { "are not listed" };
-    format!(
-        "{number} {when} {fate}, since no rank stalled in them. Step {step} took {excess} more than usual{causes}."
-    )
-}
-
-pub(crate) fn long_shut_down(rank: RankId, length: Nanos) -> String {
-    format!(
-        "After the last step, rank {rank} held the job up for {} outside MPI. The trace cannot tell \
-         whether it stalled, or did work of its own such as final output.",
-        time(length)
-    )
-}
-
-fn spread(first: u32, last: u32, period: Option<u32>) -> String {
-    let every =
-        period.map(|period| format!(", one in every {},", count(period))).unwrap_or_default();
-    format!("from step {first} to {last}{every}")
 }
 
 fn undecided(lost: &Unexplained, candidates: &[RankId]) -> String {
@@ -171,15 +176,50 @@ fn causes(why: &Why) -> String {
     if parts.is_empty() { String::new() } else { format!(": {}", parts.join(", and ")) }
 }
 
-fn blame(origin: &Origin, asked: Step) -> String {
+/// What an origin's excess is measured against. A rank's steady level above its peers is no part of it.
+fn reference(origin: &Origin) -> &'static str {
+    let is_of_peers = |evidence: &Evidence| {
+        let above_ns = (evidence.spent_ns - evidence.reference_ns).0;
+        evidence.reference == Reference::Peers
+            && 20 * (above_ns - evidence.excess_ns.0).abs() < above_ns
+    };
+    if origin.evidence.first().is_some_and(is_of_peers) { "its peers" } else { "usual" }
+}
+
+fn blame(plan: &GraphPlan, origin: &Origin, asked: Step) -> String {
     let Origin { rank, node, host, op, .. } = origin;
     let host = if *host == node.to_string() { String::new() } else { format!(" ({host})") };
-    let (who, excess) = (format!("rank {rank} on node {node}{host}"), time(origin.excess_ns));
+    // Of a stretch of steps, the table has the mean.
+    let is_mean =
+        origin.evidence.first().is_some_and(|it| it.steps.iter().any(|[first, last]| first < last));
+    let excess = time(origin.excess_ns) + if is_mean { " a step" } else { "" };
+    let who = format!("rank {rank} on node {node}{host}");
+    let kinds = BTreeSet::from_iter(
+        origin
+            .evidence
+            .iter()
+            .filter(|it| 16 * it.excess_ns.0 >= origin.excess_ns.0)
+            .map(|it| it.time),
+    );
     let what = match origin.kind {
+        OriginKind::Tracer if kinds.len() > 1 => {
+            format!("{who} lost {excess}, mostly while the tracer flushed its buffer,")
+        }
+        OriginKind::OffCpu if kinds.len() > 1 => {
+            format!("{who} lost {excess}, mostly while it was {},", not_running(origin.cause))
+        }
+        _ if kinds.len() > 1 => format!("{who} lost {excess}"),
+        OriginKind::Compute if origin.cause == Some(OffCpuCause::Running) => {
+            format!(
+                "{who} stayed on its processor and computed {excess} longer than {}",
+                reference(origin)
+            )
+        }
         OriginKind::Compute if origin.cause.is_some() => {
             format!("{who} was {} for {excess}", not_running(origin.cause))
         }
-        OriginKind::Compute => format!("{who} computed {excess} too long"),
+        OriginKind::Io => format!("{who} lost {excess} inside {op}"),
+        OriginKind::Compute => format!("{who} computed {excess} longer than {}", reference(origin)),
         OriginKind::Transfer => {
             format!("{who} lost {excess} to a slow transfer inside {op}")
         }
@@ -204,13 +244,22 @@ fn blame(origin: &Origin, asked: Step) -> String {
     };
     let (with, it) = match origin.companions {
         0 => (String::new(), "that"),
-        others => (format!(", along with {}", counted(others, "other rank")), "them all"),
+        others => {
+            let all = origin.companion_ranks.iter().copied().chain([*rank]);
+            let nodes =
+                whole_nodes(plan, all).filter(|_| origin.companion_ranks.len() == others as usize);
+            (
+                format!(", along with {}", nodes.unwrap_or_else(|| counted(others, "other rank"))),
+                "them all",
+            )
+        }
     };
-    let gain = time(origin.gain_ns);
-    format!(
-        "{what}{over}{}{when}{with}; removing {it} gives back {gain}",
-        in_region(&origin.region)
-    )
+    let gain = match (origin.kind, origin.gain_to, time(origin.gain_ns)) {
+        (OriginKind::Noise, ..) => String::new(),
+        (_, GainTo::Run, gain) => format!("; removing {it} gives the run back {gain}"),
+        (_, _, gain) => format!("; removing {it} gives back {gain}"),
+    };
+    format!("{what}{over}{}{when}{with}{gain}", in_region(&origin.region))
 }
 
 fn cause(cause: &Cause) -> String {
@@ -220,22 +269,41 @@ fn cause(cause: &Cause) -> String {
         ranks => format!("on {}, most on rank {}", counted(ranks, "rank"), cause.rank),
     };
     match cause.kind {
+        CauseKind::MoreWork if cause.events <= cause.usual_events => {
+            format!("{excess} went to more work{region}, which is heavier at a fixed period")
+        }
+        CauseKind::MoreWork if cause.usual_events == 0 => {
+            let alone = if cause.ranks == 1 {
+                format!(", with rank {} last", cause.rank)
+            } else {
+                String::new()
+            };
+            format!("{excess} went to work{region} that the usual step does not wait for{alone}")
+        }
         CauseKind::MoreWork => format!(
             "{excess} went to more work{region} ({} on the critical path instead of {})",
             counted(cause.events, "event"),
             count(cause.usual_events)
         ),
         CauseKind::SeveralDelays => format!("{excess} went to several delays{region} {ranks}"),
+        CauseKind::AllRanks if cause.ranks == 1 => {
+            format!("{excess} was lost{region}, which one rank ran")
+        }
         CauseKind::AllRanks => format!("{excess} was lost{region} on most ranks alike"),
         CauseKind::Bottleneck => {
             format!("{excess} went to waiting for the ordinary work of rank {}{region}", cause.rank)
         }
+        CauseKind::Io => format!("{excess} went to file calls{region}"),
+        CauseKind::Noise => format!("{excess} went to the scenario's jitter{region} {ranks}"),
         CauseKind::SlowTransfers => format!("{excess} went to slow transfers{region}"),
         CauseKind::OneAfterAnother => format!(
             "{excess} went to {} working one after another{region}, as while a pipeline fills",
             counted(cause.ranks, "rank")
         ),
-        CauseKind::Imbalance | CauseKind::AlwaysSlow => {
+        CauseKind::AlwaysSlow => {
+            format!("rank {} always computes {excess} a step longer than its peers", cause.rank)
+        }
+        CauseKind::Imbalance => {
             format!("rank {} computes {excess} longer than its peers{region}", cause.rank)
         }
         CauseKind::ManySmallDelays => {

@@ -1,0 +1,145 @@
+//! How large a loss must be for `why` and `stalls` to show it. Bounds decide nothing about what is true.
+
+use ripplecast_sim::loss::thresholds::FEWEST;
+use ripplecast_sim::loss::{Delay, LossTable, StepReference, TimeKind};
+use ripplecast_tile::Phase;
+use ripplecast_trace::RankId;
+
+use crate::Summary;
+use crate::incident::{Entry, Incident, by_rank};
+use crate::rhythm::{least_ns, notable_ns};
+use crate::stats::median_ns;
+
+/// A loss is notable at so many times what the median rank loses at worst.
+const HICCUPS: i64 = 3;
+/// What all steps but one in so many lose is the job's routine, whichever rank loses it.
+const ROUTINE_PARTS: usize = 5;
+/// The graph's build seeks no partner for a shorter excess in a call, so it may well be a wait.
+const UNTOLD_WAIT_NS: i64 = 50_000;
+/// Slow calls last if they come again within so many steps. Those of several ranks may be a coupling's,
+/// which not every step has.
+const NEAR_STEPS: u32 = 2;
+const FAR_STEPS: u32 = 16;
+/// Two losses are of one kind unless one is so many times the other.
+pub(crate) const OTHER_KIND: f64 = 2.5;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Bounds {
+    /// The least gain that makes an origin.
+    pub notable_ns: i64,
+    /// Nearly every step has a rank that is so far above its peers.
+    pub routine_ns: i64,
+    /// That of a step outside any stretch of long steps.
+    pub single_ns: i64,
+    /// What replaces `notable_ns` in a stretch of long steps. A loss that lasts is no hiccup.
+    lasting_ns: i64,
+}
+
+/// What nearly all of some steps' losses reach.
+pub(crate) fn routine_ns(mut losses_ns: Vec<i64>) -> i64 {
+    match losses_ns.len() {
+        ..=ROUTINE_PARTS => 0,
+        count => (*losses_ns.select_nth_unstable(count / ROUTINE_PARTS).1).max(0),
+    }
+}
+
+impl Bounds {
+    pub fn new(summary: &Summary, table: &LossTable) -> Self {
+        let (usual_ns, group) = (summary.lengths.usual_ns, summary.group());
+        // Calls also overrun in the wake of one stall and on a slower network, but hiccups strike anywhere.
+        let worst_ns = |rank: RankId| {
+            let all =
+                table.delays_of(rank).iter().filter(|it| group.step_index(it.phase).is_some());
+            let has_hiccups = all.clone().any(|delay| !delay.column.kind.is_call());
+            all.map(Delay::step_ns).max().filter(|_| has_hiccups)
+        };
+        let ranks = summary.plan.group_ranks(summary.group_index);
+        let hiccup_ns = median_ns(ranks.map(|rank| worst_ns(rank).unwrap_or(0)));
+        let steps = group.steps.len().max(1) as i64;
+        let slow = table
+            .slow_ranks()
+            .into_iter()
+            .filter(|&rank| summary.plan.group_of(rank) == group && table.peers_of(rank).has_steps);
+        let slowest_ns = slow
+            .map(|rank| {
+                table.levels_of(rank).iter().map(|level| level.excess_ns).sum::<i64>() / steps
+            })
+            .max()
+            .unwrap_or(0);
+        let largest_ns = |step: usize| {
+            let delays =
+                table.delays_in(group.phase_at(step)).filter(|it| it.column.kind.is_compute());
+            by_rank(delays.map(Entry::Delay)).into_values().max().unwrap_or(0)
+        };
+        let single_ns = (HICCUPS * hiccup_ns).clamp(least_ns(usual_ns), notable_ns(usual_ns));
+        Self {
+            notable_ns: single_ns,
+            single_ns,
+            lasting_ns: least_ns(usual_ns),
+            routine_ns: routine_ns((0..group.steps.len()).map(largest_ns).collect())
+                .max(slowest_ns),
+        }
+    }
+
+    /// Those for one of the group's steps.
+    pub fn in_step(self, summary: &Summary, step: usize) -> Self {
+        match summary.lengths.is_in_stretch(step) {
+            true => Self { notable_ns: self.lasting_ns, ..self },
+            false => self,
+        }
+    }
+
+    /// Whether a loss stands out from one that nearly all steps have.
+    pub fn is_beyond(&self, routine_ns: i64, ns: i64) -> bool {
+        ns >= self.notable_ns + routine_ns + routine_ns / 2
+    }
+}
+
+impl Incident<'_> {
+    /// Whether it is slow calls that no rank stands behind. A rank does not freeze in one call after
+    /// another, the first step makes connections, and estimated clocks leave their errors in calls.
+    pub fn is_network(&self, summary: &Summary, table: &LossTable) -> bool {
+        let (plan, size_ns) = (&summary.plan, self.size_ns());
+        let group = &plan.groups[plan.group_at(self.phase)];
+        let has_like = |phase: &Phase| {
+            let is_like = |other: &Incident| other.is_in_calls() && 8 * other.size_ns() >= size_ns;
+            group.phases().contains(phase) && Incident::all_in(table, *phase).iter().any(is_like)
+        };
+        let near = if self.rank.is_some() { NEAR_STEPS } else { FAR_STEPS };
+        let around = (self.phase.0.saturating_sub(near)..=self.phase.0 + near).map(Phase);
+        let is_first = group.step_index(self.phase) == Some(0) && group.steps.len() >= FEWEST;
+        let least_ns =
+            if plan.clocks_are_estimated { notable_ns(summary.lengths.usual_ns) } else { 0 };
+        self.is_in_calls()
+            && (self.rank.is_none() && is_first
+                || size_ns < least_ns.max(UNTOLD_WAIT_NS)
+                || around.filter(has_like).count() >= FEWEST)
+    }
+}
+
+impl Summary {
+    /// How much longer than in the usual step the median rank works in a step of the group, in regions
+    /// that it runs more often or that are heavy at a fixed period.
+    pub(crate) fn more_work_ns(&self, table: &LossTable, step: usize) -> Vec<(StepReference, i64)> {
+        let Some(usual) = self.lengths.usual_step else { return Vec::new() };
+        let [phase, usual] = [step, usual].map(|step| self.group().phase_at(step));
+        let usual = Vec::from_iter(table.references_in(&self.plan, usual));
+        let more = table.references_in(&self.plan, phase).filter_map(|now| {
+            let then = usual.iter().find(|it| (it.peers, it.column) == (now.peers, now.column));
+            // A rank that waits longer polls more often.
+            let counts = matches!(now.column.kind, TimeKind::Compute | TimeKind::Files);
+            let more_ns = match then {
+                None if now.column.kind.is_away() || now.column.kind == TimeKind::Polling => 0,
+                None => now.usual.ns,
+                Some(then) if counts && now.median.pieces > then.median.pieces => {
+                    (then.median.piece_ns() * (now.median.pieces - then.median.pieces) as f64)
+                        as i64
+                }
+                Some(_) => 0,
+            };
+            let rhythm_ns = then.map_or(0, |then| now.usual.ns - then.usual.ns);
+            Some((now, more_ns.max(rhythm_ns))).filter(|&(_, ns)| ns > 0)
+        });
+        more.collect()
+    }
+}

@@ -1,0 +1,136 @@
+//! A finding as users see it.
+
+use std::collections::BTreeMap;
+
+use ripplecast_sim::loss::thresholds::FEWEST;
+use ripplecast_tile::Phase;
+use ripplecast_trace::{Nanos, Op};
+
+use super::finding::Finding;
+use super::search::Search;
+use crate::answer::{OffCpuCause, Origin, OriginKind, Recurrence, Unexplained, Verdict, Why};
+use crate::bounds::OTHER_KIND;
+use crate::incident::Entry;
+use crate::stats::period;
+use crate::{Removal, Result};
+
+/// Of more candidates or companions, only so many are listed.
+const MOST_RANKS: usize = 128;
+
+impl Search<'_> {
+    /// Gives a finding as the answer's origin, or its ranks as the candidates.
+    pub fn name(&self, why: &mut Why, finding: &Finding) -> Result<()> {
+        let (summary, piece) = (&self.run.summary, &finding.piece);
+        why.removal.clone_from(&finding.removal);
+        if !finding.is_undecided() {
+            let mut origin =
+                Origin { recurrence: self.recurrence(finding), ..self.origin(finding) };
+            if (finding.kind, piece.op, piece.gap) == (OriginKind::Compute, Op::Compute, false) {
+                let times_ns = [piece.length_ns(), finding.excess_ns];
+                origin.cause = match self.run.absence_in((piece.rank(), piece.event), times_ns)? {
+                    None => self.was_running(finding)?.then_some(OffCpuCause::Running),
+                    cause => cause,
+                };
+            }
+            (why.verdict, why.origin) = (Verdict::Origin, Some(origin));
+            return Ok(());
+        }
+        why.verdict = Verdict::Undecided;
+        why.candidates = finding.candidates.iter().copied().take(MOST_RANKS).collect();
+        let ranks = finding.entries.iter().map(|entry| match entry {
+            Entry::Slowdown(slowdown, _) => slowdown.ranks,
+            Entry::Delay(_) => 1 + finding.held.len() as u32,
+        });
+        why.unexplained = Some(Unexplained {
+            op: piece.op.word().to_owned(),
+            region: summary.region_name(piece.region).to_owned(),
+            region_path: summary.region_path(piece.region).to_owned(),
+            excess_ns: Nanos(finding.excess_ns),
+            gain_ns: Some(Nanos(finding.gain_ns)),
+            ranks: ranks.max().unwrap_or(1),
+            candidates: finding.candidates.len() as u32,
+            start_ns: Nanos(piece.start_ns),
+            end_ns: Nanos(piece.end_ns),
+        });
+        Ok(())
+    }
+
+    pub fn origin(&self, finding: &Finding) -> Origin {
+        let (summary, piece) = (&self.run.summary, &finding.piece);
+        let node = summary.plan.node_of(piece.rank());
+        let scenario = self.run.replayer.scenario().then(&Removal::scenario(&finding.removal));
+        Origin {
+            rank: piece.rank(),
+            node: node.id,
+            host: node.host.clone(),
+            step: summary.plan.step_of(piece.phase),
+            region: summary.region_name(piece.region).to_owned(),
+            region_path: summary.region_path(piece.region).to_owned(),
+            kind: finding.kind,
+            cause: if let (Op::OffCpu(why), false) = (piece.op, piece.gap) {
+                Some(why.into())
+            } else {
+                None
+            },
+            excess_ns: Nanos(finding.excess_ns),
+            evidence: finding
+                .entries
+                .iter()
+                .flat_map(|entry| entry.evidence((&summary.plan, self.table)))
+                .collect(),
+            gain_ns: Nanos(finding.gain_ns),
+            gain_to: finding.gain_to,
+            scenario: if finding.removal.is_empty() { Vec::new() } else { scenario.words() },
+            companions: finding.companions.len() as u32,
+            companion_ranks: finding.companions.iter().copied().take(MOST_RANKS).collect(),
+            pieces: finding.pieces,
+            recurrence: None,
+            start_ns: Nanos(piece.start_ns),
+            end_ns: Nanos(piece.end_ns),
+            event: piece.event,
+            op: piece.op.word().to_owned(),
+            before_event: piece.gap,
+            call_path: Vec::new(),
+        }
+    }
+
+    /// Whether a recording shows that its rank spent most of the excess on its processor.
+    fn was_running(&self, Finding { piece, excess_ns, pieces, .. }: &Finding) -> Result<bool> {
+        let Some(chunks) = self.run.chunks.as_ref().filter(|it| it.has_cpu_times() && *pieces == 1)
+        else {
+            return Ok(false);
+        };
+        let body = chunks.holding(piece.rank(), piece.event)?;
+        let block = body.event((piece.event - body.first_event) as usize);
+        // What a scenario adds to a block is in no record.
+        let unexplained_ns = block.cpu_time().map(|ran| piece.length_ns() - ran.0);
+        Ok(unexplained_ns.is_some_and(|ns| 4 * ns < *excess_ns))
+    }
+
+    /// All the steps in which its rank lost about as much, if they are several.
+    fn recurrence(&self, finding: &Finding) -> Option<Recurrence> {
+        let mut steps_ns = BTreeMap::<_, i64>::new();
+        let is_like = |kind| finding.entries.iter().any(|entry| entry.column().kind == kind);
+        for delay in
+            self.table.delays_of(finding.rank()).iter().filter(|it| is_like(it.column.kind))
+        {
+            let phases = (delay.phases.start().0..=delay.phases.end().0).map(Phase);
+            for step in phases.filter_map(|phase| self.run.summary.plan.step_of(phase)) {
+                *steps_ns.entry(step).or_default() += delay.step_ns();
+            }
+        }
+        let excess_ns = finding.excess_ns as f64;
+        steps_ns.retain(|_, ns| {
+            (excess_ns / OTHER_KIND..excess_ns * OTHER_KIND).contains(&(*ns as f64))
+        });
+        let steps = Vec::from_iter(steps_ns.keys().copied());
+        (steps.len() >= FEWEST).then(|| Recurrence {
+            steps: steps.len() as u32,
+            first_step: steps[0],
+            last_step: steps[steps.len() - 1],
+            period: period(&Vec::from_iter(steps.iter().map(|step| step.0))),
+            excess_ns: Nanos(steps_ns.values().sum()),
+            estimated: false,
+        })
+    }
+}

@@ -1,0 +1,129 @@
+//! Keeps loss tables as tiles are kept: in the caches of a few servers, and made again if all lose them.
+//!
+//! Runs that change only the noise or the network share the recording's table, which lasts as long as
+//! its trace. Any other run's own table goes with that run.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use ripplecast_net::{Lane, Payload, Request, hedge};
+use ripplecast_sim::MODEL_VERSION;
+use ripplecast_sim::loss::{LossTable, TABLE_VERSION};
+use ripplecast_store::{CacheKey, Owner};
+use ripplecast_trace::ServerId;
+use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use crate::Server;
+use crate::build::Graph;
+
+const KIND: u32 = u32::from_be_bytes(*b"loss");
+/// The next keeper is asked after so long, and one whose disk hangs is given up after so long.
+const HEDGE_DELAY: Duration = Duration::from_millis(300);
+const KEEPER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Where one table is kept.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Place {
+    owner: Owner,
+    /// From the hash of the graph's plan, since a trace may be built again.
+    graph: u64,
+    /// Those of the table and of the model.
+    versions: [u32; 2],
+}
+
+impl Place {
+    fn key(self) -> CacheKey {
+        let [table, model] = self.versions.map(u64::from);
+        CacheKey { kind: KIND, a: self.graph, b: table << 32 | model }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Get(Place);
+
+impl Request for Get {
+    const NAME: &'static str = "table.get";
+    const LANE: Lane = Lane::Bulk;
+    const CANCELLABLE: bool = true;
+    type Reply = Option<Payload>;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Keep(Place, Payload);
+
+impl Request for Keep {
+    const NAME: &'static str = "table.keep";
+    const LANE: Lane = Lane::Bulk;
+    type Reply = ();
+}
+
+pub(super) fn register(server: &Arc<Server>) {
+    server.handle(|server, _, Get(place)| async move {
+        let read = move || server.store.cache().get(place.owner, place.key()).map(Payload);
+        spawn_blocking(read).await.ok().flatten()
+    });
+    // A table only saves time, so a full disk is no error.
+    server.handle(|server, _, Keep(place, Payload(bytes))| async move {
+        spawn_blocking(move || server.store.cache().put(place.owner, place.key(), &bytes))
+            .await
+            .ok();
+    });
+}
+
+/// The servers that keep one table: the holders and spares of the graph's first tiles.
+pub struct Keepers {
+    server: Arc<Server>,
+    place: Place,
+    /// Those that are up, with this server first if it is one of them.
+    servers: Vec<ServerId>,
+}
+
+impl Keepers {
+    /// The recording's table belongs to the trace.
+    pub fn new(server: &Arc<Server>, graph: &Graph, owner: Owner) -> Self {
+        let hash = blake3::hash(&postcard::to_stdvec(&*graph.plan).expect("a plan is plain data"));
+        let graph_id =
+            u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
+        let (catalogue, cell) = (server.control.catalogue(), &graph.placement.rows[0].cells[0]);
+        let mut servers = [cell.holders.clone(), graph.spares(server, cell)].concat();
+        servers.retain(|&id| id == server.id || catalogue.is_alive(id));
+        servers.extend(servers.is_empty().then_some(server.id));
+        servers.sort_by_key(|&id| id != server.id);
+        let place = Place { owner, graph: graph_id, versions: [TABLE_VERSION, MODEL_VERSION] };
+        Self { server: server.clone(), place, servers }
+    }
+
+    /// The table from the first keeper that has it. Those that turn out to lack it get it again.
+    pub async fn load(&self) -> Option<LossTable> {
+        let (request, mut lacking) = (Get(self.place), Vec::new());
+        let ask = |id| self.server.net.call(id, &request, KEEPER_TIMEOUT);
+        let take = |id, reply: Result<Option<Payload>, _>| {
+            lacking.extend(matches!(reply, Ok(None)).then_some(id));
+            reply.ok().flatten()
+        };
+        let Payload(bytes) =
+            hedge(self.servers.iter().copied(), ask, |_| sleep(HEDGE_DELAY), take).await?;
+        self.send(&lacking, bytes.clone()).await;
+        spawn_blocking(move || postcard::from_bytes(&bytes).ok()).await.ok().flatten()
+    }
+
+    pub async fn save(&self, encoded: Bytes) {
+        self.send(&self.servers, encoded).await;
+    }
+
+    /// A keeper that is slow gets its copy in the background.
+    async fn send(&self, servers: &[ServerId], encoded: Bytes) {
+        let (server, servers, request) =
+            (self.server.clone(), servers.to_vec(), Keep(self.place, Payload(encoded)));
+        let (done, is_done) = tokio::sync::oneshot::channel();
+        self.server.spawn(async move {
+            join_all(servers.iter().map(|&id| server.net.call(id, &request, KEEPER_TIMEOUT))).await;
+            done.send(()).ok();
+        });
+        timeout(HEDGE_DELAY, is_done).await.ok();
+    }
+}
