@@ -278,6 +278,10 @@ impl<O: Output> Timeline<O> {
     /// Returns whether the call is to be held. `begun` is the start with which it was announced.
     fn add_beside_threads(&mut self, held: &mut Held, begun: Nanos) -> Result<bool, WriteError> {
         self.track_races();
+        // Threads that spin side by side fill a tracer's buffer. That is part of their wait.
+        if held.call.op == Op::Flush {
+            held.call.op = self.threads.polls_with(held.call.thread).unwrap_or(Op::Flush);
+        }
         let traits = Traits::of(held, &self.requests, self.threads.main);
         (held.has_posts, held.awaits) = (traits.posts, traits.awaits);
         (held.serves_main, held.receives) = (traits.serves_main, traits.receives);

@@ -23,7 +23,6 @@ struct Turn {
 enum State {
     Settling {
         last: Option<Turn>,
-        turns: u32,
     },
     /// `surplus` is the calls beyond the usual, times the rounds of a turn. There were `turns_on`
     /// with none, and the last `turns_off` had some.
@@ -43,13 +42,14 @@ pub(crate) struct Pace {
     state: State,
     round: u64,
     calls: i64,
-    /// The most calls in a round, apart from its first, which may be start-up.
+    /// The most calls in an earlier round, apart from its first, which may be start-up.
     most_calls: i64,
+    turns: u32,
 }
 
 impl Default for Pace {
     fn default() -> Self {
-        Self { state: State::Settling { last: None, turns: 0 }, round: 0, calls: 0, most_calls: 0 }
+        Self { state: State::Settling { last: None }, round: 0, calls: 0, most_calls: 0, turns: 0 }
     }
 }
 
@@ -63,30 +63,35 @@ impl Pace {
         matches!(self.state, State::Irregular)
     }
 
+    /// Whether this round has far more calls than any before, as a timer's has in a stall.
+    pub fn surges(&self) -> bool {
+        self.turns > 2 && self.calls > 2 * self.most_calls + 6
+    }
+
     pub fn note_call(&mut self, round: u64) {
         if round != self.round && self.calls > 0 {
             let rounds = (round - self.round) as i64;
-            self.state = self.state.after(Turn { calls: std::mem::take(&mut self.calls), rounds });
+            let calls = std::mem::take(&mut self.calls);
+            self.most_calls = if self.turns == 0 { 0 } else { self.most_calls.max(calls) };
+            self.turns = self.turns.saturating_add(1);
+            self.state = self.state.after(Turn { calls, rounds }, self.turns);
         }
         (self.round, self.calls) = (round, self.calls + 1);
-        if !matches!(self.state, State::Settling { last: None, .. }) {
-            self.most_calls = self.most_calls.max(self.calls);
-        }
-        if matches!(self.state, State::Steady { usual, .. } if self.most_calls > 2 * usual.calls + 1)
-        {
+        let most_calls = self.most_calls.max(self.calls);
+        if matches!(self.state, State::Steady { usual, .. } if most_calls > 2 * usual.calls + 1) {
             self.state = State::Irregular;
         }
     }
 }
 
 impl State {
-    fn after(self, turn: Turn) -> Self {
+    fn after(self, turn: Turn, turns: u32) -> Self {
         match self {
-            Self::Settling { last, .. } if last == Some(turn) => {
+            Self::Settling { last } if last == Some(turn) => {
                 Self::Steady { usual: turn, surplus: 0, turns_on: 0, turns_off: 0 }
             }
-            Self::Settling { turns, .. } if turns < TURNS_TO_SETTLE => {
-                Self::Settling { last: Some(turn), turns: turns + 1 }
+            Self::Settling { .. } if turns <= TURNS_TO_SETTLE => {
+                Self::Settling { last: Some(turn) }
             }
             Self::Steady { usual, surplus, turns_on, turns_off } => {
                 let surplus = surplus + turn.calls * usual.rounds - usual.calls * turn.rounds;
@@ -114,8 +119,10 @@ pub(crate) struct Beat {
 }
 
 impl Beat {
-    pub fn note_send(&mut self, at: Nanos) {
-        if self.last().is_none_or(|last| (at - last).0 >= SHORTEST_PAUSE_NS) {
+    /// Returns whether the send begins another beat.
+    pub fn note_send(&mut self, at: Nanos) -> bool {
+        let is_new = self.last().is_none_or(|last| (at - last).0 >= SHORTEST_PAUSE_NS);
+        if is_new {
             if let [Some(last), Some(before), ..] = self.sends {
                 let (pause_ns, earlier_ns) = ((at - last).0, (last - before).0);
                 let is_even = pause_ns.abs_diff(earlier_ns) <= earlier_ns.unsigned_abs() / 4;
@@ -124,6 +131,7 @@ impl Beat {
             self.sends.rotate_right(1);
         }
         self.sends[0] = Some(at);
+        is_new
     }
 
     pub fn last(&self) -> Option<Nanos> {

@@ -21,13 +21,21 @@ pub struct Usage {
     pub has_slept: bool,
 }
 
+impl Usage {
+    fn is_idle_for(self, time: Nanos) -> bool {
+        self.has_slept && self.cpu.0 < time.0 / 4
+    }
+}
+
 /// Senders are looked at for so many waits of other threads at once.
 const MAX_SENDERS: usize = 64;
 
+/// A thread's current run of empty polls: when that began, and its last op.
+type Polling = (Nanos, Op);
+
 #[derive(Default)]
 struct Helper {
-    /// Its current run of empty polls: when that began, and whether it last probed.
-    polling: Option<(Nanos, bool)>,
+    polling: Option<Polling>,
     /// Whether it has done anything but send.
     takes: bool,
     /// From its first call to its last, and how much of that it was in MPI or polled.
@@ -36,7 +44,7 @@ struct Helper {
     /// Whether the main thread has begun a collective while it waited, and whether another step.
     was_passed: bool,
     was_left_behind: bool,
-    /// Whether it has sent, with no work of its own, while another thread waited.
+    /// Whether it has sent, with no work of its own, through a stall or another thread's wait.
     sends_idly: bool,
     usage: Option<Usage>,
     beat: Beat,
@@ -58,7 +66,7 @@ pub(crate) struct Threads {
     /// When the main thread's last call began, and its last two collectives. A step counts as two.
     main_call: Nanos,
     landmarks: [Nanos; 2],
-    main_polling_since: Option<Nanos>,
+    main_polling: Option<Polling>,
     /// The steps so far, or if the program marks none, the main thread's collectives.
     round: u64,
     has_steps: bool,
@@ -75,7 +83,7 @@ impl Threads {
             leader: main,
             main_call: never,
             landmarks: [never; 2],
-            main_polling_since: None,
+            main_polling: None,
             round: 0,
             has_steps: false,
             senders: Vec::new(),
@@ -126,13 +134,23 @@ impl Threads {
         }
     }
 
+    /// The op of a thread's last call, if that was an empty poll beside other threads.
+    pub fn polls_with(&self, thread: Thread) -> Option<Op> {
+        let of_main = self.main_polling.filter(|_| self.has_helpers());
+        Some(
+            self.helpers
+                .get(&thread)
+                .map_or(of_main.filter(|_| thread == self.main), |it| it.polling)?
+                .1,
+        )
+    }
+
     pub fn note_poll(&mut self, &Held { call, .. }: &Held) {
-        if call.thread == self.main {
-            self.main_polling_since.get_or_insert(call.start);
-            return;
-        }
-        let polling = &mut self.helpers.entry(call.thread).or_default().polling;
-        *polling = Some((polling.map_or(call.start, |(since, _)| since), call.op == Op::Probe));
+        let polling = match call.thread == self.main {
+            true => &mut self.main_polling,
+            false => &mut self.helpers.entry(call.thread).or_default().polling,
+        };
+        *polling = Some((polling.map_or(call.start, |(since, _)| since), call.op));
     }
 
     /// Notes any call but an empty poll.
@@ -141,7 +159,7 @@ impl Threads {
         let polling_since = match thread == self.main {
             true => {
                 self.note_main_call(held);
-                self.main_polling_since.take()
+                self.main_polling.take().map(|(since, _)| since)
             }
             false => self.note_helper_call(held, traits),
         };
@@ -160,7 +178,7 @@ impl Threads {
         // Tests cannot have been for what was posted after them.
         let waiting_since = match (traits.own_post, polling) {
             (Some(posted), _) => Some(polling.map_or(call.start, |(since, _)| since).max(posted)),
-            (None, Some((since, true))) if traits.blocks => Some(since),
+            (None, Some((since, Op::Probe))) if traits.blocks => Some(since),
             (None, _) => traits.blocks.then_some(call.start),
         };
         let since = waiting_since.unwrap_or(call.start);
@@ -176,7 +194,10 @@ impl Threads {
             helper.pace.note_call(self.round);
         }
         if traits.posts && !helper.takes {
-            helper.beat.note_send(call.start);
+            let pause = helper.beat.last().map_or(Nanos::ZERO, |last| call.start - last);
+            let is_idle = helper.usage.is_none_or(|usage| usage.is_idle_for(pause));
+            helper.sends_idly |=
+                helper.beat.note_send(call.start) && is_idle && helper.pace.surges();
             if !self.senders.contains(&call.thread) {
                 self.senders.truncate(MAX_SENDERS - 1);
                 self.senders.insert(0, call.thread);
@@ -191,7 +212,7 @@ impl Threads {
             let helper = self.helpers.get_mut(&thread).expect("a sender is a helper");
             let Some(sent) = helper.beat.last().filter(|&sent| sent > since) else { continue };
             helper.sends_idly |= match helper.usage {
-                Some(usage) => usage.has_slept && usage.cpu.0 < (sent - since).0 / 4,
+                Some(usage) => usage.is_idle_for(sent - since),
                 None => (helper.beat.even_since())
                     .is_some_and(|even_since| even_since > since || helper.pace.is_irregular()),
             };

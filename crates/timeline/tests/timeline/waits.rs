@@ -169,6 +169,37 @@ fn a_heartbeat_leaves_a_wait_whole() {
 }
 
 #[test]
+fn so_does_a_reporter_that_goes_on_at_random_through_a_stall() {
+    let (mut line, mut rng) = (line(), fastrand::Rng::with_seed(3));
+    let (mut start, mut next) = (0, 0);
+    for step in 0..8 {
+        let end = start + if step == 7 { 30_000 } else { 1000 };
+        begin_step(&mut line, step, start);
+        while next < end {
+            send(&mut line, HELPER, next);
+            next += rng.i64(100..2000);
+        }
+        receive(&mut line, MAIN, [start + 990, end]);
+        start = end;
+    }
+    assert_eq!(spans(line).last(), Some(&(Op::Recv, [7990, 37_000])));
+}
+
+#[test]
+fn a_flush_amid_the_polls_of_threads_is_part_of_their_wait() {
+    let mut line = line();
+    let request = line.post(message(PartKind::Recv, 1, 0));
+    call(&mut line, HELPER, Op::Irecv, [0, 1]);
+    for at in 1..300 {
+        let op = if at % 100 == 0 { Op::Flush } else { Op::Test };
+        [MAIN, HELPER].into_iter().for_each(|thread| call(&mut line, thread, op, [at, at + 1]));
+    }
+    line.end(request, Ending::Complete);
+    call(&mut line, HELPER, Op::Test, [300, 301]);
+    assert_eq!(total(&spans(line), Op::Test), 300);
+}
+
+#[test]
 fn a_worker_that_only_sends_is_no_heartbeat() {
     // One computes at uneven lengths. The other sleeps while a device works, once in every step.
     for (cpu_us, sends) in [(900, [1, 3]), (10, [1, 1])] {
