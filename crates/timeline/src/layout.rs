@@ -8,7 +8,7 @@ use ripplecast_trace::{Event, Nanos, Op, Part, PartKind, RegionKey, Step, WriteE
 
 use crate::ops::{compete, is_post, op_of_parts};
 use crate::requests::Entry;
-use crate::{Held, Moment, Output, Site, Timeline, counter};
+use crate::{Held, Moment, Output, Place, Site, Timeline, counter};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Posts {
@@ -16,7 +16,7 @@ pub(crate) enum Posts {
     Unknown,
     /// Of the held call with this number.
     OfCall(u64),
-    /// Of a receive that was moved, by its request.
+    /// Of a post that was moved, by its request.
     Moved(usize),
 }
 
@@ -41,7 +41,7 @@ impl<O: Output> Timeline<O> {
         self.early.insert(self.early.partition_point(|other| other.at <= early.at), early);
     }
 
-    fn index_of(&self, call: u64) -> usize {
+    pub(crate) fn index_of(&self, call: u64) -> usize {
         (call - self.held[0].number) as usize
     }
 
@@ -198,7 +198,7 @@ impl<O: Output> Timeline<O> {
             Posts::Unknown => {
                 let place = self.output.reserve(step, self.written)?;
                 self.receives_written = self.receives_written.next().max(early.at);
-                self.reserved.push((early.at.time, self.receives_written, place));
+                self.reserved.push((Place { at: early.at, at_most: self.receives_written }, place));
                 return Ok(());
             }
             Posts::OfCall(call) => {
@@ -207,7 +207,7 @@ impl<O: Output> Timeline<O> {
             }
             Posts::Moved(index) => {
                 let open = &self.requests.open[index];
-                (open.thread, open.start.min(early.at.time), Site::NONE)
+                (open.thread, open.start, Site::NONE)
             }
         };
         self.note_receives(early.posts, early.at);

@@ -110,6 +110,20 @@ impl Moment {
     }
 }
 
+/// Where a post is in the order of matching. The two differ only for a reserved place: it may be
+/// behind posts in the background that came later, and still be ahead of others that came before those.
+#[derive(Clone, Copy, Debug)]
+struct Place {
+    at: Moment,
+    at_most: Moment,
+}
+
+impl From<Moment> for Place {
+    fn from(at: Moment) -> Self {
+        Self { at, at_most: at }
+    }
+}
+
 /// A call that has not been written. With [`Op::Compute`], it marks a change of region or step.
 #[derive(Clone, Copy, Debug)]
 struct Held {
@@ -161,8 +175,8 @@ pub struct Timeline<O> {
     held: VecDeque<Held>,
     /// The posts that do not lie at the ends of their calls, in order.
     early: VecDeque<Early>,
-    /// For calls that have not ended: their starts, and the places that are kept for their posts.
-    reserved: Vec<(Nanos, Moment, Reserved)>,
+    /// For calls that have not ended: the places that are kept for their posts.
+    reserved: Vec<(Place, Reserved)>,
     polls: Polls,
     patience: usize,
     next_call: u64,
@@ -263,7 +277,7 @@ impl<O: Output> Timeline<O> {
         let is_alone = call.thread == self.threads.main && call.start >= self.last_end;
         if is_alone && !self.receives.is_tracking() {
             self.threads.note_main_call(&held);
-            self.requests.note_posts(&held, held.posted());
+            self.requests.note_posts(&held, held.posted().into());
             held.has_posts = held.slots > 0;
         } else if !self.add_beside_threads(&mut held, call.start)? {
             return Ok(());
@@ -287,7 +301,8 @@ impl<O: Output> Timeline<O> {
         (held.serves_main, held.receives) = (traits.serves_main, traits.receives);
         held.call.start = held.call.start.max(traits.probed.unwrap_or(held.call.start));
         let mut reserved = self.take_announcement(begun);
-        let is_unused = |(at, _): &mut (Moment, _)| !traits.posts || Some(at.time) < traits.probed;
+        let is_unused =
+            |(kept, _): &mut (Place, _)| !traits.posts || Some(kept.at.time) < traits.probed;
         if let Some((_, place)) = reserved.take_if(is_unused) {
             self.output.fill(place, &[])?;
         }
@@ -299,12 +314,7 @@ impl<O: Output> Timeline<O> {
             return Ok(held.call.thread == self.threads.main);
         }
         self.threads.note_call(held, &traits);
-        let (posted, written) = match reserved {
-            Some((at, _)) => (at, Moment::NEVER),
-            None => (held.posted(), self.receives_written),
-        };
-        self.requests.note_posts(held, posted);
-        let has_moved = self.order_receives(held, posted, written);
+        let has_moved = self.order_posts(held, reserved.as_ref().map(|&(at, _)| at));
         if self.has_helpers() && (has_moved || held.call.start < self.last_call_end) {
             self.output.count(OVERLAPPING_CALLS, 1);
         }
@@ -318,16 +328,15 @@ impl<O: Output> Timeline<O> {
     }
 
     /// Forgets that a call was announced, and gives the place that was kept for it.
-    fn take_announcement(&mut self, start: Nanos) -> Option<(Moment, Reserved)> {
+    fn take_announcement(&mut self, start: Nanos) -> Option<(Place, Reserved)> {
         let first = self.early.partition_point(|early| early.at.time < start);
         let mut same = self.early.range(first..).take_while(|early| early.at.time == start);
         if let Some(index) = same.position(|early| matches!(early.posts, Posts::Unknown)) {
             self.early.remove(first + index);
             return None;
         }
-        let index = self.reserved.iter().position(|&(time, ..)| time == start)?;
-        let (_, at, place) = self.reserved.swap_remove(index);
-        Some((at, place))
+        let index = self.reserved.iter().position(|(kept, _)| kept.at.time == start)?;
+        Some(self.reserved.swap_remove(index))
     }
 
     #[inline(always)]
@@ -377,7 +386,7 @@ impl<O: Output> Timeline<O> {
     /// Writes all that is held. Calls that never ended have posted nothing.
     pub fn finish(mut self) -> Result<O, WriteError> {
         self.early.retain(|early| !matches!(early.posts, Posts::Unknown));
-        for (.., place) in std::mem::take(&mut self.reserved) {
+        for (_, place) in std::mem::take(&mut self.reserved) {
             self.output.fill(place, &[])?;
         }
         self.save(Nanos(i64::MAX))?;

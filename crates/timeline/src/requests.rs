@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use ripplecast_trace::{Nanos, Part, PartKind, RankId, RequestNumbers};
 
-use crate::{Held, Moment, Output, Thread, Timeline};
+use crate::{Held, Moment, Output, Place, Thread, Timeline};
 
 /// Numbers from here up are used once each, so they were free at any time in the past.
 const FRESH_NUMBERS: u64 = 1 << 32;
@@ -56,8 +56,7 @@ pub(crate) struct Open {
     pub thread: Thread,
     pub start: Nanos,
     pub returned: Nanos,
-    /// The post's place in the order of matching.
-    pub at: Moment,
+    pub place: Place,
     /// Whether the post is worth holding back, since more may be learnt of it.
     is_pending: bool,
     pub is_written: bool,
@@ -76,7 +75,7 @@ impl Open {
             thread: 0,
             start: Nanos::ZERO,
             returned: Nanos::ZERO,
-            at: Moment::NEVER,
+            place: Moment::NEVER.into(),
             is_pending: false,
             is_written: false,
             number: None,
@@ -86,9 +85,9 @@ impl Open {
     }
 
     /// That of a blocking part.
-    pub fn of(part: Part, slot: u64, Held { call, .. }: &Held, at: Moment) -> Self {
+    pub fn of(part: Part, slot: u64, Held { call, .. }: &Held, place: Place) -> Self {
         let (thread, start, returned) = (call.thread, call.start, call.end);
-        Self { thread, start, returned, at, ..Self::new(Some(part), slot) }
+        Self { thread, start, returned, place, ..Self::new(Some(part), slot) }
     }
 
     /// A new request for the same post.
@@ -151,7 +150,7 @@ impl<O: Output> Timeline<O> {
     }
 
     pub fn fill_slot(&mut self, Slot(slot): Slot, part: Option<Part>) {
-        if slot >= self.requests.first_slot {
+        if self.requests.held(slot).is_some() {
             self.requests.set(slot, part.map_or(Entry::Empty, Entry::Blocking));
         }
     }
@@ -221,6 +220,11 @@ impl Requests {
         self.slots[(slot - self.first_slot) as usize]
     }
 
+    /// `None` if the slot has been written.
+    pub fn held(&self, slot: u64) -> Option<Entry> {
+        (slot >= self.first_slot).then(|| self.get(slot))
+    }
+
     pub fn set(&mut self, slot: u64, entry: Entry) {
         self.slots[(slot - self.first_slot) as usize] = entry;
     }
@@ -266,16 +270,16 @@ impl Requests {
 
     /// Notes who made the posts of the call that is being put together, and their place.
     #[inline]
-    pub fn note_posts(&mut self, held: &Held, posted: Moment) {
+    pub fn note_posts(&mut self, held: &Held, posted: Place) {
         for slot in held.slots() {
-            let (index, at) = match self.get(slot) {
+            let (index, place) = match self.get(slot) {
                 Entry::Post(index) => (index, posted),
-                Entry::Reserve(index, _) => (index, held.ended()),
+                Entry::Reserve(index, _) => (index, held.ended().into()),
                 _ => continue,
             };
             let open = &mut self.open[index];
-            (open.thread, open.start, open.returned, open.at) =
-                (held.call.thread, held.call.start, held.call.end, at);
+            (open.thread, open.start, open.returned, open.place) =
+                (held.call.thread, held.call.start, held.call.end, place);
         }
     }
 

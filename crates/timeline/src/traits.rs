@@ -43,7 +43,7 @@ impl Traits {
                     (all.posts, all.takes) =
                         (true, all.takes || !kind.is_some_and(PartKind::sends));
                     if kind == Some(PartKind::MatchedRecv) {
-                        all.probed = all.probed.max(Some(open.at.time));
+                        all.probed = all.probed.max(Some(open.place.at.time));
                     }
                 }
                 Entry::End(index, PartKind::Complete | PartKind::Matched) => {

@@ -17,6 +17,7 @@ const END_US: i64 = 6000;
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Way {
     Send,
+    Ssend,
     Recv,
     Irecv,
     Wait,
@@ -81,7 +82,7 @@ fn run(seed: u64) -> (Vec<Written>, Truth) {
         }
         let Some((way, start)) = own.call else {
             use Way::*;
-            let ways = [Send, Recv, Irecv, Irecv, Wait, Wait, Test, Mprobe, Barrier];
+            let ways = [Send, Ssend, Recv, Irecv, Irecv, Wait, Wait, Test, Mprobe, Barrier];
             let way = if now > END_US { Wait } else { *rng.choice(&ways).unwrap() };
             let is_possible = match way {
                 Wait | Test => !own.requests.is_empty(),
@@ -99,7 +100,7 @@ fn run(seed: u64) -> (Vec<Written>, Truth) {
             }
         } else if own.stage == 2 {
             match way {
-                Way::Send => truth.sent.push(now),
+                Way::Send | Way::Ssend => truth.sent.push(now),
                 Way::Recv | Way::Irecv | Way::Mprobe => {
                     own.receive = receives.len();
                     receives.push(Receive { asks: rng.bool().then_some(source), source: None });
@@ -129,6 +130,10 @@ impl Caller {
             Way::Send => {
                 line.part(message(PartKind::Send, 1, 0));
                 Op::Send
+            }
+            Way::Ssend => {
+                line.part(message(PartKind::SyncSend, 1, 0));
+                Op::Ssend
             }
             Way::Barrier => {
                 line.part(Part::new(PartKind::Collective(Collective::Barrier)));
@@ -201,7 +206,7 @@ fn receives(events: &[Written]) -> Vec<(u32, Option<i64>)> {
 
 #[test]
 fn no_send_is_late_and_no_receive_waits_for_a_later_message() {
-    for seed in 0..1000 {
+    for seed in (0..2000).chain([10_824]) {
         let (events, truth) = run(seed);
         assert!(events.windows(2).all(|pair| pair[0].times[1] == pair[1].times[0]), "seed {seed}");
         let sends = |event: &Written| {
@@ -218,6 +223,22 @@ fn no_send_is_late_and_no_receive_waits_for_a_later_message() {
                 |(end, &matched): (&Option<i64>, _)| end.is_none_or(|end| end >= matched);
             assert!(own.iter().zip(matched).all(is_causal), "seed {seed}");
         }
+    }
+}
+
+#[test]
+fn posts_that_raced_keep_their_times_and_take_them_in_the_order_of_their_ends() {
+    for (kind, op) in [(PartKind::Recv, Op::Recv), (PartKind::SyncSend, Op::Ssend)] {
+        let mut line = line();
+        [10, 20, 30].into_iter().for_each(|start| line.begin(us(start)));
+        for (thread, times) in [(0, [30, 40]), (1, [20, 50]), (2, [10, 60])] {
+            line.part(Part { bytes: thread.into(), ..message(kind, 1, 0) });
+            call(&mut line, thread, op, times);
+        }
+        let posts = finish(line).into_iter().filter_map(|event| {
+            Some((event.times[0], event.parts.iter().find(|part| part.kind == kind)?.bytes))
+        });
+        assert_eq!(Vec::from_iter(posts), [(10, 0), (20, 1), (30, 2)]);
     }
 }
 
