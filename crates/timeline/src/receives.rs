@@ -14,13 +14,13 @@ use ripplecast_trace::{CommId, Nanos, Part, PartKind, RankId};
 use rustc_hash::FxHashMap;
 
 use crate::layout::{Early, Posts};
-use crate::requests::{Entry, Open};
+use crate::requests::{Entry, Open, Requests};
 use crate::{Held, Moment, Output, Place, Stage, Thread, Timeline};
 
-/// Past these limits receives are lumped together. That only brings more of them into the order of
-/// their ends, which is always safe.
-const MAX_CHANNELS: usize = 1 << 16;
-const MAX_ENDED_ON_CHANNEL: usize = 16;
+/// Posts that have been written are lumped together, but for a channel's last few, and so are all
+/// past a limit. That only brings more of them into the order of their ends, which is always safe.
+const FEWEST_LISTED: usize = 16;
+const MAX_LISTED: usize = 1 << 17;
 
 /// A communicator, peer and tag, and whether it is for sending.
 type Channel = (CommId, RankId, i32, bool);
@@ -79,6 +79,7 @@ impl Ended {
 pub(crate) struct Receives {
     /// By their places.
     ended: FxHashMap<Channel, Vec<Ended>>,
+    listed: usize,
     /// Those of any channel that are not listed. `None` while threads cannot race.
     unlisted: Option<Ended>,
 }
@@ -91,19 +92,24 @@ impl Receives {
 
     /// The place that a post which ends now has to be behind.
     fn floor(&self, message: &Part, post: &Open) -> Moment {
-        let all = self.ended.get(&channel(message)).into_iter().flatten().chain(&self.unlisted);
-        all.filter(|it| it.precedes(post)).map(|it| it.at).max().unwrap_or(Moment::NEVER)
+        let listed = self.ended.get(&channel(message)).into_iter().flatten().rev();
+        let last = listed.take_while(|it| it.at > post.place.at).find(|it| it.precedes(post));
+        let unlisted = self.unlisted.as_ref().filter(|it| it.precedes(post));
+        last.into_iter().chain(unlisted).map(|it| it.at).max().unwrap_or(Moment::NEVER)
     }
 
-    fn note(&mut self, message: &Part, ended: Ended) {
-        if self.ended.len() >= MAX_CHANNELS {
+    fn note(&mut self, message: &Part, ended: Ended, requests: &Requests) {
+        if self.listed >= MAX_LISTED {
             let all = self.ended.drain().flat_map(|(_, all)| all);
-            self.unlisted = all.chain(self.unlisted).reduce(Ended::and);
+            (self.unlisted, self.listed) = (all.chain(self.unlisted).reduce(Ended::and), 0);
         }
         let all = self.ended.entry(channel(message)).or_default();
         all.insert(all.partition_point(|other| other.at <= ended.at), ended);
-        if all.len() > MAX_ENDED_ON_CHANNEL {
-            all[0] = all.remove(0).and(all[0]);
+        self.listed += 1;
+        let half = all.len() / 2;
+        if half > FEWEST_LISTED && requests.held(all[half].slot).is_none() {
+            let lump = all.drain(1..half).reduce(Ended::and).expect("there are several");
+            (all[0], self.listed) = (all[0].and(lump), self.listed - (half - 1));
         }
     }
 }
@@ -129,7 +135,8 @@ impl<O: Output> Timeline<O> {
                 Entry::Blocking(probe @ Part { kind: PartKind::Probe, .. })
                 | Entry::Reserve(_, probe) => {
                     let ended = Ended::of(&Open::of(probe, slot, held, held.ended().into()));
-                    self.receives.note(&probe, Ended { was_moved: false, is_post: false, ..ended });
+                    let ended = Ended { was_moved: false, is_post: false, ..ended };
+                    self.receives.note(&probe, ended, &self.requests);
                 }
                 Entry::Blocking(message) if queues(&message) => {
                     let mut post = Open::of(message, slot, held, posted);
@@ -144,7 +151,7 @@ impl<O: Output> Timeline<O> {
                         post.place = self.requeue(index, floor, is_free && !is_late, held);
                         (held.is_split, has_moved) = (true, true);
                     }
-                    self.receives.note(&message, Ended::of(&post));
+                    self.receives.note(&message, Ended::of(&post), &self.requests);
                 }
                 Entry::Post(index) if is_late && self.is_receive(index) => {
                     self.requests.set(slot, Entry::Empty);
@@ -187,7 +194,7 @@ impl<O: Output> Timeline<O> {
             }
             post.place = self.requeue(index, floor, !post.is_written, held);
         }
-        self.receives.note(&message, Ended::of(&post));
+        self.receives.note(&message, Ended::of(&post), &self.requests);
         moves
     }
 
