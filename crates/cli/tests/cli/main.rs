@@ -28,6 +28,7 @@ mod restores;
 mod runs;
 mod steps;
 mod support;
+mod tutorial;
 mod two_readings;
 mod upgrade;
 mod uploads;

@@ -1,4 +1,4 @@
-//! The bytes of a chunk, as docs/chunks.md describes them: what repeats, compressed, and then the
+//! The bytes of a chunk, as README.md describes them: what repeats, compressed, and then the
 //! times, in a code fitted to each shape.
 //!
 //! Whatever `decode` returns has columns of one length, indices in range, and times that are in
