@@ -114,10 +114,14 @@ impl Store {
         let list = |(number, sources)| async move {
             let group = Group { owner, number };
             let mut seen = self.list_all(group, None, &sources).await?;
-            self.drop_losers(owner, &mut seen).await?;
             let blobs = blobs.iter().copied().filter(|id| id.group() == number);
-            let mut expected = blobs.chain(expected.sealed_ids(number).await?);
-            let Some(missing) = expected.find(|id| !seen.0.contains_key(id)) else {
+            let expected = Vec::from_iter(blobs.chain(expected.sealed_ids(number).await?));
+            // A seal outranks any vote, and an adopted server may bring another history's.
+            let named = expected.iter().filter_map(|id| Some((*id, seen.0.get(id)?.clone())));
+            let named = Vec::from_iter(named);
+            self.drop_losers(owner, &mut seen).await?;
+            seen.0.extend(named);
+            let Some(missing) = expected.into_iter().find(|id| !seen.0.contains_key(id)) else {
                 return Ok(items(seen));
             };
             // A search tells whether it is away, on the move or lost.

@@ -112,7 +112,7 @@ pub(crate) struct Sources {
     servers: Vec<ServerId>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Sighting {
     pub bytes: u32,
     /// Those whose copy is sound.

@@ -1,5 +1,6 @@
 //! Different bytes under one key.
 
+use ripplecast_store::backup::Expected;
 use ripplecast_store::disk::{Disk, SimDisk};
 use ripplecast_store::{Owner, Sealing, Standing, Store, StoreError, Upload};
 use ripplecast_trace::{ChunkHash, RankId};
@@ -257,6 +258,26 @@ fn of_two_values_that_nothing_ranks_only_one_is_taken_and_a_read_names_both() {
             assert!(matches!(refusal, Err(StoreError::Conflict { .. })), "{refusal:?}");
         });
     }
+}
+
+#[test]
+fn a_backup_has_what_was_sealed_although_other_bytes_have_a_later_vote() {
+    simulate(async {
+        let (world, owner) =
+            (World::start(1, &[1, 2, 3]).await, Owner::Trace(Owner::join_id(1, 7)));
+        tie(&world, owner).await;
+        let declaration = Upload { chunks: Vec::new(), ..whole(owner, 1..2) };
+        world.upload(owner, RANKS, declaration).await.unwrap();
+        let store = world.store(1);
+        let Ok(Sealing::Sealed(seal)) = store.seal(owner, RANKS, true).await else { panic!() };
+        // The disks are then as if one had come from a history in which the trace stayed open.
+        world.upload(owner, RANKS, single(chunk(owner, 1, 0, 1))).await.unwrap();
+
+        let sealed = Some(store.open_trace(&seal).await.unwrap());
+        let items = store.list_page(owner, 0, &Expected { sealed, ..Expected::default() }).await;
+        let bytes = store.read_bundle(owner, &items.unwrap()).await.unwrap();
+        assert!(memchr::memmem::find(&bytes, &chunk(owner, 1, 0, 0).bytes).is_some());
+    });
 }
 
 #[test]
