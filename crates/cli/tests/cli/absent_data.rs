@@ -1,6 +1,7 @@
 //! Builds, runs and questions whose data is only on servers that are down, or on none.
 
 use std::fs;
+use std::time::Duration;
 
 use ripplecast_api::{Client, ClientConfig};
 use rustix::process::Signal;
@@ -95,6 +96,32 @@ fn jobs_that_wait_for_data_stop_no_other_work_and_go_on_when_it_returns() {
     assert!(ended.iter().all(|run| run["state"] == "published"));
     assert_eq!(ended[0]["digest"], scene.digest);
     assert_eq!(scene.site.json("wait again")["state"], "ready");
+}
+
+/// Its tiles are at hand, so the export has begun by the time that it misses a chunk.
+#[test]
+fn an_export_that_breaks_off_for_data_that_is_away_names_the_cure() {
+    let site = Site::cluster(SERVERS);
+    let listed = || site.json("cluster status")["servers"].as_array().unwrap().clone();
+    eventually("five vote", || listed().iter().filter(|it| it["voter"] == true).count() == 5);
+    site.json(&format!("generate {JOB} --name away"));
+    site.json("export away --output whole.csv");
+    let (cluster, servers) = (site.cluster.as_ref().unwrap(), listed());
+    let url = |index: usize| cluster["servers"][index]["url"].as_str().unwrap();
+    let votes = |index: &usize| {
+        let is_own = |it: &&Value| url(*index).ends_with(it["address"].as_str().unwrap());
+        servers.iter().find(is_own).unwrap()["voter"] == true
+    };
+    let (voters, others): (Vec<_>, Vec<_>) = (0..SERVERS).partition(votes);
+    others.iter().for_each(|&index| site.signal(index, Signal::KILL));
+
+    let token = cluster["token"].as_str().map(String::from);
+    let client = Client::new(&ClientConfig::new(url(voters[0]), token)).unwrap();
+    let client = client.with_patience(Duration::ZERO);
+    eventually("the refusal says which data is away", || {
+        let export = client.download("/v1/runs/away/export", &(), &mut std::io::sink());
+        export.unwrap_err().lacks_data()
+    });
 }
 
 #[test]

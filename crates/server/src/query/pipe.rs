@@ -76,7 +76,7 @@ impl Opened {
         let end = async move {
             let _leaving = leaving;
             done.await.inspect_err(|error| {
-                if !error.is_transient() && has_left.get().is_none() {
+                if (!error.is_transient() || error.lacks_data()) && has_left.get().is_none() {
                     failures.0.lock().push_back((request, Instant::now(), error.clone()));
                 }
             })
