@@ -9,7 +9,7 @@ use std::num::NonZeroUsize;
 
 use chrono::TimeDelta;
 use rayon::prelude::*;
-use ripplecast_api::ApiError;
+use ripplecast_api::{ApiError, ErrorKind};
 use ripplecast_trace::ChunkHash;
 use serde::Serialize;
 
@@ -46,7 +46,13 @@ pub fn prune(repository: &Repository, keep: NonZeroUsize) -> Result<Pruned, ApiE
         repository.remove(name)?;
     }
     with_transfers(|| {
-        let needed = needed(repository)?;
+        // What a damaged backup needs is not known, and no later one mends its manifest.
+        let needed = needed(repository).map_err(|error| match error.kind {
+            ErrorKind::Invalid => {
+                error.cure("no space is freed until --keep has removed that backup")
+            }
+            _ => error,
+        })?;
         objects.retain(|name, _| !needed.contains(name));
         objects.par_iter().try_for_each(|(name, _)| repository.remove(*name))
     })?;

@@ -144,7 +144,8 @@ impl Folder {
     pub fn check_catalogue(&self, catalogue: &Catalogue) -> Result<(), ApiError> {
         let mut strays = self.packs.list().map_err(|error| unusable(&self.path, &error))?;
         strays.retain(|name| owner_of(name).is_some_and(|owner| !catalogue.has_issued(owner)));
-        if strays.is_empty() {
+        // A restore saves the packs before the catalogue that lists them.
+        if strays.is_empty() || catalogue.is_restoring() {
             return Ok(());
         }
         let cause =

@@ -27,7 +27,7 @@ struct Servers {
     token: Option<String>,
 }
 
-struct Running(Child);
+pub struct Running(pub Child);
 
 impl Drop for Running {
     fn drop(&mut self) {

@@ -5,14 +5,16 @@ mod s3;
 
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
+use std::process::Stdio;
 use std::time::Duration;
 
-use ripplecast_api::{ErrorKind, RunState};
+use ripplecast_api::{Client, ClientConfig, ErrorKind, RunState};
 use serde_json::{Value, json};
 
 use crate::accidents::files;
-use crate::support::{Site, eventually, int};
+use crate::support::{Site, eventually, free_address, int};
 use crate::uploads::{open, opening, read, upload};
+use crate::waits::Running;
 
 const GENERATE: &str =
     "generate ocean --name sea --ranks 64 --steps 12 --stall rank=7,step=8,for=300ms";
@@ -42,6 +44,15 @@ fn restore(site: &Site, backups: &Path) -> Value {
 
 fn largest(folder: &Path) -> PathBuf {
     files(folder).into_iter().max_by_key(|file| file.metadata().unwrap().len()).unwrap()
+}
+
+/// Of the only backup in a folder.
+fn hash_and_catalogue(backups: &Path) -> (String, PathBuf) {
+    let manifest = files(&backups.join("backups")).remove(0);
+    let hash = manifest.file_stem().unwrap().to_str().unwrap().split_once('-').unwrap().1;
+    let manifest: Value = serde_json::from_slice(&std::fs::read(&manifest).unwrap()).unwrap();
+    let is_catalogue = |file: &PathBuf| file.ends_with(manifest["catalogue"].as_str().unwrap());
+    (hash.to_owned(), files(backups).into_iter().find(is_catalogue).unwrap())
 }
 
 fn flip_a_bit(file: &Path) {
@@ -193,8 +204,7 @@ fn a_restore_answers_nothing_until_it_is_complete_and_resumes() {
     home.json(GENERATE);
     home.json("run sea --jitter share=2%");
     let (made, backups) = (home.json("backup backups"), home.path("backups"));
-    let manifest = files(&backups.join("backups")).remove(0);
-    let hash = manifest.file_stem().unwrap().to_str().unwrap().split_once('-').unwrap().1;
+    let (hash, catalogue) = hash_and_catalogue(&backups);
     let client = cluster.client().with_patience(Duration::ZERO);
     client.post::<Value>(&format!("/v1/restores/{hash}"), &()).unwrap();
     let assert_is_closed = || {
@@ -206,9 +216,6 @@ fn a_restore_answers_nothing_until_it_is_complete_and_resumes() {
     assert_is_closed();
 
     // The catalogue is needed last.
-    let manifest: Value = serde_json::from_slice(&std::fs::read(&manifest).unwrap()).unwrap();
-    let is_catalogue = |file: &PathBuf| file.ends_with(manifest["catalogue"].as_str().unwrap());
-    let catalogue = files(&backups).into_iter().find(is_catalogue).unwrap();
     flip_a_bit(&catalogue);
     let from = format!("cluster init --from {}", backups.display());
     assert!(cluster.error(&from).contains("damaged"));
@@ -220,6 +227,31 @@ fn a_restore_answers_nothing_until_it_is_complete_and_resumes() {
     let restored = cluster.json(&format!("{from} --backup {hash}"));
     assert_eq!([&restored["bytes"], &restored["sent_bytes"]], [&made["bytes"], &json!(0)]);
     assert_eq!(answers(&cluster, "run-2"), answers(&home, "run-2"));
+}
+
+#[test]
+fn a_restore_into_a_home_resumes_after_its_command_has_ended() {
+    let (home, target) = (Site::embedded(), Site::embedded());
+    home.json(GENERATE);
+    home.json("backup backups");
+    let backups = home.path("backups");
+    let (hash, catalogue) = hash_and_catalogue(&backups);
+    // Once it has begun nothing is checked beforehand, so it stops at the catalogue, which is last.
+    let address = free_address();
+    let mut serve = target.command(&format!("serve --alone --data home/data --listen {address}"));
+    let server = Running(serve.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    let client = Client::new(&ClientConfig::new(address, None)).unwrap();
+    eventually("it begins", || client.post::<Value>(&format!("/v1/restores/{hash}"), &()).is_ok());
+    drop(server);
+    flip_a_bit(&catalogue);
+    assert!(
+        target.error(&format!("cluster init --from {}", backups.display())).contains("damaged")
+    );
+    flip_a_bit(&catalogue);
+
+    assert!(target.error("traces").contains("cluster init --from"));
+    assert_eq!(restore(&target, &backups)["sent_bytes"], 0);
+    assert_eq!(answers(&target, "sea"), answers(&home, "sea"));
 }
 
 #[test]
@@ -276,6 +308,19 @@ fn keep_frees_what_only_removed_backups_used_but_not_while_another_may_be_going(
     home.json("backup backups --check --backup 3");
     home.json("backup backups --check --backup 4");
     home.error("backup backups --check --backup 2");
+}
+
+#[test]
+fn keep_frees_nothing_until_a_backup_whose_manifest_is_damaged_has_been_removed() {
+    let home = Site::embedded();
+    home.json(GENERATE);
+    home.json("backup backups");
+    home.json("delete sea");
+    flip_a_bit(&files(&home.path("backups/backups"))[0]);
+    let refusal = home.error("backup backups --verify --keep 2");
+    assert!(!refusal.contains("--verify"), "that cannot mend it: {refusal}");
+    home.json("backup backups --check --backup 2");
+    assert!(int(&home.json("backup backups --keep 2")["pruned"]["freed_bytes"]) > 0);
 }
 
 #[test]
