@@ -4,6 +4,7 @@ mod books;
 mod carriers;
 mod decoys;
 mod diagnosed;
+mod doctored;
 mod frequent;
 mod in_memory;
 mod job;
