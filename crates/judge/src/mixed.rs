@@ -72,12 +72,13 @@ fn is_of_ranks(finding: &Value) -> bool {
     RANK_FAULTS.iter().any(|kind| finding["kind"] == *kind)
 }
 
-/// Ordinary communication and output have no steps.
+/// Ordinary communication and output have no steps, and are compared with nothing.
 fn is_fault(finding: &Value) -> bool {
+    let is_compared = list(&finding["evidence"]).iter().any(|item| item["reference"] != "none");
     let is_of_calls = finding["kind"] == "communication" || finding["kind"] == "io";
     is_of_ranks(finding)
         || finding["kind"] == "slowdown"
-        || is_of_calls && !finding["first_step"].is_null()
+        || is_of_calls && (is_compared || !finding["first_step"].is_null())
 }
 
 fn is_near(gain_ns: i64, true_ns: i64) -> bool {

@@ -151,6 +151,7 @@ impl Fields {
                 .any(|field| (field - ns).abs() <= within + 1.0),
             Figure::Percent { value, within } => (self.named(&["_ns"]).map(|ns| ns / total_ns))
                 .chain(self.pairs().flat_map(|(one, other)| [one / other, one / other - 1.0]))
+                .chain(self.named(&["share"]))
                 .any(|share| (100.0 * share - value).abs() <= within),
             Figure::LostUnder(percent) => {
                 self.named(&["lost_ns"]).all(|ns| 100.0 * ns < percent * total_ns)

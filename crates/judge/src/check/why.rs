@@ -70,9 +70,6 @@ impl Checker<'_> {
     }
 
     pub fn why(&mut self, why: &Value) -> Result<()> {
-        if why.get("bound_ns").is_none() {
-            return Ok(());
-        }
         let group = self.group(number(&why["group"]))?;
         self.sentence(why, "answer");
         self.chain(why);
@@ -212,11 +209,6 @@ impl Checker<'_> {
 
     pub fn stalls(&mut self, reply: &Value) -> Result<()> {
         let (stalls, group) = (list(&reply["stalls"]), self.group(0)?);
-        if stalls.iter().all(|it| it.get("alike").is_none())
-            && !reply["slow_ranks"][0]["evidence"].is_array()
-        {
-            return Ok(());
-        }
         let excesses: Vec<_> = stalls.iter().map(|it| int(&it["excess_ns"])).collect();
         let is_sorted = excesses.is_sorted_by(|one, next| one >= next);
         self.hold(Claim::Order, is_sorted, || format!("the worst is not first: {excesses:?}"));
