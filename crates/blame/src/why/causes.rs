@@ -199,23 +199,12 @@ impl<'a> Search<'a> {
                 .iter()
                 .filter(|(key, _)| key.1 == column && is_origins(key.0, origin));
             let spent_ns = spent.ns - of_origin.map(|(_, share)| share.excess_ns).sum::<i64>();
-            let is_apart = |(own, cause): &&(Column, Cause)| {
-                let ns = cause.excess_ns.0;
-                (*own, cause.kind) == (column, CauseKind::AllRanks)
-                    && 2 * ns < spent_ns - usual.ns
-                    && SLIGHT_PARTS * ns >= target.excess_ns()
-            };
-            // A slowdown is a cause of its own beside a larger difference of another kind.
-            let apart = booked.iter().find(|it| it.0 == column).filter(is_apart).map(|it| &it.1);
-            causes.extend(apart.cloned());
-            let spent_ns = spent_ns - apart.map_or(0, |cause| cause.excess_ns.0);
             let excess_ns = spent_ns - usual.ns;
             if SLIGHT_PARTS * excess_ns < target.excess_ns() {
                 continue;
             }
-            let in_table = booked
-                .iter()
-                .find(|it| it.0 == column && 2 * it.1.excess_ns.0 >= excess_ns && apart.is_none());
+            let in_table =
+                booked.iter().find(|it| it.0 == column && 2 * it.1.excess_ns.0 >= excess_ns);
             let has_more_events = 2 * usual.ns * (spent.events as i64 - usual.events as i64)
                 >= excess_ns * usual.events as i64;
             let is_more = more
@@ -245,7 +234,12 @@ impl<'a> Search<'a> {
                 }
                 _ => rank,
             };
-            let on_path = summary.cause(kind, (rank, column.region), [spent_ns, excess_ns]);
+            // What the table has is a cause of its own beside the program's own work.
+            let lost = booked.iter().find(|it| it.0 == column && !is_loss(kind)).map(|it| &it.1);
+            let lost = lost.filter(|cause| SLIGHT_PARTS * cause.excess_ns.0 >= target.excess_ns());
+            causes.extend(lost.cloned());
+            let rest_ns = [spent_ns, excess_ns].map(|ns| ns - lost.map_or(0, |it| it.excess_ns.0));
+            let on_path = summary.cause(kind, (rank, column.region), rest_ns);
             let whose = match in_table {
                 Some((_, cause)) => cause.clone(),
                 None => Cause { ranks: spent.ranks_ns.len() as u32, ..on_path.clone() },
