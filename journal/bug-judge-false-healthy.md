@@ -1,6 +1,19 @@
 # A step that lost time is healthy, or its stall is not listed
 
-**Partly open.**
+**Open, and more frequent** since [the rebuild on the loss table](why-on-the-loss-table.md), which dropped most of the fixes below as rules for one case.
+9001536 is mended. These miss, and all but the first row were right or undecided in 0.4.0:
+
+| Seeds | Cause |
+|---|---|
+| 2100117, 2101925, 9000598 | As under "Left" below |
+| 2001157, 2013288, 2101249, 9002873 | The table has the delay, but a replay gives under 1% back: polls keep their lengths, or found steps or estimated clocks give it slack |
+| 2008747, 2014080, 2200553, 2007575, 2006770 | A long wait, steps after the stall, that no edge ties to it. Most are polling loops that overslept |
+| 30366 | The step after a stretch has its usual length, though the other model ends it late |
+| 2003414 | Without regions, a pipeline's last rank has no peers, and so no level |
+
+304305, 2000583, 2002744, 2200137 and 3002351 were right, and now end in "cannot tell".
+
+Naming every delay of twice the bound, whatever a replay gives back, mended the second row. It also named stalls that slack had really absorbed, which three tests forbid, and was undone.
 
 **Found by** the project's own records, with the judge. Two more seeds came from 600 fresh ones, and miss in 0.3.0 too. Those from 9000000 on came from 3,000 more.
 

@@ -1,6 +1,7 @@
 # `stalls` or `why` blames an innocent rank
 
-**Partly open.**
+**The kept seeds are fixed** by [the rebuild on the loss table](why-on-the-loss-table.md), which has the scores on fresh seeds. 2100799 and 9001429 now run with those that were once missed.
+The rest is how it stood in 0.4.0.
 
 **Found by** the project's own records, with the judge. Two more seeds came from 600 fresh ones, and miss in 0.3.0 too. Those from 9000000 on came from 3,000 more.
 
@@ -42,5 +43,3 @@ The records say that in 6 of 173 faults planted in real traces, no finding of `d
 `benches/planted.py` now checks it: in four other traces it is so for 2 of 204 faults, and for 4 in 0.3.0. Each of those stalls gains 0.1 to 0.2% of the run, and is too slight for a finding.
 
 **Tried, and undone.** Under 30% of scatter, 8 of 600 clean runs in `books.rs` name a rank. With `KNOWN_ERROR` at 1 none does, but a rank that is a tenth slower is then named in 300 of 600 runs, down from 472.
-
-**Expected failure.** `known_issues::judge_wrong_rank`, in `crates/blame`.

@@ -35,6 +35,7 @@ Of 1,068 planted faults, 107 went unnamed for 100 before, and of 1,071 in other 
 **Left.** Where under two thirds of the ranks move by a few percent, or the total changes with a deal and the heaviest has no peer near it, a rank that a deal gave more work is called slow.
 Excusing a stretch that lasts from just one deal to the next mended 8 of them, and was not kept.
 
-A load that drifts between deals has stalls in its last steps before one, in about half of 350 random jobs: [what was tried](bug-drifting-loads-stand-out.md).
+Since [the rebuild](why-on-the-loss-table.md), `stalls` also lists the peaks of loads that drift by only 6%. `moving::the_peaks_of_loads_that_drift_between_deals_are_stated_as_they_are` checks that their figures are true.
+In 0.4.0, a load that drifts between deals has stalls in its last steps before one, in about half of 350 random jobs: [what was tried](bug-drifting-loads-stand-out.md).
 
-**Expected failures.** `rebalanced-job-stalls-by-size.py` and `rebalanced-job-stalls-by-size.peaks.py`, in `tests/known_issues/answers`.
+**Expected failure.** `rebalanced-job-stalls-by-size.peaks.py`, in `tests/known_issues/answers`.

@@ -1,4 +1,8 @@
-# Short pieces of work between polls are taken for waiting (open)
+# Short pieces of work between polls are taken for waiting
+
+**Fixed for `why`, `stalls` and `diagnose`.** The loss table keeps compute between polls as a kind of its own, and compares it with the peers'.
+The tests are `together::work_between_polls_that_find_nothing_can_be_an_origin` and `statements::a_rank_that_is_slower_between_polls_is_named`.
+The rest is how it stood in 0.4.0.
 
 **Found by** a tester of the clients (a model) that had not written the code. 0.3.0 answers the same.
 
@@ -26,5 +30,3 @@ was that another rank computes 5,675% longer than its peers or more. That one wa
 | The build merges no pause of over 10 us in which the trace shows compute | 7100118 loses the origin of a 26 ms stall, and names another rank |
 
 **Not tried.** Counting the pieces as work where their polls end in no success. A program's classes of work do not say whether a poll succeeded.
-
-**Expected failures.** `tests/known_issues/answers/work-between-polls.slow.py` and `work-between-polls.predict.py`.

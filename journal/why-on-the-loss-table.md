@@ -31,7 +31,7 @@ In 0.4.0, `why` read books that had already excused some losses, and then overro
 ## What failed
 
 - **Removing a stretch's earlier steps with the step's own delay.** It was meant for seed 8100015, where a delay of 174 us gave back 66 us. It gave back no more, since the rest lay in polls that overslept. It was taken out.
-- **Counting delays in calls as the machine's hiccups.** A slower network then raised the bound above its own cost, and four of 154 small faults were healthy. Leaving out all calls gave MITgcm's healthy step 4 an origin of 56 us. Calls now count except in a stretch of long steps.
+- **Counting delays in calls as the machine's hiccups.** A slower network then raised the bound above its own cost, and four of 154 small faults were healthy. Leaving out all calls gave MITgcm's healthy step 4 an origin of 56 us. A rank's calls now count only if it has a delay outside them too.
 - **One bound of up to 0.8 ms for all steps.** LAMMPS's steps take 0.5 ms, so a stretch that was 50% slower was healthy. In a stretch the bound is now 1%. That alone listed 48 stalls of about 0.1 ms in a clean LAMMPS, so a series is listed only if its sum passes the old bound, which leaves none.
 - **Scatter from changes with their trend.** Twelve steps that drift by 3% each had a bound of 22%.
 - **The busiest rank of the path as the one that lost most.** It blamed rank 30 for a stall of rank 52 that was too small for the table. The ranks' own sums in the two steps are now compared.

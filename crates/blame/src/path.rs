@@ -314,6 +314,17 @@ impl<'a> Path<'a> {
     }
 }
 
+impl View {
+    /// The part of a call that comes after the arrival which set its end, and that arrival.
+    pub fn own_part(&self, call: &Call) -> (Piece, Option<Need>) {
+        // The piece that closes a cut needs only the cut, where its rank's clock stood.
+        let closes_cut = call.first && self.summary.follows_cut(self.window());
+        let need = call.binding().filter(|_| !closes_cut);
+        let residual_ns = Piece::of(call, call.binding().as_ref()).residual_ns;
+        (Piece { residual_ns, ..Piece::of(call, need.as_ref()) }, need)
+    }
+}
+
 impl Run {
     /// Follows consecutive legs whole, from the last, with their windows made ready ahead of the path.
     pub(crate) fn follow(&self, legs: &[Leg], mut take: impl FnMut(&Leg, Piece)) -> Result<()> {

@@ -11,8 +11,10 @@ use ripplecast_tile::{Action, LinkKind, Phase, ShardId, Tile, WindowId};
 use ripplecast_trace::RankId;
 
 use crate::answer::WaitKind;
-use crate::path::Piece;
 use crate::{Result, Summary};
+
+/// A window in detail takes at least this many times as long as its totals alone.
+pub(crate) const DETAIL_COST: u64 = 16;
 
 /// Where an entry is. It is the same in every re-simulation of a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -178,7 +180,7 @@ struct Index {
 
 #[derive(Debug)]
 pub(crate) struct View {
-    summary: Arc<Summary>,
+    pub summary: Arc<Summary>,
     pub detail: WindowDetail,
     tracks: Vec<OnceLock<Vec<TrackStart>>>,
     indices: Vec<OnceLock<Index>>,
@@ -222,15 +224,6 @@ impl View {
             next_edge += row.action.edges as usize;
             self.call_of(rank, own, (track, start), row, first_edge)
         }))
-    }
-
-    /// The part of a call that comes after the arrival which set its end, and that arrival.
-    pub fn own_part(&self, call: &Call) -> (Piece, Option<Need>) {
-        // The piece that closes a cut needs only the cut, where its rank's clock stood.
-        let closes_cut = call.first && self.summary.follows_cut(self.window());
-        let need = call.binding().filter(|_| !closes_cut);
-        let residual_ns = Piece::of(call, call.binding().as_ref()).residual_ns;
-        (Piece { residual_ns, ..Piece::of(call, need.as_ref()) }, need)
     }
 
     /// The first entry of a phase that ends at `end_ns`, where none ends later.

@@ -11,7 +11,7 @@ use ripplecast_trace::{Nanos, RankId};
 use super::sums::HeatSums;
 use super::{Grid, Map};
 use crate::answer::{HeatMap, HeatMapQuery};
-use crate::waits::DETAIL_COST;
+use crate::view::DETAIL_COST;
 use crate::{BlameError, PART_EVENTS, Result, Run, Summary};
 
 /// What a query selects.

@@ -17,10 +17,8 @@ use ripplecast_trace::{Nanos, RankId};
 
 use crate::answer::{NodeWaits, RankWaits, RegionWaits, Waiting, Waits, WaitsQuery};
 use crate::tasks::Sum;
+use crate::view::DETAIL_COST;
 use crate::{BlameError, Result, Run, Summary};
-
-/// A window in detail takes at least this many times as long as its totals alone.
-pub(crate) const DETAIL_COST: u64 = 16;
 
 /// The totals that a run stored, one for each stretch of windows. Calls may block.
 pub trait Stored {
