@@ -1,4 +1,4 @@
-# An uneven all-to-all between two groups waited for everybody (partly open)
+# An uneven all-to-all between two groups waited for everybody (closed)
 
 **Found by** a tester of the connectors (a model) that had not written the code.
 
@@ -22,4 +22,6 @@ The recorder's side for large groups was checked once, with 259 ranks under Open
 
 **Cost.** Between small groups, such a call shows as `sendrecv`, or `start` if it does not block, and its blocks count as messages. Earlier recordings stay as they are.
 
-**Expected failure.** `known_issues` in `crates/agent`. A real job would take over 512 processes, so it makes the call's record by the library's own limit.
+**Outcome.** Closed by a range. A member that cannot name its peers may have had any, so the low end keeps only the member that it was seen to wait for: [possible-edges](possible-edges.md).
+That goes for every all-to-all of such a trace, and for OTF2's of varying sizes. None of them is a cut any more, since a cut cannot be left out. The tests are
+`ends::an_alltoall_with_too_many_peers_to_name_may_do_without_any_member` in `crates/graph`, and `between_groups` in `crates/agent`.

@@ -1,4 +1,4 @@
-# Predictions do not know a collective's tree or rounds (partly open)
+# Predictions do not know a collective's tree or rounds (closed)
 
 **Found by** the model that fixed [large collectives](bug-large-collective-holds-nobody.md), when it checked that fix against real libraries.
 
@@ -49,4 +49,6 @@ and scored once on new recordings. No other call's count changed.
 
 **Cost.** Such recordings get other digests, and their windows with a tree are not built from templates.
 
-**Expected failures.** `collective-trees.missing-hold.py`, now on a scatter, and `collective-trees.false-hold.py`, on a scan, in `tests/known_issues/answers`. They time real jobs, so they never block.
+**Outcome.** Closed by a range. Two libraries give the same trace, so what is left above is a possible edge, and the run gives both replays: [possible-edges](possible-edges.md).
+The single figure is as wrong as before. The tests are `any_member_may_be_the_inner_rank_of_a_tree_that_is_not_known` and `a_member_that_is_away_from_a_scan_may_hold_all_others_or_none` in
+`crates/graph`'s `ends`, and `what_if::a_delay_that_meets_an_open_edge_has_a_range_and_any_other_has_none`.

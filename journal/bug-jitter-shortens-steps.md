@@ -1,4 +1,4 @@
-# Noise in start-up makes the mean step shorter (partly open)
+# Noise in start-up makes the mean step shorter (closed)
 
 **Found by** a tester of the clients (a model) that had not written the code.
 
@@ -29,4 +29,5 @@ slack in the first step, the steps get shorter. The error is at most what start-
 
 **Cost.** None.
 
-**Expected failure.** `tests/known_issues/answers/jitter-shortens-steps.py`.
+**Outcome.** No false statement is left. A run has `start_up_ns`, and a comparison `start_up`. The table gives it wherever it changes, and the first sentence wherever it moves against the steps.
+The test is `what_if::a_step_that_a_longer_start_up_makes_shorter_is_given_beside_that`.

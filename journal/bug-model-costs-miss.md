@@ -1,7 +1,5 @@
 # `--costs model` is far from the recording
 
-**Open.**
-
 **Found by** the project's own records.
 
 **How it shows.** With nothing changed, the median step is 83% too long on TraceR's stencil, and 78% too short on SST/macro's coverage test. The run warns of it, with those figures.
@@ -26,4 +24,5 @@ another network. That is what anchored costs, the default, are for. So nothing w
 
 The stencil's miss was first 71%, on four steps that [were found wrongly](bug-found-steps.md).
 
-**Expected failure.** `tests/known_issues/answers/model-costs-miss.py`.
+**Outcome.** Closed by a refusal. Where the calibrated model misses a typical step or the steps' sum by over 10%, the run is refused with both figures, and the cure names `--network` and `--loggp`.
+Of twelve real traces, these two are refused. The test is `what_if::model_costs_that_miss_the_recording_are_refused_unless_the_user_gives_them`.

@@ -21,6 +21,7 @@ mod local_cluster;
 mod manual;
 mod own_work;
 mod questions;
+mod ranges;
 mod real_traces;
 mod record;
 mod relay;

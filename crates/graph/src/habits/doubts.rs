@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{Call, Habits, Moment, Reach, Side};
 
 /// In larger collectives, no pairs of members are told apart.
-pub(crate) const PAIRED_MEMBERS: u32 = 16;
+pub(super) const PAIRED_MEMBERS: u32 = 16;
 
 /// The members whose moment a member of a collective may wait for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -14,7 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use ripplecast_trace::{Collective, Op};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::doubts::{Holders, PAIRED_MEMBERS, Seat};
+use self::doubts::PAIRED_MEMBERS;
+pub(crate) use self::doubts::{Holders, Seat};
 pub(crate) use self::library::Library;
 pub(crate) use self::shape::{LargeBcast, Tree};
 use crate::read::is_mpi;

@@ -19,7 +19,7 @@ use super::reach::Awaited;
 use super::track::Track;
 use super::wait::Source;
 use super::{Carry, Matched};
-use crate::habits::{Moment, PAIRED_MEMBERS};
+use crate::habits::Moment;
 use crate::health::Tally;
 use crate::read::Role;
 use crate::survey::synchronises;
@@ -125,8 +125,7 @@ impl Layout {
             if instance.closing && (!synchronises(kind) || window.recipe.habits.has_moves) {
                 Awaited::ALL.into_iter().for_each(|it| layout.awaited_joins(window, number, it));
             }
-            let is_wide = instance.group.members > PAIRED_MEMBERS;
-            if instance.closing && is_wide && window.end == Some(End::High) {
+            if instance.closing && window.end == Some(End::High) {
                 Moment::ALL.into_iter().for_each(|it| layout.holder_joins(window, number, it));
             }
         }

@@ -11,7 +11,7 @@ use super::call::Kind;
 use super::collectives::{Entry, Instance, Member};
 use super::track::{Half, Standing};
 use super::wait::{Source, Wait};
-use crate::habits::{Holders, Moment, PAIRED_MEMBERS, Seat};
+use crate::habits::{Holders, Moment, Seat};
 use crate::read::{Role, SPARSE};
 
 /// A moment of a member other than the root.
@@ -161,7 +161,7 @@ impl Wait<'_> {
             let root = root.and_then(|root| window.holder(root, moment));
             root.filter(may_hold).inspect(|root| add(root.source, root.entry, link));
             let others = window.holders_before((self.rank, half), moment, end_ns);
-            if call.members <= PAIRED_MEMBERS {
+            if !ruled_out.is_empty() {
                 others
                     .iter()
                     .filter(|it| may_hold(it))

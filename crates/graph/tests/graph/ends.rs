@@ -163,3 +163,22 @@ fn the_generators_traces_leave_nothing_open() {
         assert!(graph.plan.windows.iter().all(|own| own.has_ends == [false; 2]), "{pattern}");
     }
 }
+
+/// A server polls for a large message, which moves only once its sender is back in MPI.
+#[test]
+fn a_wait_for_a_senders_move_is_not_taken_for_a_slow_network() {
+    let mut trace = TraceBuilder::new(2);
+    for turn in 0..40 {
+        let at = |us: i64| (10_000 * turn + us) * US;
+        let client = trace.rank(0).bytes(LARGE).compute_until(at(10)).isend(1, 0, at(11));
+        client.compute_until(at(9000)).wait(&[0], at(9100));
+        let server = trace.rank(1).bytes(LARGE).compute_until(at(3000)).irecv(0, 0, at(3001));
+        server.test(&[], at(9090)).test(&[0], at(9091));
+    }
+    let graph = build(&under(OPEN_MPI, trace.finish()), None);
+    let ends = |delay_ns: i64| {
+        let after = replay(&graph, &|rank, event| i64::from((rank, event) == (1, 0)) * delay_ns);
+        after[1][2].end
+    };
+    assert_eq!(ends(5000 * US), ends(0), "the polling absorbs a delay of the server's");
+}

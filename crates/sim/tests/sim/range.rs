@@ -3,10 +3,11 @@
 //! `RIPPLECAST_RANGED=0..999` scores those seeds, and prints each miss. `RIPPLECAST_PLANTED=1` takes
 //! only the seeds in which the judge itself plants a slower network, and that network.
 
+use ripplecast_graph::build_in_memory;
 use ripplecast_judge::{Case, Fault, Machine, Program, Scale, Shape, execute, generate};
-use ripplecast_sim::Protocol;
+use ripplecast_sim::{MemoryGraph, Protocol};
 
-use crate::support::{graph, scenario};
+use crate::support::scenario;
 
 const THREADS: usize = 7;
 
@@ -45,7 +46,10 @@ pub fn score(seed: u64) -> Option<Score> {
     let true_ns = execute(&program, &machine, Some(&fault)).total_ns() - clean.total_ns();
     // A farm deals its tasks anew, and a change of microseconds drowns in when each poll falls.
     (program.shape != Shape::Farm && true_ns > 50_000).then_some(())?;
-    let graph = graph(&clean.table.import().unwrap());
+    // A trace whose clocks have two readings gets no prediction unless its user picks one.
+    let built = build_in_memory(&clean.table.import().unwrap());
+    let built = built.inspect_err(|refusal| println!("seed {seed}: {refusal}")).ok()?;
+    let graph = MemoryGraph::encoded(built.plan, built.tiles);
     let oversleeps = graph.plan.unmodelled.iter().any(|what| what.contains("between polls"));
     (!oversleeps).then_some(())?;
     let run = graph.run(&scenario(&fault.scenario().join(" ")), 1, Protocol::Ahead).unwrap();
@@ -76,6 +80,7 @@ fn the_range_holds_the_truth_in_98_of_100_and_is_mostly_narrow() {
     let (fixed, open): (Vec<_>, Vec<_>) = scores.iter().partition(|it| it.is_fixed);
     let (_, width) = summarise("With every cost told", &fixed);
     summarise("With some left open", &open);
+    assert!(2 * scores.len() > seeds.count() || std::env::var_os("RIPPLECAST_PLANTED").is_some());
     assert!(held >= 0.98 && width < 0.3);
 }
 
