@@ -7,7 +7,7 @@
 use ripplecast_trace::Collective;
 use serde::{Deserialize, Serialize};
 
-use super::{Call, Habits, Moment, Reach, Side};
+use super::{Call, Habits, Moment, Reach, SURELY_LARGE_BYTES, Side};
 
 /// In larger collectives, no pairs of members are told apart.
 pub(super) const PAIRED_MEMBERS: u32 = 16;
@@ -71,15 +71,19 @@ impl Habits {
     }
 
     /// Whether every edge that a [`Reach`] gives such a call is certain.
-    pub fn is_sure_of(&self, call: Call, moment: Moment, reach: Reach, is_large: bool) -> bool {
+    pub fn is_sure_of(&self, call: Call, moment: Moment, reach: Reach) -> bool {
+        use Collective::{Allreduce, Reduce, Scan};
+        let is_large = call.bytes > SURELY_LARGE_BYTES;
         match (reach, moment) {
             _ if !self.library.is_known() => false,
             _ if call.members == 2 || self.large_bcast(call, moment).is_some() => true,
             _ if call.spans_nodes => false,
-            (Reach::All, _) if matches!(call.kind, Collective::Scan | Collective::Reduce) => {
+            (Reach::All, Moment::Move) if self.moves_by_parity(call) => true,
+            // Members beyond a power of two hand their data to another, and then only wait.
+            (Reach::All, _) if matches!(call.kind, Scan | Reduce | Allreduce) => {
                 call.members.is_power_of_two() && (is_large || moment == Moment::Post)
             }
-            (Reach::All, _) => is_large || self.moves_by_parity(call),
+            (Reach::All, _) => is_large,
             (Reach::Root | Reach::Receivers, _) => self.library.goes_directly(call),
         }
     }

@@ -99,10 +99,8 @@ impl Matched<'_> {
 
     /// Whether all that a rank's half waits for by its reach is certain.
     fn is_sure_of_reach(&self, rank: u32, half: &Half, moment: Moment) -> bool {
-        self.call_of(half).zip(self.reach(rank, half, moment)).is_some_and(|(call, reach)| {
-            let is_large = call.bytes > self.network.path(call.spans_nodes).eager_bytes;
-            self.recipe.habits.is_sure_of(call, moment, reach, is_large)
-        })
+        let own = self.call_of(half).zip(self.reach(rank, half, moment));
+        own.is_some_and(|(call, reach)| self.recipe.habits.is_sure_of(call, moment, reach))
     }
 
     /// The moments that some members of an instance wait for, in their order.
