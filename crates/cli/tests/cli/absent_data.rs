@@ -37,10 +37,14 @@ fn is_tried_again(client: &Client, run: &str) -> bool {
 
 impl Scene {
     fn new() -> Self {
-        let site = Site::cluster(SERVERS);
+        let mut site = Site::cluster(SERVERS);
+        site.json(&format!("generate {JOB} --name away"));
+        let digest = site.json("run away --slow-compute by=1%")["digest"].take();
+        // Servers keep the tiles of their last runs in memory.
+        site.json("cluster down --dir cluster");
+        site.up(SERVERS);
         let listed = || site.json("cluster status")["servers"].as_array().unwrap().clone();
         eventually("five vote", || listed().iter().filter(|it| it["voter"] == true).count() == 5);
-        site.json(&format!("generate {JOB} --name away"));
         let (cluster, servers) = (site.cluster.as_ref().unwrap(), listed());
         let url = |index: usize| cluster["servers"][index]["url"].as_str().unwrap();
         let listing = |index| {
@@ -50,7 +54,6 @@ impl Scene {
         let (voters, others): (Vec<_>, Vec<_>) =
             (0..SERVERS).partition(|&index| listing(index)["voter"] == true);
 
-        // This one then remembers the graph, and so can take runs whatever is away.
         let token = cluster["token"].as_str().map(String::from);
         let client = Client::new(&ClientConfig::new(url(voters[0]), token)).unwrap();
         let submit = |percent| {
@@ -59,7 +62,9 @@ impl Scene {
             let run: Value = client.post("/v1/runs", &request).unwrap();
             run["run"].as_str().unwrap().to_owned()
         };
-        let digest = site.json(&format!("wait {}", submit(1)))["digest"].take();
+        // To refuse this it reads the graph, and so can take runs later whatever is away.
+        let unfit = json!({ "trace": "away", "scenario": { "slow_compute": "rank=99999,by=1%" } });
+        client.post::<Value>("/v1/runs", &unfit).unwrap_err();
 
         others.iter().for_each(|&index| site.signal(index, Signal::KILL));
         // A spare copy that was on its way may arrive after the others are gone.
