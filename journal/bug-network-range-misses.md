@@ -1,7 +1,5 @@
 # The range of a `--network` prediction misses the truth
 
-**Open.**
-
 **Found by** the project's own records, with the judge's programs.
 
 **How it shows.** In seeds 750000..750599, 10 of 392 ranges miss the true change, where 0.3.0 had 9. The worst ends 23% above it, or 19% below.
@@ -33,4 +31,5 @@ The records have other predictions that were far off, which have no test and wer
 | A blocking send between nodes that lasts half its flight counts as a rendezvous | 383 | An eager send that copies its data looks the same, and would get a false edge. One seed does not pay for that |
 | Of the eager limits that fit equally well, the lowest | 384 | It mends 750040 and 750303. But sends then wait for their receives wherever the trace leaves that open, and such an edge carries any delay whole |
 
-**Expected failure.** `known_issues::network_range_misses`, in `crates/sim`.
+**Outcome.** The range is an estimate that now holds as often as it says: in 99% of fresh programs, against the 98% that each such run states. [possible-edges](possible-edges.md#the-range-of---network)
+has the steps and their cost in width. The test is `range::the_range_holds_the_truth_in_98_of_100_and_is_mostly_narrow`, in `crates/sim`.

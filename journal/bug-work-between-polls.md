@@ -30,3 +30,5 @@ was that another rank computes 5,675% longer than its peers or more. That one wa
 | The build merges no pause of over 10 us in which the trace shows compute | 7100118 loses the origin of a 26 ms stall, and names another rank |
 
 **Not tried.** Counting the pieces as work where their polls end in no success. A program's classes of work do not say whether a poll succeeded.
+
+**Outcome for predictions.** Work and waiting give the same rows, so a run replays both and gives the range: [possible-edges](possible-edges.md). The tests are the three on pieces in `crates/sim`'s `ends`.
