@@ -263,7 +263,7 @@ async fn settle_reading(
     spec.reading.limits = findings.count_unmatched(&survey)?;
 
     let mut stale = !spec.reading.limits.is_empty();
-    if clock::needs_repair(&survey, &mut findings)? {
+    if clock::needs_repair(&survey, input.header.partial, &mut findings)? {
         let sampled = (CLOCK_EVENTS.0 * u64::from(ranks)).max(CLOCK_EVENTS.1);
         let closer = SurveySpec {
             sample_below: sample_below(sampled, survey.events().max(messages(&survey))),

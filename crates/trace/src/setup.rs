@@ -7,6 +7,8 @@ pub const REORDERED_WORLD: &str = "ranks whose world a tool reordered";
 /// Such a rank is whole without any event.
 pub const KEPT_RANKS: &str = "ranks that a tool kept for itself";
 pub const OVERLAPPING_CALLS: &str = "not modelled: calls that overlapped on several threads";
+/// Their hosts are not known.
+pub const NO_NODE: &str = "ranks with no node, put on node 0";
 /// The user's word that all ranks read one clock, so that none is estimated.
 pub const KEEP_CLOCKS: &str = "clocks said to agree";
 /// The user's word that clocks may differ even where no call ends before its cause.

@@ -88,12 +88,29 @@ fn a_slow_network_or_a_clock_that_is_ahead() {
     job(500 * US, 0).saved().json("import t.csv --name t");
 }
 
+/// Rank 1 always waits for a message of 5 ms before, but gets rank 2's at once, as rank 2 gets rank 0's.
+#[test]
+fn quick_messages_through_another_rank_vouch_for_a_clock() {
+    let mut job = Job::new([0; 4]);
+    for step in 1..=40 {
+        job.compute((0, step), 10 * MS);
+        job.compute((3, step), MS);
+        job.send(step, &[(0, 2)]);
+        job.send(step, &[(2, 1)]);
+        let sent_ns = job.call((0, step), "send,slow,", 0, Some(1));
+        job.compute((1, step), 2 * MS);
+        job.call((1, step), "recv,slow,", sent_ns + 5 * MS, Some(0));
+    }
+    let site = job.table.saved();
+    job.assert_is(&site.json("import t.csv --name t"), 120);
+}
+
 #[test]
 fn a_late_start_or_a_clock_that_is_ahead() {
-    let job = |late_ns: i64, ahead_ns: i64| {
+    let job = |first: i64, late_ns: i64, ahead_ns: i64| {
         let mut table = Table::new();
-        for step in 0..40 {
-            let (began_ns, sent_ns) = (step * 10 * MS, (step + 1) * 10 * MS - 3 * US);
+        for (turn, step) in (0..40).zip(first..) {
+            let (began_ns, sent_ns) = (turn * 10 * MS, (turn + 1) * 10 * MS - 3 * US);
             table.row((0, Some(step)), "compute,work", [began_ns, sent_ns], None);
             table.row((0, Some(step)), "send,halo", [sent_ns, sent_ns + US], Some(1));
             let [began_ns, sent_ns] = [began_ns, sent_ns].map(|ns| ns + late_ns + ahead_ns);
@@ -102,10 +119,112 @@ fn a_late_start_or_a_clock_that_is_ahead() {
         }
         table
     };
-    let table = job(1000 * MS, 0);
-    assert_eq!(table.0, job(0, 1000 * MS).0);
-    let (_, traces) = table.readings("", ["--keep-clocks", "--repair-clocks"]);
-    assert_eq!(traces.map(|trace| int(&trace["total_ns"])), [1400 * MS - US, 400 * MS - US]);
+    let table = job(0, 1000 * MS, 0);
+    assert_eq!(table.0, job(0, 0, 1000 * MS).0);
+    let no_nodes = Table(table.0.replacen("node", "unused", 1));
+    for table in [table, no_nodes, job(5000, 1000 * MS, 0)] {
+        let (_, traces) = table.readings("", ["--keep-clocks", "--repair-clocks"]);
+        assert_eq!(traces.map(|trace| int(&trace["total_ns"])), [1400 * MS - US, 400 * MS - US]);
+    }
+}
+
+/// A job on four ranks with uneven compute, whose times are read off `clocks_ns`.
+struct Job {
+    table: Table,
+    now_ns: [i64; 4],
+    clocks_ns: [i64; 4],
+    dice: fastrand::Rng,
+}
+
+impl Job {
+    fn new(clocks_ns: [i64; 4]) -> Self {
+        let header = "rank,node,step,op,region,comm,start_ns,end_ns,peer,tag,bytes\n";
+        let (now_ns, dice) = ([0, 40 * US, 90 * US, 20 * US], fastrand::Rng::with_seed(1));
+        Self { table: Table(header.into()), now_ns, clocks_ns, dice }
+    }
+
+    /// A call that ends at `end_ns`, or soon. Gives its start.
+    fn call(
+        &mut self,
+        (rank, step): (usize, i64),
+        what: &str,
+        end_ns: i64,
+        peer: Option<usize>,
+    ) -> i64 {
+        let start_ns = self.now_ns[rank];
+        self.now_ns[rank] = end_ns.max(start_ns + US);
+        let times = [start_ns, self.now_ns[rank]].map(|ns| ns + self.clocks_ns[rank]);
+        self.table.row((rank as u32, Some(step)), what, times, peer.map(|it| it as u32));
+        start_ns
+    }
+
+    fn compute(&mut self, (rank, step): (usize, i64), about_ns: i64) {
+        let end_ns = self.now_ns[rank] + about_ns + self.dice.i64(0..about_ns / 16);
+        self.call((rank, step), "compute,work,", end_ns, None);
+    }
+
+    fn send(&mut self, step: i64, pairs: &[(usize, usize)]) {
+        let send =
+            |&(from, to): &(usize, usize)| self.call((from, step), "send,halo,", 0, Some(to));
+        for (sent_ns, &(from, to)) in Vec::from_iter(pairs.iter().map(send)).into_iter().zip(pairs)
+        {
+            let flight_ns = 3 * US + self.dice.i64(0..US);
+            self.call((to, step), "recv,halo,", sent_ns + flight_ns, Some(from));
+        }
+    }
+
+    fn sum(&mut self, step: i64, comm: u32, ranks: &[usize]) {
+        let end_ns = ranks.iter().map(|&rank| self.now_ns[rank]).max().unwrap() + 5 * US;
+        for &rank in ranks {
+            self.call((rank, step), &format!("allreduce,sum,{comm}"), end_ns, None);
+        }
+    }
+
+    fn assert_is(&self, trace: &Value, messages: i64) {
+        let error_ns = int(&trace["total_ns"]) - self.now_ns.iter().max().unwrap();
+        assert!(error_ns.abs() < 50 * US, "{error_ns} ns off: {trace}");
+        assert_eq!(int(&trace["health"]["messages"]), messages, "{trace}");
+        assert!(!trace["health"].to_string().contains("not_in_the_table"), "{trace}");
+    }
+}
+
+/// The receives end with the sends of their own step, however long they wait, so it is no excerpt.
+#[test]
+fn receives_that_wait_for_early_messages_have_one_reading() {
+    let ring = [(0, 1), (1, 2), (2, 3), (3, 0)];
+    let halo = [ring, ring.map(|(from, to)| (to, from))].concat();
+    for (pairs, has_sum) in [(&ring[..], false), (&halo, false), (&halo, true), (&[], true)] {
+        for (first, flags) in [(1, ""), (1, "--partial"), (5000, ""), (5000, "--partial")] {
+            let mut job = Job::new([0, -700 * US, 300 * US, -200 * US]);
+            for step in first..first + 40 {
+                (0..4).for_each(|rank| job.compute((rank, step), 10 * MS));
+                job.send(step, pairs);
+                has_sum.then(|| job.sum(step, 0, &[0, 1, 2, 3]));
+            }
+            let trace = job.table.saved().json(&format!("import t.csv --name t {flags}"));
+            job.assert_is(&trace, 40 * pairs.len() as i64);
+        }
+    }
+}
+
+/// Two models have sums of their own, and one rank of the first sends to one of the second.
+#[test]
+fn collectives_within_groups_do_not_vouch_for_the_clocks_between_them() {
+    let job = |ahead_ns: i64| {
+        let mut job = Job::new([0, ahead_ns, 0, ahead_ns]);
+        for step in 1..=40 {
+            (0..4).for_each(|rank| job.compute((rank, step), [10 * MS, 5 * MS][rank % 2]));
+            job.send(step, &[(2, 3)]);
+            job.sum(step, 1, &[0, 2]);
+            job.sum(step, 2, &[1, 3]);
+        }
+        job
+    };
+    let (right, ahead) = (job(0), job(1000 * MS));
+    right.assert_is(&right.table.saved().json("import t.csv --name t"), 40);
+    let (_, [kept, repaired]) = ahead.table.readings("", ["--keep-clocks", "--repair-clocks"]);
+    assert_eq!(int(&kept["total_ns"]), ahead.now_ns[1] + 1000 * MS);
+    ahead.assert_is(&repaired, 40);
 }
 
 #[test]

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ripplecast_trace::{Collective, CommId, Part, PartKind, RankId, Step};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::arrivals::{Channel, Timed, pair_in_place};
 use crate::Clocks;
 use crate::side::Side;
 
@@ -18,13 +19,10 @@ pub(super) const LEFT_OUT: &str =
 const DRIFT: i64 = 1000;
 /// How many parts of all ranks together have their times kept, and of one rank at least.
 const TIMED_PARTS: (usize, usize) = (1 << 22, 64);
-
-#[derive(Clone, Copy)]
-struct Timed {
-    start_ns: i64,
-    /// When it was complete, if that shows that the other side had started.
-    end_ns: Option<i64>,
-}
+/// So many channels with early messages are asked how they pair up.
+const POLLED_CHANNELS: usize = 64;
+/// If so many collectives cannot be lined up in any way, no start of the table explains that.
+const UNMET_COLLECTIVES: usize = 4;
 
 #[derive(Default)]
 struct Posts {
@@ -85,7 +83,7 @@ impl Scan {
             }
             let posts = self.sides.entry(side).or_default();
             if posts.first.len() == posts.count && self.timed < budget {
-                posts.first.push(Timed { start_ns, end_ns: None });
+                posts.first.push(Timed { start_ns, end_ns: None, call_ns: 0 });
                 self.timed += 1;
             }
             post = Some((side, posts.count, self.parts, binds(part)));
@@ -114,8 +112,9 @@ impl Scan {
             PartKind::Freed => {}
             _ => {
                 posts.completed = posts.completed.max(place + 1);
-                if let Some(timed) = posts.first.get_mut(place).filter(|_| binds) {
-                    timed.end_ns.get_or_insert(end_ns);
+                let timed = posts.first.get_mut(place);
+                if let Some(timed) = timed.filter(|it| binds && it.end_ns.is_none()) {
+                    (timed.end_ns, timed.call_ns) = (Some(end_ns), end_ns - start_ns);
                 }
             }
         }
@@ -182,6 +181,19 @@ fn is_belied(early: (&Posts, &Posts), back: (&Posts, &Posts)) -> bool {
     };
     // One alone may be a bad timestamp.
     flights(early.0, early.1).take(2).filter(is_too_early).count() == 2
+}
+
+/// Whether the receives that end too early were waiting for those very sends, so that clocks differ.
+/// Each channel comes with its receiver and its [`offset`].
+fn await_early_messages(channels: &[(RankId, Channel, isize)]) -> bool {
+    let early = Vec::from_iter(channels.iter().filter(|it| it.2 < 0));
+    let polled = early.iter().step_by(early.len().div_ceil(POLLED_CHANNELS).max(1));
+    let votes = Vec::from_iter(polled.map(|&&(to, channel, offset)| {
+        let others = channels.iter().filter(|it| it.0 == to && it.2 >= 0).map(|it| it.1);
+        pair_in_place(channel, offset.unsigned_abs(), others)
+    }));
+    // Many senders are never the latest, and so are never waited for.
+    !votes.is_empty() && 4 * votes.iter().filter(|&&vote| vote).count() >= votes.len()
 }
 
 /// For each member of a communicator, how many of its first collectives the others lack.
@@ -271,6 +283,7 @@ pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> Plan {
     let (mut early, mut lacks_causes, mut has_one_clock) = (BTreeSet::new(), false, false);
     // An excerpt lacks the causes of a few first messages, and of no collective.
     let (mut fits_an_excerpt, mut beyond_skew) = (true, false);
+    let (mut timed, mut never_meet) = (Vec::new(), false);
     // For each pair of ranks, the quickest channel whose receives end too early, and of the others.
     let mut telling = BTreeMap::<_, (&Posts, &Posts)>::new();
     for (from, to, tag, comm) in channels {
@@ -280,6 +293,7 @@ pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> Plan {
         };
         let offset = offset(sends, receives, scans[&to].unopened);
         early.extend((offset < 0).then_some((from, to)));
+        timed.push((to, (&sends.first[..], &receives.first[..]), offset));
         let first_flight = |(sends, receives)| flights(sends, receives).next().map(|it| it.0);
         if let Some(flight_ns) = first_flight((sends, receives)) {
             let best = telling.entry((from, to, offset < 0)).or_insert((sends, receives));
@@ -305,6 +319,9 @@ pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> Plan {
         let leads = lead(&Vec::from_iter(members.iter().map(|member| member.1)));
         lacks_causes |= members.iter().any(|member| member.1.count != members[0].1.count);
         fits_an_excerpt &= leads.iter().all(|&lead| lead == 0);
+        never_meet |= members.iter().zip(&leads).all(|((_, posts), &lead)| {
+            !posts.is_unsure && lead == members[0].1.count && lead >= UNMET_COLLECTIVES
+        });
         let has_met = |member: &(_, &Posts)| member.1.first.iter().any(|it| it.end_ns.is_some());
         has_one_clock |= members.len() == scans.len()
             && members.iter().all(|member| has_met(member) && !member.1.is_unsure)
@@ -315,13 +332,16 @@ pub(super) fn plan(scans: BTreeMap<RankId, Scan>, ends: Ends) -> Plan {
                 .collect(),
         );
     }
-    let doubt = early.first().copied().filter(|_| fits_an_excerpt && ends.first_step.is_some());
+    let may_start_late = ends.first_step.is_some() && fits_an_excerpt;
+    let is_circle = has_circle(early.clone());
+    let clocks_differ = never_meet || !has_one_clock && !is_circle && await_early_messages(&timed);
+    let doubt = early.first().copied().filter(|_| may_start_late && !clocks_differ);
     // In a table that may start with its run, a call that ends too early may have a wrong clock.
     let starts_late = ends.is_continued
         || scans.values().any(|scan| scan.unopened > 0)
         || ends.first_step.is_some_and(|first| match ends.clocks {
             Some(clocks) => clocks == Clocks::Agree,
-            None => first > Step(1) || has_one_clock || has_circle(early),
+            None => !clocks_differ && (first > Step(1) || has_one_clock || is_circle),
         });
     let ends_early = ends.last_step_is_whole && (ends.first_step.is_some() || !lacks_causes);
 

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 
 use rayon::prelude::*;
-use ripplecast_trace::setup::{KEPT_RANKS, OVERLAPPING_CALLS};
+use ripplecast_trace::setup::{KEPT_RANKS, NO_NODE, OVERLAPPING_CALLS};
 use ripplecast_trace::words::{count, near_names};
 use ripplecast_trace::{Event, Nanos, Part, PartKind, RankId, RankWriter, RegionKey, Step};
 use rustc_hash::{FxHashMap, FxHasher};
@@ -274,7 +274,7 @@ impl Context<'_> {
         let counters = [
             (MISSING_RANKS, u64::from(whole.is_none())),
             (KEPT_RANKS, u64::from(whole.is_some_and(|whole| whole.is_kept))),
-            ("ranks with no node, put on node 0", u64::from(whole.is_some() && host.is_empty())),
+            (NO_NODE, u64::from(whole.is_some() && host.is_empty())),
             ("defect: waits for requests that no row starts", whole.map_or(0, |w| w.unopened)),
             (WRONG_UNIT, if rank.0 == 0 { self.table.lengths.doubtful() } else { 0 }),
             (OVERLAPPING_CALLS, if rank.0 == 0 { self.table.overlaps } else { 0 }),

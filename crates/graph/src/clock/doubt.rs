@@ -1,11 +1,11 @@
 //! Finds the clocks that may be wrong although no call ends before its cause.
 //!
-//! Where messages go one way and no collective ties the ranks, a receiver whose clock is ahead gives
+//! Where messages go one way and no collective ties the two ranks, a receiver whose clock is ahead gives
 //! the same rows as a slow network, or as a late start. Only the user knows which it was.
 
 use std::collections::BTreeSet;
 
-use ripplecast_trace::setup::{KEEP_CLOCKS, REPAIR_CLOCKS};
+use ripplecast_trace::setup::{KEEP_CLOCKS, NO_NODE, REPAIR_CLOCKS};
 
 use super::Evidence;
 use crate::health::{Findings, duration};
@@ -15,19 +15,23 @@ const CURE: &str = "import it with --keep-clocks if its times are right, or with
                     to set the clocks by the messages";
 
 /// Whether the clocks are to be estimated from the messages.
-pub(crate) fn needs_repair(survey: &Survey, findings: &mut Findings) -> Result<bool, BuildError> {
+pub(crate) fn needs_repair(
+    survey: &Survey,
+    is_partial: bool,
+    findings: &mut Findings,
+) -> Result<bool, BuildError> {
     if survey.counters.contains_key(KEEP_CLOCKS) {
         return Ok(false);
     }
     if breaks_causality(survey) {
         return Ok(true);
     }
-    let Some(doubt) = Doubt::of(survey) else { return Ok(false) };
+    let Some(doubt) = Doubt::of(survey, is_partial) else { return Ok(false) };
     if survey.counters.contains_key(REPAIR_CLOCKS) {
         return Ok(true);
     }
     // An earlier release's reading stays.
-    if findings.was_accepted && doubt.waits {
+    if findings.was_accepted && doubt.was_repaired {
         findings.would_refuse(&doubt.readings, "The clocks are taken to be wrong");
         return Ok(true);
     }
@@ -48,20 +52,22 @@ pub(crate) fn breaks_causality(survey: &Survey) -> bool {
 struct Doubt {
     readings: String,
     receivers: u64,
-    /// Whether a receiver waits for messages that were sent long before.
-    waits: bool,
+    /// Whether releases before 0.5 took the clocks for wrong.
+    was_repaired: bool,
     /// False if the trace itself speaks for its times.
     is_open: bool,
 }
 
 impl Doubt {
-    fn of(survey: &Survey) -> Option<Self> {
+    fn of(survey: &Survey, is_partial: bool) -> Option<Self> {
         if !survey.meetings.is_empty() {
             return None;
         }
         let evidence = Evidence::of(&survey.samples);
         let has_comparisons = survey.ranks.iter().any(|rank| !rank.clock.is_empty());
-        let awaited = Vec::from_iter(evidence.implausible_flights(&[]));
+        let group = evidence.groups_with_quick_messages();
+        let is_untied = |&(from, to, _): &(u32, u32, i64)| group(from) != group(to);
+        let awaited = Vec::from_iter(evidence.implausible_flights(&[]).filter(is_untied));
         if let Some(&(from, to, flight_ns)) = awaited.iter().max_by_key(|pair| pair.2) {
             let flight = duration(flight_ns as u128);
             let readings = format!(
@@ -69,19 +75,22 @@ impl Doubt {
                  they took that long, or its clock is that far ahead"
             );
             let receivers = count(awaited.iter().map(|pair| pair.1));
-            return Some(Self { readings, receivers, waits: true, is_open: !has_comparisons });
+            let was_repaired = evidence.meetings.is_empty();
+            return Some(Self { readings, receivers, was_repaired, is_open: !has_comparisons });
         }
 
         let rank = |rank: u32| &survey.ranks[rank as usize];
-        let late = Vec::from_iter(evidence.leeways().filter_map(|(from, to, leeway_ns)| {
-            let late_ns = rank(to).start_ns - rank(from).start_ns;
-            // Ranks mostly start together, so one that lags by more than it was late has fallen behind.
-            (2 * late_ns > leeway_ns && !has_comparisons).then_some((
-                leeway_ns.min(late_ns),
-                to,
-                from,
-            ))
-        }));
+        let late = Vec::from_iter(evidence.leeways().filter(is_untied).filter_map(
+            |(from, to, leeway_ns)| {
+                let late_ns = rank(to).start_ns - rank(from).start_ns;
+                // Ranks mostly start together, so one that lags by more than it was late has fallen behind.
+                (2 * late_ns > leeway_ns && !has_comparisons).then_some((
+                    leeway_ns.min(late_ns),
+                    to,
+                    from,
+                ))
+            },
+        ));
         let &(ahead_ns, to, from) = late.iter().max()?;
         let readings = format!(
             "rank {to} starts long after rank {from}, and never waits for its messages: either it \
@@ -89,10 +98,16 @@ impl Doubt {
             duration(ahead_ns as u128)
         );
         // A host has one clock, and the ranks of an excerpt need not start together.
-        let is_excerpt = survey.steps.first().is_some_and(|steps| steps.start > 1);
-        let is_open =
-            !is_excerpt && late.iter().any(|&(_, to, from)| rank(to).host != rank(from).host);
-        Some(Self { readings, receivers: count(late.iter().map(|it| it.1)), waits: false, is_open })
+        let is_excerpt = is_partial && survey.steps.first().is_some_and(|steps| steps.start > 1);
+        let may_be_apart = survey.counters.contains_key(NO_NODE)
+            || late.iter().any(|&(_, to, from)| rank(to).host != rank(from).host);
+        let receivers = count(late.iter().map(|it| it.1));
+        Some(Self {
+            readings,
+            receivers,
+            was_repaired: false,
+            is_open: may_be_apart && !is_excerpt,
+        })
     }
 }
 

@@ -7,7 +7,7 @@
 //! waiting for messages that go one way.
 //! A clock that breaks no bound is left as it is. All of it is integer maths on a sorted sample.
 
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use ripplecast_trace::{ClockSample, Nanos};
 
@@ -181,16 +181,23 @@ impl<'a> Solver<'a> {
     }
 
     /// Next comes the rank that has the most messages with those before it, awaited ones above all.
+    /// Failing any, it is one that meets them, since another would be placed with nothing to go by.
     fn order(&self) -> Vec<u32> {
         let ranks = self.lines.len();
-        let (mut ties, mut taken) = (vec![(false, 0u32); ranks], vec![false; ranks]);
+        let (mut ties, mut taken) = (vec![(false, 0u32, false); ranks], vec![false; ranks]);
         let mut queue: BinaryHeap<_> = (0..ranks as u32).map(|rank| (ties[0], !rank)).collect();
         let mut order = Vec::with_capacity(ranks);
+        let (group, mut unmet) = (self.evidence.groups(), BTreeMap::<_, Vec<_>>::new());
+        (0..ranks as u32).for_each(|rank| unmet.entry(group(rank)).or_default().push(rank));
         while let Some((_, rank)) = queue.pop() {
             if std::mem::replace(&mut taken[!rank as usize], true) {
                 continue;
             }
             order.push(!rank);
+            for member in unmet.remove(&group(!rank)).into_iter().flatten() {
+                ties[member as usize].2 = true;
+                queue.push((ties[member as usize], !member));
+            }
             let messages = self.messages_of[!rank as usize].iter();
             let messages = messages.map(|&index| self.evidence.messages[index as usize]);
             let mut peers: Vec<_> = messages.map(|m| (m.from ^ m.to ^ !rank, m.awaited)).collect();
@@ -198,7 +205,7 @@ impl<'a> Solver<'a> {
             for same in peers.chunk_by(|a, b| a.0 == b.0) {
                 let (peer, awaited) = same[same.len() - 1];
                 let tie = &mut ties[peer as usize];
-                *tie = (tie.0 || awaited, tie.1 + same.len() as u32);
+                *tie = (tie.0 || awaited, tie.1 + same.len() as u32, tie.2);
                 queue.push((*tie, !peer));
             }
         }

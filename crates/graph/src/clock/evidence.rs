@@ -3,8 +3,9 @@
 //! Every message bounds the difference of two clocks. If its receiver was *waiting* for it, the bound
 //! is nearly met, which is all that places a clock when messages go one way only.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use petgraph::unionfind::UnionFind;
 use ripplecast_trace::{Collective, RankId};
 
 use super::Line;
@@ -220,11 +221,30 @@ impl<'a> Evidence<'a> {
         self.slow_pairs(lines).filter_map(if_implausible)
     }
 
+    /// For each rank, one that stands for all whose clocks the meetings tie to its own.
+    pub(super) fn groups(&self) -> impl Fn(u32) -> u32 + use<> {
+        connect(self.met())
+    }
+
+    /// The same, if the quickest message of a pair also ties their clocks where it is as quick as a
+    /// network is. With a wrong clock, that would be a coincidence.
+    pub(super) fn groups_with_quick_messages(&self) -> impl Fn(u32) -> u32 + use<> {
+        let is_quick = |it: &Message| it.flight_ns(&[]) <= IMPLAUSIBLE_NS;
+        let quick = self.messages.chunk_by(same_pair).filter(|pair| pair.iter().any(is_quick));
+        connect(self.met().chain(quick.map(|pair| (pair[0].from, pair[0].to))))
+    }
+
+    fn met(&self) -> impl Iterator<Item = (u32, u32)> {
+        let neighbours = self.meetings.iter().flat_map(|members| members.windows(2));
+        neighbours.map(|two| (two[0].rank, two[1].rank))
+    }
+
     /// The messages of each pair of ranks whose receives all end long after their sends, if no
-    /// collective ties the clocks.
+    /// collectives tie their clocks.
     fn slow_pairs(&self, lines: &[Line]) -> impl Iterator<Item = &[Message]> {
+        let group = self.groups();
         self.messages.chunk_by(same_pair).filter(move |pair| {
-            self.meetings.is_empty()
+            group(pair[0].from) != group(pair[0].to)
                 && pair.len() >= IMPLAUSIBLE_MESSAGES
                 && pair.iter().all(|it| it.is_too_long(it.flight_ns(lines)))
         })
@@ -234,9 +254,12 @@ impl<'a> Evidence<'a> {
     pub fn leeways(&self) -> impl Iterator<Item = (u32, u32, i64)> {
         let least_ns = |pair: &[Message]| pair.iter().map(|it| it.flight_ns(&[])).min();
         // A message in the other direction bounds the clock from its other side.
-        let is_one_way = |pair: &&[Message]| {
-            let back = (pair[0].from, pair[0].to);
-            self.messages.binary_search_by_key(&back, |it| (it.to, it.from)).is_err()
+        let group = self.groups();
+        let way = move |pair: &[Message]| (group(pair[0].from), group(pair[0].to));
+        let ways = BTreeSet::from_iter(self.messages.chunk_by(same_pair).map(&way));
+        let is_one_way = move |pair: &&[Message]| {
+            let (from, to) = way(pair);
+            !ways.contains(&(to, from))
         };
         self.slow_pairs(&[])
             .filter(is_one_way)
@@ -269,6 +292,17 @@ impl Message {
     fn flight_ns(&self, lines: &[Line]) -> i64 {
         at(lines, self.to, self.received_ns) - at(lines, self.from, self.sent_ns)
     }
+}
+
+/// For each rank, one that stands for all to which these pairs lead from it.
+fn connect(pairs: impl Iterator<Item = (u32, u32)>) -> Box<dyn Fn(u32) -> u32> {
+    let mut groups = UnionFind::new_empty();
+    for (a, b) in pairs {
+        (groups.len()..=a.max(b) as usize).for_each(|_| _ = groups.new_set());
+        groups.union(a, b);
+    }
+    let groups = groups.into_labeling();
+    Box::new(move |rank| groups.get(rank as usize).copied().unwrap_or(rank))
 }
 
 fn at(lines: &[Line], rank: u32, time_ns: i64) -> i64 {
