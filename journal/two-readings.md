@@ -22,11 +22,29 @@ A refusal of an ordinary file would be worse than the bugs, so each needs its tw
 
 | Doubt | Not raised if |
 |---|---|
-| A clock that may be ahead | Any collective ties the ranks, or the trace has its own comparisons of clocks, as all recordings do. For a receiver that never waits, also if it shares its sender's host, or the trace begins after step 1 |
-| An excerpt | A collective is out of step, or over half of a channel's messages would lack their sends. Without `--partial`, also if the table has collectives, rows before its steps or a step 0, or if the ranks' first rows are as far apart as the early messages |
+| A clock that may be ahead | Collectives or quick messages tie the two ranks, also through others, or the trace has its own comparisons of clocks, as all recordings do. For a receiver that never waits, also if it is known to share its sender's host, or the trace is `--partial` and begins after step 1 |
+| An excerpt | The receives [end with the sends in their own places](#what-a-second-reader-found), a collective is out of step, or over half of a channel's messages would lack their sends. Without `--partial`, also if the table has collectives, rows before its steps or a step 0, or if the ranks' first rows are as far apart as the early messages |
 | Visits | The gap does not lie between a row like a visit's last and one like its first |
 
 The first form of the last rule went by the count that 0.4.0 reported: a gap after which a visit's first row comes again. That would have refused any table of calls alone whose step begins with two sends.
+
+## What a second reader found
+
+A tester (a model) that had not written the rules made 48 tables of four ranks: pipelines, rings and halos with 3% of noise in their compute, under clocks that were right,
+offset, drifting or counted from each rank's start. Each went through 0.4.0 and the new rules.
+
+| Tables | First rules | Now |
+|---|---|---|
+| 11 with no collective, and clocks under 2 ms apart | Refused as possible excerpts. 0.4.0 had them right | As in 0.4.0 |
+| 3 such from step 5,000, with `--partial` | Taken for excerpts, so that messages were paired a step apart. 0.4.0 imported that, and the first rules refused it for a wrong reason | Whole, and right |
+| 2 of two groups with sums of their own, one of them ahead | 1,405 ms for 405, with no word on clocks | Refused, with both flags |
+| 2 with a late start, from step 5 or with no nodes | 1,281 ms for 281, with a warning | Refused, with both flags |
+
+The first rows had been the only witness against an excerpt, and they fail as soon as ranks start microseconds apart. The twin in the test has no noise at all, which hid that.
+With noise the rows tell: a receive that waits ends a steady time from *its* send, whatever the clocks' offset, and not from the one a step before. So the quickest eighth of
+a channel's flights must be 16 times steadier in place than shifted, and than the lengths of the waits, and no other channel of the receiver may explain those ends. Collectives that overlap under no shift show wrong clocks too.
+
+The price is one more refusal: some steps of a pipeline that has fallen behind now need `--partial`, as the manual already asked, or `--keep-clocks`.
 
 ## Where the user's word goes
 

@@ -272,7 +272,7 @@ async fn settle_reading(
         let samples = look(workers, &closer).await?.samples;
         let hosts: Vec<_> = survey.ranks.iter().map(|rank| rank.host.clone()).collect();
         let estimate = move || {
-            let evidence = Evidence::of(&samples);
+            let evidence = Evidence::for_repair(&samples);
             (evidence.violations(&[]).0, clock::estimate(&evidence, &hosts))
         };
         if let (violations, Some(lines)) = workers.compute(estimate).await {

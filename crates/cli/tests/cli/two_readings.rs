@@ -173,10 +173,10 @@ impl Job {
         }
     }
 
-    fn sum(&mut self, step: i64, comm: u32, ranks: &[usize]) {
+    fn meet(&mut self, step: i64, (op, comm): (&str, u32), ranks: &[usize]) {
         let end_ns = ranks.iter().map(|&rank| self.now_ns[rank]).max().unwrap() + 5 * US;
         for &rank in ranks {
-            self.call((rank, step), &format!("allreduce,sum,{comm}"), end_ns, None);
+            self.call((rank, step), &format!("{op},sum,{comm}"), end_ns, None);
         }
     }
 
@@ -193,13 +193,13 @@ impl Job {
 fn receives_that_wait_for_early_messages_have_one_reading() {
     let ring = [(0, 1), (1, 2), (2, 3), (3, 0)];
     let halo = [ring, ring.map(|(from, to)| (to, from))].concat();
-    for (pairs, has_sum) in [(&ring[..], false), (&halo, false), (&halo, true), (&[], true)] {
+    for (pairs, meets) in [(&ring[..], false), (&halo, false), (&halo, true), (&[], true)] {
         for (first, flags) in [(1, ""), (1, "--partial"), (5000, ""), (5000, "--partial")] {
             let mut job = Job::new([0, -700 * US, 300 * US, -200 * US]);
             for step in first..first + 40 {
                 (0..4).for_each(|rank| job.compute((rank, step), 10 * MS));
                 job.send(step, pairs);
-                has_sum.then(|| job.sum(step, 0, &[0, 1, 2, 3]));
+                meets.then(|| job.meet(step, ("barrier", 0), &[0, 1, 2, 3]));
             }
             let trace = job.table.saved().json(&format!("import t.csv --name t {flags}"));
             job.assert_is(&trace, 40 * pairs.len() as i64);
@@ -207,24 +207,27 @@ fn receives_that_wait_for_early_messages_have_one_reading() {
     }
 }
 
-/// Two models have sums of their own, and one rank of the first sends to one of the second.
+/// Two models have collectives of their own, and one rank of the first sends to one of the second.
 #[test]
 fn collectives_within_groups_do_not_vouch_for_the_clocks_between_them() {
-    let job = |ahead_ns: i64| {
+    let job = |op, ahead_ns: i64| {
         let mut job = Job::new([0, ahead_ns, 0, ahead_ns]);
         for step in 1..=40 {
             (0..4).for_each(|rank| job.compute((rank, step), [10 * MS, 5 * MS][rank % 2]));
             job.send(step, &[(2, 3)]);
-            job.sum(step, 1, &[0, 2]);
-            job.sum(step, 2, &[1, 3]);
+            job.meet(step, (op, 1), &[0, 2]);
+            job.meet(step, (op, 2), &[1, 3]);
         }
         job
     };
-    let (right, ahead) = (job(0), job(1000 * MS));
-    right.assert_is(&right.table.saved().json("import t.csv --name t"), 40);
-    let (_, [kept, repaired]) = ahead.table.readings("", ["--keep-clocks", "--repair-clocks"]);
-    assert_eq!(int(&kept["total_ns"]), ahead.now_ns[1] + 1000 * MS);
-    ahead.assert_is(&repaired, 40);
+    // A sum of unknown size may not hold its members.
+    for op in ["barrier", "allreduce"] {
+        let (right, ahead) = (job(op, 0), job(op, 1000 * MS));
+        right.assert_is(&right.table.saved().json("import t.csv --name t"), 40);
+        let (_, [kept, repaired]) = ahead.table.readings("", ["--keep-clocks", "--repair-clocks"]);
+        assert_eq!(int(&kept["total_ns"]), ahead.now_ns[1] + 1000 * MS);
+        ahead.assert_is(&repaired, 40);
+    }
 }
 
 #[test]

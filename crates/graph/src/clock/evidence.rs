@@ -113,6 +113,15 @@ fn sparse_messages(halves: &[Sample]) -> impl Iterator<Item = Message> {
 impl<'a> Evidence<'a> {
     /// `samples` are sorted.
     pub fn of(samples: &'a [Sample]) -> Self {
+        Self::new(samples, false)
+    }
+
+    /// The same, once the clocks are known to be wrong.
+    pub fn for_repair(samples: &'a [Sample]) -> Self {
+        Self::new(samples, true)
+    }
+
+    fn new(samples: &'a [Sample], is_wrong: bool) -> Self {
         let (mut messages, mut meetings, mut loose) = (Vec::new(), Vec::new(), Vec::new());
         let meets = |member: &Sample| match member.role {
             Role::Collective(kind) => synchronises(kind) && binds(kind, member.bytes),
@@ -148,14 +157,14 @@ impl<'a> Evidence<'a> {
             }
         }
         let mut evidence = Self { messages, meetings };
-        evidence.admit(loose);
+        evidence.admit(loose, is_wrong);
         evidence
     }
 
     /// Takes in collectives that MPI lets a member leave early, where their members are seen to leave
     /// together. They never show by a small margin that a clock is wrong.
-    fn admit(&mut self, mut loose: Vec<&'a [Sample]>) {
-        let is_wrong = self.violations(&[]).0 > 0;
+    fn admit(&mut self, mut loose: Vec<&'a [Sample]>, is_wrong: bool) {
+        let is_wrong = is_wrong || self.violations(&[]).0 > 0;
         let ranks = |members: &'a [Sample]| members.iter().map(|member| member.rank);
         loose.sort_by(|a, b| ranks(a).cmp(ranks(b)).then(a[0].end_ns.cmp(&b[0].end_ns)));
         for turns in loose.chunk_by(|a, b| ranks(a).eq(ranks(b))) {
