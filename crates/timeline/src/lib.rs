@@ -44,10 +44,10 @@ const MAX_HELD_PARTS: usize = 1 << 19;
 
 /// The names of counters in the health report.
 pub mod counter {
+    pub use ripplecast_trace::setup::{BACKGROUND_CALLS, DROPPED_POLLS};
+
     pub const HELPER_CALLS: &str = "calls on other threads, merged into their rank";
     pub const HELPER_WAITS: &str = "not modelled: what other threads did while a helper waited";
-    pub const BACKGROUND_CALLS: &str = "not modelled: waits of background threads";
-    pub const DROPPED_POLLS: &str = "empty polls of helper threads, left out";
 }
 
 /// Where a rank's events go.

@@ -7,6 +7,9 @@ pub const REORDERED_WORLD: &str = "ranks whose world a tool reordered";
 /// Such a rank is whole without any event.
 pub const KEPT_RANKS: &str = "ranks that a tool kept for itself";
 pub const OVERLAPPING_CALLS: &str = "not modelled: calls that overlapped on several threads";
+/// In these two, a thread was in MPI while its rank's line shows none.
+pub const BACKGROUND_CALLS: &str = "not modelled: waits of background threads";
+pub const DROPPED_POLLS: &str = "empty polls of helper threads, left out";
 /// Their hosts are not known.
 pub const NO_NODE: &str = "ranks with no node, put on node 0";
 /// The user's word that all ranks read one clock, so that none is estimated.

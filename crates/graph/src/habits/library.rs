@@ -20,10 +20,20 @@ enum Family {
     Mpich,
 }
 
+/// What moves data while a rank's line shows it outside MPI.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Mover {
+    #[default]
+    None,
+    ProgressThread,
+    /// A thread of the program's whose polls or waits are not on the line. It is not known when it made them.
+    OwnThread,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Library {
     family: Family,
-    has_thread: bool,
+    mover: Mover,
     lacks_shared_memory: bool,
     has_own_reduces: bool,
     pub(super) has_races: bool,
@@ -54,7 +64,15 @@ impl Library {
             [setup::PROGRESS_THREAD, setup::NO_SHARED_MEMORY, setup::OWN_REDUCES]
                 .map(|name| survey.counters.contains_key(name));
         let has_races = survey.counters.contains_key(setup::OVERLAPPING_CALLS);
-        Self { has_thread, lacks_shared_memory, has_own_reduces, has_races, ..self }
+        let has_own_thread = [setup::DROPPED_POLLS, setup::BACKGROUND_CALLS]
+            .iter()
+            .any(|&name| survey.counters.contains_key(name));
+        let mover = match (has_thread, has_own_thread) {
+            (true, _) => Mover::ProgressThread,
+            (false, true) => Mover::OwnThread,
+            (false, false) => Mover::None,
+        };
+        Self { mover, lacks_shared_memory, has_own_reduces, has_races, ..self }
     }
 
     pub fn is_known(self) -> bool {
@@ -63,7 +81,7 @@ impl Library {
 
     /// Whether it is known to move nothing while its rank is outside MPI.
     pub fn needs_calls(self) -> bool {
-        self.is_known() && !self.has_thread
+        self.is_known() && self.mover == Mover::None
     }
 
     pub fn is_exact(self) -> bool {
@@ -72,7 +90,7 @@ impl Library {
 
     /// Whether nothing says that it moves data while its rank is outside MPI.
     pub fn may_need_calls(self) -> bool {
-        !self.is_exact && !self.has_thread
+        !self.is_exact && self.mover != Mover::ProgressThread
     }
 
     /// Whether it is known to send so much without waiting for the receiver.

@@ -182,3 +182,12 @@ fn a_wait_for_a_senders_move_is_not_taken_for_a_slow_network() {
     };
     assert_eq!(ends(5000 * US), ends(0), "the polling absorbs a delay of the server's");
 }
+
+/// The receiver computes until the send ends, but another of its threads may have been polling.
+#[test]
+fn a_thread_whose_calls_are_left_out_may_move_its_ranks_data() {
+    let mut trace = overlapped(LARGE, &[]).ranks_per_node(2);
+    assert_eq!(held(OPEN_MPI, &trace, (1, 2)), [[0]; 3]);
+    trace.rank(1).count(ripplecast_trace::setup::DROPPED_POLLS);
+    assert_eq!(held(OPEN_MPI, &trace, (1, 2)), [vec![], vec![], vec![0]]);
+}
