@@ -73,7 +73,7 @@ pub fn judge(reports: &[Option<RankReport>]) -> Verdict {
         }
     }
     let hang = describe(&ranks, &graph, &goes_on, &cycles, roots);
-    let notes = words::notes(&ranks, &waiters, hang.as_ref());
+    let notes = words::notes(&ranks, &graph, &waiters, hang.as_ref());
     let died_first = words::died_first(&ranks).filter(|_| hang.is_none());
     Verdict { hang, died_first, notes }
 }

@@ -237,3 +237,9 @@ fn any_reports_give_a_verdict_that_names_their_ranks() {
     }
     assert!(hangs > 2_000, "{hangs}");
 }
+
+#[test]
+fn a_rank_that_keeps_making_calls_while_others_wait_for_it_is_no_hang_and_is_noted() {
+    let verdict = judge(&[in_barrier(), in_barrier(), outside(50)].map(Some));
+    assert!(verdict.hang.is_none() && verdict.notes.last().unwrap().contains("for rank 2"));
+}

@@ -237,6 +237,12 @@ impl WaitGraph {
         self.graph.neighbors(node(rank)).next().is_some()
     }
 
+    /// The nearest rank at the end of this one's waits, if they have an end.
+    pub fn awaited_by(&self, rank: RankId) -> Option<RankId> {
+        let (reached, _) = self.search([node(rank)], Outgoing, |_, _| true);
+        reached.into_iter().skip(1).filter_map(|it| self.rank(it)).find(|&it| !self.waits(it))
+    }
+
     pub fn is_odd(&self, rank: RankId) -> bool {
         self.odd[rank.index()]
     }

@@ -6,7 +6,7 @@ use ripplecast_wire::{Hang, HangLink, RankPlace, RankState};
 
 use crate::LEAST;
 use crate::ranks::Ranks;
-use crate::waits::{Link, Reason};
+use crate::waits::{Link, Reason, WaitGraph};
 
 /// Ranks that one signal ends die within this of each other.
 const TOGETHER: Nanos = Nanos(300_000_000);
@@ -176,7 +176,12 @@ pub fn died_first(ranks: &Ranks) -> Option<String> {
 }
 
 /// `waiters` are the ranks that have waited for long.
-pub fn notes(ranks: &Ranks, waiters: &[RankId], hang: Option<&Hang>) -> Vec<String> {
+pub fn notes(
+    ranks: &Ranks,
+    graph: &WaitGraph,
+    waiters: &[RankId],
+    hang: Option<&Hang>,
+) -> Vec<String> {
     let is_new = |rank: &RankId| hang.is_none_or(|hang| hang.ranks.binary_search(rank).is_err());
     let those = |has: &dyn Fn(RankId) -> bool| {
         Vec::from_iter(ranks.all().filter(is_new).filter(|&it| has(it)))
@@ -214,5 +219,16 @@ pub fn notes(ranks: &Ranks, waiters: &[RankId], hang: Option<&Hang>) -> Vec<Stri
         }
         None => format!("No hang was found: at their last reports, no rank had been at one place for {}.", time(LEAST)),
     });
+    // A heartbeat on another thread, or a livelock, keeps a rank making calls while all wait for it.
+    let busy = longest(waiters).and_then(|waiter| Some((waiter, graph.awaited_by(waiter)?)));
+    if let Some((waiter, busy)) = busy.filter(|it| ranks.lasted(it.1) < LEAST)
+        && let Some(report) = ranks.report(busy).filter(|_| !ranks.has_left_early(busy))
+    {
+        notes.push(format!(
+            "Rank {waiter} had waited {} for rank {busy}, which was still making calls on some thread. It was last {}.",
+            time(ranks.lasted(waiter)),
+            location(report)
+        ));
+    }
     notes
 }
