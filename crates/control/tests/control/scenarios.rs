@@ -4,6 +4,7 @@ mod founding;
 mod names;
 mod old_disks;
 mod reach;
+mod returns;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

@@ -106,7 +106,10 @@ async fn is_repaired(world: &World) -> bool {
         && catalogue.voters.iter().all(present)
 }
 
-async fn inject(world: &Arc<World>, backups: &mut [SimDisk], flipped: &mut [bool]) {
+/// How an old disk comes back: as a rolled-back device, or as a copy, which shows.
+type Old = fn(&SimDisk) -> SimDisk;
+
+async fn inject(world: &Arc<World>, old: Old, backups: &mut [SimDisk], flipped: &mut [bool]) {
     let (dice, network) = (&world.dice, &world.network);
     let job_leader = world.newest().jobs.values().find_map(|job| world.index_of(job.leader?));
     let victim = [world.leader(), job_leader, None][dice.below(3) as usize].unwrap_or(world.any());
@@ -122,12 +125,6 @@ async fn inject(world: &Arc<World>, backups: &mut [SimDisk], flipped: &mut [bool
             world.kill(victim, SimDisk::power_loss);
         }
         4 | 5 if is_repaired(world).await => {
-            // An old disk is a rolled-back device, or at every other turn a copy, which shows.
-            let old = if world.newest().version.is_multiple_of(2) {
-                SimDisk::snapshot
-            } else {
-                SimDisk::copy
-            };
             let disk = if fault == 4 { SimDisk::new(dice.roll()) } else { old(&backups[victim]) };
             world.kill(victim, |own| own.restart());
             world.kill(victim, |_| disk);
@@ -177,7 +174,7 @@ async fn inject(world: &Arc<World>, backups: &mut [SimDisk], flipped: &mut [bool
 }
 
 /// Returns a summary that differs if anything happened differently.
-async fn simulate(seed: u64) -> (u64, usize) {
+async fn simulate(seed: u64, old: Old) -> (u64, usize) {
     const SHAPES: [&[usize]; 5] =
         [&[0, 1, 2], &[0, 1, 2], &[0, 1, 2, 3], &[0, 0, 1, 1, 2], &[0, 1, 2, 3, 4, 5]];
     let world = World::new(seed, SHAPES[seed as usize % SHAPES.len()]).await;
@@ -196,7 +193,7 @@ async fn simulate(seed: u64) -> (u64, usize) {
     let mut backups: Vec<_> = (0..world.size()).map(|index| world.disk(index).snapshot()).collect();
     let mut flipped = vec![false; world.size()];
     for _ in 0..FAULTS_PER_SEED {
-        inject(&world, &mut backups, &mut flipped).await;
+        inject(&world, old, &mut backups, &mut flipped).await;
         world.check();
     }
 
@@ -224,11 +221,23 @@ fn seeds() -> Range<u64> {
 
 #[test]
 fn nothing_confirmed_is_lost_and_every_run_finishes() {
-    let (next, runs, failed) = (Mutex::new(seeds()), AtomicU64::new(0), Mutex::new(Vec::new()));
+    simulate_each(seeds(), SimDisk::snapshot);
+}
+
+#[test]
+fn nothing_confirmed_is_lost_when_old_disks_are_copies() {
+    let Range { start, end } = seeds();
+    simulate_each(start..start + (end - start).div_ceil(2), SimDisk::copy);
+}
+
+fn simulate_each(seeds: Range<u64>, old: Old) {
+    let (next, runs, failed) =
+        (Mutex::new(seeds.clone()), AtomicU64::new(0), Mutex::new(Vec::new()));
     let work = || {
         while let Some(seed) = { next.lock().next() } {
             let thread = std::thread::Builder::new().name(format!("seed {seed}"));
-            match thread.spawn(move || on_virtual_clock(seed, simulate(seed))).unwrap().join() {
+            match thread.spawn(move || on_virtual_clock(seed, simulate(seed, old))).unwrap().join()
+            {
                 Ok((version, confirmed)) => {
                     tracing::warn!(seed, version, confirmed, "passed");
                     runs.fetch_add(confirmed as u64, Relaxed);
@@ -241,6 +250,6 @@ fn nothing_confirmed_is_lost_and_every_run_finishes() {
     std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
     let failed = failed.into_inner();
     assert!(failed.is_empty(), "{} seeds failed: {failed:?}", failed.len());
-    println!("{} seeds, {} confirmed runs", seeds().count(), runs.load(Relaxed));
-    assert!(runs.into_inner() >= seeds().count() as u64, "the load hardly ran");
+    println!("{} seeds, {} confirmed runs", seeds.end - seeds.start, runs.load(Relaxed));
+    assert!(runs.into_inner() >= seeds.end - seeds.start, "the load hardly ran");
 }
