@@ -248,7 +248,8 @@ fn ranges(text: &mut Text, recorded: &Comparison, variants: &[VariantSummary]) {
         let [low, high] =
             [0, 1].map(|end| Change::new(base_ns, mean(ranges.iter().map(|it| ends_ns(it)[end]))));
         let lead = seeds[0].value.as_ref().map_or("The".into(), |value| format!("At {value}, the"));
-        if signed_time(low.change_ns) == signed_time(high.change_ns) {
+        // Ends within a hundredth of the change say nothing that the figure does not.
+        if (high.change_ns - low.change_ns).0 <= high.change_ns.0.abs() / 100 {
             continue;
         }
         text.line(format!(
