@@ -35,3 +35,11 @@ In 0.4.0, `why` read books that had already excused some losses, and then overro
 - **One bound of up to 0.8 ms for all steps.** LAMMPS's steps take 0.5 ms, so a stretch that was 50% slower was healthy. In a stretch the bound is now 1%. That alone listed 48 stalls of about 0.1 ms in a clean LAMMPS, so a series is listed only if its sum passes the old bound, which leaves none.
 - **Scatter from changes with their trend.** Twelve steps that drift by 3% each had a bound of 22%.
 - **The busiest rank of the path as the one that lost most.** It blamed rank 30 for a stall of rank 52 that was too small for the table. The ranks' own sums in the two steps are now compared.
+- **A bound of 1% for any origin in a stretch.** A clean LAMMPS then had origins that gave back 10 us. It now holds only for a delay that lasts.
+
+## Scores
+
+On the judge's fresh seeds 8200000..8200399, 394 programs are right, 2 name a wrong rank, 3 are falsely healthy and 1 cannot tell. Both wrong ranks are in jobs that poll.
+That is more wrong answers than the records of 0.4.0 show, on a judge that then planted fewer kinds of fault. [Sixteen kept seeds got worse](bug-judge-false-healthy.md).
+
+A clean solver on 16,384 ranks, of 464 million events, has no stall and no unusual step.

@@ -247,7 +247,9 @@ impl<'a> Listing<'a> {
         // Where ranks seldom meet, a stall also changes which of them is last in other steps.
         let is_its_own = 4 * stall_ns >= replayed_ns
             && bounds.is_beyond(bounds.routine_ns, stall_ns.max(replayed_ns))
-            || 4 * shared_ns >= replayed_ns && replayed_ns >= least_wait_ns.min(2 * bound_ns);
+            || 4 * shared_ns >= replayed_ns
+                && (replayed_ns >= 2 * bound_ns
+                    || (least_wait_ns..=2 * excess_ns).contains(&replayed_ns));
         let is_lost = bounds.is_beyond(routine_ns, replayed_ns) && (is_long || is_its_own);
         // What only a few ranks do more of holds the others up.
         let is_of_most = |ranks: u32| 2 * ranks as usize >= self.group_ranks;

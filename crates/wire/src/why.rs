@@ -199,6 +199,8 @@ pub enum WaitKind {
     CollectiveRelay,
     /// The trace shows no dependency, but the call overran with the origin and ended with it.
     Unlinked,
+    /// The partner had begun before the call did, and the call waited for the transfer.
+    Transfer,
 }
 
 /// One rank that the delay passed through.

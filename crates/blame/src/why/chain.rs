@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use super::finding::Finding;
 use super::target::Target;
 use super::wave::Wave;
-use crate::answer::{ChainEntry, Why};
+use crate::answer::{ChainEntry, WaitKind, Why};
 use crate::path::{Anchor, Leg, Path, Piece};
 use crate::{Result, Run};
 
@@ -104,9 +104,13 @@ fn chain(run: &Run, hops: &[Piece], origin: &Piece, is_origin: bool) -> Vec<Chai
         hops.iter().enumerate().map(|(index, piece)| (piece.rank(), index)).collect();
     let (mut chain, mut released_ns, mut next) = (Vec::new(), None, 0);
     while let Some((piece, hop)) = hops.get(next).and_then(|piece| Some((piece, piece.hop?))) {
+        let (kind, until_ns) = match piece.start_ns < hop.entered_ns {
+            true => (WaitKind::Transfer, piece.end_ns),
+            false => (hop.kind, piece.start_ns),
+        };
         chain.push(ChainEntry {
-            waited_ns: Nanos((piece.start_ns - hop.entered_ns).max(0)),
-            wait: Some(hop.kind),
+            waited_ns: Nanos(until_ns - hop.entered_ns),
+            wait: Some(kind),
             ..entry(run, piece, released_ns)
         });
         released_ns = Some(Nanos(piece.start_ns));

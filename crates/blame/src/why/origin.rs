@@ -1,5 +1,7 @@
 //! A finding as users see it.
 
+use std::collections::BTreeSet;
+
 use std::collections::BTreeMap;
 
 use ripplecast_sim::loss::thresholds::FEWEST;
@@ -37,9 +39,10 @@ impl Search<'_> {
         }
         why.verdict = Verdict::Undecided;
         why.candidates = finding.candidates.iter().copied().take(MOST_RANKS).collect();
+        let late = BTreeSet::from_iter(finding.held.iter().chain([piece]).map(|it| it.rank()));
         let ranks = finding.entries.iter().map(|entry| match entry {
             Entry::Slowdown(slowdown, _) => slowdown.ranks,
-            Entry::Delay(_) => 1 + finding.held.len() as u32,
+            Entry::Delay(_) => late.len() as u32,
         });
         why.unexplained = Some(Unexplained {
             op: piece.op.word().to_owned(),

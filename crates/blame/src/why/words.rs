@@ -332,6 +332,7 @@ pub(crate) fn chain(chain: &[ChainEntry]) -> String {
             WaitKind::NoProgress => counted(number, "transfer") + " that needed a peer in MPI",
             WaitKind::Collective => counted(number, "collective"),
             WaitKind::CollectiveRelay => counted(number, "inner rank") + " of a collective's tree",
+            WaitKind::Transfer => counted(number, "transfer") + " under way",
             WaitKind::Unlinked => counted(number, "call") + " that the trace does not link",
         })
         .collect();

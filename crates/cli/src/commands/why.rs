@@ -267,6 +267,7 @@ fn reason(entry: &ChainEntry, next: Option<&ChainEntry>) -> String {
         WaitKind::NoProgress => format!("{other} to call MPI"),
         WaitKind::Collective => format!("{other} to enter"),
         WaitKind::CollectiveRelay => format!("{other} to pass it on"),
+        WaitKind::Transfer => format!("a transfer that {other} had begun"),
         WaitKind::Unlinked => format!("{other}, going by the times"),
     }
 }
