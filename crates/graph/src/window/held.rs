@@ -154,7 +154,9 @@ impl<'a> Wait<'a> {
     /// The earliest entry that could be the cause, if it takes a `link` to have its effect.
     fn earliest_ns(&self, link: &Link) -> i64 {
         let cost_ns = self.window.network.cost_ns(link);
-        (self.call.end_ns - cost_ns - self.excess_ns() / 4)
+        // A file call does its own reading or writing once its members have come, however long that is.
+        let after_ns = self.excess_ns() / if self.kind.op.is_file_call() { 1 } else { 4 };
+        (self.call.end_ns - cost_ns - after_ns)
             .max(self.latest_ns.max(self.ready_ns - self.hop_ns) + 1)
     }
 
@@ -230,6 +232,10 @@ impl<'a> Wait<'a> {
         let link =
             Link { kind: LinkKind::Relay(group), off_node, bytes: half.bytes, queued_bytes: 0 };
         let earliest_ns = self.earliest_ns(&Link { kind: LinkKind::Collective(group), ..link });
+        let link = match self.kind.op.is_file_call() {
+            true => self.window.collective_link(half, group.kind, self.kind.op),
+            false => link,
+        };
         let own = self.track.halves[..=index].iter().rev();
         own.filter(|own| matches!(own.role, Role::Collective(_)) && own.comm == half.comm)
             .filter_map(instance)

@@ -34,6 +34,12 @@ fn waited_for(rank: &mut RankBuilder, end_ns: i64) {
     rank.wait(&[0], end_ns);
 }
 
+/// MPICH does all of it in the first half.
+fn split(rank: &mut RankBuilder, end_ns: i64) {
+    rank.call(Op::Named(Function::FileWriteAllBegin), &[member(rank, Some(0))], end_ns);
+    rank.call(Op::Named(Function::FileWriteAllEnd), &[Part::complete(0)], end_ns);
+}
+
 fn polled_for(rank: &mut RankBuilder, end_ns: i64) {
     rank.call(Op::Named(Function::FileIwriteAll), &[member(rank, Some(0))], rank.now_ns());
     rank.test(&[], end_ns - MS).test(&[0], end_ns);
@@ -51,7 +57,7 @@ fn independent(rank: &mut RankBuilder, end_ns: i64) {
 
 #[test]
 fn file_calls_follow_slow_io_alone() {
-    let writes = [blocking, waited_for, polled_for, asleep_for_the_disk, independent];
+    let writes = [blocking, waited_for, split, polled_for, asleep_for_the_disk, independent];
     for (number, graph) in writes.map(job).iter().enumerate() {
         for (flags, change_ms) in [
             ("", 0),
