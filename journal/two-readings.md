@@ -44,6 +44,8 @@ The first rows had been the only witness against an excerpt, and they fail as so
 With noise the rows tell: a receive that waits ends a steady time from *its* send, whatever the clocks' offset, and not from the one a step before. So the quickest eighth of
 a channel's flights must be 16 times steadier in place than shifted, and than the lengths of the waits, and no other channel of the receiver may explain those ends. Collectives that overlap under no shift show wrong clocks too.
 
+A line of 1,024 ranks with halos both ways was refused too, because the few sampled waits of one pair followed their sends by chance. Where replies exist, four waits must now end within 1% of one flight.
+
 The price is one more refusal: some steps of a pipeline that has fallen behind now need `--partial`, as the manual already asked, or `--keep-clocks`.
 
 ## Where the user's word goes

@@ -67,7 +67,8 @@ impl Doubt {
         let has_comparisons = survey.ranks.iter().any(|rank| !rank.clock.is_empty());
         let group = evidence.groups_with_quick_messages();
         let is_untied = |&(from, to, _): &(u32, u32, i64)| group(from) != group(to);
-        let awaited = Vec::from_iter(evidence.implausible_flights(&[]).filter(is_untied));
+        let mut awaited = Vec::from_iter(evidence.implausible_flights(&[]).filter(is_untied));
+        awaited.retain(|&(from, to, flight_ns)| !evidence.replies_vouch(from, to, flight_ns));
         if let Some(&(from, to, flight_ns)) = awaited.iter().max_by_key(|pair| pair.2) {
             let flight = duration(flight_ns as u128);
             let readings = format!(

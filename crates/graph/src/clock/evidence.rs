@@ -243,6 +243,21 @@ impl<'a> Evidence<'a> {
         connect(self.met().chain(quick.map(|pair| (pair[0].from, pair[0].to))))
     }
 
+    fn pair(&self, from: u32, to: u32) -> &[Message] {
+        let first = self.messages.partition_point(|it| (it.to, it.from) < (to, from));
+        let rest = &self.messages[first..];
+        &rest[..rest.partition_point(|it| (it.to, it.from) == (to, from))]
+    }
+
+    /// Whether replies speak for a receiver's clock: were it ahead, none could be quick either. Only
+    /// waits that all end the same time after their sends outweigh that, since among thousands of
+    /// pairs a few that follow them roughly are chance.
+    pub(super) fn replies_vouch(&self, from: u32, to: u32, flight_ns: i64) -> bool {
+        let is_due = |it: &&Message| it.awaited && it.flight_ns(&[]) - flight_ns < flight_ns / 100;
+        !self.pair(to, from).is_empty()
+            && self.pair(from, to).iter().filter(is_due).count() < IMPLAUSIBLE_MESSAGES
+    }
+
     fn met(&self) -> impl Iterator<Item = (u32, u32)> {
         let neighbours = self.meetings.iter().flat_map(|members| members.windows(2));
         neighbours.map(|two| (two[0].rank, two[1].rank))
