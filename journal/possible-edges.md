@@ -55,3 +55,15 @@ Each row was scored on new seeds, which the next was adjusted to. The first colu
 
 The last two steps bought one or two points on large changes, for half as much width again. They were kept, since without them the range held less often than it says.
 Most misses that are left are too low, in loops of probes and where the fit itself is wrong.
+
+## What a second reader found
+
+A tester (a model) that had not written this delayed one of four ranks by 150 ms a step in 39 fresh jobs under both MPIs: rooted collectives, scans, middling sends,
+persistent collectives, file calls and polling threads. The real cost lay in the range, give or take 40 ms on a busy machine, in 37. The range was under 10 ms wide in 28.
+
+- **A thread that polls a receive moves its data.** The two misses were this job. Its vain polls are not on the rank's line, so the library's need for calls made a certain edge:
+  148 ms were predicted and 1 ms was measured. A trace with such polls, or with waits of background threads, now leaves that edge possible, and gives 0 to 148 ms.
+- **MPICH does a split file call in its first half.** Its wait for a member became an edge only if it ended soon after that member came, and a write need not. `--slow-io by=100%` doubled a wait of 290 ms.
+  A file call may now have waited for any member that came during it.
+- **Left.** A receive that waits 200 ms for a buffered send to move, and is then preempted for as long again, gets no edge, since nothing ended near the move. All of it is a fixed cost, as in 0.4.0, and the range is a point.
+  That was seen only with ten runnable processes for each core.
