@@ -115,7 +115,7 @@ test('a wide step on a narrow map has its own label', async () => {
 });
 
 test('the range that the trace allows is over the same seeds as the prediction', async () => {
-  const line = 'run ring --network latency=+10us --jitter share=5%,detour=5ms --seeds 4';
+  const line = 'run ring --network latency=+1ms --jitter share=5%,detour=5ms --seeds 4';
   const { run, variants } = await command(line);
   const lowMs = variants.reduce((sum, own) => sum + own.range.mean_step_ns[0], 0) / 4e6;
   assert.notEqual(lowMs.toPrecision(4), (variants[0].range.mean_step_ns[0] / 1e6).toPrecision(4));

@@ -187,7 +187,7 @@ fn the_reports_of_many_ranks_are_gathered_from_a_cluster() {
         writer.flush(&uploader).unwrap();
     }
     uploader.finish().unwrap();
-    eventually("the trace is ready", || site.json("traces t")["state"] == "ready");
+    site.json("wait t");
     let diagnosis = site.json("diagnose t");
     assert!(site.text("diagnose t").lines().count() < 100);
     let (first, hang) = (&diagnosis["findings"][0], &diagnosis["hang"]);
