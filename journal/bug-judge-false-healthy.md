@@ -11,7 +11,7 @@
 | 30366 | The step after a stretch has its usual length, though the other model ends it late |
 | 2003414 | Without regions, a pipeline's last rank has no peers, and so no level |
 
-304305, 2000583, 2002744, 2200137 and 3002351 were right, and now end in "cannot tell".
+304305, 2000583, 2002744, 2200137 and 3002351 were right, and now end in "cannot tell": `known_issues::judge_cannot_tell`.
 
 Naming every delay of twice the bound, whatever a replay gives back, mended the second row. It also named stalls that slack had really absorbed, which three tests forbid, and was undone.
 

@@ -1,6 +1,9 @@
 # `stalls` or `why` blames an innocent rank
 
-**The kept seeds are fixed** by [the rebuild on the loss table](why-on-the-loss-table.md), which has the scores on fresh seeds. 2100799 and 9001429 now run with those that were once missed.
+**Open for jobs that poll.** In 8200012 and 8200149, a polling loop's pause after a small stall is charged to the rank that polled. They are the expected failure
+`known_issues::judge_wrong_rank`, in `crates/blame`.
+
+The earlier seeds are fixed by [the rebuild on the loss table](why-on-the-loss-table.md), which has the scores on fresh seeds. 2100799 and 9001429 now run with those that were once missed.
 The rest is how it stood in 0.4.0.
 
 **Found by** the project's own records, with the judge. Two more seeds came from 600 fresh ones, and miss in 0.3.0 too. Those from 9000000 on came from 3,000 more.

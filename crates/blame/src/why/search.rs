@@ -258,7 +258,17 @@ impl<'a> Search<'a> {
         };
         let first =
             phase.0.saturating_sub(steps).max(plan.groups[plan.group_at(phase)].start_up.0 + 1);
-        for earlier in (first..=phase.0).map(Phase) {
+        let (summary, Piece { start_ns, end_ns, .. }) = (&self.run.summary, finding.piece);
+        let since_ns = start_ns - i64::from(steps) * summary.lengths.usual_ns - finding.excess_ns;
+        let is_others = |other: &Phase| {
+            let (group, span_ns) = (plan.group_at(*other), summary.span_ns(&(*other..=*other)));
+            group != plan.group_at(phase)
+                && plan.step_of(*other).is_some()
+                && span_ns.end > since_ns
+                && span_ns.start < end_ns
+        };
+        let others = (0..plan.phases() as u32).map(Phase).filter(is_others);
+        for earlier in (first..=phase.0).map(Phase).chain(others) {
             let stalls = self
                 .ledger
                 .incidents(earlier)

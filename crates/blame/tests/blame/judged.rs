@@ -26,9 +26,7 @@ const ONCE_MISSED: &str = "\
     2200487,3000330,3000583,3000642,3001495,3001713,3002536,3002739,7001726,7002181,9001429,\
     9001536,20011127,20011134,20011174,20011582";
 /// These were once missed too, and now end in "cannot tell".
-const UNDECIDED: &str = "\
-    517,25778,304305,2000006,2000583,2002402,2002744,2002956,2003898,2007346,2012466,2200137,\
-    3002351";
+const UNDECIDED: &str = "517,25778,2000006,2002402,2002956,2003898,2007346,2012466";
 
 /// What the judge says of a seed's trace as it is, and in its disguise.
 pub fn reports(seed: u64, case: &Case) -> [Report; 2] {

@@ -30,6 +30,51 @@ fn assert_misjudged(seeds: &[Judged]) {
 }
 
 #[test]
+fn judge_wrong_rank() {
+    assert_misjudged(&[
+        (
+            8200012,
+            "WrongRank stalls, WrongRank why 2, WrongRank why 26, WrongRank why 50",
+            "WrongRank stalls, WrongRank why 2, WrongRank why 26, WrongRank why 50",
+            "whether rank 1 began it",
+        ),
+        (
+            8200149,
+            "CannotTell stalls, WrongRank why 4, WrongRank why 22, WrongRank why 37",
+            "CannotTell stalls, WrongRank why 5, WrongRank why 23, WrongRank why 38",
+            "on rank 2",
+        ),
+    ]);
+}
+
+/// The trace can tell in these. They are in the journal of `judge_false_healthy`.
+#[test]
+fn judge_cannot_tell() {
+    assert_misjudged(&[
+        (304305, "CannotTell why 48", "CannotTell why 48", "slow transfers"),
+        (2000583, "", "CannotTell stalls", "many small delays"),
+        (
+            2002744,
+            "CannotTell stalls, CannotTell why 67",
+            "CannotTell stalls, CannotTell why 67",
+            "cannot tell",
+        ),
+        (
+            2200137,
+            "CannotTell stalls, CannotTell why 11, CannotTell why 15, CannotTell why 23",
+            "CannotTell stalls, CannotTell why 11, CannotTell why 15, CannotTell why 23",
+            "cannot tell",
+        ),
+        (
+            3002351,
+            "CannotTell stalls, CannotTell why 29",
+            "CannotTell stalls, CannotTell why 29",
+            "cannot tell",
+        ),
+    ]);
+}
+
+#[test]
 fn judge_false_healthy() {
     let healthy = "and is healthy";
     assert_misjudged(&[
