@@ -85,7 +85,7 @@ impl Checker<'_> {
             "collective" | "collective_relay" => {
                 posted(Role::Collective).any(|ns| ns == released_ns)
             }
-            "full_buffers" | "no_progress" => is_a_call && !met.is_empty(),
+            "full_buffers" | "no_progress" | "transfer" => is_a_call && !met.is_empty(),
             // It claims no dependency, but only that the two overlapped.
             _ => kind == "unlinked",
         };
@@ -93,7 +93,9 @@ impl Checker<'_> {
         self.hold(Claim::Hop, is_linked, || format!("{} have no {kind}: {waiter} {holder}", hop()));
         let is_in_order = int(&holder["start_ns"]) <= released_ns && released_ns <= end_ns;
         let waited_ns = int(&waiter["waited_ns"]);
-        let is_timed = kind == "unlinked" || is_in_order && waited_ns == released_ns - start_ns;
+        // A call that waits for a message on its way does so to its end.
+        let until_ns = if kind == "transfer" { end_ns } else { released_ns };
+        let is_timed = kind == "unlinked" || is_in_order && waited_ns == until_ns - start_ns;
         self.hold(Claim::Hop, is_timed, || {
             format!("{} are out of order: {waiter} {holder}", hop())
         });
