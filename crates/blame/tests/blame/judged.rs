@@ -10,6 +10,7 @@ use ripplecast_judge::{Report, Size, examine, trial};
 use serde_json::Value;
 
 use crate::in_memory::InMemory;
+use crate::known_issues::FALSE_CLAIMS;
 use crate::support::{Built, assert_near};
 
 /// The single seeds are task farms, but for a coupled job whose network is slow beside a stall, and
@@ -35,7 +36,8 @@ pub fn reports(seed: u64, case: &Case) -> [Report; 2] {
     [plain, examine(&InMemory::new(&table), &truth)]
 }
 
-fn score(seed: u64) -> Outcome {
+/// The worse outcome, and whether the checker accepts every claim.
+fn score(seed: u64) -> (Outcome, bool) {
     let case = Case::simulated(seed);
     let [plain, disguised] = reports(seed, &case);
     let outcome = plain.outcome.max(disguised.outcome);
@@ -46,7 +48,7 @@ fn score(seed: u64) -> Outcome {
         let disguise = trial::disguise_of(seed);
         println!("seed {seed} {outcome:?}: {case}\n  {plain}\n {disguise:?}:\n  {disguised}");
     }
-    outcome
+    (outcome, plain.false_claims.is_empty() && disguised.false_claims.is_empty())
 }
 
 fn print_false_claims(seed: &str, claims: &[FalseClaim]) {
@@ -70,6 +72,7 @@ fn costly_faults_are_found_and_priced_and_clean_jobs_have_none() {
         let (diagnosis, marks, false_claims) = diagnosed(&job);
         print_false_claims(&seed.to_string(), &false_claims);
         let (counts, failures) = &mut *counts.lock();
+        *failures += u32::from(!false_claims.is_empty());
         for own in &marks {
             *counts.entry((own.class, own.mark)).or_default() += 1;
             // A slower network's price, and so that of what it hides, is often off by over a
@@ -109,24 +112,29 @@ pub fn for_each_seed(seeds: &str, take: impl Fn(u64) + Sync) {
     });
 }
 
-fn outcomes(seeds: &str) -> Vec<(Size, Outcome)> {
-    let outcomes = parking_lot::Mutex::new(Vec::new());
+/// The outcomes must pass `judge`, and every claim must be true but those of the known issue.
+fn assert_outcomes(seeds: &str, judge: impl FnOnce(&[(Size, Outcome)]) -> bool) {
+    let all = parking_lot::Mutex::new((Vec::new(), Vec::new()));
     for_each_seed(seeds, |seed| {
-        let outcome = score(seed);
-        outcomes.lock().push((Size::of(seed), outcome));
+        let (outcome, is_true) = score(seed);
+        let (outcomes, with_false_claims) = &mut *all.lock();
+        outcomes.push((Size::of(seed), outcome));
+        with_false_claims.extend((!is_true && !FALSE_CLAIMS.contains(&seed)).then_some(seed));
     });
-    outcomes.into_inner()
+    let (outcomes, with_false_claims) = all.into_inner();
+    assert!(judge(&outcomes), "the outcomes miss the aim");
+    assert_eq!(with_false_claims, [0; 0]);
 }
 
 #[test]
 fn seeds_that_were_once_missed_are_right() {
-    assert!(outcomes(ONCE_MISSED).iter().all(|&(_, outcome)| outcome == Outcome::Right));
+    assert_outcomes(ONCE_MISSED, |all| all.iter().all(|it| it.1 == Outcome::Right));
 }
 
 /// These were picked for being hard, so their share of "cannot tell" means little.
 #[test]
 fn seeds_that_are_undecided_name_no_wrong_rank_and_call_no_loss_healthy() {
-    assert!(outcomes(UNDECIDED).iter().all(|&(_, outcome)| outcome <= Outcome::CannotTell));
+    assert_outcomes(UNDECIDED, |all| all.iter().all(|it| it.1 <= Outcome::CannotTell));
 }
 
 /// Large and small faults are counted apart, so that the one cannot make up for the other.
@@ -139,13 +147,14 @@ fn a_block_of_seeds_has_no_wrong_answer_and_few_undecided() {
 }
 
 fn assert_meets_the_aim(seeds: &str) {
-    let outcomes = outcomes(seeds);
-    let counts = [Size::Large, Size::Small].map(|size| {
-        let own = Counts::from_iter(outcomes.iter().filter(|it| it.0 == size).map(|it| it.1));
-        println!("{size:?} faults, {own}");
-        own
+    assert_outcomes(seeds, |outcomes| {
+        let counts = [Size::Large, Size::Small].map(|size| {
+            let own = Counts::from_iter(outcomes.iter().filter(|it| it.0 == size).map(|it| it.1));
+            println!("{size:?} faults, {own}");
+            own
+        });
+        counts.iter().all(Counts::meet_the_aim)
     });
-    assert!(counts.iter().all(Counts::meet_the_aim));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! Each test is named for its bug, as in the README and the journal.
 
 use ripplecast_judge::Mark::{self, Mispriced, Missed};
-use ripplecast_judge::{Case, Mixed, Report};
+use ripplecast_judge::{Case, Claim, Mixed, Report};
 
 use crate::judged::{diagnosed, reports};
 
@@ -145,4 +145,18 @@ fn diagnose_prices() {
             (40120, &["--network latency=+320000ns"]),
         ],
     );
+}
+
+/// The other tests of the judge allow these seeds a false claim.
+pub const FALSE_CLAIMS: [u64; 1] = [23];
+
+#[test]
+fn evidence_differs_from_mend() {
+    for seed in FALSE_CLAIMS {
+        let reports = reports(seed, &Case::simulated(seed));
+        let claims = Vec::from_iter(reports.iter().flat_map(|it| &it.false_claims));
+        assert!(!claims.is_empty(), "seed {seed} is {FIXED}");
+        let is_known = claims.iter().all(|it| it.claim == Claim::Mend);
+        assert!(is_known, "seed {seed} misses in another way: {claims:#?}");
+    }
 }

@@ -89,7 +89,16 @@ impl Checker<'_> {
             Some("peers") => {
                 let is_among = subject.rank.is_some_and(|rank| subject.peers.contains(&rank));
                 self.hold(Claim::Reference, is_among, || format!("it is no peer: {item}"));
-                subject.medians(&self.cells)
+                // A rank is compared only in the steps in which it runs the region.
+                let runs = |phase: &&Phase| {
+                    self.cells.get(subject.rank.unwrap_or(0), subject.region, **phase).is_some()
+                };
+                subject
+                    .phases
+                    .iter()
+                    .filter(runs)
+                    .map(|&phase| subject.median(&self.cells, phase))
+                    .sum()
             }
             Some("usual") => {
                 let usual = subject.median(&self.cells, Phase::Step(number(&item["usual_step"])));

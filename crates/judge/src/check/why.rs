@@ -129,7 +129,10 @@ impl Checker<'_> {
         let share =
             |item: &Value| int(&item["excess_ns"]) / ranges(&item["steps"]).len().max(1) as i64;
         let shown_ns: i64 = evidence.iter().map(share).sum();
-        let is_alone = |item: &Value| item["rank"].is_null() && (item["reference"] == "usual" || ranges(&item["peers"]) == [rank]);
+        let is_alone = |item: &Value| {
+            item["rank"].is_null()
+                && (item["reference"] == "usual" || ranges(&item["peers"]) == [rank])
+        };
         let is_its = evidence.iter().all(|item| item["rank"] == rank || is_alone(item));
         self.hold(Claim::Spent, is_its && origin["excess_ns"] == shown_ns, || {
             format!("its evidence shows {shown_ns} ns: {origin}")
