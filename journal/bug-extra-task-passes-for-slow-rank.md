@@ -1,4 +1,4 @@
-# A worker with one more task is called slow (open)
+# A worker with one more task is called slow
 
 **Found by** a tester (a model) that had not written the code. Release 0.3.0 has it too.
 
@@ -8,4 +8,5 @@
 
 **No fix was tried.**
 
-**Test.** `tests/known_issues/answers/extra-task-passes-for-slow-rank.py` is the expected failure.
+**Outcome: fixed.** In [the loss table](loss-table.md) more pieces are more work. Test:
+`statements::a_worker_that_always_gets_one_more_task_is_not_slow`.

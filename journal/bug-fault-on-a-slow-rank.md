@@ -1,7 +1,5 @@
 # A fault on a rank that is slow anyway went unnamed, or lowered the loss
 
-**Partly open.**
-
 **Found by** the project's own records.
 
 **How it showed.** Five stalls of 12 ms on a rank that is 60% slower had no finding. And when two more of six ranks got
@@ -37,5 +35,9 @@ So `--slow-compute rank=3,step=689..1380,by=64%` is reported for steps 1..2466.
 **Cost.** None in speed. In seed 50086 of `diagnosed`, such stalls are now named apart, and their slow rank is priced
 10.3% too high. A finding that is behind another may have that one's ranks too.
 
-**Expected failure.** `fault-on-a-slow-rank.loss-falls.py`, in `tests/known_issues/answers`, and `known_issues::fault_on_a_slow_rank`, in `crates/blame`.
-Prices that are far off have [an entry of their own](bug-diagnose-prices.md).
+
+**Outcome: fixed, and a stated limit.** In [the loss table](loss-table.md) a level and the delays above it are separate
+entries. `lost_ns` is measured from the peers' median, which the evidence states, so a fault that raises the median can still
+lower it. That is in the manual's limits. Tests:
+`real::a_fault_on_a_rank_that_is_slow_on_and_off_has_a_finding_within_its_steps`,
+`books::lost_time_is_what_the_slowest_rank_takes_beyond_the_median_that_is_stated`.

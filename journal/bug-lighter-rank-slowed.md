@@ -1,7 +1,5 @@
 # A light rank that is slowed to its peers' pace was not named
 
-**Partly open.**
-
 **Found by** the model that fixed the other answers, while it checked them: `diagnose` named 30 of a slow node's 32 ranks, in `ocean` on 65,536.
 
 **How it showed.** Four of 16 ranks are 20% slower in 60 of 100 steps. One has 85% of the others' work, and was left out. With 80% and 30%, it was called 3% slower
@@ -26,4 +24,7 @@ Taking any such rank for slowed, if it alone on its node would be slow throughou
 A limit of the same code has no test, and was not shown: a stretch must stand out from its rank's scatter within one epoch, and ranks without steps have only "throughout"
 judged over the whole run.
 
-**Expected failure.** `tests/known_issues/answers/lighter-rank-slowed.py`.
+**Outcome: fixed.** In [the loss table](loss-table.md) a rank has a delay wherever it lies above its peers. One that only
+reaches their pace costs a job in lockstep nothing, which the manual's limits say. Tests:
+`statements::a_percentage_is_of_the_peers_whatever_the_rank_did_in_other_steps`,
+`sizes::a_light_rank_that_is_slowed_to_just_above_its_peers_pace_is_named`.

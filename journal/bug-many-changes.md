@@ -1,4 +1,4 @@
-# A run with 256 changes answered no question (partly open)
+# A run with 256 changes answered no question
 
 **Found by** a tester of the runs (a model) that had not written the code.
 
@@ -19,4 +19,6 @@ only moves that point, as it did from 256 to 1,024, since a mended run can be di
 
 **Cost.** None.
 
-**Expected failure.** `tests/known_issues/cluster/many-changes.py`.
+**Outcome: fixed.** `diagnose` adds `--mend` clauses, which have a limit of their own, and adds no `--balance` to a run that
+has one. Only a run that has 1,024 of `--mend` already is refused, with the limit. Test:
+`the_mends_of_a_run_with_the_most_changes_can_be_run`.

@@ -1,7 +1,5 @@
 # "Under 1% of it was lost", of a run that lost a sixth
 
-**Partly open.**
-
 **Found by** the project's own records.
 
 **How it showed.** 80 of 256 ranks were 22% slower, within loads that spread from 6 to 12 ms. The first line denied any
@@ -29,4 +27,5 @@ loads go by place, so it was not kept. It deserves a larger trial. It does nothi
 
 **Test.** `sizes::uneven_load_on_a_few_nodes_is_found_and_is_in_the_headline`.
 
-**Expected failure.** `tests/known_issues/answers/many-slower-ranks.py`.
+**Outcome: fixed.** Every level of [the loss table](loss-table.md) is in `lost_ns`, and the imbalance names the ranks that
+have most. Test: `statements::ranks_that_are_slower_within_the_spread_of_the_loads_add_to_the_lost_time`.

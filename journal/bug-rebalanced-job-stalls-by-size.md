@@ -1,6 +1,6 @@
 # A long job that is rebalanced a few times has thousands of stalls
 
-**Partly open.** It was new or worse with [the fix of epochs](bug-judged-by-epoch.md).
+It was new or worse with [the fix of epochs](bug-judged-by-epoch.md).
 
 **Found by** a tester of that fix (a model) that had not written the code.
 
@@ -38,4 +38,8 @@ Excusing a stretch that lasts from just one deal to the next mended 8 of them, a
 Since [the rebuild](why-on-the-loss-table.md), `stalls` also lists the peaks of loads that drift by only 6%. `moving::the_peaks_of_loads_that_drift_between_deals_are_stated_as_they_are` checks that their figures are true.
 In 0.4.0, a load that drifts between deals has stalls in its last steps before one, in about half of 350 random jobs: [what was tried](bug-drifting-loads-stand-out.md).
 
-**Expected failure.** `rebalanced-job-stalls-by-size.peaks.py`, in `tests/known_issues/answers`.
+**Outcome: two truths give one trace.** A rank with 15% more load for one deal and one that is 15% slower then are the same
+rows. With [the loss table](loss-table.md) `diagnose` says that it computed 15% longer than its peers in those steps, with no
+cause and no host to exclude. Loads that move among many ranks are one imbalance. Tests:
+`statements::twins_of_load_and_pace_get_one_statement_with_no_cause`,
+`statements::loads_that_travel_or_drift_between_deals_are_one_line_of_imbalance`.

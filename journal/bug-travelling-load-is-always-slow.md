@@ -1,7 +1,5 @@
 # A short job with a travelling load gained ranks that are "always slow"
 
-**Partly open.**
-
 **Found by** a tester of the answers (a model) that had not written the code, as a lead. The model that mended it then compared random jobs with 0.3.0. It came with [an earlier fix](bug-fault-on-a-slow-rank.md), and was in no release.
 
 **How it showed.** A wave of 12% goes half way round 32 ranks in 12 steps. Ten ranks were slow throughout, where 0.3.0 names none.
@@ -20,4 +18,5 @@ Counting the loads' drift as their error, in under 24 steps, cut the jobs with a
 
 **Cost.** None is known.
 
-**Expected failure.** `tests/known_issues/answers/travelling-load-is-always-slow.py`.
+**Outcome: fixed.** With [the loss table](loss-table.md) the crest is one imbalance, since no gap parts it from the other
+loads. Test: `statements::loads_that_travel_or_drift_between_deals_are_one_line_of_imbalance`.

@@ -100,7 +100,10 @@ impl Bars {
                         && 2 * pieces.longest_ns[0] > least_ns * RUN_PARTS;
                     let middle = of_peers.get(column).or(of_job.get(column).filter(|_| is_lost));
                     if let Some([over_ns, to_ns]) = bar(column.kind, pieces, middle) {
-                        let over_ns = (over_ns as i64).max(to_ns as i64 + least_ns);
+                        // Slight delays count where there are enough pieces for them to add up.
+                        let runs = (pieces.amount.pieces as i64 / USUAL_PARTS as i64).max(1);
+                        let over_ns =
+                            (over_ns as i64).max(to_ns as i64 + (least_ns / runs).max(LEAST_NS));
                         let is_passed = pieces.longest_ns[0] > over_ns;
                         bars.0.extend(
                             is_passed.then_some(((rank, *column), [over_ns, to_ns as i64])),
