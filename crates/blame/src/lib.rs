@@ -6,16 +6,13 @@
 
 mod absence;
 mod account;
-#[allow(dead_code, reason = "only `why` still reads it")]
 mod bounds;
 mod diagnose;
 mod evidence;
-#[allow(dead_code, reason = "only `why` still reads it")]
 mod groups;
 mod heat;
 mod incident;
 mod memo;
-#[allow(dead_code, reason = "only `why` still reads it")]
 mod mended;
 mod path;
 mod read_ahead;
@@ -27,11 +24,9 @@ mod stats;
 mod steps;
 mod summary;
 mod tasks;
-#[allow(dead_code, reason = "only `why` still reads it")]
 mod timelines;
 mod view;
 mod waits;
-#[allow(dead_code, reason = "it is being rebuilt on the table")]
 mod why;
 
 pub use absence::Chunks;

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use ripplecast_sim::loss::{self, Cuts, LossTable, Pass};
 use ripplecast_sim::{
-    Amendments, DETAIL_BYTES_PER_EVENT, Probe, Rerun, Scenario, SimError, Tally, Totals, WaitBatch,
+    DETAIL_BYTES_PER_EVENT, Probe, Rerun, Scenario, SimError, Tally, Totals, WaitBatch,
 };
 use ripplecast_tile::{GraphPlan, Phase};
 use serde::{Deserialize, Serialize};
@@ -192,12 +192,8 @@ impl Run {
         let mut outcome = Outcome::default();
         match job {
             Job::Replay { cuts, phases, overruns } => {
-                (outcome.tally, outcome.account) = self.account_here(
-                    parts,
-                    (&Arc::default(), &cuts),
-                    phases,
-                    &Delays::new(overruns),
-                )?;
+                (outcome.tally, outcome.account) =
+                    self.account_here(parts, &cuts, phases, &Delays::new(overruns))?;
             }
             Job::Losses(pass, parts) => outcome.losses = self.read_losses(&pass, &parts)?,
             Job::Mends(each) => {
@@ -297,7 +293,7 @@ impl Run {
     fn account_here(
         &self,
         parts: Vec<Range<u32>>,
-        amendments: (&Arc<Amendments>, &Arc<Cuts>),
+        cuts: &Arc<Cuts>,
         phases: Option<Phases>,
         delays: &Delays,
     ) -> Result<(Tally, Account)> {
@@ -307,8 +303,7 @@ impl Run {
                 phases.clone().map(|own| Accountant::new(self.replayer.model(), own, delays));
             let mut take = accountant.as_mut().map(|own| |batch: WaitBatch<'_>| own.take(batch));
             let watch = take.as_mut().map(|own| own as &mut dyn FnMut(WaitBatch<'_>));
-            let tally =
-                self.replayer.amended(amendments, (windows, threads), watch, || self.go_on())?;
+            let tally = self.replayer.amended(cuts, (windows, threads), watch, || self.go_on())?;
             Ok::<_, BlameError>((tally, accountant.map(|own| own.account).unwrap_or_default()))
         };
         let merge = |mut all: (Tally, Account), own: (Tally, Account)| {

@@ -1,151 +1,20 @@
-//! Replays a published run with some pieces of work shortened, as no scenario could list them all.
-//!
-//! Amendments rewrite a program's times just before it runs, after all that the run's own scenario
-//! does to them. They need no detail, and never lengthen anything. Nor does a `--trim` of whole pieces.
+//! Applies a `--trim` of whole pieces to programs, and replays a published run with cuts.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
-use ripplecast_tile::{GraphPlan, Phase, Program, RegionId, ShardId, WindowId, WorkKind};
-use ripplecast_trace::{Nanos, RankId};
-use serde::{Deserialize, Serialize};
+use ripplecast_tile::{GraphPlan, Phase, Program, ShardId, WindowId};
+use ripplecast_trace::Nanos;
 
 use crate::loss::Cuts;
 use crate::model::{Rule, Rules};
 use crate::replay::task;
-use crate::rewrite::{Edit, Kinds, Regions, rewrite};
+use crate::rewrite::{Edit, Regions, rewrite};
 use crate::scenario::changes::{Change, Times};
-use crate::scenario::select::{disjoint, overlaps};
 use crate::{Model, Probe, Replayer, SimError, Tally, Wait, run_task};
 
 /// Waits are handed over after about so many events, which bounds the memory that they take.
 const BATCH_EVENTS: u64 = 2_000_000;
-
-/// Where a rank's time goes, apart from waiting.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Activity {
-    Compute,
-    /// The residuals of calls.
-    Calls,
-    /// The tracer's time, and time off the processor.
-    Away,
-}
-
-impl Activity {
-    pub fn of(kind: WorkKind) -> Self {
-        match kind {
-            WorkKind::Compute => Self::Compute,
-            WorkKind::OffCpu | WorkKind::Tracer => Self::Away,
-            _ => Self::Calls,
-        }
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Shortening {
-    /// Keeps this share of every piece.
-    Scale(f32),
-    /// Keeps this share of every call that communicates, and of the transfers that it waits for.
-    Transfers(f32),
-    /// Cuts the pieces that are over one length to another.
-    Trim { over_ns: f32, to_ns: f32 },
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Amendment {
-    pub rank: RankId,
-    pub phases: RangeInclusive<Phase>,
-    /// `None` is every region.
-    pub region: Option<RegionId>,
-    pub activity: Activity,
-    pub by: Shortening,
-}
-
-impl Amendment {
-    fn edit(&self) -> Edit<'static> {
-        let kinds = match (self.activity, self.by) {
-            (Activity::Compute, _) => Kinds::of(WorkKind::Compute),
-            (Activity::Calls, Shortening::Transfers(_)) => Kinds::TRANSFERS.and(Kinds::EDGES),
-            (Activity::Calls, _) => Kinds::CALLS,
-            (Activity::Away, _) => Kinds::of(WorkKind::OffCpu).and(Kinds::of(WorkKind::Tracer)),
-        };
-        let (over_ns, kept, most_ns) = match self.by {
-            Shortening::Scale(kept) | Shortening::Transfers(kept) => (0, kept.min(1.), i64::MAX),
-            Shortening::Trim { over_ns, to_ns } => (over_ns as i64, 1., to_ns as i64),
-        };
-        let regions = self.region.map_or(Regions::All, Regions::One);
-        Edit { over_ns, most_ns, ..Edit::keeping(kinds, regions, kept.into()) }
-    }
-
-    /// What is left of a piece that it covers.
-    pub fn left_ns(&self, ns: i64) -> i64 {
-        self.edit().left_ns(ns)
-    }
-}
-
-/// As in a scenario, a piece is trimmed first and scaled afterwards.
-#[derive(Debug, Default)]
-pub struct Amendments {
-    /// By rank and first phase, each with the last phase of any of its rank's up to it.
-    all: Vec<(Amendment, Phase)>,
-    /// Where each rank's begin, and the last one's end.
-    firsts: Vec<u32>,
-    /// For each shard, the phases in which it has any: ascending, and apart.
-    reach: Vec<Vec<RangeInclusive<Phase>>>,
-    has_transfers: bool,
-}
-
-impl Amendments {
-    pub fn new(plan: &GraphPlan, list: impl IntoIterator<Item = Amendment>) -> Self {
-        let mut all = Vec::from_iter(list.into_iter().map(|own| (*own.phases.end(), own)));
-        all.sort_by_key(|(_, own)| (own.rank, *own.phases.start()));
-        let (places, mut reach) = (plan.rank_places(), vec![Vec::new(); plan.shards.len()]);
-        for at in 0..all.len() {
-            if at > 0 && all[at - 1].1.rank == all[at].1.rank {
-                all[at].0 = all[at].0.max(all[at - 1].0);
-            }
-            reach[places[all[at].1.rank.index()].0.index()].push(all[at].1.phases.clone());
-        }
-        let reach = reach.into_iter().map(disjoint).collect();
-        let has_transfers = all.iter().any(|own| matches!(own.1.by, Shortening::Transfers(_)));
-        let mut firsts = Vec::new();
-        (0..).zip(&all).for_each(|(at, own)| firsts.resize(own.1.rank.index() + 1, at));
-        firsts.push(all.len() as u32);
-        let all = all.into_iter().map(|(last, own)| (own, last)).collect();
-        Self { all, firsts, reach, has_transfers }
-    }
-
-    pub fn list(&self) -> Vec<Amendment> {
-        self.all.iter().map(|(own, _)| own.clone()).collect()
-    }
-
-    /// Adds those of a rank in a phase, in the order in which they apply.
-    fn edits_of(&self, rank: RankId, phase: Phase, edits: &mut Vec<Edit<'_>>) {
-        let Some(&[first, end]) = self.firsts.get(rank.index()..rank.index() + 2) else { return };
-        let own = &self.all[first as usize..end as usize];
-        let begun = &own[..own.partition_point(|own| *own.0.phases.start() <= phase)];
-        let near = begun.iter().rev().take_while(|own| own.1 >= phase);
-        edits.extend(near.filter(|own| phase <= *own.0.phases.end()).map(|own| own.0.edit()));
-        edits.sort_by_key(|own| own.most_ns == i64::MAX);
-    }
-
-    pub(crate) fn reach(&self, plan: &GraphPlan, window: WindowId, shard: ShardId) -> bool {
-        let Some(ranges) = self.reach.get(shard.index()) else { return false };
-        plan.windows[window.index()].phases.iter().any(|held| overlaps(ranges, held))
-    }
-
-    /// Whether they may change anything in these windows.
-    pub fn touch(&self, plan: &GraphPlan, mut windows: Range<u32>) -> bool {
-        let shards = || (0..self.reach.len() as u32).map(ShardId);
-        windows.any(|at| shards().any(|shard| self.reach(plan, WindowId(at), shard)))
-    }
-
-    /// The program of a tile with these ranks, amended.
-    pub(crate) fn apply(&self, ranks: &[RankId], program: Program) -> Program {
-        let of = |rank, phase, edits: &mut _| self.edits_of(rank, phase, edits);
-        rewrite((ranks, program), of, self.has_transfers)
-    }
-}
 
 impl Rule {
     /// The edit of a trim that a program can show.
@@ -178,7 +47,7 @@ impl Rules {
             };
             edits.extend(trims.iter().filter(holds).map(|own| own.1));
         };
-        rewrite((&plan.shards[shard.index()].ranks, program), of, false)
+        rewrite((&plan.shards[shard.index()].ranks, program), of)
     }
 }
 
@@ -191,11 +60,11 @@ pub struct WaitBatch<'a> {
 }
 
 impl Replayer {
-    /// Simulates some windows again with amendments, and hands over their waits if there is a
-    /// `watch`. Amended windows must begin a segment. It gives up at the first failure of `go_on`.
+    /// Simulates some windows again with cuts, and hands over their waits if there is a
+    /// `watch`. Windows with cuts must begin a segment. It gives up at the first failure of `go_on`.
     pub fn amended<E: From<SimError>>(
         &self,
-        (amendments, cuts): (&Arc<Amendments>, &Arc<Cuts>),
+        cuts: &Arc<Cuts>,
         (windows, threads): (Range<u32>, usize),
         mut watch: Option<&mut dyn FnMut(WaitBatch<'_>)>,
         go_on: impl Fn() -> Result<(), E>,
@@ -209,8 +78,7 @@ impl Replayer {
             })),
             None => Probe::blind(),
         };
-        let model =
-            Arc::new(Model::clone(self.model()).amended(amendments).cut(cuts).probed(Some(probe)));
+        let model = Arc::new(Model::clone(self.model()).cut(cuts).probed(Some(probe)));
         let (mut tally, mut state) =
             (Tally::default(), self.walk(WindowId(windows.start))?.state());
         let segment_start = |window: u32| model.segment_of(WindowId(window)).start;

@@ -32,7 +32,7 @@ mod vector;
 mod what_if;
 mod work;
 
-pub use amend::{Activity, Amendment, Amendments, Shortening, WaitBatch};
+pub use amend::WaitBatch;
 pub use balance::MAX_BALANCED;
 pub use calibration::Calibration;
 pub use detail::{DETAIL_BYTES_PER_EVENT, ShardDetail, WindowDetail};
@@ -56,7 +56,7 @@ pub use scenario::{
 pub use tolerance::LatencySearch;
 pub use totals::{RankTotals, RegionTotals, Totals, TotalsPlan};
 pub use vector::InstructionSet;
-pub use work::{Piece, ReadTiles, Work, WorkSource, lanes_where};
+pub use work::{ReadTiles, WorkSource};
 
 /// Goes up whenever the same trace and scenario would give another timeline.
 pub const MODEL_VERSION: u32 = 5;

@@ -14,7 +14,6 @@ use ripplecast_tile::{
 };
 use ripplecast_trace::{Nanos, RankId};
 
-use crate::amend::Amendments;
 use crate::balance::Balance;
 use crate::digest::{draw, mix};
 use crate::effects::MAX_KERNEL_FACTOR;
@@ -119,8 +118,6 @@ pub(crate) struct Rules {
     pub network: Network,
     /// If it is an end of the range of a change of network: which, and the networks that may have been recorded.
     pub end: Option<(End, Vec<Rival>)>,
-    /// What shortens its work after all the rules.
-    pub amendments: Option<Arc<Amendments>>,
     /// What shortens it last: each round of `--mend` once it is measured, and then a question's own.
     pub cuts: Vec<Arc<OnceLock<Arc<Cuts>>>>,
     pub seed: u64,
@@ -134,7 +131,6 @@ impl Rules {
             patterns: Vec::new(),
             network: plan.network,
             end: None,
-            amendments: None,
             cuts: Vec::new(),
             seed: 0,
         }
@@ -171,17 +167,8 @@ impl Rules {
         self.cuts.iter().map(|cuts| &**cuts.get().expect("a model is measured before it is used"))
     }
 
-    pub fn amendments_in(
-        &self,
-        plan: &GraphPlan,
-        window: WindowId,
-        shard: ShardId,
-    ) -> Option<&Amendments> {
-        self.amendments.as_deref().filter(|own| own.reach(plan, window, shard))
-    }
-
     /// Whether a tile has a change that its program cannot show: one to a single event, or a factor
-    /// that is too large for the kernel, or any that amendments come after.
+    /// that is too large for the kernel, or any that cuts come after.
     pub fn changes_an_event(&self, plan: &GraphPlan, window: WindowId, shard: ShardId) -> bool {
         self.in_shard(shard).any(|(_, rule)| {
             (rule.edits() && rule.program_trim().is_none()
@@ -192,9 +179,7 @@ impl Rules {
             cuts.need_events(plan, (window, shard))
                 || cuts.reach(plan, (window, shard))
                     && self.changes_work_before_cuts(plan, window, shard)
-        }) || self.amendments.is_some()
-            && self.changes_work(plan, window, shard)
-            && self.amendments_in(plan, window, shard).is_some()
+        })
     }
 
     /// What one source's draws share in the segment that was recorded from `segment` on.
@@ -325,7 +310,7 @@ impl Model {
         let end = end.map(|end| (end, plan.rivals.iter().map(rival).collect()));
         let cuts = mending::rounds(&rules).iter().map(|_| Arc::default()).collect();
         let seed = changes.seed;
-        let variants = vec![Rules { rules, patterns, network, end, amendments: None, cuts, seed }];
+        let variants = vec![Rules { rules, patterns, network, end, cuts, seed }];
         limits::check_overlaps(&plan, &variants[0])?;
         limits::check_work(&plan, &variants[0], 0.)?;
         let instructions = InstructionSet::default();
@@ -342,11 +327,6 @@ impl Model {
             probe: None,
             instructions,
         })
-    }
-
-    pub(crate) fn amended(mut self, amendments: &Arc<Amendments>) -> Self {
-        self.variants[0].amendments = Some(amendments.clone());
-        self
     }
 
     /// With cuts that come after all its own changes.

@@ -2,7 +2,6 @@
 //!
 //! Only the packs that a change may touch are read, and the others are copied as they are.
 
-use ripplecast_tile::edges::EdgeReader;
 use ripplecast_tile::packed::{self, Pack, SHORT_BITS};
 use ripplecast_tile::program::{Class, Code, LANES, Mask, Preamble, lanes_of};
 use ripplecast_tile::{Phase, Program, RegionId, WorkKind};
@@ -14,13 +13,11 @@ use crate::scenario::select::Selection;
 /// Regions share so many marks, by their numbers.
 const REGION_MARKS: usize = 128;
 
-/// Some kinds of work, and maybe the edges that calls wait for.
+/// Some kinds of work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Kinds(u16);
 
 impl Kinds {
-    const EDGE_BIT: usize = 15;
-    pub const EDGES: Self = Self(1 << Self::EDGE_BIT);
     /// The calls that communicate.
     pub const TRANSFERS: Self = Self::of(WorkKind::PointToPoint)
         .and(Self::of(WorkKind::Collective))
@@ -39,7 +36,8 @@ impl Kinds {
         match kind {
             TimeKind::Compute | TimeKind::Polling => Self::of(WorkKind::Compute),
             TimeKind::Calls => Self::CALLS_BUT_FILES,
-            TimeKind::Transfers => Self::EDGES,
+            // They lie in edges, and in no piece of work.
+            TimeKind::Transfers => Self(0),
             TimeKind::Files => Self::of(WorkKind::File),
             TimeKind::OffCpu => Self::of(WorkKind::OffCpu),
             TimeKind::Tracer => Self::of(WorkKind::Tracer),
@@ -86,10 +84,8 @@ impl<'a> Edit<'a> {
         if is_covered { ((ns as f64 * self.kept) as i64).min(self.most_ns) } else { ns }
     }
 
-    /// An edge has no class.
     #[inline(always)]
-    fn covers(&self, class: Option<Class>) -> bool {
-        let Some(Class { region, kind }) = class else { return self.kinds.0 & Kinds::EDGES.0 != 0 };
+    fn covers(&self, Class { region, kind }: Class) -> bool {
         self.kinds.has(kind)
             && match self.regions {
                 Regions::All => true,
@@ -125,7 +121,6 @@ impl Active<'_> {
             if let Regions::One(region) = edit.regions {
                 self.regions[region.index() % REGION_MARKS] |= 1 << lane;
                 kinds[0] |= edit.kinds.0;
-                kinds[1] |= edit.kinds.0 & Kinds::EDGES.0;
             } else {
                 kinds[1] |= edit.kinds.0;
             }
@@ -144,7 +139,7 @@ impl Active<'_> {
     }
 
     #[inline(always)]
-    fn left_ns(&self, lane: usize, class: Option<Class>, ns: i64) -> i64 {
+    fn left_ns(&self, lane: usize, class: Class, ns: i64) -> i64 {
         if ns <= self.over_ns[lane] {
             return ns;
         }
@@ -154,15 +149,14 @@ impl Active<'_> {
 }
 
 /// Gives each piece of work the length that is left of it. `edits_of` adds those of a rank and phase
-/// to a list, in the order in which they apply. They reach edges only `with_edges`.
+/// to a list, in the order in which they apply.
 pub(crate) fn rewrite<'a>(
     (ranks, program): (&[RankId], Program),
     edits_of: impl Fn(RankId, Phase, &mut Vec<Edit<'a>>),
-    with_edges: bool,
 ) -> Program {
     let times = with_newer_instructions(
         #[inline(always)]
-        || edited_times((ranks, &program), edits_of, with_edges),
+        || edited_times((ranks, &program), edits_of),
     );
     if times.is_empty() { program } else { Program { times: times.into(), ..program } }
 }
@@ -172,10 +166,8 @@ pub(crate) fn rewrite<'a>(
 fn edited_times<'a>(
     (ranks, program): (&[RankId], &Program),
     edits_of: impl Fn(RankId, Phase, &mut Vec<Edit<'a>>),
-    with_edges: bool,
 ) -> Vec<u8> {
-    let (wiring, Preamble { link_cost_ns, mut rest, .. }) = (&*program.wiring, program.preamble());
-    let mut edges = EdgeReader { stream: &wiring.edge_stream, lowest: 0 };
+    let (wiring, Preamble { mut rest, .. }) = (&*program.wiring, program.preamble());
     let mut bundles = Vec::from_iter(ranks.chunks(LANES).map(|bundle| {
         Pack::take(&mut rest, bundle.len() as u32);
         let (edits, over_ns, kinds) = Default::default();
@@ -190,38 +182,25 @@ fn edited_times<'a>(
             continue;
         }
         let (first, pack) = (place(rest), Pack::take(&mut rest, mask.count_ones()));
-        let (active, mut links, mut class) = (&mut bundles[bundle], None, None);
-        let lanes = match code {
-            Code::Work => active.lanes(*class.insert(wiring.classes[instruction.operand as usize])),
-            Code::Edge | Code::Cut if with_edges => {
-                links = Some(edges.take(mask).1);
-                if code == Code::Edge { active.kinds[1][Kinds::EDGE_BIT] } else { 0 }
+        let active = &mut bundles[bundle];
+        if code == Code::Enter {
+            active.forget(mask);
+            for (lane, at) in lanes_of(mask).zip(0..) {
+                let Some(&rank) = ranks.get(bundle * LANES + lane) else { continue };
+                active.edits[lane].clear();
+                edits_of(rank, Phase(pack.get(at) as u32), &mut active.edits[lane]);
+                active.mark(lane);
             }
-            Code::Enter => {
-                active.forget(mask);
-                for (lane, at) in lanes_of(mask).zip(0..) {
-                    let Some(&rank) = ranks.get(bundle * LANES + lane) else { continue };
-                    active.edits[lane].clear();
-                    edits_of(rank, Phase(pack.get(at) as u32), &mut active.edits[lane]);
-                    active.mark(lane);
-                }
-                0
-            }
-            _ => 0,
-        };
-        if lanes & mask == 0 {
+        }
+        if code != Code::Work {
             continue;
         }
+        let class = wiring.classes[instruction.operand as usize];
         let (mut values, mut changed) = ([0; LANES], 0 as Mask);
-        for lane in lanes_of(lanes & mask) {
+        for lane in lanes_of(active.lanes(class) & mask) {
             let at = (mask & !(Mask::MAX << lane)).count_ones();
-            let (ns, link) = (pack.get(at), links.map(|own| own.of_lane(mask, lane as u32)));
-            let left_ns = match link.and_then(|link| link_cost_ns.get(link as usize)) {
-                Some(dearest_ns) => {
-                    dearest_ns - active.left_ns(lane, None, (dearest_ns - ns).max(0))
-                }
-                None => active.left_ns(lane, class, ns),
-            };
+            let ns = pack.get(at);
+            let left_ns = active.left_ns(lane, class, ns);
             values[at as usize % LANES] = left_ns;
             changed |= Mask::from(left_ns != ns) << at;
         }

@@ -337,24 +337,15 @@ impl WorkSource<'_> {
         self.model.plan()
     }
 
-    /// Hands over the work in some windows of one shard. `take` is compiled for the processor's vectors
+    /// Hands over the work and the transfers in some windows of one shard. `take` is compiled for the processor's vectors
     /// as far as it is `#[inline(always)]`.
-    pub fn work(
-        &self,
-        place: (ShardId, Range<u32>),
-        take: impl FnMut(Work<'_>),
-    ) -> Result<(), SimError> {
-        self.work_and_transfers(place, false, take)
-    }
-
-    pub(crate) fn work_and_transfers(
+    pub(crate) fn work(
         &self,
         (shard, windows): (ShardId, Range<u32>),
-        with_transfers: bool,
         mut take: impl FnMut(Work<'_>),
     ) -> Result<(), SimError> {
         let (Self { model, rules, read }, mut decoder) = (*self, Decoder::default());
-        let mut reader = Reader { with_transfers, ..Reader::default() };
+        let mut reader = Reader { with_transfers: true, ..Reader::default() };
         for window in windows.map(WindowId) {
             let program = if model.costs() == Costs::Model
                 || rules.changes_work(model.plan(), window, shard)
@@ -383,13 +374,5 @@ impl Replayer {
             (self.model(), &|read: &Read| go_on().and_then(|()| self.source.read(read)));
         self.measure(model)?;
         take(&WorkSource { model, rules: &model.variants[0], read })
-    }
-
-    pub fn work(
-        &self,
-        place: (ShardId, Range<u32>),
-        take: impl FnMut(Work<'_>),
-    ) -> Result<(), SimError> {
-        self.with_work(|| Ok(()), |source| source.work(place, take))
     }
 }

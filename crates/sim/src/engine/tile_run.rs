@@ -160,12 +160,6 @@ impl TileRun {
         } else {
             program
         };
-        let program = match rules.amendments_in(model.plan(), window, shard) {
-            Some(amendments) => {
-                amendments.apply(&model.plan().shards[shard.index()].ranks, program)
-            }
-            None => program,
-        };
         let (plan, wiring, preamble) = (model.plan(), &*program.wiring, program.preamble());
         let recorded_ns = dearest_of(&preamble.link_cost_ns);
         let prices = Prices::new(setting, wiring, preamble.link_cost_ns, fractions.is_some())?;

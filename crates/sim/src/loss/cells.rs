@@ -86,9 +86,8 @@ pub(super) fn read_into<S: Sink>(
 ) -> Result<S, SimError> {
     let ranks = source.plan().shards[shard.index()].ranks.len();
     let mut bundles = vec![Polls::default(); ranks.div_ceil(LANES)];
-    source.work_and_transfers(
+    source.work(
         (shard, windows),
-        true,
         #[inline(always)]
         |work| match work.is_transfer {
             true => sink.add(TimeKind::Transfers, work),

@@ -193,7 +193,7 @@ impl Cuts {
         let edits = |rank, phase, edits: &mut Vec<_>| {
             edits.extend(self.of(rank, phase).into_iter().map(Cut::edit));
         };
-        rewrite((ranks, program), edits, false)
+        rewrite((ranks, program), edits)
     }
 
     pub(crate) fn in_events(&self, ranks: &[RankId], tile: &Tile, lengths: &mut Lengths) {
