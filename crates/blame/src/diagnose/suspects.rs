@@ -179,7 +179,10 @@ impl Case<'_> {
 
     /// Losses in calls that are nobody's are one suspect if they come at one time, in whichever groups.
     fn of_calls(&self, mut lines: Vec<(usize, Line)>) -> Vec<Suspect> {
-        lines.sort_by_key(|(_, line)| Reverse(line.lost_ns));
+        // The first of each says when it was, which ranks without steps cannot.
+        lines.sort_by_key(|(group, line)| {
+            (self.plan.groups[*group].steps.is_empty(), Reverse(line.lost_ns))
+        });
         let span_ns = |line: &Line| {
             self.run.summary.span_ns(&(Phase(*line.extent().start())..=Phase(*line.extent().end())))
         };
@@ -206,6 +209,9 @@ impl Case<'_> {
                 Some(known) => known.elsewhere.push(new),
                 None => found.push(new),
             }
+        }
+        for suspect in &mut found {
+            suspect.line.lost_ns += suspect.elsewhere.iter().map(|it| it.line.lost_ns).sum::<i64>();
         }
         found
     }

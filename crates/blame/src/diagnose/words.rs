@@ -150,8 +150,11 @@ pub(super) fn loss(case: &Case, finding: &Finding) -> String {
     let state = crate::why::words::not_running(finding.cause);
     let who = match finding.kind {
         FindingKind::Communication => {
+            let is_shared =
+                evidence.reference != Reference::Peers || evidence.time == TimeSpent::Transfers;
+            let like = if is_shared { ", as on a slower network" } else { "" };
             return format!(
-                "calls and transfers took {amount} longer {}{place}{during}, as on a slower network",
+                "calls and transfers took {amount} longer {}{place}{during}{like}",
                 match evidence.reference {
                     Reference::Usual => "than in the usual step",
                     Reference::Piece => "than usual",

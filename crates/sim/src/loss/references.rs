@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ripplecast_tile::GraphPlan;
+use ripplecast_tile::{GraphPlan, StepGroup};
 use serde::{Deserialize, Serialize};
 
 use super::cells::{Cell, Track};
@@ -55,12 +55,20 @@ pub(super) fn in_steps(series: &[Median], steps: usize) -> Range<usize> {
     first..end
 }
 
+/// Whether a region runs in too few steps to have a usual length. The first and the last of found steps
+/// may hold start-up and shut-down, whose work is no loss.
+pub(super) fn is_rare(plan: &GraphPlan, group: &StepGroup, steps: &[Median]) -> bool {
+    let is_at_an_end = |step: &Median| [1, group.steps.len()].contains(&(step.row as usize));
+    steps.len() < FEWEST && !(plan.steps_are_found && steps.iter().any(is_at_an_end))
+}
+
 /// Compute that a few peers do only once or twice is compared with the others, who have none.
 pub(super) fn count_absent_peers(plan: &GraphPlan, groups: &[PeerGroup], medians: &mut Medians) {
     for (&(peers, _), series) in medians.iter_mut().filter(|it| it.0.1.kind == TimeKind::Compute) {
         let peers = &groups[peers as usize];
         let steps = in_steps(series, plan.groups[peers.group].steps.len());
-        let is_rare = steps.len() < FEWEST;
+        let group = &plan.groups[peers.group];
+        let is_rare = is_rare(plan, group, &series[steps.clone()]);
         for median in series[steps].iter_mut().filter(|median| {
             is_rare
                 && 2 * (median.ranks as usize) < peers.ranks.len()

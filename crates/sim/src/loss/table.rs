@@ -13,8 +13,8 @@ use super::entries::{Delay, Level, Pace, Slowdown};
 use super::levels::Levels;
 use super::outliers::slow_ranks;
 use super::peers::PeerGroup;
-use super::references::{Median, Medians, SeriesKey, in_steps, median_in};
-use super::thresholds::{DEVIATIONS, FEWEST, LEAST_SHARE, RARE_STEPS, USUAL_PARTS};
+use super::references::{Median, Medians, SeriesKey, in_steps, is_rare, median_in};
+use super::thresholds::{DEVIATIONS, LEAST_SHARE, RARE_STEPS, USUAL_PARTS};
 use super::usual;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -162,7 +162,8 @@ impl LossTable {
                     (step.amount.ns - step.low_ns) as f64
                         * (4. * delayed() / f64::from(step.ranks)).min(1.)
                 };
-                let is_rare = steps.len() < FEWEST && column.kind == TimeKind::Compute;
+                let is_rare =
+                    is_rare(plan, &plan.groups[group], steps) && column.kind == TimeKind::Compute;
                 let slowdown = match found.excess_ns {
                     _ if is_rare && step.amount.ns >= RARE_STEPS[1] * step_ns.max(least_ns) => {
                         Slowdown { usual: Amount::default(), excess_ns: step.amount.ns, ..slowdown }
