@@ -13,7 +13,7 @@ use super::column::{Amount, Column, TimeKind};
 use super::entries::{Delay, Trim};
 use super::levels::Paired;
 use super::peers::PeerGroup;
-use super::stats::stand_out;
+use super::stats::{median, stand_out};
 use super::thresholds::{DEVIATIONS, FEWEST, LONG_PIECE, MOST_SCATTER, RUN_PARTS, SPIKE};
 use crate::SimError;
 use crate::work::{Piece, WorkSource};
@@ -126,8 +126,13 @@ impl Judge<'_> {
         let level = |pair: &Paired| if self.is_step(pair.cell.row) { series.level } else { 1. };
         let ratio = |pair: &Paired| pair.ratio(least_ns) / level(pair);
         let in_steps = series.paired.iter().filter(|pair| self.is_step(pair.cell.row));
-        let marks =
-            stand_out(&Vec::from_iter(in_steps.map(ratio)), series.scatter, kind.least_share());
+        // Part of the scatter is a time and no share, so it is wider in the lighter steps.
+        let typical_ns = median(in_steps.clone().map(|pair| pair.expected_ns));
+        let weighed = in_steps.map(|pair| {
+            let weight = (pair.expected_ns + least_ns as f64) / (typical_ns + least_ns as f64);
+            1. + (ratio(pair) - 1.) * weight.min(1.)
+        });
+        let marks = stand_out(&Vec::from_iter(weighed), series.scatter, kind.least_share());
         let mut marks = marks.into_iter();
         // Nothing tells how much start-up scatters.
         let bar = 1. + DEVIATIONS * series.scatter.max(MOST_SCATTER);

@@ -13,7 +13,7 @@ use super::stats::{Histogram, scatter, usual_level};
 use super::thresholds::{DEVIATIONS, FEWEST, MOST_SCATTER, WIDEST_SCATTER};
 
 /// Ratios are kept as whole numbers of this part.
-const UNIT: f64 = 1e-5;
+const UNIT: f64 = 1e-4;
 
 /// A cell that has peers.
 #[derive(Clone, Copy)]
@@ -41,8 +41,9 @@ impl<'a> Paired<'a> {
 /// The levels that ranks keep in some epochs. Those of other ranks and of later epochs merge into it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Survey {
-    /// For each epoch, the level and the number of steps.
-    levels: BTreeMap<(RankId, Column), Vec<(u64, u32)>>,
+    /// For each epoch: the level if the rank's own scatter is mostly stalls, that if all its peers
+    /// scatter as widely, and the number of steps.
+    levels: BTreeMap<(RankId, Column), Vec<([u32; 2], u32)>>,
     scatters: BTreeMap<SeriesKey, Vec<u64>>,
     histograms: BTreeMap<SeriesKey, Histogram>,
 }
@@ -69,8 +70,11 @@ impl Survey {
         let telling = Vec::from_iter(telling.map(|(_, &ratio)| ratio));
         let (own, least) = (scatter(&telling), key.1.kind.least_share());
         let capped = own.min(MOST_SCATTER.max(least));
-        let level = usual_level(&ratios, (DEVIATIONS * capped).max(least));
-        self.levels.insert((rank, key.1), vec![((level / UNIT) as u64, steps.len() as u32)]);
+        let level =
+            |scatter: f64| (usual_level(&ratios, (DEVIATIONS * scatter).max(least)) / UNIT) as u32;
+        let (narrow, wide) = (level(capped), (own > capped).then(|| level(own)));
+        self.levels
+            .insert((rank, key.1), vec![([narrow, wide.unwrap_or(narrow)], steps.len() as u32)]);
         // Of two peers, the one that tells may be the one that stalls all the time.
         let own = match (4 * telling.len() >= ratios.len(), peers.ranks.len() < FEWEST) {
             (true, true) => capped,
@@ -104,13 +108,16 @@ impl Survey {
         let mut all = Levels { levels: BTreeMap::new(), scatters: scatters.collect() };
         for ((rank, column), epochs) in self.levels {
             let steps = epochs.iter().map(|epoch| epoch.1 as usize).sum::<usize>();
-            if steps < FEWEST || epochs.iter().all(|epoch| epoch.0 as f64 * UNIT <= 1.) {
+            if steps < FEWEST || epochs.iter().all(|epoch| f64::from(epoch.0[1]) * UNIT <= 1.) {
                 continue;
             }
             // Each epoch counts by its share of the steps, to a sixty-fourth of the mean.
             let copies = |count: u32| (64 * epochs.len() * count as usize).div_ceil(steps);
-            let each = epochs.iter().flat_map(|&(level, count)| vec![level as f64; copies(count)]);
             let reach = all.scatter((rank_peers[rank.index()], column));
+            let which = usize::from(reach > MOST_SCATTER.max(column.kind.least_share()));
+            let each = epochs
+                .iter()
+                .flat_map(|&(levels, count)| vec![f64::from(levels[which]); copies(count)]);
             let level = usual_level(&Vec::from_iter(each), reach.max(column.kind.least_share()));
             if level * UNIT > 1. {
                 all.levels.insert((rank, column), level as u64);

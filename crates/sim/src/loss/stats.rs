@@ -97,10 +97,15 @@ fn level_from(values: &[f64], lowest: usize, reach: f64) -> f64 {
     median(values.iter().copied().filter(|&value| value <= low * (1. + reach)))
 }
 
+/// The ratio over which one value stands out.
+pub(super) fn bar(scatter: f64, least: f64) -> f64 {
+    libm::pow(1. + scatter, DEVIATIONS).max(1. + least)
+}
+
 /// Marks the values of a series that stand out above 1: alone, or as part of a stretch that does. They
 /// scatter by a share, and no `least` share counts.
 pub fn stand_out(ratios: &[f64], scatter: f64, least: f64) -> Vec<bool> {
-    let bar = 1. + (DEVIATIONS * scatter).max(least);
+    let bar = bar(scatter, least);
     let mut marks = Vec::from_iter(ratios.iter().map(|&ratio| ratio > bar));
     // A stretch is a run with the greatest sum above a margin, among the values that are left.
     let left = Vec::from_iter((0..ratios.len()).filter(|&at| !marks[at]));

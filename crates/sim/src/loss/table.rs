@@ -1,6 +1,6 @@
 //! The finished table, and what answers ask of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use ripplecast_tile::{GraphPlan, Phase, RegionId};
@@ -14,6 +14,7 @@ use super::levels::Levels;
 use super::outliers::slow_ranks;
 use super::peers::PeerGroup;
 use super::references::{Median, Medians, SeriesKey, in_steps, is_rare, median_in};
+use super::stats::bar;
 use super::thresholds::{DEVIATIONS, LEAST_SHARE, RARE_STEPS, USUAL_PARTS};
 use super::usual;
 
@@ -73,7 +74,7 @@ impl LossTable {
             medians,
             ..Self::default()
         };
-        let (mut highest, mut in_calls) = (1f64, Vec::new());
+        let (mut highest, mut in_calls, mut slight) = (1f64, Vec::new(), Vec::new());
         for ((rank, column), sums) in found.sums {
             table.totals[rank.index()].push((column, sums.all));
             if column.kind == TimeKind::Calls && sums.spent.ns > 2 * sums.expected_ns {
@@ -93,6 +94,9 @@ impl LossTable {
             let is_level = excess_ns >= least_ns.max((share * sums.expected_ns as f64) as i64);
             if !is_level && column.kind == TimeKind::Compute {
                 highest = highest.max(levels.of(rank, column));
+                if excess_ns >= least_ns.max((LEAST_SHARE * sums.expected_ns as f64) as i64) {
+                    slight.push(Level { rank, column, spent, reference, excess_ns });
+                }
             } else if is_level {
                 table.levels.push(Level { rank, column, spent, reference, excess_ns });
             }
@@ -105,12 +109,13 @@ impl LossTable {
                 *known_ns = libm::hypot(*known_ns as f64, error_ns) as i64;
             }
         }
-        table.bound_share =
-            highest * (1. + (DEVIATIONS * levels.most_scatter()).max(LEAST_SHARE)) - 1.;
+        table.bound_share = highest * bar(levels.most_scatter(), LEAST_SHARE) - 1.;
         table.slow = slow_ranks(plan, &table.peers, &table.paces);
-        table
-            .slow
-            .retain(|rank| table.levels.binary_search_by_key(rank, |level| level.rank).is_ok());
+        // A rank that stands out as a whole has its levels, though none of them does by itself.
+        slight.retain(|level| table.slow.binary_search(&level.rank).is_ok());
+        table.levels.extend(slight);
+        let levelled = BTreeSet::from_iter(table.levels.iter().map(|level| level.rank));
+        table.slow.retain(|rank| levelled.contains(rank));
         // Ranks differ in their calls by design. One that shares its core loses time there too.
         in_calls.retain(|level| {
             let pace = table.paces[level.rank.index()];
