@@ -113,24 +113,28 @@ impl Calls {
     }
 
     /// The phase of a loss outside calls that a span's calls may have waited for.
-    fn source(&self, span: &Span, last: Option<&Echo>) -> Option<u32> {
+    /// In a long stretch, the two must be about as long in the very same step.
+    fn source(&self, span: &Span, last: Option<&Echo>, is_brief: bool) -> Option<u32> {
         let (at, ns) = (*span.phases.start(), span.step_ns);
-        let is_like = |other_ns: i64| (ns / 2..=3 * ns).contains(&other_ns);
-        let passed_on =
-            last.filter(|it| at <= it.span.phases.end() + ECHO_STEPS && is_like(it.span.step_ns));
-        let near = [at]
-            .into_iter()
-            .chain(self.near(at))
-            .find(|&it| is_like(self.worst[it as usize].outside_ns));
+        let like_ns = if is_brief { ns / 2..=3 * ns } else { ns - ns / 5..=ns + ns / 2 };
+        let steps = [at].into_iter().chain(self.near(at).filter(|_| is_brief));
+        let near =
+            steps.into_iter().find(|&it| like_ns.contains(&self.worst[it as usize].outside_ns));
+        // A wave holds up a few ranks at a time, where a slower network holds up most in every step.
+        let passed_on = last.filter(|echo| {
+            let end = *echo.span.phases.end();
+            at <= end + ECHO_STEPS
+                && like_ns.contains(&echo.span.step_ns)
+                && (is_brief || 2 * self.worst[end as usize].slowdown_ns < ns)
+        });
         let transfers_ns = self.worst[at as usize].transfers_ns.iter().sum::<i64>();
-        near.or(passed_on.map(|it| it.source)).filter(|_| 3 * transfers_ns < ns)
+        near.or(passed_on.map(|echo| echo.source)).filter(|_| 3 * transfers_ns < ns)
     }
 
     /// Once every rank has had its own: the echoes, and by step group the lines that are nobody's.
     pub fn rest(&self, case: &Case) -> (Vec<Echo>, Vec<(usize, Line)>) {
-        // Only calls that the graph does not link pass a wait on. A rank that is frozen in a call holds up the others there.
+        // Only calls that the graph does not link pass a wait on.
         let is_unlinked = !case.plan.unmodelled.is_empty();
-        let has_frozen = case.table.delays.iter().any(|delay| delay.column.kind.is_away());
         let (mut echoes, mut unowned) = (Vec::new(), Vec::new());
         for (index, group) in case.plan.groups.iter().enumerate() {
             let span = |at: u32| {
@@ -142,21 +146,19 @@ impl Calls {
             };
             let spans = (group.start_up.0..=group.shut_down().0).filter_map(span).collect();
             for line in divide(spans, group.steps.len() as u32) {
+                let is_brief =
+                    line.phases().into_iter().all(|it| it.count() <= 1 + ECHO_STEPS as usize);
                 let (mut own, mut left) = (Vec::<Echo>::new(), Vec::new());
                 for span in line.spans.iter().cloned() {
-                    match self.source(&span, own.last().filter(|_| is_unlinked)) {
+                    match self.source(&span, own.last().filter(|_| is_unlinked), is_brief) {
                         Some(source) => own.push(Echo { source, span }),
                         None => left.push(span),
                     }
                 }
                 // A slower network may well meet another fault in some of its steps.
-                let is_brief = line
-                    .phases()
-                    .iter()
-                    .all(|phases| phases.clone().count() <= 1 + ECHO_STEPS as usize);
                 let echo_ns = own.iter().map(|echo| echo.span.step_ns).sum::<i64>();
                 match echo_ns as f64 >= DENSE_SHARE * line.lost_ns as f64
-                    && (is_unlinked || has_frozen || is_brief)
+                    && (is_unlinked || is_brief)
                     || line.steps < 2 * ECHO_STEPS
                 {
                     true => echoes.extend(own),

@@ -321,10 +321,8 @@ impl Case<'_> {
                 (counts.values().sum::<usize>() as f64, counts.values().max().copied());
             let together =
                 others.iter().filter(|it| 2 * it[0].0 >= ns && 4 * it[1].0 >= ns).count() as f64;
-            let is_on_few_nodes = || {
-                suspect.is_of_nodes
-                    && 3 * rank_ns.iter().filter(|&&it| 2 * it >= ns).count() <= rank_ns.len()
-            };
+            let like_ranks = rank_ns.iter().filter(|&&it| 2 * it >= ns).count();
+            let is_on_few_nodes = suspect.is_of_nodes && 3 * like_ranks <= rank_ns.len();
             let fills_the_rest = others.len() as u32 >= suspect.line.steps / 2
                 && hit >= MOVING_STEPS * others.len() as f64
                 && most.is_some_and(|most| {
@@ -338,7 +336,8 @@ impl Case<'_> {
                 && 3 * like.map(|it| it.2).sum::<usize>() > peers;
             suspect.entries == Entries::Delays(Some(Stage::Steps))
                 && (fills_the_rest || is_common)
-                && !is_on_few_nodes()
+                && like_ranks >= FEW_RANKS.min(peers)
+                && !is_on_few_nodes
         }
     }
 
@@ -387,14 +386,13 @@ impl Case<'_> {
                 });
                 let lost_ns = lost_ns.sum::<f64>() as i64;
                 let step_ns = (lost_ns / i64::from(all.end().0 - all.start().0 + 1)).max(1);
-                let is_part = |line: &mut Suspect| {
-                    line.entries == Entries::Delays(Some(Stage::Steps))
-                        && (*line.sizes_ns.end() < step_ns
-                            || line.line.steps as f64
-                                >= DENSE_SHARE * phases.clone().count() as f64
-                            || 2 * line.line.steps as usize > phases.clone().count()
-                                && are_alike(line.line.step_ns(), step_ns, OTHER_KIND))
-                        && line.ranks.iter().all(|rank| ranks.binary_search(rank).is_ok())
+                let is_part = |it: &mut Suspect| {
+                    let share = f64::from(it.line.steps) / phases.clone().count() as f64;
+                    let is_like = share > 0.5 && are_alike(it.line.step_ns(), step_ns, OTHER_KIND);
+                    it.entries == Entries::Delays(Some(Stage::Steps))
+                        && ranks.binary_search(&it.ranks[0]).is_ok()
+                        && (*it.sizes_ns.end() < step_ns
+                            || ranks.len() == 1 && (share >= DENSE_SHARE || is_like))
                 };
                 let parts = lines.extract_if(.., is_part).map(|line| *line.sizes_ns.end() + 1);
                 let entries = Entries::Levels { with_delays_ns: parts.max().unwrap_or(0) };

@@ -15,7 +15,7 @@ use crate::support::{Built, assert_near};
 
 /// The single seeds are task farms, but for a coupled job whose network is slow beside a stall, and
 /// the last two, which were once missed.
-const DIAGNOSED: &str = "0..11,35,61,81,97,101,196,30101,40439,40587";
+const DIAGNOSED: &str = "0..11,35,61,81,97,101,196,30101,40120,40439,40587";
 const BLOCKS: [&str; 2] = ["0..39", "1000000..1000059"];
 const ONCE_MISSED: &str = "\
     765,1224,2786,4077,5217,5493,10203,13828,14871,14885,15152,26773,28631,29429,29493,30720,\

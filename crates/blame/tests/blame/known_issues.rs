@@ -139,11 +139,7 @@ fn diagnose_misses() {
 fn diagnose_prices() {
     assert_misdiagnosed(
         Mispriced,
-        &[
-            (40507, &["ranks 2, 6 computed"]),
-            (40091, &["--delay rank=3,step=23,"]),
-            (40120, &["--network latency=+320000ns"]),
-        ],
+        &[(40507, &["ranks 2, 6 computed"]), (40091, &["--delay rank=3,step=23,"])],
     );
 }
 

@@ -104,6 +104,15 @@ fn a_fault_on_a_rank_that_is_slow_on_and_off_has_a_finding_within_its_steps() {
 }
 
 #[test]
+fn a_slower_network_is_no_echo_of_a_real_machines_hiccups() {
+    let Some(built) = real("lammps-melt-8", None) else { return };
+    let slower = built.under(&[("slow-comm", "step=142..251,by=316%")]);
+    let (found, cost_ns) = (slower.run.diagnose().unwrap(), slower.total_ns() - built.total_ns());
+    let mut each = found.findings.iter().filter(|it| it.kind == FindingKind::Communication);
+    assert_near(each.find(|it| it.first_step.is_some()).unwrap().gain_ns.0, cost_ns, cost_ns / 4);
+}
+
+#[test]
 fn a_far_slower_stretch_of_an_unsteady_rank_is_a_finding_of_its_own() {
     let Some(built) = real("lammps-melt-4-flush", None) else { return };
     for (first, last, by) in [(1143, 1508, 146), (2041, 2397, 62)] {

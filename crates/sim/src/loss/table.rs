@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
+use itertools::Itertools;
 use ripplecast_tile::{GraphPlan, Phase, RegionId};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,7 @@ use super::outliers::slow_ranks;
 use super::peers::PeerGroup;
 use super::references::{Median, Medians, SeriesKey, in_steps, is_rare, median_in};
 use super::stats::bar;
-use super::thresholds::{DEVIATIONS, LEAST_SHARE, RARE_STEPS, USUAL_PARTS};
+use super::thresholds::{DEVIATIONS, FEWEST, LEAST_SHARE, RARE_STEPS, USUAL_PARTS};
 use super::usual;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -115,7 +116,8 @@ impl LossTable {
         slight.retain(|level| table.slow.binary_search(&level.rank).is_ok());
         table.levels.extend(slight);
         let levelled = BTreeSet::from_iter(table.levels.iter().map(|level| level.rank));
-        table.slow.retain(|rank| levelled.contains(rank));
+        let slow = table.slow.iter().copied().filter(|rank| levelled.contains(rank));
+        table.slow = table.without_crests(slow.collect());
         // Ranks differ in their calls by design. One that shares its core loses time there too.
         in_calls.retain(|level| {
             let pace = table.paces[level.rank.index()];
@@ -125,8 +127,31 @@ impl LossTable {
         table.levels.extend(in_calls);
         table.levels.sort_by_key(|level| (level.rank, level.column));
         table.index_delays();
-        table.find_slowdowns(plan);
+        table.find_slowdowns(plan, levels);
         table
+    }
+
+    /// The crest of a load that travels has a level, where the ranks beside it have delays that come to as much.
+    fn without_crests(&self, mut slow: Vec<RankId>) -> Vec<RankId> {
+        let mut paces = self.paces.clone();
+        for delay in self.delays.iter().filter(|delay| delay.column.kind == TimeKind::Compute) {
+            paces[delay.rank.index()].spent_ns += delay.spent.ns;
+            paces[delay.rank.index()].expected_ns += delay.reference.ns;
+        }
+        let ratio = |paces: &[Pace], rank: &RankId| paces[rank.index()].ratio().unwrap_or(1.);
+        let beside = Vec::from_iter(self.peers.iter().map(|peers| {
+            let others = peers.ranks.iter().filter(|rank| slow.binary_search(rank).is_err());
+            let delayed = others
+                .filter(|rank| ratio(&paces, rank) - ratio(&self.paces, rank) > LEAST_SHARE / 2.);
+            delayed.map(|rank| ratio(&paces, rank)).sorted_by(f64::total_cmp).collect_vec()
+        }));
+        slow.retain(|rank| {
+            let (own, beside) = (ratio(&paces, rank), &beside[self.peers_index(*rank) as usize]);
+            let [first, end] = [own - LEAST_SHARE, own + LEAST_SHARE]
+                .map(|it| beside.partition_point(|&other| other < it));
+            end - first < 2
+        });
+        slow
     }
 
     fn index_delays(&mut self) {
@@ -141,13 +166,19 @@ impl LossTable {
         self.by_phase = places.into_iter().map(with_last).collect();
     }
 
-    fn find_slowdowns(&mut self, plan: &GraphPlan) {
+    fn find_slowdowns(&mut self, plan: &GraphPlan, levels: &Levels) {
         let (mut slowdowns, mut lost_ns) = (Vec::new(), BTreeMap::<(u32, Phase), i64>::new());
         for (&(peers, column), series) in &self.medians {
             let PeerGroup { group, least_ns, step_ns, .. } = self.peers[peers as usize];
             let steps = &series[in_steps(series, plan.groups[group].steps.len())];
             let phase = |step: &Median| Phase(plan.groups[group].start_up.0 + step.row);
-            let compared = usual::compare(column.kind, steps, least_ns);
+            let ranks = self.peers[peers as usize].ranks.len() as f64;
+            let of_median = if ranks < FEWEST as f64 {
+                0.
+            } else {
+                2. * levels.scatter((peers, column)) / ranks.sqrt()
+            };
+            let compared = usual::compare(column.kind, steps, (least_ns, of_median));
             for (step, found) in steps.iter().zip(&compared) {
                 let slowdown = Slowdown {
                     peers,

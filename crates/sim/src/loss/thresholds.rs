@@ -40,6 +40,6 @@ pub const RHYTHM_SHARE: f64 = 0.8;
 /// whole steps: on a few ranks, and on most.
 pub const RARE_STEPS: [i64; 2] = [1, 4];
 /// The standard error of a rank's pace counts for this share, which names a rank in one clean run of some hundreds.
-pub const KNOWN_ERROR: f64 = 0.72;
+pub const KNOWN_ERROR: f64 = 0.8;
 /// A rank this share above the next one stands out, however widely the loads below it spread.
 pub const WIDE_GAP: f64 = 0.12;

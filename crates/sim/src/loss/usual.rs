@@ -115,8 +115,13 @@ impl Series<'_> {
     }
 }
 
-/// Compares each of a column's steps with the usual one.
-pub(super) fn compare(kind: TimeKind, steps: &[Median], least_ns: i64) -> Vec<Compared> {
+/// Compares each of a column's steps with the usual one. The ranks' own scatter may move their median by
+/// the share `of_median`.
+pub(super) fn compare(
+    kind: TimeKind,
+    steps: &[Median],
+    (least_ns, of_median): (i64, f64),
+) -> Vec<Compared> {
     let mut series = Series { kind, steps, least_ns: least_ns as f64, scatter: 0. };
     if steps.len() < FEWEST {
         return (0..steps.len()).map(|at| Compared { usual: at, base: at, excess_ns: 0 }).collect();
@@ -125,7 +130,7 @@ pub(super) fn compare(kind: TimeKind, steps: &[Median], least_ns: i64) -> Vec<Co
         TimeKind::Polling => step.piece_ns as f64,
         _ => step.amount.piece_ns(),
     };
-    let most_scatter = MOST_SCATTER.max(kind.least_share());
+    let most_scatter = MOST_SCATTER.max(kind.least_share()).max(of_median);
     series.scatter = scatter(&Vec::from_iter(steps.iter().map(piece_ns))).min(most_scatter);
     let base = series.usual_among(&Vec::from_iter(0..steps.len()));
     let mut usual = vec![base; steps.len()];
@@ -179,7 +184,8 @@ mod tests {
                 low_ns: ns,
             }
         };
-        let compared = compare(TimeKind::Compute, &Vec::from_iter((0..count).map(step)), 100_000);
+        let compared =
+            compare(TimeKind::Compute, &Vec::from_iter((0..count).map(step)), (100_000, 0.));
         (0..).zip(compared).filter(|(_, step)| step.excess_ns > 0).map(|(row, _)| row).collect()
     }
 
