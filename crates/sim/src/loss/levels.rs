@@ -38,12 +38,14 @@ impl<'a> Paired<'a> {
     }
 }
 
+/// In one epoch: the level if the rank's own scatter is mostly stalls, that if all its peers
+/// scatter as widely, and the number of steps.
+type EpochLevel = ([u32; 2], u32);
+
 /// The levels that ranks keep in some epochs. Those of other ranks and of later epochs merge into it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Survey {
-    /// For each epoch: the level if the rank's own scatter is mostly stalls, that if all its peers
-    /// scatter as widely, and the number of steps.
-    levels: BTreeMap<(RankId, Column), Vec<([u32; 2], u32)>>,
+    levels: BTreeMap<(RankId, Column), Vec<EpochLevel>>,
     scatters: BTreeMap<SeriesKey, Vec<u64>>,
     histograms: BTreeMap<SeriesKey, Histogram>,
 }
