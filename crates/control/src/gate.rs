@@ -91,12 +91,12 @@ impl Node {
     /// With `is_current`, the catalogue is believed.
     pub async fn check_start_knowing(&self, card: &Card, is_current: bool) -> Result<(), NetError> {
         let Contact { id, address, .. } = &card.contact;
-        let rival = if *id == self.contact.id {
-            (card.boot != self.settings.profile.boot).then(|| self.contact.address.clone())
-        } else {
-            self.find_rival(card, is_current).await
-        };
-        match rival {
+        // Neither of two starts can tell which has the right. The others decide.
+        if *id == self.contact.id && card.boot != self.settings.profile.boot {
+            return Err(NetError::NotReady);
+        }
+        let is_own = *id == self.contact.id;
+        match if is_own { None } else { self.find_rival(card, is_current).await } {
             None => self.net.set_address(*id, address),
             Some(rival) if is_current => return Err(NetError::Twin(rival)),
             // Until this server has joined, it may be the one that is astray.
