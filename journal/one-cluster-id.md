@@ -73,5 +73,5 @@ A founder's log begins with `install_full_snapshot`, as openraft documents for a
 - One of 1,500 seeds of the control plane's simulation tripped an assertion in openraft. A deposed leader restarted, and got a snapshot over its conflicting tail. Openraft truncates from its last known commit, which after a restart was before a membership that it counts as committed. The log now reports that membership as committed.
 - `recover` at first forgot the mounts of all that took part, as the operator's word. But a majority that is "lost" may only be unmounted, and would have gone on bare. It is now refused.
 - Hosts get copies of the access folder, so noting the token only on the servers left the operator's folder unused, and the next cluster took the same token.
-- A start refused any other start of itself, and that one ended. So a silent start that came back could end its successor, by answering an old greeting. Only the other servers decide that now.
+- A start refused any other start of itself, and that one ended. So a silent start that came back could end its successor, by answering an old greeting. Only the other servers decide that now. That was not what the failing test had met, though: a peer that had let the successor in refused it again, when an earlier knock at the old address was answered late.
 - Two containers with one machine and path are told apart by a note in the identity. It was written only when the voters changed, which a newcomer that copies them from its first answer never sees.

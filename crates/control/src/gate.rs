@@ -122,7 +122,9 @@ impl Node {
         let last = self.net.address(*id).filter(|last| last != address)?;
         let there = timeout(KNOCK_TIMEOUT, self.net.knock(*id, &last)).await.ok()?.ok()?;
         let (there, _) = read(&there).ok()?;
-        (there.boot != card.boot && there.is_peer_of(card)).then_some(last)
+        // Another of its calls may have been let in while this knock was out.
+        let is_let_in = self.net.address(*id).as_ref() == Some(address);
+        (!is_let_in && there.boot != card.boot && there.is_peer_of(card)).then_some(last)
     }
 
     /// Ends this server if a peer's refusal says that another start has its id.
