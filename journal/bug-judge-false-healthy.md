@@ -13,6 +13,8 @@
 
 304305, 2000583, 2002744, 2200137 and 3002351 were right, and now end in "cannot tell": `known_issues::judge_cannot_tell`.
 
+Fresh seeds that miss, and have no test: 8200030, 8200338, 8200343, 8300034, 8300145, and 8300128, where a farm's worker stalls for 11 ms and `stalls` is empty.
+
 Naming every delay of twice the bound, whatever a replay gives back, mended the second row. It also named stalls that slack had really absorbed, which three tests forbid, and was undone.
 
 **Found by** the project's own records, with the judge. Two more seeds came from 600 fresh ones, and miss in 0.3.0 too. Those from 9000000 on came from 3,000 more.

@@ -1,7 +1,8 @@
 # `stalls` or `why` blames an innocent rank
 
-**Open for jobs that poll.** In 8200012 and 8200149, a polling loop's pause after a small stall is charged to the rank that polled. They are the expected failure
+**Open for jobs that poll, and for pipelines.** In 8200012 and 8200149, a polling loop's pause after a small stall is charged to the rank that polled. They are the expected failure
 `known_issues::judge_wrong_rank`, in `crates/blame`.
+Two pipelines are not traced, and have no test: 8300166 without regions lists 13 us of a clean rank, and 8300268 puts a node's slight stretch on rank 28.
 
 The earlier seeds are fixed by [the rebuild on the loss table](why-on-the-loss-table.md), which has the scores on fresh seeds. 2100799 and 9001429 now run with those that were once missed.
 The rest is how it stood in 0.4.0.
