@@ -36,3 +36,32 @@ Under the new scores and with the new faults, on seeds 21000000..21000999. Its a
 | Prices | 960 within 10%, 47 further off. `lost_ns` was under 70% of the true cost in 92 jobs |
 | `exclude` | Wrong in 10 jobs |
 | 167 clean jobs | 2 had a fault |
+
+## The checker meets the new answers
+
+Many of its first rejections were its own mistakes, or differences of definition:
+
+| Rejected | Whose | What changed |
+|---|---|---|
+| A send that waited for `MPI_Mrecv`, or for a later call that moved its transfer on | The checker's | A hop needs the matched message, and any call of the partner's at the release |
+| A host with one long stall was not "slower in all its work" | The checker's | It takes each region's middle step, and not its sum |
+| "Under 1% was lost" had no field | The checker's | It is held to `lost_ns`. A doctored answer then showed that this check never ran on a sentence that ends in "lost" |
+| A rank that runs a region in every second step had half its peers' sum | A definition | Peers count only in the steps in which the rank runs the region |
+| A chain's last hop came before the origin's piece, or waited 0 ns | `why`'s | The chain ends at the piece before the release, and such a hop is a `transfer` |
+| A finding's clause also took its rank's level | `diagnose`'s | The clause selects its own entries |
+
+Plain jobs that no seed has found more than the seeds did: a stall in a region of its own was "more work" with no rank, a throttled
+node among uneven loads had four healthy ones excluded with it, and LAMMPS's neighbour lists led as a fault. All were true statements, so only reading the answers showed them.
+
+## The new answers
+
+| Seeds | Asked | Result |
+|---|---|---|
+| 30000000..30001999 | `diagnose` | 2,240 faults found, 5 missed. 2,180 prices within 10%, 72 further off. `lost_ns` under 70% in 5 jobs. `exclude` never wrong. 7 of 334 clean jobs had a fault, 6 of them a farm's start-up, since mended. 11 programs had a false claim |
+| 30000000..30002249 | `stalls`, `why` | 2,220 right, 11 wrong rank, 11 false "healthy", 8 "cannot tell". 23 programs had a rejected claim |
+| 61000..61025, in five real traces | `benches/planted.py` | Of 130 faults, 8 not named, 16 not priced. Four were slower networks that had no finding, which was then mended |
+| 62000..62025, the same traces | The same | 3 not named, 16 not priced, 8 with a healthy step, 15 not in `lost_ns` |
+
+The aim was 5,000 programs, and the machine had cores for these. Misses of `diagnose` fell from 14% to 0.2%, and false "healthy" from 3.3% to 0.5%.
+Wrong ranks rose, from 0.1% to 0.5%. In real traces, prices are no better than they were, and more of the steps that a fault hit are healthy: 8 faults of 130, for 1 of 204.
+Two of the five traces are noisier than any of the earlier four, and faults on all ranks are new, so those counts are not strictly alike.
