@@ -58,10 +58,10 @@ node among uneven loads had four healthy ones excluded with it, and LAMMPS's nei
 | Seeds | Asked | Result |
 |---|---|---|
 | 30000000..30001999 | `diagnose` | 2,240 faults found, 5 missed. 2,180 prices within 10%, 72 further off. `lost_ns` under 70% in 5 jobs. `exclude` never wrong. 7 of 334 clean jobs had a fault, 6 of them a farm's start-up, since mended. 11 programs had a false claim |
-| 30000000..30002249 | `stalls`, `why` | 2,220 right, 11 wrong rank, 11 false "healthy", 8 "cannot tell". 23 programs had a rejected claim |
+| 30000000..30002499 | `stalls`, `why` | 2,464 right, 11 wrong rank, 13 false "healthy", 12 "cannot tell". 26 programs had a rejected claim |
 | 61000..61025, in five real traces | `benches/planted.py` | Of 130 faults, 8 not named, 16 not priced. Four were slower networks that had no finding, which was then mended |
 | 62000..62025, the same traces | The same | 3 not named, all in LAMMPS silicon on a busy machine. 16 not priced: 1 in MITgcm, 5 in the melts, 6 in the ocean and 4 in silicon. 8 with a healthy step, 15 not in `lost_ns` |
 
 The aim was 5,000 programs, and the machine had cores for these. Misses of `diagnose` fell from 14% to 0.2%, and false "healthy" from 3.3% to 0.5%.
-Wrong ranks rose, from 0.1% to 0.5%. In real traces, prices are no better than they were, and more of the steps that a fault hit are healthy: 8 faults of 130, for 1 of 204.
+Wrong ranks rose, from 0.1% to 0.4%. In real traces, prices are no better than they were, and more of the steps that a fault hit are healthy: 8 faults of 130, for 1 of 204.
 Two of the five traces are noisier than any of the earlier four, and faults on all ranks are new, so those counts are not strictly alike.
