@@ -41,3 +41,5 @@ entries. `lost_ns` is measured from the peers' median, which the evidence states
 lower it. That is in the manual's limits. Tests:
 `real::a_fault_on_a_rank_that_is_slow_on_and_off_has_a_finding_within_its_steps`,
 `books::lost_time_is_what_the_slowest_rank_takes_beyond_the_median_that_is_stated`.
+
+**Left in 0.5.0.** With `benches/planted.py`, seed 61004 in the LAMMPS trace with flushes still vanishes into the rank's finding. There is no expected failure for that.

@@ -31,3 +31,5 @@ The control, which has a second address, must get the first cluster's trace each
 
 **Outcome,** by [one cluster id](one-cluster-id.md), which replaced the fixes and tests above. The second cluster of an access folder has another admin token, so the first one's clients get 401 there, also with curl.
 The test is `access::another_cluster_at_a_lost_address_...` in `crates/server`.
+
+**Left.** `cluster init` notes the new token in the access folder. A folder that is read-only, or a copy that was made before its first use, keeps no such note, so two clusters share their first token. There is no expected failure for that.
