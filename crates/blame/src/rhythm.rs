@@ -144,7 +144,8 @@ mod tests {
     #[test]
     fn values_that_scatter_evenly_are_one_group() {
         let rhythm = Rhythm::new((0..200).map(|at| 6 * MS + at * 77 % 200 * 70_000).collect());
-        assert_eq!(rhythm.usual_ns, 12_930_000);
+        // Their middle is 12.93 ms. A level reaches to 2.5 times its lowest eighth, which leaves out eight.
+        assert_eq!(rhythm.usual_ns, 12_650_000);
         assert!(rhythm.usual_ns + rhythm.scatter_ns > 20 * MS);
         assert!((0..200).all(|step| !rhythm.is_long(step)));
     }
