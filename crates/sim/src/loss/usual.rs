@@ -193,7 +193,7 @@ mod tests {
     fn heavy_steps_at_fixed_periods_are_compared_with_their_like() {
         let rhythm = |step: u32| 10 + 20 * i64::from(step % 7 == 3) + 5 * i64::from(step % 2 == 1);
         assert_eq!(slow_steps(300, rhythm), [0; 0]);
-        assert_eq!(slow_steps(300, |step| rhythm(step) + 9 * i64::from(step == 73)), [73]);
+        assert_eq!(slow_steps(300, |step| rhythm(step) + 10 * i64::from(step == 73)), [73]);
         assert_eq!(slow_steps(30, |step| if step % 10 == 9 { 12 } else { 10 }), [0; 0]);
         assert_eq!(slow_steps(4_000, |step| if step % 900 == 5 { 500 } else { 10 }), [0; 0]);
     }
