@@ -41,3 +41,9 @@ A plain `DELETE /v1/traces/t` that a proxy held up still took a newer trace.
 A refused revocation leaves a token alive, which is the worse failure. One with no version therefore counts
 as sent at version 0, and stands if it is the user's first. Revocations got slots of their own for that: a
 thousand servers' joins alone fill a fifth of the shared ones.
+
+## A short pause
+
+A server noticed its own pause by a tick that came over 1 s late. The fault test of late calls then failed once: the others had taken the paused server for down within a second,
+so it gave the call that had lain unread the latest version, and a deleted run came back. A lower limit would refuse sound calls on every busy machine. Now a pause is also any time
+for which the catalogue shows that this start was taken for down.

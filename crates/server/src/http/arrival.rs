@@ -1,7 +1,8 @@
 //! Finds the version of the catalogue under which a change was asked for, so that a late one is refused.
 //!
 //! A client may name it, from an earlier reply. For any other, a call may have lain unread for as
-//! long as this server was paused, so it gets a version from before that. It may also have been
+//! long as this server was paused, so it gets a version from before that. A pause is a late tick, or
+//! any for which the others took the server for down, however short. It may also have been
 //! held up on its way, so it is refused if it could destroy something newer or revive what is gone.
 
 use std::sync::Arc;
@@ -13,6 +14,8 @@ use axum::middleware::Next;
 use axum::response::Response;
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, VERSION_HEADER};
+use ripplecast_control::Catalogue;
+use ripplecast_trace::ServerId;
 
 use crate::Server;
 
@@ -32,6 +35,22 @@ struct Tick {
     /// The catalogue's at that time, or before the pause while there is a backlog.
     version: u64,
     backlog_ticks: u32,
+    /// This server's stay in the catalogue at that time.
+    stay: Option<Stay>,
+}
+
+/// The number of a server's start, and since when it has been up. None while it counts as down.
+type Stay = (u64, u64);
+
+fn stay(catalogue: &Catalogue, id: ServerId) -> Option<Stay> {
+    catalogue.members.get(&id).filter(|it| it.alive).map(|it| (it.starts, it.since_unix_ms))
+}
+
+impl Tick {
+    /// Whether this start has been taken for down since.
+    fn was_missed(&self, now: Option<Stay>) -> bool {
+        self.stay.is_some_and(|then| now.is_none_or(|now| now.0 == then.0 && now.1 != then.1))
+    }
 }
 
 fn is_long_ago(time: SystemTime) -> bool {
@@ -42,16 +61,19 @@ pub(crate) fn register(server: &Arc<Server>) {
     let (pauses, control) = (server.state::<Pauses>(), server.control.clone());
     server.spawn(async move {
         loop {
-            let (time, version) = (SystemTime::now(), control.catalogue().version);
+            let (time, version, stay) = {
+                let catalogue = control.catalogue();
+                (SystemTime::now(), catalogue.version, stay(&catalogue, control.id()))
+            };
             let last = *pauses.0.lock();
             *pauses.0.lock() = Some(match last {
-                Some(last) if is_long_ago(last.time) => {
-                    Tick { time, backlog_ticks: BACKLOG_TICKS, ..last }
+                Some(last) if is_long_ago(last.time) || last.was_missed(stay) => {
+                    Tick { time, backlog_ticks: BACKLOG_TICKS, stay, ..last }
                 }
                 Some(last @ Tick { backlog_ticks: 2.., .. }) => {
-                    Tick { time, backlog_ticks: last.backlog_ticks - 1, ..last }
+                    Tick { time, backlog_ticks: last.backlog_ticks - 1, stay, ..last }
                 }
-                _ => Tick { time, version, backlog_ticks: 0 },
+                _ => Tick { time, version, backlog_ticks: 0, stay },
             });
             tokio::time::sleep(TICK).await;
         }
@@ -73,8 +95,12 @@ pub(crate) async fn version(server: &Server, headers: &HeaderMap) -> Result<u64,
         return Ok(tick.version);
     }
     // The local copy may lack what this client has just done through another server.
-    let latest = server.control.read().await?.version;
-    Ok(if is_long_ago(arrived) { local } else { latest })
+    let latest = server.control.read().await?;
+    Ok(match tick.filter(|it| it.was_missed(stay(&latest, server.id))) {
+        Some(tick) => tick.version,
+        None if is_long_ago(arrived) => local,
+        None => latest.version,
+    })
 }
 
 /// Whether a call says when it was sent. No server can see a delay on the way of any other.
