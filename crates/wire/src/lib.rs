@@ -3,9 +3,11 @@
 //! Times count from the start of the run. A `step` that is null means start-up or shut-down.
 
 mod diagnosis;
+mod diff;
 mod evidence;
 mod hang;
 mod interval;
+mod nodes;
 mod removal;
 mod views;
 mod waits;
@@ -14,9 +16,11 @@ mod why;
 pub use diagnosis::{
     Bound, Diagnosis, DiagnosisQuery, Finding, FindingKind, LeastEvidence, MoreWork,
 };
+pub use diff::{Diff, DiffCause, DiffFinding, DiffQuery, DiffSide};
 pub use evidence::{Evidence, Outside, Reference, TimeSpent};
 pub use hang::{Hang, HangLink, RankPlace, RankState};
 pub use interval::Interval;
+pub use nodes::{HostHarm, HurtJob, Nodes, NodesQuery};
 pub use removal::Removal;
 pub use views::{
     Bar, BarKind, GroupSteps, HeatMap, HeatMapQuery, HeatRow, RankTimeline, StepTime, Steps,

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::cells::{Cell, EachPiece, read_into};
 use super::column::{Amount, Column, TimeKind};
-use super::entries::{Delay, Trim};
+use super::entries::{Delay, InSteps, Trim};
 use super::levels::Paired;
 use super::peers::PeerGroup;
 use super::stats::{median, stand_out};
@@ -25,11 +25,27 @@ pub(super) const CELL_PARTS: i64 = 16;
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Sums {
     pub all: Amount,
+    /// Of those in start-up and shut-down, if the rank has steps.
+    pub outside: Amount,
     /// Of those in steps that have peers and no delay.
     pub spent: Amount,
     pub reference: Amount,
     pub expected_ns: i64,
     pub cells: u64,
+    /// Of their differences from what was expected.
+    pub squares: u128,
+}
+
+impl Sums {
+    pub fn in_steps(&self) -> InSteps {
+        let Self { all, outside, .. } = self;
+        let excess_ns = (self.spent.ns - self.expected_ns) as f64;
+        let squares = self.squares as f64 - excess_ns * excess_ns / self.cells.max(1) as f64;
+        InSteps {
+            amount: Amount { ns: all.ns - outside.ns, pieces: all.pieces - outside.pieces },
+            error_ns: squares.max(0.).sqrt() as i64,
+        }
+    }
 }
 
 /// What some ranks have in some epochs. That of others merges into it.
@@ -49,6 +65,8 @@ impl Found {
             sums.reference += later.reference;
             sums.expected_ns += later.expected_ns;
             sums.cells += later.cells;
+            sums.outside += later.outside;
+            sums.squares += later.squares;
         }
     }
 }
@@ -194,6 +212,8 @@ impl Judge<'_> {
     fn sums(&self, series: &Series, overs: &[Over]) -> Sums {
         let mut sums = Sums::default();
         series.cells.iter().for_each(|cell| sums.all += cell.amount);
+        let outside = series.cells.iter().filter(|cell| !self.is_step(cell.row));
+        outside.for_each(|cell| sums.outside += cell.amount);
         for Paired { cell, median, expected_ns } in &series.paired {
             let has_delay = overs.binary_search_by_key(&cell.row, |over| over.cell.row).is_ok();
             if self.is_step(cell.row) && !has_delay {
@@ -201,6 +221,7 @@ impl Judge<'_> {
                 sums.reference += median.amount;
                 sums.expected_ns += *expected_ns as i64;
                 sums.cells += 1;
+                sums.squares += u128::from(cell.amount.ns.abs_diff(*expected_ns as i64)).pow(2);
             }
         }
         sums

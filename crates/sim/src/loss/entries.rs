@@ -111,3 +111,11 @@ impl Pace {
         (self.expected_ns > 0).then(|| self.spent_ns as f64 / self.expected_ns as f64)
     }
 }
+
+/// One rank's time in one column, without start-up and shut-down. For a rank without steps it is all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InSteps {
+    pub amount: Amount,
+    /// The standard deviation of that sum, from how the cells without a delay scatter around their peers'.
+    pub error_ns: i64,
+}

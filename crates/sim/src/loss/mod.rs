@@ -30,7 +30,7 @@ mod usual;
 
 pub use column::{Amount, Column, TimeKind};
 pub use cuts::Cuts;
-pub use entries::{Delay, Level, Pace, Slowdown};
+pub use entries::{Delay, InSteps, Level, Pace, Slowdown};
 pub(crate) use mend::{Mend, Mended, Scope};
 pub use mend::{Selected, Stage};
 pub use passes::{Part, Pass, Reading};

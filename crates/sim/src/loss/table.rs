@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::column::{Amount, Column, TimeKind};
 use super::delays::{CELL_PARTS, Found};
-use super::entries::{Delay, Level, Pace, Slowdown};
+use super::entries::{Delay, InSteps, Level, Pace, Slowdown};
 use super::levels::Levels;
 use super::outliers::slow_ranks;
 use super::peers::PeerGroup;
@@ -32,8 +32,10 @@ pub struct LossTable {
     pub slowdowns: Vec<Slowdown>,
     /// By rank.
     pub paces: Vec<Pace>,
-    /// By rank: all its time in each column. Summed by node, it is a summary that outlives the events.
+    /// By rank: all its time in each column.
     pub totals: Vec<Vec<(Column, Amount)>>,
+    /// Indexed like `totals`. The trace's summary is made of it.
+    pub in_steps: Vec<Vec<InSteps>>,
     /// With all entries mended, a rank's compute in a step lies at most this share above its reference.
     pub bound_share: f64,
     slow: Vec<RankId>,
@@ -72,12 +74,14 @@ impl LossTable {
             delays: found.delays,
             paces: vec![Pace::default(); ranks],
             totals: vec![Vec::new(); ranks],
+            in_steps: vec![Vec::new(); ranks],
             medians,
             ..Self::default()
         };
         let (mut highest, mut in_calls, mut slight) = (1f64, Vec::new(), Vec::new());
         for ((rank, column), sums) in found.sums {
             table.totals[rank.index()].push((column, sums.all));
+            table.in_steps[rank.index()].push(sums.in_steps());
             if column.kind == TimeKind::Calls && sums.spent.ns > 2 * sums.expected_ns {
                 let (spent, reference, excess_ns) =
                     (sums.spent, sums.reference, sums.spent.ns - sums.expected_ns);

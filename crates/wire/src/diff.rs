@@ -1,0 +1,114 @@
+//! `diff`: why one recording's steps are slower than another's.
+
+use ripplecast_trace::{Nanos, NodeId, RankId};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::FindingKind;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DiffQuery {
+    /// The name of the trace to compare with.
+    pub old: String,
+    /// The name of the trace whose extra time is explained.
+    pub new: String,
+    /// How much slower the mean step may be. It sets `over_limit`.
+    pub max_slowdown_percent: Option<f64>,
+}
+
+/// What differs between the two runs.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum DiffCause {
+    /// Most ranks that compute in the region took longer there, or less long.
+    Compute,
+    /// The region has more calls or iterations in a step, or fewer.
+    Iterations,
+    /// The compute of particular ranks, steadily or in some steps.
+    Nodes,
+    /// The region's compute is spread differently over the ranks, and none stands out.
+    Imbalance,
+    /// Delays that are scattered over ranks and steps.
+    Noise,
+    /// MPI calls and their transfers, without waiting for late ranks.
+    Transfers,
+    /// The same, on particular nodes and the ranks that exchange messages with them.
+    Links,
+    /// MPI's file calls.
+    Files,
+    /// The tracer's own time.
+    Tracer,
+}
+
+/// One of the two recordings.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DiffSide {
+    pub trace: String,
+    /// Null if its events have expired, so that only its summary was read.
+    pub run: Option<String>,
+    pub ranks: u32,
+    pub nodes: u32,
+    /// Of its main step group. A trace without steps counts as one.
+    pub steps: u32,
+    pub mean_step_ns: Nanos,
+    pub median_step_ns: Nanos,
+    /// Start-up and shut-down, which no finding is about.
+    pub outside_steps_ns: Nanos,
+    pub total_ns: Nanos,
+}
+
+/// One cause in one region.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DiffFinding {
+    pub cause: DiffCause,
+    /// What `diagnose` calls a loss of this shape.
+    pub kind: FindingKind,
+    /// The finding in words, without its price.
+    pub text: String,
+    /// Ascending. They are NEW's, or OLD's if the finding got faster. Empty for transfers and the tracer.
+    pub ranks: Vec<RankId>,
+    /// The nodes of those ranks in that run, ascending, and their names.
+    pub nodes: Vec<NodeId>,
+    pub hosts: Vec<String>,
+    /// The innermost region, and all the regions around it. Null unless the change lies in one.
+    pub region: Option<String>,
+    pub region_path: Option<String>,
+    /// Its part of NEW's extra time, over all of NEW's steps. Below 0 for what got faster.
+    pub gain_ns: Nanos,
+    /// The same for one step.
+    pub step_ns: Nanos,
+    /// What was measured: the time that the mean of its ranks spent on it in a step.
+    pub old_spent_ns: Nanos,
+    pub new_spent_ns: Nanos,
+    /// False if no replay could price all of it, for lack of events. That part is the measured time.
+    pub replayed: bool,
+    /// The arguments that make `ripplecast run NEW` take back what got slower.
+    pub scenario: Vec<String>,
+    /// Those that make `ripplecast run OLD` take out what got faster.
+    pub old_scenario: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Diff {
+    /// The verdict in a sentence or two.
+    pub answer: String,
+    pub old: DiffSide,
+    pub new: DiffSide,
+    /// NEW's mean step less OLD's.
+    pub mean_step_change_ns: Nanos,
+    /// Of OLD's mean step. Null if that is 0.
+    pub change_percent: Option<f64>,
+    /// That change over all of NEW's steps. The findings' `gain_ns` and `unexplained_ns` add up to it.
+    pub extra_ns: Nanos,
+    /// Largest first, whether it got slower or faster.
+    pub findings: Vec<DiffFinding>,
+    pub unexplained_ns: Nanos,
+    /// Whether the change is over `max_slowdown_percent`. Null without one.
+    pub over_limit: Option<bool>,
+    /// Sentences on how the two runs differ otherwise, and on what was left out.
+    pub notes: Vec<String>,
+}
