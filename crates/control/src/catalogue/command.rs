@@ -43,6 +43,7 @@ pub enum Command {
     CreateTrace {
         by: Caller,
         name: String,
+        #[serde(with = "super::v1::Header")]
         header: TraceHeader,
     },
     /// Queues the build. The first seal stands.

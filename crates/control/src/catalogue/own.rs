@@ -23,6 +23,7 @@ impl Maker {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Opening {
     pub name: String,
+    #[serde(with = "super::v1::Header")]
     pub header: TraceHeader,
     pub maker: Option<Maker>,
     /// Drops an earlier choice of steps, unless the trace is sealed.

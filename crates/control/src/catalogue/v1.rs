@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ripplecast_common::{ApiError, RunId, RunState, TraceId, TraceState};
 use ripplecast_trace::{ServerId, TraceHeader};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::v3::{self, convert};
 use super::{Caller, JobId, Needs, Profile, Submission, TokenHash};
@@ -41,11 +41,23 @@ pub(super) struct Member {
     free_disk_bytes: u64,
 }
 
+/// A header in the log, and in snapshots up to release 0.4.0. A later field is skipped here, and
+/// needs a new command to reach the catalogue.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "TraceHeader")]
+pub(super) struct Header {
+    ranks: u32,
+    source: String,
+    partial: bool,
+    first_step: Option<u32>,
+}
+
 #[derive(Deserialize)]
 struct Trace {
     id: TraceId,
     name: String,
     owner: String,
+    #[serde(with = "Header")]
     header: TraceHeader,
     created_unix_ms: u64,
     state: TraceState,

@@ -53,6 +53,7 @@ pub(super) struct Trace {
     pub id: TraceId,
     pub name: String,
     pub owner: String,
+    #[serde(with = "super::v1::Header")]
     pub header: TraceHeader,
     pub created_unix_ms: u64,
     pub state: TraceState,
@@ -116,7 +117,7 @@ pub(super) fn convert<K: Ord, Old: Into<New>, New>(old: BTreeMap<K, Old>) -> BTr
     old.into_iter().map(|(key, value)| (key, value.into())).collect()
 }
 
-fn share<K: Ord, Old: Into<New>, New>(old: BTreeMap<K, Old>) -> BTreeMap<K, Arc<New>> {
+pub(super) fn share<K: Ord, Old: Into<New>, New>(old: BTreeMap<K, Old>) -> BTreeMap<K, Arc<New>> {
     convert(convert::<K, Old, New>(old))
 }
 

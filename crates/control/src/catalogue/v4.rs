@@ -1,7 +1,7 @@
 //! The catalogue as release 0.4.0 wrote it into snapshots.
 //!
-//! It uses today's types for the parts that have not changed since. Before one of those changes,
-//! its shape is copied here.
+//! Members, runs and jobs are those of release 0.3.0. Eras, tags and custody are today's types, so
+//! before one of those changes, its shape is copied here.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -13,18 +13,19 @@ use serde::Deserialize;
 
 use super::custody::Custody;
 use super::ids::Tags;
-use super::{Caller, Job, JobId, Member, Rules, Run, TokenHash, Trace};
+use super::v3::{self, Job, Member, Run, share};
+use super::{Caller, JobId, Maker, Rules, TokenHash};
 
 #[derive(Deserialize)]
 pub(super) struct Catalogue {
     version: u64,
-    members: BTreeMap<ServerId, Arc<Member>>,
+    members: BTreeMap<ServerId, Member>,
     eras: Arc<[Era]>,
     members_version: u64,
     voters: BTreeSet<ServerId>,
-    traces: BTreeMap<TraceId, Arc<Trace>>,
-    runs: BTreeMap<RunId, Arc<Run>>,
-    jobs: BTreeMap<JobId, Arc<Job>>,
+    traces: BTreeMap<TraceId, Trace>,
+    runs: BTreeMap<RunId, Run>,
+    jobs: BTreeMap<JobId, Job>,
     tokens: BTreeMap<TokenHash, Arc<Caller>>,
     retired: BTreeMap<ServerId, u64>,
     last_trace: TraceId,
@@ -40,18 +41,29 @@ pub(super) struct Catalogue {
     rules: Rules,
 }
 
+#[derive(Deserialize)]
+struct Trace {
+    start: v3::Trace,
+    maker: Option<Maker>,
+}
+
+impl From<Trace> for super::Trace {
+    fn from(old: Trace) -> Self {
+        Self { maker: old.maker, ..old.start.into() }
+    }
+}
+
 impl From<Catalogue> for super::Catalogue {
-    #[allow(clippy::needless_update, reason = "fields that came later start empty")]
     fn from(old: Catalogue) -> Self {
         Self {
             version: old.version,
-            members: old.members,
+            members: share(old.members),
             eras: old.eras,
             members_version: old.members_version,
             voters: old.voters,
-            traces: old.traces,
-            runs: old.runs,
-            jobs: old.jobs,
+            traces: share(old.traces),
+            runs: share(old.runs),
+            jobs: share(old.jobs),
             tokens: old.tokens,
             retired: old.retired,
             last_trace: old.last_trace,
