@@ -13,6 +13,7 @@ mod runs;
 mod tokens;
 mod traces;
 pub mod upload;
+pub mod watch;
 
 pub use client::{Client, ClientConfig, request_key, segment};
 pub use cluster::{ClusterStatus, ServerInfo};

@@ -1,0 +1,75 @@
+//! How a running job is doing.
+
+use ripplecast_trace::{Nanos, Step};
+use ripplecast_wire::{Finding, Hang};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::RunId;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum JobState {
+    #[default]
+    Running,
+    /// It has stood still for unusually long, or nothing is heard of it.
+    Stuck,
+    Ended,
+}
+
+/// Consecutive steps of the job's main group of ranks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StepSpan {
+    pub first_step: Step,
+    pub last_step: Step,
+    pub mean_step_ns: Nanos,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Trend {
+    /// The steps that the findings are about: those of the last half minute, or all once the trace is ready.
+    pub judged: StepSpan,
+    /// The steps before those, if there are any.
+    pub before: Option<StepSpan>,
+    /// All steps, in up to 120 spans of equally many.
+    pub history: Vec<StepSpan>,
+}
+
+/// A job that stands still: for how long, and who waits for whom.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Standstill {
+    /// Whether the job has stood about as long at this place before, as for a restart file.
+    pub is_usual: bool,
+    #[serde(flatten)]
+    pub waits: Hang,
+}
+
+/// One look at a job. `trend`, the losses and all findings but a hang come from the one run `run`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct JobStatus {
+    pub trace: String,
+    pub state: JobState,
+    /// The status in a few sentences.
+    pub answer: String,
+    /// The last complete step of `snapshot`.
+    pub step: Option<Step>,
+    /// The trace that the findings come from, which is the job's own once that is ready. Null before the first.
+    pub snapshot: Option<String>,
+    pub run: Option<RunId>,
+    /// How far `snapshot` lags behind the job. Without one, how long the trace has been open.
+    pub age_ns: Nanos,
+    /// Whether the first current findings, or those on the ended job, are still being worked out.
+    pub is_preparing: bool,
+    pub trend: Option<Trend>,
+    /// How long the judged steps took, and how much of that was lost.
+    pub judged_ns: Nanos,
+    pub lost_ns: Nanos,
+    /// As `diagnose` gives them for the judged steps. A stuck job's first is a hang.
+    pub findings: Vec<Finding>,
+    pub exclude: Vec<String>,
+    /// Null unless the state is `stuck`. It has no ranks if none is heard from.
+    pub stuck: Option<Standstill>,
+    /// A standstill of a running job, which is usual there or still short.
+    pub pause: Option<Standstill>,
+    pub notes: Vec<String>,
+}
