@@ -12,6 +12,7 @@ use super::actions::{Actions, Linked, Sends, whole};
 use super::call::{BLIND_WAIT_NS, Call, Kind};
 use super::collectives::Entry;
 use super::emit::{Layout, Slot};
+use super::held::Lag;
 use super::matched::Live;
 use super::ties::{Bans, Firmness, Tie};
 use super::track::{Half, NONE, Standing, Track};
@@ -483,9 +484,9 @@ impl Anchor<'_, '_> {
             self.drafter.draft.tally.held_for_nothing.add(wait.for_nothing_ns);
         }
         let off_cpu_ns = self.track.off_cpu_ns(index);
-        if let Some((suspect, source)) = wait.suspect()
-            && suspect.explains_ns >= off_cpu_ns / 2
-            && suspect.is_beyond_chance(&wait)
+        let mut possible = wait.suspect().filter(|(it, _)| it.is_beyond_chance(&wait));
+        if let Some((suspect, source)) =
+            possible.take_if(|(it, _)| it.lag == Lag::Short && it.explains_ns >= off_cpu_ns / 2)
         {
             let is_empty = |half: &Half| {
                 half.standing == Standing::Empty
@@ -498,6 +499,7 @@ impl Anchor<'_, '_> {
             wait.edge(self, source, suspect.entry, suspect.link, Firmness::Guessed);
             self.drafter.draft.tally.held += 1;
         }
+        wait.possible_suspect = possible.filter(|(it, _)| it.entry.start_ns < self.end_ns);
         let (tally, residual_ns) = (&mut self.drafter.draft.tally, wait.excess_ns());
         tally.dropped += wait.dropped;
         // Copying into a buffer, and writing a file, are no transfers between ranks.
@@ -521,7 +523,10 @@ impl Anchor<'_, '_> {
     fn note_ends(&mut self, wait: &Wait) {
         let draft = &mut self.drafter.draft;
         let is_in_doubt = |half| wait.window.is_in_doubt(wait.rank, half);
-        if wait.kind.may_be_work || wait.closed().any(is_in_doubt) {
+        if wait.kind.may_be_work
+            || wait.possible_suspect.is_some()
+            || wait.closed().any(is_in_doubt)
+        {
             let has_high = &mut draft.has_ends[End::High as usize];
             *has_high |= wait.kind.may_be_work;
             if !*has_high {

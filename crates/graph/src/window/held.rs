@@ -1,9 +1,10 @@
 //! Finds the partner that held up a call which took far longer than its edges explain.
 //!
 //! Such a call depends on a partner's entry into MPI, if it ended soon after that entry and the
-//! partner still had its side to do. Otherwise the transfer itself was slow, and the time stays in
-//! the residual. A call that is open at a window's end takes its best suspect so far into the next,
-//! so the choice is the same wherever windows end.
+//! partner still had its side to do. If it went on for long after the entry, as a preempted call does,
+//! the edge is only possible. Without one the transfer itself was slow, and the time stays in the residual.
+//! A call that is open at a window's end takes its best suspect so far into the next, so the choice is
+//! the same wherever windows end.
 
 use std::ops::Range;
 
@@ -15,7 +16,7 @@ use super::ties::Firmness;
 use super::track::{Half, Standing, Track};
 use super::wait::{Edges, Source, Wait};
 use super::{Matched, Need};
-use crate::habits::{Moment, SURELY_EAGER_BYTES};
+use crate::habits::{Moment, SURELY_EAGER_BYTES, TELLING_NS};
 use crate::read::{Role, SPARSE};
 
 /// A partner's entry into MPI that may be what a call waited for.
@@ -29,6 +30,14 @@ pub(super) struct Suspect {
     pub link: Link,
     /// Whether the call is known to do without such an entry, unless something is amiss.
     pub is_unlikely: bool,
+    pub lag: Lag,
+}
+
+/// How long a call went on after a partner's entry.
+#[derive(Clone, Copy, Debug, Hash, PartialEq, Eq)]
+pub(super) enum Lag {
+    Short,
+    Long,
 }
 
 impl Suspect {
@@ -126,10 +135,15 @@ impl<'a> Wait<'a> {
     /// The partner whose absence explains most of the call's excess, if it has any and any does.
     #[inline]
     pub fn suspect(&self) -> Option<(Suspect, Source)> {
-        if self.is_far_over() { self.best_suspect() } else { None }
+        self.is_far_over().then_some(())?;
+        self.best_suspect(Lag::Short).or_else(|| {
+            (!self.window.recipe.habits.is_exact() && self.excess_ns() > TELLING_NS)
+                .then_some(())?;
+            self.best_suspect(Lag::Long)
+        })
     }
 
-    fn best_suspect(&self) -> Option<(Suspect, Source)> {
+    fn best_suspect(&self, lag: Lag) -> Option<(Suspect, Source)> {
         let (halves, start_ns) = (&self.track.halves, self.call.start_ns);
         let posted_before = |time_ns| halves.partition_point(|half| half.start_ns < time_ns);
         let started = match self.kind.closes {
@@ -141,26 +155,33 @@ impl<'a> Wait<'a> {
         let own = closed.chain(started.filter(|&index| can_hold(&halves[index])));
         let found = own.filter_map(|index| match halves[index].role {
             Role::Void | Role::Probe | Role::From | Role::To => None,
-            Role::Collective(_) => self.relay(index),
+            Role::Collective(_) => self.relay(index, lag),
             _ if halves[index].is_only_buffered(self.kind.op) => None,
-            _ => self.peer_entry(&halves[index]),
+            Role::Recv if lag == Lag::Long && self.window.is_eager(&halves[index]) => None,
+            _ => self.peer_entry(&halves[index], lag),
+        });
+        // Where the call's end does not point to an entry, the partner's absence must.
+        let found = found.filter(|(it, _)| {
+            lag == Lag::Short
+                || it.explains_ns >= self.window.recipe.habits.least_hold_ns(it.link.bytes, false)
         });
         let carried = (self.track.suspect)
-            .filter(|suspect| self.index == 0 && suspect.entry.start_ns > self.latest_ns)
+            .filter(|it| it.lag == lag && self.index == 0 && it.entry.start_ns > self.latest_ns)
             .map(|suspect| (suspect, Source::Suspect(self.rank)));
         found.chain(carried).max_by_key(|(s, _)| (s.explains_ns, s.entry.start_ns, s.rank))
     }
 
     /// The earliest entry that could be the cause, if it takes a `link` to have its effect.
-    fn earliest_ns(&self, link: &Link) -> i64 {
+    fn earliest_ns(&self, link: &Link, lag: Lag) -> i64 {
         let cost_ns = self.window.network.cost_ns(link);
         // A file call does its own reading or writing once its members have come, however long that is.
-        let after_ns = self.excess_ns() / if self.kind.op.is_file_call() { 1 } else { 4 };
+        let is_any = lag == Lag::Long || self.kind.op.is_file_call();
+        let after_ns = self.excess_ns() / if is_any { 1 } else { 4 };
         (self.call.end_ns - cost_ns - after_ns)
             .max(self.latest_ns.max(self.ready_ns - self.hop_ns) + 1)
     }
 
-    fn peer_entry(&self, half: &Half) -> Option<(Suspect, Source)> {
+    fn peer_entry(&self, half: &Half, lag: Lag) -> Option<(Suspect, Source)> {
         let (rank, peer) = (half.peer, &self.window.tracks[half.peer as usize]);
         // The library moves a buffered message in any later call.
         let partner = half.partner().map(|index| &peer.halves[index]);
@@ -175,7 +196,7 @@ impl<'a> Wait<'a> {
         let buffered =
             half.role.sends() && half.role != Role::SyncSend && self.window.is_eager(half);
         let link = half.link(if buffered { LinkKind::Buffers } else { LinkKind::Progress });
-        let earliest_ns = self.earliest_ns(&link);
+        let earliest_ns = self.earliest_ns(&link, lag);
         // Most partners had done their side by then.
         if peer.calls.get(open_calls - 1).is_some_and(|last| last.start_ns < earliest_ns) {
             return None;
@@ -219,19 +240,20 @@ impl<'a> Wait<'a> {
         let is_unlikely = buffered
             && self.window.recipe.habits.is_surely_eager(half.off_node, half.bytes)
             && partner.is_some_and(is_own);
-        let suspect = Suspect { explains_ns, entry, rank, origin, link, is_unlikely };
+        let suspect = Suspect { explains_ns, entry, rank, origin, link, is_unlikely, lag };
         Some((suspect, Source::Call(rank, best.call as usize)))
     }
 
     /// The trace does not say who is whose parent in a tree, so any member may be the inner rank.
     /// A rank that has run ahead may also be held until a member enters an earlier collective.
-    fn relay(&self, index: usize) -> Option<(Suspect, Source)> {
+    fn relay(&self, index: usize, lag: Lag) -> Option<(Suspect, Source)> {
         let half = &self.track.halves[index];
         let instance = |half: &Half| Some(&self.window.collectives.all[half.partner()?]);
         let Instance { group, off_node, .. } = *instance(half)?;
         let link =
             Link { kind: LinkKind::Relay(group), off_node, bytes: half.bytes, queued_bytes: 0 };
-        let earliest_ns = self.earliest_ns(&Link { kind: LinkKind::Collective(group), ..link });
+        let earliest_ns =
+            self.earliest_ns(&Link { kind: LinkKind::Collective(group), ..link }, lag);
         let link = match self.kind.op.is_file_call() {
             true => self.window.collective_link(half, group.kind, self.kind.op),
             false => link,
@@ -242,7 +264,7 @@ impl<'a> Wait<'a> {
             .take_while(|instance| !instance.is_whole() || instance.last.start_ns >= earliest_ns)
             .enumerate()
             .filter_map(|(ahead, instance)| {
-                let (suspect, source) = self.last_entry(instance, earliest_ns, link)?;
+                let (suspect, source) = self.last_entry(instance, earliest_ns, link, lag)?;
                 let is_unlikely =
                     ahead < FILLING_COLLECTIVES && self.does_without(half, instance, suspect.rank);
                 Some((Suspect { is_unlikely, ..suspect }, source))
@@ -271,6 +293,7 @@ impl<'a> Wait<'a> {
         instance: &Instance,
         earliest_ns: i64,
         link: Link,
+        lag: Lag,
     ) -> Option<(Suspect, Source)> {
         let entries = instance.entries.get_or_init(|| self.entries(instance));
         let before =
@@ -287,7 +310,7 @@ impl<'a> Wait<'a> {
             _ => unreachable!("a member enters with a call of its own"),
         };
         let explains_ns = entry.start_ns - self.latest_ns;
-        Some((Suspect { explains_ns, entry, rank, origin, link, is_unlikely: false }, source))
+        Some((Suspect { explains_ns, entry, rank, origin, link, is_unlikely: false, lag }, source))
     }
 
     /// Members' entries, and for a non-blocking collective the starts of their waits too.

@@ -10,6 +10,7 @@ use ripplecast_trace::{Collective, Op, RankId};
 
 use super::call::{Call, Kind};
 use super::collectives::{Entry, Instance};
+use super::held::Suspect;
 use super::reach::Awaited;
 use super::ties::Firmness;
 use super::track::{Half, Track};
@@ -84,6 +85,8 @@ pub(super) struct Wait<'a> {
     pub for_nothing_ns: i64,
     /// Whether it closes a half that has no partner in the trace.
     pub lacks_partner: bool,
+    /// A partner that may have held it, though the likeliest replay has no edge from that one.
+    pub possible_suspect: Option<(Suspect, Source)>,
     /// What each of its messages lost to the others.
     queued_bytes: u64,
 }
@@ -166,6 +169,7 @@ impl<'a> Wait<'a> {
             refused,
             for_nothing_ns: 0,
             lacks_partner,
+            possible_suspect: None,
             queued_bytes,
         }
     }

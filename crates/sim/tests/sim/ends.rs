@@ -2,7 +2,7 @@
 
 use ripplecast_judge::{Machine, Scale, execute, generate};
 use ripplecast_sim::{MemoryGraph, Protocol};
-use ripplecast_trace::{Collective, MemoryTrace, Op, Part, PartKind, TraceBuilder};
+use ripplecast_trace::{Collective, MemoryTrace, Op, Part, PartKind, RankId, TraceBuilder};
 
 use crate::support::{graph, laid_out, scenario};
 
@@ -97,4 +97,31 @@ fn a_range_is_the_same_in_any_windows_and_partitions_and_a_point_if_nothing_chan
         }
     }
     assert!(open > 0, "no program left an edge open that mattered");
+}
+
+/// Rank 0 buffers a large message and works for 200 ms. Rank 1's receive ends `lag_ns` after rank 0 is back in MPI.
+fn buffered(lag_ns: i64) -> MemoryTrace {
+    let (mut trace, end_ns) = (TraceBuilder::new(2), 203 * MS + lag_ns);
+    let message = Part { peer: RankId(1), bytes: 1 << 20, ..Part::new(PartKind::BufferedSend) };
+    trace.rank(0).compute(2 * MS).call(Op::Bsend, &[message], 3 * MS).compute(200 * MS);
+    trace.rank(1).bytes(1 << 20).compute(MS).recv(0, end_ns);
+    let barrier = Part::new(PartKind::Collective(Collective::Barrier));
+    for rank in 0..2 {
+        trace.rank(rank).call(Op::Collective(Collective::Barrier), &[barrier], end_ns + 5 * US);
+    }
+    trace.finish()
+}
+
+/// With a long lag, two jobs give these rows. In one the data needed the sender, and the receiver was
+/// then preempted, so its wait absorbs a delay. In the other the transfer took all that time.
+#[test]
+fn a_receive_that_ends_long_after_its_senders_return_may_have_waited_for_that() {
+    for window_events in [None, Some(1), Some(2), Some(3)] {
+        for (lag_ms, expected_ms) in [(1, [0; 3]), (130, [99, 99, 0]), (3000, [99, 99, 0])] {
+            let graph = laid_out(&buffered(lag_ms * MS), window_events, 1);
+            let added = added_ns(&graph, "--delay rank=1,for=100ms", 1, Protocol::Ahead);
+            assert_eq!(added.map(|ns| (ns + MS / 2) / MS), expected_ms, "{lag_ms} ms");
+            assert_eq!(added_ns(&graph, "--slow-compute by=0%", 1, Protocol::Ahead), [0; 3]);
+        }
+    }
 }
