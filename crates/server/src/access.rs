@@ -1,8 +1,8 @@
 //! A cluster's secret and certificates, and the one call that makes them.
 //!
 //! A server listens beyond loopback only with all of them. The admin's first token is derived from
-//! the secret, so it works before the catalogue holds any. Each further cluster that is founded with
-//! the same folder salts it, so that a token works in one cluster only.
+//! the secret, so it works before the catalogue holds any. Each cluster that is founded salts it, so that
+//! its token works in no other. The unsalted one, from the setup, also works in a folder's first cluster.
 
 use std::fs::{DirBuilder, File};
 use std::io::{self, Write};
@@ -35,6 +35,8 @@ pub const SECRET_FILE: &str = "cluster.secret";
 /// Held while the other files are written, and while a server reads them.
 const LOCK_FILE: &str = "setup.lock";
 const MIN_SECRET_BYTES: usize = 32;
+/// This bit of a cluster's salt is set if the setup's token may be another cluster's.
+const NO_SETUP_TOKEN: u64 = 1;
 
 #[derive(Clone)]
 pub(crate) struct Access {
@@ -113,15 +115,31 @@ impl Access {
         !self.is_open() && hash_token(token) == hash_token(&self.admin_token(salt.unwrap_or(0)))
     }
 
-    /// For a cluster that is about to be founded. Only the first of a folder gets none.
+    /// The tokens that the cluster with this salt takes for its first admin's.
+    pub fn admin_tokens(&self, salt: u64) -> impl Iterator<Item = String> {
+        let of_setup = (salt & NO_SETUP_TOKEN == 0).then_some(0);
+        [salt].into_iter().chain(of_setup).map(|salt| self.admin_token(salt))
+    }
+
+    /// For a cluster that is about to be founded. A folder that cannot be written cannot show that it is unused.
     pub fn next_token_salt(&self, has_predecessor: bool) -> u64 {
+        let Some(folder) = &self.folder else { return 0 };
+        let is_writable = rustix::fs::access(folder, rustix::fs::Access::WRITE_OK).is_ok();
+        let is_first = is_writable && !has_predecessor && !self.is_used();
+        if is_first { random() & !NO_SETUP_TOKEN } else { random() | NO_SETUP_TOKEN }
+    }
+
+    /// For a server that is alone. It prints no token, so it keeps the setup's if that is still free.
+    pub fn lone_token_salt(&self) -> u64 {
+        if self.is_used() { self.next_token_salt(false) } else { 0 }
+    }
+
+    fn is_used(&self) -> bool {
         let is_noted = |file: std::fs::DirEntry| {
             let name = file.file_name().to_string_lossy().into_owned();
             name.starts_with("admin.") && name.ends_with(".token") && name != ADMIN_TOKEN_FILE
         };
-        let Some(folder) = &self.folder else { return 0 };
-        let is_used = folder.read_dir().is_ok_and(|files| files.flatten().any(is_noted));
-        if is_used || has_predecessor { random() | 1 } else { 0 }
+        self.folder.iter().flat_map(|it| it.read_dir()).flatten().flatten().any(is_noted)
     }
 
     pub fn note_token(&self, cluster: ClusterId, salt: u64) -> io::Result<()> {

@@ -104,7 +104,9 @@ async fn authenticate(server: &Server, parts: &Parts) -> Result<Caller, ApiError
     // Hashes are compared, so the time taken says nothing about a token. With no secret, anyone
     // can work out the first token.
     let is_trusted = is_admins || parts.extensions.get::<OwnUser>().is_some();
-    if is_trusted && hash == hash_token(&server.admin_token()) || is_admins && readiness.is_err() {
+    let salt = server.control.catalogue().token_salt();
+    let is_own = || server.access.admin_tokens(salt).any(|own| hash == hash_token(&own));
+    if is_trusted && is_own() || is_admins && readiness.is_err() {
         return Ok(Caller::admin());
     }
     readiness?;

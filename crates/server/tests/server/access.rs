@@ -24,7 +24,10 @@ async fn each_token_allows_only_its_role_over_tls() {
     let secure = |config| Config { access: Some(keys.clone()), ..config };
     let first = start(secure(member(folder.path(), 0, None))).await;
     // A renewed certificate has the same authority, so old and new servers mix.
-    assert_eq!(access::set_up(&keys, &["hpc-a".into(), "hpc-b".into()]).unwrap(), admin);
+    assert_eq!(
+        access::set_up(&keys, &["hpc-a".into(), "hpc-b".into()]).unwrap(),
+        first.admin_token()
+    );
     let second = start(secure(member(folder.path(), 1, Some(&first)))).await;
     assert!(second.url().starts_with("https://"));
 
@@ -283,6 +286,54 @@ async fn another_cluster_at_a_lost_address_refuses_the_token_and_keeps_no_client
         assert_eq!(status(ours.url(), theirs.admin_token()), Err(ErrorKind::Unauthenticated));
     });
     for server in [ours, spare, theirs] {
+        server.stop().await;
+    }
+}
+
+/// The status and the cluster of the reply to a call that has only a token, as curl makes it.
+fn plain_reply(server: &Server, token: &str) -> (u16, String) {
+    let mut stream = std::net::TcpStream::connect(&server.address).unwrap();
+    write!(stream, "GET /v1/traces HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n").unwrap();
+    let reply = std::io::read_to_string(stream).unwrap();
+    let cluster = reply.lines().find_map(|line| line.strip_prefix("ripplecast-cluster: "));
+    (reply[9..12].parse().unwrap(), cluster.unwrap().into())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn clusters_from_copies_of_an_unused_access_folder_refuse_each_others_tokens() {
+    let folder = tempfile::tempdir().unwrap();
+    let keys = [0, 1, 2].map(|index| folder.path().join(format!("access-{index}")));
+    let of_setup = access::set_up(&keys[0], &[]).unwrap();
+    for copy in &keys[1..] {
+        std::fs::create_dir(copy).unwrap();
+        for file in keys[0].read_dir().unwrap().flatten() {
+            std::fs::copy(file.path(), copy.join(file.file_name())).unwrap();
+        }
+    }
+    let config =
+        |at: usize| Config { access: Some(keys[at].clone()), ..member(folder.path(), at, None) };
+    let unwritable = Server::start(config(2)).await.unwrap();
+    // Root could write to a read-only folder.
+    std::fs::remove_dir_all(&keys[2]).unwrap();
+    unwritable.clone().init(Vec::new()).await.unwrap();
+    unwritable.ready().await;
+    let servers = [start(config(0)).await, start(config(1)).await, unwritable];
+    block_in_place(|| {
+        for (at, server) in servers.iter().enumerate() {
+            let id = server.control.cluster().unwrap().to_string();
+            for (other, owner) in servers.iter().enumerate() {
+                let status = if other == at { 200 } else { 401 };
+                assert_eq!(plain_reply(server, &owner.admin_token()), (status, id.clone()));
+            }
+            // Either copy's admin may send this very call, so the reply says whose it is.
+            assert_eq!(plain_reply(server, &of_setup), (if at < 2 { 200 } else { 401 }, id));
+        }
+    });
+    for (keys, server) in keys.iter().zip(&servers).take(2) {
+        let noted = std::fs::read_to_string(keys.join(access::ADMIN_TOKEN_FILE)).unwrap();
+        assert_eq!(noted.trim(), server.admin_token());
+    }
+    for server in servers {
         server.stop().await;
     }
 }
