@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from cluster import Cluster, Json, meanwhile, median
 
 JITTER = "--jitter share=2%"
-# The events of one rank in one step, from docs/generator.md.
+# The events of one rank in one step, from crates/synth/README.md.
 STEP_EVENTS = {
     "ocean": 73,
     "solver": 1550,

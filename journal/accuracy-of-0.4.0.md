@@ -67,7 +67,7 @@ A trace counts as its worst answer.
 
 ### Random programs
 
-The generator and its executor share no code with the graph, the engine or [the patterns](../docs/generator.md).
+The generator and its executor share no code with the graph, the engine or [the patterns](../crates/synth/README.md).
 
 | Drawn by seed | From |
 |---|---|
@@ -281,7 +281,7 @@ On `mitgcm-12-stall` the first finding is rank 7 in step 8, with 299.2 ms of the
 
 ## Generated patterns
 
-[The generator](../docs/generator.md) can run a disturbed program itself, with cost code of its own. Each
+[The generator](../crates/synth/README.md) can run a disturbed program itself, with cost code of its own. Each
 figure here compares that run with what Ripplecast predicts from the *undisturbed* trace, using
 anchored costs and the network that it fitted. They test matching, fitting, anchoring and the engine.
 They do not test the model against real hardware: the generator's machine is close to LogGPS and has

@@ -7,7 +7,7 @@
 The stencil's two steps came out as 4, and two steps of eight exchanges and a barrier as 16.
 
 **Cause.** A loop had to repeat three times, so a run of two steps got the best loop within them, however ragged. The others have another cause: the calls do not tell
-stages and a sum from steps and a check, so `crates/graph/src/steps/level.rs` goes by [rules of thumb](../docs/steps.md#how-they-are-found).
+stages and a sum from steps and a check, so `crates/graph/src/steps/level.rs` goes by [rules of thumb](../crates/graph/STEPS.md#how-they-are-found).
 
 **Fix.** A run is two steps if every rank makes one round with a collective and then just the same calls again, and those are two thirds of its calls or more.
 That holds only where no loop was found, or one of up to 32 rounds that are unlike in their calls or their work. Of 13 real traces, only the stencil's count changes.

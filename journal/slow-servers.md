@@ -22,7 +22,7 @@ Only the chosen options were built, and the handover below. The others were reje
 
 ## Measurements
 
-`ripplecast-faults delays`, as [the promises](../docs/promises.md#time-lost-to-a-fault) describe it. The slowest call
+`ripplecast-faults delays`, as [the promises](../crates/faults/README.md#time-lost-to-a-fault) describe it. The slowest call
 in seconds, and in brackets that of the round before, without the fault. Before is `f402fd4`, with its own
 client and with the relays at `opt-level` 1. Now is `d7b1fe5`, with 5 seeds instead of 2 for the three cuts,
 since in a quiet minute the runs had ended before the fault came. The load average was 90 to 160 on 32 cores.

@@ -1,4 +1,4 @@
-//! The short form of the fault harness. docs/promises.md has the long one.
+//! The short form of the fault harness. crates/faults/README.md has the long one.
 
 use std::path::Path;
 use std::time::Duration;
