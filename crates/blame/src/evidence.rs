@@ -128,12 +128,21 @@ pub(crate) fn of_delays<'a>(
 }
 
 pub(crate) fn of_level((plan, table): (&GraphPlan, &LossTable), level: &Level) -> Evidence {
+    of_level_in((plan, table), level, table.phases_of(plan, level))
+}
+
+/// Takes the phases that its sums are of.
+pub(crate) fn of_level_in(
+    (plan, table): (&GraphPlan, &LossTable),
+    level: &Level,
+    phases: Vec<RangeInclusive<Phase>>,
+) -> Evidence {
     let peers = table.peers_of(level.rank);
     let mut evidence = new(plan, peers, level.column, Reference::Peers);
     add(&mut evidence, [level.spent, level.reference], level.excess_ns);
     evidence.rank = Some(level.rank);
     match peers.has_steps {
-        true => evidence.steps = steps_of(plan, table.phases_of(plan, level)),
+        true => evidence.steps = steps_of(plan, phases),
         false => {
             (evidence.outside, evidence.reference) = (Some(Outside::WholeRun), Reference::Piece)
         }

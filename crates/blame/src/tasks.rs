@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use ripplecast_sim::loss::{self, Cuts, LossTable, Pass};
 use ripplecast_sim::{
-    DETAIL_BYTES_PER_EVENT, Probe, Rerun, Scenario, SimError, Tally, Totals, WaitBatch,
+    DETAIL_BYTES_PER_EVENT, Probe, Rerun, Scenario, SimError, Tally, Totals, WaitBatch, WorkSource,
 };
 use ripplecast_tile::{GraphPlan, Phase};
 use serde::{Deserialize, Serialize};
@@ -220,20 +220,28 @@ impl Run {
         })
     }
 
-    fn read_losses(&self, pass: &Pass, parts: &[loss::Part]) -> Result<loss::Reading> {
+    /// Lets `take` read the run's work, until the question is abandoned.
+    pub(crate) fn with_work<T>(
+        &self,
+        take: impl FnOnce(&WorkSource<'_>) -> std::result::Result<T, SimError>,
+    ) -> Result<T> {
         let go_on = || self.go_on().map_err(|_| SimError::Inconsistent("it was abandoned"));
+        let read = self.replayer.with_work(go_on, take);
+        self.go_on()?;
+        Ok(read?)
+    }
+
+    fn read_losses(&self, pass: &Pass, parts: &[loss::Part]) -> Result<loss::Reading> {
         let read = |parts: &[loss::Part]| {
             let run = self.reading_ahead(parts[0].windows.clone());
-            run.replayer.with_work(go_on, |source| pass.read(source, parts))
+            run.with_work(|source| pass.read(source, parts))
         };
         let merge = |mut all: loss::Reading, later| {
             all.merge(later);
             Ok(all)
         };
         let each = parts.par_chunk_by(|left, right| left.windows == right.windows).map(read);
-        let all = each.try_reduce(loss::Reading::default, merge);
-        self.go_on()?;
-        Ok(all?)
+        each.try_reduce(loss::Reading::default, merge)
     }
 
     /// The time that each of some cuts takes off the run. They share each reading of a tile.

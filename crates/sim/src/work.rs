@@ -29,6 +29,15 @@ pub struct Piece {
     pub ns: i64,
 }
 
+/// Whether the end of a window divides a piece.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Pieces {
+    #[default]
+    Whole,
+    /// It does, as for a change that is made window by window.
+    AsReplayed,
+}
+
 /// The pieces of some of a bundle's lanes, all of one class. The other lanes hold anything.
 #[derive(Clone, Copy, Debug)]
 pub struct Work<'a> {
@@ -122,6 +131,7 @@ struct Reader {
     /// they are not wanted.
     transfers: Vec<(Mask, [i64; LANES])>,
     with_transfers: bool,
+    pieces: Pieces,
     /// The last wiring, and its instructions that are some lanes' last work, from the last to the first.
     lasts: (Option<Arc<Wiring>>, Vec<(usize, Mask)>),
 }
@@ -285,7 +295,9 @@ impl Reader {
         take: &mut impl FnMut(Work<'_>),
     ) -> Result<(), SimError> {
         let wiring = &program.wiring;
-        if !self.lasts.0.as_ref().is_some_and(|own| Arc::ptr_eq(own, wiring)) {
+        if self.pieces == Pieces::Whole
+            && !self.lasts.0.as_ref().is_some_and(|own| Arc::ptr_eq(own, wiring))
+        {
             self.lasts = (Some(wiring.clone()), last_work(wiring));
         }
         self.held.resize(wiring.tracks as usize, None);
@@ -342,10 +354,11 @@ impl WorkSource<'_> {
     pub(crate) fn work(
         &self,
         (shard, windows): (ShardId, Range<u32>),
+        pieces: Pieces,
         mut take: impl FnMut(Work<'_>),
     ) -> Result<(), SimError> {
         let (Self { model, rules, read }, mut decoder) = (*self, Decoder::default());
-        let mut reader = Reader { with_transfers: true, ..Reader::default() };
+        let mut reader = Reader { with_transfers: true, pieces, ..Reader::default() };
         for window in windows.map(WindowId) {
             let program = if model.costs() == Costs::Model
                 || rules.changes_work(model.plan(), window, shard)

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use itertools::Itertools;
-use ripplecast_sim::loss::{Delay, Selected, Stage, TimeKind};
+use ripplecast_sim::loss::{Selected, Stage, TimeKind};
 use ripplecast_sim::{Scenario, SimError};
 use ripplecast_tile::Phase;
 use ripplecast_trace::{Nanos, RankId};
@@ -198,35 +198,18 @@ impl Case<'_> {
         Ok(self.table.selected(self.plan, &Mend::scenario(mends)).map_err(SimError::from)?)
     }
 
-    /// For each rank that has any, what its selected entries come to. A stretch counts if most of it is
-    /// selected, or if the rank has nothing else.
-    pub fn evidence_by_rank(&self, selected: &Selected) -> BTreeMap<RankId, Vec<Evidence>> {
+    /// For each rank that has any, what a mend takes off its selected entries.
+    pub fn evidence_by_rank(&self, selected: &Selected) -> Result<BTreeMap<RankId, Vec<Evidence>>> {
         let (source, mut all) = ((self.plan, self.table), BTreeMap::<_, Vec<_>>::new());
-        for (level, _) in &selected.levels {
-            all.entry(level.rank).or_default().push(evidence::of_level(source, level));
+        let levels = self.run.with_work(|work| self.table.mended_levels(work, selected))?;
+        for (level, phases) in levels {
+            all.entry(level.rank).or_default().push(evidence::of_level_in(source, &level, phases));
         }
-        for own in selected.delays.chunk_by(|left, right| left.0.rank == right.0.rank) {
-            let is_most = |(delay, phases): &&(&Delay, Vec<RangeInclusive<Phase>>)| {
-                2 * phases.iter().map(|it| it.end().0 - it.start().0 + 1).sum::<u32>()
-                    >= delay.steps()
-            };
-            let has_any = own.iter().any(|it| is_most(&it));
-            let delays = own.iter().filter(|it| !has_any || is_most(it)).map(|it| it.0);
-            let known = all.entry(own[0].0.rank).or_default();
-            for mut item in evidence::of_delays(source, delays) {
-                // The rank's level lies beneath its delays, and is mended there too.
-                let is_beneath = |it: &&Evidence| {
-                    (&it.region_path, it.time, it.outside) == (&item.region_path, item.time, None)
-                        && item.outside.is_none()
-                };
-                if let Some(level) = known.iter().find(is_beneath) {
-                    let share = level.excess_ns.0 as f64 / level.spent_ns.0 as f64;
-                    item.excess_ns.0 += (share * (item.spent_ns - item.excess_ns).0 as f64) as i64;
-                }
-                known.push(item);
-            }
+        let delays = self.table.mended_delays(self.plan, selected);
+        for own in delays.chunk_by(|left, right| left.rank == right.rank) {
+            all.entry(own[0].rank).or_default().extend(evidence::of_delays(source, own));
         }
-        all
+        Ok(all)
     }
 
     /// A finding that says nothing yet.
@@ -311,7 +294,7 @@ impl Case<'_> {
         mends.extend(self.echo_mend(suspect));
         let mut finding = self.blank(FindingKind::Stall, suspect.ranks.clone());
         let slowdowns = own.slowdowns.iter().flat_map(|set| &set.1).copied();
-        let mut each = Vec::from_iter(self.evidence_by_rank(&own).into_values());
+        let mut each = Vec::from_iter(self.evidence_by_rank(&own)?.into_values());
         let widest =
             own.slowdowns.iter().max_by_key(|set| set.0.len()).into_iter().flat_map(|set| &set.1);
         let mut of_all = evidence::of_slowdowns((self.plan, self.table), widest.copied());

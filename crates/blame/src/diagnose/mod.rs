@@ -225,7 +225,6 @@ impl<'a> Case<'a> {
         }
         let judged_steps = evidence::steps_of(self.plan, self.phases.iter().flatten().cloned());
         let mended = listed.iter().filter(|it| !it.candidate.mend.mend.is_empty()).count();
-        let least_ns = self.table.peers.iter().map(|peers| peers.least_ns).max().unwrap_or(0);
         let (findings, lead) = self.findings(&listed);
         let mut diagnosis = Diagnosis {
             answer: String::new(),
@@ -244,7 +243,10 @@ impl<'a> Case<'a> {
             more_work: self.more_work(),
             findings,
             peers: self.table.peers.iter().map(evidence::ranks_of).collect(),
-            bound: Bound { share: self.table.bound_share, least_ns: Nanos(3 * least_ns) },
+            bound: Bound {
+                share: self.table.bound.share,
+                least_ns: Nanos(self.table.bound.least_ns),
+            },
             without_steps: self
                 .table
                 .peers

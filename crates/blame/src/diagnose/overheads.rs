@@ -215,7 +215,7 @@ impl Case<'_> {
             .retain(|it| it.0.rank == worst && region.is_none_or(|own| own == it.0.column.region));
         own.levels
             .retain(|it| it.0.rank == worst && region.is_none_or(|own| own == it.0.column.region));
-        finding.evidence = self.evidence_by_rank(&own).remove(&worst).unwrap_or_default();
+        finding.evidence = self.evidence_by_rank(&own)?.remove(&worst).unwrap_or_default();
         finding.set_region(region.map(|region| self.plan.regions[region.index()].path.clone()));
         finding.text = words::imbalance(self, &finding, in_turn);
         Ok(Some(self.overhead(finding, Mend::scenario(&mends))))
@@ -237,7 +237,7 @@ impl Case<'_> {
         let mut finding = self.blank(FindingKind::Imbalance, peers.ranks.clone());
         finding.text =
             "the load scatters from step to step, and each step's last rank sets the pace".into();
-        let is_wide = self.table.bound_share >= WIDE_SCATTER
+        let is_wide = self.table.bound.share >= WIDE_SCATTER
             && self.run.replayer.scenario().balance.is_empty();
         let mend = Scenario { balance: vec![clause], ..Scenario::default() };
         (fits && is_wide && self.run.replayer.scenario().mend.is_empty())

@@ -9,7 +9,7 @@ use ripplecast_trace::RankId;
 use super::column::{Amount, Column, TimeKind};
 use super::thresholds::PAUSE_NS;
 use crate::SimError;
-use crate::work::{Piece, Work, WorkSource, lanes_where};
+use crate::work::{Piece, Pieces, Work, WorkSource, lanes_where};
 
 /// One rank's time in one column and phase.
 #[derive(Clone, Copy, Debug)]
@@ -82,12 +82,14 @@ impl Polls {
 pub(super) fn read_into<S: Sink>(
     source: &WorkSource<'_>,
     (shard, windows): (ShardId, Range<u32>),
+    pieces: Pieces,
     mut sink: S,
 ) -> Result<S, SimError> {
     let ranks = source.plan().shards[shard.index()].ranks.len();
     let mut bundles = vec![Polls::default(); ranks.div_ceil(LANES)];
     source.work(
         (shard, windows),
+        pieces,
         #[inline(always)]
         |work| match work.is_transfer {
             true => sink.add(TimeKind::Transfers, work),
@@ -182,7 +184,12 @@ pub(super) fn read(
     let plan: &GraphPlan = source.plan();
     let (ranks, regions) = (&plan.shards[shard.index()].ranks, plan.regions.len());
     let places = vec![0; ranks.len().div_ceil(LANES) * regions * TimeKind::ALL.len()];
-    let mut all = read_into(source, (shard, windows), Cells { regions, places, sums: Vec::new() })?;
+    let mut all = read_into(
+        source,
+        (shard, windows),
+        Pieces::Whole,
+        Cells { regions, places, sums: Vec::new() },
+    )?;
     all.sums.sort_by_key(|sums| sums.column);
     let mut tracks = Vec::from_iter(ranks.iter().map(|&rank| Track { rank, columns: Vec::new() }));
     for mut sums in all.sums {

@@ -13,7 +13,7 @@ use super::column::{Amount, Column, TimeKind};
 use super::stats::usual_level;
 use super::thresholds::USUAL_PARTS;
 use crate::SimError;
-use crate::work::{Piece, WorkSource};
+use crate::work::{self, Piece, WorkSource};
 
 const LONGEST_KEPT: usize = 5;
 /// A rank's pieces are divided into up to so many runs of one length.
@@ -128,7 +128,7 @@ impl Census {
                 *messages += u64::from(class.kind == WorkKind::PointToPoint);
             }
         };
-        read_into(source, place, EachPiece(take))?;
+        read_into(source, place, work::Pieces::Whole, EachPiece(take))?;
         let profiles = tracks.into_iter().map(|(columns, [collectives, messages])| Profile {
             columns: columns.into_iter().collect(),
             collectives,

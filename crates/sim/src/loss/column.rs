@@ -1,6 +1,7 @@
 //! What the table's cells are sorted by, and what they hold.
 
-use std::ops::AddAssign;
+use std::iter::Sum;
+use std::ops::{AddAssign, Sub};
 
 use ripplecast_tile::{RegionId, WorkKind};
 use serde::{Deserialize, Serialize};
@@ -100,5 +101,22 @@ impl AddAssign for Amount {
     fn add_assign(&mut self, other: Self) {
         self.ns += other.ns;
         self.pieces += other.pieces;
+    }
+}
+
+impl Sub for Amount {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self { ns: self.ns - other.ns, pieces: self.pieces - other.pieces }
+    }
+}
+
+impl Sum for Amount {
+    fn sum<I: Iterator<Item = Self>>(amounts: I) -> Self {
+        amounts.fold(Self::default(), |mut all, amount| {
+            all += amount;
+            all
+        })
     }
 }

@@ -26,15 +26,30 @@ pub(super) enum Shortening {
         over_ns: i64,
         to_ns: i64,
     },
-    /// Keeps a share of the pieces of up to some length. A share over 1 only makes up for another.
+    /// Keeps a share of the pieces of up to some length.
     Scale {
         kept: f64,
         under_ns: i64,
     },
 }
 
+/// What a cut comes from. Cuts apply in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Layer {
+    Level,
+    /// The long pieces of a rank without steps, which its level leaves alone.
+    Pieces,
+    /// Cells with their part of the level, in place of that level's cut.
+    Cells,
+    /// The same with their part of a slowdown, in place of that cut too.
+    WholeCell,
+    Slowdown,
+    Share,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Cut {
+    pub layer: Layer,
     pub phases: RangeInclusive<Phase>,
     /// `None` is every region.
     pub region: Option<RegionId>,
@@ -48,19 +63,6 @@ impl Shortening {
     pub fn scale(kept: f64) -> Self {
         Self::Scale { kept, under_ns: i64::MAX }
     }
-
-    /// The share that it keeps of an ordinary piece.
-    pub fn kept(self) -> f64 {
-        match self {
-            Self::Trim { .. } => 1.,
-            Self::Scale { kept, .. } => kept,
-        }
-    }
-
-    /// Trims come first, and then the largest shares.
-    fn order(self) -> f64 {
-        if matches!(self, Self::Trim { .. }) { f64::MIN } else { -self.kept() }
-    }
 }
 
 impl Cut {
@@ -71,6 +73,14 @@ impl Cut {
             Shortening::Trim { over_ns, to_ns } => Edit { over_ns, most_ns: to_ns, ..all },
             Shortening::Scale { kept, under_ns } => Edit { kept, under_ns, ..all },
         }
+    }
+
+    fn replaces(&self, other: &Self) -> bool {
+        let layers = (self.layer, other.layer);
+        matches!(
+            layers,
+            (Layer::Cells | Layer::WholeCell, Layer::Level) | (Layer::WholeCell, Layer::Slowdown)
+        ) && (self.region, self.kind) == (other.region, other.kind)
     }
 
     fn covers(&self, region: RegionId, kind: TimeKind) -> bool {
@@ -165,7 +175,11 @@ impl Cuts {
         let shared = self.shared.iter().filter(|(ranks, _)| ranks.binary_search(&rank).is_ok());
         let lists = own.into_iter().chain(shared.map(|(_, list)| list));
         let mut cuts = Vec::from_iter(lists.flat_map(|list| list.in_phase(phase)));
-        cuts.sort_by(|left, right| left.by.order().total_cmp(&right.by.order()));
+        let is_of_cells = |cut: &&Cut| matches!(cut.layer, Layer::Cells | Layer::WholeCell);
+        for of_cells in Vec::from_iter(cuts.iter().copied().filter(is_of_cells)) {
+            cuts.retain(|cut| !of_cells.replaces(cut));
+        }
+        cuts.sort_by_key(|cut| cut.layer);
         cuts
     }
 

@@ -10,13 +10,13 @@ use serde::{Deserialize, Serialize};
 
 use super::cells::{Cell, EachPiece, read_into};
 use super::column::{Amount, Column, TimeKind};
-use super::entries::{Delay, InSteps, Trim};
+use super::entries::{Delay, InSteps, StretchCell, Trim};
 use super::levels::Paired;
 use super::peers::PeerGroup;
-use super::stats::{median, stand_out};
+use super::stats::{bar, median, stand_out};
 use super::thresholds::{DEVIATIONS, FEWEST, LONG_PIECE, MOST_SCATTER, RUN_PARTS, SPIKE};
 use crate::SimError;
-use crate::work::{Piece, WorkSource};
+use crate::work::{Piece, Pieces, WorkSource};
 
 /// A rank's loss in a step may be spread over many regions, each with this part of the least delay.
 pub(super) const CELL_PARTS: i64 = 16;
@@ -27,13 +27,17 @@ pub(super) struct Sums {
     pub all: Amount,
     /// Of those in start-up and shut-down, if the rank has steps.
     pub outside: Amount,
-    /// Of those in steps that have peers and no delay.
+    /// Of those in steps that have peers, and neither a delay nor a lull.
     pub spent: Amount,
     pub reference: Amount,
     pub expected_ns: i64,
     pub cells: u64,
     /// Of their differences from what was expected.
     pub squares: u128,
+    /// With the delays mended, the most by which a cell passes the bar above the rank's level.
+    pub over_level_ns: i64,
+    /// With the level mended too, the most by which a delay's or a lull's cell passes that above the peers.
+    pub over_peers_ns: i64,
 }
 
 impl Sums {
@@ -52,12 +56,14 @@ impl Sums {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Found {
     pub delays: Vec<Delay>,
+    pub lulls: Vec<Delay>,
     pub sums: BTreeMap<(RankId, Column), Sums>,
 }
 
 impl Found {
     pub fn merge(&mut self, other: Self) {
         self.delays.extend(other.delays);
+        self.lulls.extend(other.lulls);
         for (key, later) in other.sums {
             let sums = self.sums.entry(key).or_default();
             sums.all += later.all;
@@ -67,6 +73,8 @@ impl Found {
             sums.cells += later.cells;
             sums.outside += later.outside;
             sums.squares += later.squares;
+            sums.over_level_ns = sums.over_level_ns.max(later.over_level_ns);
+            sums.over_peers_ns = sums.over_peers_ns.max(later.over_peers_ns);
         }
     }
 }
@@ -90,6 +98,8 @@ pub(super) struct Judge<'a> {
     pub plan: &'a GraphPlan,
     pub rank: RankId,
     pub peers: &'a PeerGroup,
+    /// The ratio from which the table's bound is measured.
+    pub bar: f64,
 }
 
 /// A cell that stands out.
@@ -97,6 +107,7 @@ struct Over<'a> {
     cell: &'a Cell,
     reference: Amount,
     excess_ns: i64,
+    level_ns: i64,
     /// The longest piece that it should have.
     piece_ns: f64,
 }
@@ -120,6 +131,17 @@ impl Over<'_> {
     }
 }
 
+/// Takes ascending cells.
+fn has_row(overs: &[Over], row: u32) -> bool {
+    overs.binary_search_by_key(&row, |over| over.cell.row).is_ok()
+}
+
+/// By how much a share of a cell passes a multiple of its reference. More pieces raise that.
+fn over_ns(cell: &Cell, kept: f64, reference: Amount, ratio: f64) -> i64 {
+    let more_work = (cell.amount.pieces as f64 / reference.pieces.max(1) as f64).max(1.);
+    (cell.amount.ns as f64 * kept - reference.ns as f64 * more_work * ratio) as i64 + 1
+}
+
 impl Judge<'_> {
     pub fn is_step(&self, row: u32) -> bool {
         (1..=self.plan.group_of(self.rank).steps.len() as u32).contains(&row)
@@ -136,6 +158,7 @@ impl Judge<'_> {
                 cell,
                 reference: Amount::default(),
                 excess_ns: cell.amount.ns,
+                level_ns: 0,
                 piece_ns: 0.,
             };
             return series.cells.iter().map(over).collect();
@@ -170,10 +193,35 @@ impl Judge<'_> {
                 cell,
                 reference: median.amount,
                 excess_ns,
+                level_ns: (expected_ns as i64 - pair.expected_ns as i64).max(0),
                 piece_ns,
             })
         };
         series.paired.iter().zip(marks).filter_map(over).collect()
+    }
+
+    /// The steps without a delay that lie as far below the rank's level as a delay would lie above it. In
+    /// a very long step that is a time and no share, since it would outweigh the others.
+    fn lulls<'a>(&self, series: &Series<'a>, overs: &[Over]) -> Vec<Over<'a>> {
+        let (least, least_ns) = (series.column.kind.least_share(), self.peers.least_ns as f64);
+        if series.level <= 1. + least {
+            return Vec::new();
+        }
+        let steps = series.paired.iter().filter(|pair| self.is_step(pair.cell.row));
+        let typical_ns = median(steps.clone().map(|pair| pair.expected_ns));
+        let reach = series.level * (bar(series.scatter, least) - 1.);
+        let lull = |&Paired { cell, median, expected_ns }: &Paired<'a>| {
+            let below_ns = expected_ns * series.level - cell.amount.ns as f64;
+            let reach_ns = reach * expected_ns.clamp(typical_ns, SPIKE * typical_ns) + least_ns;
+            (below_ns > reach_ns && !has_row(overs, cell.row)).then_some(Over {
+                cell,
+                reference: median.amount,
+                excess_ns: 0,
+                level_ns: (cell.amount.ns - expected_ns as i64).max(0),
+                piece_ns: 0.,
+            })
+        };
+        steps.filter_map(lull).collect()
     }
 
     /// Adds the rank's delays and sums. Gives the places of the delays whose long pieces are yet to be
@@ -195,7 +243,12 @@ impl Judge<'_> {
         let mut unresolved = Vec::new();
         for (series, mut overs) in all.iter().zip(overs) {
             overs.retain(|over| counts(over.cell.row));
-            found.sums.insert((self.rank, series.column), self.sums(series, &overs));
+            let lulls = self.lulls(series, &overs);
+            let mut sums = self.sums(series, |row| has_row(&overs, row) || has_row(&lulls, row));
+            for lull in lulls.chunks(1) {
+                self.measure_what_is_left(series, lull, &mut sums);
+                found.lulls.push(self.delay(series.column, lull));
+            }
             let mut rest = &overs[..];
             while !rest.is_empty() {
                 let stretch;
@@ -203,20 +256,37 @@ impl Judge<'_> {
                 if !stretch[0].is_even(series.column.kind) {
                     unresolved.push((found.delays.len(), stretch[0].piece_ns));
                 }
+                self.measure_what_is_left(series, stretch, &mut sums);
                 found.delays.push(self.delay(series.column, stretch));
             }
+            found.sums.insert((self.rank, series.column), sums);
         }
         unresolved
     }
 
-    fn sums(&self, series: &Series, overs: &[Over]) -> Sums {
+    /// Takes the cells of one entry. Any part of it that is mended keeps a mean of their shares.
+    fn measure_what_is_left(&self, series: &Series, overs: &[Over], sums: &mut Sums) {
+        let most_ns = |taken_ns: fn(&Over) -> i64, ratio: f64| {
+            let kept = |over: &Over| 1. - taken_ns(over) as f64 / over.cell.amount.ns.max(1) as f64;
+            let kept = overs.iter().map(kept).fold(0., f64::max);
+            let steps = overs.iter().filter(|over| self.is_step(over.cell.row));
+            steps.map(|over| over_ns(over.cell, kept, over.reference, ratio)).fold(0, i64::max)
+        };
+        let over_level_ns = most_ns(|over| over.excess_ns, self.bar * series.level);
+        let over_peers_ns = most_ns(|over| over.excess_ns + over.level_ns, self.bar);
+        sums.over_level_ns = sums.over_level_ns.max(over_level_ns);
+        sums.over_peers_ns = sums.over_peers_ns.max(over_peers_ns);
+    }
+
+    fn sums(&self, series: &Series, is_apart: impl Fn(u32) -> bool) -> Sums {
         let mut sums = Sums::default();
         series.cells.iter().for_each(|cell| sums.all += cell.amount);
         let outside = series.cells.iter().filter(|cell| !self.is_step(cell.row));
         outside.for_each(|cell| sums.outside += cell.amount);
         for Paired { cell, median, expected_ns } in &series.paired {
-            let has_delay = overs.binary_search_by_key(&cell.row, |over| over.cell.row).is_ok();
-            if self.is_step(cell.row) && !has_delay {
+            if self.is_step(cell.row) && !is_apart(cell.row) {
+                let over_ns = over_ns(cell, 1., median.amount, self.bar * series.level);
+                sums.over_level_ns = sums.over_level_ns.max(over_ns);
                 sums.spent += cell.amount;
                 sums.reference += median.amount;
                 sums.expected_ns += *expected_ns as i64;
@@ -253,6 +323,11 @@ impl Judge<'_> {
             spent += over.cell.amount;
             reference += over.reference;
         }
+        let cells = overs.iter().filter(|_| overs.len() > 1).map(|over| StretchCell {
+            spent: over.cell.amount,
+            excess_ns: over.excess_ns,
+            level_ns: over.level_ns,
+        });
         Delay {
             rank: self.rank,
             column,
@@ -264,6 +339,8 @@ impl Judge<'_> {
             phase: self.phase(longest.row),
             window: longest.window,
             trim: None,
+            level_ns: overs.iter().map(|over| over.level_ns).sum(),
+            cells: cells.collect(),
         }
     }
 }
@@ -289,7 +366,7 @@ pub(super) fn find_long_pieces(
             known.push(ns);
         }
     };
-    read_into(source, place, EachPiece(take))?;
+    read_into(source, place, Pieces::AsReplayed, EachPiece(take))?;
     for &(at, piece_ns) in unresolved {
         let lengths = pieces.remove(&key(&delays[at])).unwrap_or_default();
         delays[at].trim = trim(lengths, delays[at].excess_ns, piece_ns);
@@ -312,6 +389,6 @@ fn trim(mut lengths: Vec<i64>, excess_ns: i64, piece_ns: f64) -> Option<Trim> {
     };
     let next_ns = lengths.get(count).map_or(to_ns, |&ns| ns.max(to_ns));
     let over_ns = next_ns.midpoint(lengths[count - 1]);
-    let cut_ns = lengths.iter().filter(|&&ns| ns > over_ns).map(|ns| ns - to_ns).sum();
-    Some(Trim { over_ns, to_ns, cut_ns })
+    let long = &lengths[..lengths.partition_point(|&ns| ns > over_ns)];
+    Some(Trim { over_ns, to_ns, long: Amount { ns: long.iter().sum(), pieces: long.len() as u64 } })
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::column::{Amount, Column};
 
-/// A rank's time lies above its peers' all through the steps. Cells with a delay are in no sum.
+/// A rank's time lies above its peers' all through the steps. Cells with a delay or a lull are in no sum.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Level {
     pub rank: RankId,
@@ -18,6 +18,9 @@ pub struct Level {
     pub reference: Amount,
     /// The difference, less what more pieces explain.
     pub excess_ns: i64,
+    /// The steps that lie clearly below the level, ascending, as delays of no excess. A stall of all ranks
+    /// is one: in the sums it would hide a slow rank.
+    pub(super) lulls: Vec<Delay>,
 }
 
 /// A rank's time lies above its level, in one phase or evenly through a stretch of steps.
@@ -39,14 +42,34 @@ pub struct Delay {
     pub window: WindowId,
     /// The long pieces that hold the excess. Without any, all pieces hold their share of it.
     pub(super) trim: Option<Trim>,
+    /// What the rank's level explains.
+    pub(super) level_ns: i64,
+    /// One for each step of a stretch. Empty for a single phase.
+    pub(super) cells: Box<[StretchCell]>,
 }
 
-/// Pieces over one length are cut to another, which takes `cut_ns` off.
+/// One step's part of the like-named sums of a [`Delay`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct StretchCell {
+    pub spent: Amount,
+    pub excess_ns: i64,
+    pub level_ns: i64,
+}
+
+/// Pieces over one length are cut to another. They are pieces as a replay meets them, in which the end
+/// of a window divides one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Trim {
     pub over_ns: i64,
     pub to_ns: i64,
-    pub cut_ns: i64,
+    /// The pieces that are cut.
+    pub long: Amount,
+}
+
+impl Trim {
+    pub fn cut_ns(self) -> i64 {
+        self.long.ns - self.to_ns * self.long.pieces as i64
+    }
 }
 
 impl Delay {
@@ -54,14 +77,14 @@ impl Delay {
         self.phases.end().0 - self.phases.start().0 + 1
     }
 
-    /// Its excess in each of its phases.
+    /// Its mean excess in a phase.
     pub fn step_ns(&self) -> i64 {
         self.excess_ns / i64::from(self.steps())
     }
 
     /// The part of its excess that lies in one of its pieces.
     pub fn excess_in(&self, piece_ns: i64) -> i64 {
-        let cut_ns = self.trim.map_or(0, |trim| trim.cut_ns);
+        let cut_ns = self.trim.map_or(0, Trim::cut_ns);
         let left_ns =
             self.trim.filter(|trim| piece_ns > trim.over_ns).map_or(piece_ns, |trim| trim.to_ns);
         let share =
@@ -118,4 +141,12 @@ pub struct InSteps {
     pub amount: Amount,
     /// The standard deviation of that sum, from how the cells without a delay scatter around their peers'.
     pub error_ns: i64,
+}
+
+/// With all entries mended, no rank's compute in a region and step lies above its peers' median by more
+/// than a share and a time together, unless it has more pieces. It is measured on every cell.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Bound {
+    pub share: f64,
+    pub least_ns: i64,
 }

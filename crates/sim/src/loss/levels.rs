@@ -9,8 +9,8 @@ use super::cells::Cell;
 use super::column::{Column, TimeKind};
 use super::peers::PeerGroup;
 use super::references::{Median, SeriesKey, median_in};
-use super::stats::{Histogram, scatter, usual_level};
-use super::thresholds::{DEVIATIONS, FEWEST, MOST_SCATTER, WIDEST_SCATTER};
+use super::stats::{Histogram, bar, scatter, usual_level};
+use super::thresholds::{DEVIATIONS, FEWEST, LEAST_SHARE, MOST_SCATTER, WIDEST_SCATTER};
 
 /// Ratios are kept as whole numbers of this part.
 const UNIT: f64 = 1e-4;
@@ -140,9 +140,9 @@ impl Levels {
         self.scatters.get(&key).map_or(0., |&scatter| scatter as f64 * UNIT)
     }
 
-    /// The widest of any compute.
-    pub fn most_scatter(&self) -> f64 {
+    /// The ratio at which a cell stands out in the compute that scatters most.
+    pub fn widest_bar(&self) -> f64 {
         let compute = self.scatters.iter().filter(|(key, _)| key.1.kind == TimeKind::Compute);
-        compute.map(|(_, &scatter)| scatter).max().unwrap_or(0) as f64 * UNIT
+        bar(compute.map(|(_, &scatter)| scatter).max().unwrap_or(0) as f64 * UNIT, LEAST_SHARE)
     }
 }

@@ -22,6 +22,7 @@ mod outliers;
 mod passes;
 mod peers;
 mod references;
+mod select;
 mod stats;
 mod table;
 pub mod thresholds;
@@ -30,13 +31,13 @@ mod usual;
 
 pub use column::{Amount, Column, TimeKind};
 pub use cuts::Cuts;
-pub use entries::{Delay, InSteps, Level, Pace, Slowdown};
-pub(crate) use mend::{Mend, Mended, Scope};
-pub use mend::{Selected, Stage};
+pub use entries::{Bound, Delay, InSteps, Level, Pace, Slowdown};
 pub use passes::{Part, Pass, Reading};
 pub use peers::PeerGroup;
+pub(crate) use select::{Mend, Mended, Scope};
+pub use select::{Selected, Stage};
 pub use stats::{stand_out, usual_level};
 pub use table::{LossTable, StepReference};
 
 /// Goes up whenever the same work would give another table, or the table gets another layout.
-pub const TABLE_VERSION: u32 = 1;
+pub const TABLE_VERSION: u32 = 2;

@@ -140,7 +140,8 @@ impl Pass {
             tracks.retain(|track| self.peers_of(track.rank).has_steps);
             Ok::<_, SimError>(tracks)
         };
-        let judge = |rank| Judge { plan: source.plan(), rank, peers: self.peers_of(rank) };
+        let bar = self.levels.widest_bar();
+        let judge = |rank| Judge { plan: source.plan(), rank, peers: self.peers_of(rank), bar };
         match self.sought {
             Sought::Census => reading.census = Census::read(source, place())?,
             Sought::LongPieces => reading.found = self.bars.read(source, place())?,
@@ -200,7 +201,7 @@ impl Pass {
 }
 
 /// Divides a run into epochs and parts.
-struct Layout<'a> {
+pub(super) struct Layout<'a> {
     plan: &'a GraphPlan,
     epoch_rows: u32,
     /// By step group and epoch: the windows that may hold its work.
@@ -214,7 +215,7 @@ fn hull(left: Range<u32>, right: Range<u32>) -> Range<u32> {
 }
 
 impl<'a> Layout<'a> {
-    fn new(plan: &'a GraphPlan) -> Self {
+    pub fn new(plan: &'a GraphPlan) -> Self {
         let tracks = plan.shards.iter().map(|shard| shard.ranks.len()).max().unwrap_or(1);
         let rows = EPOCH_CELLS / (tracks * plan.regions.len()).max(1);
         let epoch_rows = rows.next_power_of_two().clamp(EPOCH_ROWS[0], EPOCH_ROWS[1]) as u32;
@@ -239,6 +240,13 @@ impl<'a> Layout<'a> {
             }
         }
         Self { plan, epoch_rows, windows, events }
+    }
+
+    /// The rows of each of a step group's epochs, with the windows that hold their work.
+    pub fn epochs(&self, group: usize) -> impl Iterator<Item = (Range<u32>, Range<u32>)> {
+        let firsts = (0..).step_by(self.epoch_rows as usize).zip(&self.windows[group]);
+        firsts
+            .filter_map(|(first, windows)| Some((first..first + self.epoch_rows, windows.clone()?)))
     }
 
     fn all_windows(&self) -> Range<u32> {
@@ -365,7 +373,7 @@ impl LossTable {
         let parts = layout.by_pieces(layout.all_windows(), |rank| pass.bars.has_rank(rank));
         found.merge(unstepped::finish(
             &pass.peers,
-            &whole,
+            (&whole, &pass.bars),
             read(&pass, Sought::LongPieces, parts)?.found,
         ));
         let peers = (Arc::unwrap_or_clone(pass.peers), Arc::unwrap_or_clone(pass.rank_peers));

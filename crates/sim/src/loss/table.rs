@@ -9,13 +9,13 @@ use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
 use super::column::{Amount, Column, TimeKind};
-use super::delays::{CELL_PARTS, Found};
-use super::entries::{Delay, InSteps, Level, Pace, Slowdown};
+use super::delays::{CELL_PARTS, Found, Sums};
+use super::entries::{Bound, Delay, InSteps, Level, Pace, Slowdown};
 use super::levels::Levels;
+use super::mend::kept;
 use super::outliers::slow_ranks;
 use super::peers::PeerGroup;
 use super::references::{Median, Medians, SeriesKey, in_steps, is_rare, median_in};
-use super::stats::bar;
 use super::thresholds::{DEVIATIONS, FEWEST, LEAST_SHARE, RARE_STEPS, USUAL_PARTS};
 use super::usual;
 
@@ -36,8 +36,7 @@ pub struct LossTable {
     pub totals: Vec<Vec<(Column, Amount)>>,
     /// Indexed like `totals`. The trace's summary is made of it.
     pub in_steps: Vec<Vec<InSteps>>,
-    /// With all entries mended, a rank's compute in a step lies at most this share above its reference.
-    pub bound_share: f64,
+    pub bound: Bound,
     slow: Vec<RankId>,
     medians: Medians,
     /// Like `medians`, for steps alone: the rows of the usual step of its like, and of all.
@@ -78,32 +77,34 @@ impl LossTable {
             medians,
             ..Self::default()
         };
-        let (mut highest, mut in_calls, mut slight) = (1f64, Vec::new(), Vec::new());
-        for ((rank, column), sums) in found.sums {
+        let (mut in_calls, mut slight) = (Vec::new(), Vec::new());
+        let mut lulls = found.lulls.into_iter().into_group_map_by(|lull| (lull.rank, lull.column));
+        for (&(rank, column), sums) in &found.sums {
+            let (spent, reference, excess_ns) =
+                (sums.spent, sums.reference, sums.spent.ns - sums.expected_ns);
+            let mut level = || {
+                let lulls = lulls.remove(&(rank, column)).unwrap_or_default();
+                Level { rank, column, spent, reference, excess_ns, lulls }
+            };
             table.totals[rank.index()].push((column, sums.all));
             table.in_steps[rank.index()].push(sums.in_steps());
             if column.kind == TimeKind::Calls && sums.spent.ns > 2 * sums.expected_ns {
-                let (spent, reference, excess_ns) =
-                    (sums.spent, sums.reference, sums.spent.ns - sums.expected_ns);
-                in_calls.push(Level { rank, column, spent, reference, excess_ns });
+                in_calls.push(level());
             }
             if !column.kind.is_compute() {
                 continue;
             }
-            let (spent, reference, excess_ns) =
-                (sums.spent, sums.reference, sums.spent.ns - sums.expected_ns);
             let scatter = levels.scatter((table.rank_peers[rank.index()], column));
             let share = (DEVIATIONS * scatter / (sums.cells.max(1) as f64).sqrt())
                 .max(column.kind.least_share());
             let least_ns = table.peers_of(rank).least_ns / CELL_PARTS * sums.cells.max(1) as i64;
             let is_level = excess_ns >= least_ns.max((share * sums.expected_ns as f64) as i64);
             if !is_level && column.kind == TimeKind::Compute {
-                highest = highest.max(levels.of(rank, column));
                 if excess_ns >= least_ns.max((LEAST_SHARE * sums.expected_ns as f64) as i64) {
-                    slight.push(Level { rank, column, spent, reference, excess_ns });
+                    slight.push(level());
                 }
             } else if is_level {
-                table.levels.push(Level { rank, column, spent, reference, excess_ns });
+                table.levels.push(level());
             }
             if is_level || column.kind == TimeKind::Compute {
                 table.paces[rank.index()].spent_ns += spent.ns;
@@ -114,7 +115,6 @@ impl LossTable {
                 *known_ns = libm::hypot(*known_ns as f64, error_ns) as i64;
             }
         }
-        table.bound_share = highest * bar(levels.most_scatter(), LEAST_SHARE) - 1.;
         table.slow = slow_ranks(plan, &table.peers, &table.paces);
         // A rank that stands out as a whole has its levels, though none of them does by itself.
         slight.retain(|level| table.slow.binary_search(&level.rank).is_ok());
@@ -130,9 +130,24 @@ impl LossTable {
         });
         table.levels.extend(in_calls);
         table.levels.sort_by_key(|level| (level.rank, level.column));
+        table.bound = table.measure_bound(levels, &found.sums);
         table.index_delays();
         table.find_slowdowns(plan, levels);
         table
+    }
+
+    fn measure_bound(&self, levels: &Levels, sums: &BTreeMap<(RankId, Column), Sums>) -> Bound {
+        let (mut highest, mut least_ns) = (1f64, 0);
+        for (&(rank, column), sums) in sums.iter().filter(|it| it.0.1.kind == TimeKind::Compute) {
+            let level = self.level_of(rank, column);
+            let kept = level.map_or(1., |level| kept(level.spent.ns, level.excess_ns));
+            highest = highest.max(kept * levels.of(rank, column));
+            least_ns = least_ns
+                .max(self.peers_of(rank).least_ns)
+                .max((kept * sums.over_level_ns as f64) as i64 + 1)
+                .max(level.map_or(0, |_| sums.over_peers_ns + 1));
+        }
+        Bound { share: highest * levels.widest_bar() - 1., least_ns }
     }
 
     /// The crest of a load that travels has a level, where the ranks beside it have delays that come to as much.
@@ -243,6 +258,38 @@ impl LossTable {
         &all[..all.partition_point(|level| level.rank == rank)]
     }
 
+    pub(super) fn level_of(&self, rank: RankId, column: Column) -> Option<&Level> {
+        self.levels_of(rank).iter().find(|level| level.column == column)
+    }
+
+    pub(super) fn medians_of(&self, rank: RankId, column: Column) -> &[Median] {
+        self.medians.get(&(self.peers_index(rank), column)).map_or(&[], Vec::as_slice)
+    }
+
+    /// Some of a delay's phases as a delay of their own, which is what a mend of just those takes off.
+    /// Its longest piece is that of the whole.
+    pub fn part(&self, plan: &GraphPlan, delay: &Delay, phases: RangeInclusive<Phase>) -> Delay {
+        if phases == delay.phases {
+            return delay.clone();
+        }
+        let [first, last] = [phases.start().0, phases.end().0];
+        let place = |phase: u32| (phase - delay.phases.start().0) as usize;
+        let cells = &delay.cells[place(first)..=place(last)];
+        let (medians, start_up) =
+            (self.medians_of(delay.rank, delay.column), plan.group_of(delay.rank).start_up);
+        let medians = (first..=last).filter_map(|phase| median_in(medians, phase - start_up.0));
+        Delay {
+            spent: cells.iter().map(|cell| cell.spent).sum(),
+            reference: medians.map(|median| median.amount).sum(),
+            excess_ns: cells.iter().map(|cell| cell.excess_ns).sum(),
+            level_ns: cells.iter().map(|cell| cell.level_ns).sum(),
+            cells: if cells.len() > 1 { cells.into() } else { Box::default() },
+            phase: Phase(delay.phase.0.clamp(first, last)),
+            phases,
+            ..*delay
+        }
+    }
+
     pub fn delays_of(&self, rank: RankId) -> &[Delay] {
         let all = &self.delays[self.delays.partition_point(|delay| delay.rank < rank)..];
         &all[..all.partition_point(|delay| delay.rank == rank)]
@@ -311,12 +358,13 @@ impl LossTable {
         self.medians.iter().filter(|it| it.0.1.kind == TimeKind::Compute).map(of_series).collect()
     }
 
-    /// The phases in which a level's cells lie: the steps that have peers in its column, and no delay.
+    /// The phases in which a level's cells lie: the steps that have peers in its column, and no delay or lull.
     pub fn phases_of(&self, plan: &GraphPlan, level: &Level) -> Vec<RangeInclusive<Phase>> {
         let (group, key) =
             (plan.group_of(level.rank), (self.peers_index(level.rank), level.column));
         let Some(series) = self.medians.get(&key) else { return vec![group.phases()] };
         let delays = self.delays_of(level.rank).iter().filter(|delay| delay.column == level.column);
+        let delays = delays.merge_by(&level.lulls, |delay, lull| delay.phase <= lull.phase);
         let (mut delays, mut ranges) = (delays.peekable(), Vec::<RangeInclusive<Phase>>::new());
         for median in
             series[in_steps(series, group.steps.len())].iter().filter(|median| median.ranks > 1)
@@ -341,7 +389,11 @@ impl LossTable {
     pub fn bytes(&self) -> usize {
         let medians = self.medians.values().map(Vec::len).sum::<usize>();
         let totals = self.totals.iter().map(Vec::len).sum::<usize>();
+        let cells = self.delays.iter().map(|delay| size_of_val(&*delay.cells)).sum::<usize>();
+        let lulls = self.levels.iter().map(|level| size_of_val(&*level.lulls)).sum::<usize>();
         size_of_val(&*self.levels)
+            + cells
+            + lulls
             + size_of_val(&*self.slowdowns)
             + self.delays.len() * (size_of::<Delay>() + 8)
             + medians * (size_of::<Median>() + 8)

@@ -21,11 +21,19 @@ use super::thresholds::{
     DEVIATIONS, FEWEST, LEAST_NS, LEAST_SHARE, LONG_PIECE, RUN_PARTS, SPIKE, USUAL_PARTS,
 };
 use crate::SimError;
-use crate::work::{Piece, WorkSource};
+use crate::work::{self, Piece, WorkSource};
 
-/// For each rank and column: the length over which a piece is a delay, and an ordinary one.
+/// The length over which a piece is a delay, and that of an ordinary one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Bar {
+    over_ns: i64,
+    to_ns: i64,
+    /// Whether that is a mean, which is taken again once the delays are known and can be left out.
+    is_mean: bool,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Bars(BTreeMap<(RankId, Column), [i64; 2]>);
+pub(super) struct Bars(BTreeMap<(RankId, Column), Bar>);
 
 /// The medians of some ranks' longest pieces and mean ordinary ones, by column.
 fn middles<'a>(
@@ -48,17 +56,21 @@ fn middles<'a>(
     columns.into_iter().map(|(column, all)| (column, middle(&all))).collect()
 }
 
-fn bar(kind: TimeKind, pieces: &Pieces, peers: Option<&[f64; 2]>) -> Option<[f64; 2]> {
+fn bar(kind: TimeKind, pieces: &Pieces, peers: Option<&[f64; 2]>, are_tasks: bool) -> Option<Bar> {
     let [common_ns, mean_ns, deviation_ns] = pieces.ordinary_ns();
     let count = pieces.amount.pieces as usize;
     let (longest_ns, mean_ns) = match peers {
-        _ if kind.is_away() => return Some([0., 0.]),
+        _ if kind.is_away() => return Some(Bar { over_ns: 0, to_ns: 0, is_mean: false }),
         _ if kind == TimeKind::Polling => return None,
         // A slower network is slow for all peers.
         _ if kind.is_call()
             && let Some(peak_ns) = pieces.usual_peak_ns() =>
         {
-            return Some([2. * peak_ns, peak_ns]);
+            return Some(Bar {
+                over_ns: 2 * peak_ns as i64,
+                to_ns: peak_ns as i64,
+                is_mean: false,
+            });
         }
         // A slow rank's pieces are all longer. If its longest are out of proportion, they raised its mean.
         Some(&[longest_ns, peers_ns])
@@ -66,7 +78,7 @@ fn bar(kind: TimeKind, pieces: &Pieces, peers: Option<&[f64; 2]>) -> Option<[f64
         {
             (longest_ns * (mean_ns / peers_ns.max(1.)).max(1.), mean_ns)
         }
-        Some(&[longest_ns, _]) if count < FEWEST => (longest_ns, longest_ns),
+        Some(&[longest_ns, _]) if count < FEWEST && !are_tasks => (longest_ns, longest_ns),
         Some(&middle) => middle.into(),
         None if count >= FEWEST => (common_ns, mean_ns),
         None => return None,
@@ -79,7 +91,9 @@ fn bar(kind: TimeKind, pieces: &Pieces, peers: Option<&[f64; 2]>) -> Option<[f64
         TimeKind::Compute => LONG_PIECE * longest_ns,
         _ => SPIKE * longest_ns,
     };
-    Some([over_ns, if SPIKE * mean_ns > longest_ns { mean_ns } else { longest_ns }])
+    let is_mean = SPIKE * mean_ns > longest_ns;
+    let to_ns = if is_mean { mean_ns } else { longest_ns };
+    Some(Bar { over_ns: over_ns as i64, to_ns: to_ns as i64, is_mean })
 }
 
 impl Bars {
@@ -99,15 +113,13 @@ impl Bars {
                     let is_lost = pieces.amount.pieces < FEWEST as u64
                         && 2 * pieces.longest_ns[0] > least_ns * RUN_PARTS;
                     let middle = of_peers.get(column).or(of_job.get(column).filter(|_| is_lost));
-                    if let Some([over_ns, to_ns]) = bar(column.kind, pieces, middle) {
+                    if let Some(bar) = bar(column.kind, pieces, middle, peers.master.is_some()) {
                         // Slight delays count where there are enough pieces for them to add up.
                         let runs = (pieces.amount.pieces as i64 / USUAL_PARTS as i64).max(1);
-                        let over_ns =
-                            (over_ns as i64).max(to_ns as i64 + (least_ns / runs).max(LEAST_NS));
+                        let over_ns = bar.over_ns.max(bar.to_ns + (least_ns / runs).max(LEAST_NS));
                         let is_passed = pieces.longest_ns[0] > over_ns;
-                        bars.0.extend(
-                            is_passed.then_some(((rank, *column), [over_ns, to_ns as i64])),
-                        );
+                        bars.0
+                            .extend(is_passed.then_some(((rank, *column), Bar { over_ns, ..bar })));
                     }
                 }
             }
@@ -120,7 +132,7 @@ impl Bars {
         self.0.range((rank, first)..).next().is_some_and(|(key, _)| key.0 == rank)
     }
 
-    /// One delay for each piece that is over its bar.
+    /// One delay for each piece that is over its bar. Its trim has the parts of it that a replay can cut.
     pub fn read(
         &self,
         source: &WorkSource<'_>,
@@ -130,7 +142,7 @@ impl Bars {
         let take = |column, Piece { track, window, phase, ns, .. }| {
             let rank = ranks[track];
             let bar = if ns > LEAST_NS { self.0.get(&(rank, column)) } else { None };
-            if let Some(&[over_ns, to_ns]) = bar.filter(|bar| ns > bar[0]) {
+            if let Some(&Bar { over_ns, to_ns, .. }) = bar.filter(|bar| ns > bar.over_ns) {
                 found.delays.push(Delay {
                     rank,
                     column,
@@ -141,21 +153,51 @@ impl Bars {
                     longest_ns: ns,
                     phase,
                     window,
-                    trim: Some(Trim { over_ns, to_ns, cut_ns: ns - to_ns }),
+                    trim: Some(Trim { over_ns, to_ns, long: Amount::default() }),
+                    level_ns: 0,
+                    cells: Box::default(),
                 });
             }
         };
-        read_into(source, place, EachPiece(take))?;
+        read_into(source, place.clone(), work::Pieces::Whole, EachPiece(take))?;
+        let trims = found.delays.iter_mut().filter_map(|delay| {
+            Some(((delay.rank, delay.column, delay.phase), delay.trim.as_mut()?))
+        });
+        let mut trims = BTreeMap::from_iter(trims);
+        let Some(least_ns) = trims.values().map(|trim| trim.over_ns).min() else {
+            return Ok(found);
+        };
+        let take = |column, Piece { track, phase, ns, .. }| {
+            if ns > least_ns
+                && let Some(trim) = trims.get_mut(&(ranks[track], column, phase))
+                && ns > trim.over_ns
+            {
+                trim.long += Amount { ns, pieces: 1 };
+            }
+        };
+        read_into(source, place, work::Pieces::AsReplayed, EachPiece(take))?;
         Ok(found)
     }
 }
 
+fn long_pieces<'a>(
+    delays: impl IntoIterator<Item = &'a Delay>,
+) -> BTreeMap<(RankId, Column), Amount> {
+    let mut long = BTreeMap::<_, Amount>::new();
+    for delay in delays {
+        *long.entry((delay.rank, delay.column)).or_default() += delay.spent;
+    }
+    long
+}
+
 /// Joins the long pieces of each phase into one delay, and adds the sums of what is left.
-pub(super) fn finish(groups: &[PeerGroup], census: &Census, pieces: Found) -> Found {
+pub(super) fn finish(
+    groups: &[PeerGroup],
+    (census, bars): (&Census, &Bars),
+    pieces: Found,
+) -> Found {
     let mut joined = BTreeMap::<(RankId, Column, Phase), Delay>::new();
-    let mut long = BTreeMap::<(RankId, Column), Amount>::new();
     for piece in pieces.delays {
-        *long.entry((piece.rank, piece.column)).or_default() += piece.spent;
         let Some(delay) = joined.get_mut(&(piece.rank, piece.column, piece.phase)) else {
             joined.insert((piece.rank, piece.column, piece.phase), piece);
             continue;
@@ -163,19 +205,35 @@ pub(super) fn finish(groups: &[PeerGroup], census: &Census, pieces: Found) -> Fo
         delay.spent += piece.spent;
         delay.reference += piece.reference;
         delay.excess_ns += piece.excess_ns;
-        delay.trim = delay.trim.map(|trim| Trim { cut_ns: delay.excess_ns, ..trim });
+        if let (Some(trim), Some(more)) = (&mut delay.trim, piece.trim) {
+            trim.long += more.long;
+        }
         if piece.longest_ns > delay.longest_ns {
             (delay.longest_ns, delay.window) = (piece.longest_ns, piece.window);
         }
     }
-    let mut found = Found { delays: joined.into_values().collect(), ..Found::default() };
+    let long = long_pieces(joined.values());
+    let delays = joined.into_values().filter_map(|mut delay| {
+        let (key, all) =
+            ((delay.rank, delay.column), census.0[&delay.rank].columns[&delay.column].amount);
+        let others = all - long[&key];
+        if bars.0[&key].is_mean && others.pieces >= FEWEST as u64 {
+            let mean_ns = others.piece_ns() as i64 * delay.spent.pieces as i64;
+            delay.reference.ns = delay.reference.ns.min(mean_ns);
+            delay.excess_ns = delay.spent.ns - delay.reference.ns;
+        }
+        let Trim { over_ns, long, .. } = delay.trim.filter(|trim| trim.long.pieces > 0)?;
+        let to_ns = (long.ns - delay.excess_ns).max(0) / long.pieces as i64;
+        let trim = Some(Trim { over_ns, to_ns, long });
+        Some(Delay { excess_ns: delay.excess_ns.min(long.ns), trim, ..delay })
+    });
+    let mut found = Found { delays: delays.collect(), ..Found::default() };
+    let long = long_pieces(&found.delays);
     for peers in groups.iter().filter(|peers| !peers.has_steps) {
         let mut columns = BTreeMap::<Column, Vec<(RankId, &Pieces, Amount)>>::new();
         for &rank in &peers.ranks {
             for (&column, pieces) in &census.0[&rank].columns {
-                let (all, long) =
-                    (pieces.amount, long.get(&(rank, column)).copied().unwrap_or_default());
-                let left = Amount { ns: all.ns - long.ns, pieces: all.pieces - long.pieces };
+                let left = pieces.amount - long.get(&(rank, column)).copied().unwrap_or_default();
                 columns.entry(column).or_default().push((rank, pieces, left));
             }
         }
@@ -194,7 +252,7 @@ pub(super) fn finish(groups: &[PeerGroup], census: &Census, pieces: Found) -> Fo
                     let chance_ns = DEVIATIONS * deviation_ns * (spent.pieces as f64).sqrt();
                     let is_chance = goes_by_pieces && spent.ns as f64 - expected_ns < chance_ns;
                     sums.spent = spent;
-                    sums.reference = Amount { ns: expected_ns as i64, pieces: spent.pieces };
+                    sums.reference = Amount { ns: by_pieces_ns as i64, pieces: spent.pieces };
                     sums.expected_ns = if is_chance { spent.ns } else { expected_ns as i64 };
                 }
                 found.sums.insert((rank, column), sums);
