@@ -148,7 +148,11 @@ fn serve(
         let folder = seat.folder.display();
         warn(&format!("the spool holds another job, so this one is only recorded in {folder}"));
     }
-    let upload = seat.is_first.then(|| Upload::start(&seat.file, hello.rank)).flatten();
+    let provenance = match hello.rank {
+        RankId(0) => crate::spool::provenance::begin(&arrival.spool, &seat.folder),
+        _ => Default::default(),
+    };
+    let upload = seat.is_first.then(|| Upload::start(&seat.file, hello.rank, provenance)).flatten();
     let mut rank = Rank::new(&hello, &host, &seat.file);
     if let Some(name) = crate::setup::counter(&hello.mpi, |name| std::env::var(name).ok()) {
         rank.timeline.writer().count(name, 1);

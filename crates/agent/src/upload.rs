@@ -8,7 +8,7 @@ use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
 use std::time::{Duration, Instant};
 
 use ripplecast_api::upload::{UploadLimits, Uploader};
-use ripplecast_api::{Client, ClientConfig, TraceId};
+use ripplecast_api::{Client, ClientConfig, Provenance, TraceId};
 use ripplecast_trace::{ChunkSink, RankId, StepChoice, TraceHeader};
 
 use crate::process::warn;
@@ -33,6 +33,7 @@ struct Follower {
     client: Client,
     name: String,
     header: TraceHeader,
+    provenance: Provenance,
     folder: PathBuf,
     frames: Frames,
     uploader: Option<Uploader>,
@@ -43,7 +44,7 @@ struct Follower {
 
 impl Upload {
     /// None if the job was given no cluster.
-    pub fn start(file: &RankFile, rank: RankId) -> Option<Self> {
+    pub fn start(file: &RankFile, rank: RankId, provenance: Provenance) -> Option<Self> {
         let (config, name) = (ClientConfig::from_env()?, std::env::var(variable::TRACE).ok()?);
         ripplecast_api::check_trace_name(&name).ok()?;
         // One rank speaks for all.
@@ -56,8 +57,17 @@ impl Upload {
         let (header, frames) = (file.header.clone(), Frames::open(&file.path).ok()?);
         let client = client.with_patience(END_PATIENCE / 2);
         let (folder, uploader, trace) = (file.path.parent()?.to_owned(), None, None);
-        let follower =
-            Follower { client, name, header, folder, frames, uploader, trace, acknowledged: 0 };
+        let follower = Follower {
+            client,
+            name,
+            header,
+            provenance,
+            folder,
+            frames,
+            uploader,
+            trace,
+            acknowledged: 0,
+        };
         let ((wake, woken), (running, ended)) = (sync_channel(1), channel());
         std::thread::Builder::new().spawn(move || follower.run(&woken, running, say)).ok()?;
         Some(Self { wake, ended })
@@ -124,7 +134,8 @@ impl Follower {
                 None => {
                     let limits = UploadLimits { batch_bytes: BATCH_BYTES, lanes: 1 };
                     let uploader = Uploader::with_limits(self.client.clone(), &self.name, limits)
-                        .with_steps(chosen_steps());
+                        .with_steps(chosen_steps())
+                        .with_provenance(self.provenance.clone());
                     uploader.begin(&self.header)?;
                     let trace = uploader.info().map(|info| info.id);
                     if std::mem::replace(&mut self.trace, trace) != trace && self.acknowledged > 0 {

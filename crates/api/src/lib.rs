@@ -23,7 +23,8 @@ pub use compare::{
 };
 pub use founding::{Adoption, Founded, FoundingRequest, ServerState};
 pub use ripplecast_common::{
-    ApiError, ErrorKind, Progress, Refusal, RunId, RunState, TraceId, TraceState, check_trace_name,
+    ApiError, ErrorKind, Label, Labels, Progress, Provenance, Refusal, RunId, RunState, Timestamp,
+    TraceId, TraceState, check_trace_name,
 };
 pub use ripplecast_scenario::Scenario;
 pub use runs::{

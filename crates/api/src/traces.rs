@@ -5,7 +5,7 @@ use ripplecast_trace::{Nanos, Step, StepChoice};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{ApiError, Progress, RunId, TraceId, TraceState};
+use crate::{ApiError, Labels, Progress, RunId, Timestamp, TraceId, TraceState};
 
 /// One thing that was repaired, left out or not modelled.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -59,6 +59,10 @@ pub struct TraceInfo {
     pub state: TraceState,
     pub owner: String,
     pub source: String,
+    /// When the job began, or if nobody has said, when its upload did.
+    pub recorded_at: Timestamp,
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub labels: Labels,
     pub ranks: u32,
     /// One copy of the chunks, once the trace is sealed.
     pub stored_bytes: u64,

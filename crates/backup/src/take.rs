@@ -125,9 +125,10 @@ fn try_to_take(
         bytes: 0,
     };
     for holding in deleted.clone() {
-        match holding.owner.starts_with("trace") {
-            true => summary.traces -= 1,
-            false => summary.published_runs -= holding.pages.len() as u64,
+        if holding.owner.starts_with("trace") {
+            summary.traces -= 1;
+        } else if holding.owner.starts_with("run") {
+            summary.published_runs -= holding.pages.len() as u64;
         }
     }
     let mut pages = Vec::new();

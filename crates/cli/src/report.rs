@@ -15,6 +15,10 @@ use crate::output::{Table, Text, sentence};
 /// A change in the mean step below this would not show in its four digits.
 const NEGLIGIBLE_PERCENT: f64 = 0.01;
 
+pub fn labels(trace: &TraceInfo) -> String {
+    Vec::from_iter(trace.labels.iter().map(|(key, value)| format!("{key}={value}"))).join(", ")
+}
+
 /// A trace's size and its health report.
 pub fn trace(text: &mut Text, trace: &TraceInfo) {
     let (name, ranks) = (&trace.trace, counted(trace.ranks, "rank"));
@@ -36,6 +40,9 @@ pub fn trace(text: &mut Text, trace: &TraceInfo) {
     let numbers = numbers.map_or_else(String::new, |(first, last)| format!(" ({first}..{last})"));
     let per_event = trace.stored_bytes as f64 / summary.events.max(1) as f64;
     text.line(format!("  source  {}", trace.source));
+    if !trace.labels.is_empty() {
+        text.line(format!("  labels  {}", labels(trace)));
+    }
     text.line(format!("  steps   {}{numbers}. {}", count(summary.steps), summary.steps_from));
     text.line(format!(
         "  stored  {}, {per_event:.1} bytes an event",

@@ -3,8 +3,12 @@
 
 mod error;
 mod ids;
+mod provenance;
 mod states;
+mod timestamp;
 
 pub use error::{ApiError, ErrorKind, Refusal};
 pub use ids::{RunId, TraceId, check_trace_name};
+pub use provenance::{Label, Labels, Provenance};
 pub use states::{Progress, RunState, TraceState};
+pub use timestamp::Timestamp;

@@ -32,7 +32,7 @@ impl Era {
     /// The index of an owner's era among `eras`, which are oldest first.
     pub fn of(owner: Owner, eras: &[Self]) -> Option<usize> {
         let began_before = |era: &Self| match owner {
-            Owner::Trace(id) => era.last_trace < id,
+            Owner::Trace(id) | Owner::Summary(id) => era.last_trace < id,
             Owner::Run(id) => era.last_run < id,
         };
         eras.partition_point(began_before).checked_sub(1)
@@ -41,7 +41,7 @@ impl Era {
     /// A group's set, with each member first in turn, and the servers that stand in for them.
     pub(crate) fn place(&self, group: Group) -> Option<(Copyset, impl Iterator<Item = ServerId>)> {
         let (id, step) = match group.owner {
-            Owner::Trace(id) => (id, group.number),
+            Owner::Trace(id) | Owner::Summary(id) => (id, group.number),
             Owner::Run(id) => (!id, group.number % SETS_PER_RUN),
         };
         let (count, position) = (self.sets.len(), (mix(id) >> 40) as usize + step as usize);

@@ -363,7 +363,7 @@ fn fill(holders: &mut Vec<Candidate>, seed: u64, candidates: impl IntoIterator<I
 
 fn seed(group: Group) -> u64 {
     let owner = match group.owner {
-        Owner::Trace(id) => id << 1,
+        Owner::Trace(id) | Owner::Summary(id) => id << 1,
         Owner::Run(id) => id << 1 | 1,
     };
     mix(mix(owner).wrapping_add(group.number.into()))

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 pub enum Owner {
     Trace(u64),
     Run(u64),
+    /// What stays of the trace with this id once its events have expired.
+    Summary(u64),
 }
 
 /// A file's number is followed by this many digits of its owner's tag, if that has one.
@@ -25,7 +27,7 @@ impl Owner {
     }
 
     pub fn id(self) -> u64 {
-        let (Self::Trace(id) | Self::Run(id)) = self;
+        let (Self::Trace(id) | Self::Run(id) | Self::Summary(id)) = self;
         id
     }
 
@@ -39,7 +41,7 @@ impl Owner {
     }
 
     pub(crate) fn file_name(self, file: u32, extension: &str) -> String {
-        let kind = if matches!(self, Self::Trace(_)) { "trace" } else { "run" };
+        let kind = self.kind();
         let tag = match self.is_tagged() {
             true => format!("{:0TAG_DIGITS$}", self.id() % (1 << Self::TAG_BITS)),
             false => String::new(),
@@ -56,11 +58,20 @@ impl Owner {
         };
         let (id, file) =
             (Self::join_id(number.parse().ok()?, tag.parse().ok()?), file.parse().ok()?);
-        match kind {
-            "trace" => Some((Self::Trace(id), file)),
-            "run" => Some((Self::Run(id), file)),
-            _ => None,
+        Some((Self::of_kind(kind, id)?, file))
+    }
+
+    /// Its word in the names of files, and in backups.
+    pub fn kind(self) -> &'static str {
+        match self {
+            Self::Trace(_) => "trace",
+            Self::Run(_) => "run",
+            Self::Summary(_) => "summary",
         }
+    }
+
+    pub fn of_kind(kind: &str, id: u64) -> Option<Self> {
+        [Self::Trace(id), Self::Run(id), Self::Summary(id)].into_iter().find(|it| it.kind() == kind)
     }
 }
 
@@ -69,6 +80,7 @@ impl fmt::Display for Owner {
         match self {
             Self::Trace(id) => write!(f, "trace {id}"),
             Self::Run(_) => write!(f, "run {}", self.number()),
+            Self::Summary(id) => write!(f, "the summary of trace {id}"),
         }
     }
 }

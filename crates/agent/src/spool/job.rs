@@ -59,7 +59,7 @@ pub(crate) fn is_mixed(folder: &Path) -> io::Result<bool> {
 
 /// What a spool held before the rank entered `MPI_Init`, and so before its job could claim anything.
 pub(crate) struct Arrival {
-    spool: PathBuf,
+    pub spool: PathBuf,
     /// The first job that had not ended, and the first that had not begun.
     unended: u32,
     unclaimed: u32,

@@ -5,6 +5,7 @@
 
 mod file;
 mod job;
+pub mod provenance;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, TryLockError};

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use crate::{
-    ApiError, Client, ClusterStatus, Founded, FoundingRequest, RunId, RunInfo, RunList, RunRequest,
-    RunState, ServerInfo, ServerState, TraceInfo, TraceList, TraceState, Wait, request_key,
-    segment,
+    ApiError, Client, ClusterStatus, Founded, FoundingRequest, Label, RunId, RunInfo, RunList,
+    RunRequest, RunState, ServerInfo, ServerState, TraceInfo, TraceList, TraceState, Wait,
+    request_key, segment,
 };
 
 /// The server replies the moment that the work is done, so this only paces progress reports.
@@ -76,7 +76,12 @@ impl Client {
     }
 
     pub fn traces(&self) -> Result<TraceList, ApiError> {
-        self.get("/v1/traces", &())
+        self.traces_with(&[])
+    }
+
+    /// The traces that have all these labels.
+    pub fn traces_with(&self, labels: &[Label]) -> Result<TraceList, ApiError> {
+        self.get("/v1/traces", &Vec::from_iter(labels.iter().map(|it| ("label", it.to_string()))))
     }
 
     pub fn trace(&self, name: &str) -> Result<TraceInfo, ApiError> {

@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 
 pub use self::batch::{Batch, BatchWriter, MAX_BATCH_BYTES, MAX_BATCH_ITEMS};
 pub use self::uploader::{UploadLimits, Uploader};
-use crate::TraceId;
+use crate::{Labels, Timestamp, TraceId};
 
 /// Creates a trace, or joins the upload of the one that has this name and header.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -25,6 +25,13 @@ pub struct UploadRequest {
     pub forget_steps: bool,
     /// Any text that no other client uses. If this request makes the trace, the key can discard it.
     pub key: Option<String>,
+    /// Added to those that the trace has: at most 32, of 2,048 bytes in all.
+    #[serde(default, skip_serializing_if = "Labels::is_empty")]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub labels: Labels,
+    /// When the job began.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub recorded_at: Option<Timestamp>,
 }
 
 /// Deletes an unfinished or refused trace, if this key made it and no other client has joined it.

@@ -17,7 +17,7 @@ use super::{
     Acknowledgement, BatchWriter, DiscardRequest, MAX_BATCH_ITEMS, SealReply, SealRequest,
     UploadInfo, UploadRequest,
 };
-use crate::{ApiError, Client, Deleted, TraceId, request_key};
+use crate::{ApiError, Client, Deleted, Provenance, TraceId, request_key};
 
 /// A cluster that is only busy is waited for this many times as long as one that is silent.
 const BUSY_ROUNDS: usize = 10;
@@ -71,6 +71,7 @@ pub struct Uploader {
     limits: UploadLimits,
     steps: Option<StepChoice>,
     forget_steps: bool,
+    provenance: Provenance,
     key: Option<String>,
     begun: OnceLock<Begun>,
     shared: Arc<(Mutex<State>, Condvar)>,
@@ -94,6 +95,7 @@ impl Uploader {
             limits,
             steps: None,
             forget_steps: false,
+            provenance: Provenance::default(),
             key: None,
             begun,
             shared,
@@ -104,6 +106,13 @@ impl Uploader {
     #[must_use]
     pub fn with_steps(mut self, steps: Option<StepChoice>) -> Self {
         self.steps = steps;
+        self
+    }
+
+    /// Has `begin` label the trace, and say when its job ran.
+    #[must_use]
+    pub fn with_provenance(mut self, provenance: Provenance) -> Self {
+        self.provenance = provenance;
         self
     }
 
@@ -192,6 +201,8 @@ impl Uploader {
             steps: self.steps.clone(),
             forget_steps: self.forget_steps,
             key: self.key.clone(),
+            labels: self.provenance.labels.clone(),
+            recorded_at: self.provenance.recorded_at,
         };
         let info: UploadInfo = self.client.post("/v1/uploads", &request)?;
         // Through a tunnel or a proxy, the addresses that the cluster knows mean nothing here.

@@ -1,7 +1,7 @@
 //! `traces`, `runs`, `cancel` and `delete`.
 
 use clap::Args;
-use ripplecast_api::{Deleted, RunId, RunInfo, Scatter, TraceState, segment};
+use ripplecast_api::{Deleted, Label, RunId, RunInfo, Scatter, TraceState, segment};
 
 use crate::output::units::{self, count, time};
 use crate::output::{Output, Table};
@@ -10,9 +10,14 @@ use crate::session::Session;
 
 /// List the traces, or show one with its health report
 #[derive(Debug, Args)]
-#[command(after_help = "Examples:\n  ripplecast traces\n  ripplecast traces ocean")]
+#[command(
+    after_help = "Examples:\n  ripplecast traces\n  ripplecast traces ocean\n  ripplecast traces --label slurm_job_id=4711"
+)]
 pub struct Traces {
     trace: Option<String>,
+    /// Only those with this label. May be repeated
+    #[arg(long = "label", value_name = "KEY=VALUE", conflicts_with = "trace")]
+    labels: Vec<Label>,
 }
 
 impl Traces {
@@ -21,13 +26,16 @@ impl Traces {
         if let Some(name) = &self.trace {
             return output.show(&session.client.trace(name)?, report::trace);
         }
-        output.show(&session.client.traces()?, |text, list| {
+        output.show(&session.client.traces_with(&self.labels)?, |text, list| {
+            if list.traces.is_empty() && !self.labels.is_empty() {
+                return text.line("No trace has those labels.");
+            }
             if list.traces.is_empty() {
                 return text.line("There are no traces. Add one with import, record or generate.");
             }
             let headings = [
                 "trace", "state", ">ranks", ">nodes", ">steps", ">events", ">size", "owner",
-                "source",
+                "recorded", "source", "labels",
             ];
             let mut table = Table::new(&headings);
             for trace in &list.traces {
@@ -51,7 +59,9 @@ impl Traces {
                     &known(summary.map(|summary| summary.events)),
                     &units::bytes(trace.stored_bytes),
                     &trace.owner,
+                    &trace.recorded_at.date(),
                     &trace.source,
+                    &report::labels(trace),
                 ]);
             }
             text.table(&table);

@@ -9,6 +9,7 @@ mod demo;
 mod diagnose;
 mod export;
 pub mod founding;
+mod labels;
 mod rebuild;
 pub mod record;
 mod restep;

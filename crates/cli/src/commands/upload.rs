@@ -8,13 +8,15 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use ripplecast_agent::spool::{SendOptions, Spool};
 use ripplecast_api::upload::Uploader;
 use ripplecast_api::{
-    ApiError, Client, ErrorKind, Progress, TraceInfo, TraceState, check_trace_name,
+    ApiError, Client, ErrorKind, Progress, Provenance, Timestamp, TraceInfo, TraceState,
+    check_trace_name,
 };
 use ripplecast_formats::{Clocks, ImportOptions};
 use ripplecast_sim::{Clause, duration_ns};
 use ripplecast_synth::{Mode, Pattern, Spec, Stall};
 use ripplecast_trace::{ChunkSink, Nanos, RankId, Step, StepChoice, TracePart};
 
+use super::labels::LabelFlags;
 use super::record::import_spool;
 use super::restep::StepFlags;
 use crate::output::progress::Meter;
@@ -36,6 +38,11 @@ pub struct Import {
     /// The name to give the trace
     #[arg(long)]
     name: String,
+    #[command(flatten)]
+    labels: LabelFlags,
+    /// When the job ran, in UTC: 2026-11-30 or 2026-11-30T14:05:00Z [default: a spool's own time, or now]
+    #[arg(long, value_name = "TIME")]
+    recorded_at: Option<Timestamp>,
     #[command(flatten)]
     steps: StepFlags,
     /// The number of the first step
@@ -73,7 +80,9 @@ struct Reading {
 
 impl Import {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
-        let Self { path, name, steps, first_step, partial, part, reading } = self;
+        let Self { path, name, labels, recorded_at, steps, first_step, partial, part, reading } =
+            self;
+        let provenance = labels.provenance(recorded_at)?;
         let part = part.unwrap_or_default();
         if Spool::is_at(&path) {
             if reading != Reading::default() {
@@ -84,7 +93,7 @@ impl Import {
             let (session, options) = (Session::open()?, SendOptions { partial, first_step, part });
             return show(
                 &session,
-                &import_spool(&session.client, &path, &name, options, steps.choice())?,
+                &import_spool(&session.client, &path, &name, options, steps.choice(), &provenance)?,
                 output,
             );
         }
@@ -103,10 +112,12 @@ impl Import {
             splits_visits: (split_visits || join_visits).then_some(split_visits),
         };
         let session = Session::open()?;
-        let uploader = Uploader::new(session.client.clone(), &name).with_steps(count);
+        let uploader = Uploader::new(session.client.clone(), &name)
+            .with_steps(count)
+            .with_provenance(provenance);
         // Another part's choice stands.
         let uploader = if part.is_whole() { uploader.forgetting_steps() } else { uploader };
-        let trace = send(&session.client, &name, part, uploader, |sink, meter| {
+        let trace = upload(&session.client, &name, part, uploader, |sink, meter| {
             let doing = format!("reading {}", path.display());
             ripplecast_formats::import(&path, &options, sink, &|read| {
                 meter.set(&doing, read.done_bytes, read.total_bytes);
@@ -130,6 +141,11 @@ pub struct Generate {
     /// The name to give the trace
     #[arg(long)]
     name: String,
+    #[command(flatten)]
+    labels: LabelFlags,
+    /// When the job ran, in UTC: 2026-11-30 or 2026-11-30T14:05:00Z [default: now]
+    #[arg(long, value_name = "TIME")]
+    recorded_at: Option<Timestamp>,
     /// How many ranks the job has
     #[arg(long, value_name = "N")]
     ranks: u32,
@@ -175,13 +191,20 @@ impl Generate {
             ..Spec::new(self.pattern, self.ranks, self.steps, self.seed)
         };
         spec.check()?;
+        let provenance = self.labels.provenance(self.recorded_at)?;
         let session = Session::open()?;
-        show(&session, &generate(&session.client, &self.name, &spec)?, output)
+        show(&session, &generate(&session.client, &self.name, &spec, provenance)?, output)
     }
 }
 
-pub fn generate(client: &Client, name: &str, spec: &Spec) -> anyhow::Result<TraceInfo> {
-    upload(client, name, spec.part, None, |sink, meter| {
+pub fn generate(
+    client: &Client,
+    name: &str,
+    spec: &Spec,
+    provenance: Provenance,
+) -> anyhow::Result<TraceInfo> {
+    let uploader = Uploader::new(client.clone(), name).with_provenance(provenance);
+    upload(client, name, spec.part, uploader, |sink, meter| {
         ripplecast_synth::generate(spec, sink, &|made| {
             meter.set(
                 &format!("generated {}", units::counted(made.events, "event")),
@@ -198,16 +221,6 @@ pub fn generate(client: &Client, name: &str, spec: &Spec) -> anyhow::Result<Trac
 /// A new trace that is refused is discarded, to free its name, unless another client has joined it.
 /// So `produce` must read from a source that stays.
 pub fn upload(
-    client: &Client,
-    name: &str,
-    part: TracePart,
-    steps: Option<StepChoice>,
-    produce: impl FnOnce(&dyn ChunkSink, &Meter) -> anyhow::Result<()>,
-) -> anyhow::Result<TraceInfo> {
-    send(client, name, part, Uploader::new(client.clone(), name).with_steps(steps), produce)
-}
-
-fn send(
     client: &Client,
     name: &str,
     part: TracePart,

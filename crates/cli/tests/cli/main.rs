@@ -16,6 +16,7 @@ mod founding;
 mod http;
 mod installed;
 mod judged;
+mod labels;
 mod late_calls;
 mod local_cluster;
 mod manual;

@@ -24,7 +24,7 @@ const ENTRY_BYTES: usize = 1024;
 const RESULT_BYTES: usize = 64 << 10;
 pub(super) const MAX_SPENT_KEYS: usize = 10_000;
 
-fn check_size(what: &str, size_bytes: usize) -> Result<(), ApiError> {
+pub(super) fn check_size(what: &str, size_bytes: usize) -> Result<(), ApiError> {
     if size_bytes <= MAX_VALUE_BYTES {
         return Ok(());
     }
@@ -65,6 +65,12 @@ impl Submission {
 }
 
 impl Trace {
+    fn size_bytes(&self) -> usize {
+        let summary_bytes = self.summary.as_ref().map_or(0, |summary| summary.hosts.len());
+        let text_bytes = self.header.source.len() + self.provenance.size_bytes();
+        text_bytes + self.seal.len() + self.graph.len() + summary_bytes
+    }
+
     /// Whether its build failed for lack of disk space. Sealing it again then queues another.
     fn found_no_room(&self) -> bool {
         self.error.as_ref().is_some_and(|error| error.kind == ErrorKind::Full)
@@ -208,6 +214,12 @@ impl Catalogue {
                 by.may_upload(self.trace(trace)?)?;
                 self.trace_mut(trace).closed = true;
             }
+            Command::LabelTrace { by, trace, provenance } => {
+                self.label_trace(&by, trace, &provenance)?
+            }
+            Command::KeepSummary { trace, generation, summary } => {
+                self.keep_summary(trace, generation, summary)?
+            }
             Command::Strike { server } => self.note_lapse(Lapse::Struck, server),
             Command::NoteThin { server } => self.note_lapse(Lapse::Thin, server),
             Command::WithdrawThin { members_version } => self.withdraw_thin(members_version),
@@ -258,8 +270,7 @@ impl Catalogue {
     }
 
     fn check_catalogue_room(&self, request_bytes: usize) -> Result<(), ApiError> {
-        let traces =
-            self.traces.values().map(|t| t.header.source.len() + t.seal.len() + t.graph.len());
+        let traces = self.traces.values().map(|trace| trace.size_bytes());
         let runs = self.runs.values().map(|run| run.submission.size_bytes() + run.result.len());
         let coming =
             if self.rules >= super::Rules::V4 { self.jobs.len() * RESULT_BYTES } else { 0 };
@@ -316,6 +327,8 @@ impl Catalogue {
             steps: None,
             chunks_of: id,
             maker: None,
+            provenance: Default::default(),
+            summary: None,
         };
         self.traces.insert(trace.id, Arc::new(trace));
         Ok(id)

@@ -5,13 +5,13 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use ripplecast_common::{ApiError, RunId, TraceId};
+use ripplecast_common::{ApiError, Provenance, RunId, TraceId};
 use ripplecast_trace::{ChunkHash, ServerId, StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Caller, Derivation, Entrant, Fence, JobId, Kernel, LastMemory, Maker, Needs, Opening, Profile,
-    RestoreStep, TokenHash,
+    Caller, Derivation, Entrant, Fence, JobId, KeptSummary, Kernel, LastMemory, Maker, Needs,
+    Opening, Profile, RestoreStep, TokenHash,
 };
 
 /// A run as it was asked for.
@@ -244,6 +244,18 @@ pub enum Command {
     },
     /// A server's start joins, unless its volume is missing. Earlier releases had `Join` and `JoinOn`.
     Enter(Entrant),
+    /// Adds to an uploading trace's labels, and says when its job ran.
+    LabelTrace {
+        by: Caller,
+        trace: TraceId,
+        provenance: Provenance,
+    },
+    /// Replaces a trace's summary. Ignored if the graph that it was made from has been replaced.
+    KeepSummary {
+        trace: TraceId,
+        generation: u32,
+        summary: KeptSummary,
+    },
 }
 
 impl Command {
@@ -274,6 +286,7 @@ impl Command {
             | Self::Drain { by, .. }
             | Self::CloseTrace { by, .. }
             | Self::DeclareLost { by, .. }
+            | Self::LabelTrace { by, .. }
             | Self::ChooseSteps { by, .. }
             | Self::DeriveTrace { by, .. }
             | Self::AddToken { by, .. }
@@ -291,6 +304,7 @@ impl Command {
             | Self::Retire { .. }
             | Self::Forget { .. }
             | Self::SetVoters(_)
+            | Self::KeepSummary { .. }
             | Self::Rebuild { .. }
             | Self::Crashed { .. }
             | Self::Cover { .. }

@@ -77,7 +77,9 @@ impl Catalogue {
     /// Whether this catalogue has given out the id. Any other's data is neither used nor freed.
     pub fn has_issued(&self, owner: Owner) -> bool {
         let (tags, last) = match owner {
-            Owner::Trace(_) => (&self.trace_tags, Owner::Trace(self.last_trace.0).number()),
+            Owner::Trace(_) | Owner::Summary(_) => {
+                (&self.trace_tags, Owner::Trace(self.last_trace.0).number())
+            }
             Owner::Run(_) => (&self.run_tags, self.last_run.0),
         };
         owner.number() <= last && tags.id_of(owner.number()) == owner.id()
@@ -88,6 +90,7 @@ impl Catalogue {
         match owner {
             Owner::Trace(id) => self.trace_data_is_unused(TraceId(id)),
             Owner::Run(_) => self.has_issued(owner) && self.run_is_deleted(RunId(owner.number())),
+            Owner::Summary(id) => self.trace_is_deleted(TraceId(id)),
         }
     }
 }

@@ -33,6 +33,7 @@ enum Event<'a> {
     /// It joined, went down or came back.
     ServerChanged(ServerId),
     ServerDeclaredLost(ServerId),
+    TraceLabelled(TraceId),
 }
 
 impl Event<'_> {
@@ -75,6 +76,7 @@ impl Catalogue {
                 .get(trace)
                 .filter(|it| it.steps.as_ref() != Some(steps))
                 .map(|it| &it.name),
+            Command::LabelTrace { trace, .. } => self.traces.get(trace).map(|it| &it.name),
             Command::Submit { by, submission, .. } => {
                 let is_new = |key: &String| self.run_of_key(&by.user, key).is_none();
                 let key = submission.key_hash(&by.user);
@@ -135,6 +137,11 @@ impl Catalogue {
                     self.traces.get(trace).is_some_and(|it| it.steps.as_ref() != Some(steps));
                 [deleted(trace), differs.then_some(Event::StepsChosen(*trace))]
             }
+            Command::LabelTrace { trace, provenance, .. } => {
+                let differs =
+                    self.traces.get(trace).is_some_and(|it| it.provenance.contradicts(provenance));
+                [deleted(trace), differs.then_some(Event::TraceLabelled(*trace))]
+            }
             Command::DeleteTrace { trace, .. } => [name(trace).map(Event::TraceMade), None],
             // A key already ties a repeat to its run, until keys begin to be forgotten.
             Command::Submit { trace, submission, .. } => {
@@ -164,6 +171,7 @@ impl Catalogue {
             | Command::Save { .. }
             | Command::Restate { .. }
             | Command::End { .. }
+            | Command::KeepSummary { .. }
             | Command::Rebuild { .. }
             | Command::Crashed { .. }
             | Command::SetAlive { .. }
@@ -197,6 +205,7 @@ impl Catalogue {
                 Event::TraceDeleted(&self.traces.get(trace)?.name)
             }
             Command::ChooseSteps { trace, .. } => Event::StepsChosen(*trace),
+            Command::LabelTrace { trace, .. } => Event::TraceLabelled(*trace),
             Command::CancelRun { run, .. }
             | Command::DeleteRun { run, .. }
             | Command::WithdrawRun { run, .. } => removed(run)?,

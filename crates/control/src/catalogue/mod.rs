@@ -21,6 +21,7 @@ mod queue;
 mod restore;
 mod steps;
 mod stored;
+mod summaries;
 mod tombstones;
 mod v1;
 mod v2;
@@ -32,7 +33,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ripplecast_common::{ApiError, RunId, RunState, TraceId, TraceState};
+use ripplecast_common::{ApiError, Provenance, RunId, RunState, Timestamp, TraceId, TraceState};
 use ripplecast_store::{Era, Owner, Relabelling};
 use ripplecast_trace::{ServerId, StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
@@ -50,6 +51,7 @@ pub use queue::{
 };
 pub use restore::{Restore, RestoreStep};
 pub use steps::Derivation;
+pub use summaries::KeptSummary;
 
 /// The most that one opaque value (a seal, a scenario, a result) may hold.
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
@@ -129,6 +131,8 @@ pub struct Trace {
     pub chunks_of: TraceId,
     /// The client that made it, until another joins its upload.
     pub maker: Option<Maker>,
+    pub provenance: Provenance,
+    pub summary: Option<KeptSummary>,
 }
 
 /// What is left of a graph that was replaced. The runs that were made on it still refer to it.
@@ -139,6 +143,11 @@ pub struct FormerGraph {
 }
 
 impl Trace {
+    /// When its job began, or if nobody has said, when its upload did.
+    pub fn recorded_at(&self) -> Timestamp {
+        self.provenance.recorded_at.unwrap_or(Timestamp::from_unix_ms(self.created_unix_ms))
+    }
+
     /// How often its graph has been replaced.
     pub fn generation(&self) -> u32 {
         self.former.len() as u32

@@ -3,7 +3,7 @@
 //! A client names itself by a key of its own choice. The check and the removal are one commit, so
 //! it does not matter how long the client was held up in between.
 
-use ripplecast_common::{ApiError, RunId, RunState, TraceId, TraceState};
+use ripplecast_common::{ApiError, Provenance, RunId, RunState, TraceId, TraceState};
 use ripplecast_trace::{ChunkHash, TraceHeader};
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,26 @@ impl Catalogue {
             trace.steps = None;
         }
         Ok(id)
+    }
+
+    /// A sealed trace keeps its labels: an upload that joins it may yet turn out to be another job's.
+    pub(super) fn label_trace(
+        &mut self,
+        by: &Caller,
+        id: TraceId,
+        provenance: &Provenance,
+    ) -> Result<(), ApiError> {
+        let trace = self.trace(id)?;
+        by.may_upload(trace)?;
+        let merged = trace.provenance.merged(provenance);
+        merged.check()?;
+        if trace.state != TraceState::Uploading && merged != trace.provenance {
+            let cause =
+                format!("the trace {:?} is sealed with other labels or another time", trace.name);
+            return Err(ApiError { cause, ..super::apply::name_is_taken(&trace.name) });
+        }
+        self.trace_mut(id).provenance = merged;
+        Ok(())
     }
 
     /// Whether `maker` alone has used the trace, and nothing has come of it.

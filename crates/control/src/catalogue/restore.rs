@@ -135,7 +135,9 @@ impl Catalogue {
         assert!(self.traces.is_empty() && self.jobs.is_empty(), "a restore adds to nothing");
         for owner in deleted {
             match *owner {
-                Owner::Trace(id) => saved.remove_trace(ripplecast_common::TraceId(id)),
+                Owner::Trace(id) | Owner::Summary(id) => {
+                    saved.remove_trace(ripplecast_common::TraceId(id))
+                }
                 Owner::Run(_) => saved.remove_runs(|run| run.id.0 == owner.number()),
             }
         }

@@ -7,7 +7,7 @@ use ripplecast_common::{ApiError, TraceId, TraceState};
 use ripplecast_trace::{StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 
-use super::{Caller, Catalogue, Needs};
+use super::{Caller, Catalogue, Needs, Trace};
 
 /// A new trace of the events of a sealed one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +17,14 @@ pub struct Derivation {
     pub steps: StepChoice,
     pub first_step: Option<u32>,
     pub needs: Needs,
+}
+
+impl Trace {
+    /// Takes over what holds of every trace that is made from the events of `source`.
+    pub(super) fn inherit_from(&mut self, source: &Self) {
+        self.provenance = source.provenance.clone();
+        self.provenance.recorded_at = Some(source.recorded_at());
+    }
 }
 
 impl Catalogue {
@@ -69,6 +77,7 @@ impl Catalogue {
         let trace = self.trace_mut(id);
         (trace.seal, trace.stored_bytes) = (source.seal.clone(), source.stored_bytes);
         (trace.chunks_of, trace.steps) = (source.chunks_of, steps);
+        trace.inherit_from(&source);
         self.queue_build(id, needs);
         Ok(id)
     }

@@ -183,6 +183,8 @@ impl From<Trace> for super::Trace {
             steps: old.steps,
             chunks_of: old.chunks_of,
             maker: None,
+            provenance: Default::default(),
+            summary: None,
         }
     }
 }

@@ -43,18 +43,12 @@ fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
 }
 
 fn owner_name(owner: Owner) -> String {
-    match owner {
-        Owner::Trace(id) => format!("trace-{id}"),
-        Owner::Run(id) => format!("run-{id}"),
-    }
+    format!("{}-{}", owner.kind(), owner.id())
 }
 
 fn parse_owner(name: &str) -> Result<Owner, ApiError> {
-    match name.split_once('-').and_then(|(kind, id)| Some((kind, id.parse().ok()?))) {
-        Some(("trace", id)) => Ok(Owner::Trace(id)),
-        Some(("run", id)) => Ok(Owner::Run(id)),
-        _ => Err(ApiError::invalid("an owner is `trace-ID` or `run-ID`, as the plan gives it")),
-    }
+    let owner = name.split_once('-').and_then(|(kind, id)| Owner::of_kind(kind, id.parse().ok()?));
+    owner.ok_or_else(|| ApiError::invalid("an owner is a kind and an id, as the plan gives it"))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -50,6 +50,17 @@ fn run_holding(catalogue: &Catalogue, run: &Run) -> Holding {
     }
 }
 
+fn summary_holding(trace: &Trace) -> Option<Holding> {
+    let blob = trace.summary.as_ref()?.blob;
+    Some(Holding {
+        owner: owner_name(blob.owner),
+        name: format!("the summary of the trace {:?}", trace.name),
+        pages: vec![Some(blob.hash.0)],
+        recording_of: None,
+        is_listed: true,
+    })
+}
+
 pub(super) fn plan(catalogue: &Catalogue) -> BackupPlan {
     let mut traces = BTreeMap::new();
     for trace in catalogue.traces.values() {
@@ -59,12 +70,13 @@ pub(super) fn plan(catalogue: &Catalogue) -> BackupPlan {
             .or_insert_with(|| trace_holding(catalogue, trace, trace.chunks_of));
     }
     let runs = catalogue.runs.values().map(|run| run_holding(catalogue, run));
+    let summaries = catalogue.traces.values().filter_map(|trace| summary_holding(trace));
     let published = catalogue.runs.values().filter(|run| run.state == RunState::Published);
     BackupPlan {
         history: Vec::from_iter(catalogue.latest_ids().map(owner_name)).join(","),
         traces: catalogue.traces.len() as u64,
         published_runs: published.count() as u64,
-        holdings: traces.into_values().chain(runs).collect(),
+        holdings: traces.into_values().chain(runs).chain(summaries).collect(),
         catalogue: catalogue.for_backup().into(),
     }
 }
@@ -87,6 +99,9 @@ pub(super) async fn expected(
             runs.extend(recordings(trace));
         }
         (Owner::Trace(_), _) => {}
+        (Owner::Summary(_), trace) => {
+            expected.blobs.extend(trace.and_then(|trace| Some(trace.summary.as_ref()?.blob)));
+        }
     }
     for run in
         runs.iter().filter_map(|id| catalogue.runs.get(id)).filter(|it| !it.result.is_empty())

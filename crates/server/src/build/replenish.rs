@@ -158,7 +158,7 @@ impl Graph {
 fn held_traces(server: &Server, catalogue: &Catalogue) -> BTreeSet<(TraceId, u32)> {
     let traces = server.store.cache().owners().into_iter().filter_map(|owner| match owner {
         Owner::Trace(id) => catalogue.traces.get(&TraceId(id)),
-        Owner::Run(_) => None,
+        Owner::Run(_) | Owner::Summary(_) => None,
     });
     let is_ready = |it: &&Arc<Trace>| {
         !it.graph.is_empty() && !super::is_outdated(it) && catalogue.pending_job(it).is_none()

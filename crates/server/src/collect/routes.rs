@@ -15,7 +15,7 @@ use ripplecast_api::upload::{
     Acknowledgement, Batch, DiscardRequest, MAX_BATCH_BYTES, MAX_BATCH_ITEMS, SealReply,
     SealRequest, UploadInfo, UploadRequest,
 };
-use ripplecast_api::{ApiError, Deleted, ErrorKind, TraceId, TraceState};
+use ripplecast_api::{ApiError, Deleted, ErrorKind, Provenance, TraceId, TraceState};
 use ripplecast_control::{Command, Maker, Opening, Trace};
 use ripplecast_net::Buffer;
 use ripplecast_store::{Admission, GROUP_RANKS, Owner, Upload};
@@ -53,8 +53,11 @@ pub fn routes() -> Routes {
 async fn create_upload(
     State(server): State<Arc<Server>>,
     Auth(by): Auth,
-    Json(UploadRequest { name, header, steps, forget_steps, key }): Json<UploadRequest>,
+    Json(request): Json<UploadRequest>,
 ) -> Answer<UploadInfo> {
+    let UploadRequest { name, header, steps, forget_steps, key, labels, recorded_at } = request;
+    let provenance = Provenance { labels, recorded_at };
+    provenance.check()?;
     header.check().map_err(ApiError::invalid)?;
     steps.iter().try_for_each(|steps| steps.check().map_err(ApiError::invalid))?;
     let catalogue = server.control.read().await?;
@@ -75,6 +78,10 @@ async fn create_upload(
             server.control.catalogue().trace(id)?.clone()
         }
     };
+    if trace.provenance.merged(&provenance) != trace.provenance {
+        let command = Command::LabelTrace { by: by.clone(), trace: trace.id, provenance };
+        server.control.propose(command).await?;
+    }
     if let Some(steps) = steps.filter(|steps| trace.steps.as_ref() != Some(steps)) {
         server.control.propose(Command::ChooseSteps { by, trace: trace.id, steps }).await?;
     }

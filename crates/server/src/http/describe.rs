@@ -69,6 +69,8 @@ pub(super) async fn trace(server: &Server, catalogue: &Catalogue, trace: &Trace)
         state: if is_stranded { TraceState::Ready } else { trace.state },
         owner: trace.owner.clone(),
         source: trace.header.source.clone(),
+        recorded_at: trace.recorded_at(),
+        labels: trace.provenance.labels.clone(),
         ranks: trace.header.ranks,
         stored_bytes: trace.stored_bytes,
         run: upgrade::recorded_run(catalogue, trace),

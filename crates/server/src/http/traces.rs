@@ -6,7 +6,8 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use futures::future::join_all;
 use ripplecast_api::{
-    ApiError, Deleted, ErrorKind, RestepRequest, TraceId, TraceInfo, TraceList, TraceState, Wait,
+    ApiError, Deleted, ErrorKind, Label, RestepRequest, TraceId, TraceInfo, TraceList, TraceState,
+    Wait,
 };
 use ripplecast_control::{Command, Derivation, JobId};
 use serde::Deserialize;
@@ -27,13 +28,25 @@ pub(super) fn routes() -> Routes {
 }
 
 /// Lists the traces, oldest first.
-#[utoipa::path(get, path = "/v1/traces", tag = "traces", responses((status = OK, description = "The traces", body = TraceList)))]
-async fn list_traces(State(server): State<Arc<Server>>, Auth(caller): Auth) -> Answer<TraceList> {
+#[utoipa::path(
+    get, path = "/v1/traces", tag = "traces",
+    params(("label" = Option<Vec<String>>, Query,
+        description = "KEY=VALUE. Lists only the traces that have all these labels")),
+    responses((status = OK, description = "The traces", body = TraceList))
+)]
+async fn list_traces(
+    State(server): State<Arc<Server>>,
+    Auth(caller): Auth,
+    Query(parameters): Query<Vec<(String, String)>>,
+) -> Answer<TraceList> {
     caller.may_read()?;
+    let labels = parameters.iter().filter(|it| it.0 == "label").map(|it| it.1.parse());
+    let labels: Vec<Label> = labels.collect::<Result<_, _>>()?;
     let catalogue = server.control.read().await?;
     let traces: Vec<_> = catalogue
         .traces
         .values()
+        .filter(|trace| labels.iter().all(|label| label.is_among(&trace.provenance.labels)))
         .map(|trace| describe::trace(&server, &catalogue, trace))
         .collect();
     Ok(Json(TraceList { traces: join_all(traces).await }))

@@ -27,13 +27,14 @@ use ripplecast_agent::spool::{self, SendOptions, Spool, SpoolError};
 use ripplecast_agent::variable;
 use ripplecast_api::upload::Uploader;
 use ripplecast_api::{
-    ApiError, Client, ClientConfig, ErrorKind, TraceInfo, TraceList, check_trace_name,
+    ApiError, Client, ClientConfig, ErrorKind, Provenance, TraceInfo, TraceList, check_trace_name,
 };
 use ripplecast_trace::{ChunkSink, StepChoice};
 
 use self::kept::Kept;
 use self::launch::quoted;
 pub use self::signals::JobFailed;
+use super::labels::LabelFlags;
 use super::restep::StepFlags;
 use super::upload::{follow, show_diagnosed, upload};
 use crate::output::{self, Output, note};
@@ -56,6 +57,8 @@ pub struct Record {
     /// The name to give the trace
     #[arg(long)]
     name: String,
+    #[command(flatten)]
+    labels: LabelFlags,
     /// A new folder that all the job's hosts share. It is kept [default: one in RIPPLECAST_HOME]
     #[arg(long, value_name = "DIR")]
     spool: Option<PathBuf>,
@@ -79,12 +82,15 @@ impl Record {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
         let name = &self.name;
         check_trace_name(name)?;
+        let provenance = self.labels.provenance(None)?;
         reach::check_command(&self.command)?;
         let live = !self.offline && ClientConfig::from_env().is_some();
         if !self.offline {
             check_unused(name)?;
         }
         let spool = self.new_spool()?;
+        spool::provenance::write(&spool, &provenance)
+            .with_context(|| format!("{} cannot be written", spool.display()))?;
         let mut variables = launch::prepare(&spool, live.then_some(name))?;
         // A choice for an earlier recording may still be in the environment.
         let chosen = self.chosen_steps();
@@ -194,7 +200,9 @@ impl Record {
             Err(error) if error.kind != ErrorKind::NotFound => return Err(error.into()),
             found => found.is_ok(),
         };
-        let uploader = Uploader::new(client.clone(), &self.name).with_steps(self.steps.choice());
+        let uploader = Uploader::new(client.clone(), &self.name)
+            .with_steps(self.steps.choice())
+            .with_provenance(spool::provenance::read(folder));
         if is_begun && uploader.begin(spool.header()).is_ok() && uploader.finish_part()? {
             let trace = follow(client, &self.name)?;
             let is_whole = trace.summary.as_ref().is_some_and(|summary| summary.partial.is_none());
@@ -203,7 +211,14 @@ impl Record {
             }
         }
         let options = SendOptions { partial: self.partial, ..SendOptions::default() };
-        import_spool(client, folder, &self.name, options, self.steps.choice())
+        import_spool(
+            client,
+            folder,
+            &self.name,
+            options,
+            self.steps.choice(),
+            &Provenance::default(),
+        )
     }
 
     fn new_spool(&self) -> anyhow::Result<PathBuf> {
@@ -271,6 +286,7 @@ pub fn import_spool(
     name: &str,
     options: SendOptions,
     steps: Option<StepChoice>,
+    provenance: &Provenance,
 ) -> anyhow::Result<TraceInfo> {
     let spool = Spool::open(path).context("the spool cannot be imported")?;
     for later in spool::recordings(path).unwrap_or_default().iter().skip(1) {
@@ -288,7 +304,10 @@ pub fn import_spool(
         let is_new = client.trace(name).is_err_and(|error| error.kind == ErrorKind::NotFound);
         ensure!(!is_new, elsewhere());
     }
-    let imported = upload(client, name, options.part, steps, |sink, meter| {
+    let provenance = spool::provenance::read(path).merged(provenance);
+    let uploader =
+        Uploader::new(client.clone(), name).with_steps(steps).with_provenance(provenance);
+    let imported = upload(client, name, options.part, uploader, |sink, meter| {
         Ok(spool.send(options, sink, &|done, total| meter.set("sending ranks", done, total))?)
     });
     imported.map_err(|error| match error.downcast_ref::<ApiError>() {

@@ -6,6 +6,7 @@ mod hangs;
 mod harmless;
 mod jobs;
 mod kept;
+mod labels;
 mod launching;
 mod marks;
 mod recorded;

@@ -1,0 +1,36 @@
+//! A job's labels and its start, in a file beside its ranks, so that a later import has them too.
+
+use std::path::Path;
+use std::{fs, io};
+
+use ripplecast_api::{Provenance, Timestamp};
+
+const FILE: &str = "ripplecast-labels.json";
+
+/// Nothing if the folder has no such file, as those of earlier releases do not.
+pub fn read(folder: &Path) -> Provenance {
+    let bytes = fs::read(folder.join(FILE)).unwrap_or_default();
+    serde_json::from_slice(&bytes).unwrap_or_default()
+}
+
+pub fn write(folder: &Path, provenance: &Provenance) -> io::Result<()> {
+    let draft = folder.join(format!("{FILE}.new"));
+    fs::write(&draft, serde_json::to_vec(provenance)?)?;
+    fs::rename(draft, folder.join(FILE))
+}
+
+/// That of a job which begins now in `folder`. It has the labels that the whole spool was given.
+pub(crate) fn begin(spool: &Path, folder: &Path) -> Provenance {
+    let mut labels = read(spool).labels;
+    if folder != spool {
+        labels.remove(Provenance::SLURM_JOB_ID);
+    }
+    if let Some(id) = std::env::var("SLURM_JOB_ID").ok().and_then(|id| id.parse::<u64>().ok()) {
+        labels.entry(Provenance::SLURM_JOB_ID.into()).or_insert(id.to_string());
+    }
+    let provenance = Provenance { labels, recorded_at: Some(Timestamp::now()) };
+    if let Err(error) = write(folder, &provenance) {
+        crate::process::warn(&format!("the spool will lack the job's start and id: {error}"));
+    }
+    provenance
+}
