@@ -441,12 +441,6 @@ impl Control {
         Ok(self.catalogue())
     }
 
-    /// A copy with everything that was committed more than `age` ago.
-    pub async fn read_within(&self, age: Duration) -> Result<Arc<Catalogue>, ApiError> {
-        let is_recent = self.0.confirmed.lock().is_some_and(|since| since.elapsed() < age);
-        if is_recent { Ok(self.catalogue()) } else { self.read_paced().await }
-    }
-
     /// Whether the leader answers at once. However many ask, it gets one question at a time.
     pub async fn is_in_touch(&self) -> bool {
         let ask = async { timeout(PROMPT, self.read()).await.is_ok_and(|read| read.is_ok()) };

@@ -433,27 +433,6 @@ impl Model {
             && self.variants.iter().all(|variant| !variant.changes_network(&self.plan))
     }
 
-    /// About how many events take other than their recorded time in its first variant, noise apart.
-    pub fn changed_events(&self) -> u64 {
-        let (plan, rules) = (&*self.plan, &self.variants[0]);
-        let changing =
-            rules.rules.iter().filter(|rule| !matches!(rule.change, Change::Jitter { .. }));
-        let of_rule = |rule: &Rule| {
-            let shards =
-                (0..).zip(&plan.shards).filter(|own| rule.selection.has_shard(ShardId(own.0)));
-            let windows =
-                (0..).zip(&plan.windows).filter(|own| rule.reaches(plan, WindowId(own.0)));
-            let share =
-                shards.map(|own| own.1.events).sum::<u64>() as f64 / plan.events().max(1) as f64;
-            (share * windows.map(|own| own.1.events).sum::<u64>() as f64) as u64
-        };
-        if self.costs == Costs::Model {
-            plan.events()
-        } else {
-            plan.events().min(changing.map(of_rule).sum())
-        }
-    }
-
     /// Whether a run as recorded has shards enough to be worth a baseline.
     pub fn is_worth_a_baseline(&self) -> bool {
         self.plan.shards.len() >= 2 * RARITY as usize
