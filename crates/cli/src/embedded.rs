@@ -128,9 +128,18 @@ impl Keeper {
 
     /// Starts the server if nobody runs it. Gives nothing while another command is starting it.
     fn look(&mut self) -> anyhow::Result<Option<Address>> {
-        let Some(lock) = files::try_lock(&self.home.join("server.lock"))? else {
-            return files::read_json(&self.address_file());
-        };
+        let Some(lock) = self.lock()? else { return files::read_json(&self.address_file()) };
+        let host = self.start()?;
+        let served = self.announce(&host);
+        self.hosting = Some((host, lock));
+        served.inspect_err(|_| drop(self.stop())).map(Some)
+    }
+
+    fn lock(&self) -> anyhow::Result<Option<File>> {
+        files::try_lock(&self.home.join("server.lock"))
+    }
+
+    fn start(&self) -> anyhow::Result<Host> {
         // A command that was killed leaves its address behind.
         self.remove_address();
         // The token must outlast one server, since other commands go on using it.
@@ -141,11 +150,8 @@ impl Keeper {
             access::set_up(&access, &[])?;
         }
         let config = Config { access: Some(access), ..Config::embedded(self.home.join("data")) };
-        let host = Host::start(config)
-            .with_context(|| format!("the server on {} cannot start", self.home.display()))?;
-        let served = self.announce(&host);
-        self.hosting = Some((host, lock));
-        served.inspect_err(|_| drop(self.stop())).map(Some)
+        Host::start(config)
+            .with_context(|| format!("the server on {} cannot start", self.home.display()))
     }
 
     fn announce(&self, host: &Host) -> anyhow::Result<Address> {
@@ -180,6 +186,19 @@ impl Keeper {
     fn address_file(&self) -> PathBuf {
         self.home.join("server.json")
     }
+}
+
+/// Lets a home go on with a catalogue that is older than its data. Gives where the newer data went.
+pub fn recover() -> anyhow::Result<Option<PathBuf>> {
+    let keeper = Keeper { home: home()?, hosting: None };
+    files::create_private_dir(&keeper.home)?;
+    let Some(_lock) = keeper.lock()? else { return Ok(None) };
+    let host = keeper.start()?;
+    let server = host.server.clone();
+    let set_aside = |_| Ok(server.folder.set_strays_aside(&server.control.catalogue())?);
+    let aside = host.ready().and_then(set_aside);
+    host.stop();
+    aside
 }
 
 pub fn home() -> anyhow::Result<PathBuf> {

@@ -140,21 +140,38 @@ impl Folder {
         Ok(path.ancestors().take_while(is_on_it).last().unwrap_or(&path).display().to_string())
     }
 
-    /// Refuses a catalogue that is older than the packs. Only one without peers can stay so.
-    pub fn check_catalogue(&self, catalogue: &Catalogue) -> Result<(), ApiError> {
+    /// The packs that are newer than a catalogue.
+    fn strays(&self, catalogue: &Catalogue) -> Result<Vec<String>, ApiError> {
         let mut strays = self.packs.list().map_err(|error| unusable(&self.path, &error))?;
         strays.retain(|name| owner_of(name).is_some_and(|owner| !catalogue.has_issued(owner)));
         // A restore saves the packs before the catalogue that lists them.
-        if strays.is_empty() || catalogue.is_restoring() {
+        Ok(if catalogue.is_restoring() { Vec::new() } else { strays })
+    }
+
+    /// Refuses a catalogue that is older than the packs. Only one without peers can stay so.
+    pub fn check_catalogue(&self, catalogue: &Catalogue) -> Result<(), ApiError> {
+        if self.strays(catalogue)?.is_empty() {
             return Ok(());
         }
         let cause =
             format!("the catalogue in {} is damaged or older than its data", self.path.display());
         let cure = format!(
-            "restore {CONTROL}/, or go on without these files of {PACKS} by moving them away: {}",
-            strays.join(" ")
+            "restore {CONTROL}/, or run `ripplecast cluster recover` to go on without the newer data"
         );
         Err(ApiError::conflict(cause).cure(cure))
+    }
+
+    /// Moves the packs that are newer than a catalogue to a folder of their own, if there are any.
+    pub fn set_strays_aside(&self, catalogue: &Catalogue) -> Result<Option<PathBuf>, ApiError> {
+        let strays = self.strays(catalogue)?;
+        if strays.is_empty() {
+            return Ok(None);
+        }
+        let aside = self.path.join(format!("{PACKS}.aside-{:08x}", crate::access::random() as u32));
+        let set_aside =
+            |name: &String| fs::rename(self.path.join(PACKS).join(name), aside.join(name));
+        let moved = fs::create_dir(&aside).and_then(|()| strays.iter().try_for_each(set_aside));
+        moved.map(|()| Some(aside)).map_err(|error| unusable(&self.path, &error))
     }
 
     pub(crate) fn unreadable(&self, error: impl Display) -> ApiError {

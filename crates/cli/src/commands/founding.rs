@@ -113,6 +113,13 @@ pub fn is_founded(client: &Client) -> Result<bool, ApiError> {
 }
 
 pub fn recover(servers: &Servers, keep_tokens: bool, output: Output) -> anyhow::Result<()> {
+    if !servers.are_named()
+        && let Some(aside) = crate::embedded::recover()?
+    {
+        return output.show(&serde_json::json!({ "set_aside": aside }), |text, _| {
+            text.line(format!("The home goes on without the data in {}.", aside.display()));
+        });
+    }
     let client = Client::new(&servers.config()?)?;
     let founded = client.recover(keep_tokens)?;
     servers.note_token(&founded);

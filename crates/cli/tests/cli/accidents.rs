@@ -112,6 +112,24 @@ fn packs_are_never_given_to_a_catalogue_that_does_not_know_them() {
 }
 
 #[test]
+fn a_home_with_an_old_catalogue_goes_on_after_recover_and_keeps_the_newer_packs() {
+    let site = Site::embedded();
+    site.json(GENERATE);
+    assert!(site.error("cluster recover").contains("no server is named"));
+    copy(&site.path("home/data/control"), &site.path("older"));
+    let newer = "generate ring --name u --ranks 4 --steps 3";
+    site.json(newer);
+    std::fs::remove_dir_all(site.path("home/data/control")).unwrap();
+    copy(&site.path("older"), &site.path("home/data/control"));
+    assert!(site.error("traces").contains("older than its data"));
+    let aside = site.json("cluster recover")["set_aside"].as_str().unwrap().to_owned();
+    assert!(!files(aside.as_ref()).is_empty());
+    assert_eq!(site.json("why t --step 8")["origin"]["rank"], 7);
+    site.json(newer);
+    site.json("run u --jitter share=2%");
+}
+
+#[test]
 fn a_server_that_lost_its_identity_rejoins_its_cluster() {
     let mut site = Site::cluster(3);
     site.json(GENERATE);
