@@ -9,6 +9,7 @@ mod account;
 mod bounds;
 mod diagnose;
 mod evidence;
+mod for_diff;
 mod groups;
 mod heat;
 mod incident;

@@ -23,6 +23,7 @@ use clap::Parser;
 use ripplecast_api::ApiError;
 
 use crate::commands::Arguments;
+use crate::commands::diff::TooSlow;
 use crate::commands::record::JobFailed;
 use crate::output::{Output, PipeClosed};
 
@@ -37,6 +38,10 @@ fn main() -> ExitCode {
     let code = match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<PipeClosed>() => ExitCode::SUCCESS,
+        Err(error) if error.is::<TooSlow>() => {
+            output::note(error);
+            ExitCode::from(TooSlow::EXIT_CODE)
+        }
         Err(error) => {
             output::note(format!("error: {error:#}"));
             if json {

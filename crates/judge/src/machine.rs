@@ -24,6 +24,8 @@ pub struct Machine {
     pub call_ns: i64,
     pub on_node: Link,
     pub off_node: Link,
+    /// A node whose links have so much more latency.
+    pub slow_node: Option<(u32, i64)>,
     /// Larger messages wait for their receive.
     pub eager_bytes: u64,
     /// Draws the scatter of calls and compute blocks.
@@ -41,6 +43,7 @@ impl Machine {
                 latency_ns: rng.i64(1000..8000),
                 byte_ns: pick(rng, &[0.08, 0.1, 0.3, 0.8]),
             },
+            slow_node: None,
             eager_bytes: pick(rng, &[4096, 16_384, 65_535]),
             seed,
         }
@@ -55,7 +58,9 @@ impl Machine {
         if self.node(ends[0]) == self.node(ends[1]) {
             return self.on_node;
         }
-        faults.iter().fold(self.off_node, |link, fault| match fault {
+        let slow = self.slow_node.filter(|slow| ends.iter().any(|&end| self.node(end) == slow.0));
+        let latency_ns = self.off_node.latency_ns + slow.map_or(0, |slow| slow.1);
+        faults.iter().fold(Link { latency_ns, ..self.off_node }, |link, fault| match fault {
             Fault::Network { extra_latency_ns, bandwidth_percent, steps }
                 if steps.as_ref().is_none_or(|steps| step.is_some_and(|s| steps.contains(&s))) =>
             {

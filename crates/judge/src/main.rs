@@ -10,7 +10,7 @@ use clap::Parser;
 use rayon::prelude::*;
 use ripplecast_judge::trial::{self, Trial};
 use ripplecast_judge::{
-    Case, Checker, Counts, Disguise, Interpreter, Mixed, Mpi, Product, examine,
+    Case, Checker, Counts, Disguise, Interpreter, Mixed, Mpi, Pair, PairScore, Product, examine,
 };
 
 #[derive(Parser)]
@@ -25,6 +25,12 @@ enum Command {
     },
     /// Records them one at a time: even seeds under Open MPI, and odd ones under MPICH
     Real {
+        ripplecast: PathBuf,
+        #[arg(value_parser = seeds)]
+        seeds: Range<u64>,
+    },
+    /// Scores `diff` on two runs of each seed's program, with known changes
+    Pairs {
         ripplecast: PathBuf,
         #[arg(value_parser = seeds)]
         seeds: Range<u64>,
@@ -63,6 +69,7 @@ fn main() -> Result<ExitCode> {
             let run = |seed| trial::real(&product, &interpreters[seed as usize % 2], seed);
             seeds.map(run).inspect(print_flaws).collect()
         }
+        Command::Pairs { ripplecast, seeds } => return pairs(&Product::start(&ripplecast)?, seeds),
         Command::Show { seed, folder } => return show(seed, folder).map(|()| ExitCode::SUCCESS),
         Command::Check { ripplecast, trace, flags } => {
             let (product, trace) = (Product::start(&ripplecast)?, trace.canonicalize()?);
@@ -87,6 +94,39 @@ fn main() -> Result<ExitCode> {
     Ok(u8::from(!counts.meet_the_aim()).into())
 }
 
+fn pairs(product: &Product, seeds: Range<u64>) -> Result<ExitCode> {
+    let score = |seed| {
+        let pair = Pair::draw(seed);
+        let score = pair.score(product, seed).with_context(|| format!("seed {seed}"))?;
+        if !score.holds() {
+            let percent = 100. * score.right_share.unwrap_or(0.);
+            println!(
+                "{seed}: {percent:.0}% right; {pair}\n  said {}",
+                score.findings.join("\n  said ")
+            );
+        }
+        Ok(score)
+    };
+    let scores: Vec<PairScore> = seeds.par_bridge().map(score).collect::<Result<_>>()?;
+    let mut rows = BTreeMap::<&str, Vec<&PairScore>>::new();
+    for score in &scores {
+        let all = if score.kinds.is_empty() { "No change" } else { "Any change" };
+        score.kinds.iter().chain([&all]).for_each(|row| rows.entry(row).or_default().push(score));
+    }
+    for (row, scores) in rows {
+        let (held, count) = (scores.iter().filter(|it| it.holds()).count(), scores.len());
+        let right =
+            scores.iter().map(|it| it.right_share.unwrap_or(it.holds().into())).sum::<f64>();
+        println!(
+            "{row}: {held} of {count} hold; {:.1}% right in the mean",
+            100. * right / count as f64
+        );
+    }
+    let named = Vec::from_iter(scores.iter().filter_map(|score| score.names_links));
+    println!("Links named in {} of {}", named.iter().filter(|&&it| it).count(), named.len());
+    Ok(u8::from(10 * scores.iter().filter(|it| it.holds()).count() < 9 * scores.len()).into())
+}
+
 fn print_flaws(trial: &Trial) {
     if !trial.is_flawless() {
         println!("{trial}");
@@ -105,6 +145,10 @@ fn show(seed: u64, folder: PathBuf) -> Result<()> {
     let mixed = Mixed::draw(seed);
     mixed.execution.table.save(&folder.join("mixed.csv"))?;
     println!("mixed.csv: {mixed}");
+    let pair = Pair::draw(seed);
+    pair.runs[0].table.save(&folder.join("old.csv"))?;
+    pair.runs[1].table.save(&folder.join("new.csv"))?;
+    println!("old.csv and new.csv: {pair}");
     std::fs::write(
         folder.join("real.listing"),
         trial::real_listing(seed, &Case::real(seed), true),

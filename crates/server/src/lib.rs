@@ -4,6 +4,7 @@
 //! as a member of a cluster and inside a single command.
 
 pub mod access;
+mod across;
 pub mod auth;
 mod backup;
 pub mod build;
@@ -41,6 +42,7 @@ fn register(server: &Arc<Server>) {
     run::register(server);
     query::register(server);
     http::accept_questions(server);
+    across::register(server);
     upgrade::register(server);
     http::arrival::register(server);
     memory::crashes::register(server);

@@ -34,6 +34,8 @@ pub enum DiffCause {
     Imbalance,
     /// Delays that are scattered over ranks and steps.
     Noise,
+    /// Compute varies more from step to step, or less, around the same mean.
+    Scatter,
     /// MPI calls and their transfers, without waiting for late ranks.
     Transfers,
     /// The same, on particular nodes and the ranks that exchange messages with them.
@@ -69,7 +71,7 @@ pub struct DiffFinding {
     pub kind: FindingKind,
     /// The finding in words, without its price.
     pub text: String,
-    /// Ascending. They are NEW's, or OLD's if the finding got faster. Empty for transfers and the tracer.
+    /// Ascending. They are NEW's, or OLD's if the finding got faster. Empty for transfers, scatter and the tracer.
     pub ranks: Vec<RankId>,
     /// The nodes of those ranks in that run, ascending, and their names.
     pub nodes: Vec<NodeId>,
@@ -81,10 +83,11 @@ pub struct DiffFinding {
     pub gain_ns: Nanos,
     /// The same for one step.
     pub step_ns: Nanos,
-    /// What was measured: the time that the mean of its ranks spent on it in a step.
+    /// What was measured: the time that the mean of its ranks spent on it in a step. For scatter, it is
+    /// the standard deviation of that time.
     pub old_spent_ns: Nanos,
     pub new_spent_ns: Nanos,
-    /// False if no replay could price all of it, for lack of events. That part is the measured time.
+    /// False if no replay of its own could price it. A note then says what did.
     pub replayed: bool,
     /// The arguments that make `ripplecast run NEW` take back what got slower.
     pub scenario: Vec<String>,

@@ -7,6 +7,7 @@ mod cluster;
 mod compare;
 mod demo;
 mod diagnose;
+pub mod diff;
 mod export;
 pub mod founding;
 mod labels;
@@ -65,6 +66,7 @@ pub enum Command {
     Stalls(why::Stalls),
     Why(why::Why),
     Waits(waits::Waits),
+    Diff(diff::Diff),
     Compare(compare::Compare),
     Tolerance(compare::Tolerance),
     Export(export::Export),
@@ -104,6 +106,7 @@ impl Command {
             Self::Stalls(command) => command.execute(output),
             Self::Why(command) => command.execute(output),
             Self::Waits(command) => command.execute(output),
+            Self::Diff(command) => command.execute(output),
             Self::Compare(command) => command.execute(output),
             Self::Tolerance(command) => command.execute(output),
             Self::Export(command) => command.execute(output),

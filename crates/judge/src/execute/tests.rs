@@ -13,6 +13,7 @@ fn ends(code: Vec<Vec<Call>>) -> Vec<i64> {
         call_ns: 0,
         on_node: link,
         off_node: link,
+        slow_node: None,
         eager_bytes: 100,
         seed: 0,
     };

@@ -24,7 +24,7 @@ const STEPS_SHORTER_ALONE: &str = "The steps take less time, but the run does no
 /// How many other traces the error for an unknown name lists.
 const NAMES_LISTED: usize = 8;
 
-pub(super) fn find_trace<'a>(
+pub(crate) fn find_trace<'a>(
     catalogue: &'a Catalogue,
     name: &str,
 ) -> Result<&'a Arc<Trace>, ApiError> {
@@ -40,7 +40,7 @@ pub(super) fn find_trace<'a>(
 }
 
 /// The run with this id, or the as-recorded run of the trace with this name.
-pub(super) fn find_run(catalogue: &Catalogue, name: &str) -> Result<RunId, ApiError> {
+pub(crate) fn find_run(catalogue: &Catalogue, name: &str) -> Result<RunId, ApiError> {
     if let Ok(id) = name.parse() {
         return Ok(catalogue.run(id)?.id);
     }

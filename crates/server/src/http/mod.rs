@@ -41,6 +41,7 @@ pub type Answer<T> = Result<axum::Json<T>, Failure>;
 fn routes() -> Routes {
     Routes::with_openapi(description::Description::openapi())
         .merge(cluster::routes())
+        .merge(crate::across::routes())
         .merge(crate::backup::routes())
         .merge(founding::routes())
         .merge(crate::collect::routes())

@@ -51,7 +51,7 @@ const WORKING_BYTES: u64 = 128 * MIB;
 const WORKING_BYTES_PER_EVENT: u64 = 64;
 
 #[derive(Clone, Copy, Debug)]
-pub(super) enum Work {
+pub(crate) enum Work {
     /// Reads stored totals, and may re-simulate some of those that a run took from the recording.
     Totals,
     /// Re-simulates a few windows without their detail.

@@ -35,8 +35,7 @@ use ripplecast_api::queries::Reply;
 use ripplecast_api::{ApiError, RunId};
 use ripplecast_sim::LatencySearch;
 
-use self::desk::Work;
-pub(crate) use self::desk::drop_cache;
+pub(crate) use self::desk::{Work, drop_cache};
 pub use self::export::export;
 pub use self::lengths::export_length;
 pub use self::opened::Opened;

@@ -232,7 +232,7 @@ fn key_of<Q: Question>(question: &Q) -> blake3::Hash {
 
 impl Opened {
     /// What `answer` gives, unless that is kept or being worked out already.
-    pub(super) async fn ask<Q: Question<Answer: Clone + Sync>>(
+    pub(crate) async fn ask<Q: Question<Answer: Clone + Sync>>(
         self,
         question: &Q,
         work: Work,

@@ -53,6 +53,8 @@ pub struct StepReference {
     /// How many of them were in the region.
     pub ranks: u32,
     pub median: Amount,
+    /// The median of their longest pieces.
+    pub longest_ns: i64,
     /// In the usual step of its like. That is `base` unless the step is part of a rhythm.
     pub usual: Amount,
     pub base: Amount,
@@ -323,12 +325,13 @@ impl LossTable {
             let at = series.binary_search_by_key(&row, |median| median.row).ok()?;
             let [usual, base] =
                 self.usual_rows[&(peers, column)][at].map(|row| median_in(series, row));
-            let Median { ranks, amount: median, .. } = series[at];
+            let Median { ranks, amount: median, piece_ns: longest_ns, .. } = series[at];
             Some(StepReference {
                 peers,
                 column,
                 ranks,
                 median,
+                longest_ns,
                 usual: usual?.amount,
                 base: base?.amount,
             })

@@ -1,0 +1,170 @@
+//! Lists the changes that cost enough, and states the rest as unexplained.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use ripplecast_trace::{Nanos, NodeId, RankId};
+use ripplecast_wire::{Diff, DiffCause, DiffFinding, DiffSide, FindingKind};
+
+use crate::change::Change;
+use crate::plan::Price;
+use crate::stats::median;
+use crate::summary::{RankTime, SeriesKey, TraceSummary};
+use crate::thresholds::{ERRORS, LISTED_PART_SHARE, LISTED_SHARE};
+use crate::{NEW, OLD, Plan, SIDES, cut, scatter, words};
+
+/// A change of the step that is listed has its causes listed down to one part in so many of it.
+const CHANGE_PARTS: f64 = 25.;
+/// A price counts as replayed if no more than one part in so many of it was only measured.
+const MEASURED_PARTS: f64 = 20.;
+
+/// Where a summary is from.
+#[derive(Clone, Debug, Default)]
+pub struct Source {
+    pub trace: String,
+    pub run: Option<String>,
+    /// If the trace was trimmed, what it lacks.
+    pub partial: Option<String>,
+}
+
+pub(crate) fn nanos(ns: f64) -> Nanos {
+    Nanos(ns.round() as i64)
+}
+
+fn describe(run: &TraceSummary, source: &Source) -> DiffSide {
+    DiffSide {
+        trace: source.trace.clone(),
+        run: source.run.clone(),
+        ranks: run.ranks.len() as u32,
+        nodes: run.nodes.len() as u32,
+        steps: run.steps_ns.len() as u32,
+        mean_step_ns: nanos(run.mean_step_ns()),
+        median_step_ns: nanos(median(run.steps_ns.iter().map(|&ns| ns as f64))),
+        outside_steps_ns: Nanos(run.total_ns - run.steps_ns.iter().sum::<i64>()),
+        total_ns: Nanos(run.total_ns),
+    }
+}
+
+impl Plan {
+    /// Takes what each scenario of the [replays](Self::replays) gained.
+    pub fn answer(
+        &self,
+        gains_ns: &[Vec<i64>; 2],
+        sources: &[Source; 2],
+        max_slowdown_percent: Option<f64>,
+    ) -> Diff {
+        let [old_ns, new_ns] = self.runs.each_ref().map(TraceSummary::mean_step_ns);
+        let priced = self.changes.iter().zip(self.prices(gains_ns)).collect_vec();
+        let listed = priced.iter().filter(|it| self.is_listed(it, &priced));
+        let mut findings = listed.map(|(change, price)| self.finding(change, *price)).collect_vec();
+        let left_ns =
+            new_ns - old_ns - self.chance_ns - priced.iter().map(|it| it.1.step_ns).sum::<f64>();
+        findings.extend(scatter::finding(&self.scatters, &self.runs, left_ns));
+        findings.sort_by_key(|finding| Reverse(finding.gain_ns.0.abs()));
+        let extra_ns = nanos((new_ns - old_ns) * self.runs[NEW].step_count());
+        let change_percent = (old_ns > 0.).then(|| 100. * (new_ns / old_ns - 1.));
+        let [old, new] = SIDES.map(|side| describe(&self.runs[side], &sources[side]));
+        let mut diff = Diff {
+            answer: String::new(),
+            mean_step_change_ns: new.mean_step_ns - old.mean_step_ns,
+            old,
+            new,
+            change_percent,
+            extra_ns,
+            unexplained_ns: extra_ns - findings.iter().map(|finding| finding.gain_ns).sum(),
+            findings,
+            over_limit: max_slowdown_percent.map(|most| 100. * (new_ns - old_ns) > most * old_ns),
+            notes: Vec::new(),
+        };
+        diff.answer = words::answer(&diff);
+        diff.notes = words::notes(self, &diff, sources);
+        diff
+    }
+
+    fn is_listed(&self, (change, price): &(&Change, Price), all: &[(&Change, Price)]) -> bool {
+        let [old_ns, new_ns] = self.runs.each_ref().map(TraceSummary::mean_step_ns);
+        let (step_ns, change_ns) = (old_ns.min(new_ns), (new_ns - old_ns).abs());
+        let alike = all.iter().filter(|other| other.0.label == change.label);
+        let cause_ns = alike.map(|other| other.1.step_ns).sum::<f64>().abs();
+        let own_ns = price.step_ns.abs();
+        // Two draws of the same noise differ about as much as the quieter one says.
+        let chance_ns = match change.label.cause {
+            DiffCause::Noise => {
+                ERRORS * (2. * change.delay_variances[OLD].min(change.delay_variances[NEW])).sqrt()
+            }
+            _ => 0.,
+        };
+        let explains_change =
+            change_ns >= LISTED_SHARE * step_ns && own_ns * CHANGE_PARTS >= change_ns;
+        own_ns > chance_ns.max(LISTED_PART_SHARE * step_ns)
+            && (own_ns.max(cause_ns) >= LISTED_SHARE * step_ns || explains_change)
+    }
+
+    /// A figure of one series in a step, as the mean of a change's ranks in one run.
+    pub(crate) fn mean(
+        &self,
+        (change, side): (&Change, usize),
+        series: &SeriesKey,
+        of: fn(&RankTime) -> f64,
+    ) -> f64 {
+        let (run, ranks) = (&self.runs[side], &change.ranks[side]);
+        let Some(series) = run.series(series) else { return 0. };
+        let own = series.ranks.iter().filter(|it| ranks.is_empty() || ranks.contains(&it.rank));
+        let count = if ranks.is_empty() { series.ranks.len() } else { ranks.len() };
+        own.map(of).sum::<f64>() / count as f64 / run.step_count()
+    }
+
+    fn finding(&self, change: &Change, price: Price) -> DiffFinding {
+        let (cause, slower) = (change.label.cause, usize::from(price.step_ns > 0.));
+        let run = &self.runs[slower];
+        let has_ranks = !matches!(cause, DiffCause::Transfers | DiffCause::Tracer);
+        let ranks = change.ranks[slower].iter().copied().filter(|_| has_ranks).collect_vec();
+        let nodes = BTreeSet::from_iter(ranks.iter().map(|&rank| run.node_of(rank)));
+        let nodes = nodes.iter().map(|&node| &run.nodes[node as usize]);
+        let [old_spent_ns, new_spent_ns] = SIDES.map(|side| {
+            let spent = |time: &RankTime| (time.steady_ns + time.delay_ns) as f64;
+            nanos(change.sizes_ns.keys().map(|key| self.mean((change, side), key, spent)).sum())
+        });
+        let [old_scenario, scenario] = SIDES.map(|side| match self.has_events[side] {
+            true => cut::mends(&self.runs[side], &change.cuts[side]).words(),
+            false => Vec::new(),
+        });
+        let region_path = change.region().filter(|path| !path.is_empty());
+        let mut finding = DiffFinding {
+            cause,
+            kind: kind(change, slower),
+            text: String::new(),
+            ranks: ranks.iter().copied().map(RankId).collect(),
+            nodes: nodes.clone().map(|node| NodeId(node.0)).collect(),
+            hosts: nodes.map(|node| node.1.clone()).collect(),
+            region: region_path.and_then(|path| path.rsplit('/').next()).map(str::to_owned),
+            region_path: region_path.map(str::to_owned),
+            gain_ns: nanos(price.step_ns * self.runs[NEW].step_count()),
+            step_ns: nanos(price.step_ns),
+            old_spent_ns,
+            new_spent_ns,
+            replayed: price.measured_ns * MEASURED_PARTS <= price.step_ns.abs(),
+            scenario,
+            old_scenario,
+        };
+        finding.text = words::finding(self, change, &finding);
+        finding
+    }
+}
+
+fn kind(change: &Change, slower: usize) -> FindingKind {
+    // So many equal delays on each rank would have the same sum and variance.
+    let ranks = change.ranks[slower].len() as f64;
+    let delays = change.delays_ns.powi(2) * ranks / change.delay_variances[slower];
+    match change.label.cause {
+        DiffCause::Compute | DiffCause::Iterations => FindingKind::Slowdown,
+        DiffCause::Nodes if 2. * change.delays_ns <= change.size_ns() => FindingKind::Slow,
+        DiffCause::Nodes if delays < 2.5 => FindingKind::Stall,
+        DiffCause::Nodes => FindingKind::Recurring,
+        DiffCause::Imbalance | DiffCause::Noise | DiffCause::Scatter => FindingKind::Imbalance,
+        DiffCause::Transfers | DiffCause::Links => FindingKind::Communication,
+        DiffCause::Files => FindingKind::Io,
+        DiffCause::Tracer => FindingKind::Tracer,
+    }
+}

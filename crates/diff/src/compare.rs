@@ -1,0 +1,179 @@
+//! Sorts the factors of every series into causes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use itertools::Itertools;
+use ripplecast_wire::DiffCause;
+
+use crate::change::{Change, Label, Part, joined};
+use crate::factors::{Factors, Pair};
+use crate::links::{Affected, Links, Partners};
+use crate::scatter::Scatter;
+use crate::stats::{common, spread};
+use crate::summary::{Kind, Steps, TraceSummary};
+use crate::thresholds::{LISTED_PART_SHARE, NAMED_PARTS, RANK_ERRORS};
+use crate::{NEW, OLD, Plan, SIDES};
+
+/// What differs between two runs.
+#[derive(Debug)]
+pub struct Comparison {
+    runs: [TraceSummary; 2],
+    factors: Vec<Factors>,
+    affected: [Affected; 2],
+}
+
+type Ranks = [Option<u32>; 2];
+
+impl Comparison {
+    pub fn new(mut runs: [TraceSummary; 2]) -> Self {
+        if runs.iter().any(|run| run.steps == Steps::None) {
+            runs.iter_mut().for_each(|run| run.steps_ns = vec![run.total_ns]);
+        }
+        let all = runs.iter().flat_map(|run| &run.series);
+        let keys = BTreeSet::from_iter(all.map(|series| (series.region.clone(), series.kind)));
+        let factors = keys.into_iter().map(|key| Factors::new(runs.each_ref(), key)).collect_vec();
+        let affected = SIDES.map(|side| match runs[OLD].ranks.len() == runs[NEW].ranks.len() {
+            true => Affected::new(&runs[side], side, &factors),
+            false => Affected::default(),
+        });
+        Self { runs, factors, affected }
+    }
+
+    /// Whether the [`Partners`] in either run could tell whose links changed.
+    pub fn needs_partners(&self) -> bool {
+        !self.affected.iter().all(Affected::is_empty)
+    }
+
+    /// `has_events` says which runs can be replayed.
+    pub fn plan(self, partners: &Partners, has_events: [bool; 2]) -> Plan {
+        let links = SIDES.map(|side| self.affected[side].links(&self.runs[side], side, partners));
+        let (links, delayed) = (links.into_iter().flatten().collect_vec(), self.delayed_ranks());
+        let mut changes = Vec::new();
+        for factors in &self.factors {
+            let mut parts = BTreeMap::<Label, Vec<Part>>::new();
+            self.sort(factors, (&links, &delayed), |label, part| {
+                if part.factor != 0. || part.has_delays && part.pair.delay_ns() != 0. {
+                    parts.entry(label).or_default().push(part);
+                }
+            });
+            changes.extend(parts.iter().map(|(&label, all)| Change::new(label, &factors.key, all)));
+        }
+        for change in changes.iter_mut().filter(|it| it.label.cause == DiffCause::Links) {
+            let own = links.iter().filter(|links| Some(links.slower) == change.label.slower);
+            own.for_each(|links| change.ranks = [links.ranks.clone(), links.ranks.clone()]);
+        }
+        let region = |change: &Change| {
+            change.region().filter(|_| change.label.cause != DiffCause::Noise).map(str::to_owned)
+        };
+        let changes = joined(changes, |change| (change.label, region(change)));
+        // A host that is slow in both runs is no cause, whichever ranks it has.
+        let changes = joined(changes, |it| (it.label.cause, region(it), self.slower_hosts(it)));
+        let chance_ns = self.factors.iter().map(|factors| factors.chance_ns).sum();
+        let scatters = self.factors.iter().filter_map(Scatter::of).collect();
+        Plan::new(self.runs, (changes, scatters, chance_ns), has_events)
+    }
+
+    /// Its hosts, or else the run in which they are slower if they have no names.
+    fn slower_hosts(&self, change: &Change) -> Option<Result<BTreeSet<String>, usize>> {
+        let side = change.label.slower?;
+        let run = &self.runs[side];
+        let nodes = change.ranks[side].iter().map(|&rank| run.node_of(rank)).dedup();
+        let hosts = BTreeSet::from_iter(nodes.map(|node| run.nodes[node as usize].1.clone()));
+        let on_them = run.ranks.iter().filter(|it| hosts.contains(&run.nodes[it.node as usize].1));
+        let is_whole = 2 * change.ranks[side].len() > on_them.count();
+        Some(if is_whole && !hosts.contains("") { Ok(hosts) } else { Err(side) })
+    }
+
+    /// The ranks whose delays changed far more than the others' did, in either direction.
+    fn delayed_ranks(&self) -> BTreeSet<Ranks> {
+        let mut longer_ns = BTreeMap::<Ranks, f64>::new();
+        for factors in self.factors.iter().filter(|factors| is_computing(factors.key.1)) {
+            for pair in &factors.pairs {
+                *longer_ns.entry(pair.ranks).or_default() += pair.delay_ns();
+            }
+        }
+        let middle_ns = common(longer_ns.values().copied());
+        let least_ns = (RANK_ERRORS * spread(longer_ns.values().map(|ns| ns - middle_ns)))
+            .max(LISTED_PART_SHARE * self.runs[OLD].mean_step_ns());
+        // Rare noise leaves most ranks alone. The other run shows how large it is, but for two stalled nodes.
+        let noise_ns = SIDES.map(|side| {
+            let mut nodes = BTreeMap::<u32, f64>::new();
+            for (ranks, ns) in longer_ns.iter().filter(|it| (*it.1 > 0.) == (side == NEW)) {
+                let Some(rank) = ranks[side] else { continue };
+                let most_ns = nodes.entry(self.runs[side].node_of(rank)).or_default();
+                *most_ns = most_ns.max(ns.abs());
+            }
+            nodes.into_values().sorted_by(f64::total_cmp).nth_back(2).unwrap_or(0.)
+        });
+        longer_ns.retain(|_, ns| {
+            let ns = *ns - middle_ns;
+            ns.abs() > least_ns.max(RANK_ERRORS * noise_ns[usize::from(ns < 0.)])
+        });
+        longer_ns.into_keys().collect()
+    }
+
+    fn sort<'a>(
+        &self,
+        factors: &'a Factors,
+        (links, delayed): (&[Links], &BTreeSet<Ranks>),
+        mut add: impl FnMut(Label, Part<'a>),
+    ) {
+        let kind = factors.key.1;
+        let part = |pair, factor, has_delays| Part { pair, factor, has_delays, is_named: true };
+        let is_call = matches!(kind, Kind::Calls | Kind::Transfers);
+        let links = links
+            .iter()
+            .filter(|it| is_call && it.explain(&self.runs, &factors.key.0))
+            .collect_vec();
+        for pair in &factors.pairs {
+            let pace = part(pair, pair.shared + pair.own + pair.dealt, true);
+            let whole = Part { factor: pace.factor + pair.count, ..pace };
+            match kind {
+                Kind::Files => add(DiffCause::Files.into(), whole),
+                Kind::Tracer => add(DiffCause::Tracer.into(), whole),
+                _ => add(DiffCause::Iterations.into(), part(pair, pair.count, false)),
+            }
+            if is_call {
+                let slower = links.iter().find(|links| links.has(pair.ranks)).map(|it| it.slower);
+                let cause = if slower.is_some() { DiffCause::Links } else { DiffCause::Transfers };
+                add(Label { cause, slower }, pace);
+            }
+        }
+        if !is_computing(kind) {
+            return;
+        }
+        let stands_out = |pair: &Pair| pair.stands_out || delayed.contains(&pair.ranks);
+        let own_ns = |pair| part(pair, pair.own, true).ns();
+        let outliers = factors.pairs.iter().filter(|pair| stands_out(pair)).map(own_ns);
+        let most_ns = outliers.fold([0f64; 2], |[old, new], ns| [old.max(-ns), new.max(ns)]);
+        let nodes = |slower| Label { cause: DiffCause::Nodes, slower: Some(slower) };
+        let (shared, uneven) = match kind {
+            Kind::OffCpu => (DiffCause::Noise, DiffCause::Noise),
+            _ if self.runs[OLD].ranks.len() != self.runs[NEW].ranks.len() => {
+                (DiffCause::Compute, DiffCause::Compute)
+            }
+            _ => (DiffCause::Compute, DiffCause::Imbalance),
+        };
+        for pair in &factors.pairs {
+            add(shared.into(), part(pair, pair.shared, false));
+            let slower = usize::from(own_ns(pair) > 0.);
+            if stands_out(pair) && NAMED_PARTS * own_ns(pair).abs() >= most_ns[slower] {
+                add(nodes(slower), part(pair, pair.own + pair.dealt, true));
+                continue;
+            }
+            add(DiffCause::Noise.into(), part(pair, 0., true));
+            let own = part(pair, pair.own + pair.dealt, false);
+            if factors.is_farm && most_ns != [0.; 2] {
+                // They do the tasks that the slow workers leave.
+                let slower = usize::from(most_ns[NEW] > most_ns[OLD]);
+                add(nodes(slower), Part { is_named: false, ..own });
+            } else {
+                add(uneven.into(), own);
+            }
+        }
+    }
+}
+
+fn is_computing(kind: Kind) -> bool {
+    matches!(kind, Kind::Compute | Kind::Polling | Kind::OffCpu)
+}

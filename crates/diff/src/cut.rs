@@ -1,0 +1,153 @@
+//! What a change takes out of one run, and the clauses that say so.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use ripplecast_sim::{Clause, Scenario};
+
+use crate::summary::{Kind, Role, SeriesKey, TraceSummary};
+use crate::thresholds::LEAST_SHARE;
+
+/// Ranks with like shares get one clause, and a series has at most so many.
+const MOST_SHARES: f64 = 16.;
+const MILLION: f64 = 1e6;
+/// No work is lengthened by more.
+const MOST_FACTOR: f64 = 20.;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Taken {
+    Delays,
+    Millionths(u32),
+}
+
+#[derive(Clone, Debug)]
+pub struct Cut {
+    pub series: SeriesKey,
+    /// Ascending.
+    pub ranks: Vec<u32>,
+    pub taken: Taken,
+}
+
+impl Cut {
+    /// Takes ranks, each with the share to take off.
+    pub fn of_shares(series: &SeriesKey, mut ranks: Vec<(u32, f64)>) -> Vec<Self> {
+        ranks.sort_by(|a, b| a.1.total_cmp(&b.1));
+        let (mut cuts, mut rest) = (Vec::new(), &ranks[..]);
+        while let [(_, least), ..] = rest {
+            let width = ((ranks[ranks.len() - 1].1 - ranks[0].1) / MOST_SHARES).max(LEAST_SHARE);
+            let alike;
+            (alike, rest) = rest.split_at(rest.partition_point(|rank| rank.1 <= least + width));
+            let share = alike.iter().map(|rank| rank.1).sum::<f64>() / alike.len() as f64;
+            cuts.push(Self {
+                series: series.clone(),
+                ranks: alike.iter().map(|rank| rank.0).sorted().collect(),
+                taken: Taken::Millionths((share * MILLION).round() as u32),
+            });
+        }
+        cuts
+    }
+
+    /// What it takes off each of its ranks in a step.
+    fn measured_ns(&self, run: &TraceSummary) -> impl Iterator<Item = (u32, f64)> {
+        let series = run.series(&self.series);
+        self.ranks.iter().filter_map(move |&rank| {
+            let time = series?.of(rank)?;
+            let ns = match self.taken {
+                Taken::Delays => time.delay_ns as f64,
+                Taken::Millionths(parts) => time.steady_ns as f64 * f64::from(parts) / MILLION,
+            };
+            Some((rank, ns / run.step_count()))
+        })
+    }
+
+    /// Whether it has every rank that it could change.
+    fn has_all(&self, run: &TraceSummary) -> bool {
+        let times = run.series(&self.series).into_iter().flat_map(|series| &series.ranks);
+        times.filter(|it| self.taken != Taken::Delays || it.delay_ns > 0).count()
+            == self.ranks.len()
+    }
+
+    /// The flags and clauses that give `other` what this takes out of `run`. None if no clause can.
+    fn lengthening(&self, [run, other]: [&TraceSummary; 2]) -> Option<Vec<(&'static str, Clause)>> {
+        let Taken::Millionths(parts) = self.taken else { return None };
+        let factor = MILLION / (MILLION - f64::from(parts));
+        let has_all = self.has_all(run);
+        other.series(&self.series).filter(|_| factor <= MOST_FACTOR)?;
+        if !has_all && run.ranks.len() != other.ranks.len() {
+            return None;
+        }
+        let slow = |flag, factor: f64, kind: Option<&str>| {
+            let settings = [
+                ("by", Some(format!("{:.4}%", 100. * (factor - 1.)))),
+                ("only", Some(self.series.0.clone())),
+                ("rank", (!has_all).then(|| listed(&self.ranks))),
+                ("kind", kind.map(str::to_owned)),
+            ];
+            (flag, clause(settings))
+        };
+        Some(match self.series.1 {
+            Kind::Compute => vec![slow("slow-compute", factor, None)],
+            Kind::Files => vec![slow("slow-io", factor, None)],
+            Kind::Calls => vec![slow("slow-comm", factor, Some("residual"))],
+            Kind::Transfers => vec![
+                slow("slow-comm", factor, None),
+                slow("slow-comm", 1. / factor, Some("residual")),
+            ],
+            Kind::Polling | Kind::OffCpu | Kind::Tracer => return None,
+        })
+    }
+}
+
+fn listed(ranks: &[u32]) -> String {
+    let text = |run: &[u32]| match run {
+        [first, .., last] => format!("{first}..{last}"),
+        _ => run[0].to_string(),
+    };
+    ranks.chunk_by(|rank, next| rank + 1 == *next).map(text).join(",")
+}
+
+fn clause<'a>(settings: impl IntoIterator<Item = (&'a str, Option<String>)>) -> Clause {
+    Clause(settings.into_iter().filter_map(|(key, value)| Some((key.to_owned(), value?))).collect())
+}
+
+/// As few `--mend` clauses as make these cuts.
+pub fn mends(run: &TraceSummary, cuts: &[Cut]) -> Scenario {
+    let mut alike = BTreeMap::<_, Vec<String>>::new();
+    for cut in cuts {
+        let (stepping, others): (Vec<u32>, Vec<u32>) =
+            cut.ranks.iter().partition(|&&rank| run.ranks[rank as usize].role == Role::Stepping);
+        for (ranks, has_steps) in [(stepping, true), (others, false)] {
+            if !ranks.is_empty() {
+                let has_all = ranks.len() == cut.ranks.len() && cut.has_all(run);
+                let whose = (cut.taken, has_steps, (!has_all).then(|| listed(&ranks)));
+                alike.entry((whose, cut.series.1)).or_default().push(cut.series.0.clone());
+            }
+        }
+    }
+    let mend = alike.into_iter().map(|(((taken, has_steps, ranks), kind), regions)| {
+        let how = match taken {
+            Taken::Delays => ("of", Some("delays".to_owned())),
+            Taken::Millionths(parts) => ("by", Some(format!("{}%", f64::from(parts) / 1e4))),
+        };
+        let only = if let [only] = &regions[..] { only.clone() } else { Clause::list(&regions) };
+        let (time, stage) = (kind.name().to_owned(), has_steps.then(|| "steps".to_owned()));
+        clause([how, ("time", Some(time)), ("only", Some(only)), ("rank", ranks), ("in", stage)])
+    });
+    Scenario { mend: mend.collect(), ..Scenario::default() }
+}
+
+/// For cuts of the first run: what makes the second as slow, and the most that any rank spends in a step on
+/// what no clause can give it.
+pub fn lengthenings(runs: [&TraceSummary; 2], cuts: &[Cut]) -> (Scenario, f64) {
+    let (mut scenario, mut left_ns) = (Scenario::default(), BTreeMap::<u32, f64>::new());
+    for cut in cuts {
+        let Some(clauses) = cut.lengthening(runs) else {
+            cut.measured_ns(runs[0]).for_each(|(rank, ns)| *left_ns.entry(rank).or_default() += ns);
+            continue;
+        };
+        for (flag, clause) in clauses {
+            scenario.add_clause(flag, clause).expect("it is a flag");
+        }
+    }
+    (scenario, left_ns.into_values().fold(0., f64::max))
+}

@@ -1,0 +1,283 @@
+//! Splits the change of one series, rank by rank, into three factors: the number of pieces, the pace that
+//! most ranks share, and the rank's own.
+//!
+//! A factor is the logarithm of NEW over OLD, so factors add up and their sign says which run to cut.
+
+use itertools::{EitherOrBoth, Itertools};
+use ripplecast_sim::loss::thresholds::FEWEST;
+
+use crate::stats::{common, median, relative_error, spread, toward_zero};
+use crate::summary::{Kind, RankTime, Role, Series, SeriesKey, StepTime, TraceSummary};
+use crate::thresholds::{
+    ALIKE_SHARE, ERRORS, LEAST_COUNT_SHARE, LEAST_RANK_SHARE, LEAST_SHARE, LONGEST_SHARE,
+    RANK_ERRORS,
+};
+use crate::{NEW, OLD, SIDES};
+
+/// Stands for no time at all, so that every ratio has a logarithm.
+const NOTHING: f64 = 1e-9;
+
+/// A rank's time in the mean step.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PerStep {
+    pub pieces: f64,
+    pub steady_ns: f64,
+    pub steady_error_ns: f64,
+    /// In a single step.
+    pub deviation_ns: f64,
+    pub delay_ns: f64,
+    pub delay_error_ns: f64,
+}
+
+impl PerStep {
+    fn new(time: &RankTime, steps: f64) -> Self {
+        Self {
+            pieces: time.pieces as f64 / steps,
+            steady_ns: time.steady_ns as f64 / steps,
+            steady_error_ns: time.steady_error_ns as f64 / steps,
+            deviation_ns: time.steady_error_ns as f64 / steps.sqrt(),
+            delay_ns: time.delay_ns as f64 / steps,
+            delay_error_ns: time.delay_error_ns as f64 / steps,
+        }
+    }
+}
+
+/// A rank in both runs. If they have other numbers of ranks, it is a rank of one run beside the rank that
+/// has the same place, by its time, in the other.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Pair {
+    pub ranks: [Option<u32>; 2],
+    pub times: [PerStep; 2],
+    pub count: f64,
+    pub shared: f64,
+    pub own: f64,
+    /// In a farm, that of its share of the tasks.
+    pub dealt: f64,
+    /// Whether its own factor lies far outside those of the others.
+    pub stands_out: bool,
+}
+
+fn factor([old, new]: [f64; 2]) -> f64 {
+    libm::log(new.max(NOTHING) / old.max(NOTHING))
+}
+
+impl Pair {
+    fn steady(&self) -> f64 {
+        factor(self.times.map(|time| time.steady_ns))
+    }
+
+    fn pieces(&self) -> f64 {
+        factor(self.times.map(|time| time.pieces))
+    }
+
+    fn is_in_both(&self) -> bool {
+        self.times.iter().all(|time| time.steady_ns > 0.)
+    }
+
+    fn error(&self) -> f64 {
+        let [old, new] = self.times.map(|time| time.steady_error_ns / time.steady_ns.max(NOTHING));
+        libm::hypot(old, new)
+    }
+
+    /// About how much longer one of its factors makes NEW's step on this rank.
+    pub fn ns(&self, factor: f64) -> f64 {
+        let longer = self.times[usize::from(factor > 0.)];
+        (longer.steady_ns * (1. - libm::exp(-factor.abs()))).copysign(factor)
+    }
+
+    pub fn delay_ns(&self) -> f64 {
+        self.times[NEW].delay_ns - self.times[OLD].delay_ns
+    }
+}
+
+/// One series in both runs.
+#[derive(Debug)]
+pub struct Factors {
+    pub key: SeriesKey,
+    pub pairs: Vec<Pair>,
+    /// Whether its ranks are a farm's workers, who take over each other's tasks.
+    pub is_farm: bool,
+    /// What other numbers of pieces add to the mean rank's step, if they are within their own scatter.
+    pub chance_ns: f64,
+}
+
+struct Both<'a> {
+    runs: [&'a TraceSummary; 2],
+    series: [Option<&'a Series>; 2],
+}
+
+impl Both<'_> {
+    fn pairs(&self) -> Vec<Pair> {
+        let times = SIDES.map(|side| {
+            let steps = self.runs[side].step_count();
+            let ranks = self.series[side].into_iter().flat_map(|series| &series.ranks);
+            // What a rank without steps does once or twice is taken for its start-up or shut-down.
+            let ranks = ranks.filter(|time| {
+                self.runs[side].ranks[time.rank as usize].role == Role::Stepping
+                    || time.pieces as f64 >= steps.min(FEWEST as f64)
+            });
+            ranks.map(|time| (time.rank, PerStep::new(time, steps))).collect_vec()
+        });
+        if self.runs[OLD].ranks.len() != self.runs[NEW].ranks.len() {
+            return by_place(times);
+        }
+        let [old, new] = times;
+        let pair = |both: EitherOrBoth<(u32, PerStep)>| {
+            let ranks = [Some(both.as_ref().into_left().0); 2];
+            let (old, new) = both.or_default();
+            Pair { ranks, times: [old.1, new.1], ..Pair::default() }
+        };
+        old.into_iter().merge_join_by(new, |old, new| old.0.cmp(&new.0)).map(pair).collect()
+    }
+
+    fn steps(&self, side: usize) -> &[StepTime] {
+        self.series[side].map_or(&[], |series| &series.steps)
+    }
+
+    /// How far the factor of a figure of the median rank can be off by chance.
+    fn chance(&self, of: fn(&StepTime) -> f64) -> f64 {
+        let [old, new] =
+            SIDES.map(|side| relative_error(&self.steps(side).iter().map(of).collect_vec()));
+        ERRORS * libm::hypot(old, new)
+    }
+
+    /// A region that runs in only some steps may fit once more into a run of another length.
+    fn rounding(&self) -> f64 {
+        let share = |side: usize| match self.steps(side).len() {
+            visits if (1..self.runs[side].steps_ns.len()).contains(&visits) => 1. / visits as f64,
+            _ => 0.,
+        };
+        let is_as_long = self.runs[OLD].steps_ns.len() == self.runs[NEW].steps_ns.len();
+        if is_as_long { 0. } else { libm::log1p(share(OLD).max(share(NEW))) }
+    }
+
+    /// How much of a change of time comes from a change of pieces. Pieces are not alike, so more of them may
+    /// be the same work in smaller parts, and they cannot explain that the longest one grew.
+    fn of_pieces(&self, kind: Kind, steady: f64, pieces: f64) -> f64 {
+        let middle =
+            |of: fn(&StepTime) -> f64| SIDES.map(|side| median(self.steps(side).iter().map(of)));
+        if kind != Kind::Compute || SIDES.iter().any(|&side| self.steps(side).is_empty()) {
+            return toward_zero(pieces, steady);
+        }
+        let longest = factor(middle(|step| step.longest_ns as f64));
+        let pace = if longest.abs() > LONGEST_SHARE { longest } else { 0. };
+        // Pieces that all changed alike are other work, unless they just make up for their number.
+        if (steady - pieces - pace).abs() < LONGEST_SHARE && steady.abs() > LONGEST_SHARE {
+            return steady - pace;
+        }
+        let fewer = usize::from(pieces < 0.);
+        let unevenness = middle(|it| it.longest_ns as f64 * it.pieces as f64 / it.ns.max(1) as f64);
+        let most = libm::log1p(libm::expm1(pieces.abs()) * unevenness[fewer].max(1.));
+        toward_zero(steady - toward_zero(pace, steady), most.copysign(pieces))
+    }
+}
+
+fn by_place(mut times: [Vec<(u32, PerStep)>; 2]) -> Vec<Pair> {
+    times.iter_mut().for_each(|all| all.sort_by(|a, b| a.1.steady_ns.total_cmp(&b.1.steady_ns)));
+    let mut pairs = Vec::new();
+    for side in SIDES {
+        let (own, others) = (&times[side], &times[1 - side]);
+        for (at, &(rank, time)) in own.iter().enumerate() {
+            let other = others.get((2 * at + 1) * others.len() / (2 * own.len()));
+            let other = other.map(|other| other.1).unwrap_or_default();
+            let other = PerStep { delay_ns: 0., delay_error_ns: 0., ..other };
+            let mut pair = Pair { times: [other; 2], ..Pair::default() };
+            (pair.ranks[side], pair.times[side]) = (Some(rank), time);
+            pairs.push(pair);
+        }
+    }
+    pairs
+}
+
+impl Factors {
+    pub fn new(runs: [&TraceSummary; 2], key: SeriesKey) -> Self {
+        let both = Both { runs, series: runs.map(|run| run.series(&key)) };
+        let pairs = both.pairs();
+        let is_worker = |pair: &Pair| {
+            let role = |side: usize| Some(runs[side].ranks[pair.ranks[side]? as usize].role);
+            SIDES.into_iter().any(|side| role(side) == Some(Role::FarmWorker))
+        };
+        let is_farm = pairs.iter().all(is_worker);
+        let mut factors = Self { key, pairs, is_farm, chance_ns: 0. };
+        factors.split_off_counts(&both);
+        factors.split_paces(&both);
+        factors.settle_counts(&both);
+        factors
+    }
+
+    fn split_off_counts(&mut self, both: &Both) {
+        let kind = self.key.1;
+        let changed = self.pairs.iter().filter(|it| it.is_in_both());
+        let changed = changed.filter(|pair| pair.pieces().abs() > LEAST_SHARE);
+        // Ranks with fewer pieces tell as much as those with more.
+        let sign = changed.clone().map(Pair::pieces).sum::<f64>().signum();
+        let aligned = |of: fn(&Pair) -> f64| {
+            sign * median(changed.clone().map(|pair| of(pair) * pair.pieces().signum()))
+        };
+        let (steady, pieces) = (aligned(Pair::steady), aligned(Pair::pieces));
+        let share = match kind {
+            Kind::OffCpu | Kind::Tracer => return,
+            _ if self.is_farm || kind == Kind::Polling => 1.,
+            _ if pieces == 0. => 0.,
+            _ => both.of_pieces(kind, steady, pieces) / pieces,
+        };
+        for pair in &mut self.pairs {
+            pair.count = if pair.is_in_both() { share * pair.pieces() } else { pair.steady() };
+        }
+    }
+
+    fn split_paces(&mut self, both: &Both) {
+        let pace = |pair: &Pair| pair.steady() - pair.count;
+        let in_both = self.pairs.iter().filter(|pair| pair.is_in_both());
+        let middle = common(in_both.clone().map(pace));
+        let scatter = spread(in_both.clone().map(|pair| pace(pair) - middle));
+        let chance = both.chance(|step| step.ns as f64 / step.pieces as f64);
+        let shared = if middle.abs() > chance.max(LEAST_SHARE) { middle } else { 0. };
+        let slower = usize::from(shared > 0.);
+        let usual_ns = median(in_both.map(|pair| pair.times[slower].steady_ns));
+        for pair in &mut self.pairs {
+            let (pace, error) = (pace(pair), pair.error());
+            let is_within = |other: f64, errors: f64, least: f64| {
+                (pace - other).abs() <= (errors * error).max(least)
+            };
+            // A rank that is heavy in the slower run may have kept its time while the others caught up.
+            let is_usual = factor([usual_ns, pair.times[slower].steady_ns]).abs() < ALIKE_SHARE;
+            (pair.shared, pair.own) = if is_within(shared, ERRORS, LEAST_SHARE) {
+                (shared, 0.)
+            } else if is_within(0., ERRORS, LEAST_SHARE) {
+                (0., 0.)
+            } else {
+                let shared = if is_usual { shared } else { toward_zero(shared, pace) };
+                (shared, pace - shared)
+            };
+            pair.stands_out =
+                pair.own.abs() > (RANK_ERRORS * error.max(scatter)).max(LEAST_RANK_SHARE);
+        }
+    }
+
+    /// Leaves in `count` only what is more work.
+    fn settle_counts(&mut self, both: &Both) {
+        let mean_pieces = SIDES.map(|side| {
+            let own = self.pairs.iter().filter(|pair| pair.ranks[side].is_some());
+            own.clone().map(|pair| pair.times[side].pieces).sum::<f64>() / own.count().max(1) as f64
+        });
+        let chance = both.chance(|step| step.pieces as f64) + both.rounding();
+        // A rank that waits longer polls more often.
+        let polls = (self.key.0.clone(), Kind::Polling);
+        let is_waiting = matches!(self.key.1, Kind::Polling | Kind::Calls)
+            && both.runs.iter().any(|run| run.series(&polls).is_some());
+        let ranks = self.pairs.len() as f64;
+        for pair in &mut self.pairs {
+            if self.is_farm && pair.is_in_both() {
+                pair.dealt = pair.count - factor(mean_pieces);
+                pair.count = factor(mean_pieces);
+            }
+            if is_waiting {
+                pair.count = 0.;
+            } else if pair.is_in_both() && pair.pieces().abs() <= chance.max(LEAST_COUNT_SHARE) {
+                self.chance_ns += pair.ns(pair.count) / ranks;
+                pair.count = 0.;
+            }
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! Answers about several traces, from each one's [`TraceSummary`]. Nothing here does I/O.
+//!
+//! `diff` lets two runs meet in the middle. What got slower is cut back in a replay of NEW, and what got
+//! faster is cut out of a replay of OLD. Both then do the same work, so the two gains explain the change
+//! of the step, and work that has slack costs nothing. It goes in three stages, between which the caller
+//! asks the runs:
+//!
+//! 1. [`Comparison::new`] finds what differs, by rank and region.
+//! 2. [`Comparison::plan`] takes the ranks' partners if some ranks' calls changed, and sorts it all into causes.
+//! 3. [`Plan::answer`] takes the gains of the plan's [replays](Plan::replays).
+//!
+//! `nodes` adds up one [`JobHosts`] for each job.
+
+mod answer;
+mod change;
+mod compare;
+mod cut;
+mod factors;
+mod hosts;
+mod links;
+mod measure;
+mod nodes;
+mod plan;
+mod scatter;
+mod stats;
+mod stored;
+mod summary;
+mod thresholds;
+mod words;
+
+pub use answer::Source;
+pub use compare::Comparison;
+pub use hosts::JobHosts;
+pub use links::Partners;
+pub use nodes::HostTally;
+pub use plan::{Plan, Replays};
+pub use stored::Unreadable;
+pub use summary::TraceSummary;
+
+/// Places in every pair of values.
+pub const OLD: usize = 0;
+pub const NEW: usize = 1;
+const SIDES: [usize; 2] = [OLD, NEW];

@@ -1,0 +1,114 @@
+//! Makes a trace's summary from its recording's loss table. It reads no event.
+
+use std::collections::BTreeMap;
+
+use ripplecast_sim::Outline;
+use ripplecast_sim::loss::{Column, LossTable, Stage, TimeKind};
+use ripplecast_tile::{GraphPlan, Phase};
+use ripplecast_trace::RankId;
+
+use crate::summary::{Kind, Rank, RankTime, Role, Series, StepTime, Steps, TraceSummary};
+
+const KINDS: [(TimeKind, Kind); TimeKind::ALL.len()] = [
+    (TimeKind::Compute, Kind::Compute),
+    (TimeKind::Polling, Kind::Polling),
+    (TimeKind::Calls, Kind::Calls),
+    (TimeKind::Transfers, Kind::Transfers),
+    (TimeKind::Files, Kind::Files),
+    (TimeKind::OffCpu, Kind::OffCpu),
+    (TimeKind::Tracer, Kind::Tracer),
+];
+
+impl Kind {
+    fn of(kind: TimeKind) -> Self {
+        KINDS.iter().find(|pair| pair.0 == kind).expect("all kinds are listed").1
+    }
+
+    /// As `--mend time=` spells it.
+    pub(crate) fn name(self) -> &'static str {
+        KINDS.iter().find(|pair| pair.1 == self).expect("all kinds are listed").0.name()
+    }
+}
+
+fn by_rank(plan: &GraphPlan, table: &LossTable) -> BTreeMap<Column, Vec<RankTime>> {
+    let mut columns = BTreeMap::<Column, Vec<RankTime>>::new();
+    for rank in (0..plan.ranks()).map(RankId) {
+        let mut delays = BTreeMap::<Column, (i64, f64)>::new();
+        let has_steps = table.peers_of(rank).has_steps;
+        for delay in table.delays_of(rank) {
+            if !has_steps || Stage::of(plan, delay.phase) == Stage::Steps {
+                let (ns, squares) = delays.entry(delay.column).or_default();
+                *ns += delay.excess_ns;
+                *squares += delay.excess_ns as f64 * delay.step_ns() as f64;
+            }
+        }
+        let sums = table.totals[rank.index()].iter().zip(&table.in_steps[rank.index()]);
+        for ((column, _), sum) in sums.filter(|(_, sum)| sum.amount.ns > 0) {
+            let (delay_ns, squares) = delays.get(column).copied().unwrap_or_default();
+            columns.entry(*column).or_default().push(RankTime {
+                rank: rank.0,
+                pieces: sum.amount.pieces,
+                steady_ns: (sum.amount.ns - delay_ns).max(0),
+                steady_error_ns: sum.error_ns,
+                delay_ns,
+                delay_error_ns: squares.sqrt() as i64,
+            });
+        }
+    }
+    columns
+}
+
+fn by_step(plan: &GraphPlan, table: &LossTable) -> BTreeMap<Column, Vec<StepTime>> {
+    let mut all = BTreeMap::<(Column, u32), (i128, Vec<StepTime>)>::new();
+    for phase in (0..plan.phases() as u32).map(Phase) {
+        let Some(step) = plan.step_of(phase) else { continue };
+        for reference in table.references_in(plan, phase).filter(|it| it.median.pieces > 0) {
+            let (weight, steps) = all.entry((reference.column, reference.peers)).or_default();
+            let (ns, pieces) = (reference.median.ns, reference.median.pieces);
+            *weight += i128::from(ns) * i128::from(reference.ranks);
+            steps.push(StepTime { step: step.0, ns, pieces, longest_ns: reference.longest_ns });
+        }
+    }
+    let mut all = Vec::from_iter(all);
+    all.sort_by_key(|(_, (weight, _))| *weight);
+    all.into_iter().map(|((column, _), (_, steps))| (column, steps)).collect()
+}
+
+impl TraceSummary {
+    pub fn new(plan: &GraphPlan, outline: &Outline, table: &LossTable) -> Self {
+        let mut steps = by_step(plan, table);
+        let mut series =
+            Vec::from_iter(by_rank(plan, table).into_iter().map(|(column, ranks)| Series {
+                region: plan.regions[column.region.index()].path.clone(),
+                kind: Kind::of(column.kind),
+                ranks,
+                steps: steps.remove(&column).unwrap_or_default(),
+            }));
+        series.sort_by(|a, b| (&a.region, a.kind).cmp(&(&b.region, b.kind)));
+        let ranks = Vec::from_iter((0..).zip(&plan.rank_node).map(|(rank, &node)| {
+            let peers = table.peers_of(RankId(rank));
+            let role = match (peers.has_steps, peers.master) {
+                (true, _) => Role::Stepping,
+                (false, Some(_)) => Role::FarmWorker,
+                (false, None) => Role::WithoutSteps,
+            };
+            Rank { node, role }
+        }));
+        // What is found in a farm are the tasks of some workers, which another run deals otherwise.
+        let is_farm =
+            2 * ranks.iter().filter(|it| it.role == Role::FarmWorker).count() >= ranks.len();
+        let steps = match (plan.main_group().steps.is_empty(), plan.steps_are_found) {
+            (true, _) => Steps::None,
+            (false, true) if is_farm => Steps::None,
+            (false, true) => Steps::Found,
+            (false, false) => Steps::Marked,
+        };
+        let total_ns = outline.total().0;
+        let steps_ns = match steps {
+            Steps::None => vec![total_ns],
+            _ => outline.step_durations(plan.main_group()).map(|ns| ns.0).collect(),
+        };
+        let nodes = plan.nodes.iter().map(|node| (node.id.0, node.host.clone())).collect();
+        Self { steps_ns, steps, total_ns, nodes, ranks, series }
+    }
+}

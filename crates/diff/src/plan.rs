@@ -1,0 +1,154 @@
+//! The replays that price the changes.
+//!
+//! Changes are taken back one after the other, and each gets what its replay gains over the one before. So
+//! the prices add up, even where one change hides another. Which of two gets their common part depends on
+//! the order, so the largest are also taken in reverse, and get the mean.
+
+use ripplecast_sim::Scenario;
+use ripplecast_wire::DiffCause;
+
+use crate::change::{Change, joined};
+use crate::scatter::Scatter;
+use crate::summary::TraceSummary;
+use crate::thresholds::{MOST_PRICED, MOST_REORDERED, PRICED_SHARE, PRICED_TRANSFER_SHARE};
+use crate::{NEW, OLD, SIDES, cut};
+
+/// Scenarios whose gains are wanted: how much shorter each makes one recording.
+#[derive(Debug)]
+pub struct Replays {
+    /// [`OLD`] or [`NEW`].
+    pub run: usize,
+    pub scenarios: Vec<Scenario>,
+}
+
+/// How what is longer in one run gets its prices.
+#[derive(Debug)]
+struct Pricing {
+    replays: Replays,
+    /// For each scenario, its changes, ascending.
+    sets: Vec<Vec<usize>>,
+    orders: [Vec<usize>; 2],
+    /// By change: what no replay can price.
+    measured_ns: Vec<f64>,
+}
+
+/// The changes that are worth a replay.
+#[derive(Debug)]
+pub struct Plan {
+    pub(crate) runs: [TraceSummary; 2],
+    pub(crate) changes: Vec<Change>,
+    pub(crate) scatters: Vec<Scatter>,
+    pub(crate) has_events: [bool; 2],
+    /// What numbers of pieces that differ only by chance add to the step.
+    pub(crate) chance_ns: f64,
+    pricings: [Pricing; 2],
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Price {
+    /// How much longer the change makes NEW's mean step.
+    pub step_ns: f64,
+    /// The size of the parts of that which were not replayed.
+    pub measured_ns: f64,
+}
+
+impl Pricing {
+    /// A run without events is not cut. The other one is made as slow instead.
+    fn new(
+        runs: &[TraceSummary; 2],
+        changes: &[Change],
+        side: usize,
+        has_events: [bool; 2],
+    ) -> Self {
+        let other = 1 - side;
+        let nothing = TraceSummary::default();
+        let (clauses, measured_ns): (Vec<_>, Vec<_>) = changes
+            .iter()
+            .map(|change| match (has_events[side], has_events[other]) {
+                (true, _) => (cut::mends(&runs[side], &change.cuts[side]), 0.),
+                (_, true) => cut::lengthenings([&runs[side], &runs[other]], &change.cuts[side]),
+                _ => cut::lengthenings([&runs[side], &nothing], &change.cuts[side]),
+            })
+            .unzip();
+        let forward =
+            Vec::from_iter((0..changes.len()).filter(|&at| clauses[at] != Scenario::default()));
+        let mut reverse = forward.clone();
+        let first = forward.partition_point(|&at| is_mostly_delays(&changes[at]));
+        reverse[first..forward.len().min(first + MOST_REORDERED)].reverse();
+        let orders = [forward, reverse];
+        let mut sets = Vec::from_iter(orders.iter().flat_map(|order| beginnings(order)));
+        sets.sort();
+        sets.dedup();
+        let together = |set: &Vec<usize>| {
+            set.iter().fold(Scenario::default(), |all, &at| all.and(&clauses[at]))
+        };
+        let run = if has_events[side] { side } else { other };
+        let replays = Replays { run, scenarios: sets.iter().map(together).collect() };
+        Self { replays, sets, orders, measured_ns }
+    }
+}
+
+/// The first change, the first two, and so on.
+fn beginnings(order: &[usize]) -> impl Iterator<Item = Vec<usize>> {
+    (1..=order.len()).map(|count| {
+        let mut set = order[..count].to_vec();
+        set.sort_unstable();
+        set
+    })
+}
+
+/// Those come first, or a share that is cut from a region would also take its share of a stall there.
+fn is_mostly_delays(change: &Change) -> bool {
+    2. * change.delays_ns > change.size_ns()
+}
+
+impl Plan {
+    pub(crate) fn new(
+        runs: [TraceSummary; 2],
+        (mut changes, scatters, chance_ns): (Vec<Change>, Vec<Scatter>, f64),
+        has_events: [bool; 2],
+    ) -> Self {
+        let step_ns = runs[OLD].mean_step_ns().min(runs[NEW].mean_step_ns());
+        let may_matter = |change: &Change| match change.label.cause {
+            DiffCause::Transfers => change.size_ns() >= PRICED_TRANSFER_SHARE * step_ns,
+            _ => change.size_ns() >= PRICED_SHARE * step_ns,
+        };
+        let by_size = |a: &Change, b: &Change| b.size_ns().total_cmp(&a.size_ns());
+        changes.sort_by(by_size);
+        let apart = changes.partition_point(|it| it.size_ns() >= PRICED_SHARE * step_ns);
+        let rest = joined(changes.split_off(apart.min(MOST_PRICED)), |change| change.label);
+        changes.extend(rest.into_iter().filter(may_matter));
+        changes.sort_by(|a, b| is_mostly_delays(b).cmp(&is_mostly_delays(a)).then(by_size(a, b)));
+        let pricings = SIDES.map(|side| Pricing::new(&runs, &changes, side, has_events));
+        Self { runs, changes, scatters, has_events, chance_ns, pricings }
+    }
+
+    /// Those for what got faster, and those for what got slower. Either may have no scenario.
+    pub fn replays(&self) -> [&Replays; 2] {
+        self.pricings.each_ref().map(|pricing| &pricing.replays)
+    }
+
+    /// By change, given the gains of the replays.
+    pub(crate) fn prices(&self, gains_ns: &[Vec<i64>; 2]) -> Vec<Price> {
+        let mut prices = vec![Price::default(); self.changes.len()];
+        for (side, (pricing, gains_ns)) in self.pricings.iter().zip(gains_ns).enumerate() {
+            assert_eq!(gains_ns.len(), pricing.sets.len(), "every replay has a gain");
+            let sign = |side: usize| if side == NEW { 1. } else { -1. };
+            let run = pricing.replays.run;
+            let weight = sign(run) / self.runs[run].step_count() / pricing.orders.len() as f64;
+            for order in &pricing.orders {
+                let mut before_ns = 0;
+                for (&at, set) in order.iter().zip(beginnings(order)) {
+                    let gain_ns = gains_ns[pricing.sets.binary_search(&set).expect("it is listed")];
+                    prices[at].step_ns += weight * (gain_ns - before_ns) as f64;
+                    before_ns = gain_ns;
+                }
+            }
+            for (price, ns) in prices.iter_mut().zip(&pricing.measured_ns) {
+                price.step_ns += sign(side) * ns;
+                price.measured_ns += ns;
+            }
+        }
+        prices
+    }
+}

@@ -1,0 +1,122 @@
+//! What is kept of a trace when its events have gone: its times by region and rank, and by region and step.
+//!
+//! These types are a [stored](crate::stored) layout, so they hold none of another crate's.
+
+use serde::{Deserialize, Serialize};
+
+use crate::stored::{self, Unreadable};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TraceSummary {
+    /// The length of each step of the main group, or of the whole run if it has none.
+    pub(crate) steps_ns: Vec<i64>,
+    pub(crate) steps: Steps,
+    pub(crate) total_ns: i64,
+    /// Each with its number and its host.
+    pub(crate) nodes: Vec<(u32, String)>,
+    pub(crate) ranks: Vec<Rank>,
+    /// Ascending by region and kind.
+    pub(crate) series: Vec<Series>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Steps {
+    #[default]
+    Marked,
+    Found,
+    None,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Rank {
+    /// An index into the nodes.
+    pub node: u32,
+    pub role: Role,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Role {
+    /// Its start-up and shut-down are in no sum. Those of the others are.
+    Stepping,
+    WithoutSteps,
+    FarmWorker,
+}
+
+/// The loss table's kinds of time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Kind {
+    Compute,
+    Polling,
+    Calls,
+    Transfers,
+    Files,
+    OffCpu,
+    Tracer,
+}
+
+/// One kind of time in one region, without the regions inside it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Series {
+    pub region: String,
+    pub kind: Kind,
+    /// Those that have any, ascending.
+    pub ranks: Vec<RankTime>,
+    /// The median rank in each step that has any, among the peers that have most of this time.
+    pub steps: Vec<StepTime>,
+}
+
+/// Sums over all steps. An error is a sum's standard deviation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RankTime {
+    pub rank: u32,
+    pub pieces: u64,
+    /// Without the excess of its delays.
+    pub steady_ns: i64,
+    pub steady_error_ns: i64,
+    pub delay_ns: i64,
+    pub delay_error_ns: i64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StepTime {
+    pub step: u32,
+    pub ns: i64,
+    pub pieces: u64,
+    pub longest_ns: i64,
+}
+
+/// A region's whole path, and a kind of time.
+pub(crate) type SeriesKey = (String, Kind);
+
+impl TraceSummary {
+    pub fn encode(&self) -> Vec<u8> {
+        zstd::bulk::compress(&stored::encode(self), 1).expect("memory takes any bytes")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Unreadable> {
+        stored::decode(&zstd::decode_all(bytes).or(Err(Unreadable::Damaged))?)
+    }
+
+    pub(crate) fn step_count(&self) -> f64 {
+        self.steps_ns.len() as f64
+    }
+
+    pub(crate) fn mean_step_ns(&self) -> f64 {
+        self.steps_ns.iter().sum::<i64>() as f64 / self.step_count()
+    }
+
+    pub(crate) fn series(&self, (region, kind): &SeriesKey) -> Option<&Series> {
+        let found = self.series.binary_search_by(|it| (&it.region, &it.kind).cmp(&(region, kind)));
+        Some(&self.series[found.ok()?])
+    }
+
+    pub(crate) fn node_of(&self, rank: u32) -> u32 {
+        self.ranks[rank as usize].node
+    }
+}
+
+impl Series {
+    pub fn of(&self, rank: u32) -> Option<&RankTime> {
+        Some(&self.ranks[self.ranks.binary_search_by_key(&rank, |time| time.rank).ok()?])
+    }
+}

@@ -1,0 +1,216 @@
+//! A diff in words.
+
+use itertools::Itertools;
+use ripplecast_trace::Nanos;
+use ripplecast_trace::words::{count, counted, ranks, time};
+use ripplecast_wire::{Diff, DiffCause, DiffFinding, FindingKind};
+
+use crate::change::Change;
+use crate::summary::{Steps, TraceSummary};
+use crate::thresholds::{LEAST_RANK_SHARE, LISTED_SHARE};
+use crate::{NEW, Plan, SIDES, Source};
+
+const NAMED_HOSTS: usize = 3;
+/// What is unexplained is worth a sentence from one part in so many of the change.
+const UNEXPLAINED_PARTS: i64 = 5;
+/// So is a change of start-up and shut-down, from one in so many of the run.
+const OUTSIDE_PARTS: i64 = 20;
+
+fn size(ns: Nanos) -> String {
+    time(Nanos(ns.0.abs()))
+}
+
+fn nodes(finding: &DiffFinding) -> String {
+    let nodes = ranks(finding.nodes.iter().map(|node| node.0)).replacen("rank", "node", 1);
+    let is_news = |(host, node): (&String, _)| !host.is_empty() && *host != format!("{node}");
+    match finding.hosts.len() <= NAMED_HOSTS
+        && finding.hosts.iter().zip(&finding.nodes).all(is_news)
+    {
+        true => format!("{nodes} ({})", finding.hosts.join(", ")),
+        false => nodes,
+    }
+}
+
+/// Whole nodes as nodes, and otherwise ranks.
+fn who(run: &TraceSummary, finding: &DiffFinding) -> String {
+    let has = |node: u32| finding.nodes.binary_search_by_key(&node, |it| it.0).is_ok();
+    let on_them = run.ranks.iter().filter(|rank| has(run.nodes[rank.node as usize].0)).count();
+    match finding.ranks.len() {
+        named @ 2.. if named == run.ranks.len() => "all ranks".to_owned(),
+        named if named == on_them && named > finding.nodes.len() => nodes(finding),
+        named @ 8.. if finding.cause != DiffCause::Nodes => counted(named as u64, "rank"),
+        _ => ranks(finding.ranks.iter().map(|rank| rank.0)),
+    }
+}
+
+/// Such as "20% longer". Neither value is zero.
+fn compared([old, new]: [f64; 2], [less, more]: [&str; 2]) -> String {
+    let percent = 100. * (new / old - 1.).abs();
+    let word = if new < old { less } else { more };
+    match percent {
+        ..9.95 => format!("{percent:.1}% {word}"),
+        _ => format!("{}% {word}", count(percent.round() as u64)),
+    }
+}
+
+pub fn finding(plan: &Plan, change: &Change, finding: &DiffFinding) -> String {
+    let slower = usize::from(finding.step_ns.0 > 0);
+    let (run, is_slower) = (&plan.runs[slower], slower == NEW);
+    let who = who(run, finding);
+    let regions = change.sizes_ns.keys().map(|key| &key.0).dedup().count();
+    let place = match (&finding.region, change.region()) {
+        (Some(name), _) => format!(" in {name}"),
+        (None, None) => format!(" in {regions} regions"),
+        (None, Some(_)) => String::new(),
+    };
+    let spent = [finding.old_spent_ns, finding.new_spent_ns];
+    let times = format!("{} a step against {}", time(spent[1]), time(spent[0]));
+    let longer = match spent.map(|ns| ns.0 as f64) {
+        [0., _] => "longer".to_owned(),
+        spent => compared(spent, ["less", "longer"]),
+    };
+    let more = if is_slower { "more" } else { "less" };
+    let pace = libm::exp(change.paces[0] / change.paces[1].max(1.));
+    match (finding.cause, finding.kind) {
+        (DiffCause::Nodes, FindingKind::Stall) => {
+            let length = time(Nanos((change.delays_ns * run.step_count()) as i64));
+            match is_slower {
+                true => format!("{who} stalled for {length} more{place}"),
+                false => format!("{who} had stalled for {length} more{place} in the old run"),
+            }
+        }
+        (DiffCause::Nodes, FindingKind::Recurring) => {
+            format!("{who} computed {longer}{place}, through a change in some steps: {times}")
+        }
+        (DiffCause::Nodes, _)
+            if (pace * spent[0].0 as f64 / spent[1].0 as f64 - 1.).abs() > LEAST_RANK_SHARE =>
+        {
+            let longer = compared([1., pace], ["less", "longer"]);
+            format!("{who} computed {longer}{place}, apart from other changes there: {times}")
+        }
+        (DiffCause::Compute | DiffCause::Nodes, _) => {
+            format!("{who} computed {longer}{place}: {times}")
+        }
+        (DiffCause::Iterations, _) => {
+            let largest = change.sizes_ns.iter().max_by(|a, b| a.1.total_cmp(b.1));
+            let series = largest.expect("a change has a series").0;
+            match SIDES.map(|side| plan.mean((change, side), series, |it| it.pieces as f64)) {
+                [0., _] => format!("{who} had new work{place}: {times}"),
+                [_, 0.] => format!("{who} no longer had some work{place}: {times}"),
+                pieces => {
+                    let more = compared(pieces, ["fewer", "more"]);
+                    format!("{who} made {more} calls or iterations{place}: {times}")
+                }
+            }
+        }
+        (DiffCause::Imbalance, _) => {
+            let how = if is_slower { "worse" } else { "better" };
+            format!("compute{place} was spread {how} over the ranks")
+        }
+        (DiffCause::Noise | DiffCause::Scatter, _) => {
+            format!("scattered delays{place} cost {more}, on {who}")
+        }
+        (DiffCause::Transfers, _) => format!("calls and transfers{place} took {longer}: {times}"),
+        (DiffCause::Links, _) => {
+            let how = if is_slower { "slower" } else { "faster" };
+            format!("transfers to and from {} were {how}{place}: {times} there", nodes(finding))
+        }
+        (DiffCause::Files, _) => format!("file calls{place} took {longer} on {who}: {times}"),
+        (DiffCause::Tracer, _) => format!("the tracer took {longer}{place}: {times}"),
+    }
+}
+
+pub fn answer(diff: &Diff) -> String {
+    let Diff { old, new, mean_step_change_ns: change_ns, .. } = diff;
+    let subject = if old.steps.max(new.steps) > 1 { "A step of " } else { "The run of " };
+    let (new_time, old_time) = (time(new.mean_step_ns), time(old.mean_step_ns));
+    let percent = diff.change_percent.map_or(String::new(), |it| format!(" ({:.1}%)", it.abs()));
+    let mut answer = match change_ns.0 {
+        0 => format!("{subject}{} took {new_time}, as in {}.", new.trace, old.trace),
+        ns => format!(
+            "{subject}{} took {new_time}, {}{percent} {} than the {old_time} of {}.",
+            new.trace,
+            size(*change_ns),
+            if ns > 0 { "more" } else { "less" },
+            old.trace
+        ),
+    };
+    let is_slight = (change_ns.0.abs() as f64) < LISTED_SHARE * old.mean_step_ns.0 as f64;
+    match diff.findings.iter().find(|it| (it.step_ns.0 > 0) == (change_ns.0 > 0)) {
+        None if is_slight => answer += " No cause makes 1% of a difference.",
+        None => answer += " No cause of that was found.",
+        Some(first) => {
+            answer += &format!(" The largest cause, at {}: {}.", size(first.step_ns), first.text);
+            if !is_slight && diff.unexplained_ns.0.abs() * UNEXPLAINED_PARTS > diff.extra_ns.0.abs()
+            {
+                let rest = size(Nanos(diff.unexplained_ns.0 / i64::from(new.steps)));
+                answer += &format!(" The findings leave {rest} unexplained.");
+            }
+        }
+    }
+    answer
+}
+
+pub fn notes(plan: &Plan, diff: &Diff, sources: &[Source; 2]) -> Vec<String> {
+    let (Diff { old, new, .. }, mut notes) = (diff, Vec::new());
+    if old.ranks != new.ranks {
+        notes.push(format!(
+            "{} has {} and {} has {}, so they are compared by region, and not rank by rank.",
+            old.trace,
+            counted(old.ranks, "rank"),
+            new.trace,
+            count(new.ranks)
+        ));
+    }
+    let outside_ns = (new.outside_steps_ns - old.outside_steps_ns).0.abs();
+    if outside_ns * OUTSIDE_PARTS > old.total_ns.min(new.total_ns).0 {
+        notes.push(format!(
+            "Start-up and shut-down took {} against {}. They are in no step, and in no finding.",
+            time(new.outside_steps_ns),
+            time(old.outside_steps_ns)
+        ));
+    }
+    if plan.chance_ns.abs() >= LISTED_SHARE * old.mean_step_ns.0 as f64 {
+        notes.push(format!(
+            "About {} a step is unexplained because the numbers of iterations differ, by no more than \
+             they vary within each run.",
+            size(Nanos(plan.chance_ns as i64))
+        ));
+    }
+    for (side, Source { trace, partial, .. }) in sources.iter().enumerate() {
+        match plan.runs[side].steps {
+            Steps::None => notes.push(format!("{trace} has no steps, so whole runs are compared.")),
+            Steps::Found if old.steps != new.steps => notes.push(format!(
+                "The steps of {trace} were found from its calls. If they are rounds of another loop \
+                 than the other run's, choose the same with `ripplecast restep`."
+            )),
+            _ => {}
+        }
+        if !plan.has_events[side] {
+            notes
+                .push(format!("The events of {trace} have expired, so only its summary was read."));
+        }
+        notes.extend(partial.iter().map(|lack| format!("{trace} is a partial trace: {lack}.")));
+    }
+    let (scatter, measured): (Vec<_>, Vec<_>) = diff
+        .findings
+        .iter()
+        .filter(|it| !it.replayed)
+        .partition(|it| it.cause == DiffCause::Scatter);
+    if !scatter.is_empty() {
+        notes.push(
+            "The price of compute that varies is what the replays leave of the change, as far as such \
+             variation can cost that much."
+                .to_owned(),
+        );
+    }
+    if !measured.is_empty() {
+        notes.push(
+            "A price with ~ could not be replayed. It is the change on the rank that changed most, \
+             which is too much if that rank had slack."
+                .to_owned(),
+        );
+    }
+    notes.dedup();
+    notes
+}

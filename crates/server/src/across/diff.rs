@@ -1,0 +1,87 @@
+//! Drives the stages of a `diff`, on both runs at once.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Query, State};
+use ripplecast_api::queries::{Diff, DiffQuery};
+use ripplecast_api::{ApiError, RunId};
+use ripplecast_diff::{Comparison, Partners, Replays, Source, TraceSummary};
+use tokio::try_join;
+
+use super::questions::{FindPartners, Price, Summarise, ask};
+use crate::auth::Auth;
+use crate::http::Answer;
+use crate::http::describe::{find_run, find_trace};
+use crate::{Server, build, upgrade};
+
+/// One of the two traces.
+struct Side {
+    /// None if its events have expired.
+    run: Option<RunId>,
+    source: Source,
+    summary: TraceSummary,
+}
+
+/// The trace's name, given that or the id of its recording.
+async fn trace_name(server: &Server, name: &str) -> Result<String, ApiError> {
+    let Ok(id) = name.parse::<RunId>() else { return Ok(name.to_owned()) };
+    let catalogue = server.control.read().await?;
+    let trace = catalogue.trace(catalogue.run(id)?.trace)?;
+    if trace.recorded_run == Some(id) {
+        return Ok(trace.name.clone());
+    }
+    Err(ApiError::invalid(format!("{id} is not the recording of {}", trace.name))
+        .cure("give the names of two traces, or use `ripplecast compare` for two runs of one"))
+}
+
+async fn side(server: &Arc<Server>, name: &str) -> Result<Side, ApiError> {
+    let name = trace_name(server, name).await?;
+    let catalogue = upgrade::catalogue_for(server, &name).await?;
+    let partial = build::summary(find_trace(&catalogue, &name)?).and_then(|it| it.partial);
+    let run = find_run(&catalogue, &name)?;
+    let (run, bytes) = (Some(run), ask(server, run, Summarise).await?.bytes()?);
+    let summary = server.compute(move || TraceSummary::decode(&bytes)).await;
+    let summary = summary.map_err(|error| ApiError::conflict(format!("{name}: {error}")))?;
+    let source = Source { trace: name, run: run.map(|run| run.to_string()), partial };
+    Ok(Side { run, source, summary })
+}
+
+/// Why one recording's steps are slower than another's.
+#[utoipa::path(
+    get, path = "/v1/diff", tag = "questions", params(DiffQuery),
+    responses((status = OK, description = "The change of the step, by its causes", body = Diff))
+)]
+pub(super) async fn diff(
+    State(server): State<Arc<Server>>,
+    Auth(caller): Auth,
+    Query(DiffQuery { old, new, max_slowdown_percent }): Query<DiffQuery>,
+) -> Answer<Diff> {
+    caller.may_read()?;
+    if max_slowdown_percent.is_some_and(|percent| !(0.0..f64::INFINITY).contains(&percent)) {
+        return Err(ApiError::invalid("max_slowdown_percent must be 0 or more, such as 3").into());
+    }
+    let (old, new) = try_join!(side(&server, &old), side(&server, &new))?;
+    let (runs, sources) = ([old.run, new.run], [old.source, new.source]);
+    let comparison = server.compute(move || Comparison::new([old.summary, new.summary])).await;
+    let partners = match new.run.or(old.run).filter(|_| comparison.needs_partners()) {
+        Some(run) => ask(&server, run, FindPartners).await?.partners,
+        None => Partners::new(),
+    };
+    let plan =
+        server.compute(move || comparison.plan(&partners, runs.map(|it| it.is_some()))).await;
+    let [faster, slower] = plan.replays().map(|replays| gains_ns(&server, runs, replays));
+    let gains_ns = try_join!(faster, slower)?.into();
+    Ok(Json(server.compute(move || plan.answer(&gains_ns, &sources, max_slowdown_percent)).await))
+}
+
+async fn gains_ns(
+    server: &Arc<Server>,
+    runs: [Option<RunId>; 2],
+    Replays { run, scenarios }: &Replays,
+) -> Result<Vec<i64>, ApiError> {
+    match runs[*run].filter(|_| !scenarios.is_empty()) {
+        Some(run) => Ok(ask(server, run, Price::of(scenarios)).await?.gains_ns),
+        None => Ok(Vec::new()),
+    }
+}

@@ -1,0 +1,24 @@
+//! Answers across traces: `diff` and `nodes`.
+//!
+//! The server that is asked puts them together. All work on a run is an ordinary [question](questions) to
+//! it, so it goes to that run's holders, and outlives any of them.
+
+mod diff;
+mod questions;
+
+use std::sync::Arc;
+
+use utoipa_axum::routes;
+
+use crate::http::Routes;
+use crate::{Server, query};
+
+pub(crate) fn register(server: &Arc<Server>) {
+    query::accept::<questions::Summarise>(server);
+    query::accept::<questions::FindPartners>(server);
+    query::accept::<questions::Price>(server);
+}
+
+pub(crate) fn routes() -> Routes {
+    Routes::new().routes(routes!(diff::diff))
+}

@@ -1,0 +1,120 @@
+//! What `diff` and a trace's summary ask of one recording.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use ripplecast_api::queries::Reply;
+use ripplecast_api::{ApiError, RunId, Scenario};
+use ripplecast_blame::Summary;
+use ripplecast_diff::{Partners, TraceSummary};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::query::{Opened, Question, Work};
+use crate::{Server, query};
+
+/// Their holder has the loss table at hand.
+const FIRST_WINDOWS: Option<Range<u32>> = Some(0..1);
+
+/// Asks wherever the question is best answered.
+pub(super) async fn ask<Q: Question<Answer: DeserializeOwned>>(
+    server: &Arc<Server>,
+    run: RunId,
+    question: Q,
+) -> Result<Q::Answer, ApiError> {
+    let json = query::answer(server, run, question).await?;
+    let reply = server.compute(move || serde_json::from_slice::<Reply<Q::Answer>>(&json)).await;
+    Ok(reply.map_err(ApiError::internal)?.body)
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Summarise;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Summarised {
+    base64: Arc<str>,
+}
+
+impl Summarised {
+    /// An encoded [`TraceSummary`].
+    pub fn bytes(&self) -> Result<Vec<u8>, ApiError> {
+        BASE64_STANDARD.decode(&*self.base64).map_err(ApiError::internal)
+    }
+}
+
+impl Question for Summarise {
+    const NAME: &'static str = "query.summarise";
+    const MAY_HEDGE: bool = false;
+    type Answer = Summarised;
+
+    fn windows(&self, _: &Arc<Summary>) -> Option<Range<u32>> {
+        FIRST_WINDOWS
+    }
+
+    async fn answer(self, opened: Opened) -> Result<Summarised, ApiError> {
+        let work = Work::Sweep { events: opened.summary.plan.events() };
+        let answer = opened.ask(&self, work, |opened, run| {
+            let Summary { plan, outline, .. } = &*opened.summary;
+            let summary = TraceSummary::new(plan, outline, &*run?.losses()?);
+            Ok(Summarised { base64: BASE64_STANDARD.encode(summary.encode()).into() })
+        });
+        answer.await
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct FindPartners;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct FoundPartners {
+    pub partners: Partners,
+}
+
+impl Question for FindPartners {
+    const NAME: &'static str = "query.partners";
+    type Answer = FoundPartners;
+
+    fn windows(&self, summary: &Arc<Summary>) -> Option<Range<u32>> {
+        Some(0..summary.plan.windows.len() as u32)
+    }
+
+    async fn answer(self, opened: Opened) -> Result<FoundPartners, ApiError> {
+        let answer = opened.ask(&self, Work::Detail { events: 0 }, move |_, run| {
+            Ok(FoundPartners { partners: run?.partners()? })
+        });
+        answer.await
+    }
+}
+
+/// Asks what each of some scenarios gains. They are in JSON, which is their only encoding.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Price(String);
+
+impl Price {
+    pub fn of(scenarios: &[Scenario]) -> Self {
+        Self(serde_json::to_string(scenarios).expect("a scenario is plain data"))
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Prices {
+    pub gains_ns: Vec<i64>,
+}
+
+impl Question for Price {
+    const NAME: &'static str = "query.price";
+    const MAY_HEDGE: bool = false;
+    type Answer = Prices;
+
+    fn windows(&self, _: &Arc<Summary>) -> Option<Range<u32>> {
+        FIRST_WINDOWS
+    }
+
+    async fn answer(self, opened: Opened) -> Result<Prices, ApiError> {
+        let each: Vec<Scenario> = serde_json::from_str(&self.0).map_err(ApiError::internal)?;
+        let work = Work::Sweep { events: opened.summary.plan.events() };
+        opened.ask(&self, work, move |_, run| Ok(Prices { gains_ns: run?.gains_of(&each)? })).await
+    }
+}
