@@ -6,6 +6,7 @@ use ripplecast_tile::Phase;
 use ripplecast_trace::RankId;
 
 use crate::Summary;
+use crate::answer::GainDoubt;
 use crate::incident::{Entry, Incident, by_rank};
 use crate::rhythm::{least_ns, notable_ns};
 use crate::stats::median_ns;
@@ -118,6 +119,28 @@ impl Incident<'_> {
 }
 
 impl Summary {
+    /// Why a replay of this trace cannot show that slack absorbed a delay of some rank.
+    pub(crate) fn gain_doubt(&self, table: &LossTable, rank: RankId) -> Option<GainDoubt> {
+        let plan = &self.plan;
+        let pauses = || {
+            let mut columns = table
+                .peers
+                .iter()
+                .flat_map(|it| &table.totals[it.ranks[0].index()])
+                .chain(&table.totals[rank.index()]);
+            columns.any(|(column, _)| column.kind == TimeKind::Polling)
+                || plan.unmodelled.iter().any(|what| what.contains("pauses between polls"))
+        };
+        let doubts = [
+            (table.peers_of(rank).master.is_some(), GainDoubt::TaskFarm),
+            (plan.clocks_are_estimated, GainDoubt::Clocks),
+            (pauses(), GainDoubt::Polling),
+            (!plan.unmodelled.is_empty(), GainDoubt::Unmodelled),
+            (plan.steps_are_found, GainDoubt::FoundSteps),
+        ];
+        doubts.into_iter().find_map(|(holds, doubt)| holds.then_some(doubt))
+    }
+
     /// How much longer than in the usual step the median rank works in a step of the group, in regions
     /// that it runs more often or that are heavy at a fixed period.
     pub(crate) fn more_work_ns(&self, table: &LossTable, step: usize) -> Vec<(StepReference, i64)> {

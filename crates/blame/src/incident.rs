@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use ripplecast_sim::loss::thresholds::{DEVIATIONS, MOST_SCATTER};
 use ripplecast_sim::loss::{Column, Delay, LossTable, Slowdown, TimeKind};
 use ripplecast_tile::{GraphPlan, Phase};
 use ripplecast_trace::RankId;
@@ -41,7 +42,11 @@ impl<'a> Entry<'a> {
                 && other.column.kind == slowdown.column.kind
                 && 2 * other.excess_ns >= slowdown.excess_ns
         };
-        let is_alone = slowdown.ranks == 1 && !table.slowdowns_in(slowdown.phase).any(is_like);
+        // One short series may hide how widely its rank scatters, which the other ranks show.
+        let scatter = table.bound.share.min(DEVIATIONS * MOST_SCATTER);
+        let stands_out = slowdown.excess_ns as f64 >= scatter * slowdown.usual.ns as f64;
+        let is_alone =
+            slowdown.ranks == 1 && stands_out && !table.slowdowns_in(slowdown.phase).any(is_like);
         let mut ranks = peers.take_while(|_| is_alone).filter(runs_it);
         Self::Slowdown(slowdown, ranks.next().filter(|_| ranks.next().is_none()).copied())
     }
@@ -181,6 +186,11 @@ impl<'a> Incident<'a> {
     /// Whether it lies mostly in calls.
     pub fn is_in_calls(&self) -> bool {
         self.entries[0].is_in_calls()
+    }
+
+    /// Whether it lies mostly in calls or between polls.
+    pub fn may_be_waiting(&self) -> bool {
+        self.entries[0].may_be_waiting()
     }
 
     pub fn all_entries(&self) -> impl Iterator<Item = Entry<'a>> {

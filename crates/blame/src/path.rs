@@ -16,13 +16,11 @@ use crate::answer::WaitKind;
 use crate::view::{Call, Need, Place, Source, View, track_rows};
 use crate::{Result, Run, Summary};
 
-/// A call of one rank that could not end until another rank had started one.
+/// A call of one rank that could not end until another rank had started one. Its piece starts then.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Hop {
     pub cause: RankId,
     pub kind: WaitKind,
-    /// When the waiting call started. The piece starts when the cause did.
-    pub entered_ns: i64,
 }
 
 /// The gap before an entry, or the part of the entry that comes after its last arrival.
@@ -36,12 +34,16 @@ pub(crate) struct Piece {
     pub gap: bool,
     pub start_ns: i64,
     pub end_ns: i64,
+    /// When its call or gap began. A piece starts earlier if a transfer was already under way.
+    pub entered_ns: i64,
     pub hop: Option<Hop>,
     /// Of a call: its part that no message's cost explains, and whether it lacks an edge.
     pub residual_ns: i64,
     pub unlinked: bool,
     /// Whether it ends a polling loop, whose residual may be only the wait for its next poll.
     pub is_loop: bool,
+    /// Whether it is compute between two polls that is short enough to be only a pause.
+    pub is_pause: bool,
 }
 
 impl Piece {
@@ -51,6 +53,8 @@ impl Piece {
             gap: true,
             start_ns,
             end_ns,
+            entered_ns: start_ns,
+            is_pause: call.is_poll() && call.follows_poll() && end_ns - start_ns <= PAUSE_NS,
             residual_ns: 0,
             unlinked: false,
             is_loop: false,
@@ -70,11 +74,12 @@ impl Piece {
             gap: false,
             start_ns: need.map_or(call.start_ns, |need| need.arrival.time.0),
             end_ns: call.end_ns,
-            hop: hop.map(|need| Hop {
-                cause: need.arrival.rank,
-                kind: call.kind_of(need),
-                entered_ns: call.start_ns,
-            }),
+            hop: hop.map(|need| Hop { cause: need.arrival.rank, kind: call.kind_of(need) }),
+            entered_ns: call.start_ns,
+            is_pause: call.action.op == Op::Compute
+                && call.follows_poll()
+                && call.precedes_poll()
+                && call.end_ns - call.start_ns <= PAUSE_NS,
             residual_ns: call.end_ns
                 - need.map_or(call.start_ns, |need| need.arrival.time.0 + need.cost_ns),
             unlinked: call.action.unlinked,
@@ -88,6 +93,11 @@ impl Piece {
 
     pub fn length_ns(&self) -> i64 {
         self.end_ns - self.start_ns
+    }
+
+    /// When its own rank's part of it starts.
+    pub fn own_start_ns(&self) -> i64 {
+        self.start_ns.max(self.entered_ns)
     }
 
     /// How much of it lies within `span_ns`.
@@ -116,6 +126,11 @@ impl Piece {
         self.is_loop && self.residual_ns <= PAUSE_NS
     }
 
+    /// Its part that may be only the wait for the next poll, and so no delay of its own rank's.
+    pub fn polling_ns(&self) -> i64 {
+        if self.is_pause || self.may_have_overslept() { self.work_ns() } else { 0 }
+    }
+
     pub fn is(&self, other: &Self) -> bool {
         (self.place, self.gap) == (other.place, other.gap)
     }
@@ -130,6 +145,8 @@ pub(crate) enum Anchor {
     Leaving(Phase),
     /// The arrival that a call waited longest for. The first piece is the rest of that call.
     Wait(Place),
+    Start(Place),
+    End(Place),
 }
 
 /// A stretch of the critical path with no cut inside.
@@ -195,6 +212,8 @@ impl<'a> Path<'a> {
         let mut path = Self { run, at: At::Done, view: None, reached_ns: i64::MAX, events: 0 };
         path.at = match anchor {
             Anchor::Wait(place) => At::Wait(place),
+            Anchor::Start(place) => At::Start(place),
+            Anchor::End(place) => At::End(place),
             Anchor::Cut(window) => At::Slot(
                 window,
                 ShardId(0),

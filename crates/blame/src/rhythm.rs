@@ -3,8 +3,8 @@
 //! It says how long a step is beside the others, and never whose fault that is. It is all that a run
 //! offers if it cannot be simulated again.
 
-use ripplecast_sim::loss::thresholds::{DEVIATIONS, FEWEST, LEAST_SHARE, STEP_PARTS};
-use ripplecast_sim::loss::{stand_out, usual_level};
+use ripplecast_sim::loss::thresholds::{DEVIATIONS, FEWEST, LEAST_SHARE, STEP_PARTS, USUAL_PARTS};
+use ripplecast_sim::loss::{quiet_scatter, stand_out, usual_level};
 
 use crate::stats::median_ns;
 
@@ -40,7 +40,7 @@ impl Rhythm {
             .zip(catching_up(&values))
             .filter(|&(&ns, is_hurried)| ns > 0 && !is_hurried);
         let paced = Vec::from_iter(paced.map(|(&ns, _)| ns as f64));
-        let reach = (DEVIATIONS * scatter(&paced)).min(1.);
+        let reach = (DEVIATIONS * quiet_scatter(&paced)).min(1.);
         // The lowest eighth of a normal distribution lies over a deviation below its middle.
         let usual_ns = usual_level(&paced, (1.5 * reach).max(LEAST_SHARE)) as i64;
         // The first step's path may hold a pipeline's fill.
@@ -82,25 +82,6 @@ impl Rhythm {
     }
 }
 
-/// A series' standard deviation as a share, from the smaller changes between nearby values, less their
-/// trend. Neither a drift nor stalls in most steps add to it.
-fn scatter(values: &[f64]) -> f64 {
-    let change = |(one, other): (&f64, &f64)| (other - one) / one.min(*other);
-    let changes = |apart: usize| values.iter().zip(&values[apart.min(values.len())..]).map(change);
-    let lowest = |mut all: Vec<f64>, parts: usize| match all.len() {
-        0 => 0.,
-        count => *all.select_nth_unstable_by((count - 1) / parts, f64::total_cmp).1,
-    };
-    let sizes = |trend: f64| {
-        let each = (1..=FEWEST)
-            .flat_map(|apart| changes(apart).map(move |it| (it - trend * apart as f64).abs()));
-        // For a normal distribution a quarter of the changes are under 0.45 deviations.
-        lowest(each.collect(), 4) / 0.45
-    };
-    let trend = lowest(changes(1).collect(), 2);
-    if changes(1).all(|change| change * trend > 0.) { sizes(trend) } else { sizes(0.) }
-}
-
 /// Marks the short steps that follow a long one, for as long as they only make up for it.
 fn catching_up(values: &[i64]) -> Vec<bool> {
     let middle_ns = median_ns(values.iter().copied());
@@ -114,7 +95,13 @@ fn catching_up(values: &[i64]) -> Vec<bool> {
         owed_ns = if hurried { owed_ns - short_ns } else { -short_ns };
         hurried
     };
-    values.iter().map(mark).collect()
+    let mut marks = Vec::from_iter(values.iter().map(mark));
+    // The first step may hold a pipeline's fill, which no later step makes up for.
+    let after_first = marks.iter().skip(1).take_while(|&&mark| mark).count();
+    if after_first >= USUAL_PARTS {
+        marks[..=after_first].fill(false);
+    }
+    marks
 }
 
 #[cfg(test)]

@@ -238,7 +238,7 @@ impl<'a> Listing<'a> {
         let (waited_ns, least_wait_ns) =
             (wait.length.0 - usual_wait_ns, notable_ns(summary.lengths.usual_ns));
         if !is_long && replayed_ns < bounds.notable_ns && 2 * waited_ns < least_wait_ns {
-            return;
+            return self.add_doubted(phase);
         }
         let incidents = Incident::all_in(table, phase);
         let stall = incidents.iter().find(|incident| !incident.is_network(summary, table));
@@ -261,7 +261,9 @@ impl<'a> Listing<'a> {
                 .map(|it| it.1)
                 .sum::<i64>()
         };
-        let is_heavier = is_long && MORE_WORK_PARTS * more_ns() >= excess_ns;
+        let is_heavier = is_long
+            && MORE_WORK_PARTS * more_ns() >= excess_ns
+            && (is_lost || 2 * shared_ns < excess_ns);
         // The first step also holds a pipeline's fill, and some step of many is the longest by a little.
         let is_plain = is_long
             && !is_heavier
@@ -277,16 +279,26 @@ impl<'a> Listing<'a> {
                 && bounds.is_beyond(bounds.routine_ns, stall_ns)
                 && (stall_ns / 2..2 * stall_ns).contains(&waited_ns)
                 && 2 * self.lost_in(step + 1) < stall_ns;
-            let item =
-                Item { what: What::Wait(step, wait.rank), excess_ns: stall_ns.min(waited_ns) };
-            return self.items.extend(is_absorbed.then_some(item));
+            if !is_absorbed {
+                return self.add_doubted(phase);
+            }
+            let excess_ns = stall_ns.min(waited_ns);
+            return self.items.push(Item { what: What::Wait(step, wait.rank), excess_ns });
         };
         // A stall of an earlier step may be what made it long, and so may a detour.
         let is_shared = self.run.replayer.scenario().jitter.is_empty()
             && (shared_ns > stall_ns || 2 * replayed_ns < lost_ns);
+        let node = |rank: RankId| Whose::Node(summary.plan.rank_node[rank.index()]);
         match stall.filter(|_| 4 * stall_ns >= lost_ns).and_then(|stall| stall.rank) {
             Some(rank) => {
-                self.fold(Whose::Node(summary.plan.rank_node[rank.index()]), step, lost_ns)
+                // Which of several ranks with like delays is worst changes from step to step.
+                let alike = incidents.iter().take_while(|it| 2 * it.size_ns() >= stall_ns);
+                let lasts = |whose: &Whose| {
+                    let latest = self.series.get(whose).and_then(|all| all.last()?.last());
+                    latest.is_some_and(|&(last, _)| last + 1 == step)
+                };
+                let whose = alike.filter_map(|it| it.rank.map(node)).find(lasts);
+                self.fold(whose.unwrap_or(node(rank)), step, lost_ns)
             }
             None if is_shared && 4 * shared_ns < lost_ns => {
                 self.fold(Whose::Program, step, lost_ns)
@@ -294,6 +306,27 @@ impl<'a> Listing<'a> {
             None if is_shared => self.fold(Whose::Nobody, step, lost_ns),
             None if lost_ns >= self.bounds.notable_ns => self.items.push(Item::step(step, lost_ns)),
             None => {}
+        }
+    }
+
+    /// Lists a step's largest stall by its measured excess, if a replay cannot show that it cost nothing
+    /// and no later step shows what it cost.
+    fn add_doubted(&mut self, phase: Phase) {
+        let (summary, table, bounds) = (&self.run.summary, self.table, self.bounds);
+        let is_doubted = |rank: RankId, ns: i64| {
+            bounds.is_beyond(bounds.routine_ns, ns)
+                && 2 * self.lost_ns[phase.index() + 1] < ns
+                && summary.gain_doubt(table, rank).is_some()
+        };
+        if table
+            .delays_in(phase)
+            .any(|it| !it.column.kind.is_call() && is_doubted(it.rank, it.step_ns()))
+        {
+            let stall = Incident::all_in(table, phase).into_iter().find(|it| !it.may_be_waiting());
+            let stall =
+                stall.filter(|it| it.rank.is_some_and(|rank| is_doubted(rank, it.size_ns())));
+            self.items
+                .extend(stall.map(|it| Item { excess_ns: it.size_ns(), what: What::Work(it) }));
         }
     }
 
@@ -328,7 +361,13 @@ impl<'a> Listing<'a> {
                 if matches!(whose, Whose::Node(_)) && series.len() < LASTING_STEPS {
                     let notable = series.into_iter().filter(|&(_, ns)| ns >= least_ns);
                     self.items.extend(notable.map(|(step, ns)| Item::step(step, ns)));
-                } else if series.iter().map(|&(_, ns)| ns).sum::<i64>() >= shared_ns {
+                } else if series
+                    .iter()
+                    .map(|&(_, ns)| ns)
+                    .sum::<i64>()
+                    .max(lengths.excess_ns(worst).min(2 * excess_ns))
+                    >= shared_ns
+                {
                     self.items.push(Item { what: What::Step(worst, series), excess_ns });
                 }
             }
@@ -416,7 +455,7 @@ impl<'a> Listing<'a> {
         // Start-up and shut-down have no like, so only a record tells a stall there from reading input.
         size_ns >= least_ns
             && (is_away
-                || (is_in_step || group.steps.is_empty())
+                || (is_in_step || group.steps.is_empty() || peers.master.is_some())
                     && !incident.is_network(&self.run.summary, self.table)
                     && !(incident.is_in_calls() && plan.clocks_are_estimated)
                     && (has_cost

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use ripplecast_sim::{Arrival, ShardDetail, WindowDetail};
-use ripplecast_tile::{Action, LinkKind, Phase, ShardId, Tile, WindowId};
+use ripplecast_tile::{Action, LinkKind, Phase, ShardId, Tile, WindowId, WorkKind};
 use ripplecast_trace::RankId;
 
 use crate::answer::WaitKind;
@@ -79,6 +79,7 @@ pub(crate) struct Call<'a> {
     pub end_ns: i64,
     /// Whether it is the first of its track.
     pub first: bool,
+    last: bool,
     /// Whether it is the opening piece at a cut, which waits for the last entry.
     at_cut: bool,
     first_edge: usize,
@@ -152,6 +153,22 @@ impl Call<'_> {
     /// Whether it is one of the waits of its program.
     pub fn can_wait(&self) -> bool {
         self.action.edges > 0 || self.at_cut
+    }
+
+    pub fn is_poll(&self) -> bool {
+        self.polls_at(self.place.entry)
+    }
+
+    pub fn follows_poll(&self) -> bool {
+        !self.first && self.polls_at(self.place.entry - 1)
+    }
+
+    pub fn precedes_poll(&self) -> bool {
+        !self.last && self.polls_at(self.place.entry + 1)
+    }
+
+    fn polls_at(&self, entry: usize) -> bool {
+        WorkKind::of(self.shard.tile.action_of(entry).op) == WorkKind::Poll
     }
 
     pub fn waited_ns(&self) -> i64 {
@@ -326,6 +343,7 @@ impl View {
             start_ns: shard.start[entry].0,
             end_ns: shard.end[entry].0,
             first,
+            last: entry + 1 == start.entries.end,
             at_cut: entry + 1 == start.entries.end && self.summary.ends_at_cut(self.window().0),
             first_edge,
             shard,

@@ -1,7 +1,8 @@
 //! Asks `stalls` and `why` about a trace, and holds each answer against the planted fault.
 //!
 //! A trace counts as its worst answer. The [`Checker`] says whether each answer's claims are true,
-//! so ranks that really are slower than their stated peers may be called so, planted or not.
+//! so ranks that really are slower than their stated peers may be called so, planted or not. But no
+//! innocent rank may be put before a culprit that lost more, or be given as the first cause of a loss.
 
 use std::ops::Range;
 
@@ -9,11 +10,12 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use crate::check::ranks_in;
 use crate::generate::START_UP;
-use crate::json::{int, list};
+use crate::json::{int, list, ranges};
 use crate::{Answers, Checker, FalseClaim};
 
-/// The kinds of cause whose `rank` is blamed. In the others it is only where the path lost most.
+/// The kinds of cause whose `rank` is blamed, even if the sentence leaves them out.
 const BLAMING_CAUSES: [&str; 3] = ["several_delays", "many_small_delays", "bottleneck"];
 
 /// From best to worst.
@@ -153,6 +155,21 @@ fn ranks(value: &Value) -> Vec<u32> {
     list(value).iter().filter_map(rank).collect()
 }
 
+/// The first rank that an answer's sentence names in its first cause, whatever kind that is. A found
+/// step may hold the start-up, which is not scored.
+fn leading_rank(answer: &Value) -> Option<u32> {
+    let (_, causes) = answer["answer"].as_str()?.split_once(": ")?;
+    let first = causes.split(", and ").next()?.split(". ").next()?;
+    ranks_in(first).first().copied().filter(|_| !first.contains(START_UP))
+}
+
+/// What a slow rank loses in a step, by the evidence that the checker holds to the rows.
+fn shown_excess_ns(slow: &Value) -> i64 {
+    let in_a_step =
+        |item: &Value| int(&item["excess_ns"]) / ranges(&item["steps"]).len().max(1) as i64;
+    list(&slow["evidence"]).iter().map(in_a_step).sum()
+}
+
 impl Ask {
     fn steps(&self, steps: &[Value]) -> Vec<u32> {
         let covering = |time: &Range<i64>| {
@@ -189,10 +206,9 @@ impl Truth {
 
     fn is_planted(&self, origin: &Value) -> bool {
         let others = origin["companions"].as_u64().unwrap_or(0) as usize;
-        let is_culprit = rank(origin).is_some_and(|rank| self.culprits.contains(&rank));
         let is_with_most =
             self.trouble != Trouble::AllRanks || 2 * (others + 1) >= self.culprits.len();
-        is_culprit && others < self.culprits.len() && is_with_most
+        self.is_culprit(origin) && others < self.culprits.len() && is_with_most
             || self.trouble == Trouble::Network
                 && (origin["kind"] == "transfer" || origin["kind"] == "io")
     }
@@ -208,16 +224,30 @@ impl Truth {
         if is_right { Outcome::Right } else { Outcome::WrongRank }
     }
 
-    /// Whether the ranks that are called slow name the fault.
-    fn is_among_slow(&self, slow: &[u32]) -> bool {
-        self.trouble != Trouble::AllRanks && slow.iter().any(|rank| self.culprits.contains(rank))
+    fn is_culprit(&self, named: &Value) -> bool {
+        rank(named).is_some_and(|rank| self.culprits.contains(&rank))
+    }
+
+    /// For the ranks that are called slow, slowest first. None if they do not name the fault.
+    fn of_slow(&self, slow: &[Value]) -> Option<Outcome> {
+        let at = slow.iter().position(|it| self.is_culprit(it))?;
+        let leads = slow[..at].iter().all(|it| shown_excess_ns(it) > shown_excess_ns(&slow[at]));
+        let outcome = if leads { Outcome::Right } else { Outcome::WrongRank };
+        (self.trouble != Trouble::AllRanks).then_some(outcome)
+    }
+
+    /// Whether the sentence about a fault gives an innocent rank as its first cause.
+    fn leads_with_innocent(&self, answer: &Value) -> bool {
+        let lists_causes = answer["verdict"] == "no_single_origin" || answer["verdict"] == "origin";
+        lists_causes
+            && self.trouble != Trouble::None
+            && leading_rank(answer).is_some_and(|rank| !self.culprits.contains(&rank))
     }
 
     /// For lost time that has no single origin.
     fn of_causes(&self, causes: &[Value]) -> Outcome {
         let blames = |cause: &&Value| BLAMING_CAUSES.iter().any(|kind| cause["kind"] == *kind);
-        let is_culprit =
-            |cause: &Value| rank(cause).is_some_and(|rank| self.culprits.contains(&rank));
+        let is_culprit = |cause: &Value| self.is_culprit(cause);
         match self.trouble {
             Trouble::None | Trouble::Network => Outcome::Right,
             Trouble::AllRanks if causes.iter().any(|cause| cause["kind"] == "all_ranks") => {
@@ -236,14 +266,17 @@ impl Truth {
     }
 
     fn of_why(&self, why: &Value) -> Outcome {
-        let (causes, candidates) = (ranks(&why["causes"]), ranks(&why["candidates"]));
+        let (causes, candidates) = (list(&why["causes"]), ranks(&why["candidates"]));
         let has_culprit = |ranks: &[u32]| ranks.iter().any(|rank| self.culprits.contains(rank));
         match why["verdict"].as_str().unwrap_or("") {
+            _ if self.leads_with_innocent(why) => Outcome::WrongRank,
             "origin" => self.of_origin(&why["origin"]),
             "healthy" | "imbalance" => self.all_clear(),
-            "always_slow" if self.is_among_slow(&causes) => Outcome::Right,
-            "always_slow" => self.all_clear(),
-            "no_single_origin" => self.of_causes(list(&why["causes"])),
+            "always_slow" => self.of_slow(causes).unwrap_or(match self.trouble {
+                Trouble::Stall | Trouble::Slow => Outcome::WrongRank,
+                _ => self.all_clear(),
+            }),
+            "no_single_origin" => self.of_causes(causes),
             _ if candidates.is_empty() || self.culprits.is_empty() || has_culprit(&candidates) => {
                 Outcome::CannotTell
             }
@@ -254,7 +287,7 @@ impl Truth {
     fn of_stalls(&self, reply: &Value) -> (Outcome, String) {
         let stalls: Vec<_> =
             list(&reply["stalls"]).iter().filter(|it| !blames_start_up(it)).collect();
-        let slow = ranks(&reply["slow_ranks"]);
+        let slow = &reply["slow_ranks"];
         let is_false = |origin: &Value| {
             origin.is_object() && !self.is_planted(origin) && !self.is_minor(origin)
         };
@@ -262,9 +295,12 @@ impl Truth {
             return (Outcome::WrongRank, stall["answer"].to_string());
         }
         let leads = self.trouble == Trouble::Slow || stalls.is_empty();
+        if let Some(outcome) = self.of_slow(list(slow)).filter(|_| leads) {
+            return (outcome, format!("slow ranks {:?}", ranks(slow)));
+        }
         match stalls.first() {
-            _ if leads && self.is_among_slow(&slow) => {
-                (Outcome::Right, format!("slow ranks {slow:?}"))
+            Some(worst) if self.leads_with_innocent(worst) => {
+                (Outcome::WrongRank, worst["answer"].to_string())
             }
             Some(worst) if worst["origin"].is_object() => {
                 (self.of_origin(&worst["origin"]), worst["answer"].to_string())
@@ -333,7 +369,7 @@ mod tests {
             ),
             (json!({"verdict": "healthy"}), FalseHealthy, Right),
             (json!({"verdict": "imbalance"}), FalseHealthy, Right),
-            (json!({"verdict": "always_slow", "causes": [{"rank": 9}]}), FalseHealthy, Right),
+            (json!({"verdict": "always_slow", "causes": [{"rank": 9}]}), WrongRank, Right),
             (json!({"verdict": "always_slow", "causes": [{"rank": 3}, {"rank": 4}]}), Right, Right),
             (lost_to("several_delays", 4), WrongRank, Right),
             (lost_to("several_delays", 3), Right, Right),
@@ -342,6 +378,38 @@ mod tests {
             (json!({"verdict": "undecided", "candidates": [2, 4]}), WrongRank, CannotTell),
         ] {
             assert_eq!((stall.of_why(&why), control.of_why(&why)), (of_stall, of_control), "{why}");
+        }
+    }
+
+    #[test]
+    fn a_slow_culprit_leads_unless_the_one_ahead_is_shown_to_lose_more() {
+        let slow = |rank, excess_ns| json!({"rank": rank, "evidence": [{"excess_ns": excess_ns, "steps": [[0, 9]]}]});
+        let planted = truth(Trouble::Slow, &[3]);
+        for (listed, outcome) in [
+            ([slow(3, 500), slow(4, 100)], Right),
+            ([slow(4, 900), slow(3, 500)], Right),
+            ([slow(4, 100), slow(3, 500)], WrongRank),
+        ] {
+            assert_eq!(
+                planted.of_why(&json!({"verdict": "always_slow", "causes": listed})),
+                outcome
+            );
+            assert_eq!(planted.of_stalls(&json!({"slow_ranks": listed})).0, outcome);
+        }
+    }
+
+    #[test]
+    fn an_innocent_rank_in_the_first_cause_is_wrong_whatever_its_kind() {
+        let stall = truth(Trouble::Stall, &[3]);
+        for (causes, outcome) in [
+            ("2 ms went to work in halo, with rank 4 last", WrongRank),
+            ("2 ms went to work in halo, with rank 3 last", CannotTell),
+            ("2 ms went to work in halo", CannotTell),
+        ] {
+            let mut why = lost_to("more_work", 4);
+            why["answer"] = json!(format!("Rank 7 waited 3 ms, with no single origin: {causes}."));
+            assert_eq!(stall.of_why(&why), outcome, "{why}");
+            assert_eq!(stall.of_stalls(&json!({"stalls": [why]})).0, outcome);
         }
     }
 

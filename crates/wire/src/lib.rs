@@ -31,7 +31,7 @@ pub use waits::{
     Waits, WaitsQuery,
 };
 pub use why::{
-    AlikeSteps, CallSite, Cause, CauseKind, ChainEntry, GainTo, OffCpuCause, Origin, OriginKind,
-    Reach, Recurrence, Stall, StallKind, Stalls, StallsQuery, Unexplained, Verdict, WaitKind, Why,
-    WhyQuery,
+    AlikeSteps, CallSite, Cause, CauseKind, ChainEntry, GainDoubt, GainTo, OffCpuCause, Origin,
+    OriginKind, Reach, Recurrence, Stall, StallKind, Stalls, StallsQuery, Unexplained, Verdict,
+    WaitKind, Why, WhyQuery,
 };

@@ -71,6 +71,22 @@ pub enum GainTo {
     Run,
 }
 
+/// Why a replay may give back less than the job lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum GainDoubt {
+    /// A replay keeps the pauses between polls, which may have followed from the wait.
+    Polling,
+    /// It keeps which worker of a task farm did which task.
+    TaskFarm,
+    /// The nodes' clocks were estimated, and so was each rank's slack.
+    Clocks,
+    /// It keeps the lengths of calls that are not modelled.
+    Unmodelled,
+    /// The steps were found from the calls, and need not be the program's own.
+    FoundSteps,
+}
+
 /// One call on a rank's stack.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct CallSite {
@@ -159,6 +175,8 @@ pub struct Origin {
     /// How much its removal gives back, by re-simulation. For noise it is an estimate.
     pub gain_ns: Nanos,
     pub gain_to: GainTo,
+    /// Null unless the gain is under half of the excess, and the trace cannot show that slack took the rest.
+    pub gain_doubt: Option<GainDoubt>,
     /// The arguments that make `ripplecast run` remove it.
     pub scenario: Vec<String>,
     /// Other ranks that stalled in the same way at the same time. `gain_ns` is for removing all.
@@ -252,6 +270,9 @@ pub enum CauseKind {
     Io,
     /// Detours of the scenario's noise.
     Noise,
+    /// Polling went on after the awaited message was sent: in pauses, which may be sleep or work, or
+    /// while a transfer was slow.
+    Polling,
 }
 
 /// A part of the lost time, when no one piece explains it.
@@ -322,6 +343,8 @@ pub struct Why {
     pub bound_ns: Nanos,
     /// The least gain that makes an origin.
     pub least_gain_ns: Nanos,
+    /// A rank's compute may lie this share above its reference without being a delay.
+    pub scatter_share: f64,
     pub origin: Option<Origin>,
     /// If the verdict is `undecided`: the ranks that may have begun it, and the calls. Of over
     /// 128 candidates only some are listed.
@@ -332,6 +355,8 @@ pub struct Why {
     pub removal: Vec<Removal>,
     /// Other pieces that ran long but whose removal gives less back, best first.
     pub runners_up: Vec<Origin>,
+    /// Without an origin: the largest delay in the step whose removal gives the run little back.
+    pub absorbed: Option<Origin>,
     /// Where the time went that no origin explains, largest first.
     pub causes: Vec<Cause>,
     /// The victim first and the origin last, from `chain_offset` on.

@@ -6,12 +6,13 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use ripplecast_sim::loss::thresholds::{FEWEST, LEAST_SHARE};
 use ripplecast_sim::loss::{Column, LossTable, PeerGroup, TimeKind};
 use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::{Nanos, RankId};
 
 use super::finding::Finding;
-use super::ledger::{Heading, Share, on_path};
+use super::ledger::{Heading, Ledger, Share, on_path};
 use super::search::Search;
 use super::target::Target;
 use crate::answer::{Cause, CauseKind};
@@ -83,8 +84,37 @@ impl Summary {
             })
         };
         let mut all = Vec::from_iter(slow.iter().filter_map(cause));
+        if all.is_empty() {
+            all.extend(self.lone_bottleneck(table));
+        }
         all.sort_by_key(|cause| Reverse(cause.excess_ns));
         all
+    }
+
+    /// A rank whose compute lies in other regions than anybody else's has no peers. If it makes only the calls
+    /// of most ranks, and works longer than they do, it is slow all the same.
+    fn lone_bottleneck(&self, table: &LossTable) -> Option<Cause> {
+        let roles = table.peers.iter().filter(|it| it.group == self.group_index && it.has_steps);
+        let most =
+            roles.clone().max_by_key(|it| it.ranks.len()).filter(|it| it.ranks.len() >= FEWEST)?;
+        let lone = roles.max_by_key(|it| it.step_ns).filter(|it| it.ranks.len() == 1)?;
+        let totals = |peers: &PeerGroup, kind: TimeKind| {
+            table.totals[peers.ranks[0].index()]
+                .iter()
+                .filter(move |(column, _)| column.kind == kind)
+        };
+        let is_alike = totals(lone, TimeKind::Calls)
+            .all(|own| totals(most, TimeKind::Calls).any(|it| it.0 == own.0));
+        let (column, _) = totals(lone, TimeKind::Compute).max_by_key(|(_, amount)| amount.ns)?;
+        let excess_ns = lone.step_ns - most.step_ns;
+        let stands_out = excess_ns as f64 >= 2. * LEAST_SHARE * most.step_ns as f64;
+        (is_alike && stands_out).then(|| {
+            self.cause(
+                CauseKind::Bottleneck,
+                (lone.ranks[0], column.region),
+                [lone.step_ns, excess_ns],
+            )
+        })
     }
 }
 
@@ -93,6 +123,7 @@ impl Summary {
 struct Spent {
     ns: i64,
     events: u64,
+    polling_ns: i64,
     ranks_ns: BTreeMap<RankId, i64>,
 }
 
@@ -106,6 +137,7 @@ impl Spent {
 fn spend(all: &mut BTreeMap<Column, Spent>, target: &Target, piece: &Piece) {
     let (spent, ns) = (all.entry(piece.column()).or_default(), piece.within_ns(&target.span_ns));
     (spent.ns, spent.events) = (spent.ns + ns, spent.events + 1);
+    spent.polling_ns += piece.polling_ns().min(ns);
     *spent.ranks_ns.entry(piece.rank()).or_default() += ns;
 }
 
@@ -127,14 +159,19 @@ fn is_origins(heading: Heading, origin: Option<&Finding>) -> bool {
 }
 
 impl<'a> Search<'a> {
-    /// The table's entries on the path, by kind and column, largest first. Levels are left out.
-    pub fn booked(&self, origin: Option<&Finding>) -> Vec<(Column, Cause)> {
+    /// The table's entries on a path, by kind and column, largest first. Levels are left out.
+    pub fn booked(&self, ledger: &Ledger, origin: Option<&Finding>) -> Vec<(Column, Cause)> {
         let mut sums = BTreeMap::<_, (Share, BTreeMap<RankId, i64>)>::new();
-        for (&(heading, column), &share) in &self.ledger.shares {
+        for (&(heading, column), &share) in &ledger.shares {
             let (kind, rank) = match (heading, column.kind) {
-                _ if is_origins(heading, origin) => continue,
+                _ if is_origins(heading, origin) || share.excess_ns == 0 => continue,
                 (Heading::Level(_), _) => continue,
                 (Heading::Noise(rank), _) => (CauseKind::Noise, rank),
+                _ if share.piece.polling_ns() > 0
+                    && matches!(share.entry, Some(Entry::Delay(_))) =>
+                {
+                    (CauseKind::Polling, share.piece.rank())
+                }
                 (Heading::Incident(_, Some(rank)), _)
                     if share.entry.is_some_and(|it| it.rank() != Some(rank)) =>
                 {
@@ -170,22 +207,27 @@ impl<'a> Search<'a> {
             (column, Cause { ranks, evidence, events, usual_events: events, ..cause })
         };
         let mut all = Vec::from_iter(sums.into_iter().map(cause));
+        all.retain(|(_, cause)| cause.excess_ns.0 > 0);
         all.sort_by_key(|(_, cause)| Reverse(cause.excess_ns));
         all
     }
 
-    /// The columns in which the step's path is longer than the usual step's, largest first.
-    pub fn against_usual_step(
+    /// The columns in which the path is longer than that of the target's like in the usual step, largest
+    /// first. A rank may have had no wait there.
+    pub fn against_usual(
         &self,
-        usual_step: usize,
+        (usual_phase, usual_target): (Phase, Option<&Target>),
         origin: Option<&Finding>,
     ) -> Result<Vec<Cause>> {
         let (summary, target) = (&*self.run.summary, self.target);
-        let usual_target = Target::step(self.run, summary.group().phase_at(usual_step));
+        let wanted_ns = target.duration_ns() - usual_target.map_or(0, Target::duration_ns);
         let (mut all, mut usual, nothing) = (BTreeMap::new(), BTreeMap::new(), Spent::default());
         self.path.iter().for_each(|piece| spend(&mut all, target, piece));
-        self.run.follow(&usual_target.legs, |_, piece| spend(&mut usual, &usual_target, &piece))?;
-        let (booked, more) = (self.booked(origin), summary.more_work_ns(self.table, target.step));
+        if let Some(like) = usual_target {
+            self.run.follow(&like.legs, |_, piece| spend(&mut usual, like, &piece))?;
+        }
+        let (booked, more) =
+            (self.booked(&self.ledger, origin), summary.more_work_ns(self.table, target.step));
         // More iterations make more calls too.
         let repeats =
             more.iter().map(|(it, ns)| it.median.ns as f64 / (it.median.ns - ns).max(1) as f64);
@@ -200,18 +242,25 @@ impl<'a> Search<'a> {
                 .filter(|(key, _)| key.1 == column && is_origins(key.0, origin));
             let spent_ns = spent.ns - of_origin.map(|(_, share)| share.excess_ns).sum::<i64>();
             let excess_ns = spent_ns - usual.ns;
-            if SLIGHT_PARTS * excess_ns < target.excess_ns() {
+            if SLIGHT_PARTS * excess_ns < wanted_ns {
                 continue;
             }
             let in_table =
                 booked.iter().find(|it| it.0 == column && 2 * it.1.excess_ns.0 >= excess_ns);
             let has_more_events = 2 * usual.ns * (spent.events as i64 - usual.events as i64)
                 >= excess_ns * usual.events as i64;
-            let is_more = more
+            let heavier = more
                 .iter()
-                .any(|(it, ns)| on_path(it.column) == column && SLIGHT_PARTS * ns >= excess_ns);
+                .find(|(it, ns)| on_path(it.column) == column && SLIGHT_PARTS * ns >= excess_ns);
+            let is_more = heavier.is_some();
             let kind = match (in_table, column.kind) {
                 (Some((_, cause)), _) => cause.kind,
+                _ if 2 * (spent.polling_ns - usual.polling_ns) >= excess_ns
+                    && !is_more
+                    && repeats <= 1. =>
+                {
+                    CauseKind::Polling
+                }
                 (_, TimeKind::Files) => CauseKind::Io,
                 _ if is_more && self.is_peer(rank) => CauseKind::MoreWork,
                 (_, TimeKind::Calls)
@@ -228,21 +277,29 @@ impl<'a> Search<'a> {
                 }
                 _ => CauseKind::ManySmallDelays,
             };
-            let rank = match (kind, in_table) {
-                (CauseKind::ManySmallDelays, None) => {
-                    self.most_grown(column, spent, usual_target.phase)?
-                }
-                _ => rank,
+            // Delays are claimed only of ranks whose own time grew.
+            let (kind, rank) = match (kind, in_table) {
+                (CauseKind::ManySmallDelays, None) => self
+                    .most_grown((column, spent), usual_phase, excess_ns)?
+                    .map_or((CauseKind::OneAfterAnother, rank), |rank| (kind, rank)),
+                _ => (kind, rank),
             };
             // What the table has is a cause of its own beside the program's own work.
             let lost = booked.iter().find(|it| it.0 == column && !is_loss(kind)).map(|it| &it.1);
-            let lost = lost.filter(|cause| SLIGHT_PARTS * cause.excess_ns.0 >= target.excess_ns());
+            let lost = lost.filter(|cause| SLIGHT_PARTS * cause.excess_ns.0 >= wanted_ns);
             causes.extend(lost.cloned());
             let rest_ns = [spent_ns, excess_ns].map(|ns| ns - lost.map_or(0, |it| it.excess_ns.0));
             let on_path = summary.cause(kind, (rank, column.region), rest_ns);
             let whose = match in_table {
                 Some((_, cause)) => cause.clone(),
-                None => Cause { ranks: spent.ranks_ns.len() as u32, ..on_path.clone() },
+                None => {
+                    let sharing =
+                        heavier.filter(|_| kind == CauseKind::MoreWork).map(|it| it.0.ranks);
+                    Cause {
+                        ranks: sharing.unwrap_or(spent.ranks_ns.len() as u32),
+                        ..on_path.clone()
+                    }
+                }
             };
             let Cause { rank, node, ranks, evidence, .. } = whose;
             causes.push(Cause {
@@ -255,21 +312,48 @@ impl<'a> Search<'a> {
                 ..on_path
             });
         }
+        self.trace_back(&mut causes, origin, wanted_ns);
         causes.sort_by_key(|cause| Reverse(cause.excess_ns));
         Ok(causes)
     }
 
-    /// Of the ranks that the path spent longest on, the one whose time grew most since the usual step.
-    fn most_grown(&self, column: Column, spent: &Spent, usual: Phase) -> Result<RankId> {
+    /// Ordinary work lies on the path in turn if a loss before the span held it back. Where the table has
+    /// that loss, it is the cause.
+    fn trace_back(&self, causes: &mut Vec<Cause>, origin: Option<&Finding>, wanted_ns: i64) {
+        let net =
+            Vec::from_iter(self.booked(&self.net, origin).into_iter().map(|(_, cause)| cause));
+        let is_unbooked = |cause: &Cause| {
+            matches!(cause.kind, CauseKind::OneAfterAnother | CauseKind::ManySmallDelays)
+                && cause.evidence.is_empty()
+        };
+        if causes.iter().any(is_unbooked)
+            && 2 * net.iter().map(|cause| cause.excess_ns.0).sum::<i64>() >= wanted_ns
+        {
+            causes.retain(|cause| cause.kind == CauseKind::MoreWork);
+            causes.extend(net.into_iter().filter(|it| SLIGHT_PARTS * it.excess_ns.0 >= wanted_ns));
+        }
+    }
+
+    /// Of the ranks that the path spent longest on, the one whose own time grew most since the usual
+    /// step. `None` if together they grew by under a quarter of their part of the excess.
+    fn most_grown(
+        &self,
+        (column, spent): (Column, &Spent),
+        usual: Phase,
+        excess_ns: i64,
+    ) -> Result<Option<RankId>> {
         let mut ranks = Vec::from_iter(&spent.ranks_ns);
         ranks.sort_by_key(|&(_, ns)| Reverse(ns));
-        let mut most = (i64::MIN, spent.busiest());
-        for (&rank, _) in ranks.into_iter().take(COMPARED_RANKS) {
+        let (mut most, mut grown_ns, mut part_ns) = ((i64::MIN, spent.busiest()), 0, 0);
+        for (&rank, ns) in ranks.into_iter().take(COMPARED_RANKS) {
             let [now_ns, then_ns] =
                 [self.target.phase, usual].map(|phase| self.run.cell_ns((rank, column, phase)));
-            most = most.max((now_ns? - then_ns?, rank));
+            let own_ns = now_ns? - then_ns?;
+            (most, grown_ns, part_ns) =
+                (most.max((own_ns, rank)), grown_ns + own_ns.max(0), part_ns + ns);
         }
-        Ok(most.1)
+        let part = part_ns as f64 / spent.ns.max(1) as f64;
+        Ok((4. * grown_ns as f64 >= part * excess_ns as f64).then_some(most.1))
     }
 
     /// The peers of the rank that waited, or else most of the step group.
@@ -280,8 +364,10 @@ impl<'a> Search<'a> {
         self.target.wait.map(|wait| self.table.peers_of(wait.rank)).or_else(largest)
     }
 
+    /// In a task farm, the steps are those of its workers, whichever ranks they were found on.
     fn is_peer(&self, rank: RankId) -> bool {
-        self.peers().is_none_or(|peers| peers.ranks.binary_search(&rank).is_ok())
+        let is_worker = self.target.wait.is_none() && self.table.peers_of(rank).master.is_some();
+        is_worker || self.peers().is_none_or(|peers| peers.ranks.binary_search(&rank).is_ok())
     }
 
     /// The ordinary work of ranks with another role, if most of the time went to waiting for it.

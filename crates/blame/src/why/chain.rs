@@ -19,7 +19,11 @@ pub(super) fn trace(run: &Run, why: &mut Why, target: &Target, finding: &Finding
     if let Some(place) = target.wait {
         let view = run.view(place.window)?;
         let call = view.call(place)?;
-        victim = Some(Piece::of(&call, call.awaited().as_ref()));
+        let held = finding.held.iter().find(|held| held.place == place && target.is_whole_call);
+        victim = Some(held.map_or_else(
+            || Piece::of(&call, call.awaited().as_ref()),
+            |held| finding.hop_to(held),
+        ));
     }
     if !finding.removal.is_empty() && !finding.is_undecided() {
         let wave = Wave::follow(run, target, finding)?;
@@ -104,12 +108,12 @@ fn chain(run: &Run, hops: &[Piece], origin: &Piece, is_origin: bool) -> Vec<Chai
         hops.iter().enumerate().map(|(index, piece)| (piece.rank(), index)).collect();
     let (mut chain, mut released_ns, mut next) = (Vec::new(), None, 0);
     while let Some((piece, hop)) = hops.get(next).and_then(|piece| Some((piece, piece.hop?))) {
-        let (kind, until_ns) = match piece.start_ns < hop.entered_ns {
+        let (kind, until_ns) = match piece.start_ns < piece.entered_ns {
             true => (WaitKind::Transfer, piece.end_ns),
             false => (hop.kind, piece.start_ns),
         };
         chain.push(ChainEntry {
-            waited_ns: Nanos(until_ns - hop.entered_ns),
+            waited_ns: Nanos(until_ns - piece.entered_ns),
             wait: Some(kind),
             ..entry(run, piece, released_ns)
         });
@@ -132,7 +136,7 @@ fn entry(run: &Run, piece: &Piece, released_ns: Option<Nanos>) -> ChainEntry {
         op: if piece.gap { "compute".to_owned() } else { piece.op.word().to_owned() },
         region: summary.region_name(piece.region).to_owned(),
         event: piece.event,
-        start_ns: Nanos(piece.hop.map_or(piece.start_ns, |hop| hop.entered_ns)),
+        start_ns: Nanos(if piece.hop.is_some() { piece.entered_ns } else { piece.own_start_ns() }),
         end_ns: Nanos(piece.end_ns),
         waited_ns: Nanos::ZERO,
         wait: None,

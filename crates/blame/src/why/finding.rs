@@ -70,9 +70,8 @@ impl<'a> Finding<'a> {
 
     /// One of the held calls as a wait for the finding's rank.
     pub fn hop_to(&self, held: &Piece) -> Piece {
-        let entered_ns = held.hop.map_or(held.start_ns, |hop| hop.entered_ns);
-        let hop = Hop { cause: self.rank(), kind: WaitKind::Unlinked, entered_ns };
-        let start_ns = self.piece.end_ns.clamp(held.start_ns, held.end_ns);
+        let hop = Hop { cause: self.rank(), kind: WaitKind::Unlinked };
+        let start_ns = self.piece.end_ns.clamp(held.own_start_ns(), held.end_ns);
         Piece { start_ns, hop: Some(hop), ..*held }
     }
 
@@ -141,7 +140,7 @@ impl<'a> Finding<'a> {
             incidents.iter().flat_map(|it| it.all_entries().map(|entry| (it.phase, entry))),
         );
         all.extend(held_later(run, table, incidents[0]));
-        let (mut events, mut left_ns) = (Vec::new(), 0);
+        let (mut events, mut left) = (Vec::new(), Vec::new());
         for &(_, entry) in all.iter().filter(|it| it.0 == phase && all.len() <= MOST_EVENTS) {
             let (ranks, mut event) = (ranks_of(table, entry), None);
             for &rank in ranks.iter().take(MOST_EVENTS) {
@@ -157,12 +156,14 @@ impl<'a> Finding<'a> {
                 event =
                     located.removal().filter(|_| ranks.len() == 1).map(|it| (it, located.window()));
             }
-            left_ns += if event.is_some() { 0 } else { entry.excess_ns() };
+            left.extend(event.is_none().then_some(entry));
             events.extend(event);
         }
+        let left_ns = left.iter().map(|entry| entry.excess_ns()).sum::<i64>();
         let windows: Vec<_> =
             if !events.is_empty() && left_ns <= least_ns && all.iter().all(|it| it.0 == phase) {
                 let windows = events.iter().map(|&(_, window)| window..window + 1).collect();
+                self.leave_out(&left);
                 self.removal = events.into_iter().map(|(event, _)| event).collect();
                 windows
             } else {
@@ -175,6 +176,16 @@ impl<'a> Finding<'a> {
             .reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))
             .unwrap_or(0..0);
         Ok(())
+    }
+
+    /// An origin states only what its removal takes out.
+    fn leave_out(&mut self, trifles: &[Entry]) {
+        let rank = Some(self.rank());
+        let is_left = |entry: &mut Entry| {
+            entry.rank() == rank
+                && trifles.iter().any(|it| (it.rank(), it.column()) == (rank, entry.column()))
+        };
+        self.excess_ns -= self.entries.extract_if(.., is_left).map(Entry::excess_ns).sum::<i64>();
     }
 
     /// Of calls that ended late together, makes its own the only one that can have held up the others.

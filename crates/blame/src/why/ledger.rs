@@ -107,8 +107,12 @@ impl<'a> Ledger<'a> {
         let spent_ns = events.iter().map(Piece::work_ns).sum::<i64>();
         let noise_ns = events.iter().map(|event| self.noise_ns(event)).sum::<Result<i64>>()?;
         let mut add = |heading, entry, excess_ns: i64| {
+            let new = Share { excess_ns: 0, pieces: 0, spent_ns: 0, piece, piece_ns: 0, entry };
+            // The table does not know which piece of a cell grew, so any of them meets its incident.
+            if matches!(heading, Heading::Incident(..)) && piece.is_compute() {
+                self.shares.entry((heading, column)).or_insert(new);
+            }
             if excess_ns > 0 {
-                let new = Share { excess_ns: 0, pieces: 0, spent_ns: 0, piece, piece_ns: 0, entry };
                 let share = self.shares.entry((heading, column)).or_insert(new);
                 (share.excess_ns, share.pieces) = (share.excess_ns + excess_ns, share.pieces + 1);
                 share.spent_ns += events.iter().map(Piece::length_ns).sum::<i64>();
@@ -145,6 +149,19 @@ impl<'a> Ledger<'a> {
             add(Heading::Level(rank), None, (left_ns as f64 * share) as i64);
         }
         Ok(())
+    }
+
+    /// Adds another path's shares, or with a `sign` of -1 takes them off.
+    pub fn merge(&mut self, other: &Self, sign: i64) {
+        for (&key, &share) in &other.shares {
+            let share = Share {
+                excess_ns: sign * share.excess_ns,
+                spent_ns: sign * share.spent_ns,
+                ..share
+            };
+            let share = if sign < 0 { Share { pieces: 0, piece_ns: -1, ..share } } else { share };
+            self.shares.entry(key).and_modify(|sum| sum.add(share)).or_insert(share);
+        }
     }
 
     fn noise_ns(&self, event: &Piece) -> Result<i64> {

@@ -35,7 +35,7 @@ struct Block {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Located {
     block: Block,
-    /// What it grew by, if that is nearly all of the excess.
+    /// The entry's excess, if it grew by nearly all of that.
     grown_ns: Option<i64>,
 }
 
@@ -159,7 +159,7 @@ impl Run {
             .unwrap_or_else(|| blocks.iter().map(|block| (*block, growth_ns(block))).collect());
         Ok(grown.into_iter().min_by_key(|&(_, ns)| Reverse(ns)).map(|(block, ns)| {
             let holds_it = ns as f64 >= ONE_EVENT * excess_ns as f64;
-            Located { block, grown_ns: holds_it.then_some(ns.min(excess_ns)) }
+            Located { block, grown_ns: holds_it.then_some(block.ns.min(excess_ns)) }
         }))
     }
 }

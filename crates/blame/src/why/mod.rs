@@ -20,13 +20,14 @@ pub(crate) mod words;
 use std::cmp::Reverse;
 
 use ripplecast_sim::loss::LossTable;
+use ripplecast_tile::Phase;
 use ripplecast_trace::{Nanos, RankId, Step};
 
 use self::finding::Finding;
 use self::ledger::Heading;
 use self::search::Search;
 use self::target::Target;
-use crate::answer::{Cause, CauseKind, GainTo, Verdict, Why};
+use crate::answer::{Cause, CauseKind, GainTo, OriginKind, Verdict, Why};
 use crate::bounds::Bounds;
 use crate::incident::{Entry, Incident};
 use crate::rhythm::notable_ns;
@@ -34,6 +35,8 @@ use crate::{Result, Run};
 
 const MOST_RUNNERS_UP: usize = 4;
 const MOST_CAUSES: usize = 5;
+/// A loop that backs off can make so many times as much of a stall.
+const BACK_OFF_PARTS: i64 = 32;
 
 /// What all questions about one step group's losses read.
 pub(crate) type Losses<'a> = (&'a LossTable, Bounds);
@@ -56,10 +59,10 @@ impl Run {
         let phase = self.summary.phase(step)?;
         let losses = (losses.0, losses.1.in_step(&self.summary, self.summary.step_index(phase)));
         let target = match rank {
-            Some(rank) => Target::longest_wait(self, phase, self.summary.rank(rank)?)?,
+            Some(rank) => Target::longest_wait(self, losses.0, (self.summary.rank(rank)?, phase))?,
             None => Some(Target::step(self, phase)),
         };
-        let mut why = self.blank(losses.1, self.summary.step_index(phase), rank);
+        let mut why = self.blank(losses, self.summary.step_index(phase), rank);
         if let Some(target) = &target {
             Search::new(self, losses, target).answer(&mut why, whole)?;
         }
@@ -73,10 +76,17 @@ impl Run {
         Ok(why)
     }
 
-    fn blank(&self, bounds: Bounds, step: usize, rank: Option<RankId>) -> Why {
+    fn blank(&self, (table, bounds): Losses, step: usize, rank: Option<RankId>) -> Why {
         let bound_ns = Nanos(self.summary.lengths.bound_ns(step, bounds.notable_ns));
         let step = self.summary.group().steps[step];
-        Why { step, rank, bound_ns, least_gain_ns: Nanos(bounds.single_ns), ..Why::default() }
+        Why {
+            step,
+            rank,
+            bound_ns,
+            least_gain_ns: Nanos(bounds.single_ns),
+            scatter_share: table.bound.share,
+            ..Why::default()
+        }
     }
 
     /// The answer about an incident that no step of the group shows, with the step that it ended in.
@@ -93,7 +103,7 @@ impl Run {
         let ends = &summary.outline.phases_of(group)[1..=last];
         let during = ends.partition_point(|phase| phase.end.0 < finding.piece.end_ns);
         let step = group.step_index(incident.phase).unwrap_or(during);
-        let mut why = self.blank(losses.1, step, None);
+        let mut why = self.blank(losses, step, None);
         why.duration_ns = Nanos(finding.piece.length_ns().max(finding.excess_ns));
         search.name(&mut why, &finding)?;
         Ok(Some(Why { answer: words::incident(&summary.plan, &why), ..why }))
@@ -126,44 +136,117 @@ impl<'a> Search<'a> {
         is_enough.then(|| self.priced.remove(0))
     }
 
+    /// A polling loop that ends late only passes on a wait, so the origin is the largest stall that the
+    /// path met before it. A replay keeps the pauses, and need not give that stall's cost back.
+    fn take_stall_before_polling(&mut self, polled_ns: i64) -> Option<Finding<'a>> {
+        let stalls = self.priced.iter().enumerate().filter(|(_, it)| {
+            it.kind != OriginKind::Transfer
+                && !it.piece.is_pause
+                && it.excess_ns >= self.bounds.single_ns.max(polled_ns / BACK_OFF_PARTS)
+                && self.bounds.is_beyond(self.bounds.routine_ns, it.excess_ns)
+        });
+        let (at, _) =
+            stalls.max_by_key(|(_, it)| (it.piece.phase == self.target.phase, it.excess_ns))?;
+        Some(self.priced.remove(at))
+    }
+
     fn causes(&self, origin: Option<&Finding>) -> Result<Vec<Cause>> {
         let gain_ns = origin.filter(|it| it.gain_to != GainTo::Run).map_or(0, |it| it.gain_ns);
-        let mut causes = match self.run.summary.lengths.usual_step.filter(|_| self.is_long()) {
+        let mut causes = match self.usual_phase().filter(|_| self.is_long()) {
             _ if origin.is_some() && 4 * gain_ns >= 3 * self.target.excess_ns() => Vec::new(),
-            Some(usual_step) => self.against_usual_step(usual_step, origin)?,
-            None => self.booked(origin).into_iter().map(|(_, cause)| cause).collect(),
+            Some(phase) => {
+                self.against_usual((phase, Some(&Target::step(self.run, phase))), origin)?
+            }
+            None => self.booked(&self.ledger, origin).into_iter().map(|(_, cause)| cause).collect(),
         };
         causes.truncate(MOST_CAUSES);
         Ok(causes)
     }
 
-    /// The origin, and where the rest of the time went.
-    fn search(&mut self) -> Result<(Option<Finding<'a>>, Vec<Cause>)> {
-        let (target, notable_ns) = (self.target, self.bounds.notable_ns);
+    fn usual_phase(&self) -> Option<Phase> {
+        let summary = &self.run.summary;
+        summary.lengths.usual_step.map(|step| summary.group().phase_at(step))
+    }
+
+    /// Prices what lies on the path, and as much before and beside it as it takes to find an origin.
+    fn find_origin(&mut self) -> Result<Option<Finding<'a>>> {
         self.look_along_path()?;
-        let shares = self.ledger.headings().into_iter();
-        let is_lasting = |heading| !matches!(heading, Heading::Incident(..));
-        let lasting_ns: i64 = shares.filter(|it| is_lasting(it.0)).map(|it| it.1.excess_ns).sum();
-        let wanted_ns = target.excess_ns();
-        if wanted_ns >= notable_ns && 2 * self.best_gain_ns().max(lasting_ns) < wanted_ns {
+        let (wanted_ns, lasting_ns) = (self.target.excess_ns(), self.lasting_ns());
+        let is_open = |search: &Self, quarters: i64| {
+            wanted_ns >= search.bounds.notable_ns
+                && 4 * search.best_gain_ns().max(lasting_ns) < quarters * wanted_ns
+        };
+        if is_open(self, 2) {
             self.look_before(wanted_ns)?;
         }
-        let mut origin = self.take_origin();
-        if origin.is_none() && target.wait.is_none() {
-            origin = self.look_beside()?;
+        let overslept = |it: &Finding| it.is_undecided() && it.piece.may_have_overslept();
+        if is_open(self, 3) || self.priced.first().is_some_and(overslept) {
+            self.compare_ends()?;
         }
-        let causes = self.causes(origin.as_ref())?;
-        let lost = causes.iter().filter(|cause| causes::is_loss(cause.kind));
-        let lost_ns = lost.map(|cause| cause.excess_ns.0).sum::<i64>()
-            + if target.wait.is_some() { lasting_ns } else { 0 };
-        let Some(slight) = origin.take_if(|it| {
-            3 * if it.gain_to == GainTo::Run { it.excess_ns } else { it.gain_ns }
-                < lost_ns.min(wanted_ns)
-        }) else {
-            return Ok((origin, causes));
-        };
-        self.priced.insert(0, slight);
-        Ok((None, self.causes(None)?))
+        let origin = self.take_origin();
+        if let Some(polled) = origin.as_ref().filter(|it| overslept(it)) {
+            return Ok(self.take_stall_before_polling(polled.excess_ns).or(origin));
+        }
+        match origin {
+            None if self.target.wait.is_none() => match self.look_beside()? {
+                None => self.look_at_other_model(),
+                beside => Ok(beside),
+            },
+            origin => Ok(origin),
+        }
+    }
+
+    /// What the path lost to slowdowns, levels and noise.
+    fn lasting_ns(&self) -> i64 {
+        let shares = self.ledger.shares.iter();
+        shares
+            .filter(|(key, _)| !matches!(key.0, Heading::Incident(..)))
+            .map(|it| it.1.excess_ns)
+            .sum()
+    }
+
+    /// The origin, and where the rest of the time went.
+    fn search(&mut self) -> Result<(Option<Finding<'a>>, Vec<Cause>)> {
+        if let Some(origin) = self.find_origin()? {
+            let causes = self.causes(Some(&origin))?;
+            let lost = causes
+                .iter()
+                .filter(|it| causes::is_loss(it.kind) && it.kind != CauseKind::Polling);
+            let lost_ns = lost.map(|cause| cause.excess_ns.0).sum::<i64>()
+                + if self.target.wait.is_some() { self.lasting_ns() } else { 0 };
+            let is_priced = origin.gain_to != GainTo::Run && self.doubt(&origin).is_none();
+            let weight_ns = if is_priced { origin.gain_ns } else { origin.excess_ns };
+            if 3 * weight_ns >= lost_ns.min(self.target.excess_ns()) {
+                return Ok((Some(origin), causes));
+            }
+            self.priced.insert(0, origin);
+            return Ok((None, self.causes(None)?));
+        }
+        let causes = self.causes(None)?;
+        let polled = causes
+            .first()
+            .filter(|it| it.kind == CauseKind::Polling && it.excess_ns.0 >= self.bounds.notable_ns);
+        match polled.and_then(|cause| self.take_stall_before_polling(cause.excess_ns.0)) {
+            Some(stall) => self.causes(Some(&stall)).map(|causes| (Some(stall), causes)),
+            None => Ok((None, causes)),
+        }
+    }
+
+    /// Holds a wait that nothing explains to its rank's longest in the usual step. The compute of its own
+    /// rank and of another may each differ by the table's bound without any entry.
+    fn measure_wait(&self, why: &mut Why, rank: RankId) -> Result<()> {
+        let (summary, Some(phase)) = (&self.run.summary, self.usual_phase()) else { return Ok(()) };
+        let usual = Target::longest_wait(self.run, self.table, (rank, phase))?;
+        let scatter_ns = 2. * self.table.bound.share * self.table.peers_of(rank).step_ns as f64;
+        why.bound_ns = why.bound_ns.max(Nanos(scatter_ns as i64));
+        why.usual_step = summary.plan.step_of(phase);
+        why.usual_ns = Nanos(usual.as_ref().map_or(0, Target::duration_ns));
+        if why.duration_ns - why.usual_ns >= why.bound_ns {
+            why.verdict = Verdict::NoSingleOrigin;
+            why.causes = self.against_usual((phase, usual.as_ref()), None)?;
+            why.causes.truncate(MOST_CAUSES);
+        }
+        Ok(())
     }
 
     fn answer(mut self, why: &mut Why, whole: bool) -> Result<()> {
@@ -179,7 +262,8 @@ impl<'a> Search<'a> {
             why.causes.retain(|cause| {
                 4 * cause.excess_ns.0 >= finding.gain_ns.max(self.bounds.notable_ns)
             });
-            if finding.gain_to != GainTo::Run && (!self.is_long() || usual_step.is_none()) {
+            let is_priced = finding.gain_to != GainTo::Run && finding.gain_ns > 0;
+            if is_priced && (!self.is_long() || usual_step.is_none()) {
                 (why.usual_step, why.usual_ns) =
                     (None, Nanos(target.duration_ns() - finding.gain_ns));
             }
@@ -188,6 +272,9 @@ impl<'a> Search<'a> {
             }
         } else {
             (why.verdict, why.causes) = self.without_origin(causes);
+            if let (Some(wait), Verdict::Healthy) = (target.wait, why.verdict) {
+                self.measure_wait(why, wait.rank)?;
+            }
             if let (Some(wait), true) = (target.wait, whole) {
                 chain::trace_without_origin(run, why, &self.path, wait.rank);
             }
@@ -195,6 +282,8 @@ impl<'a> Search<'a> {
         let others =
             self.priced.iter().filter(|finding| finding.gain_ns > 0 && !finding.is_undecided());
         why.runners_up = others.take(MOST_RUNNERS_UP).map(|finding| self.origin(finding)).collect();
+        why.absorbed =
+            self.absorbed.as_ref().filter(|_| origin.is_none()).map(|it| self.origin(it));
         why.notes = self.notes(origin.as_ref());
         Ok(())
     }
@@ -205,12 +294,19 @@ impl<'a> Search<'a> {
             matches!(cause.kind, CauseKind::SeveralDelays | CauseKind::ManySmallDelays)
         };
         let sum_ns = |causes: &[Cause]| causes.iter().map(|cause| cause.excess_ns.0).sum::<i64>();
+        // Most ranks lost time in this step, though its last rank may have lost less.
+        let slowdowns = self.table.slowdowns_in(self.target.phase).filter(|it| it.ranks > 1);
+        let is_slowed = self.target.wait.is_none()
+            && slowdowns.map(|it| it.excess_ns).sum::<i64>() >= self.bounds.notable_ns
+            && !causes.iter().all(is_delay);
         if !is_long {
             // What a delay adds to a step of usual length may be hidden by something else.
             let gained_ns: i64 = self.priced.iter().map(|finding| finding.gain_ns.max(0)).sum();
             let (mut delays, mut shared): (Vec<_>, Vec<_>) = causes.into_iter().partition(is_delay);
             delays.retain(|_| gained_ns >= self.bounds.notable_ns);
-            if sum_ns(&shared) < self.bound_ns().min(notable_ns(self.run.summary.lengths.usual_ns))
+            if !is_slowed
+                && sum_ns(&shared)
+                    < self.bound_ns().min(notable_ns(self.run.summary.lengths.usual_ns))
             {
                 shared.clear();
             }
@@ -230,7 +326,7 @@ impl<'a> Search<'a> {
         {
             slow.extend(causes.into_iter().filter(|_| is_long));
             (Verdict::AlwaysSlow, slow)
-        } else if !is_long && lost_ns < self.bounds.notable_ns {
+        } else if !is_long && !is_slowed && lost_ns < self.bounds.notable_ns {
             self.bottleneck()
                 .map_or((Verdict::Healthy, Vec::new()), |it| (Verdict::NoSingleOrigin, vec![it]))
         } else if !is_long

@@ -52,7 +52,7 @@ impl Search<'_> {
             gain_ns: Some(Nanos(finding.gain_ns)),
             ranks: ranks.max().unwrap_or(1),
             candidates: finding.candidates.len() as u32,
-            start_ns: Nanos(piece.start_ns),
+            start_ns: Nanos(piece.own_start_ns()),
             end_ns: Nanos(piece.end_ns),
         });
         Ok(())
@@ -83,12 +83,13 @@ impl Search<'_> {
                 .collect(),
             gain_ns: Nanos(finding.gain_ns),
             gain_to: finding.gain_to,
+            gain_doubt: self.doubt(finding),
             scenario: if finding.removal.is_empty() { Vec::new() } else { scenario.words() },
             companions: finding.companions.len() as u32,
             companion_ranks: finding.companions.iter().copied().take(MOST_RANKS).collect(),
             pieces: finding.pieces,
             recurrence: None,
-            start_ns: Nanos(piece.start_ns),
+            start_ns: Nanos(piece.own_start_ns()),
             end_ns: Nanos(piece.end_ns),
             event: piece.event,
             op: piece.op.word().to_owned(),

@@ -13,10 +13,10 @@ use super::finding::Finding;
 use super::ledger::{Heading, Ledger, Share, are_one};
 use super::target::Target;
 use super::trial;
-use crate::answer::{GainTo, OriginKind};
+use crate::answer::{GainDoubt, GainTo, OriginKind};
 use crate::bounds::Bounds;
 use crate::incident::Incident;
-use crate::path::{Path, Piece};
+use crate::path::{Anchor, Leg, Path, Piece};
 use crate::{Result, Run};
 
 /// The largest so many incidents are priced: on the path, on the path before, and beside it.
@@ -25,6 +25,8 @@ const MOST_PRICED: usize = 4;
 const SLIGHT_PARTS: i64 = 32;
 /// Late calls may be the wake of a stall in so many steps before them.
 const WAKE_STEPS: u32 = 16;
+/// The paths to both ends of a step or wait are compared through so many steps before it.
+const COMPARED_STEPS: u32 = 2;
 
 pub(super) struct Search<'a> {
     pub run: &'a Run,
@@ -34,15 +36,20 @@ pub(super) struct Search<'a> {
     /// The path within the target's span, latest first.
     pub path: Vec<Piece>,
     pub ledger: Ledger<'a>,
+    /// What the path to the target's end met, less what the path to its start did. Empty until it is needed.
+    pub net: Ledger<'a>,
     /// The best first.
     pub priced: Vec<Finding<'a>>,
+    /// The largest incident beside the path whose removal gives the run little back.
+    pub absorbed: Option<Finding<'a>>,
     seen: BTreeSet<Heading>,
 }
 
 impl<'a> Search<'a> {
     pub fn new(run: &'a Run, (table, bounds): (&'a LossTable, Bounds), target: &'a Target) -> Self {
-        let (path, priced, seen) = Default::default();
-        Self { run, table, bounds, target, path, ledger: Ledger::new(run, table), priced, seen }
+        let (path, priced, absorbed, seen) = Default::default();
+        let [ledger, net] = [(); 2].map(|()| Ledger::new(run, table));
+        Self { run, table, bounds, target, path, ledger, net, priced, absorbed, seen }
     }
 
     pub fn best_gain_ns(&self) -> i64 {
@@ -53,8 +60,12 @@ impl<'a> Search<'a> {
     pub fn look_along_path(&mut self) -> Result<()> {
         self.run.follow(&self.target.legs, |_, piece| self.path.push(piece))?;
         self.path.chunk_by(are_one).try_for_each(|events| self.ledger.book(events))?;
+        self.price_largest(self.ledger.headings())
+    }
+
+    fn price_largest(&mut self, headings: Vec<(Heading, Share)>) -> Result<()> {
         let mut left = MOST_PRICED;
-        for (heading, share) in self.ledger.headings() {
+        for (heading, share) in headings {
             left -= usize::from(left > 0 && self.price_share(heading, &share)?);
         }
         Ok(())
@@ -96,8 +107,50 @@ impl<'a> Search<'a> {
         Ok(())
     }
 
+    /// A length is the difference between the paths to its two ends. In a pipeline they part long before
+    /// the span, and what made it long lies there.
+    pub fn compare_ends(&mut self) -> Result<()> {
+        let (run, target, summary) = (self.run, self.target, &*self.run.summary);
+        let before = Phase(target.phase.0 - 1);
+        let last_leg = || Leg::of_phases(summary, &(before..=before)).pop().map(|leg| leg.anchor);
+        let (Some(to_end), Some(to_start)) =
+            (target.legs.first(), target.wait.map(Anchor::Start).or_else(last_leg))
+        else {
+            return Ok(());
+        };
+        let first =
+            Phase(target.phase.0.saturating_sub(COMPARED_STEPS)).max(summary.group().start_up);
+        let first_ns = summary.span_ns(&(first..=first)).start;
+        let is_compared = |piece: &Piece| match summary.group().phases().contains(&piece.phase) {
+            true => piece.phase >= first,
+            false => piece.end_ns > first_ns,
+        };
+        let cut_ns = summary.cut_before_ns(summary.window_at(target.span_ns.start + 1));
+        self.net.merge(&self.ledger, 1);
+        for (anchor, sign) in [(to_end.anchor, 1), (to_start, -1)] {
+            let (mut path, mut pieces) = (Path::new(run, anchor)?, Vec::new());
+            while let Some(piece) = path.back_to(cut_ns)?.filter(is_compared) {
+                pieces.extend((piece.end_ns <= target.span_ns.start).then_some(piece));
+            }
+            let mut met = Ledger::new(run, self.table);
+            pieces.chunk_by(are_one).try_for_each(|events| met.book(events))?;
+            self.net.merge(&met, sign);
+        }
+        let mut headings = self.net.headings();
+        headings.retain(|(_, share)| share.excess_ns > 0);
+        self.price_largest(headings)
+    }
+
+    /// Why a finding's gain may be far below what the job lost to it.
+    pub fn doubt(&self, finding: &Finding) -> Option<GainDoubt> {
+        let polls = || self.path.iter().any(|piece| piece.is_pause).then_some(GainDoubt::Polling);
+        let doubt = || self.run.summary.gain_doubt(self.table, finding.rank()).or_else(polls);
+        (2 * finding.gain_ns < finding.excess_ns && !finding.entries.is_empty()).then(doubt)?
+    }
+
     /// Prices the largest incidents of the step, and of other ranks at the same time, on the whole run.
-    /// A step's ends are only those of its group's last rank, so it need not show what they cost.
+    /// A step's ends are only those of its group's last rank, so it need not show what they cost. One
+    /// that gives little back is passed over only if that is beyond doubt.
     pub fn look_beside(&mut self) -> Result<Option<Finding<'a>>> {
         let Self { run, table, target, bounds, .. } = *self;
         let (summary, span_ns) = (&*run.summary, &target.span_ns);
@@ -137,19 +190,53 @@ impl<'a> Search<'a> {
                 || 2 * within_ns > incident.size_ns().min(target.duration_ns())
             {
                 left -= 1;
-                // A replay keeps who did which task, and so may not show what a worker's stall cost.
-                let is_task = table.peers_of(rank).master.is_some();
                 let is_twins = own.contains(&incident.phase) && incident.phase != target.phase;
-                let has_cost = |it: &Finding| {
-                    is_task || is_twins || it.gain_ns >= bounds.single_ns.max(it.excess_ns / 4)
-                };
-                let finding = self.price(incident, None, GainTo::Run)?;
-                if let Some(finding) = finding.filter(has_cost) {
+                // In a pipeline, a step's own work may lie long before its span.
+                if incident.phase == target.phase
+                    && within_ns == 0
+                    && self.seen.insert(Heading::Incident(incident.phase, incident.rank))
+                    && let Some(finding) = self.price(incident, None, GainTo::Step)?
+                    && finding.gain_ns >= bounds.single_ns.max(finding.excess_ns / 4)
+                {
                     return Ok(Some(finding));
+                }
+                let Some(finding) = self.price(incident, None, GainTo::Run)? else { continue };
+                if is_twins || finding.gain_ns >= bounds.single_ns.max(finding.excess_ns / 4) {
+                    return Ok(Some(finding));
+                }
+                if !incident.may_be_waiting() {
+                    self.absorbed.get_or_insert(finding);
                 }
             }
         }
-        Ok(None)
+        let is_doubted = self.absorbed.as_ref().is_some_and(|it| self.doubt(it).is_some());
+        Ok(self.absorbed.take_if(|it| is_doubted && it.excess_ns >= bounds.single_ns))
+    }
+
+    /// Models that mark the same steps need not be in the same step at one time. So a stall of one model
+    /// in the step before can make another wait in this one, though the last rank keeps its pace.
+    pub fn look_at_other_model(&mut self) -> Result<Option<Finding<'a>>> {
+        let Self { run, table, target, bounds, .. } = *self;
+        let longest = run.summary.outline.phases[target.phase.index()].longest;
+        let models = table.peers.iter().filter(|it| it.group == run.summary.group_index).count();
+        if models < 2 || target.step == 0 || longest.length.0 < bounds.single_ns {
+            return Ok(None);
+        }
+        let mut before = self.ledger.incidents(Phase(target.phase.0 - 1)).iter();
+        let stall = before.find(|it| !it.may_be_waiting());
+        let Some(stall) =
+            stall.filter(|it| bounds.is_beyond(bounds.routine_ns, it.size_ns())).cloned()
+        else {
+            return Ok(None);
+        };
+        let (Some(wait), Some(finding)) = (
+            Target::longest_wait(run, table, (longest.rank, target.phase))?,
+            self.price(&stall, None, GainTo::Run)?,
+        ) else {
+            return Ok(None);
+        };
+        let waited_ns = trial::gain_to_target_ns(run, &wait, &finding)?;
+        Ok((waited_ns >= bounds.single_ns.max(finding.excess_ns / 4)).then_some(finding))
     }
 
     fn incident(&mut self, phase: Phase, rank: Option<RankId>) -> Incident<'a> {

@@ -3,10 +3,12 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
+use ripplecast_sim::loss::{LossTable, TimeKind};
 use ripplecast_tile::{Phase, WindowId};
 use ripplecast_trace::RankId;
 
-use crate::path::{Anchor, Leg};
+use crate::incident::Entry;
+use crate::path::{Anchor, Leg, Piece};
 use crate::view::{Place, track_rows};
 use crate::{Result, Run};
 
@@ -17,6 +19,8 @@ pub(super) struct Target {
     pub step: usize,
     /// The call that waited, if a wait is asked about.
     pub wait: Option<Place>,
+    /// Whether the wait is all of that call, since no edge shows what it waited for.
+    pub is_whole_call: bool,
     pub span_ns: Range<i64>,
     /// In order. Together they cover the span.
     pub legs: Vec<Leg>,
@@ -31,15 +35,50 @@ impl Target {
             phase,
             step: summary.step_index(phase),
             wait: None,
+            is_whole_call: false,
             span_ns: summary.span_ns(&phases),
             legs: Leg::of_phases(summary, &phases),
             usual_ns: summary.lengths.usual_ns,
         }
     }
 
-    /// `None` if the rank did not wait in the phase.
-    pub fn longest_wait(run: &Run, phase: Phase, rank: RankId) -> Result<Option<Self>> {
-        let (summary, step) = (&*run.summary, run.summary.step_index(phase));
+    /// `None` if the rank did not wait in the phase. Time that a call lost may be a wait that no edge shows.
+    pub fn longest_wait(
+        run: &Run,
+        table: &LossTable,
+        (rank, phase): (RankId, Phase),
+    ) -> Result<Option<Self>> {
+        let linked = Self::longest_linked_wait(run, phase, rank)?;
+        let linked_ns = linked.as_ref().map_or(0, Self::duration_ns);
+        let in_calls = table.delays_of(rank).iter().filter(|delay| {
+            delay.column.kind == TimeKind::Calls
+                && delay.phases.contains(&phase)
+                && delay.step_ns() > linked_ns
+        });
+        if let Some(delay) = in_calls.max_by_key(|delay| delay.step_ns())
+            && let Some(located) = run.locate(table, (rank, phase), Entry::Delay(delay))?
+            && located.removal().is_some()
+        {
+            let Piece { place, entered_ns, end_ns, .. } = located.piece(run)?;
+            return Ok(Some(Self::of_call(run, phase, (place, entered_ns..end_ns), true)));
+        }
+        Ok(linked)
+    }
+
+    fn of_call(
+        run: &Run,
+        phase: Phase,
+        (place, span_ns): (Place, Range<i64>),
+        is_whole_call: bool,
+    ) -> Self {
+        let anchor = if is_whole_call { Anchor::End(place) } else { Anchor::Wait(place) };
+        let legs = vec![Leg { anchor, span_ns: span_ns.clone(), events: 0 }];
+        let step = run.summary.step_index(phase);
+        Self { phase, step, wait: Some(place), is_whole_call, span_ns, legs, usual_ns: 0 }
+    }
+
+    fn longest_linked_wait(run: &Run, phase: Phase, rank: RankId) -> Result<Option<Self>> {
+        let summary = &*run.summary;
         let known = summary.outline.phases[phase.index()].longest;
         let windows = match known.rank == rank && known.length.0 > 0 {
             true => known.window.0..known.window.0 + 1,
@@ -72,11 +111,7 @@ impl Target {
                 }
             }
         }
-        Ok(longest.map(|(place, span_ns)| {
-            let legs =
-                vec![Leg { anchor: Anchor::Wait(place), span_ns: span_ns.clone(), events: 0 }];
-            Self { phase, step, wait: Some(place), span_ns, legs, usual_ns: 0 }
-        }))
+        Ok(longest.map(|wait| Self::of_call(run, phase, wait, false)))
     }
 
     pub fn duration_ns(&self) -> i64 {

@@ -43,17 +43,29 @@ impl<'a> Trial<'a> {
 }
 
 pub(super) fn gain_ns(run: &Run, target: &Target, finding: &Finding) -> Result<i64> {
+    match finding.gain_to {
+        GainTo::Run if !finding.removal.is_empty() => {
+            run_gain_ns(run, Trial::new(run, finding)?.walk, finding.windows.end - 1)
+        }
+        _ => gain_to_target_ns(run, target, finding),
+    }
+}
+
+pub(super) fn gain_to_target_ns(run: &Run, target: &Target, finding: &Finding) -> Result<i64> {
     if finding.removal.is_empty() {
         return Ok(0);
     }
     let mut trial = Trial::new(run, finding)?;
     match target.wait {
-        _ if finding.gain_to == GainTo::Run => {
-            run_gain_ns(run, trial.walk, finding.windows.end - 1)
-        }
         None => step_gain_ns(run, target.phase, trial.walk, finding.windows.end - 1),
         Some(wait) if wait.window < trial.first => Ok(0),
-        Some(wait) => Ok(target.duration_ns() - trial.view(wait.window)?.call(wait)?.waited_ns()),
+        Some(wait) => {
+            let view = trial.view(wait.window)?;
+            let call = view.call(wait)?;
+            let left_ns =
+                if target.is_whole_call { call.end_ns - call.start_ns } else { call.waited_ns() };
+            Ok(target.duration_ns() - left_ns)
+        }
     }
 }
 

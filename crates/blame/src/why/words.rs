@@ -8,8 +8,8 @@ use ripplecast_trace::words::{count, counted, time};
 use ripplecast_trace::{Nanos, RankId, Step};
 
 use crate::answer::{
-    Cause, CauseKind, ChainEntry, Evidence, GainTo, OffCpuCause, Origin, OriginKind, Reach,
-    Reference, Unexplained, Verdict, WaitKind, Why,
+    Cause, CauseKind, ChainEntry, Evidence, GainDoubt, GainTo, OffCpuCause, Origin, OriginKind,
+    Reach, Reference, Unexplained, Verdict, WaitKind, Why,
 };
 
 /// The most ranks that a sentence names.
@@ -59,6 +59,21 @@ pub(crate) fn not_running(cause: Option<OffCpuCause>) -> &'static str {
 }
 
 pub(crate) fn answer(plan: &GraphPlan, why: &Why) -> String {
+    let absorbed = why.absorbed.as_ref().map(|delay| {
+        let lead = if why.verdict == Verdict::Healthy
+            && delay.gain_doubt.is_none()
+            && 4 * delay.gain_ns.0 < delay.excess_ns.0
+        {
+            "Slack absorbed a delay:"
+        } else {
+            "Meanwhile"
+        };
+        format!(" {lead} {}.", blame(plan, delay, why.step))
+    });
+    verdict(plan, why) + &absorbed.unwrap_or_default()
+}
+
+fn verdict(plan: &GraphPlan, why: &Why) -> String {
     let (step, duration, usual) = (why.step, time(why.duration_ns), time(why.usual_ns));
     let origin = why.origin.as_ref();
     let again = origin
@@ -68,6 +83,9 @@ pub(crate) fn answer(plan: &GraphPlan, why: &Why) -> String {
     let subject = match why.rank {
         Some(rank) if why.duration_ns.0 == 0 => {
             return format!("Rank {rank} waited for nobody in step {step}.");
+        }
+        Some(rank) if why.usual_step.is_some() => {
+            format!("Rank {rank} waited {duration} in step {step} against the usual {usual}")
         }
         Some(rank) => format!("Rank {rank} waited {duration} in step {step}"),
         None if why.usual_step.is_none() && why.excess_ns.0 == 0 => {
@@ -86,7 +104,12 @@ pub(crate) fn answer(plan: &GraphPlan, why: &Why) -> String {
     };
     match (why.verdict, origin, &why.causes[..]) {
         (_, Some(origin), [first, ..])
-            if first.excess_ns > origin.gain_ns && origin.gain_to != GainTo::Run =>
+            if first.excess_ns
+                > if origin.gain_to == GainTo::Run {
+                    origin.excess_ns + origin.excess_ns
+                } else {
+                    origin.gain_ns
+                } =>
         {
             format!("{subject}: {}. Besides, {}.{again}", cause(first), blame(plan, origin, step))
         }
@@ -96,8 +119,8 @@ pub(crate) fn answer(plan: &GraphPlan, why: &Why) -> String {
         (_, Some(origin), _) => format!("{subject} because {}.{again}", blame(plan, origin, step)),
         (Verdict::Undecided, ..) => format!("{subject}: {}.", finding(plan, why)),
         (Verdict::AlwaysSlow, _, all) => {
-            let (slow, rest) =
-                all.split_at(all.partition_point(|cause| cause.kind == CauseKind::AlwaysSlow));
+            let (slow, rest) = all
+                .split_at(all.partition_point(|cause| cause.kind == CauseKind::AlwaysSlow).max(1));
             let besides = rest
                 .first()
                 .map(|first| format!(" Besides, {}.", cause(first)))
@@ -113,23 +136,16 @@ pub(crate) fn answer(plan: &GraphPlan, why: &Why) -> String {
         (Verdict::NoSingleOrigin, ..) => {
             format!("{subject}, with no single origin{}.", causes(why))
         }
-        _ if why.rank.is_some() => {
+        _ => {
+            let (bound, least) = (time(why.bound_ns), time(why.least_gain_ns));
+            let within = why.usual_step.map(|_| format!("it is less than {bound} longer, and "));
             format!(
-                "{subject}, and no delay that it waited for cost it {} or more.",
-                time(why.least_gain_ns)
+                "{subject}, and {}is healthy: {}no delay beyond the ranks' scatter of {:.0}% cost it {least} or more.",
+                if why.rank.is_some() { "that " } else { "" },
+                within.unwrap_or_default(),
+                100. * why.scatter_share
             )
         }
-        _ if why.usual_step.is_none() => {
-            format!(
-                "{subject}, and is healthy: no delay cost it {} or more.",
-                time(why.least_gain_ns)
-            )
-        }
-        _ => format!(
-            "{subject}, and is healthy: it is less than {} longer, and no delay cost it {} or more.",
-            time(why.bound_ns),
-            time(why.least_gain_ns)
-        ),
     }
 }
 
@@ -147,6 +163,13 @@ fn finding(plan: &GraphPlan, why: &Why) -> String {
 
 pub(crate) fn always_slow(plan: &GraphPlan, slow: &[Cause]) -> Option<String> {
     let Cause { rank, node, region, excess_ns, ranks: all, .. } = slow.first()?;
+    if slow[0].kind == CauseKind::Bottleneck {
+        return Some(format!(
+            "rank {rank} on node {node} works {} a step longer than most ranks. Its compute lies in \
+             other regions than theirs, so it may have other work",
+            time(*excess_ns)
+        ));
+    }
     let mostly = if region.is_empty() { "" } else { ", mostly" };
     let who = match all {
         1 => format!("rank {rank} on node {node} is always slow: it"),
@@ -256,6 +279,18 @@ fn blame(plan: &GraphPlan, origin: &Origin, asked: Step) -> String {
     };
     let gain = match (origin.kind, origin.gain_to, time(origin.gain_ns)) {
         (OriginKind::Noise, ..) => String::new(),
+        (_, _, gain) if let Some(doubt) = origin.gain_doubt => {
+            let but = match doubt {
+                GainDoubt::Polling => "it keeps the pauses between polls",
+                GainDoubt::TaskFarm => "it keeps who did which task",
+                GainDoubt::Clocks => "the clocks are estimated",
+                GainDoubt::Unmodelled => "the trace has waits that are not modelled",
+                GainDoubt::FoundSteps => "the steps were found from the calls",
+            };
+            format!(
+                "; a replay without {it} gains {gain}, but {but}, so the job may have lost more"
+            )
+        }
         (_, GainTo::Run, gain) => format!("; removing {it} gives the run back {gain}"),
         (_, _, gain) => format!("; removing {it} gives back {gain}"),
     };
@@ -293,9 +328,15 @@ fn cause(cause: &Cause) -> String {
         CauseKind::Bottleneck => {
             format!("{excess} went to waiting for the ordinary work of rank {}{region}", cause.rank)
         }
+        CauseKind::Polling => format!(
+            "{excess} went to polling{region} after a message was sent, in pauses or while it travelled"
+        ),
         CauseKind::Io => format!("{excess} went to file calls{region}"),
         CauseKind::Noise => format!("{excess} went to the scenario's jitter{region} {ranks}"),
         CauseKind::SlowTransfers => format!("{excess} went to slow transfers{region}"),
+        CauseKind::OneAfterAnother if cause.ranks == 1 => {
+            format!("{excess} went to ordinary work{region} that is usually done beside other work")
+        }
         CauseKind::OneAfterAnother => format!(
             "{excess} went to {} working one after another{region}, as while a pipeline fills",
             counted(cause.ranks, "rank")

@@ -10,7 +10,6 @@ use ripplecast_judge::{Report, Size, examine, trial};
 use serde_json::Value;
 
 use crate::in_memory::InMemory;
-use crate::known_issues::FALSE_CLAIMS;
 use crate::support::{Built, assert_near};
 
 /// The single seeds are task farms, but for a coupled job whose network is slow beside a stall, and
@@ -26,8 +25,15 @@ const ONCE_MISSED: &str = "\
     2013581,2014042,2014136,2015234,2100357,2100440,2100799,2101497,2101521,2200042,2200246,\
     2200487,3000330,3000583,3000642,3001495,3001713,3002536,3002739,7001726,7002181,9001429,\
     9001536,20011127,20011134,20011174,20011582";
+/// Pipelines, polling loops, other models' stalls, estimated clocks, and ranks with few peers.
+const MISSED_BY_REPLAY_ALONE: &str = "\
+    30366,304305,2001157,2002744,2003414,2007575,2013288,2100117,2101249,2200553,8200012,8200030,\
+    8200149,8200338,8200343,8300128,8300145,8300166,8300268,9000598,9000920,9002873,41000006,\
+    41000033,41000035,41000066,41001323";
 /// These were once missed too, and now end in "cannot tell".
-const UNDECIDED: &str = "517,25778,2000006,2002402,2002956,2003898,2007346,2012466";
+const UNDECIDED: &str = "\
+    517,25778,2000006,2000583,2002402,2002956,2003898,2006770,2007346,2008747,2012466,2014080,\
+    2200137,3002351";
 
 /// What the judge says of a seed's trace as it is, and in its disguise.
 pub fn reports(seed: u64, case: &Case) -> [Report; 2] {
@@ -112,14 +118,14 @@ pub fn for_each_seed(seeds: &str, take: impl Fn(u64) + Sync) {
     });
 }
 
-/// The outcomes must pass `judge`, and every claim must be true but those of the known issue.
+/// The outcomes must pass `judge`, and every claim must be true.
 fn assert_outcomes(seeds: &str, judge: impl FnOnce(&[(Size, Outcome)]) -> bool) {
     let all = parking_lot::Mutex::new((Vec::new(), Vec::new()));
     for_each_seed(seeds, |seed| {
         let (outcome, is_true) = score(seed);
         let (outcomes, with_false_claims) = &mut *all.lock();
         outcomes.push((Size::of(seed), outcome));
-        with_false_claims.extend((!is_true && !FALSE_CLAIMS.contains(&seed)).then_some(seed));
+        with_false_claims.extend((!is_true).then_some(seed));
     });
     let (outcomes, with_false_claims) = all.into_inner();
     assert!(judge(&outcomes), "the outcomes miss the aim");
@@ -129,6 +135,31 @@ fn assert_outcomes(seeds: &str, judge: impl FnOnce(&[(Size, Outcome)]) -> bool) 
 #[test]
 fn seeds_that_were_once_missed_are_right() {
     assert_outcomes(ONCE_MISSED, |all| all.iter().all(|it| it.1 == Outcome::Right));
+}
+
+#[test]
+fn delays_that_a_replay_of_the_step_does_not_show_are_named() {
+    assert_outcomes(MISSED_BY_REPLAY_ALONE, |all| all.iter().all(|it| it.1 == Outcome::Right));
+}
+
+/// Without marks, the first program's steps are rounds of four, and the stall is 0.6% of one. In the
+/// second, repairing the clocks takes up to 241 us off compute blocks, which widens their scatter.
+#[test]
+fn a_stall_in_a_healthy_step_lies_within_the_bounds_that_the_answer_states() {
+    for (seed, step, stall_ns) in [(2101925, 12, 160_078), (8300034, 3, 244_134)] {
+        let case = Case::simulated(seed);
+        let [plain, disguised] = reports(seed, &case);
+        assert_eq!(plain.outcome, Outcome::Right);
+        assert!(disguised.false_claims.is_empty(), "{disguised:?}");
+        let why = InMemory::new(&trial::disguised(seed, &case, &plain).0).why(step, None).unwrap();
+        let figure = |field: &str| why[field].as_f64().unwrap();
+        let unseen_ns = figure("least_gain_ns").max(figure("scatter_share") * figure("usual_ns"));
+        assert_eq!(why["verdict"], "healthy");
+        assert!(
+            figure("excess_ns") < figure("bound_ns") && f64::from(stall_ns) < unseen_ns,
+            "{why}"
+        );
+    }
 }
 
 /// These were picked for being hard, so their share of "cannot tell" means little.

@@ -1,12 +1,13 @@
 //! Loads that drift, travel or are dealt out anew, and faults that only look like that.
 
+use std::collections::BTreeSet;
 use std::f64::consts::TAU;
 
 use ripplecast_blame::answer::FindingKind;
 
 use crate::books::scatter_ns;
 use crate::sizes::{faults, job};
-use crate::support::{Built, MS, US};
+use crate::support::{Built, MS, US, assert_near};
 
 /// Each rank computes its load times 10 ms, give or take `most_ns`.
 fn loaded([ranks, steps]: [u32; 2], most_ns: i64, load: impl Fn(u32, u32) -> f64) -> Built {
@@ -73,6 +74,39 @@ fn the_peaks_of_loads_that_drift_between_deals_are_stated_as_they_are() {
             assert!(origin.excess_ns.0.max(origin.gain_ns.0) <= mean_ns + 100 * US, "{origin:?}");
         }
     }
+}
+
+/// In one job the loads drift by up to 40% until the next deal. In its twin they are even, and the cores'
+/// paces drift just so.
+#[test]
+fn twins_of_a_drifting_load_and_a_drifting_pace_get_a_few_true_stalls_with_no_cause() {
+    let drift = |rank, step| 1. + 0.4 * drawn([5, rank, step / 20]) * f64::from(step % 20) / 20.;
+    let twin = |load: &dyn Fn(u32, u32) -> f64, pace: &dyn Fn(u32, u32) -> f64| {
+        loaded([16, 120], 150 * US, |rank, step| load(rank, step) * pace(rank, step))
+    };
+    let [built, slowing] = [twin(&drift, &|_, _| 1.), twin(&|_, _| 1., &drift)];
+    let found = built.stalls();
+    assert_eq!(found, slowing.stalls());
+    assert!((6..=10).contains(&found.found), "{found:#?}");
+    for stall in &found.stalls {
+        let origin = stall.origin.as_ref().unwrap();
+        let above_ns = |step| {
+            let mut loads = Vec::from_iter((0..16).map(|rank| drift(rank, step)));
+            loads.sort_by(f64::total_cmp);
+            ((drift(origin.rank.0, step) - loads[7]) * 10. * MS as f64) as i64
+        };
+        let (shown, [first, last]) = (&origin.evidence[0], origin.evidence[0].steps[0]);
+        let within_ns = 300 * US * i64::from(last - first + 1);
+        assert_near(
+            (shown.spent_ns - shown.reference_ns).0,
+            (first..=last).map(above_ns).sum(),
+            within_ns,
+        );
+        assert!(origin.cause.is_none());
+        assert_eq!(built.gain_of(&built.why(stall.step.0)), origin.gain_ns.0);
+    }
+    let deals = BTreeSet::from_iter(found.stalls.iter().map(|stall| stall.step.0 / 20));
+    assert_eq!(deals.len(), 6);
 }
 
 /// A rank's part of the same work, which is dealt out among eight with differences of up to `most`.

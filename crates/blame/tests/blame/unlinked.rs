@@ -37,9 +37,7 @@ fn the_only_rank_that_leaves_a_collective_late_is_the_origin() {
             (Some((2, STEP)), OriginKind::Transfer)
         );
         assert!(why.notes[0].starts_with("No late partner explains"), "{:?}", why.notes);
-        assert!(
-            built.why_rank(STEP, 2).answer.starts_with("Rank 2 itself lost more time in calls")
-        );
+        assert_eq!(place(&built.why_rank(STEP, 2)), Some((2, STEP)));
     }
 }
 

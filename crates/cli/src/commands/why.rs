@@ -169,6 +169,7 @@ pub fn describe_why(text: &mut Text, reply: &Reply<queries::Why>, shorten: bool)
                 CauseKind::SlowTransfers => "slow transfers",
                 CauseKind::Bottleneck => "bottleneck",
                 CauseKind::Io => "file calls",
+                CauseKind::Polling => "polling",
                 CauseKind::Noise => "jitter",
                 CauseKind::OneAfterAnother => "one after another",
             };
@@ -177,6 +178,7 @@ pub fn describe_why(text: &mut Text, reply: &Reply<queries::Why>, shorten: bool)
                 | CauseKind::MoreWork
                 | CauseKind::SlowTransfers
                 | CauseKind::OneAfterAnother
+                | CauseKind::Polling
                 | CauseKind::Io => "-".to_owned(),
                 _ => format!("rank {} (node {})", cause.rank, cause.node),
             };

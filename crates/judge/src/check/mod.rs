@@ -22,6 +22,7 @@ use serde_json::Value;
 use self::cells::Cells;
 pub(crate) use self::diagnosis::RANK_FAULTS;
 pub use self::rows::Rows;
+pub(crate) use self::sentence::ranks_in;
 use crate::Answers;
 use crate::json::{int, list, number};
 

@@ -80,6 +80,12 @@ fn figures(sentence: &str) -> Vec<Figure> {
     found
 }
 
+/// The ranks that some words name, in their order.
+pub(crate) fn ranks_in(words: &str) -> Vec<u32> {
+    let rank = |figure| if let Figure::Rank(rank) = figure { Some(rank) } else { None };
+    figures(words).into_iter().filter_map(rank).collect()
+}
+
 /// The numbers of an answer, each with the name of its field, by the object that holds them.
 #[derive(Default)]
 struct Fields(Vec<Vec<(String, f64)>>);

@@ -50,7 +50,7 @@ function questionCard(visit) {
 
 /** Where time is no rank's, a cause's rank is only the one that the path went through. @param {Cause} cause */
 function whose({ kind, rank, ranks }) {
-  if (['all_ranks', 'more_work', 'slow_transfers', 'one_after_another', 'io'].includes(kind)) return '';
+  if (['all_ranks', 'more_work', 'slow_transfers', 'one_after_another', 'io', 'polling'].includes(kind)) return '';
   return `, on ${ranks > 1 && kind !== 'always_slow' ? `${counted(ranks, 'rank')}, most on ` : ''}rank ${rank}`;
 }
 

@@ -9,11 +9,13 @@ use super::cells::Cell;
 use super::column::{Column, TimeKind};
 use super::peers::PeerGroup;
 use super::references::{Median, SeriesKey, median_in};
-use super::stats::{Histogram, bar, scatter, usual_level};
-use super::thresholds::{DEVIATIONS, FEWEST, LEAST_SHARE, MOST_SCATTER, WIDEST_SCATTER};
+use super::stats::{Histogram, bar, quiet_scatter, scatter, usual_level};
+use super::thresholds::{DEVIATIONS, FEWEST, LEAST_SHARE, MOST_SCATTER, SPIKE, WIDEST_SCATTER};
 
 /// Ratios are kept as whole numbers of this part.
 const UNIT: f64 = 1e-4;
+/// Of two peers only the longer tells, and its ratios scatter by this share of their difference.
+const ONE_SIDED: f64 = 0.6;
 
 /// A cell that has peers.
 #[derive(Clone, Copy)]
@@ -71,7 +73,9 @@ impl Survey {
         });
         let telling = Vec::from_iter(telling.map(|(_, &ratio)| ratio));
         let (own, least) = (scatter(&telling), key.1.kind.least_share());
-        let capped = own.min(MOST_SCATTER.max(least));
+        // Stalls in about every other step pass for scatter, but for the changes between like steps.
+        let quiet = if DEVIATIONS * own > least { SPIKE * quiet_scatter(&telling) } else { own };
+        let capped = own.min(MOST_SCATTER.max(least)).min(quiet);
         let level =
             |scatter: f64| (usual_level(&ratios, (DEVIATIONS * scatter).max(least)) / UNIT) as u32;
         let (narrow, wide) = (level(capped), (own > capped).then(|| level(own)));
@@ -79,7 +83,7 @@ impl Survey {
             .insert((rank, key.1), vec![([narrow, wide.unwrap_or(narrow)], steps.len() as u32)]);
         // Of two peers, the one that tells may be the one that stalls all the time.
         let own = match (4 * telling.len() >= ratios.len(), peers.ranks.len() < FEWEST) {
-            (true, true) => capped,
+            (true, true) => capped / ONE_SIDED,
             (true, false) => own.min(WIDEST_SCATTER),
             (false, true) => return,
             (false, false) => 0.,

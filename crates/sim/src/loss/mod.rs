@@ -36,7 +36,7 @@ pub use passes::{Part, Pass, Reading};
 pub use peers::PeerGroup;
 pub(crate) use select::{Mend, Mended, Scope};
 pub use select::{Selected, Stage};
-pub use stats::{stand_out, usual_level};
+pub use stats::{quiet_scatter, stand_out, usual_level};
 pub use table::{LossTable, StepReference};
 
 /// Goes up whenever the same work would give another table, or the table gets another layout.

@@ -75,6 +75,30 @@ pub(super) fn scatter(values: &[f64]) -> f64 {
     median(changes.filter(|change| change.is_finite())) / 0.954
 }
 
+/// The same from the smaller changes between nearby values, less their trend. Neither a drift nor stalls
+/// in most steps add to it, but a short series gives it less exactly.
+pub fn quiet_scatter(values: &[f64]) -> f64 {
+    let change = |(one, other): (&f64, &f64)| (other - one) / one.min(*other);
+    let changes = |apart: usize| values.iter().zip(&values[apart.min(values.len())..]).map(change);
+    let lowest = |mut all: Vec<f64>, parts: usize| match all.len() {
+        0 => 0.,
+        count => *all.select_nth_unstable_by((count - 1) / parts, f64::total_cmp).1,
+    };
+    let sizes = |trend: f64| {
+        let each = (1..=FEWEST)
+            .flat_map(|apart| changes(apart).map(move |it| (it - trend * apart as f64).abs()));
+        // For a normal distribution a quarter of the changes are under 0.45 deviations.
+        lowest(each.collect(), 4) / 0.45
+    };
+    let trend = lowest(changes(1).collect(), 2);
+    let against = changes(1).filter(|change| change * trend <= 0.).count();
+    if against == 0 || values.len() > USUAL_PARTS && 4 * against < values.len() {
+        sizes(trend)
+    } else {
+        sizes(0.)
+    }
+}
+
 /// The lowest level that positive values keep for an eighth of their number, which is one of them.
 /// Values that lie up to `reach`, a share, above the lowest eighth belong to that level. A level that
 /// eight values keep is enough, if it is [`SPIKE`] times as low.
