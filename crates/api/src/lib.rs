@@ -32,7 +32,10 @@ pub use runs::{
     StepTimes, VariantSummary, Wait,
 };
 pub use tokens::{OwnerProof, Revoked, Token, TokenRequest, hash_token};
-pub use traces::{Deleted, Finding, Health, RestepRequest, TraceInfo, TraceList, TraceSummary};
+pub use traces::{
+    Deleted, Finding, Health, RestepRequest, SnapshotInfo, SnapshotRequest, TraceInfo, TraceList,
+    TraceSummary,
+};
 
 /// In a reply, the version that the server's catalogue has reached. In a call that changes
 /// something, one from an earlier reply: the change then undoes nothing that happened later.

@@ -70,8 +70,30 @@ pub struct TraceInfo {
     pub run: Option<RunId>,
     pub progress: Option<Progress>,
     pub error: Option<ApiError>,
+    /// Present if it is a snapshot.
+    pub snapshot: Option<SnapshotInfo>,
     #[serde(flatten)]
     pub summary: Option<TraceSummary>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SnapshotInfo {
+    /// The name of the job's trace, which may have been deleted since.
+    pub of: String,
+    pub taken_unix_ms: u64,
+    pub temporary: bool,
+}
+
+/// Asks for the complete steps of an open trace, as a trace of their own.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct SnapshotRequest {
+    /// Left out, the trace's name with `@` and the next number.
+    pub name: Option<String>,
+    /// Whether it may be shared with others who watch the job, and removed a minute after a newer one.
+    pub temporary: bool,
+    /// One user's requests with the same key make one snapshot, so that they can be repeated.
+    pub key: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

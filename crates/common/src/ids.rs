@@ -10,7 +10,7 @@ use utoipa::ToSchema;
 
 use crate::ApiError;
 
-const MAX_NAME_BYTES: usize = 128;
+pub const MAX_NAME_BYTES: usize = 128;
 
 /// One trace. Deleting a trace frees its name, but never its id.
 #[derive(

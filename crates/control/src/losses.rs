@@ -55,6 +55,19 @@ fn seal(trace: &Trace) -> Option<Seal> {
     postcard::from_bytes(&trace.seal).ok()
 }
 
+impl Catalogue {
+    /// How many chunks each owner must have: those of its seal, or else of its largest snapshot.
+    pub fn sealed_chunks(&self) -> BTreeMap<Owner, u64> {
+        let mut seals = Vec::from_iter(self.traces.values().filter_map(|trace| {
+            Some((trace.snapshot.is_none(), seal(trace)?.chunks, Owner::Trace(trace.chunks_of.0)))
+        }));
+        seals.sort_unstable();
+        let mut chunks = Chunks::new();
+        chunks.extend(seals.into_iter().map(|(_, count, owner)| (owner, count)));
+        chunks
+    }
+}
+
 impl Losses {
     /// Holds a count against the seals. Says whether it suspects a loss that it cannot confirm.
     fn note(&mut self, sealed: &Chunks, stock: Option<&Stock>, earlier: Option<&Stock>) -> bool {
@@ -104,9 +117,7 @@ impl Control {
     /// Counts the missing copies, and takes note of what has none.
     pub(crate) async fn count_with_losses(&self, store: &Store) -> Health {
         // First, so that every chunk of its seals was saved before the counts.
-        let catalogue = self.catalogue();
-        let seals = catalogue.traces.values().filter_map(|it| seal(it));
-        let sealed: Chunks = seals.map(|seal| (seal.root.owner, seal.chunks)).collect();
+        let sealed = self.catalogue().sealed_chunks();
         let known = self.0.losses.lock().lost.clone();
         let mut losses =
             Losses { lost: known.clone(), begun: Some(Instant::now()), ..Losses::default() };
@@ -140,7 +151,9 @@ impl Control {
         let (known, mut report, mut listed) =
             (self.0.losses.lock(), LossReport::default(), BTreeSet::new());
         for trace in catalogue.traces.values() {
-            let Some(owner) = seal(trace).map(|seal| seal.root.owner) else { continue };
+            let Some(owner) = seal(trace).map(|_| Owner::Trace(trace.chunks_of.0)) else {
+                continue;
+            };
             let is_unchecked = known.unchecked.contains(&owner);
             report.unchecked_traces += u64::from(is_unchecked);
             if let Some(&lost) = known.lost.get(&owner) {

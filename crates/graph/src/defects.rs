@@ -280,7 +280,7 @@ pub(crate) fn find(
             label: format!("trimmed to step {step}, since {lacks}"),
         })),
         // A job may hang in its first step, and its reports still show where.
-        None if cut_off.iter().any(|rank| rank.has_report) => Ok(Some(Defect {
+        None if cut_off.iter().any(|rank| rank.reported_ns.is_some()) => Ok(Some(Defect {
             last_step: None,
             label: format!("no step is complete, since {lacks}"),
         })),
@@ -292,7 +292,7 @@ pub(crate) fn find(
 }
 
 /// "rank 3 is", or "ranks 3, 4 and 2 others are".
-fn name(ranks: &[&RankSurvey]) -> String {
+pub(crate) fn name(ranks: &[&RankSurvey]) -> String {
     let mut names: Vec<_> =
         ranks.iter().take(NAMED_RANKS).map(|rank| rank.rank.to_string()).collect();
     if ranks.len() > NAMED_RANKS {

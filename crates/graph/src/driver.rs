@@ -13,10 +13,11 @@ use crate::habits::Library;
 use crate::health::{Findings, Tally};
 use crate::read::{Fates, Reading};
 use crate::survey::{RankSurvey, sample_below};
+use crate::trim::Trim;
 use crate::{
     BuildError, Partners, Recipe, Report, Seam, StretchReport, StretchSpec, Survey, SurveySpec,
 };
-use crate::{defects, plan, shards, steps, windows};
+use crate::{defects, plan, shards, steps, trim, windows};
 
 /// About how many events are sampled to notice wrong clocks.
 const SAMPLED_EVENTS: u64 = 1 << 16;
@@ -36,6 +37,8 @@ pub struct Input {
     pub undeclared: Vec<RankId>,
     /// Overrides the marks of the events.
     pub steps: Option<StepChoice>,
+    /// Whether the job is still running, so that only its complete steps are wanted.
+    pub is_snapshot: bool,
     pub accepted: Accepted,
     pub tuning: Tuning,
 }
@@ -221,8 +224,13 @@ async fn settle_reading(
     };
     scale(&mut spec, input.events);
     sample(&mut spec, input.events, false);
+    let is_running = input.is_snapshot && !input.undeclared.is_empty();
+    spec.seeks_alignment = is_running;
     let mut survey = look(workers, &spec).await?;
     let mut findings = Findings::new(input.accepted != Accepted::Nothing);
+    if is_running {
+        trim::refuse_silence(&survey, input)?;
+    }
     defects::refuse_empty(&survey)?;
 
     if survey.ranks.iter().any(|rank| !rank.clock.is_empty()) {
@@ -232,7 +240,10 @@ async fn settle_reading(
     spec.seek_steps = None;
     let mut is_stale = !spec.reading.clocks.iter().all(Clock::is_exact);
     if survey.steps.is_empty() {
-        (survey, is_stale) = settle_steps(workers, &mut spec, survey, (input, choice)).await?;
+        (survey, is_stale) = match is_running {
+            true => (steps_so_far(workers, &mut spec, survey, (input, choice)).await?, false),
+            false => settle_steps(workers, &mut spec, survey, (input, choice)).await?,
+        };
         findings.steps_from = spec.reading.rule.as_ref().map(|rule| rule.description.clone());
     } else if survey.is_glance {
         (survey, is_stale) = (look(workers, &spec).await?, false);
@@ -240,6 +251,15 @@ async fn settle_reading(
     if survey.ranks.iter().any(|rank| spec.sampling.is_too_dense(rank.halves)) {
         sample(&mut spec, input.events.max(messages(&survey)), true);
         is_stale = true;
+    }
+    if is_running {
+        if is_stale {
+            survey = look(workers, &spec).await?;
+        }
+        scale(&mut spec, survey.events());
+        sample(&mut spec, survey.events().max(messages(&survey)), true);
+        survey = trim::to_complete_steps(workers, &mut spec, &survey, input).await?;
+        (findings.partial, is_stale) = (Some(trim::label(&survey)), false);
     }
     survey = list_uneven_channels(workers, &spec, survey, is_stale).await?;
     spec.reading.fates = Fates::of(&survey);
@@ -251,9 +271,13 @@ async fn settle_reading(
 
     let clocks_agree = survey.balance == 0 || !clock::breaks_causality(&survey);
     let found_steps = spec.reading.rule.is_some();
-    let defect = defects::find(&survey, input, found_steps, clocks_agree, &mut findings);
+    let defect = match is_running {
+        true => Ok(None),
+        false => defects::find(&survey, input, found_steps, clocks_agree, &mut findings),
+    };
     if let Some(defect) = findings.waive(defect)? {
-        spec.reading.last_step = defect.last_step;
+        spec.reading.trims =
+            defect.last_step.map_or(Vec::new(), |step| vec![Trim::Step(step); ranks as usize]);
         findings.partial = Some(defect.label);
         scale(&mut spec, survey.events());
         sample(&mut spec, survey.events().max(messages(&survey)), true);
@@ -263,7 +287,7 @@ async fn settle_reading(
     spec.reading.limits = findings.count_unmatched(&survey)?;
 
     let mut stale = !spec.reading.limits.is_empty();
-    if clock::needs_repair(&survey, input.header.partial, &mut findings)? {
+    if clock::needs_repair(&survey, partial || is_running, &mut findings)? {
         let sampled = (CLOCK_EVENTS.0 * u64::from(ranks)).max(CLOCK_EVENTS.1);
         let closer = SurveySpec {
             sample_below: sample_below(sampled, survey.events().max(messages(&survey))),
@@ -320,6 +344,33 @@ async fn settle_steps(
     Ok((survey, is_stale))
 }
 
+/// The same for a running job. A rank's step ends with the mark that it made last, so the ranks agree
+/// on that best if all are read up to one place of the program.
+async fn steps_so_far(
+    workers: &mut impl Workers,
+    spec: &mut SurveySpec,
+    mut glance: Survey,
+    (input, choice): (&Input, &StepChoice),
+) -> Result<Survey, BuildError> {
+    for (rank, clock) in glance.ranks.iter_mut().zip(&spec.reading.clocks) {
+        rank.computed_at_ns = rank.computed_at_ns.map(|local_ns| clock.converted(local_ns));
+    }
+    for trim in trim::alignments(&glance).filter(|_| !matches!(choice, StepChoice::Region(_))) {
+        let mut aligned = SurveySpec { seek_steps: Some(choice.clone()), ..spec.clone() };
+        aligned.reading.trims = vec![trim; glance.ranks.len()];
+        let aligned = look(workers, &aligned).await?;
+        if 4 * aligned.events() >= glance.events() {
+            glance = aligned;
+            break;
+        }
+    }
+    let mut clues = Vec::from_iter(glance.ranks.into_iter().filter_map(|rank| Some(*rank.clues?)));
+    let paths = glance.paths.values().map(String::as_str);
+    let rule = steps::Rule::choose(choice, &mut clues, paths, input.header.first_step, true)?;
+    spec.reading.rule = Some(rule.continued());
+    look(workers, spec).await
+}
+
 /// Surveys until all uneven channels are listed, and at least once if `survey` is stale.
 async fn list_uneven_channels(
     workers: &mut impl Workers,
@@ -335,7 +386,10 @@ async fn list_uneven_channels(
     if is_stale { look(workers, spec).await } else { Ok(survey) }
 }
 
-async fn look(workers: &mut impl Workers, spec: &SurveySpec) -> Result<Survey, BuildError> {
+pub(crate) async fn look(
+    workers: &mut impl Workers,
+    spec: &SurveySpec,
+) -> Result<Survey, BuildError> {
     let survey = workers.survey(spec).await?;
     Ok(workers.compute(|| survey.sorted()).await)
 }

@@ -28,13 +28,14 @@ mod steps;
 mod stretch;
 mod survey;
 mod table;
+mod trim;
 mod window;
 mod windows;
 
 pub use driver::{Accepted, Built, Input, Tuning, Workers, build};
 pub use error::BuildError;
 pub use health::{Finding, Report};
-pub use memory::{Effort, MemoryGraph, build_as};
+pub use memory::{Effort, MemoryGraph, build_as, build_snapshot};
 pub use memory::{build_in_memory, build_in_memory_with, build_with_effort, build_with_steps};
 pub use read::Chunks;
 pub use recipe::{BUILD_BYTES, Groups, Recipe};

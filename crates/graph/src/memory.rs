@@ -56,6 +56,11 @@ pub fn build_with_effort(
     build(trace, Input { tuning, ..Input::default() })
 }
 
+/// Up to the last step that the undeclared ranks have finished.
+pub fn build_snapshot(trace: &MemoryTrace, tuning: Tuning) -> Result<MemoryGraph, BuildError> {
+    Ok(build(trace, Input { tuning, is_snapshot: true, ..Input::default() })?.0)
+}
+
 /// With other steps than those that the trace marks.
 pub fn build_with_steps(trace: &MemoryTrace, steps: StepChoice) -> Result<MemoryGraph, BuildError> {
     build_as(trace, Some(steps), Accepted::Nothing)

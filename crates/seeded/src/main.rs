@@ -20,6 +20,7 @@ mod network;
 mod promises;
 mod restarts;
 mod scale;
+mod snapshots;
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -86,6 +87,8 @@ enum Check {
     Losses,
     /// Recoveries, restores, trials and cloned folders lose nothing else, and mix no two histories
     Histories,
+    /// Snapshots of a job that uploads through faults never change, and change nothing of its trace
+    Snapshots,
 }
 
 impl Check {
@@ -217,6 +220,9 @@ impl Cli {
             Check::Losses => scale::losses(scale::settings(servers.or(Some(5))), &history, rng)?,
             Check::Histories => {
                 histories::run(histories::settings(&mut rng, servers), &history, rng)?
+            }
+            Check::Snapshots => {
+                snapshots::run(snapshots::settings(&mut rng, servers), &history, rng)?
             }
             Check::Outage => scale::outage(scale::settings(servers), &history, rng)?,
         };

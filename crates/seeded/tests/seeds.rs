@@ -74,6 +74,11 @@ fn recoveries_restores_trials_and_cloned_folders_change_no_answer() {
 }
 
 #[test]
+fn snapshots_and_their_sealed_trace_answer_as_if_they_had_come_at_once() {
+    run(&["snapshots", "0..12"]);
+}
+
+#[test]
 fn a_seed_repeats_exactly() {
     let hash = |seed| {
         let (said, complaints) = run(&["promises", seed]);

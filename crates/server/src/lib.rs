@@ -20,6 +20,7 @@ mod memory;
 pub mod query;
 pub mod run;
 mod scheduler;
+pub mod snapshot;
 mod start;
 mod stuck;
 mod upgrade;
@@ -37,6 +38,7 @@ pub use start::{plain_address, yield_to_control};
 /// Each driver adds its handlers, job runners and background tasks, before any request is served.
 fn register(server: &Arc<Server>) {
     collect::register(server);
+    snapshot::register(server);
     hot::register(server);
     build::register(server);
     run::register(server);

@@ -41,7 +41,8 @@ pub struct Bundle {
 pub struct Expected {
     /// It is an open trace, whose chunks nothing refers to.
     pub is_open: bool,
-    pub sealed: Option<SealedTrace>,
+    /// Those that have their chunks or their manifests under it.
+    pub sealed: Vec<SealedTrace>,
     pub blobs: Vec<BlobRef>,
 }
 
@@ -115,7 +116,7 @@ impl Store {
             let group = Group { owner, number };
             let mut seen = self.list_all(group, None, &sources).await?;
             let blobs = blobs.iter().copied().filter(|id| id.group() == number);
-            let expected = Vec::from_iter(blobs.chain(expected.sealed_ids(number).await?));
+            let expected = Vec::from_iter(blobs.chain(expected.sealed_ids(group).await?));
             // A seal outranks any vote, and an adopted server may bring another history's.
             let named = expected.iter().filter_map(|id| Some((*id, seen.0.get(id)?.clone())));
             let named = Vec::from_iter(named);
@@ -170,13 +171,15 @@ impl Store {
 }
 
 impl Expected {
-    /// A group's manifest, and all that it names.
-    async fn sealed_ids(&self, group: u32) -> Result<Vec<Id>, StoreError> {
-        let Some(sealed) = &self.sealed else { return Ok(Vec::new()) };
-        let mut ids = Vec::from_iter(sealed.manifest_id(group));
-        let ranks = group.saturating_mul(GROUP_RANKS)..sealed.seal().ranks;
-        for rank in ranks.take(GROUP_RANKS as usize) {
-            ids.extend(manifest::ids(&*sealed.rank(RankId(rank)).await?));
+    /// The manifests and the chunks that the seals have in a group.
+    async fn sealed_ids(&self, Group { owner, number }: Group) -> Result<BTreeSet<Id>, StoreError> {
+        let listed = self.sealed.iter().filter(|sealed| sealed.seal().root.owner == owner);
+        let mut ids = BTreeSet::from_iter(listed.filter_map(|sealed| sealed.manifest_id(number)));
+        for sealed in self.sealed.iter().filter(|sealed| sealed.owner() == owner) {
+            let ranks = number.saturating_mul(GROUP_RANKS)..sealed.seal().ranks;
+            for rank in ranks.take(GROUP_RANKS as usize) {
+                ids.extend(manifest::ids(&*sealed.rank(RankId(rank)).await?));
+            }
         }
         Ok(ids)
     }

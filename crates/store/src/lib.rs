@@ -56,6 +56,7 @@ mod lost_packs;
 mod manifest;
 mod names;
 mod pack;
+mod prefix;
 mod pull;
 mod reach;
 mod read;

@@ -2,7 +2,8 @@
 //!
 //! A group's manifest lists its ranks; a trace's root lists the hashes of its groups' manifests.
 //! Both are a version byte and then postcard. A manifest may go on to list *leftovers*: what had
-//! arrived and is no part of the trace, such as chunks beyond a gap.
+//! arrived and is no part of the trace, such as chunks beyond a gap. A root may go on to name
+//! the owner of the chunks.
 
 use bytes::Bytes;
 use ripplecast_trace::{ChunkHash, RankDeclaration, RankHasher, RankId};
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::inventory::Sightings;
 use crate::record::{Id, Key};
 use crate::write::declaration_record;
-use crate::{ChunkInfo, RankManifest, StoreError};
+use crate::{ChunkInfo, Owner, RankManifest, StoreError};
 
 const VERSION: u8 = 1;
 /// Bounds the search among the variants that earlier releases took, to about 20 ms.
@@ -27,6 +28,16 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<Vec<T>, StoreError> {
     items.ok_or_else(|| {
         StoreError::Invalid("the trace was sealed by another release; import it again".into())
     })
+}
+
+/// `chunks_of` is given for a [prefix](crate::prefix), whose chunks lie under another owner.
+pub fn encode_root(manifests: &[ChunkHash], chunks_of: Option<Owner>) -> Bytes {
+    let Some(owner) = chunks_of else { return encode(manifests) };
+    postcard::to_extend(&owner, encode(manifests).to_vec()).expect("an owner serialises").into()
+}
+
+pub fn chunks_of(root: &[u8]) -> Option<Owner> {
+    postcard::from_bytes::<(Vec<ChunkHash>, Owner)>(root.get(1..)?).ok().map(|(_, owner)| owner)
 }
 
 pub fn encode_group(ranks: &[RankManifest], leftovers: &[Id]) -> Bytes {

@@ -22,7 +22,7 @@ use crate::record::{GROUP_RANKS, Group, Id, Key, Record, batches};
 use crate::spread::MAX_DIRECT;
 use crate::store::BULK_TIMEOUT;
 use crate::write::Fence;
-use crate::{COPIES, Owner, Seal, Store, StoreError};
+use crate::{COPIES, Owner, RankManifest, Seal, Store, StoreError};
 
 const GROUPS_AT_ONCE: usize = 128;
 /// In a large cluster, the steward hands the groups out in this many shares.
@@ -51,11 +51,13 @@ impl Request for SealTrace {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct SealGroup {
-    group: Group,
-    ranks: u32,
+pub(crate) struct SealGroup {
+    pub group: Group,
+    pub ranks: u32,
     /// If given, ranks that are not whole are cut to the prefix that these servers have.
-    cut: Option<Sources>,
+    pub cut: Option<Sources>,
+    /// Whose manifest it is: the group's owner's, or a [prefix](crate::prefix)'s.
+    pub listed_under: Owner,
 }
 
 impl Request for SealGroup {
@@ -92,6 +94,10 @@ struct State {
     whole: BTreeMap<u32, GroupSeal>,
     /// The number and outcome of the latest attempt.
     latest: Option<(u64, Result<Sealing, StoreError>)>,
+}
+
+fn members(group: Group, ranks: u32) -> impl Iterator<Item = RankId> + Clone {
+    (group.number * GROUP_RANKS..ranks).take(GROUP_RANKS as usize).map(RankId)
 }
 
 impl Store {
@@ -165,7 +171,12 @@ impl Store {
         SealTrace { owner, ranks, cut }: SealTrace,
         whole: &mut BTreeMap<u32, GroupSeal>,
     ) -> Result<Sealing, StoreError> {
-        let check = |number, cut| SealGroup { group: Group { owner, number }, ranks, cut };
+        let check = |number, cut| SealGroup {
+            group: Group { owner, number },
+            ranks,
+            cut,
+            listed_under: owner,
+        };
         let remaining = |done: &BTreeMap<u32, GroupSeal>| -> Vec<u32> {
             (0..ranks.div_ceil(GROUP_RANKS)).filter(|number| !done.contains_key(number)).collect()
         };
@@ -191,24 +202,34 @@ impl Store {
                 return Ok(Sealing::Waiting(reason));
             }
         }
+        self.seal_groups((owner, owner), ranks, &groups).await.map(Sealing::Sealed)
+    }
 
+    /// Stores the root of all the groups' manifests.
+    pub(crate) async fn seal_groups(
+        &self,
+        (owner, listed_under): (Owner, Owner),
+        ranks: u32,
+        groups: &BTreeMap<u32, GroupSeal>,
+    ) -> Result<Seal, StoreError> {
         let manifests: Vec<_> = groups.values().map(|group| group.manifest).collect();
-        let root = self.put(owner, manifest::encode(&manifests)).await?;
+        let root = manifest::encode_root(&manifests, (owner != listed_under).then_some(owner));
+        let root = self.put(listed_under, root).await?;
         let sum =
             |field: fn(&GroupSeal) -> u64| groups.values().map(field).fold(0, u64::saturating_add);
-        Ok(Sealing::Sealed(Seal {
+        Ok(Seal {
             root,
             ranks,
             missing_ranks: sum(|group| group.missing_ranks) as u32,
             chunks: sum(|group| group.chunks),
             events: sum(|group| group.events),
             bytes: sum(|group| group.bytes),
-        }))
+        })
     }
 
     /// Adds groups to `whole`, and if one is not whole gives the reason. The next check then begins
     /// with one that was not.
-    async fn check(
+    pub(crate) async fn check(
         &self,
         mut requests: Vec<SealGroup>,
         whole: &mut BTreeMap<u32, GroupSeal>,
@@ -254,14 +275,13 @@ impl Store {
 
     async fn seal_group(
         &self,
-        SealGroup { group, ranks, cut }: SealGroup,
+        SealGroup { group, ranks, cut, listed_under }: SealGroup,
     ) -> Result<Sealing<GroupSeal>, StoreError> {
         let Group { owner, number } = group;
-        let members = (number * GROUP_RANKS..ranks).take(GROUP_RANKS as usize).map(RankId);
         // While ranks are still uploading, one key's listing is enough to tell.
         let key = |rank| Some(Key::Declaration { rank });
         let is_undeclared = |&rank: &_| self.0.packs.entries(group, key(rank)).is_empty();
-        if let Some(rank) = members.clone().find(is_undeclared).filter(|_| cut.is_none())
+        if let Some(rank) = members(group, ranks).find(is_undeclared).filter(|_| cut.is_none())
             && let seen = self.list_holders(group, key(rank)).await?
             && seen.0.is_empty()
             && let Verdict::Short { reason, .. } = manifest::check_rank(rank, &[], &seen)
@@ -272,25 +292,13 @@ impl Store {
             Some(sources) => self.list_all(group, None, sources).await?,
             None => self.list_holders(group, None).await?,
         };
-        self.drop_losers(owner, &mut sightings).await?;
-        let declared =
-            members.clone().flat_map(|rank| sightings.variants(Key::Declaration { rank }));
-        let ids: Vec<_> = declared.map(|(id, _)| id).collect();
-        let declarations = self.read_sighted(Wanted { owner, ids: &ids, size_bytes: 0 }).await?;
-        let declarations: Vec<RankDeclaration> =
-            declarations.iter().filter_map(|bytes| postcard::from_bytes(bytes).ok()).collect();
-
-        let mut manifests = Vec::new();
-        for rank in members {
-            manifests.push(match manifest::check_rank(rank, &declarations, &sightings) {
-                Verdict::Whole(manifest) => manifest,
-                Verdict::Short { prefix, .. } if cut.is_some() => prefix,
-                Verdict::Short { reason, .. } => return Ok(Sealing::Waiting(reason)),
-            });
-        }
+        let manifests = match self.manifests(group, ranks, &mut sightings, cut.is_some()).await? {
+            Sealing::Sealed(manifests) => manifests,
+            Sealing::Waiting(reason) => return Ok(Sealing::Waiting(reason)),
+        };
 
         // What was seen may never have been acknowledged, and other bytes still could be. A trace
-        // that is cut takes none any more.
+        // that is cut takes none any more, and a prefix decides nothing for its trace.
         let layout = self.layout();
         let ids: Vec<_> = manifests.iter().flat_map(manifest::ids).collect();
         let is_settled = cut.is_some() || layout.term(group) == 0;
@@ -334,9 +342,37 @@ impl Store {
             self.save_chosen(&layout, owner, records, None).await?;
         } else {
             let fence = if cut.is_some() { Fence::None } else { Fence::Terms(layout.epoch) };
-            self.replicate_under(&layout, owner, records, fence, None).await?;
+            self.replicate_under(&layout, listed_under, records, fence, None).await?;
         }
         Ok(Sealing::Sealed(sealed))
+    }
+
+    /// Holds each of a group's ranks against its declaration, and drops the losers from `sightings`.
+    pub(crate) async fn manifests(
+        &self,
+        group: Group,
+        ranks: u32,
+        sightings: &mut Sightings,
+        may_cut: bool,
+    ) -> Result<Sealing<Vec<RankManifest>>, StoreError> {
+        let (owner, members) = (group.owner, members(group, ranks));
+        self.drop_losers(owner, sightings).await?;
+        let declared =
+            members.clone().flat_map(|rank| sightings.variants(Key::Declaration { rank }));
+        let ids: Vec<_> = declared.map(|(id, _)| id).collect();
+        let declarations = self.read_sighted(Wanted { owner, ids: &ids, size_bytes: 0 }).await?;
+        let declarations: Vec<RankDeclaration> =
+            declarations.iter().filter_map(|bytes| postcard::from_bytes(bytes).ok()).collect();
+
+        let mut manifests = Vec::new();
+        for rank in members {
+            manifests.push(match manifest::check_rank(rank, &declarations, sightings) {
+                Verdict::Whole(manifest) => manifest,
+                Verdict::Short { prefix, .. } if may_cut => prefix,
+                Verdict::Short { reason, .. } => return Ok(Sealing::Waiting(reason)),
+            });
+        }
+        Ok(Sealing::Sealed(manifests))
     }
 
     /// A seal fixes `ids` as an acknowledgement would, so it too needs three copies or a note.

@@ -12,7 +12,7 @@ use tokio::sync::OnceCell;
 
 use crate::read::Wanted;
 use crate::record::{GROUP_RANKS, Group, Id, Key, batches};
-use crate::{RankManifest, Seal, Standing, Store, StoreError, manifest};
+use crate::{BlobRef, Owner, RankManifest, Seal, Standing, Store, StoreError, manifest};
 
 const CACHED_MANIFESTS: usize = 256;
 const RANKS_AHEAD: usize = 8;
@@ -24,6 +24,9 @@ type Manifest = Arc<OnceCell<Vec<Arc<RankManifest>>>>;
 pub struct SealedTrace {
     store: Store,
     seal: Seal,
+    /// Of the chunks. That of the manifests is the root's.
+    owner: Owner,
+    /// Their manifests. An open trace has none.
     groups: Arc<[ChunkHash]>,
     cached: Arc<Mutex<VecDeque<(u32, Manifest)>>>,
 }
@@ -36,7 +39,17 @@ impl Store {
     /// The same for a caller that has read the seal's root.
     pub fn open_trace_from(&self, seal: &Seal, root: &[u8]) -> Result<SealedTrace, StoreError> {
         let groups = manifest::decode(root)?.into();
-        Ok(SealedTrace { store: self.clone(), seal: *seal, groups, cached: Arc::default() })
+        let owner = manifest::chunks_of(root).unwrap_or(seal.root.owner);
+        Ok(SealedTrace { store: self.clone(), seal: *seal, owner, groups, cached: Arc::default() })
+    }
+
+    /// Reads an open trace as far as its holders have it when each group is first asked for. It stores
+    /// nothing, and its seal tells only the ranks.
+    pub fn open_prefix(&self, owner: Owner, ranks: u32) -> SealedTrace {
+        let root = BlobRef { owner, hash: ChunkHash::of(&[]), bytes: 0 };
+        let seal = Seal { root, ranks, missing_ranks: ranks, chunks: 0, events: 0, bytes: 0 };
+        let (groups, cached) = Default::default();
+        SealedTrace { store: self.clone(), seal, owner, groups, cached }
     }
 }
 
@@ -45,9 +58,14 @@ impl SealedTrace {
         &self.seal
     }
 
+    /// What its chunks are stored under.
+    pub fn owner(&self) -> Owner {
+        self.owner
+    }
+
     /// The servers where a rank can be read without the network, once any repair is done.
     pub fn holders(&self, rank: RankId) -> Vec<ServerId> {
-        self.store.holders(self.seal.root.owner, rank)
+        self.store.holders(self.owner, rank)
     }
 
     /// The same as it would be if these servers were up, so that it does not change when one is lost.
@@ -55,7 +73,7 @@ impl SealedTrace {
         &self,
         servers: I,
     ) -> impl Fn(RankId) -> Vec<ServerId> + use<I> {
-        let (layout, owner) = (self.store.layout(), self.seal.root.owner);
+        let (layout, owner) = (self.store.layout(), self.owner);
         let away = layout.with(|standing| standing != Standing::Up);
         let layout = layout.with_return_of(&Vec::from_iter(servers.filter(|it| away.contains(it))));
         move |rank| layout.holders(Group { owner, number: rank.0 / GROUP_RANKS })
@@ -65,12 +83,29 @@ impl SealedTrace {
         let ranks = self.seal.ranks;
         let unknown = || StoreError::Invalid(format!("there is no rank {rank} among {ranks}"));
         let group = rank.0 / GROUP_RANKS;
-        let id = self.manifest_id(group).ok_or_else(unknown)?;
+        if rank.0 >= ranks {
+            return Err(unknown());
+        }
         let cell = self.cell(group);
-        let load =
-            || async { manifest::decode(&self.store.read_one(self.seal.root.owner, id, 0).await?) };
+        let load = || async {
+            match self.manifest_id(group) {
+                Some(id) => {
+                    manifest::decode(&self.store.read_one(self.seal.root.owner, id, 0).await?)
+                }
+                None => {
+                    self.store.list_prefix(Group { owner: self.owner, number: group }, ranks).await
+                }
+            }
+        };
         let members = cell.get_or_try_init(load).await?;
         members.get((rank.0 % GROUP_RANKS) as usize).cloned().ok_or_else(unknown)
+    }
+
+    /// How many chunks all its ranks have.
+    pub async fn count_chunks(&self) -> Result<u64, StoreError> {
+        let ranks = stream::iter(0..self.seal.ranks).map(|rank| self.rank(RankId(rank)));
+        let add = |sum, rank: Arc<RankManifest>| async move { Ok(sum + rank.chunks.len() as u64) };
+        ranks.buffered(CACHED_MANIFESTS / 2 * GROUP_RANKS as usize).try_fold(0, add).await
     }
 
     /// None if the trace has no such group.
@@ -109,7 +144,7 @@ impl SealedTrace {
     /// leaves the bytes in the cache of the thread that wants them.
     pub fn read_here(&self, ranks: &[RankId], numbers: Range<u32>) -> Option<Vec<Chunk>> {
         let Some(first) = ranks.first() else { return Some(Vec::new()) };
-        let (group, log) = (first.0 / GROUP_RANKS, self.store.0.packs.log(self.seal.root.owner)?);
+        let (group, log) = (first.0 / GROUP_RANKS, self.store.0.packs.log(self.owner)?);
         let cell = self.cell(group);
         if !cell.initialized() {
             let id = self.manifest_id(group)?;
@@ -164,7 +199,7 @@ impl SealedTrace {
 
     async fn read_batch(&self, batch: Batch) -> Result<Vec<Chunk>, StoreError> {
         let Batch { places, ids, size_bytes } = batch;
-        let wanted = Wanted { owner: self.seal.root.owner, ids: &ids, size_bytes };
+        let wanted = Wanted { owner: self.owner, ids: &ids, size_bytes };
         let found = places.into_iter().zip(self.store.read(wanted).await?);
         Ok(found.map(|((rank, number), bytes)| Chunk { rank, number, bytes }).collect())
     }
@@ -172,7 +207,7 @@ impl SealedTrace {
     /// Fails unless each of these chunks and declarations, of one group, had arrived before the seal.
     /// Gives those that lie beyond a rank's declared count, whose bytes the seal has not fixed.
     pub(crate) async fn check_known(&self, ids: Vec<Id>) -> Result<Vec<Id>, StoreError> {
-        let (owner, mut unlisted, mut beyond) = (self.seal.root.owner, Vec::new(), Vec::new());
+        let (owner, mut unlisted, mut beyond) = (self.owner, Vec::new(), Vec::new());
         let mut leftovers = None::<BTreeSet<Id>>;
         for id in ids {
             let Some(StoreError::Conflict { rank, number }) = id.key.conflict() else { continue };

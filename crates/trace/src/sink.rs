@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, MAX_RANKS, RankDeclaration, RankId};
+use crate::{Chunk, ChunkBody, MAX_RANKS, Nanos, RankDeclaration, RankId, RankWriter};
 
 /// What every client that uploads a part of a trace says about the whole.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -74,6 +74,35 @@ impl MemoryTrace {
 
     pub fn declarations(&self) -> Vec<RankDeclaration> {
         self.declarations.lock().values().copied().collect()
+    }
+
+    /// The same whole trace as an agent would write it that saves once in each `period` of the job.
+    ///
+    /// # Panics
+    /// If no [`RankWriter`] could have written it.
+    #[must_use]
+    pub fn saved_every(&self, period: Nanos) -> Self {
+        let saved = Self { header: self.header().into(), ..Self::default() };
+        for rank in (0..self.header().ranks).map(RankId) {
+            let decode = |chunk: Chunk| ChunkBody::decode(&chunk.bytes).expect("a chunk decodes");
+            let bodies = Vec::from_iter(self.chunks(rank).into_iter().map(decode));
+            let host = bodies.iter().find_map(|body| body.notes.host.as_deref());
+            let (mut writer, mut turn) = (RankWriter::new(rank, host.unwrap_or("0")), None);
+            for body in &bodies {
+                body.notes.regions.iter().for_each(|path| _ = writer.region(path));
+                body.notes.clock.iter().for_each(|&sample| writer.clock_sample(sample));
+                body.notes.counters.iter().for_each(|(name, amount)| writer.count(name, *amount));
+                for event in body.events() {
+                    let now = event.end.0.div_euclid(period.0);
+                    if turn.replace(now).is_some_and(|before| before < now) {
+                        writer.flush(&saved).expect("memory takes any chunk");
+                    }
+                    writer.push(event, &saved).expect("its events are in order");
+                }
+            }
+            writer.finish(&saved).expect("memory takes any chunk");
+        }
+        saved
     }
 }
 

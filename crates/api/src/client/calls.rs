@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use crate::{
     ApiError, Client, ClusterStatus, Founded, FoundingRequest, Label, RunId, RunInfo, RunList,
-    RunRequest, RunState, ServerInfo, ServerState, TraceInfo, TraceList, TraceState, Wait,
-    request_key, segment,
+    RunRequest, RunState, ServerInfo, ServerState, SnapshotRequest, TraceInfo, TraceList,
+    TraceState, Wait, request_key, segment,
 };
 
 /// The server replies the moment that the work is done, so this only paces progress reports.
@@ -102,6 +102,13 @@ impl Client {
                 _ => report(&trace),
             }
         }
+    }
+
+    /// Queues a snapshot's build. However often it is retried, it makes one snapshot.
+    pub fn snapshot(&self, trace: &str, request: SnapshotRequest) -> Result<TraceInfo, ApiError> {
+        let request =
+            SnapshotRequest { key: request.key.or_else(|| Some(request_key())), ..request };
+        self.post(&format!("/v1/traces/{}/snapshots", segment(trace)), &request)
     }
 
     /// All runs, or those of one trace.

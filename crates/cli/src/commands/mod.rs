@@ -17,6 +17,7 @@ mod restep;
 mod run;
 mod scenario;
 mod serve;
+mod snapshot;
 mod steps;
 mod ui;
 mod upload;
@@ -59,6 +60,7 @@ pub enum Command {
     #[command(hide = true)]
     RecordAgent,
     Generate(upload::Generate),
+    Snapshot(snapshot::Snapshot),
     Restep(restep::Restep),
     Run(Box<run::Run>),
     Diagnose(diagnose::Diagnose),
@@ -99,6 +101,7 @@ impl Command {
             Self::Record(command) => command.execute(output),
             Self::RecordAgent => ripplecast_agent::run(),
             Self::Generate(command) => command.execute(output),
+            Self::Snapshot(command) => command.execute(output),
             Self::Restep(command) => command.execute(output),
             Self::Run(command) => command.execute(output),
             Self::Diagnose(command) => command.execute(output),

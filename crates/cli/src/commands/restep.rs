@@ -1,7 +1,9 @@
 //! `restep`, and the flags by which any command chooses a trace's steps.
 
 use clap::Args;
-use ripplecast_api::{Deleted, ErrorKind, RestepRequest, TraceInfo, check_trace_name, segment};
+use ripplecast_api::{
+    ApiError, Client, Deleted, ErrorKind, RestepRequest, TraceInfo, check_trace_name, segment,
+};
 use ripplecast_trace::StepChoice;
 
 use super::upload::{follow, show};
@@ -60,13 +62,19 @@ impl Restep {
         let is_new = client.trace(&request.name).is_err_and(|it| it.kind == ErrorKind::NotFound);
         let made: TraceInfo =
             client.post(&format!("/v1/traces/{}/restep", segment(&trace)), &request)?;
-        let built = follow(client, &made.trace).inspect_err(|error| {
-            if is_new && error.kind == ErrorKind::Invalid {
-                // The reason for the refusal matters more than a failure to free the name.
-                let path = format!("/v1/traces/{}?id={}", segment(&made.trace), made.id);
-                let _ = client.delete::<Deleted>(&path);
-            }
-        })?;
-        show(&session, &built, output)
+        let built =
+            if is_new { follow_or_delete(client, &made) } else { follow(client, &made.trace) };
+        show(&session, &built?, output)
     }
+}
+
+/// Waits for a trace that this command has made, and frees its name if its build is refused.
+pub fn follow_or_delete(client: &Client, made: &TraceInfo) -> Result<TraceInfo, ApiError> {
+    follow(client, &made.trace).inspect_err(|error| {
+        if error.kind == ErrorKind::Invalid {
+            // The reason for the refusal matters more than a failure to free the name.
+            let path = format!("/v1/traces/{}?id={}", segment(&made.trace), made.id);
+            let _ = client.delete::<Deleted>(&path);
+        }
+    })
 }

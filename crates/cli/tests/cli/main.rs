@@ -28,6 +28,7 @@ mod record;
 mod relay;
 mod restores;
 mod runs;
+mod snapshots;
 mod steps;
 mod support;
 mod tutorial;

@@ -228,6 +228,10 @@ impl Catalogue {
             Command::SkipRuns => self.skip_runs(),
             Command::SkipRunsAtRandom { roll } => self.skip_runs_at_random(roll),
             Command::DeclareLost { by, server } => self.declare_lost(&by, server)?,
+            Command::BeginSnapshot { by, order } => {
+                return self.begin_snapshot(by, order, unix_ms).map(Outcome::Trace);
+            }
+            Command::ExpireSnapshots => self.expire_snapshots(unix_ms),
             Command::ChooseSteps { by, trace, steps } => self.choose_steps(&by, trace, steps)?,
             Command::DeriveTrace { by, derivation } => {
                 return self.derive_trace(by, derivation, unix_ms).map(Outcome::Trace);
@@ -329,6 +333,8 @@ impl Catalogue {
             maker: None,
             provenance: Default::default(),
             summary: None,
+            snapshot: None,
+            snapshot_counts: Default::default(),
         };
         self.traces.insert(trace.id, Arc::new(trace));
         Ok(id)
@@ -339,6 +345,10 @@ impl Catalogue {
         self.traces.remove(&trace);
         self.remove_runs(|run| run.trace == trace);
         self.jobs.retain(|_, job| job.trace != trace);
+        let temporary = self.snapshots_of(trace).filter(|snapshot| snapshot.is_temporary());
+        for snapshot in Vec::from_iter(temporary.map(|snapshot| snapshot.id)) {
+            self.remove_trace(snapshot);
+        }
     }
 
     /// Keeps their keys, since a paused server may pass on a submit long after it was retried.

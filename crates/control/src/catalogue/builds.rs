@@ -56,6 +56,9 @@ impl Catalogue {
         if self.upgraded() {
             self.trace_mut(id).build_attempts = attempt;
         }
+        if let Some(snapshot) = &mut self.trace_mut(id).snapshot {
+            snapshot.built_unix_ms = Some(unix_ms);
+        }
         match ending {
             Ok(Finished { result, then }) => {
                 let owner = self.traces[&id].owner.clone();

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Caller, Derivation, Entrant, Fence, JobId, KeptSummary, Kernel, LastMemory, Maker, Needs,
-    Opening, Profile, RestoreStep, TokenHash,
+    Opening, Profile, RestoreStep, SnapshotOrder, TokenHash,
 };
 
 /// A run as it was asked for.
@@ -256,6 +256,13 @@ pub enum Command {
         generation: u32,
         summary: KeptSummary,
     },
+    /// Adds a snapshot, which a `SealTrace` then fills.
+    BeginSnapshot {
+        by: Caller,
+        order: SnapshotOrder,
+    },
+    /// Removes the temporary snapshots that are due.
+    ExpireSnapshots,
 }
 
 impl Command {
@@ -289,6 +296,7 @@ impl Command {
             | Self::LabelTrace { by, .. }
             | Self::ChooseSteps { by, .. }
             | Self::DeriveTrace { by, .. }
+            | Self::BeginSnapshot { by, .. }
             | Self::AddToken { by, .. }
             | Self::Restore { by, .. }
             | Self::RevokeTokens { by, .. } => Some(by),
@@ -313,6 +321,7 @@ impl Command {
             | Self::WithdrawThin { .. }
             | Self::TakeOver { .. }
             | Self::SkipRuns
+            | Self::ExpireSnapshots
             | Self::SkipRunsAtRandom { .. }
             | Self::WithToken { .. }
             | Self::Undated { .. }

@@ -33,7 +33,7 @@ impl Catalogue {
         if sets == current {
             return;
         }
-        let traces = self.traces.values().flat_map(|trace| [trace.id, trace.chunks_of]);
+        let traces = self.traces.values().flat_map(|trace| trace.stored_under());
         let owners = traces.map(|id| Owner::Trace(id.0));
         let owners = owners.chain(self.runs.keys().map(|&id| self.run_owner(id)));
         let used: BTreeSet<_> = owners.filter_map(|owner| Era::of(owner, &self.eras)).collect();

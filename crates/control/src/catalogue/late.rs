@@ -34,6 +34,8 @@ enum Event<'a> {
     ServerChanged(ServerId),
     ServerDeclaredLost(ServerId),
     TraceLabelled(TraceId),
+    /// One of the trace's snapshots was deleted by a user.
+    SnapshotDeleted(TraceId),
 }
 
 impl Event<'_> {
@@ -71,6 +73,9 @@ impl Catalogue {
             Command::DeriveTrace { derivation, .. } => {
                 self.trace_named(&derivation.name).is_none().then_some(&derivation.name)
             }
+            Command::BeginSnapshot { order, .. } => {
+                order.name.as_ref().filter(|name| self.trace_named(name).is_none())
+            }
             Command::ChooseSteps { trace, steps, .. } => self
                 .traces
                 .get(trace)
@@ -99,8 +104,13 @@ impl Catalogue {
     }
 
     pub(super) fn note_deleted_name(&mut self, trace: TraceId) {
-        if let Some(trace) = self.traces.get(&trace).filter(|_| self.rules >= Rules::V5) {
+        // No client asks for the name of a temporary snapshot, and there are very many.
+        let trace = self.traces.get(&trace).filter(|trace| !trace.is_temporary());
+        if let Some(trace) = trace.filter(|_| self.rules >= Rules::V5) {
             self.deleted_names.insert(trace.name.as_bytes());
+            if let Some(snapshot) = &trace.snapshot {
+                self.note(Event::SnapshotDeleted(snapshot.source).slot(self.rules));
+            }
         }
     }
 
@@ -142,6 +152,10 @@ impl Catalogue {
                     self.traces.get(trace).is_some_and(|it| it.provenance.contradicts(provenance));
                 [deleted(trace), differs.then_some(Event::TraceLabelled(*trace))]
             }
+            Command::BeginSnapshot { order, .. } => match &order.name {
+                Some(name) => [Some(Event::TraceDeleted(name)), deleted(&order.source)],
+                None => [Some(Event::SnapshotDeleted(order.source)), deleted(&order.source)],
+            },
             Command::DeleteTrace { trace, .. } => [name(trace).map(Event::TraceMade), None],
             // A key already ties a repeat to its run, until keys begin to be forgotten.
             Command::Submit { trace, submission, .. } => {
@@ -184,6 +198,7 @@ impl Catalogue {
             | Command::WithdrawThin { .. }
             | Command::TakeOver { .. }
             | Command::SkipRuns
+            | Command::ExpireSnapshots
             | Command::SkipRunsAtRandom { .. }
             | Command::SetVoters(_)
             | Command::WithToken { .. }

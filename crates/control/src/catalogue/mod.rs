@@ -19,6 +19,7 @@ mod origin;
 mod own;
 mod queue;
 mod restore;
+mod snapshots;
 mod steps;
 mod stored;
 mod summaries;
@@ -50,6 +51,7 @@ pub use queue::{
     LEADER_BYTES_PER_RANK, MAX_QUEUED_RUNS, MAX_QUEUED_RUNS_PER_USER, Reason, Waiting,
 };
 pub use restore::{Restore, RestoreStep};
+pub use snapshots::{Snapshot, SnapshotCounts, SnapshotOrder};
 pub use steps::Derivation;
 pub use summaries::KeptSummary;
 
@@ -133,6 +135,8 @@ pub struct Trace {
     pub maker: Option<Maker>,
     pub provenance: Provenance,
     pub summary: Option<KeptSummary>,
+    pub snapshot: Option<Snapshot>,
+    pub snapshot_counts: SnapshotCounts,
 }
 
 /// What is left of a graph that was replaced. The runs that were made on it still refer to it.

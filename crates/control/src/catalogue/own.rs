@@ -81,7 +81,8 @@ impl Catalogue {
             state => state == TraceState::Failed || trace.recorded_run.is_some(),
         };
         let has_runs = self.runs.values().any(|it| it.trace == id && it.state != RunState::Failed);
-        let has_copies = self.traces.values().any(|it| it.chunks_of == id && it.id != id);
+        let has_copies =
+            self.traces.values().any(|it| it.chunks_of == id && it.id != id && !it.is_temporary());
         if trace.maker == Some(maker) && is_unfinished && !has_runs && !has_copies {
             return Ok(());
         }

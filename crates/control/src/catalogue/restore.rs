@@ -135,8 +135,12 @@ impl Catalogue {
         assert!(self.traces.is_empty() && self.jobs.is_empty(), "a restore adds to nothing");
         for owner in deleted {
             match *owner {
-                Owner::Trace(id) | Owner::Summary(id) => {
-                    saved.remove_trace(ripplecast_common::TraceId(id))
+                Owner::Summary(id) => saved.remove_trace(ripplecast_common::TraceId(id)),
+                Owner::Trace(id) => {
+                    let traces = saved.traces.clone().into_values();
+                    let readers =
+                        traces.filter(|it| it.stored_under().iter().any(|own| own.0 == id));
+                    readers.for_each(|trace| saved.remove_trace(trace.id));
                 }
                 Owner::Run(_) => saved.remove_runs(|run| run.id.0 == owner.number()),
             }

@@ -7,7 +7,7 @@ use ripplecast_common::{ApiError, TraceId, TraceState};
 use ripplecast_trace::{StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 
-use super::{Caller, Catalogue, Needs, Trace};
+use super::{Caller, Catalogue, Needs, Snapshot, Trace};
 
 /// A new trace of the events of a sealed one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +31,8 @@ impl Catalogue {
     /// True only if nothing that is stored under this trace will be read again, however far this copy
     /// of the catalogue lags: a trace can only be derived from one that keeps the same chunks.
     pub fn trace_data_is_unused(&self, id: TraceId) -> bool {
-        self.trace_is_deleted(id) && self.traces.values().all(|trace| trace.chunks_of != id)
+        self.trace_is_deleted(id)
+            && self.traces.values().all(|trace| !trace.stored_under().contains(&id))
     }
 
     pub(super) fn choose_steps(
@@ -69,8 +70,8 @@ impl Catalogue {
         }
         let (header, steps) = (TraceHeader { first_step, ..source.header.clone() }, Some(steps));
         if let Some(known) = self.trace_named(&name) {
-            let is_same = (known.chunks_of, &known.steps, &known.header, &known.owner)
-                == (source.chunks_of, &steps, &header, &by.user);
+            let is_same = (known.listed_under(), &known.steps, &known.header, &known.owner)
+                == (source.listed_under(), &steps, &header, &by.user);
             return if is_same { Ok(known.id) } else { Err(super::apply::name_is_taken(&name)) };
         }
         let id = self.create_trace(by, name, header, unix_ms)?;
@@ -78,6 +79,7 @@ impl Catalogue {
         (trace.seal, trace.stored_bytes) = (source.seal.clone(), source.stored_bytes);
         (trace.chunks_of, trace.steps) = (source.chunks_of, steps);
         trace.inherit_from(&source);
+        trace.snapshot = source.snapshot.clone().map(|it| Snapshot { temporary: false, ..it });
         self.queue_build(id, needs);
         Ok(id)
     }

@@ -185,6 +185,8 @@ impl From<Trace> for super::Trace {
             maker: None,
             provenance: Default::default(),
             summary: None,
+            snapshot: None,
+            snapshot_counts: Default::default(),
         }
     }
 }

@@ -85,6 +85,12 @@ impl Clock {
         self.estimated.is_zero() && self.samples.iter().all(|sample| sample.offset.0 == 0)
     }
 
+    pub fn converted(&self, local_ns: i64) -> i64 {
+        let mut time = [Nanos(local_ns)];
+        self.convert(&mut time);
+        time[0].0
+    }
+
     /// Converts ascending times. Past the first and last sample, it goes on at the mean drift.
     #[inline(always)]
     pub fn convert(&self, mut times: &mut [Nanos]) {

@@ -13,6 +13,7 @@ use crate::clock::Clock;
 use crate::habits::Library;
 use crate::steps::{Labeller, Rule};
 use crate::survey::Series;
+use crate::trim::{self, Trim};
 
 /// Further from zero than this, differences between times could overflow.
 const MAX_TIME_NS: i64 = 1 << 61;
@@ -32,8 +33,8 @@ pub(crate) struct Reading {
     pub clocks: Vec<Clock>,
     /// For a trace whose steps are not its own marks.
     pub rule: Option<Rule>,
-    /// All that follows this step is left out.
-    pub last_step: Option<Step>,
+    /// By rank, or empty if all is kept.
+    pub trims: Vec<Trim>,
     /// For channels whose sides differ in length, how many of their halves have partners.
     pub limits: FxHashMap<u64, u32>,
     pub fates: Fates,
@@ -66,6 +67,8 @@ pub(crate) struct Source<'a> {
     step: Step,
     /// The latest step that is not [`Step::NONE`].
     last_step: Option<Step>,
+    /// How many of those that its trim counts have been read.
+    collectives: u32,
     ended: bool,
 }
 
@@ -82,6 +85,7 @@ impl<'a> Source<'a> {
             last_end,
             step,
             last_step: None,
+            collectives: 0,
             ended: false,
         }
     }
@@ -111,7 +115,35 @@ impl<'a> Source<'a> {
         }
         self.check_steps(body)?;
         self.set_clock(body)?;
+        if let Some(Trim::Time(until_ns)) = self.trim()
+            && body.end.last().is_some_and(|end| end.0 > until_ns)
+        {
+            self.end_before(body.end.partition_point(|end| end.0 <= until_ns), body);
+        }
+        if let Some(Trim::Collectives { comm, count }) = self.trim() {
+            let comms = trim::collective_comms(body);
+            let is_last = |&shape: &u32| {
+                self.collectives += u32::from(comms[shape as usize] == Some(comm));
+                self.collectives == count
+            };
+            if let Some(last) = body.shape.iter().position(is_last) {
+                self.end_before(last + 1, body);
+            }
+        }
         Ok(true)
+    }
+
+    fn trim(&self) -> Option<Trim> {
+        self.reading.trims.get(self.rank.index()).copied()
+    }
+
+    /// Leaves out the event at `index`, and all that follows.
+    fn end_before(&mut self, index: usize, body: &mut ChunkBody) {
+        self.ended = true;
+        body.shape.truncate(index);
+        body.step.truncate(index);
+        body.start.truncate(index);
+        body.end.truncate(index);
     }
 
     fn check_steps(&mut self, body: &mut ChunkBody) -> Result<(), BuildError> {
@@ -129,12 +161,8 @@ impl<'a> Source<'a> {
                     self.refuse(&format!("goes on to step {step} after it left step {last}"))
                 );
             }
-            if self.reading.last_step.is_some_and(|last| step > last) {
-                self.ended = true;
-                body.shape.truncate(index);
-                body.step.truncate(index);
-                body.start.truncate(index);
-                body.end.truncate(index);
+            if matches!(self.trim(), Some(Trim::Step(last)) if step > last) {
+                self.end_before(index, body);
                 break;
             }
             self.step = step;

@@ -214,6 +214,18 @@ impl Rule {
         })
     }
 
+    /// The same for a loop that goes on. Whatever follows a rank's last step is then an unfinished one.
+    #[must_use]
+    pub fn continued(mut self) -> Self {
+        for (way, steps) in self.ways.iter_mut().flatten() {
+            *steps = u32::MAX - self.first;
+            if let Way::Periods { cut, .. } = way {
+                cut.last_event = u64::MAX;
+            }
+        }
+        self
+    }
+
     pub fn labeller(&self, rank: RankId) -> Labeller {
         let (way, steps) =
             self.ways.get(rank.index()).copied().flatten().unwrap_or((Way::Whole, 0));

@@ -44,6 +44,8 @@ pub struct SurveySpec {
     pub(crate) sampling: Sampling,
     /// How to look for steps, until they are settled.
     pub(crate) seek_steps: Option<StepChoice>,
+    /// Whether a glance notes where ranks [could be aligned](crate::trim::alignments).
+    pub(crate) seeks_alignment: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -61,6 +63,8 @@ pub(crate) struct RankSurvey {
     pub end_ns: i64,
     pub pace: Pace,
     pub last_step: Option<Step>,
+    /// The last step that it has left, and when.
+    pub finished: Option<(Step, i64)>,
     /// Whether anything follows the last step.
     pub left_last_step: bool,
     /// Its calls in its last step, and the fewest and the most in any earlier one.
@@ -71,8 +75,10 @@ pub(crate) struct RankSurvey {
     pub cut_off: bool,
     /// Whether its writer said that it is whole without any event.
     pub is_kept: bool,
-    /// Whether it says where it was at its end.
-    pub has_report: bool,
+    /// For alignment: a time at which it computed, in its last chunk that has calls.
+    pub computed_at_ns: Option<i64>,
+    /// When it last reported where it was.
+    pub reported_ns: Option<i64>,
     pub nameless: Nameless,
     /// Ranks that it sends to, and how often.
     pub peers: Vec<(u32, u32)>,

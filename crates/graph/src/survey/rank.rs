@@ -118,14 +118,24 @@ impl<'a> Surveyor<'a> {
     pub fn glance(mut self, mut source: Source) -> Result<Option<Survey>, BuildError> {
         let Some(choice) = &self.spec.seek_steps else { return Ok(None) };
         let (mut seeker, mut body) = (Seeker::new(choice), ChunkBody::default());
+        let mut counts = FxHashMap::<u64, u32>::default();
         while source.next(&mut body)? {
             if body.step.iter().fold(false, |any, &step| any | (step != Step::NONE)) {
                 return Ok(None);
             }
             seeker.read(&body);
+            if self.spec.seeks_alignment {
+                self.rank.computed_at_ns =
+                    crate::trim::computed_at_ns(&body).or(self.rank.computed_at_ns);
+                let comms = crate::trim::collective_comms(&body);
+                for comm in body.shape.iter().filter_map(|&shape| comms[shape as usize]) {
+                    *counts.entry(comm).or_default() += 1;
+                }
+            }
             self.read_notes(&mut body);
             self.rank.events += body.len() as u64;
         }
+        self.rank.comms = counts.into_iter().collect();
         self.rank.clues = Some(Box::new(seeker.finish()));
         clock::thin(&mut self.rank.clock);
         Ok(Some(Survey { ranks: vec![self.rank], is_glance: true, ..self.found }))
@@ -135,7 +145,7 @@ impl<'a> Surveyor<'a> {
         let notes = std::mem::take(&mut body.notes);
         self.rank.host = self.rank.host.take().or(notes.host);
         self.rank.clock.extend(notes.clock);
-        self.rank.has_report |= notes.report.is_some();
+        self.rank.reported_ns = self.rank.reported_ns.max(notes.report.map(|report| report.at.0));
         self.shared.paths.extend(notes.regions);
         for (name, amount) in notes.counters {
             self.rank.cut_off |= name == "defect: ranks cut off" && amount > 0;
@@ -222,7 +232,10 @@ impl<'a> Surveyor<'a> {
     }
 
     fn enter_step(&mut self, step: Step) {
-        self.step = step;
+        let left = std::mem::replace(&mut self.step, step);
+        if left != Step::NONE {
+            self.rank.finished = Some((left, self.end_ns));
+        }
         self.meter.enter(step, self.end_ns);
         self.rank.left_last_step = step == Step::NONE;
         if step != Step::NONE {

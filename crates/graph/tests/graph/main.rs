@@ -12,6 +12,7 @@ mod random;
 mod real;
 mod replay;
 mod shares;
+mod snapshots;
 mod steps;
 mod tables;
 mod waits;

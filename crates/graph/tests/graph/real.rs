@@ -9,7 +9,7 @@ use ripplecast_trace::{ChunkBody, ChunkSink, MemoryTrace, RankId, RankWriter, Tr
 use crate::layout::assert_same_in_any_windows;
 use crate::replay::{as_recorded, assert_gives_back, build};
 
-fn shared(name: &str) -> Option<MemoryTrace> {
+pub fn shared(name: &str) -> Option<MemoryTrace> {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/traces").join(name);
     if !path.exists() {
         assert!(std::env::var("CI").as_deref() != Ok("true"), "{} is missing", path.display());

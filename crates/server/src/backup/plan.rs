@@ -21,14 +21,26 @@ fn mark(bytes: &[u8]) -> Option<[u8; 16]> {
     (!bytes.is_empty()).then(|| ChunkHash::of(bytes).0)
 }
 
-/// What is stored under `id`, which is the trace's own or that of its chunks.
+/// By seal, the traces that have their chunks or their manifests under `owner`.
+fn readers(catalogue: &Catalogue, owner: Owner) -> BTreeMap<&[u8], &Trace> {
+    let reads = |trace: &&Trace| {
+        [trace.chunks_of, trace.listed_under()].iter().any(|id| Owner::Trace(id.0) == owner)
+    };
+    let traces =
+        catalogue.traces.values().map(|trace| &**trace).filter(|trace| !trace.is_temporary());
+    traces.filter(reads).map(|trace| (&*trace.seal, trace)).collect()
+}
+
+/// What is stored under `id`, which is the trace's own or that of its chunks or manifests.
 fn trace_holding(catalogue: &Catalogue, trace: &Trace, id: TraceId) -> Holding {
-    let ranks = if id == trace.chunks_of { trace.header.ranks } else { 0 };
+    let seals = Vec::from_iter(readers(catalogue, Owner::Trace(id.0)).into_keys());
+    let ranks = if seals.is_empty() { 0 } else { trace.header.ranks };
+    let sealed = mark(&seals.concat()).filter(|_| seals.iter().all(|seal| !seal.is_empty()));
     // The first page has its blobs too, and any that matters is reached from these.
     let results =
         Vec::from_iter(recordings(trace).map(|id| Some(&catalogue.runs.get(&id)?.result)));
-    let first = mark(&trace.seal).and(mark(&encode(&(trace, results))));
-    let marks = (0..pages(ranks)).map(|page| if page == 0 { first } else { mark(&trace.seal) });
+    let first = mark(&encode(&(trace, results, sealed))).filter(|_| sealed.is_some() || ranks == 0);
+    let marks = (0..pages(ranks)).map(|page| if page == 0 { first } else { sealed });
     Holding {
         owner: owner_name(Owner::Trace(id.0)),
         name: format!("the trace {:?}", trace.name),
@@ -62,12 +74,12 @@ fn summary_holding(trace: &Trace) -> Option<Holding> {
 }
 
 pub(super) fn plan(catalogue: &Catalogue) -> BackupPlan {
-    let mut traces = BTreeMap::new();
+    let (catalogue, mut traces) = (&catalogue.without_temporary_snapshots(), BTreeMap::new());
     for trace in catalogue.traces.values() {
         traces.insert(trace.id, trace_holding(catalogue, trace, trace.id));
-        traces
-            .entry(trace.chunks_of)
-            .or_insert_with(|| trace_holding(catalogue, trace, trace.chunks_of));
+        for id in trace.stored_under() {
+            traces.entry(id).or_insert_with(|| trace_holding(catalogue, trace, id));
+        }
     }
     let runs = catalogue.runs.values().map(|run| run_holding(catalogue, run));
     let summaries = catalogue.traces.values().filter_map(|trace| summary_holding(trace));
@@ -108,11 +120,12 @@ pub(super) async fn expected(
     {
         expected.blobs.extend(run::blobs(server, run).await?);
     }
-    let mut readers = catalogue.traces.values().filter(|it| Owner::Trace(it.chunks_of.0) == owner);
-    match readers.next() {
-        Some(trace) if trace.seal.is_empty() => expected.is_open = true,
-        Some(trace) => expected.sealed = Some(server.open_trace(trace).await?),
-        None => {}
+    for trace in readers(catalogue, owner).into_values() {
+        if trace.seal.is_empty() {
+            expected.is_open = true;
+        } else {
+            expected.sealed.push(server.open_trace(trace).await?);
+        }
     }
     Ok(expected)
 }

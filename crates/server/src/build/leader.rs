@@ -122,6 +122,7 @@ async fn input(sealed: &SealedTrace, trace: &ripplecast_control::Trace) -> Resul
         header,
         events,
         undeclared: undeclared.try_collect().await?,
+        is_snapshot: trace.snapshot.is_some(),
         steps,
         ..Input::default()
     })

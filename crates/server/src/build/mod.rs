@@ -155,8 +155,7 @@ pub(crate) fn is_outdated(trace: &Trace) -> bool {
 pub async fn graph(server: &Arc<Server>, trace: TraceId) -> Result<Arc<Graph>, ApiError> {
     let trace = find_trace(server, trace, |trace| !trace.graph.is_empty()).await?;
     if trace.graph.is_empty() {
-        let unbuilt = ApiError::conflict(format!("the trace {:?} has no graph yet", trace.name));
-        return Err(trace.error.clone().unwrap_or(unbuilt.cure("wait for its import to end")));
+        return Err(trace.error.clone().unwrap_or_else(|| trace.not_ready()));
     }
     if is_outdated(&trace) {
         upgrade::start(server, &trace).await?;

@@ -7,7 +7,6 @@ mod routes;
 mod save;
 mod seal;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +18,7 @@ use ripplecast_store::{Health, Owner, Seal, SealedTrace, Settings, Store};
 
 pub(crate) use self::routes::parse_hash;
 pub use self::routes::routes;
-pub(crate) use self::seal::build_needs;
+pub(crate) use self::seal::{build_needs, seal};
 use crate::{Config, Folder, Server};
 
 const DRAIN_PERIOD: Duration = Duration::from_secs(1);
@@ -59,10 +58,7 @@ pub(crate) fn register(server: &Arc<Server>) {
 
 /// What sealing fixed, or an error if the trace is still being uploaded.
 pub fn seal_of(trace: &Trace) -> Result<Seal, ApiError> {
-    postcard::from_bytes(&trace.seal).map_err(|_| {
-        ApiError::conflict(format!("the trace {:?} is not sealed", trace.name))
-            .cure("finish its upload")
-    })
+    postcard::from_bytes(&trace.seal).map_err(|_| trace.not_ready())
 }
 
 /// What may be only on servers that are down.
@@ -76,13 +72,8 @@ pub(crate) struct Unreachable {
 
 pub(crate) fn unreachable(catalogue: &Catalogue, health: &Health) -> Unreachable {
     let Some(reachable) = &health.reachable_chunks else { return Unreachable::default() };
-    let (mut sealed, mut open_traces) = (BTreeMap::new(), 0);
-    for trace in catalogue.traces.values() {
-        match seal_of(trace) {
-            Ok(seal) => _ = sealed.insert(seal.root.owner, seal.chunks),
-            Err(_) => open_traces += 1,
-        }
-    }
+    let sealed = catalogue.sealed_chunks();
+    let open_traces = catalogue.traces.values().filter(|trace| trace.is_open()).count() as u64;
     let missing =
         |(owner, chunks): (_, u64)| chunks.saturating_sub(*reachable.get(&owner).unwrap_or(&0));
     Unreachable { chunks: sealed.into_iter().map(missing).sum(), open_traces }

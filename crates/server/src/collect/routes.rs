@@ -62,6 +62,7 @@ async fn create_upload(
     steps.iter().try_for_each(|steps| steps.check().map_err(ApiError::invalid))?;
     let catalogue = server.control.read().await?;
     server.check_has_peer(&catalogue)?;
+    catalogue.trace_named(&name).map_or(Ok(()), |trace| refuse_snapshot(trace))?;
     let (maker, forgets_steps) = (key.as_deref().map(Maker::of), forget_steps && steps.is_none());
     // All ranks of a job ask at once, and only the first needs an entry in the log.
     let changes_nothing = |trace: &Arc<Trace>| {
@@ -133,6 +134,7 @@ async fn upload_chunks(
     let admitted = async {
         let LocalAuth(by) = by.map_err(|failure| failure.0)?;
         let trace = uploadable(&server, &by, id).await?;
+        refuse_snapshot(&trace)?;
         Ok::<_, ApiError>((by, trace, admit(&server, size_bytes).await?))
     };
     let (by, trace, admission) = match admitted.await {
@@ -289,6 +291,13 @@ async fn discard_trace(
         Err(error) if error.kind != ErrorKind::NotFound => Err(error.into()),
         _ => Ok(crate::http::deleted(&server, id.to_string()).await),
     }
+}
+
+fn refuse_snapshot(trace: &Trace) -> Result<(), ApiError> {
+    let Some(snapshot) = &trace.snapshot else { return Ok(()) };
+    let cause =
+        format!("{:?} is a snapshot of {:?}, and takes no uploads", trace.name, snapshot.of);
+    Err(ApiError::conflict(cause).cure("pick another name"))
 }
 
 async fn uploadable(server: &Server, by: &Caller, id: u64) -> Result<Arc<Trace>, ApiError> {

@@ -16,7 +16,7 @@ use crate::{Server, build};
 
 const WATCH_PERIOD: Duration = Duration::from_secs(2);
 
-pub(super) async fn seal(
+pub(crate) async fn seal(
     server: &Server,
     by: Caller,
     trace: &Trace,
@@ -42,7 +42,14 @@ pub(super) async fn seal(
             server.store.check_reachable(owner).await?;
             server.control.propose(Command::CloseTrace { by: by.clone(), trace: trace.id }).await?;
         }
-        let seal = match server.store.seal(owner, trace.header.ranks, cut || trace.closed).await? {
+        let (store, ranks) = (&server.store, trace.header.ranks);
+        let sealing = if trace.snapshot.is_some() {
+            store.reach(server.control.catalogue().members_version).await;
+            Sealing::Sealed(store.seal_prefix(Owner::Trace(trace.chunks_of.0), ranks, owner).await?)
+        } else {
+            store.seal(owner, ranks, cut || trace.closed).await?
+        };
+        let seal = match sealing {
             Sealing::Sealed(seal) => seal,
             Sealing::Waiting(reason) => {
                 return Ok(SealReply { sealed: false, waiting: Some(reason) });

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use ripplecast_api::{
-    ApiError, Comparison, Progress, RunId, RunInfo, RunState, RunSummary, Spread, TraceInfo,
-    TraceState, VariantSummary,
+    ApiError, Comparison, Progress, RunId, RunInfo, RunState, RunSummary, SnapshotInfo, Spread,
+    TraceInfo, TraceState, VariantSummary,
 };
 use ripplecast_control::{Catalogue, JobId, Run, Trace};
 use ripplecast_sim::Variants;
@@ -30,7 +30,8 @@ pub(crate) fn find_trace<'a>(
 ) -> Result<&'a Arc<Trace>, ApiError> {
     catalogue.trace_named(name).ok_or_else(|| {
         let error = ApiError::not_found(format!("there is no trace {name:?}"));
-        let names: Vec<_> = catalogue.traces.values().map(|trace| trace.name.as_str()).collect();
+        let listed = catalogue.traces.values().filter(|trace| !trace.is_temporary());
+        let names: Vec<_> = listed.map(|trace| trace.name.as_str()).collect();
         match names.len() {
             0 => error.cure("add one with `ripplecast import`, `record` or `generate`"),
             1..=NAMES_LISTED => error.cure(format!("the traces are: {}", names.join(", "))),
@@ -49,8 +50,7 @@ pub(crate) fn find_run(catalogue: &Catalogue, name: &str) -> Result<RunId, ApiEr
         Some(error) => {
             ApiError { cause: format!("{name} cannot be run: {}", error.cause), ..error.clone() }
         }
-        None => ApiError::conflict(format!("the trace {name:?} is not ready yet"))
-            .cure(format!("`ripplecast wait {name}` waits for it")),
+        None => trace.not_ready(),
     })
 }
 
@@ -66,7 +66,11 @@ pub(super) async fn trace(server: &Server, catalogue: &Catalogue, trace: &Trace)
     TraceInfo {
         trace: trace.name.clone(),
         id: trace.id,
-        state: if is_stranded { TraceState::Ready } else { trace.state },
+        state: match trace.state {
+            _ if is_stranded => TraceState::Ready,
+            TraceState::Uploading if !trace.is_open() => TraceState::Building,
+            state => state,
+        },
         owner: trace.owner.clone(),
         source: trace.header.source.clone(),
         recorded_at: trace.recorded_at(),
@@ -76,6 +80,11 @@ pub(super) async fn trace(server: &Server, catalogue: &Catalogue, trace: &Trace)
         run: upgrade::recorded_run(catalogue, trace),
         progress,
         error: trace.error.clone().filter(|_| !is_stranded).or_else(|| recorded?.error.clone()),
+        snapshot: trace.snapshot.as_ref().map(|snapshot| SnapshotInfo {
+            of: snapshot.of.clone(),
+            taken_unix_ms: trace.created_unix_ms,
+            temporary: snapshot.temporary,
+        }),
         summary: build::summary(trace),
     }
 }

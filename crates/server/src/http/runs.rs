@@ -47,7 +47,13 @@ async fn list_runs(
     let runs: Vec<_> = catalogue
         .runs
         .values()
-        .filter(|run| trace.is_none_or(|trace| trace.id == run.trace))
+        .filter(|run| match trace {
+            Some(trace) => trace.id == run.trace,
+            None => {
+                let own = &catalogue.traces[&run.trace];
+                !own.is_temporary() || own.recorded_run != Some(run.id)
+            }
+        })
         .collect();
     Ok(Json(RunList { runs: describe::runs(&server, &catalogue, runs).await }))
 }

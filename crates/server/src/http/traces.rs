@@ -6,8 +6,8 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use futures::future::join_all;
 use ripplecast_api::{
-    ApiError, Deleted, ErrorKind, Label, RestepRequest, TraceId, TraceInfo, TraceList, TraceState,
-    Wait,
+    ApiError, Deleted, ErrorKind, Label, RestepRequest, SnapshotRequest, TraceId, TraceInfo,
+    TraceList, TraceState, Wait,
 };
 use ripplecast_control::{Command, Derivation, JobId};
 use serde::Deserialize;
@@ -24,6 +24,7 @@ pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(list_traces))
         .routes(routes!(restep))
+        .routes(routes!(take_snapshot))
         .routes(routes!(get_trace, delete_trace))
 }
 
@@ -47,6 +48,7 @@ async fn list_traces(
         .traces
         .values()
         .filter(|trace| labels.iter().all(|label| label.is_among(&trace.provenance.labels)))
+        .filter(|trace| !trace.is_temporary())
         .map(|trace| describe::trace(&server, &catalogue, trace))
         .collect();
     Ok(Json(TraceList { traces: join_all(traces).await }))
@@ -108,6 +110,28 @@ async fn restep(
     let needs = build_needs(&server, &seal_of(source)?);
     let derivation = Derivation { from: source.id, name, steps, first_step, needs };
     let id = server.control.propose(Command::DeriveTrace { by, derivation }).await?.trace();
+    let catalogue = server.control.catalogue();
+    Ok(Json(describe::trace(&server, &catalogue, catalogue.trace(id)?).await))
+}
+
+/// Keeps the complete steps of an open trace as a new trace, and queues its build.
+///
+/// It has all that was acknowledged before the call, up to the last step that every rank has
+/// finished. The two share their chunks, and either may be deleted.
+#[utoipa::path(
+    post, path = "/v1/traces/{name}/snapshots", tag = "traces",
+    params(("name" = String, Path)), request_body = SnapshotRequest,
+    responses((status = OK, description = "The snapshot", body = TraceInfo))
+)]
+async fn take_snapshot(
+    State(server): State<Arc<Server>>,
+    Auth(by): Auth,
+    Path(source): Path<String>,
+    Json(request): Json<SnapshotRequest>,
+) -> Answer<TraceInfo> {
+    by.may_read()?;
+    let catalogue = server.control.read().await?;
+    let id = crate::snapshot::take(&server, by, find_trace(&catalogue, &source)?, request).await?;
     let catalogue = server.control.catalogue();
     Ok(Json(describe::trace(&server, &catalogue, catalogue.trace(id)?).await))
 }

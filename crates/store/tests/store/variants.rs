@@ -273,7 +273,7 @@ fn a_backup_has_what_was_sealed_although_other_bytes_have_a_later_vote() {
         // The disks are then as if one had come from a history in which the trace stayed open.
         world.upload(owner, RANKS, single(chunk(owner, 1, 0, 1))).await.unwrap();
 
-        let sealed = Some(store.open_trace(&seal).await.unwrap());
+        let sealed = vec![store.open_trace(&seal).await.unwrap()];
         let items = store.list_page(owner, 0, &Expected { sealed, ..Expected::default() }).await;
         let bytes = store.read_bundle(owner, &items.unwrap()).await.unwrap();
         assert!(memchr::memmem::find(&bytes, &chunk(owner, 1, 0, 0).bytes).is_some());

@@ -1,0 +1,111 @@
+//! `snapshot`, while a job's chunks come in.
+
+use ripplecast_api::upload::Uploader;
+use ripplecast_api::{SnapshotRequest, TraceInfo};
+use ripplecast_synth::{Pattern, Spec};
+use ripplecast_trace::{ChunkSink, MemoryTrace, Nanos, RankId};
+use serde_json::Value;
+
+use crate::support::{Site, eventually, int};
+
+const RANKS: u32 = 40;
+
+struct Job {
+    trace: MemoryTrace,
+    uploader: Uploader,
+}
+
+impl Job {
+    fn start(site: &Site) -> Self {
+        let spec = Spec::new(Pattern::Ocean, RANKS, 60, 3).with_stall(7, 8, 300_000_000);
+        let (trace, uploader) =
+            (spec.in_memory().saved_every(Nanos(700_000_000)), Uploader::new(site.client(), "job"));
+        uploader.begin(&trace.header()).unwrap();
+        Self { trace, uploader }
+    }
+
+    fn send(&self, wanted: impl Fn(u32, u32) -> bool) {
+        let chunks = (0..RANKS).flat_map(|rank| self.trace.chunks(RankId(rank)));
+        for chunk in chunks.filter(|chunk| wanted(chunk.rank.0, chunk.number)) {
+            self.uploader.chunk(chunk).unwrap();
+        }
+        self.uploader.flush().unwrap();
+    }
+
+    fn end(&self) {
+        self.send(|_, _| true);
+        self.trace.declarations().into_iter().for_each(|it| self.uploader.declare(it).unwrap());
+        self.uploader.finish().unwrap();
+    }
+}
+
+fn answers(site: &Site, name: &str) -> [Value; 3] {
+    let digest = site.json(&format!("run {name} --jitter share=2% --fresh"))["digest"].clone();
+    assert!(digest.is_string());
+    [digest, site.json(&format!("steps {name}")), site.json(&format!("why {name} --step 8"))]
+}
+
+#[test]
+fn a_snapshot_ends_before_a_gap_and_outlives_its_trace_also_in_a_backup() {
+    let site = Site::cluster(3);
+    let job = Job::start(&site);
+    for question in ["diagnose job", "why job --step 8", "run job --jitter share=1%"] {
+        let refusal = site.error(question);
+        assert!(refusal.contains("snapshot job") && refusal.contains("watch job"), "{refusal}");
+    }
+    job.send(|rank, number| rank != 33 && number < 20);
+    assert!(site.error("snapshot job --name early").contains("rank 33"));
+
+    job.send(|rank, number| rank == 33 && number != 10 && number < 20);
+    let early = site.json("snapshot job --name early");
+    assert!(site.error("snapshot job --name early").contains("another trace"));
+    job.send(|_, number| number == 10);
+    let later = site.json("snapshot job");
+    assert_eq!((&later["trace"], &later["snapshot"]["of"]), (&"job@1".into(), &"job".into()));
+    assert!((9..int(&later["last_step"]) - 5).contains(&int(&early["last_step"])));
+    let findings = site.json("diagnose early")["findings"].clone();
+    assert_eq!(findings[0]["ranks"], serde_json::json!([7]));
+    assert_eq!(site.json("stalls early")["stalls"].as_array().unwrap().len(), 1);
+    site.json("restep job@1 --name found");
+    let names = ["early", "job@1", "found"];
+    let before = names.map(|name| answers(&site, name));
+
+    let backup = format!("backup {}", site.path("backups").display());
+    site.json(&backup);
+    job.end();
+    site.json("wait job");
+    assert_eq!(site.json("traces job")["steps"], 60);
+    assert_eq!(names.map(|name| answers(&site, name)), before);
+    site.json("delete job");
+    site.json("delete job@1");
+    site.json(&backup);
+    let home = Site::embedded();
+    home.json(&format!("cluster init --from {}", site.path("backups").display()));
+    for site in [&site, &home] {
+        assert_eq!(answers(site, "early"), before[0]);
+        assert_eq!(answers(site, "found"), before[2]);
+    }
+}
+
+#[test]
+fn watchers_share_a_temporary_snapshot_which_goes_with_its_trace() {
+    let site = Site::cluster(2);
+    let (job, client) = (Job::start(&site), site.client());
+    let take = |temporary, key: &str| -> TraceInfo {
+        let request = SnapshotRequest { name: None, temporary, key: Some(key.into()) };
+        client.wait_for_trace(&client.snapshot("job", request).unwrap().trace, |_| {}).unwrap()
+    };
+    job.send(|_, number| number < 10);
+    let (first, kept) = (take(true, "a"), take(false, "b"));
+    assert_eq!(take(true, "c").id, first.id);
+    job.send(|_, number| number < 20);
+    assert_ne!(take(true, "d").id, first.id);
+    assert_eq!(take(false, "b").id, kept.id);
+    assert_eq!(
+        (client.traces().unwrap().traces.len(), client.runs(None).unwrap().runs.len()),
+        (2, 1)
+    );
+    site.json("delete job");
+    eventually("it is gone", || client.trace(&first.trace).is_err());
+    answers(&site, &kept.trace);
+}

@@ -1,0 +1,163 @@
+//! Chooses where a snapshot ends.
+//!
+//! Each rank of a running job has uploaded up to some moment of its own. A snapshot keeps the steps
+//! that all ranks have finished, so a rank that lags never looks as if it had stopped. Models of a
+//! coupled job count different steps, so there each step group ends at about the same time.
+
+use ripplecast_trace::{ChunkBody, Op, RankId, Shape, Step};
+use serde::{Deserialize, Serialize};
+
+use crate::defects::name;
+use crate::driver::look;
+use crate::read::is_mpi;
+use crate::survey::RankSurvey;
+use crate::{BuildError, Input, Survey, SurveySpec, Workers, steps};
+
+const CURE: &str = "try again once the job has gone further; `ripplecast watch` shows where it is";
+
+/// How much of a rank is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Trim {
+    /// All up to the end of this step.
+    Step(Step),
+    /// The events that have ended by this time.
+    Time(i64),
+    /// All up to the end of so many blocking collectives on a communicator.
+    Collectives { comm: u64, count: u32 },
+}
+
+/// The communicator of each of a chunk's shapes that is a blocking collective.
+pub(crate) fn collective_comms(body: &ChunkBody) -> Vec<Option<u64>> {
+    let comm = |shape: &Shape| {
+        let part = shape.parts.first().filter(|_| matches!(shape.op, Op::Collective(_)))?;
+        Some(part.comm.0)
+    };
+    body.shapes.iter().map(comm).collect()
+}
+
+/// Trims that are likely to leave all ranks of a glance at one place of the program, the surest first:
+/// the last collective that all have left, and a time at which the rank that lags most was computing.
+pub(crate) fn alignments(glance: &Survey) -> impl Iterator<Item = Trim> + use<> {
+    let of_all = |&(comm, _): &(u64, u32)| {
+        let own = |rank: &RankSurvey| rank.comms.iter().find(|own| own.0 == comm).map(|own| own.1);
+        Some((glance.ranks.iter().map(own).min()??, comm))
+    };
+    let meeting = glance.ranks[0].comms.iter().filter_map(of_all).max();
+    let lull = glance.ranks.iter().filter_map(|rank| rank.computed_at_ns).min().map(Trim::Time);
+    meeting.map(|(count, comm)| Trim::Collectives { comm, count }).into_iter().chain(lull)
+}
+
+/// The middle of the longest time for which a chunk's rank is outside MPI.
+pub(crate) fn computed_at_ns(body: &ChunkBody) -> Option<i64> {
+    let calls = || body.events().filter(|event| is_mpi(event.op));
+    let pauses = calls().zip(calls().skip(1)).map(|(before, after)| (before.end.0, after.start.0));
+    pauses
+        .max_by_key(|(from_ns, to_ns)| to_ns - from_ns)
+        .map(|(from_ns, to_ns)| from_ns.midpoint(to_ns))
+}
+
+/// Gives `spec` a trim for each rank, and surveys what is left. `all` is the survey without trims.
+pub(crate) async fn to_complete_steps(
+    workers: &mut impl Workers,
+    spec: &mut SurveySpec,
+    all: &Survey,
+    input: &Input,
+) -> Result<Survey, BuildError> {
+    let has_ended = |rank: &RankSurvey| has_ended(rank, input);
+    let finished =
+        |rank: &RankSurvey| if has_ended(rank) { last_passage(rank) } else { rank.finished };
+    let Some(common) = all.ranks.iter().filter_map(finished).map(|(step, _)| step).min() else {
+        return Err(too_early("no rank has finished one"));
+    };
+    let is_in_first = |rank: &&RankSurvey| rank.last_step.is_some() && finished(rank).is_none();
+    let lagging = Vec::from_iter(all.ranks.iter().filter(is_in_first));
+    if !lagging.is_empty() {
+        return Err(too_early(&format!("{} still in the first", name(&lagging))));
+    }
+    if all.ranks.iter().all(|rank| rank.last_step.is_some()) {
+        spec.reading.trims = vec![Trim::Step(common); all.ranks.len()];
+        let trimmed = look(workers, spec).await?;
+        if ends_together(&trimmed) {
+            return Ok(trimmed);
+        }
+    }
+
+    // The slowest group's last step before the earliest end of any rank's upload.
+    let going = || all.ranks.iter().filter(|rank| !has_ended(rank));
+    let horizon_ns = going().filter_map(heard_until_ns).min().unwrap_or(i64::MAX);
+    spec.reading.trims = vec![Trim::Time(horizon_ns); all.ranks.len()];
+    let heard = look(workers, spec).await?;
+    let stepping = going().filter(|rank| rank.last_step.is_some());
+    let passages = stepping.filter_map(|rank| {
+        let own = &heard.ranks[rank.rank as usize];
+        let is_heard = |&(_, end_ns): &(Step, i64)| end_ns <= horizon_ns;
+        (!own.left_last_step).then(|| rank.finished.filter(is_heard).or(own.finished))
+    });
+    let Some(passages) = passages.collect::<Option<Vec<_>>>() else {
+        let first = going().min_by_key(|rank| heard_until_ns(rank));
+        let first = name(&Vec::from_iter(first));
+        return Err(too_early(&format!("{first} not known to have got that far")));
+    };
+    let end_ns = passages.iter().map(|&(_, end_ns)| end_ns).min().unwrap_or(horizon_ns);
+    spec.reading.trims.fill(Trim::Time(end_ns));
+    let begun = look(workers, spec).await?;
+
+    // Each group goes on to the end of the step that all its ranks had begun by then.
+    let paces = Vec::from_iter(begun.ranks.iter().map(|rank| (&rank.pace, rank.events)));
+    let (groups, rank_group) = steps::groups(&paces, &begun.step_lists);
+    let mut last_steps = vec![Step::NONE; groups.len()];
+    for ((rank, begun), &group) in all.ranks.iter().zip(&begun.ranks).zip(&rank_group) {
+        let own = begun.last_step.min(finished(rank).map(|(step, _)| step));
+        let last = &mut last_steps[usize::from(group)];
+        *last = own.unwrap_or(Step::NONE).min(*last);
+    }
+    let trim = |&group: &u8| match last_steps[usize::from(group)] {
+        Step::NONE => Trim::Time(end_ns),
+        step => Trim::Step(step),
+    };
+    spec.reading.trims = rank_group.iter().map(trim).collect();
+    look(workers, spec).await
+}
+
+/// Nothing is known of any step until every rank has been heard from.
+pub(crate) fn refuse_silence(survey: &Survey, input: &Input) -> Result<(), BuildError> {
+    let is_silent = |rank: &&RankSurvey| !has_ended(rank, input) && heard_until_ns(rank).is_none();
+    match &Vec::from_iter(survey.ranks.iter().filter(is_silent))[..] {
+        [] => Ok(()),
+        silent => Err(too_early(&format!("{} yet to send a first chunk", name(silent)))),
+    }
+}
+
+/// What every answer says of a snapshot.
+pub(crate) fn label(trimmed: &Survey) -> String {
+    let mut steps = trimmed.ranks.iter().filter_map(|rank| rank.last_step);
+    match steps.next().filter(|&first| steps.all(|step| step == first)) {
+        Some(step) => format!("a snapshot of a running job, up to step {step}"),
+        None => "a snapshot of a running job's complete steps".to_owned(),
+    }
+}
+
+fn has_ended(rank: &RankSurvey, input: &Input) -> bool {
+    !rank.cut_off && input.undeclared.binary_search(&RankId(rank.rank)).is_err()
+}
+
+fn too_early(reason: &str) -> BuildError {
+    BuildError::refused(format!("the job has no complete step yet: {reason}"), CURE)
+}
+
+fn last_passage(rank: &RankSurvey) -> Option<(Step, i64)> {
+    rank.finished.filter(|_| rank.left_last_step).or(Some((rank.last_step?, rank.end_ns)))
+}
+
+/// The rank has no further event that ends before this. One that sits in a call says so in reports.
+fn heard_until_ns(rank: &RankSurvey) -> Option<i64> {
+    (rank.events > 0).then_some(rank.end_ns).max(rank.reported_ns)
+}
+
+/// Whether all ranks end within two steps of each other.
+fn ends_together(survey: &Survey) -> bool {
+    let ends_ns = || survey.ranks.iter().map(|rank| rank.end_ns);
+    let spread_ns = ends_ns().max().zip(ends_ns().min()).map_or(0, |(last, first)| last - first);
+    let step_ns = survey.ranks.iter().map(|rank| rank.pace.median_ns()).min().flatten();
+    step_ns.is_some_and(|step_ns| spread_ns / 2 <= step_ns)
+}

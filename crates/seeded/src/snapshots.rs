@@ -1,0 +1,178 @@
+//! One seed of a job that uploads out of order, while snapshots are taken of it and servers fail.
+//!
+//! Each snapshot must answer as one of the same chunks that was taken in peace and with none before
+//! it, then and after the job's trace is sealed or deleted. The sealed trace must answer as one that
+//! came at once.
+
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use fastrand::Rng;
+use ripplecast_api::upload::Uploader;
+use ripplecast_api::{Client, ErrorKind, SnapshotRequest};
+use ripplecast_faults::{History, LIMIT};
+use ripplecast_synth::{Pattern, Spec};
+use ripplecast_trace::{Chunk, ChunkBody, ChunkSink, MemoryTrace, Nanos, RankId, StepChoice};
+use serde_json::{Value, json};
+
+use crate::cluster::{Cluster, Settings};
+use crate::delays::simulate;
+use crate::fault::{Aim, Fault, Fault::*};
+
+const ROUNDS: u32 = 4;
+const SAVES: i64 = 40;
+const FAULTS: [Fault; 12] = [
+    Kill, Kill, PowerLoss, Blackout, Pause, Isolate, CutPair, Reset, SlowDisk, FlipCache,
+    FlipPacks, Wipe,
+];
+
+pub fn settings(rng: &mut Rng, servers: Option<usize>) -> Settings {
+    let server_events = Some(1000).filter(|_| rng.bool());
+    let servers = servers.unwrap_or(rng.usize(3..=6));
+    Settings { servers, threads: 1, server_events, ..Settings::default() }
+}
+
+struct Job {
+    trace: MemoryTrace,
+    steps: Option<StepChoice>,
+    /// In the order of their arrival, each with its round.
+    chunks: Vec<(u32, Chunk)>,
+}
+
+impl Job {
+    fn draw(rng: &mut Rng) -> anyhow::Result<Self> {
+        let patterns = [(Pattern::Ocean, 40), (Pattern::Coupled, 40), (Pattern::Hotspot, 24)];
+        let (pattern, steps) = patterns[rng.usize(..patterns.len())];
+        let whole = Spec::new(pattern, rng.u32(24..40), steps, rng.u64(..)).in_memory();
+        let end_ns = |chunk: &Chunk| {
+            anyhow::Ok(ChunkBody::decode(&chunk.bytes)?.end.last().map_or(0, |end| end.0))
+        };
+        let total_ns = end_ns(whole.chunks(RankId(0)).last().context("a rank has chunks")?)?;
+        let (trace, mut chunks) = (whole.saved_every(Nanos(total_ns / SAVES)), Vec::new());
+        for chunk in (0..trace.header().ranks).flat_map(|rank| trace.chunks(RankId(rank))) {
+            let arrival_ns = end_ns(&chunk)? + rng.i64(0..total_ns / 10);
+            chunks.push(((arrival_ns * i64::from(ROUNDS + 1) / total_ns) as u32, chunk));
+        }
+        rng.shuffle(&mut chunks);
+        let steps = Some(StepChoice::Pattern).filter(|_| pattern == Pattern::Ocean && rng.bool());
+        Ok(Self { trace, steps, chunks })
+    }
+
+    /// The last round ends the job.
+    fn send(
+        &self,
+        client: &Client,
+        name: &str,
+        rounds: std::ops::RangeInclusive<u32>,
+    ) -> anyhow::Result<()> {
+        let uploader = Uploader::new(client.clone(), name).with_steps(self.steps.clone());
+        uploader.begin(&self.trace.header())?;
+        let due = self.chunks.iter().filter(|(round, _)| rounds.contains(round.min(&ROUNDS)));
+        due.into_iter().try_for_each(|(_, chunk)| uploader.chunk(chunk.clone()))?;
+        if !rounds.contains(&ROUNDS) {
+            return Ok(uploader.flush()?);
+        }
+        self.trace.declarations().into_iter().try_for_each(|last| uploader.declare(last))?;
+        Ok(uploader.finish()?)
+    }
+}
+
+/// Null for a snapshot that came before any step was complete.
+fn answers(client: &Client, trace: &str) -> anyhow::Result<Value> {
+    let info = match client.wait_for_trace(trace, |_| {}) {
+        Err(error) if error.kind == ErrorKind::Invalid => return Ok(Value::Null),
+        info => info?,
+    };
+    let recorded = client.run(trace)?.summary.context("a published run has a summary")?;
+    let (run, digests) = simulate(client, trace, &[("jitter", "share=1%")])?;
+    let waits: Value = client.get(&format!("/v1/runs/{run}/waits"), &())?;
+    Ok(json!([info.summary, recorded.variants, digests, waits["total"]]))
+}
+
+fn take(client: &Client, trace: &str, temporary: bool) -> anyhow::Result<(String, Value)> {
+    let request = SnapshotRequest { temporary, ..SnapshotRequest::default() };
+    let name = client.snapshot(trace, request)?.trace;
+    Ok((name.clone(), answers(client, &name)?))
+}
+
+fn delete(client: &Client, trace: &str) -> anyhow::Result<()> {
+    let path =
+        format!("/v1/traces/{}?id={}", ripplecast_api::segment(trace), client.trace(trace)?.id);
+    Ok(client.delete::<Value>(&path).map(drop)?)
+}
+
+/// Does `work` while one fault comes and goes.
+fn through_fault<T: Send>(
+    (cluster, history, rng): (&mut Cluster, &History, &mut Rng),
+    work: impl FnOnce() -> anyhow::Result<T> + Send,
+) -> anyhow::Result<T> {
+    std::thread::scope(|scope| {
+        let (sender, outcome) = std::sync::mpsc::channel();
+        scope.spawn(move || sender.send(work()).ok());
+        let most_ms = [30, 150, 600][rng.usize(..3)];
+        sleep(Duration::from_millis(rng.u64(..most_ms)));
+        let hit = Aim::ALL[rng.usize(..Aim::ALL.len())].choose(cluster, rng);
+        let fault = FAULTS[rng.usize(..FAULTS.len())];
+        fault.inject(cluster, hit, rng);
+        sleep(Duration::from_millis(rng.u64(..4000)));
+        cluster.heal();
+        cluster.all().for_each(|index| cluster.revive(index));
+        ensure!(cluster.expect_whole(history), "the cluster is not whole after {fault:?}");
+        outcome.recv()?.with_context(|| format!("through {fault:?}"))
+    })
+}
+
+pub fn run(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyhow::Result<String> {
+    let mut cluster = Cluster::start(settings);
+    ensure!(cluster.expect_whole(history), "the cluster did not start");
+    let (client, job) = (&cluster.client.clone(), Job::draw(&mut rng)?);
+    let (mut kept, mut temporaries) = (Vec::new(), Vec::new());
+    for round in 0..ROUNDS {
+        let temporary = rng.bool();
+        let taken = through_fault((&mut cluster, history, &mut rng), || {
+            job.send(client, "job", round..=round)?;
+            take(client, "job", temporary)
+        })?;
+        let name = format!("calm-{round}");
+        job.send(client, &name, 0..=round)?;
+        let expected = take(client, &name, true)?.1;
+        delete(client, &name)?;
+        ensure!(round < 2 || !expected.is_null(), "round {round} has no complete step");
+        ensure!(taken.1 == expected, "{} answers {} for {expected}", taken.0, taken.1);
+        if temporary { &mut temporaries } else { &mut kept }.push(taken);
+    }
+    if rng.u8(..4) > 0 {
+        let live = through_fault((&mut cluster, history, &mut rng), || {
+            job.send(client, "job", ROUNDS..=ROUNDS)?;
+            answers(client, "job")
+        })?;
+        job.send(client, "whole", 0..=ROUNDS)?;
+        ensure!(!live.is_null() && live == answers(client, "whole")?, "the sealed trace differs");
+        delete(client, "whole")?;
+        if rng.u8(..4) == 0 {
+            sleep(Duration::from_secs(70));
+            let stays = temporaries.iter().find(|(name, _)| client.trace(name).is_ok());
+            ensure!(stays.is_none(), "a temporary snapshot outlives the job");
+        }
+    }
+    through_fault((&mut cluster, history, &mut rng), || delete(client, "job"))?;
+    // With no cache left, every answer comes from the chunks.
+    for index in cluster.all() {
+        cluster.kill(index);
+        cluster.machines[index].disks.cache = crate::disk::Disks::empty().cache;
+    }
+    cluster.all().for_each(|index| cluster.revive(index));
+    ensure!(cluster.expect_whole(history), "the cluster did not start again");
+    for (name, then) in &kept {
+        ensure!(answers(client, name)? == *then, "{name} has changed");
+        delete(client, name)?;
+    }
+    let is_freed = history.expect("deleting frees the space", LIMIT, || {
+        let disks = cluster.machines.iter().map(|machine| &machine.disks);
+        disks.map(|it| it.packs.used_bytes() + it.cache.used_bytes()).sum::<u64>() == 0
+    });
+    ensure!(is_freed, "something of a snapshot is left");
+    Ok(format!("{} servers, {} snapshots kept", settings.servers, kept.len()))
+}
