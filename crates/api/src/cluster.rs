@@ -1,5 +1,7 @@
 //! What the cluster says about itself.
 
+use std::collections::BTreeMap;
+
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -54,4 +56,7 @@ pub struct ClusterStatus {
     pub servers: Vec<ServerInfo>,
     /// The runs that are going, and then those that are queued.
     pub queue: Vec<RunInfo>,
+    /// How many chunks each open trace has at least, by its name. Empty while a server is down or silent.
+    #[serde(default)]
+    pub uploads: BTreeMap<String, u64>,
 }

@@ -1,6 +1,6 @@
 //! Asking a published run a question. Every answer comes from exactly one run, and names it.
 
-use ripplecast_trace::Step;
+use ripplecast_trace::{RankId, Step};
 pub use ripplecast_wire::*;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -30,7 +30,7 @@ pub enum ExportFormat {
     Goal,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct ExportQuery {
@@ -38,8 +38,21 @@ pub struct ExportQuery {
     pub format: ExportFormat,
     #[param(value_type = Option<String>, example = "8..12")]
     pub steps: Option<Interval>,
-    #[param(value_type = Option<String>, example = "8..12")]
-    pub ranks: Option<Interval>,
-    /// The step whose chain Perfetto draws as arrows. Left out, the worst stall among `steps`.
+    #[param(value_type = Option<String>, example = "3,8..12")]
+    pub ranks: Option<Intervals>,
+    /// Takes the ranks and the steps from the chain, where they are not given.
+    pub only_chain: Option<bool>,
+    /// The step whose chain of waits that is. Perfetto draws it as arrows. Left out, the worst stall among `steps`.
     pub chain_step: Option<Step>,
+    /// With `chain_step`, as `rank` and `group` in `why`.
+    pub chain_rank: Option<RankId>,
+    pub chain_group: Option<u32>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ReportQuery {
+    /// The name of an older trace. The report is then the diff from that one.
+    pub against: Option<String>,
 }

@@ -22,6 +22,9 @@ pub struct RunRequest {
     pub trace: String,
     #[serde(default)]
     pub scenario: Scenario,
+    /// Arguments of `ripplecast run` that add to the scenario, such as a finding's: `["--mend", "rank=7,of=delays"]`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub flags: Vec<String>,
     /// Stalls of the recording to take out, each by the origin that `why` finds for it.
     #[serde(default)]
     pub remove_stalls: Vec<StallAt>,
@@ -108,6 +111,16 @@ pub struct RunSummary {
     /// Summed over all partitions of the last attempt.
     pub effort: Effort,
     pub busiest_server: Option<(ServerId, Effort)>,
+}
+
+impl RunSummary {
+    /// How the note on such a job begins.
+    pub const SEVERAL_GROUPS: &str = "The job has several step groups.";
+
+    /// Whether some ranks have steps that `step_times` is not about.
+    pub fn has_other_groups(&self) -> bool {
+        self.notes.iter().any(|note| note.starts_with(Self::SEVERAL_GROUPS))
+    }
 }
 
 /// Where partitions spent their wall-clock time, and what they sent.

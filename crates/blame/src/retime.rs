@@ -19,6 +19,9 @@ pub struct Timed {
     pub absent_until: Nanos,
     pub events: u32,
     pub phase: Phase,
+    /// How long it waited for the last of its partners to begin, and if it did, that partner.
+    pub waited: Nanos,
+    pub awaited: RankId,
 }
 
 impl Timed {
@@ -45,17 +48,30 @@ pub struct Retimed {
 pub struct Retimer<'a> {
     run: &'a Run,
     phases: Vec<RangeInclusive<Phase>>,
-    ranks: Range<u32>,
+    ranks: Vec<u32>,
     walk: Option<Walk>,
     windows: Range<u32>,
-    /// For each rank, the start of its event that a window's end divided.
-    opened: Vec<Nanos>,
+    /// For each rank, what is known of its event that a window's end divided.
+    opened: Vec<Opened>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Opened {
+    start: Nanos,
+    waited: Nanos,
+    awaited: RankId,
 }
 
 impl Run {
-    pub fn retimer(&self, phases: Vec<RangeInclusive<Phase>>, ranks: Range<u32>) -> Retimer<'_> {
+    /// `ranks` are ascending.
+    pub fn retimer(
+        &self,
+        phases: Vec<RangeInclusive<Phase>>,
+        ranks: impl IntoIterator<Item = u32>,
+    ) -> Retimer<'_> {
+        let ranks = Vec::from_iter(ranks);
         let (windows, opened) =
-            (self.summary.windows_of_any(&phases), vec![Nanos::ZERO; ranks.len()]);
+            (self.summary.windows_of_any(&phases), vec![Opened::default(); ranks.len()]);
         Retimer { run: self, phases, ranks, walk: None, windows, opened }
     }
 }
@@ -67,7 +83,7 @@ impl Retimer<'_> {
             return Ok(None);
         }
         let empty = |rank| Retimed { rank: RankId(rank), ..Retimed::default() };
-        let (mut batch, mut held) = (self.ranks.clone().map(empty).collect::<Vec<_>>(), 0);
+        let (mut batch, mut held) = (self.ranks.iter().copied().map(empty).collect::<Vec<_>>(), 0);
         while held < entries
             && let Some(window) = self.windows.next()
         {
@@ -76,7 +92,7 @@ impl Retimer<'_> {
                 None => self.walk.insert(self.run.walk(WindowId(window))?),
             };
             let (view, _) = self.run.step_in_detail(walk)?;
-            view.expand(self.ranks.clone())?;
+            view.expand(self.ranks.iter().copied())?;
             for (own, opened) in batch.iter_mut().zip(&mut self.opened) {
                 let is_wanted = |phase| self.phases.iter().any(|wanted| wanted.contains(&phase));
                 let mut next_event = u64::MAX;
@@ -90,15 +106,27 @@ impl Retimer<'_> {
                         continue;
                     }
                     if !call.action.resumes {
-                        *opened = Nanos(call.start_ns);
+                        *opened = Opened { start: Nanos(call.start_ns), ..Opened::default() };
+                    }
+                    if let Some(need) = call.can_wait().then(|| call.awaited()).flatten() {
+                        opened.waited += need.arrival.time - Nanos(call.start_ns);
+                        opened.awaited = need.arrival.rank;
                     }
                     if call.action.events > 0 {
                         if own.entries.is_empty() {
                             own.first_event = call.event;
                         }
                         let (end, events) = (Nanos(call.end_ns), call.action.events);
-                        let (start, phase) = (*opened, call.phase);
-                        own.entries.push(Timed { start, end, absent_until: end, events, phase });
+                        let (Opened { start, waited, awaited }, phase) = (*opened, call.phase);
+                        own.entries.push(Timed {
+                            start,
+                            end,
+                            absent_until: end,
+                            events,
+                            phase,
+                            waited,
+                            awaited,
+                        });
                         next_event = call.event + u64::from(events);
                         held += 1;
                     }

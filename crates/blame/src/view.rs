@@ -220,7 +220,7 @@ impl View {
     }
 
     /// Makes the shards of some ranks ready, side by side.
-    pub fn expand(&self, ranks: Range<u32>) -> Result<()> {
+    pub fn expand(&self, ranks: impl Iterator<Item = u32>) -> Result<()> {
         let mut shards = Vec::from_iter(ranks.map(|rank| self.summary.place_of(RankId(rank)).0.0));
         shards.sort_unstable();
         shards.dedup();

@@ -3,23 +3,28 @@
 //! The browser holds a key that dies with the command, and never the user's token. Its calls go
 //! through the command line's own client, so they survive a server's death and need no certificate.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use axum::extract::{Query, Request, State};
-use axum::http::Uri;
-use axum::http::header::AUTHORIZATION;
+use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
 use axum::http::uri::PathAndQuery;
+use axum::http::{Uri, Version};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
+use futures::{StreamExt, stream};
 use ripplecast_api::{ApiError, Client, ErrorKind};
 use ripplecast_server::http::{Answer, Failure};
 use serde_json::value::RawValue;
+use tokio::sync::mpsc;
 
 /// Long enough for an election. After it the page says what is wrong, and offers to try again.
 const PATIENCE: Duration = Duration::from_secs(15);
+const PIECES_AHEAD: usize = 16;
 
 type Json = Box<RawValue>;
 
@@ -27,9 +32,11 @@ type Json = Box<RawValue>;
 pub fn router(client: &Client, key: &str) -> Router {
     Router::new()
         .route("/v1/{*call}", get(read))
+        .route("/v1/cluster", get(look))
         .route("/v1/runs", get(read).post(submit))
         .route("/v1/runs/{run}/cancel", post(submit))
-        .route("/v1/runs/{run}/export", get(refuse_export))
+        .route("/v1/runs/{run}/export", get(download))
+        .route("/v1/runs/{run}/report", get(download))
         .route_layer(middleware::from_fn_with_state(blake3::hash(key.as_bytes()), check_key))
         .merge(ripplecast_server::web::pages())
         .with_state(Arc::new(client.with_patience(PATIENCE)))
@@ -54,9 +61,48 @@ async fn read(
     pass_on(move || client.get(uri.path(), &query)).await
 }
 
-async fn refuse_export() -> Failure {
-    let error = ApiError::invalid("this port serves the pages of `ripplecast ui`, and no exports");
-    Failure(error.cure("use `ripplecast export`, or call a server"))
+/// Pages ask this when other calls are late, so it tries each server only once.
+async fn look(
+    State(client): State<Arc<Client>>,
+    uri: Uri,
+    query: Query<Vec<(String, String)>>,
+) -> Answer<Json> {
+    read(State(Arc::new(client.with_patience(Duration::ZERO))), uri, query).await
+}
+
+/// Passes a file on as fast as it is read. A failure after its first byte breaks the connection.
+async fn download(
+    State(client): State<Arc<Client>>,
+    uri: Uri,
+    version: Version,
+    Query(query): Query<Vec<(String, String)>>,
+) -> Result<Response, Failure> {
+    if version <= Version::HTTP_10 {
+        let error = ApiError::invalid("over HTTP/1.0, a file that broke off here would look whole");
+        return Err(error.cure("use HTTP/1.1, or call a server").into());
+    }
+    let (sender, mut pieces) = mpsc::channel(PIECES_AHEAD);
+    tokio::task::spawn_blocking(move || {
+        if let Err(error) = client.download(uri.path(), &query, &mut Pieces(&sender)) {
+            drop(sender.blocking_send(Err(error)));
+        }
+    });
+    let first = pieces.recv().await.transpose()?;
+    let all = stream::iter(first.map(Ok)).chain(stream::poll_fn(move |it| pieces.poll_recv(it)));
+    Ok(([(CONTENT_TYPE, "application/octet-stream")], Body::from_stream(all)).into_response())
+}
+
+struct Pieces<'a>(&'a mpsc::Sender<Result<Vec<u8>, ApiError>>);
+
+impl io::Write for Pieces<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.blocking_send(Ok(bytes.to_vec())).map_err(|_| io::ErrorKind::BrokenPipe)?;
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 async fn submit(

@@ -4,6 +4,7 @@
 //! path. No thread starts before a command does, so a command may fork.
 
 mod commands;
+mod download;
 mod draft;
 mod embedded;
 mod files;

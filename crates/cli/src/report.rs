@@ -2,9 +2,10 @@
 
 use std::fmt::Display;
 
+use ripplecast_api::queries::GroupSteps;
 use ripplecast_api::{
-    Change, Comparison, PredictionRange, RunInfo, RunState, Spread, TraceInfo, TraceState,
-    VariantSummary,
+    Change, Comparison, PredictionRange, RunInfo, RunState, Scenario, Spread, TraceInfo,
+    TraceState, VariantSummary,
 };
 use ripplecast_tile::Evidence;
 use ripplecast_trace::Nanos;
@@ -14,6 +15,8 @@ use crate::output::{Table, Text, sentence};
 
 /// A change in the mean step below this would not show in its four digits.
 const NEGLIGIBLE_PERCENT: f64 = 0.01;
+/// Longer flags are left to `--json`.
+const MOST_SCENARIO_CHARS: usize = 240;
 
 pub fn labels(trace: &TraceInfo) -> String {
     Vec::from_iter(trace.labels.iter().map(|(key, value)| format!("{key}={value}"))).join(", ")
@@ -110,33 +113,26 @@ pub fn run_state(run: &RunInfo) -> String {
 
 /// A published run's difference from the recording, and what it took to find.
 pub fn run(text: &mut Text, run: &RunInfo) {
+    run_with_groups(text, run, &[]);
+}
+
+/// The same with the steps of the groups beside the main one.
+pub fn run_with_groups(text: &mut Text, run: &RunInfo, others: &[(GroupSteps, Comparison)]) {
     let Some(summary) = &run.summary else {
         return text.line(format!("{} of {} is {}.", run.run, run.trace, run_state(run)));
     };
-    text.line(format!("{} of {}: {}", run.run, run.trace, run.scenario));
+    text.line(format!("{} of {}: {}", run.run, run.trace, scenario(&run.scenario)));
+    for (GroupSteps { group, members, .. }, against) in others {
+        let first = if summary.variants.len() > 1 { ", in the first timeline" } else { "" };
+        text.line(format!("Step group {group}, {members}{first}:"));
+        one_timeline(text, against, &[]);
+    }
+    if summary.has_other_groups() {
+        text.line("Step group 0:");
+    }
     match (&run.against_recording, run.spread.as_slice()) {
         (None, _) => text.line(format!("It takes {} in all.", time(summary.total_ns))),
-        (Some(against), []) => {
-            let mean = against.mean_step;
-            text.line(match mean.change_ns.0 {
-                0 => format!("The mean step stays at {}.", time(mean.other_ns)),
-                _ if mean.change_percent.is_some_and(|it| it.abs() < NEGLIGIBLE_PERCENT) => {
-                    format!(
-                        "The job hardly notices: the mean step of {} changes by {}.",
-                        time(mean.base_ns),
-                        signed_time(mean.change_ns)
-                    )
-                }
-                _ => format!(
-                    "The mean step goes from {} to {} ({}){}.",
-                    time(mean.base_ns),
-                    time(mean.other_ns),
-                    signed_percent(mean.change_percent),
-                    start_up_beside(against, &summary.variants)
-                ),
-            });
-            text.table(&comparison(against, ["recorded", "predicted"]));
-        }
+        (Some(against), []) => one_timeline(text, against, &summary.variants),
         (Some(against), [only]) if only.value.is_none() => {
             seeds(text, against, only, &summary.variants)
         }
@@ -166,6 +162,37 @@ pub fn run(text: &mut Text, run: &RunInfo) {
         counted(summary.servers, "server"),
         summary.digest
     ));
+}
+
+/// Its flags, or the first of them if they would push the result off the screen.
+pub fn scenario(scenario: &Scenario) -> String {
+    let flags = scenario.to_string();
+    match flags.char_indices().nth(MOST_SCENARIO_CHARS) {
+        Some((end, _)) => format!("{}... (--json has all of it)", &flags[..end]),
+        None => flags,
+    }
+}
+
+fn one_timeline(text: &mut Text, against: &Comparison, variants: &[VariantSummary]) {
+    let mean = against.mean_step;
+    text.line(match mean.change_ns.0 {
+        0 => format!("The mean step stays at {}.", time(mean.other_ns)),
+        _ if mean.change_percent.is_some_and(|it| it.abs() < NEGLIGIBLE_PERCENT) => {
+            format!(
+                "The job hardly notices: the mean step of {} changes by {}.",
+                time(mean.base_ns),
+                signed_time(mean.change_ns)
+            )
+        }
+        _ => format!(
+            "The mean step goes from {} to {} ({}){}.",
+            time(mean.base_ns),
+            time(mean.other_ns),
+            signed_percent(mean.change_percent),
+            start_up_beside(against, variants)
+        ),
+    });
+    text.table(&comparison(against, ["recorded", "predicted"]));
 }
 
 /// Steps are timed from the end of start-up. If that moves against them, they are not the whole answer.

@@ -82,6 +82,7 @@ def runs() -> None:
             "step-chart",
             "compare",
             "names",
+            "report",
         ]:
             call("get", f"/v1/runs/{run}/{question}")
     for question in ["why?step=6", "why?step=3&rank=1", "heat-map", "heat-map?by_rank=true"]:

@@ -59,12 +59,12 @@ export function parse(text) {
 }
 
 /** Every call is safe to repeat. @param {string} path @param {AbortSignal} signal @param {object} [body] @returns {Promise<any>} */
-async function call(path, signal, body) {
+async function call(path, signal, body, isFile = false) {
   const headers = { 'Content-Type': 'application/json', ...(hasSecret() && { Authorization: `Bearer ${secret()}` }) };
   const request = { signal, headers, ...(body && { method: 'POST', body: JSON.stringify(body) }) };
   for (let tries = 1; ; tries++) {
     const { status, reply } = await fetch(`v1/${path}`, request)
-      .then(async (response) => ({ status: response.status, reply: parse(await response.text()) }))
+      .then(async (response) => ({ status: response.status, reply: isFile && response.ok ? await response.blob() : parse(await response.text()) }))
       .catch(() => {
         const cure = 'check that the server, or `ripplecast ui`, is still running';
         throw new Failure({ kind: 'unavailable', cause: 'the server does not answer', cure });
@@ -78,12 +78,15 @@ async function call(path, signal, body) {
 /** @param {Visit} visit @param {string} path @param {Settings} settings */
 export const get = ({ signal }, path, settings = {}) => call(path + search(settings), signal);
 
+/** @param {Visit} visit @param {string} path @param {Settings} settings @returns {Promise<Blob>} */
+export const getFile = ({ signal }, path, settings = {}) => call(path + search(settings), signal, undefined, true);
+
 /** @param {Visit} visit @param {string} path @param {object} body */
 export const post = ({ signal }, path, body = {}) => call(path, signal, body);
 
 /**
  * @typedef {{ 'step-chart': StepChart, stalls: Stalls, why: Why, 'heat-map': HeatMap,
- *   timelines: Timelines, 'top-waits': Waits, names: Names }} Answers
+ *   timelines: Timelines, 'top-waits': Waits, names: Names, diagnose: Diagnosis, compare: Comparison }} Answers
  */
 
 /**
@@ -93,7 +96,7 @@ export const post = ({ signal }, path, body = {}) => call(path, signal, body);
  * @returns {Promise<Answers[Question]>}
  */
 export async function ask(visit, question, settings = {}, run = visit.run.run) {
-  const group = ['timelines', 'names'].includes(question) ? null : visit.group;
+  const group = ['timelines', 'names', 'diagnose'].includes(question) ? null : visit.group;
   const path = `runs/${run}/${question}${search({ group, ...settings })}`;
   const key = identity(visit) + path;
   const answer = answers.get(key) ?? (await call(path, visit.signal));

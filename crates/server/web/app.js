@@ -5,6 +5,7 @@ import { hasToken, needsSignIn, signOut, takeKey } from './api.js';
 import { button, fill, h, link } from './dom.js';
 import { errorNotice, lateNotice, rememberFocus, replace, whenLate } from './loading.js';
 import { clusterView } from './views/cluster.js';
+import { diffView } from './views/diff.js';
 import { runView } from './views/run.js';
 import { runsView } from './views/runs.js';
 import { signInView } from './views/sign-in.js';
@@ -16,6 +17,7 @@ const VIEWS = [
   [/^\/traces\/([^/]+)$/, traceView],
   [/^\/runs$/, runsView],
   [/^\/runs\/([^/]+)(?:\/(why|waits|what-if))?$/, runView],
+  [/^\/diff$/, diffView],
   [/^\/cluster$/, clusterView],
 ];
 
@@ -49,7 +51,7 @@ async function show() {
   leaving.abort();
   leaving = new AbortController();
   const [{ path, query }, { signal }] = [here(), leaving];
-  const section = `#${/^\/(runs|cluster)/.exec(path)?.[0] ?? '/'}`;
+  const section = `#${/^\/(runs|diff|cluster)/.exec(path)?.[0] ?? '/'}`;
   for (const tab of document.querySelectorAll('header nav a')) {
     tab.ariaCurrent = tab.getAttribute('href') === section ? 'page' : null;
   }
@@ -59,7 +61,7 @@ async function show() {
   main.ariaBusy = 'true';
   rememberFocus();
   if (moved) fill(main, h('p', { class: 'busy' }, 'Loading…'));
-  const content = await whenLate(view(path, { query, signal }), () => signal.aborted || main.prepend(lateNotice())).catch(failedView);
+  const content = await whenLate(view(path, { query, signal }), () => signal.aborted || main.prepend(lateNotice({ query, signal }))).catch(failedView);
   if (signal.aborted) return;
   if (moved && shownPath) main.focus();
   replace(main, content);

@@ -2,6 +2,8 @@
 
 /** A table with more columns wraps each row where there is little room. */
 const NARROW_COLUMNS = 4;
+/** A longer command is folded. */
+const COMMAND_LETTERS = 160;
 
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
@@ -31,6 +33,12 @@ export const link = (href, ...children) => h('a', { href }, children);
 
 /** @param {Child[]} children */
 export const faint = (...children) => h('span', { class: 'faint' }, children);
+
+/** A command or its flags, of any length. @param {string} text */
+export function command(text) {
+  if (text.length <= COMMAND_LETTERS) return h('code', {}, text);
+  return h('details', { class: 'folded' }, h('summary', {}, h('code', {}, `${text.slice(0, COMMAND_LETTERS / 2)}…`)), h('pre', {}, h('code', {}, text)));
+}
 
 /** @param {string} label @param {() => void} act */
 export function button(label, act) {
@@ -62,17 +70,17 @@ export function terms(look, pairs) {
 }
 
 /** @param {string[]} headings One that starts with `>` heads numbers. @param {Child[][]} rows */
-export function table(headings, rows) {
+export function table(headings, rows, isWide = headings.length > NARROW_COLUMNS) {
   const looks = headings.map((heading) => ({ class: heading.startsWith('>') && 'number' }));
   const head = headings.map((heading, at) => h('th', { scope: 'col', ...looks[at] }, heading.replace(/^>/, '')));
   const body = rows.map((cells) => h('tr', {}, cells.map((cell, at) => h('td', { ...looks[at], 'data-heading': head[at].textContent || null }, cell))));
-  return h('div', { class: 'scroll' }, h('table', { class: headings.length > NARROW_COLUMNS && 'wide' }, h('thead', {}, h('tr', {}, head)), h('tbody', {}, body)));
+  return h('div', { class: 'scroll' }, h('table', { class: isWide && 'wide' }, h('thead', {}, h('tr', {}, head)), h('tbody', {}, body)));
 }
 
 /** A bar beside a number in a table. @param {number} part @param {number} whole */
 export function meter(part, whole) {
   const bar = h('span');
-  bar.style.width = `${whole > 0 ? (100 * part) / whole : 0}%`;
+  bar.style.width = `${whole > 0 ? Math.max(0, Math.min(100, (100 * part) / whole)) : 0}%`;
   return h('span', { class: 'meter', 'aria-hidden': 'true' }, bar);
 }
 

@@ -1,8 +1,9 @@
 // Parts of a view that wait for the server. Each fills in, or fails, without holding up the others.
 
 import { showAgain } from './address.js';
-import { Failure, needsSignIn, pause } from './api.js';
-import { button, fill, h } from './dom.js';
+import { Failure, get, needsSignIn, pause } from './api.js';
+import { button, fill, h, link } from './dom.js';
+import { capitalized } from './words.js';
 
 const REFRESH_MS = 1500;
 /** A cluster that has lost its majority takes 4.5 s to describe itself. */
@@ -28,7 +29,7 @@ export function replace(element, content) {
 
 /** Sets commands as code. Any other backtick may be part of a name. @param {string} clause */
 function sentence(clause) {
-  const text = `${clause.charAt(0).toUpperCase()}${clause.slice(1)}${clause.endsWith('.') ? '' : '.'}`;
+  const text = `${capitalized(clause)}${clause.endsWith('.') ? '' : '.'}`;
   return text.split(/`(ripplecast[^`]*)`/).map((part, at) => (at % 2 ? h('code', {}, part) : part));
 }
 
@@ -41,8 +42,17 @@ export function failureNotice({ kind, cause, cure }, retry = showAgain) {
     kind === 'unauthenticated' && h('p', {}, button('Sign in', showAgain)));
 }
 
-export const lateNotice = () => h('p', { class: 'notice', role: 'status' },
-  h('strong', {}, 'The server does not answer.'), ' It may be down, paused or very busy. This page goes on waiting.');
+/** Servers that have lost their majority hold every call but the one that asks what they last knew. @param {Visit} visit */
+export function lateNotice(visit) {
+  const notice = h('div', { class: 'notice', role: 'status' },
+    h('strong', {}, 'The server does not answer.'), ' It may be down, paused or very busy. This page goes on waiting.');
+  const explain = (/** @type {string[]} */ causes) =>
+    notice.append(h('ul', {}, causes.map((cause) => h('li', {}, sentence(cause)))), link('#/cluster', 'See the servers'));
+  get(visit, 'cluster', { stale: true }).then(
+    (/** @type {Cluster} */ { healthy, problems }) => healthy || explain(problems),
+    (error) => /majority/.test(error.message) && explain([error.message]));
+  return notice;
+}
 
 /** A paused server looks just like a busy one, so a call is not given up. @template Reply @param {Promise<Reply>} reply @param {() => void} warn */
 export function whenLate(reply, warn) {
@@ -72,7 +82,8 @@ export function later({ signal }, doing, load, look = '') {
  * Calls the server again and again while the page is in sight. Gives a notice that shows while that fails or is late.
  * @param {Visit} visit @param {() => Promise<void>} refresh @param {() => void} [outdate] Called when the notice appears.
  */
-export function watch({ signal }, refresh, outdate) {
+export function watch(visit, refresh, outdate) {
+  const { signal } = visit;
   const trouble = h('div', { hidden: true });
   let said = '';
   /** @param {string} cause @param {() => Child} notice */
@@ -84,7 +95,7 @@ export function watch({ signal }, refresh, outdate) {
   (async () => {
     for (await pause(REFRESH_MS); !signal.aborted; await pause(REFRESH_MS)) {
       if (document.hidden) continue;
-      await whenLate(refresh(), () => trouble.hidden && warn('', lateNotice)).then(() => (trouble.hidden = true), (error) => {
+      await whenLate(refresh(), () => trouble.hidden && warn('', () => lateNotice(visit))).then(() => (trouble.hidden = true), (error) => {
         if (signal.aborted) return;
         if (needsSignIn(error)) showAgain();
         else warn(`${error}`, () => errorNotice(error));

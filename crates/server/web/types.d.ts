@@ -2,16 +2,17 @@
 
 interface ApiFailure { kind: string; cause: string; cure: string | null }
 interface Progress { doing: string; done: number; total: number }
-interface Finding { text: string; affects_answers: boolean }
+interface HealthFinding { text: string; affects_answers: boolean }
 
 interface Trace {
   trace: string; id: number; state: 'uploading' | 'building' | 'ready' | 'failed'; owner: string;
+  recorded_at: string; labels: Record<string, string>;
   source: string; ranks: number; stored_bytes: number; run: string | null;
   progress: Progress | null; error: ApiFailure | null;
   // The rest are present once it is ready.
   nodes?: number; events?: number; steps?: number; first_step?: number | null;
   last_step?: number | null; steps_from?: string; total_ns?: number; partial?: string | null;
-  health?: { messages: number; unmatched: number; repaired: number; findings: Finding[] };
+  health?: { messages: number; unmatched: number; repaired: number; findings: HealthFinding[] };
 }
 
 type Clause = Record<string, string>;
@@ -27,6 +28,7 @@ interface JSON { rawJSON(text: string): Seed }
 
 type Figure = 'mean_step' | 'median_step' | 'p99_step' | 'total';
 interface Change { base_ns: number; other_ns: number; change_ns: number; change_percent: number | null }
+type Comparison = Record<Figure, Change> & { base: string };
 interface Scatter { mean_ns: number; min_ns: number; max_ns: number; change_percent: number | null }
 /** The least and most that the costs which a trace allows would give. */
 type Allowed = Record<`${Figure}_ns`, [number, number]>;
@@ -36,7 +38,7 @@ interface Run {
   run: string; trace: string; partial: string | null; owner: string; scenario: Scenario;
   state: 'queued' | 'running' | 'published' | 'failed' | 'cancelled'; attempt: number;
   queue_position: number | null; progress: Progress | null; error: ApiFailure | null;
-  against_recording: (Record<Figure, Change> & { base: string }) | null; spread: Spread[];
+  against_recording: Comparison | null; spread: Spread[];
   // The rest are present once it is published.
   digest?: string; total_ns?: number; events?: number; elapsed_ns?: number; notes?: string[];
   variants?: { seed: Seed; value: string | null; range?: Allowed | null }[];
@@ -49,7 +51,7 @@ interface ServerInfo {
 }
 interface Cluster {
   healthy: boolean; problems: string[]; leader: number | null; copies: number;
-  under_replicated: number; servers: ServerInfo[]; queue: Run[];
+  under_replicated: number; servers: ServerInfo[]; queue: Run[]; uploads: Record<string, number>;
 }
 
 interface StepColumn {
@@ -58,21 +60,40 @@ interface StepColumn {
 }
 interface StepBand { value: string | null; low_ns: number[]; high_ns: number[] }
 interface GroupSteps { group: number; ranks: number; members: string; steps: number; median_step_ns: number; unusual: number }
+interface GroupChange extends GroupSteps { against: Comparison }
 interface StepChart { columns: StepColumn[]; bands: StepBand[]; groups: GroupSteps[] }
+
+/** A report keeps only the first few nodes and hosts, and says how many there are. */
+interface Placed { nodes: number[]; hosts: string[]; node_count?: number }
+interface Finding extends Placed {
+  kind: string; text: string; group: number; first_step: number | null; last_step: number | null;
+  gain_ns: number; alone_ns: number; farm_gain_ns: number | null; behind: number | null; scenario: string[] | null;
+}
+interface Hang { text: string; is_deadlock: boolean; places: { text: string }[]; chain: { text: string }[]; links: number }
+interface Diagnosis { answer: string; judged_ns: number; findings: Finding[]; exclude: string[]; notes: string[]; hang: Hang | null }
+
+interface DiffSide {
+  trace: string; run: string | null; ranks: number; nodes: number; steps: number;
+  mean_step_ns: number; median_step_ns: number; outside_steps_ns: number; total_ns: number;
+}
+interface DiffFinding extends Placed {
+  cause: string; text: string; gain_ns: number; step_ns: number; replayed: boolean; scenario: string[] | null; old_scenario: string[] | null;
+}
+interface Diff { answer: string; old: DiffSide; new: DiffSide; mean_step_change_ns: number; findings: DiffFinding[]; unexplained_ns: number; notes: string[] }
 
 interface Origin {
   rank: number; node: number; host: string; step: number | null; region: string;
   region_path: string; kind: 'compute' | 'transfer' | 'tracer' | 'noise'; excess_ns: number;
-  gain_ns: number; start_ns: number; end_ns: number;
+  gain_ns: number; start_ns: number; end_ns: number; scenario: string[];
 }
 interface ChainEntry {
   rank: number; node: number; step: number | null; op: string; region: string; start_ns: number;
   end_ns: number; waited_ns: number; wait: string | null; released_ns: number | null; is_origin: boolean;
 }
-interface Cause { kind: string; region_path: string; rank: number; ranks: number; excess_ns: number }
+interface Cause { kind: string; region_path: string; rank: number; node: number; ranks: number; excess_ns: number }
 interface Why {
   step: number; group: number; rank: number | null; verdict: string; answer: string; origin: Origin | null; runners_up: Origin[];
-  causes: Cause[]; chain: ChainEntry[]; chain_summary: string; notes: string[];
+  causes: Cause[]; chain: ChainEntry[]; chain_length: number; chain_summary: string; notes: string[];
   reach: { text: string; spread_ns: number; last_hit_step: number | null } | null;
 }
 interface Stall { step: number; rank: number | null; excess_ns: number; answer: string }
@@ -104,6 +125,15 @@ interface Waits {
 interface NamedNode { node: number; host: string; first_rank: number; last_rank: number }
 interface Names { nodes: NamedNode[]; regions: string[] }
 
+// What a report's file holds.
+
+interface Wave { why?: Why | null; map: HeatMap; nodes?: string | null; timelines?: Timelines | null }
+interface RunReport {
+  version: string; run: Run; flags: string | null; size: { ranks: number; nodes: number; steps: number }; warnings: string[];
+  diagnosis: Diagnosis; steps?: Omit<StepChart, 'groups'> & { groups: GroupChange[] }; recorded?: StepChart | null; wave?: Wave;
+}
+interface DiffReport { version: string; title: string; diff: Diff; charts: (StepChart | null)[] }
+
 // What the pages pass among themselves.
 
 type Child = Node | string | false | null | undefined | Child[];
@@ -111,4 +141,4 @@ type Settings = Record<string, string | number | boolean | null | undefined>;
 /** One showing of a view. The signal aborts when the user leaves it. */
 interface Visit { query: URLSearchParams; signal: AbortSignal }
 /** `group` is null for the main step group. The steps in `trace` are those of that group. */
-interface RunVisit extends Visit { run: Run; trace: Trace; group: number | null }
+interface RunVisit extends Visit { run: Run; trace: Trace; group: number | null; groups: GroupSteps[] }

@@ -43,6 +43,9 @@ export function bytes(size) {
   return `${(size / 1024 ** power).toFixed(power && 1)} ${['B', 'KiB', 'MiB', 'GiB', 'TiB'][power]}`;
 }
 
+/** To the minute, in the reader's time zone. @param {string} timestamp */
+export const moment = (timestamp) => new Date(timestamp).toLocaleString('sv', { dateStyle: 'short', timeStyle: 'short' });
+
 /** "Step 8" or "Steps 8..12". @param {string} noun @param {number} first @param {number} last */
 export const span = (noun, first, last) => (first === last ? `${noun} ${first}` : `${noun}s ${first}..${last}`);
 
@@ -54,6 +57,12 @@ export const hostName = ({ node, host }) => (host === `${node}` ? '' : host);
 
 /** @param {string} name An identifier such as `late_sender`. */
 export const spaced = (name) => name.replaceAll('_', ' ');
+
+/** @param {string} clause */
+export const capitalized = (clause) => `${clause.charAt(0).toUpperCase()}${clause.slice(1)}`;
+
+/** The first few of `all` names. @param {string[]} names @param {number} all */
+export const listed = (names, all = names.length) => `${names.slice(0, 4).join(', ')}${all > 4 ? ` and ${count(all - 4)} more` : ''}`;
 
 /** Quoted so that a shell takes it as text. @param {string} text */
 export const quoted = (text) => (/^[\w%+=:,./@-]+$/.test(text) ? text : `'${text.replaceAll("'", "'\\''")}'`);
@@ -79,3 +88,6 @@ export function flags(scenario) {
   ];
   return pairs.flatMap(([flag = '', text]) => (text === undefined ? [] : `--${flag.replaceAll('_', '-')} ${quoted(text)}`)).join(' ');
 }
+
+/** @param {string} trace @param {string[]} words The arguments of a scenario. */
+export const runCommand = (trace, words) => ['ripplecast', 'run', trace, ...words].map(quoted).join(' ');

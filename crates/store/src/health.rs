@@ -5,6 +5,7 @@
 //! count that every member took part in has found everything on its holders.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -50,6 +51,40 @@ pub struct Health {
     pub reachable_chunks: Option<BTreeMap<Owner, u64>>,
     /// What the cluster has, if every server that may have something could tell.
     pub stock: Option<Stock>,
+    pub lags: Lags,
+}
+
+/// For each holder that is behind another in a group: how many records it has, and how many it should.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lags(BTreeMap<(Group, ServerId), Range<u64>>);
+
+impl Lags {
+    fn add(&mut self, other: Self) {
+        for (copy, lag) in other.0 {
+            let known = self.0.entry(copy).or_insert(0..0);
+            if lag.end - lag.start > known.end - known.start {
+                *known = lag;
+            }
+        }
+    }
+}
+
+impl Health {
+    /// Whether copies are missing, but only such as writes that are under way would explain.
+    pub fn may_be_in_flight(&self) -> bool {
+        let behind: u64 = self.lags.0.values().map(|lag| lag.end - lag.start).sum();
+        self.is_threefold && behind > 0 && behind == self.under_replicated
+    }
+
+    /// Whether they do explain them: every holder has since caught up with an `earlier` count.
+    pub fn is_in_flight(&self, earlier: &Self) -> bool {
+        let has_come = |(copy, then): (_, &Range<u64>)| {
+            self.lags.0.get(copy).is_none_or(|now| now.start >= then.end)
+        };
+        self.epoch == earlier.epoch
+            && self.may_be_in_flight()
+            && earlier.lags.0.iter().all(has_come)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +134,7 @@ pub(crate) struct Findings {
     blind_to: Vec<(Owner, bool)>,
     /// The records that a holder lacks. No holder stands for the copies that have no machine.
     missing: Vec<((Group, Option<ServerId>), u64)>,
+    lags: Lags,
     /// All that it had as this epoch began is on all its holders.
     is_backed: bool,
     /// Empty unless a server is down.
@@ -230,7 +266,7 @@ impl Store {
             })
             .collect();
         let mut comparisons = stream::iter(comparisons).buffer_unordered(256);
-        let mut is_even = was_sound;
+        let (mut is_even, mut lags) = (was_sound, Lags::default());
         while let Some((peer, differences)) = comparisons.next().await {
             is_even &= differences.is_empty();
             for Difference { held, their_records } in differences {
@@ -239,6 +275,7 @@ impl Store {
                 if their_records <= held.digest.records || !held.holders.contains(&self.id()) {
                     let records = held.digest.records.saturating_sub(their_records).max(1);
                     missing.push(((held.group, Some(peer)), records));
+                    lags.0.insert((held.group, peer), their_records..their_records + records);
                 }
             }
         }
@@ -257,7 +294,7 @@ impl Store {
         stock.epoch = self.layout().epoch;
         let (epoch, doubt_age) = (layout.epoch, self.unsettled());
         let is_backed = is_even || self.0.repaired_epoch.load(Relaxed) == epoch;
-        Findings { epoch, doubt_age, blind_to, missing, is_backed, chunks, stock }
+        Findings { epoch, doubt_age, blind_to, missing, lags, is_backed, chunks, stock }
     }
 
     /// Whether it is the first holder of a seal's root, and cannot read it.
@@ -310,6 +347,7 @@ impl Store {
         let (mut agreed, mut chunks) = (layout.epoch > 0, BTreeMap::new());
         let (mut blind, mut are_backed) = (BTreeMap::<Owner, Vec<_>>::new(), true);
         let (mut stock, mut is_steady) = (Stock { epoch: layout.epoch, ..Stock::default() }, true);
+        let mut lags = Lags::default();
         for (server, reply) in replies {
             let Ok(findings) = reply else {
                 silent.push(server);
@@ -320,6 +358,7 @@ impl Store {
             }
             agreed &= findings.epoch == layout.epoch;
             are_backed &= findings.is_backed;
+            lags.add(findings.lags);
             doubters.extend(findings.doubt_age.map(|age| (server, age)));
             for (group, count) in findings.chunks {
                 let most = chunks.entry(group).or_insert(0);
@@ -385,6 +424,7 @@ impl Store {
             with_lost_packs,
             reachable_chunks,
             stock: (is_all_told && is_steady && machines > 0).then_some(stock),
+            lags,
         };
         (health, agreed)
     }
@@ -413,6 +453,31 @@ impl Store {
             if self.unsettled().is_some() && layout.down().is_empty() && !grown {
                 self.health().await;
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copies_are_in_flight_only_if_their_holder_keeps_up() {
+        let behind = |lag: Range<u64>| Health {
+            under_replicated: lag.end - lag.start,
+            is_threefold: true,
+            lags: Lags([((Group { owner: Owner::Trace(1), number: 0 }, ServerId(2)), lag)].into()),
+            ..Health::default()
+        };
+        let earlier = behind(10..14);
+        assert!(behind(14..20).is_in_flight(&earlier));
+        for later in [
+            behind(13..20),
+            Health { under_replicated: 7, ..behind(14..20) },
+            Health { is_threefold: false, ..behind(14..20) },
+            Health { epoch: 1, ..behind(14..20) },
+        ] {
+            assert!(!later.is_in_flight(&earlier), "{later:?}");
         }
     }
 }

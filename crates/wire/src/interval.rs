@@ -64,3 +64,30 @@ impl TryFrom<String> for Interval {
         text.parse()
     }
 }
+
+/// One or more of those, with commas between them: `3,8..12`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct Intervals(pub Vec<Interval>);
+
+impl FromStr for Intervals {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        text.split(',').map(str::parse).collect::<Result<_, _>>().map(Self)
+    }
+}
+
+impl From<Intervals> for String {
+    fn from(Intervals(all): Intervals) -> Self {
+        Vec::from_iter(all.iter().map(Interval::to_string)).join(",")
+    }
+}
+
+impl TryFrom<String> for Intervals {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}

@@ -19,7 +19,7 @@ pub use diagnosis::{
 pub use diff::{Diff, DiffCause, DiffFinding, DiffQuery, DiffSide};
 pub use evidence::{Evidence, Outside, Reference, TimeSpent};
 pub use hang::{Hang, HangLink, RankPlace, RankState};
-pub use interval::Interval;
+pub use interval::{Interval, Intervals};
 pub use nodes::{HostHarm, HurtJob, Nodes, NodesQuery};
 pub use removal::Removal;
 pub use views::{

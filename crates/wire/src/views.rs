@@ -70,6 +70,9 @@ pub struct HeatMapQuery {
     /// With `by_rank`, these narrow the map to a part of its steps.
     pub from_ns: Option<Nanos>,
     pub to_ns: Option<Nanos>,
+    /// With `by_rank`, the map spans the time in which its ranks waited in their own `steps`. Left out,
+    /// it spans the time in which the slowest rank of the job was in them.
+    pub own_steps: Option<bool>,
     /// Changes nothing, since every map is exact.
     pub exact: Option<bool>,
     /// The most rows and columns to give: 256 each unless given, and at most 1,024.
@@ -82,7 +85,8 @@ pub struct HeatRow {
     /// The numbers of the row's first and last node, or rank.
     pub first: u32,
     pub last: u32,
-    /// For each column, the mean waiting of one of the row's ranks.
+    /// For each column, the mean waiting of one of the row's ranks. In a map of nodes it is the waiting in
+    /// each rank's own steps, which a rank that is ahead has left before the column's time.
     pub waiting_ns: Vec<Nanos>,
 }
 

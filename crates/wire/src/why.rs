@@ -17,6 +17,8 @@ pub struct WhyQuery {
     pub step: Step,
     /// Asks about this rank's longest wait in the step, instead of the step.
     pub rank: Option<RankId>,
+    /// With `rank`, asks about its wait in the step that is nearest to this time of the run instead.
+    pub at_ns: Option<Nanos>,
     /// The step group to ask about, in a job that has several. Left out, that of `rank`, or the main one.
     pub group: Option<u32>,
     /// How many entries of the chain to skip.

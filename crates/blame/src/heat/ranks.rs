@@ -10,7 +10,7 @@ use ripplecast_trace::{Nanos, RankId};
 
 use super::sums::HeatSums;
 use super::{Grid, Map};
-use crate::answer::{HeatMap, HeatMapQuery};
+use crate::answer::{HeatMap, HeatMapQuery, Interval};
 use crate::view::DETAIL_COST;
 use crate::{BlameError, PART_EVENTS, Result, Run, Summary};
 
@@ -86,7 +86,13 @@ impl Waited {
 impl Summary {
     fn frame(&self, query: &HeatMapQuery) -> Result<Frame> {
         let phases = self.heat_phases(query)?;
-        let whole_ns = self.span_ns(&phases);
+        // Ranks that are ahead may wait in a step before the slowest has begun any.
+        let is_own =
+            query.own_steps == Some(true) && query.from_ns.is_some() && query.to_ns.is_some();
+        let (whole_ns, phases) = match is_own {
+            true => (0..self.outline.total().0, self.phases(Some(Interval::ALL))?),
+            false => (self.span_ns(&phases), phases),
+        };
         let within = |asked: Option<Nanos>, or_ns| {
             asked.map_or(or_ns, |ns| ns.0.clamp(whole_ns.start, whole_ns.end))
         };
@@ -109,7 +115,15 @@ impl Summary {
 
     /// The work of a map of ranks, as events to simulate again in detail.
     pub fn rank_heat_events(&self, query: &HeatMapQuery) -> Result<u64> {
-        Ok(self.events_in(self.frame(query)?.windows) / DETAIL_COST)
+        let windows = self.frame(query)?.windows;
+        // Waits of the ranks' own steps may have begun as early as the cut before them.
+        let since_cut = self.windows_during(&(self.cut_before_ns(windows.start)..0)).start;
+        let first = if query.own_steps == Some(true) {
+            since_cut.min(windows.start)
+        } else {
+            windows.start
+        };
+        Ok(self.events_in(first..windows.end) / DETAIL_COST)
     }
 
     /// The selected ranks, their empty grid, and the edges of its columns.
@@ -152,8 +166,33 @@ impl Run {
         Ok(HeatSums::of_cells(waited.sums_ns()))
     }
 
+    /// Gives a query for `own_steps` the span of its ranks' waits in those steps, unless it has a span.
+    fn fitted(&self, query: &HeatMapQuery) -> Result<HeatMapQuery> {
+        if query.own_steps != Some(true) || query.from_ns.or(query.to_ns).is_some() {
+            return Ok(*query);
+        }
+        let phases = self.summary.heat_phases(query)?;
+        let (ranks, ..) = self.summary.rank_grid(query, &(0..1))?;
+        let windows = self.summary.windows_of(&phases);
+        let ends_ns = Arc::new([i64::MAX, i64::MIN].map(AtomicI64::new));
+        let found_ns = ends_ns.clone();
+        let probe = Probe::of_waits(&self.replayer, move |wait| {
+            if phases.contains(&wait.phase) && ranks.binary_search(&wait.rank).is_ok() {
+                found_ns[0].fetch_min(wait.start_ns, Relaxed);
+                found_ns[1].fetch_max(wait.until_ns, Relaxed);
+            }
+        });
+        self.rerun(&[Rerun::probed(windows, probe)], drop)?;
+        Ok(match ends_ns.each_ref().map(|ns| Nanos(ns.load(Relaxed))) {
+            [from, to] if from < to => {
+                HeatMapQuery { from_ns: Some(from), to_ns: Some(to), ..*query }
+            }
+            _ => *query,
+        })
+    }
+
     pub fn rank_heat(&self, query: &HeatMapQuery) -> Result<HeatMap> {
-        let summary = &*self.summary;
+        let (summary, query) = (&*self.summary, &self.fitted(query)?);
         let Frame { phases, span_ns, windows } = summary.frame(query)?;
         let (ranks, mut grid, edges_ns) = summary.rank_grid(query, &span_ns)?;
         let map = Map { group: summary.group_index, query: *query, by_rank: true };

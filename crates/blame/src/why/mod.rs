@@ -44,9 +44,14 @@ pub(crate) type Losses<'a> = (&'a LossTable, Bounds);
 impl Run {
     /// The whole answer, with all of its chain.
     pub fn why(&self, step: Step, rank: Option<RankId>) -> Result<Why> {
+        self.why_at(step, rank, None)
+    }
+
+    /// The same for the rank's wait that is nearest to a time, if one is given.
+    pub fn why_at(&self, step: Step, rank: Option<RankId>, at: Option<Nanos>) -> Result<Why> {
         self.summary.phase(step)?;
         let table = self.losses()?;
-        self.explain((&table, Bounds::new(&self.summary, &table)), (step, rank), true)
+        self.explain_at((&table, Bounds::new(&self.summary, &table)), (step, rank, at), true)
     }
 
     /// Unless `whole`, it leaves out the chain and the reach, which cost one more simulation.
@@ -56,11 +61,21 @@ impl Run {
         (step, rank): (Step, Option<RankId>),
         whole: bool,
     ) -> Result<Why> {
+        self.explain_at(losses, (step, rank, None), whole)
+    }
+
+    fn explain_at(
+        &self,
+        losses: Losses,
+        (step, rank, at): (Step, Option<RankId>, Option<Nanos>),
+        whole: bool,
+    ) -> Result<Why> {
         let phase = self.summary.phase(step)?;
         let losses = (losses.0, losses.1.in_step(&self.summary, self.summary.step_index(phase)));
-        let target = match rank {
-            Some(rank) => Target::longest_wait(self, losses.0, (self.summary.rank(rank)?, phase))?,
-            None => Some(Target::step(self, phase)),
+        let target = match (rank.map(|rank| self.summary.rank(rank)).transpose()?, at) {
+            (Some(rank), Some(at)) => Target::wait_near(self, phase, rank, at.0)?,
+            (Some(rank), None) => Target::longest_wait(self, losses.0, (rank, phase))?,
+            (None, _) => Some(Target::step(self, phase)),
         };
         let mut why = self.blank(losses, self.summary.step_index(phase), rank);
         if let Some(target) = &target {

@@ -1,4 +1,4 @@
-//! What `why` is asked about: a step, or one rank's longest wait in it.
+//! What `why` is asked about: a step, or one rank's wait in it.
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -112,6 +112,27 @@ impl Target {
             }
         }
         Ok(longest.map(|wait| Self::of_call(run, phase, wait, false)))
+    }
+
+    /// The wait that is under way at a time, or else nearest to it. `None` as above.
+    pub fn wait_near(run: &Run, phase: Phase, rank: RankId, at_ns: i64) -> Result<Option<Self>> {
+        let mut nearest: Option<(i64, Place, Range<i64>)> = None;
+        'windows: for window in run.summary.windows_of(&(phase..=phase)) {
+            let view = run.view(WindowId(window))?;
+            for call in view.calls(rank)?.filter(|it| it.phase == phase && it.waited_ns() > 0) {
+                let span_ns = call.start_ns..call.start_ns + call.waited_ns();
+                let distance_ns = at_ns
+                    .clamp(span_ns.start, span_ns.end - 1)
+                    .saturating_sub(at_ns)
+                    .saturating_abs();
+                // A rank's waits come in order of time.
+                if nearest.as_ref().is_some_and(|known| known.0 <= distance_ns) {
+                    break 'windows;
+                }
+                nearest = Some((distance_ns, call.place, span_ns));
+            }
+        }
+        Ok(nearest.map(|(_, place, span_ns)| Self::of_call(run, phase, (place, span_ns), false)))
     }
 
     pub fn duration_ns(&self) -> i64 {

@@ -113,7 +113,15 @@ pub fn run_table(runs: &[RunInfo]) -> Table {
         let trace =
             format!("{}{}", run.trace, if run.partial.is_some() { " (partial)" } else { "" });
         let state = report::run_state(run);
-        table.row(&[&run.run, &trace, &state, &mean, &change, &run.owner, &run.scenario]);
+        table.row(&[
+            &run.run,
+            &trace,
+            &state,
+            &mean,
+            &change,
+            &run.owner,
+            &report::scenario(&run.scenario),
+        ]);
     }
     table
 }

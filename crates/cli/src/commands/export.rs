@@ -1,26 +1,24 @@
 //! `export`: a run's timeline as a file. The file appears only once it is whole.
 
-use std::fs::File;
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
 use clap::{Args, ValueEnum};
-use ripplecast_api::queries::{ExportFormat, ExportQuery, Interval};
+use ripplecast_api::StallAt;
+use ripplecast_api::queries::{ExportFormat, ExportQuery, Interval, Intervals};
 use ripplecast_trace::Step;
 use serde_json::json;
 
-use crate::draft::Draft;
-use crate::interrupt::on_interrupt;
-use crate::output::progress::Meter;
-use crate::output::{Output, PipeClosed, note, units};
+use super::scenario::stall_at;
+use crate::download;
+use crate::output::{Output, note, units};
 use crate::session::Session;
 
 /// Write a run's timeline to a file
 #[derive(Debug, Args)]
 #[command(after_help = "Examples:
   ripplecast export ocean --format csv --steps 8100..8120 --output window.csv
-  ripplecast export ocean --format perfetto --steps 8112 --ranks 0..63 --output stall.pftrace")]
+  ripplecast export ocean --format perfetto --steps 8112 --ranks 0..63 --output stall.pftrace
+  ripplecast export ocean --chain step=8112 --output chain.parquet")]
 pub struct Export {
     /// A run's id, or a trace's name for its as-recorded run
     run: String,
@@ -30,9 +28,12 @@ pub struct Export {
     /// Only these steps, both ends included
     #[arg(long, value_name = "A..B")]
     steps: Option<Interval>,
-    /// Only these ranks
-    #[arg(long, value_name = "A..B")]
-    ranks: Option<Interval>,
+    /// Only these ranks: 3,8..12
+    #[arg(long, value_name = "LIST")]
+    ranks: Option<Intervals>,
+    /// Only the ranks and steps of the chain of waits that `why` finds: step=8112[,rank=4000]
+    #[arg(long, value_name = "SETTINGS", value_parser = stall_at, conflicts_with_all = ["ranks", "chain_step"])]
+    chain: Option<StallAt>,
     /// The step whose chain of waits Perfetto draws as arrows [default: the worst stall]
     #[arg(long, value_name = "STEP")]
     chain_step: Option<u32>,
@@ -45,7 +46,7 @@ pub struct Export {
 enum Format {
     /// An event table, which `import` reads back
     Csv,
-    /// The same columns, for pandas and the like
+    /// The same columns, and how long each call waited for which rank, for pandas and the like
     Parquet,
     /// For ui.perfetto.dev
     #[value(alias = "pftrace", alias = "perfetto-trace")]
@@ -54,68 +55,20 @@ enum Format {
     Goal,
 }
 
-/// Shows progress, and keeps a write's error, which the client would turn into text.
-struct Watched<'a> {
-    sink: &'a mut dyn Write,
-    meter: Meter,
-    written: u64,
-    error: Option<io::Error>,
-}
-
-impl Write for Watched<'_> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.sink.write_all(bytes).map_err(|error| self.error.insert(error).kind())?;
-        self.written += bytes.len() as u64;
-        self.meter.set(&format!("exported {}", units::bytes(self.written)), 0, 0);
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.sink.flush()
-    }
-}
-
 impl Export {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
-        let (path, to_stdout) = (&self.output, self.output == Path::new("-"));
-        ensure!(
-            !(to_stdout && output.json),
-            "--json and the export cannot share stdout; name a file"
-        );
+        let (path, to_stdout) = (&self.output, download::is_stdout(&self.output, output)?);
         let (query, session) = (self.query(), Session::open()?);
         // By its id, so that a retry cannot reach another run.
         let run = session.client.run(&self.run)?;
-        let unwritable = || format!("{} cannot be written", path.display());
-        let download = |sink: &mut dyn Write| {
-            let mut sink = Watched { sink, meter: Meter::new(), written: 0, error: None };
-            let route = format!("/v1/runs/{}/export", run.run);
-            let bytes = session.client.download(&route, &query, &mut sink);
-            match sink.error.take().or_else(|| sink.flush().err()) {
-                Some(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(PipeClosed.into()),
-                Some(error) => Err(error).with_context(unwritable),
-                None => Ok(bytes?),
-            }
-        };
+        let bytes =
+            download::save(&session.client, &format!("/v1/runs/{}/export", run.run), &query, path)?;
         if to_stdout {
-            download(&mut io::stdout().lock())?;
             if let Some(lack) = &run.partial {
                 note(format!("warning: {} is a partial trace: {lack}", run.trace));
             }
             return Ok(());
         }
-        let bytes = match Draft::of(path).with_context(unwritable)? {
-            None => {
-                let file = File::options().append(true).open(path);
-                download(&mut file.with_context(unwritable)?)?
-            }
-            Some(mut draft) => {
-                let left = draft.file.path().to_owned();
-                on_interrupt(move || drop(std::fs::remove_file(left)))?;
-                let bytes = download(&mut draft.file)?;
-                draft.publish().with_context(unwritable)?;
-                bytes
-            }
-        };
         let answer = json!({
             "run": run.run, "trace": run.trace, "partial": run.partial,
             "output": path.display().to_string(), "bytes": bytes,
@@ -147,8 +100,11 @@ impl Export {
         ExportQuery {
             format,
             steps: self.steps,
-            ranks: self.ranks,
-            chain_step: self.chain_step.map(Step),
+            ranks: self.ranks.clone(),
+            only_chain: self.chain.map(|_| true),
+            chain_step: self.chain.map(|chain| chain.step).or(self.chain_step.map(Step)),
+            chain_rank: self.chain.and_then(|chain| chain.rank),
+            chain_group: self.chain.and_then(|chain| chain.group),
         }
     }
 }

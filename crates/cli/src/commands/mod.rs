@@ -13,6 +13,7 @@ pub mod founding;
 mod labels;
 mod rebuild;
 pub mod record;
+mod report;
 mod restep;
 mod run;
 mod scenario;
@@ -72,6 +73,7 @@ pub enum Command {
     Compare(compare::Compare),
     Tolerance(compare::Tolerance),
     Export(export::Export),
+    Report(report::Report),
     Ui(ui::Ui),
     Traces(catalogue::Traces),
     Runs(catalogue::Runs),
@@ -113,6 +115,7 @@ impl Command {
             Self::Compare(command) => command.execute(output),
             Self::Tolerance(command) => command.execute(output),
             Self::Export(command) => command.execute(output),
+            Self::Report(command) => command.execute(output),
             Self::Ui(command) => command.execute(output),
             Self::Traces(command) => command.execute(output),
             Self::Runs(command) => command.execute(output),

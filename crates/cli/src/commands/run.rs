@@ -6,7 +6,11 @@ use std::process::{Command, Stdio};
 use anyhow::Context;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, value_parser};
-use ripplecast_api::{Client, Protocol, RunId, RunInfo, RunRequest, request_key};
+use ripplecast_api::queries::{GroupSteps, Steps};
+use ripplecast_api::{
+    Client, Compared, Comparison, Protocol, RunId, RunInfo, RunRequest, RunSummary, request_key,
+};
+use ripplecast_sim::Variants;
 
 use super::scenario::ScenarioFlags;
 use super::upload;
@@ -15,6 +19,8 @@ use crate::output::progress::{Meter, while_busy};
 use crate::output::{Output, note};
 use crate::report;
 use crate::session::Session;
+
+const MOST_OTHER_GROUPS: usize = 7;
 
 /// Predict what a change would do, and compare that with the recording
 #[derive(Debug, Args)]
@@ -49,13 +55,21 @@ impl Run {
         let (scenario, remove_stalls) = (flags.read()?, flags.remove_stall);
         let own_key = request_key();
         let key = Some(own_key.clone());
-        let request =
-            RunRequest { trace, scenario, remove_stalls, partitions, protocol, fresh, key };
+        let request = RunRequest {
+            trace,
+            scenario,
+            flags: Vec::new(),
+            remove_stalls,
+            partitions,
+            protocol,
+            fresh,
+            key,
+        };
         let session = Session::open()?;
         let run = while_busy("submitting", || session.client.submit(&request))?;
         if !detach || run.state.is_final() {
             answer_interrupt(&session, run.run, own_key)?;
-            return output.show(&follow(&session.client, run)?, report::run);
+            return show(&session, run, output);
         }
         if session.is_embedded() {
             keep_serving(run.run)?;
@@ -93,6 +107,27 @@ fn keep_serving(run: RunId) -> anyhow::Result<()> {
         .with_context(|| format!("{run} cannot go on in the background; use `wait {run}`"))
 }
 
+/// Waits for a run and prints it, for people with the figures of its other step groups.
+fn show(session: &Session, run: RunInfo, output: Output) -> anyhow::Result<()> {
+    let run = follow(&session.client, run)?;
+    let is_wanted = !output.json
+        && !run.scenario.is_as_recorded()
+        && run.summary.as_ref().is_some_and(RunSummary::has_other_groups);
+    // The run's own note says how to get them, should this fail.
+    let groups = is_wanted.then(|| other_groups(session, &run.run.to_string()).ok());
+    let groups = groups.flatten().unwrap_or_default();
+    output.show(&run, |text, run| report::run_with_groups(text, run, &groups))
+}
+
+fn other_groups(session: &Session, run: &str) -> anyhow::Result<Vec<(GroupSteps, Comparison)>> {
+    let steps: Steps = session.ask(run, "steps", &())?;
+    let compare = |group: GroupSteps| {
+        let compared: Compared = session.ask(run, "compare", &[("group", group.group)])?;
+        Ok((group, compared.comparison))
+    };
+    steps.groups.into_iter().skip(1).take(MOST_OTHER_GROUPS).map(compare).collect()
+}
+
 /// Waits until a run is published, showing its progress.
 pub fn follow(client: &Client, run: RunInfo) -> anyhow::Result<RunInfo> {
     let meter = Meter::new();
@@ -114,7 +149,7 @@ impl Wait {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
         let (name, session) = (&self.name, Session::open()?);
         if name.parse::<RunId>().is_ok() {
-            return output.show(&follow(&session.client, session.client.run(name)?)?, report::run);
+            return show(&session, session.client.run(name)?, output);
         }
         upload::show(&session, &upload::follow(&session.client, name)?, output)
     }

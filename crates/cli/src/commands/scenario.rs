@@ -119,7 +119,7 @@ fn read_text(path: &Path) -> anyhow::Result<String> {
     Ok(text)
 }
 
-fn stall_at(text: &str) -> anyhow::Result<StallAt> {
+pub fn stall_at(text: &str) -> anyhow::Result<StallAt> {
     if let Ok(step) = text.parse() {
         return Ok(StallAt { step: Step(step), rank: None, group: None });
     }

@@ -1,15 +1,21 @@
 //! `ui`: opens the web view on this machine, for the embedded server or a cluster.
 
 use std::net::{Ipv4Addr, TcpListener};
+use std::time::Duration;
 
 use anyhow::Context;
 use clap::Args;
+use ripplecast_api::ApiError;
 use serde::Serialize;
+use serde::de::IgnoredAny;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::gateway;
 use crate::output::{Output, note};
 use crate::session::Session;
+
+/// A cluster that has no leader for longer has lost its majority. The pages then show what its servers last knew.
+const ELECTION: Duration = Duration::from_secs(3);
 
 /// Serve the web view, and print an address that signs a browser in
 #[derive(Debug, Args)]
@@ -26,6 +32,9 @@ pub struct Ui {
     /// The port on 127.0.0.1 [default: a free one]
     #[arg(long)]
     port: Option<u16>,
+    /// Also end when stdin closes, as it does when the program that started this one ends
+    #[arg(long)]
+    until_stdin_closes: bool,
 }
 
 #[derive(Serialize)]
@@ -34,19 +43,33 @@ struct Opened {
 }
 
 impl Ui {
+    /// Its calls also show a wrong address or token here, and not first in the browser.
+    fn first_view(&self, session: &Session) -> Result<String, ApiError> {
+        let client = &session.client;
+        if !session.is_embedded()
+            && let Err(error) = client.with_patience(ELECTION).get::<IgnoredAny>("/v1/traces", &())
+        {
+            let is_anyone_there =
+                || client.with_patience(Duration::ZERO).get::<bool>("/healthz", &()).is_ok();
+            if !(error.is_transient() && is_anyone_there()) {
+                return Err(error);
+            }
+            note(format!("warning: {error}"));
+            return Ok("/cluster?".to_owned());
+        }
+        let Some(run) = &self.run else { return Ok("/?".to_owned()) };
+        Ok(match (client.run(run)?.run, self.step) {
+            (run, None) => format!("/runs/{run}?"),
+            (run, Some(step)) => format!("/runs/{run}/why?step={step}&"),
+        })
+    }
+
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, self.port.unwrap_or(0)))
             .context("that port cannot be used; leave --port out for a free one")?;
         listener.set_nonblocking(true)?;
         let session = Session::open()?;
-        // Either call also shows a wrong address or token here, and not first in the browser.
-        let view = match &self.run {
-            None => session.client.traces().map(|_| "/?".to_owned())?,
-            Some(run) => match (session.client.run(run)?.run, self.step) {
-                (run, None) => format!("/runs/{run}?"),
-                (run, Some(step)) => format!("/runs/{run}/why?step={step}&"),
-            },
-        };
+        let view = self.first_view(&session)?;
         let mut key = [0; 16];
         getrandom::fill(&mut key).map_err(|error| anyhow::anyhow!("no random key: {error}"))?;
         let key = format!("{:032x}", u128::from_le_bytes(key));
@@ -66,6 +89,7 @@ impl Ui {
                 ended = axum::serve(listener, gateway::router(&session.client, &key)) => ended?,
                 _ = interrupt.recv() => {}
                 _ = terminate.recv() => {}
+                () = stdin_closed(), if self.until_stdin_closes => {}
             }
             Ok(())
         });
@@ -73,4 +97,9 @@ impl Ui {
         runtime.shutdown_background();
         served
     }
+}
+
+async fn stdin_closed() {
+    let drain = || std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+    drop(tokio::task::spawn_blocking(drain).await);
 }

@@ -91,7 +91,7 @@ impl Import {
                 );
             }
             let (session, options) = (Session::open()?, SendOptions { partial, first_step, part });
-            return show(
+            return show_diagnosed(
                 &session,
                 &import_spool(&session.client, &path, &name, options, steps.choice(), &provenance)?,
                 output,

@@ -1,11 +1,11 @@
 //! `stalls` and `why`: where lost time began, and which waits carried it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use clap::Args;
 use ripplecast_api::queries::{
-    self, CauseKind, ChainEntry, Interval, OffCpuCause, Origin, OriginKind, Reply, StallKind,
-    StallsQuery, Verdict, WaitKind, WhyQuery,
+    self, Cause, CauseKind, ChainEntry, Interval, OffCpuCause, Origin, OriginKind, Reply,
+    StallKind, StallsQuery, Verdict, WaitKind, WhyQuery,
 };
 use ripplecast_trace::{RankId, Step};
 
@@ -86,11 +86,9 @@ pub fn describe_stalls(text: &mut Text, reply: &Reply<queries::Stalls>, run: &st
         text.table(&table);
         let mut told = BTreeSet::new();
         for origin in stalls.iter().filter_map(|stall| stall.origin.as_ref()) {
-            if let Some(again) =
-                origin.recurrence.filter(|_| told.insert((origin.rank, &origin.region_path)))
-            {
-                text.line(format!("Rank {} does so {again}.", origin.rank));
-            }
+            let again =
+                origin.recurrence.map(|again| format!("Rank {} does so {again}.", origin.rank));
+            again.filter(|again| told.insert(again.clone())).inspect(|again| text.line(again));
         }
         let shown = offset.saturating_add(stalls.len() as u32);
         if shown < *found {
@@ -134,7 +132,14 @@ pub struct Why {
 impl Why {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
         let Self { run, step, rank, group, offset, limit } = self;
-        let query = WhyQuery { step: Step(step), rank: rank.map(RankId), group, offset, limit };
+        let query = WhyQuery {
+            step: Step(step),
+            rank: rank.map(RankId),
+            at_ns: None,
+            group,
+            offset,
+            limit,
+        };
         let reply = Session::open()?.ask(&run, "why", &query)?;
         output.show(&reply, |text, reply| describe_why(text, reply, limit.is_none()))
     }
@@ -158,7 +163,7 @@ pub fn describe_why(text: &mut Text, reply: &Reply<queries::Why>, shorten: bool)
     if !why.causes.is_empty() {
         let mut table =
             Table::new(&[">excess", "cause", "region", ">ranks", "most on", ">events", ">usually"]);
-        for cause in why.causes.iter().take(MOST_CAUSES) {
+        for cause in by_node(&why.causes).iter().take(MOST_CAUSES) {
             let kind = match cause.kind {
                 CauseKind::MoreWork => "more work",
                 CauseKind::ManySmallDelays => "many small delays",
@@ -187,8 +192,7 @@ pub fn describe_why(text: &mut Text, reply: &Reply<queries::Why>, shorten: bool)
                 &time(cause.excess_ns),
                 &kind,
                 &region(&cause.region_path),
-                // Each slow rank has a row, and says how many there are.
-                &count(if cause.kind == CauseKind::AlwaysSlow { 1 } else { cause.ranks }),
+                &count(cause.ranks),
                 &most_on,
                 &events,
                 &usually,
@@ -218,6 +222,23 @@ pub fn describe_why(text: &mut Text, reply: &Reply<queries::Why>, shorten: bool)
     }
     why.notes.iter().for_each(|note| text.paragraph(note));
     text.source(reply.run, &reply.trace, reply.partial.as_deref());
+}
+
+/// Folds the ranks of a node that are always slow into the row of its slowest, which comes first.
+fn by_node(causes: &[Cause]) -> Vec<Cause> {
+    let (mut rows, mut row_of_node) = (Vec::<Cause>::new(), BTreeMap::new());
+    for cause in causes {
+        if cause.kind != CauseKind::AlwaysSlow {
+            rows.push(cause.clone());
+            continue;
+        }
+        let row = *row_of_node.entry(cause.node).or_insert_with(|| {
+            rows.push(Cause { ranks: 0, ..cause.clone() });
+            rows.len() - 1
+        });
+        rows[row].ranks += 1;
+    }
+    rows
 }
 
 fn chain(text: &mut Text, why: &queries::Why, shorten: bool) {

@@ -62,7 +62,7 @@ test('the heat map gives the whole wait of a node that enters a step early', asy
   await open('/runs/early?by=node');
   await page.locator('#heat-map').focus();
   await press('End');
-  assert.match(await tip('heat-map'), /^Node 0, step 1\nwaiting 89\.00 ms, begun before these 10\.00 ms/);
+  assert.match(await tip('heat-map'), /^Node 0, step 1\nits mean rank waited 89\.00 ms/);
 });
 
 test('a range of steps is named wherever it holds, and can be cleared', async () => {
@@ -108,7 +108,7 @@ test('a wide step on a narrow map has its own label', async () => {
   await importGroups('late', [{ ranks: [0, 1, 2, 3], steps: 13, workNs: (rank, step) => (rank === 1 && step === 8 ? 300e6 : 2e6) }]);
   await open('/');
   await page.setViewportSize({ width: 500, height: 1000 });
-  await written('/runs/late');
+  await written('/runs/late?by=rank');
   const labels = await page.evaluate(() => globalThis.places.filter(([chart, own]) => chart === 'heat-map' && own.startsWith('step ')).map(([, own]) => own));
   assert.deepEqual([...new Set(labels)], ['step 8']);
   await page.setViewportSize({ width: 1280, height: 1000 });
@@ -125,7 +125,7 @@ test('the range that the trace allows is over the same seeds as the prediction',
 });
 
 test('ranks that are always slow are not each called the most', async () => {
-  const causes = [3, 4].map((rank) => ({ kind: 'always_slow', region_path: 'work', rank, ranks: 2, excess_ns: 1e6 }));
+  const causes = [3, 4].map((rank) => ({ kind: 'always_slow', region_path: 'work', rank, node: rank, ranks: 2, excess_ns: 1e6 }));
   await withReplies(/\/why\?/, (why) => Object.assign(why, { causes }), () => open('/runs/ring/why?step=5'));
   assert.deepEqual(await region('Where the time went').locator('td:first-child').allInnerTexts(), [3, 4].map((rank) => `always slow in work, on rank ${rank}`));
 });

@@ -71,3 +71,28 @@ test('the form is kept while another view is looked at', async () => {
   }
   assert.equal(await shown(), typed);
 });
+
+test('the suggested noise still gives way after the form was left', async () => {
+  await newForm();
+  await page.getByLabel('Seeds').fill('3');
+  for (const name of ['Waits', 'What if']) {
+    await page.getByRole('link', { name, exact: true }).click();
+    await settled(page);
+  }
+  assert.match(await shown(), /--jitter .* --seeds 3/);
+  await click('+ Slower communication');
+  assert.doesNotMatch(await shown(), /jitter/);
+});
+
+for (const [label, value] of [['Region', 'hallo'], ['Node', '99'], ['Ranks', '3,999'], ['Steps', '999'], ['Share of time', '200%'], ['Sweep a setting', 'jitter.share=1%,300%']]) {
+  test(`the server's refusal of ${value} marks the field ${label}`, async () => {
+    await newForm();
+    const field = page.getByLabel(label, { exact: true });
+    await field.fill(value);
+    await click('Run');
+    await page.getByRole('alert').waitFor();
+    assert.deepEqual(await page.locator('[aria-invalid]').evaluateAll((all) => all.map((own) => [own.value, own.matches(':focus')])), [[value, true]]);
+    await field.fill('');
+    assert.equal(await page.locator('[aria-invalid]').count(), 0);
+  });
+}

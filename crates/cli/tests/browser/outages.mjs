@@ -3,7 +3,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { command, settled, startUi } from './browser.mjs';
-import { newPage, open, page, text } from './reader.mjs';
+import { newPage, open, page, text, ui, withReplies } from './reader.mjs';
 
 const SERVERS = JSON.parse(process.env.SERVERS);
 const [DIRECT] = process.env.RIPPLECAST_URL.split(',');
@@ -43,6 +43,23 @@ test('a page whose `ui` was started again asks for the new address', async () =>
   }
 });
 
+test('an upload shows its progress, and a warning moves no button', async () => {
+  const chunks = async (part) => {
+    await command(`generate ring --name parts --ranks 12 --steps 20 --part ${part}/3`);
+    const { parts } = (await command('cluster status')).uploads;
+    await page.getByRole('row', { name: new RegExp(`parts .*uploading ${parts}\\schunks`) }).waitFor();
+    return parts;
+  };
+  await open('/');
+  assert.ok(await chunks(0) < await chunks(1));
+  const queue = page.getByRole('region', { name: 'Queue' });
+  const { y } = await queue.boundingBox();
+  await withReplies(/v1\/cluster/, (cluster) => Object.assign(cluster, { healthy: false, problems: ['one', 'two'] }), async () => {
+    await page.getByText('needs attention').waitFor();
+    assert.equal((await queue.boundingBox()).y, y);
+  });
+});
+
 test('a paused cluster is not shown as healthy, under any view', async () => {
   const form = await newPage(`${DIRECT}/#/runs/ring/what-if`);
   await signIn(form, process.env.RIPPLECAST_TOKEN);
@@ -62,10 +79,25 @@ test('a paused cluster is not shown as healthy, under any view', async () => {
 });
 
 test('dead servers are marked, though no majority is left to declare them down', async () => {
+  const bystander = await newPage(ui.url.replace('#/', '#/runs/ring'));
+  await settled(bystander);
   const voters = (await command('cluster status')).servers.filter((server) => server.voter).slice(0, 2);
   for (const { address } of voters) process.kill(SERVERS.find(({ url }) => url.endsWith(address)).pid, 'SIGKILL');
   await page.getByText('2 of 4', { exact: true }).waitFor();
   for (const { address } of voters) assert.match(await text(page.getByRole('row', { name: address })), /no answer|down/);
   const { servers } = await command('cluster status').catch(({ stdout }) => JSON.parse(stdout));
   assert.deepEqual(servers.filter((server) => !server.alive).map(({ id }) => id), voters.map(({ id }) => id));
+  // Only a call that is still waiting has this notice, so the page has not sat out its retries.
+  await bystander.getByRole('status').getByText('cannot reach a majority').waitFor();
+});
+
+test('`ui` starts with no majority, and opens on the servers', async () => {
+  const own = await startUi();
+  try {
+    const tab = await newPage(own.url);
+    await tab.getByText('2 of 4', { exact: true }).waitFor();
+    await tab.close();
+  } finally {
+    await own.stop();
+  }
 });

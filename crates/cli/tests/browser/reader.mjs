@@ -3,6 +3,7 @@
 import assert from 'node:assert/strict';
 import { writeFileSync } from 'node:fs';
 import { after, afterEach } from 'node:test';
+import { pathToFileURL } from 'node:url';
 import { command, settled, startBrowser, startUi } from './browser.mjs';
 
 export const [browser, ui] = await Promise.all([startBrowser(), startUi()]);
@@ -19,6 +20,14 @@ export async function newPage(url, options = {}) {
   own.on('console', (message) => /Content Security|Trusted/.test(message.text()) && faults.push(message.text()));
   own.on('request', (request) => new URL(request.url()).origin !== new URL(url).origin && faults.push(request.url()));
   await own.goto(url);
+  return own;
+}
+
+/** Opens a report, which must ask for nothing outside itself. */
+export async function openFile(name, options = {}) {
+  const url = `${pathToFileURL(name)}`;
+  const own = await newPage(url, { offline: true, ...options });
+  if (options.javaScriptEnabled !== false) await settled(own);
   return own;
 }
 
@@ -42,20 +51,20 @@ export async function press(...keys) {
 }
 
 /** Imports a table in which each group of ranks computes and then meets at a barrier, step by step. */
-export async function importGroups(name, groups) {
+export async function importGroups(name, groups, flags = '', host = '') {
   const rows = ['rank,node,step,op,region,start_ns,end_ns,peer,tag,comm,bytes,request'];
   groups.forEach(({ ranks, steps, workNs }, comm) => {
     for (let step = 0, start = 0; step < steps; step++) {
       const end = start + Math.max(...ranks.map((rank) => workNs(rank, step))) + 1000;
       for (const rank of ranks) {
         const done = start + workNs(rank, step);
-        rows.push(`${rank},${rank >> 1},${step},compute,work,${start},${done},,,,,`, `${rank},${rank >> 1},${step},barrier,sync,${done},${end},,,${comm},0,`);
+        rows.push(`${rank},${host}${rank >> 1},${step},compute,work,${start},${done},,,,,`, `${rank},${host}${rank >> 1},${step},barrier,sync,${done},${end},,,${comm},0,`);
       }
       start = end;
     }
   });
   writeFileSync(`${name}.csv`, rows.join('\n'));
-  await command(`import ${name}.csv --name ${name}`);
+  await command(`import ${name}.csv --name ${name} ${flags}`.trim());
 }
 
 /** The texts that the next view writes on its canvases. The page's `places` has each with its chart, x and y. */

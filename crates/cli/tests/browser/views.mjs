@@ -26,7 +26,7 @@ test('the keyboard alone leads from a trace to the origin of its stall', async (
   await arrive(/runs\/run-1$/);
   assert.match(await text(region('Stalls')), /Step 12.*rank 40 on node 1/s);
   for (let tabs = 0; await page.locator('#step-chart:focus').count() === 0; tabs++) {
-    assert.ok(tabs < 10);
+    assert.ok(tabs < 10 + await region('Diagnosis').locator('a, button').count());
     await press('Tab');
   }
   assert.match(await tip('step-chart'), /Step 12\n23\.\d\d ms\nA stall/);
@@ -64,13 +64,13 @@ test('the map of nodes zooms to ranks, and a rank opens its own wait', async () 
   await open('/runs/run-1');
   await page.locator('#heat-map').focus();
   await press('ArrowDown', ...Array(12).fill('ArrowRight'), 'Shift+ArrowRight', 'Enter');
-  await arrive(/span=12..13&nodes=1..1&by=rank$/);
+  await arrive(/span=12..13&nodes=1..1&by=rank&own=true$/);
   await press(...Array(9).fill('ArrowDown'), ...Array(10).fill('PageDown'));
   assert.match(await rankTip(), /Rank 41, step 12\nwaiting 100.0%/);
   await press('ArrowUp');
   assert.match(await rankTip(), /Rank 40, step 12\nwaiting 0.0%/);
   await press('ArrowDown', 'Enter');
-  await arrive(/why\?step=12&rank=41$/);
+  await arrive(/why\?span=12..13&nodes=1..1&.*step=12&rank=41$/);
   assert.match(await text(region('Answer')), /^Rank 41 waited 20.00 ms in step 12 because rank 40/);
 });
 
@@ -161,7 +161,7 @@ test('a step group is chosen once, and every view follows it', async () => {
   // Node 1 holds a rank of each group, and only this group's counts.
   await page.locator('#heat-map').focus();
   await press('Home', 'ArrowDown', ...Array(7).fill('ArrowRight'));
-  assert.match(await tip('heat-map'), /Node 1, step 7\nwaiting 89.3%/);
+  assert.match(await tip('heat-map'), /Node 1, step 7\nits mean rank waited 50.00 ms/);
   await region('Stalls').getByRole('link', { name: 'Step 7' }).click();
   await arrive(/why\?group=1&step=7/);
   assert.match(await text(region('Answer')), /rank 4, step 7/);

@@ -33,13 +33,13 @@ test('a zoom reaches one rank, however many a node has and wherever they lie', a
   writeFileSync('turns.csv', rows.join('\n'));
   await command('import turns.csv --name turns');
   await open('/runs/turns');
-  assert.match(await zoomToRank(), /why\?step=\d&rank=\d*[13579]$/);
+  assert.match(await zoomToRank(), /why\?.*step=\d&rank=\d*[13579]$/);
 });
 
 test('a zoom reaches one rank, however many events a step has', async () => {
   await withReplies(/v1\/traces\/ring$/, (trace) => (trace.events = 1e12), async () => {
     await open('/runs/ring');
-    assert.match(await zoomToRank(), /why\?step=\d+&rank=34$/);
+    assert.match(await zoomToRank(), /why\?.*step=\d+&rank=34$/);
   });
 });
 
@@ -59,9 +59,9 @@ test('a refusal to cancel stays while the queue moves', async () => {
 
 test('no table pushes its figures out of sight', async () => {
   const { run } = await command(`run ring --slow-compute by=5%,rank=${[...Array(64).keys()]} --sweep slow-comm.by=1%,2%`);
-  for (const width of [375, 800, 1280]) {
+  for (const width of [360, 800, 1280]) {
     await page.setViewportSize({ width, height: 1000 });
-    for (const view of ['/', '/runs', '/cluster', `/runs/${run}`, '/runs/ring/waits', '/runs/ring/why?step=19']) {
+    for (const view of ['/', '/runs', '/cluster', `/runs/${run}`, '/runs/ring', '/runs/ring/waits', '/runs/ring/why?step=19']) {
       await open(view);
       const cut = await page.locator('html, .scroll').evaluateAll((all) => all.filter((own) => own.scrollWidth > own.clientWidth + 1).map((own) => own.innerText));
       assert.deepEqual(cut, [], `${view} at ${width} px`);

@@ -1,6 +1,6 @@
 //! What `export` writes is the timeline, and some steps of it stand on their own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 
 use ripplecast_api::upload::Uploader;
@@ -218,4 +218,33 @@ fn time_off_the_cpu_comes_back_in_the_call_that_had_it() {
     let site = Site::embedded();
     import(&site, "t", rows);
     assert_eq!(text(&site, "t", "t.csv"), format!("{HEADER}{rows}"));
+}
+
+#[test]
+fn a_list_of_ranks_or_a_chain_gives_just_those_rows() {
+    let site = Site::embedded();
+    site.text("generate ring --name t --ranks 80 --steps 20 --stall rank=40,step=8,for=20ms");
+    let sorted = |table: &str| {
+        BTreeSet::from_iter(
+            table.lines().skip(1).map(|row| row.replace("continued", "").trim().to_owned()),
+        )
+    };
+    let all = sorted(&text(&site, "t", "all.csv"));
+    let only = |ranks: &[i64], steps: std::ops::RangeInclusive<i64>| {
+        let cell = |row: &str, at| row.split(',').nth(at).unwrap().parse().unwrap_or(-1);
+        BTreeSet::from_iter(
+            all.iter()
+                .filter(|row| ranks.contains(&cell(row, 0)) && steps.contains(&cell(row, 2)))
+                .cloned(),
+        )
+    };
+    let listed = text(&site, "t --ranks 78..,3,2..4", "list.csv");
+    assert_eq!(sorted(&listed), only(&[2, 3, 4, 78, 79], -1..=19));
+    assert_eq!(listed.lines().count(), sorted(&listed).len() + 1);
+    assert_eq!(
+        sorted(&text(&site, "t --chain step=10,rank=43", "chain.csv")),
+        only(&[40, 41, 42, 43], 8..=10)
+    );
+    assert!(site.error("export t --ranks 3,80 --output no.csv").contains("no rank 80"));
+    assert!(site.error("export t --chain 2 --output no.csv").contains("no chain"));
 }

@@ -26,12 +26,14 @@ fn ui_keeps_the_embedded_server_alive_and_its_key_opens_only_what_the_pages_need
     let wrong_key = with("0").traces().map(drop);
     let token = with(key).post::<Value>("/v1/tokens", &json!({"admin": true}));
     let deleted = with(key).delete::<Value>("/v1/traces/ring");
-    let export = with(key).get::<Value>("/v1/runs/ring/export", &[("format", "csv")]);
+    let export = with(key).get_bytes("/v1/runs/ring/export", &[("format", "csv")]);
+    let refused = with(key).get_bytes("/v1/runs/ring/export", &[("steps", "99")]);
     kill_process(Pid::from_child(&ui), Signal::INT).unwrap();
     assert!(ui.wait().unwrap().success());
 
     assert_eq!(wrong_key.unwrap_err().kind, ErrorKind::Forbidden);
-    assert!(export.unwrap_err().to_string().contains("no exports"));
+    assert_eq!(export.unwrap(), site.text("export ring --output -").as_bytes());
+    assert_eq!(refused.unwrap_err().kind, ErrorKind::Invalid);
     assert!(token.is_err() && deleted.is_err());
     assert_eq!(site.json("traces")["traces"][0]["trace"], "ring");
     let chart = chart.unwrap();
@@ -77,6 +79,16 @@ fn every_view_works_in_chromium() {
 #[test]
 fn the_pages_show_true_figures_of_the_run_that_they_name() {
     browse("figures.mjs", Site::embedded);
+}
+
+#[test]
+fn the_pages_and_reports_lead_with_the_diagnosis() {
+    browse("diagnosis.mjs", || Site::cluster(3));
+}
+
+#[test]
+fn the_pages_look_across_jobs() {
+    browse("jobs.mjs", || Site::cluster(3));
 }
 
 #[test]

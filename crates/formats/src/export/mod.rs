@@ -25,7 +25,7 @@ pub type Output = Box<dyn Write + Send>;
 pub enum Format {
     /// An event table, which `import` reads back.
     Csv,
-    /// The event table's columns, typed.
+    /// The event table's columns, typed, and each call's waiting.
     Parquet,
     /// A trace for the Perfetto viewer.
     Perfetto,
@@ -160,6 +160,8 @@ pub trait TimelineWriter: Send {
     fn rank(&mut self, rank: RankId, node: &str) -> io::Result<()>;
     /// Gives the next event's number within its rank, if events before it may have been left out.
     fn skip_to(&mut self, _event: u64) {}
+    /// Says how long the next event waited, and for whom.
+    fn wait(&mut self, _length: Nanos, _awaited: RankId) {}
     fn event(&mut self, event: Event<'_>) -> io::Result<()>;
     fn finish(self: Box<Self>) -> io::Result<()>;
 }

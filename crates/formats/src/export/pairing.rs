@@ -126,9 +126,13 @@ impl Unpaired {
     }
 
     /// Whether any is a collective, or a message among these ranks.
-    pub fn has_any_among(&self, ranks: &Range<u32>) -> bool {
+    ///
+    /// `ranks` are ascending.
+    pub fn has_any_among(&self, ranks: &[u32]) -> bool {
         self.sides.keys().any(|(_, side)| match side {
-            Side::Sends(peer, ..) | Side::Receives(peer, ..) => ranks.contains(&peer.0),
+            Side::Sends(peer, ..) | Side::Receives(peer, ..) => {
+                ranks.binary_search(&peer.0).is_ok()
+            }
             Side::Collectives(_) => true,
         })
     }

@@ -1,4 +1,4 @@
-//! The event table's columns as Parquet, one row group at a time.
+//! The event table's columns and each call's waiting as Parquet, one row group at a time.
 
 use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
@@ -9,13 +9,14 @@ use parquet::errors::ParquetError;
 use parquet::file::properties::WriterProperties;
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
 use parquet::schema::parser::parse_message_type;
-use ripplecast_trace::{Event, RankId, Step};
+use ripplecast_trace::{Event, Nanos, RankId, Step};
 use rustc_hash::FxHashMap;
 
 use super::{Context, Output, TimelineWriter};
 use crate::table::cells::{self, COLUMNS, Column, Envelope};
 
 const GROUP_ROWS: usize = 1 << 18;
+const WAIT_COLUMNS: [&str; 2] = ["waited_ns", "waited_for"];
 const TEXTS: [Column; 4] = [Column::Node, Column::Op, Column::Region, Column::Request];
 
 /// One column of the open row group. A text is held as its index.
@@ -28,12 +29,14 @@ struct Values {
 pub(super) struct Writer {
     context: Context,
     out: SerializedFileWriter<BufWriter<Output>>,
-    columns: [Values; COLUMNS.len()],
+    columns: [Values; COLUMNS.len() + WAIT_COLUMNS.len()],
     texts: Vec<ByteArray>,
     text_index: FxHashMap<String, i64>,
     rank: RankId,
     node: String,
     request: String,
+    /// Of the next event.
+    wait: Option<(Nanos, RankId)>,
 }
 
 fn is_text(column: usize) -> bool {
@@ -49,7 +52,7 @@ impl Writer {
             }
             false => format!("optional int64 {name};"),
         };
-        let fields: String = COLUMNS.iter().enumerate().map(field).collect();
+        let fields: String = COLUMNS.iter().chain(&WAIT_COLUMNS).enumerate().map(field).collect();
         let schema = parse_message_type(&format!("message event {{ {fields} }}"))?;
         let mut properties = WriterProperties::builder().set_compression(Compression::SNAPPY);
         for time in ["start_ns", "end_ns"] {
@@ -59,7 +62,7 @@ impl Writer {
         }
         let out = SerializedFileWriter::new(out, Arc::new(schema), Arc::new(properties.build()))?;
         let (columns, texts, text_index, rank, node, request) = Default::default();
-        Ok(Self { context, out, columns, texts, text_index, rank, node, request })
+        Ok(Self { context, out, columns, texts, text_index, rank, node, request, wait: None })
     }
 
     fn write_group(&mut self) -> Result<(), ParquetError> {
@@ -97,6 +100,10 @@ impl TimelineWriter for Writer {
         Ok(())
     }
 
+    fn wait(&mut self, length: Nanos, awaited: RankId) {
+        self.wait = Some((length, awaited));
+    }
+
     fn event(&mut self, event: Event<'_>) -> io::Result<()> {
         let Envelope { peer, tag, comm, bytes } =
             cells::spell(event.op, event.parts, &mut self.request);
@@ -108,6 +115,7 @@ impl TimelineWriter for Writer {
             }
             self.text_index.get(text).copied()
         };
+        let (waited, awaited) = self.wait.take().unzip();
         let row = [
             Some(self.rank.0.into()),
             text(&self.node),
@@ -121,6 +129,8 @@ impl TimelineWriter for Writer {
             comm.map(u64::cast_signed),
             bytes.map(u64::cast_signed),
             text(&self.request),
+            Some(waited.unwrap_or_default().0),
+            awaited.filter(|&rank| rank != RankId::NONE).map(|rank| rank.0.into()),
         ];
         for (column, value) in self.columns.iter_mut().zip(row) {
             column.present.push(value.is_some().into());

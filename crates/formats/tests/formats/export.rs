@@ -14,7 +14,8 @@ fn pandas_reads_the_table_from_parquet() {
     let Some(read) = python("pandas, pyarrow", "read_exports.py", "parquet", file.path()) else {
         return;
     };
-    assert_eq!(read, CLEAN);
+    let (header, rows) = CLEAN.split_once('\n').unwrap();
+    assert_eq!(read, format!("{header},waited_ns,waited_for\n{}", rows.replace('\n', ",0,\n")));
 }
 
 #[test]

@@ -52,7 +52,7 @@ async fn side(server: &Arc<Server>, name: &str) -> Result<Side, ApiError> {
     get, path = "/v1/diff", tag = "questions", params(DiffQuery),
     responses((status = OK, description = "The change of the step, by its causes", body = Diff))
 )]
-pub(super) async fn diff(
+pub(crate) async fn diff(
     State(server): State<Arc<Server>>,
     Auth(caller): Auth,
     Query(DiffQuery { old, new, max_slowdown_percent }): Query<DiffQuery>,

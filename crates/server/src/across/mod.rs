@@ -10,6 +10,8 @@ use std::sync::Arc;
 
 use utoipa_axum::routes;
 
+pub(crate) use self::diff::diff;
+pub(crate) use self::questions::ask;
 use crate::http::Routes;
 use crate::{Server, query};
 

@@ -19,7 +19,7 @@ use crate::{Server, query};
 const FIRST_WINDOWS: Option<Range<u32>> = Some(0..1);
 
 /// Asks wherever the question is best answered.
-pub(super) async fn ask<Q: Question<Answer: DeserializeOwned>>(
+pub(crate) async fn ask<Q: Question<Answer: DeserializeOwned>>(
     server: &Arc<Server>,
     run: RunId,
     question: Q,

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use ripplecast_api::{ApiError, TraceId};
+use ripplecast_api::{ApiError, TraceId, TraceState};
 use ripplecast_control::{Catalogue, Command, Trace};
 use ripplecast_net::Net;
 use ripplecast_store::{Health, Owner, Seal, SealedTrace, Settings, Store};
@@ -77,6 +77,16 @@ pub(crate) fn unreachable(catalogue: &Catalogue, health: &Health) -> Unreachable
     let missing =
         |(owner, chunks): (_, u64)| chunks.saturating_sub(*reachable.get(&owner).unwrap_or(&0));
     Unreachable { chunks: sealed.into_iter().map(missing).sum(), open_traces }
+}
+
+/// How many chunks each open trace has at least.
+pub(crate) fn uploads(catalogue: &Catalogue, health: &Health) -> BTreeMap<String, u64> {
+    let open = catalogue.traces.values().filter(|trace| trace.state == TraceState::Uploading);
+    let counted = |trace: &Arc<Trace>| {
+        let chunks = health.stock.as_ref()?.chunks.get(&Owner::Trace(trace.id.0))?;
+        Some((trace.name.clone(), *chunks))
+    };
+    open.filter_map(counted).collect()
 }
 
 impl Server {

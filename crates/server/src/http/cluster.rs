@@ -9,18 +9,20 @@ use futures::FutureExt;
 use futures::future::join_all;
 use ripplecast_api::{ApiError, ClusterStatus, ServerInfo, Wait};
 use ripplecast_control::{Catalogue, Command, Member};
-use ripplecast_store::{COPIES, StoreError};
+use ripplecast_store::{COPIES, Health, StoreError};
 use serde::Deserialize;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::{Answer, Routes, describe, hold};
 use crate::Server;
 use crate::auth::{Auth, LocalAuth};
-use crate::collect::{Unreachable, unreachable};
+use crate::collect::{Unreachable, unreachable, uploads};
 
 const MAJORITY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A copy that takes longer to arrive is reported.
+const FLIGHT_TIME: Duration = Duration::from_millis(500);
 const NO_MAJORITY: &str = "this server cannot reach a majority of the cluster's voters";
 const NEEDED: &str = "the servers that are down may hold the only copy of some data, so start them, \
     and `ripplecast cluster adopt` any that a recovery left out; \
@@ -127,10 +129,10 @@ async fn status(
         let cure = "start the other servers; the admin's first token shows what this one last knew";
         return Err(ApiError::unavailable(cause).cure(cure).into());
     }
-    let stored = match confirmed {
-        true => server.control.count_copies(&server.store).await,
+    let (stored, are_in_flight) = match confirmed {
+        true => count_copies(&server).await,
         false if unready.is_some() => Default::default(),
-        false => server.store.health().await,
+        false => (server.store.health().await, false),
     };
     let catalogue = match confirmed {
         true => server.control.catalogue(),
@@ -175,7 +177,7 @@ async fn status(
         (!stored.silent.is_empty()).then(|| {
             format!("servers that count as up but do not answer: {}", stored.silent.len())
         }),
-        (missing_copies > 0)
+        (missing_copies > 0 && !are_in_flight)
             .then(|| format!("copies of stored data still to be made: {missing_copies}")),
         (missing_voters > 0)
             .then(|| format!("copies of the Raft log still to be made: {missing_voters}")),
@@ -215,7 +217,23 @@ async fn status(
         lost_chunks: losses.chunks(),
         servers,
         queue,
+        uploads: uploads(&catalogue, &stored),
     }))
+}
+
+/// Also says whether all missing copies are those of writes under way, which are no problem.
+async fn count_copies(server: &Server) -> (Health, bool) {
+    let first = server.control.count_copies(&server.store).await;
+    if !first.may_be_in_flight() {
+        return (first, false);
+    }
+    sleep(FLIGHT_TIME).await;
+    let (second, catalogue) =
+        (server.control.count_copies(&server.store).await, server.control.catalogue());
+    // After a fault, only a count that finds nothing missing makes it safe to lose the next disk.
+    let is_settled = !catalogue.awaits_count() && !catalogue.may_withdraw_thin();
+    let are_in_flight = is_settled && second.is_in_flight(&first);
+    (second, are_in_flight)
 }
 
 fn loss(chunks: u64, traces: &[String]) -> String {

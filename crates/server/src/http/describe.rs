@@ -89,7 +89,7 @@ pub(super) async fn trace(server: &Server, catalogue: &Catalogue, trace: &Trace)
     }
 }
 
-pub(super) async fn run(
+pub(crate) async fn run(
     server: &Server,
     catalogue: &Catalogue,
     id: RunId,

@@ -30,7 +30,7 @@ use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 
 pub use self::failure::Failure;
-pub(crate) use self::questions::{accept_questions, named_run};
+pub(crate) use self::questions::{accept_questions, compared, detailed_run, named_run};
 use crate::Server;
 
 const MAX_WAIT_MS: u64 = 60_000;

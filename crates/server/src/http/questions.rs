@@ -41,7 +41,7 @@ pub(crate) async fn named_run(
 }
 
 /// The same for a question that needs more than the run's summaries.
-async fn detailed_run(
+pub(crate) async fn detailed_run(
     server: &Arc<Server>,
     caller: &Caller,
     name: &str,
@@ -126,30 +126,38 @@ async fn compare(
     State(server): State<Arc<Server>>,
     Auth(caller): Auth,
     Path(name): Path<String>,
-    Query(CompareQuery { base, group }): Query<CompareQuery>,
+    Query(query): Query<CompareQuery>,
 ) -> Answer<Reply<Compared>> {
     caller.may_read()?;
+    Ok(Json(compared(&server, &name, query).await?))
+}
+
+pub(crate) async fn compared(
+    server: &Arc<Server>,
+    name: &str,
+    CompareQuery { base, group }: CompareQuery,
+) -> Result<Reply<Compared>, ApiError> {
     if let Some(base) = &base {
-        upgrade::catalogue_for(&server, base).await?;
+        upgrade::catalogue_for(server, base).await?;
     }
-    let catalogue = upgrade::catalogue_for(&server, &name).await?;
-    let run = describe::run(&server, &catalogue, find_run(&catalogue, &name)?).await?;
+    let catalogue = upgrade::catalogue_for(server, name).await?;
+    let run = describe::run(server, &catalogue, find_run(&catalogue, name)?).await?;
     let base = match (base, &run.against_recording) {
         (None, Some(recording)) => recording.base,
         (base, _) => find_run(&catalogue, base.as_ref().unwrap_or(&run.trace))?,
     };
-    let base = describe::run(&server, &catalogue, base).await?;
+    let base = describe::run(server, &catalogue, base).await?;
     if base.trace != run.trace {
         let cause =
             format!("{} is a run of {}, and {} of {}", base.run, base.trace, run.run, run.trace);
-        return Err(ApiError::invalid(cause).cure("compare two runs of one trace").into());
+        return Err(ApiError::invalid(cause).cure("compare two runs of one trace"));
     }
-    let steps = |run| query::ask(&server, run, StepsQuery { group, ..StepsQuery::default() });
+    let steps = |run| query::ask(server, run, StepsQuery { group, ..StepsQuery::default() });
     let (before_steps, after_steps) = tokio::try_join!(steps(base.run), steps(run.run))?;
     let (Some(mut before), Some(mut after)) = (base.summary, run.summary) else {
-        return Err(ApiError::unavailable("a run was published during the comparison").into());
+        return Err(ApiError::unavailable("a run was published during the comparison"));
     };
-    upgrade::check_same_steps(&server, &catalogue, [base.run, run.run]).await?;
+    upgrade::check_same_steps(server, &catalogue, [base.run, run.run]).await?;
     for (summary, steps) in [(&mut before, &before_steps), (&mut after, &after_steps)] {
         summary.step_times = StepTimes::of(steps.body.steps.iter().map(|step| step.duration_ns));
         summary.start_up_ns = summary.start_up_ns.filter(|_| group.is_none_or(|group| group == 0));
@@ -172,7 +180,7 @@ async fn compare(
         steps: steps.collect(),
         notes,
     };
-    Ok(Json(Reply { run: run.run, trace: run.trace, partial: run.partial, body }))
+    Ok(Reply { run: run.run, trace: run.trace, partial: run.partial, body })
 }
 
 /// The timeline as a file. A failure after the first byte breaks the connection.
@@ -205,7 +213,7 @@ async fn export(
     let mark = headers.get(END_HEADER).filter(|_| !shows_breaks).cloned();
     let mut length = None;
     if !shows_breaks && mark.is_none() {
-        let bytes = query::export_length(&server, run, query).await?;
+        let bytes = query::export_length(&server, run, query.clone()).await?;
         length = Some([(CONTENT_LENGTH, HeaderValue::from(bytes))]);
     }
     let end = mark.as_ref().map(|mark| Ok(Bytes::copy_from_slice(mark.as_bytes())));

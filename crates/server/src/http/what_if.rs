@@ -6,6 +6,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Query, State};
 use ripplecast_api::{ApiError, RunInfo, RunRequest, Wait};
+use ripplecast_trace::words::shorten;
 use utoipa_axum::routes;
 
 use super::describe::{self, find_run};
@@ -35,6 +36,7 @@ async fn submit_run(
     caller.may_read()?;
     let catalogue = upgrade::catalogue_for(&server, &request.trace).await?;
     let trace = describe::find_trace(&catalogue, &request.trace)?;
+    add_flags(&mut request)?;
     let stalls = std::mem::take(&mut request.remove_stalls);
     if stalls.len() > MAX_REMOVED_STALLS {
         return Err(ApiError::invalid(format!(
@@ -52,4 +54,18 @@ async fn submit_run(
         }
     }
     follow(&server, run::submit(&server, caller, trace, request).await?, wait).await
+}
+
+fn add_flags(request: &mut RunRequest) -> Result<(), ApiError> {
+    for pair in std::mem::take(&mut request.flags).chunks(2) {
+        let (Some(flag), Some(text)) = (pair[0].strip_prefix("--"), pair.get(1)) else {
+            let cause = format!("{:?} is no flag with its text", shorten(&pair[0]));
+            return Err(ApiError::invalid(cause).cure(r#"write them as ["--jitter", "share=2%"]"#));
+        };
+        request
+            .scenario
+            .add_flag(flag, text)
+            .map_err(|error| ApiError::invalid(error.to_string()))?;
+    }
+    Ok(())
 }

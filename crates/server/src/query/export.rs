@@ -9,9 +9,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use ripplecast_api::queries::{ExportFormat, ExportQuery, StallsQuery};
+use ripplecast_api::queries::{
+    ChainEntry, ExportFormat, ExportQuery, Interval, Intervals, StallsQuery, WhyQuery,
+};
 use ripplecast_api::{ApiError, RunId};
-use ripplecast_blame::{BlameError, Retimed, Run, Timed};
+use ripplecast_blame::{BlameError, Retimed, Run, Summary, Timed};
 use ripplecast_formats::export::{Arrow, Context, Format, Pairing, TimelineWriter, writer};
 use ripplecast_graph::Finding;
 use ripplecast_store::SealedTrace;
@@ -19,6 +21,7 @@ use ripplecast_tile::Phase;
 use ripplecast_trace::setup::{KEPT_RANKS, OVERLAPPING_CALLS};
 use ripplecast_trace::{Chunk, ChunkBody, Event, Nanos, Op, RankId, RegionKey, Step};
 
+use super::ask;
 use super::chunks::seek;
 use super::opened::Opened;
 use crate::{Server, build};
@@ -31,27 +34,32 @@ const CHUNKS_AHEAD: u32 = 32;
 pub async fn export(
     server: &Arc<Server>,
     run: RunId,
-    query: ExportQuery,
+    mut query: ExportQuery,
 ) -> Result<impl Stream<Item = Result<Bytes, ApiError>> + Send + 'static + use<>, ApiError> {
     let opened = Arc::new(Opened::new(server, run).await?);
     opened.detail.clone()?;
     let summary = &opened.summary;
+    let only_chain = query.only_chain == Some(true);
+    let chain = match (only_chain || query.format == ExportFormat::Perfetto, query.chain_step) {
+        (true, _) => chain(server, run, &query).await?,
+        (false, Some(step)) => summary.phase(step).map(|_| Vec::new()).map_err(opened.failure())?,
+        (false, None) => Vec::new(),
+    };
+    if only_chain {
+        narrow_to(&chain, &mut query)?;
+    }
     let phases = summary.phases_in_all_groups(query.steps).map_err(opened.failure())?;
-    let ranks = summary.ranks(query.ranks).map_err(opened.failure())?;
+    let ranks = ranks_of(summary, query.ranks.as_ref()).map_err(opened.failure())?;
     let format = match query.format {
         ExportFormat::Csv => Format::Csv,
         ExportFormat::Parquet => Format::Parquet,
         ExportFormat::Perfetto => Format::Perfetto,
         ExportFormat::Goal if ranks.len() == summary.plan.ranks() as usize => Format::Goal,
         ExportFormat::Goal => {
-            return Err(
-                ApiError::invalid("a GOAL schedule needs every rank").cure("leave out --ranks")
-            );
+            return Err(ApiError::invalid("a GOAL schedule needs every rank")
+                .cure("leave out --ranks and --chain"));
         }
     };
-    if let Some(step) = query.chain_step {
-        summary.phase(step).map_err(opened.failure())?;
-    }
     let trace = server.open_trace(&opened.trace).await?;
     let events = summary.events_in(summary.windows_of_any(&phases));
     let bytes = events.min(BATCH_ENTRIES) * 2 * size_of::<Timed>() as u64;
@@ -59,7 +67,7 @@ pub async fn export(
     let request = format!("{run} {query:?}");
     let write = move |opened: &Opened, run: &Run, out| {
         let export = Export { opened, run, trace, phases, ranks };
-        let mut context = export.context(format, &query)?;
+        let mut context = export.context(format, &query, &chain)?;
         let is_table = matches!(format, Format::Csv | Format::Parquet);
         let kept_ranks = if is_table { export.kept_ranks()? } else { Vec::new() };
         context.kept_ranks = kept_ranks.iter().map(|&(rank, _)| rank).collect();
@@ -68,6 +76,55 @@ pub async fn export(
         export.write(writer, format)
     };
     opened.stream(request, bytes, write).await
+}
+
+/// The chain of waits that the query names, victim first. Empty if there is none.
+async fn chain(
+    server: &Arc<Server>,
+    run: RunId,
+    query: &ExportQuery,
+) -> Result<Vec<ChainEntry>, ApiError> {
+    let &ExportQuery { steps, chain_step, chain_rank, chain_group: group, .. } = query;
+    let asked = match (chain_step, chain_rank) {
+        (Some(step), rank) => Some((step, rank)),
+        (None, Some(_)) => return Err(ApiError::invalid("`chain_rank` needs `chain_step`")),
+        (None, None) => {
+            let worst =
+                ask(server, run, StallsQuery { steps, group, offset: None, limit: Some(1) })
+                    .await?;
+            worst.body.stalls.first().map(|stall| (stall.step, stall.rank))
+        }
+    };
+    let Some((step, rank)) = asked else { return Ok(Vec::new()) };
+    Ok(ask(server, run, WhyQuery { step, rank, group, ..WhyQuery::default() }).await?.body.chain)
+}
+
+fn narrow_to(chain: &[ChainEntry], query: &mut ExportQuery) -> Result<(), ApiError> {
+    if chain.is_empty() {
+        let cure = "`ripplecast stalls` lists the steps that have one";
+        return Err(ApiError::invalid("there is no chain of waits to export").cure(cure));
+    }
+    let ranks = chain.iter().map(|entry| Interval { first: entry.rank.0, last: entry.rank.0 });
+    query.ranks.get_or_insert_with(|| Intervals(ranks.collect()));
+    // No range of steps holds start-up or shut-down.
+    let steps =
+        Option::<Vec<_>>::from_iter(chain.iter().map(|entry| entry.step)).unwrap_or_default();
+    let ends = steps.iter().min().zip(steps.iter().max());
+    query.steps =
+        query.steps.or(ends.map(|(first, last)| Interval { first: first.0, last: last.0 }));
+    Ok(())
+}
+
+/// Ascending, and each once.
+fn ranks_of(summary: &Summary, wanted: Option<&Intervals>) -> Result<Vec<u32>, BlameError> {
+    let mut intervals = wanted.map_or(vec![Interval::ALL], |wanted| wanted.0.clone());
+    intervals.sort_unstable_by_key(|interval| interval.first);
+    let mut ranks = Vec::<u32>::new();
+    for interval in intervals {
+        let Range { start, end } = summary.ranks(Some(interval))?;
+        ranks.extend(ranks.last().map_or(start, |last| start.max(last + 1))..end);
+    }
+    Ok(ranks)
 }
 
 fn unwritten(error: io::Error) -> ApiError {
@@ -79,11 +136,17 @@ struct Export<'a> {
     run: &'a Run,
     trace: SealedTrace,
     phases: Vec<RangeInclusive<Phase>>,
-    ranks: Range<u32>,
+    /// Ascending.
+    ranks: Vec<u32>,
 }
 
 impl Export<'_> {
-    fn context(&self, format: Format, query: &ExportQuery) -> Result<Context, ApiError> {
+    fn context(
+        &self,
+        format: Format,
+        query: &ExportQuery,
+        chain: &[ChainEntry],
+    ) -> Result<Context, ApiError> {
         let plan = &self.run.summary.plan;
         let regions =
             plan.regions.iter().map(|region| (RegionKey::of(&region.path), region.path.clone()));
@@ -96,26 +159,20 @@ impl Export<'_> {
         };
         match format {
             Format::Goal => self.learn_messages(&mut context, query)?,
-            Format::Perfetto => context.chain = self.chain(query).map_err(self.opened.failure())?,
+            Format::Perfetto => context.chain = self.arrows(chain),
             Format::Csv | Format::Parquet => context.is_continued = self.is_continued()?,
         }
         Ok(context)
     }
 
-    fn chain(&self, query: &ExportQuery) -> Result<Vec<Arrow>, BlameError> {
-        let worst = StallsQuery { steps: query.steps, limit: Some(1), ..StallsQuery::default() };
-        let asked = match query.chain_step {
-            Some(step) => Some((step, None)),
-            None => self.run.stalls(&worst)?.stalls.first().map(|stall| (stall.step, stall.rank)),
-        };
-        let Some((step, rank)) = asked else { return Ok(Vec::new()) };
-        let (chain, origin) = (self.run.why(step, rank)?.chain, self.run.summary.plan.origin);
+    fn arrows(&self, chain: &[ChainEntry]) -> Vec<Arrow> {
+        let origin = self.run.summary.plan.origin;
         let arrows = chain.windows(2).filter_map(|pair| {
             let (from, to, sent) = (pair[1].rank, pair[0].rank, pair[1].released_ns? + origin);
-            let shown = self.ranks.contains(&from.0) && self.ranks.contains(&to.0);
+            let shown = [from, to].iter().all(|rank| self.ranks.binary_search(&rank.0).is_ok());
             shown.then_some(Arrow { from, sent, to, received: pair[0].end_ns + origin })
         });
-        Ok(arrows.rev().collect())
+        arrows.rev().collect()
     }
 
     /// A schedule cannot end while it has a message or collective with only one side.
@@ -125,7 +182,7 @@ impl Export<'_> {
                 .is_some_and(|own| own.partial.is_none() && own.health.unmatched == 0);
         let events = (!is_whole).then(|| self.events_in(self.phases.clone())).transpose()?;
         let mut pairing = events.map(Pairing::new);
-        self.decode_each(self.trace.stream(self.ranks.clone()).err_into(), |rank, body| {
+        self.decode_each(self.trace.stream(0..context.ranks).err_into(), |rank, body| {
             context.learn_communicators(rank, body);
             pairing.iter_mut().for_each(|pairing| pairing.add(rank, body));
         })?;
@@ -178,7 +235,8 @@ impl Export<'_> {
             let chunks = self.trace.read(RankId(rank), 0..count).await?;
             Ok::<_, ApiError>(stream::iter(chunks.into_iter().map(Ok)))
         };
-        let chunks = stream::iter(self.ranks.clone()).map(read).buffered(CHUNKS_AHEAD as usize);
+        let chunks =
+            stream::iter(self.ranks.iter().copied()).map(read).buffered(CHUNKS_AHEAD as usize);
         let (mut kept, mut hosts) = (Vec::new(), BTreeMap::new());
         self.decode_each(chunks.try_flatten(), |rank, body| {
             hosts.entry(rank).or_insert_with(|| body.notes.host.clone());
@@ -233,7 +291,8 @@ impl Export<'_> {
 
     fn write(&self, mut writer: Box<dyn TimelineWriter>, format: Format) -> Result<(), ApiError> {
         let (mut current, whole_ranks) = (None, format.needs_whole_ranks());
-        for ranks in if whole_ranks { self.groups() } else { vec![self.ranks.clone()] } {
+        let groups = || self.groups().into_iter().map(Vec::from_iter).collect();
+        for ranks in if whole_ranks { groups() } else { vec![self.ranks.clone()] } {
             // A group that must come rank by rank is one batch, unless it is a single rank.
             let entries =
                 if whole_ranks && ranks.len() > 1 { usize::MAX } else { BATCH_ENTRIES as usize };
@@ -322,6 +381,10 @@ impl Export<'_> {
                 let times = timed.event(within, event.start..event.end, first_start);
                 let (start, end) = (times.start + plan.origin, times.end + plan.origin);
                 let start = if format.is_table() && is_mark(&event) { end } else { start };
+                // A polling loop waits as a whole, and its last poll finds what it waited for.
+                if within + 1 == timed.events && timed.waited > Nanos::ZERO {
+                    writer.wait(timed.waited, timed.awaited);
+                }
                 writer.event(Event { step, start, end, ..event }).map_err(unwritten)?;
                 (index, left) = (index + 1, left - 1);
             }

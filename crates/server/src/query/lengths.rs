@@ -35,7 +35,7 @@ pub async fn export_length(server: &Arc<Server>, run: RunId, query: ExportQuery)
         let (own, asked) = (server.clone(), count.request.clone());
         server.spawn(async move {
             let length = async {
-                let pieces = export(&own, run, query).await?;
+                let pieces = export(&own, run, query.clone()).await?;
                 pieces.try_fold(0, async |sum, piece| Ok(sum + piece.len() as u64)).await
             };
             let is_gone = || self::request(&own.control.catalogue(), run, &query) != asked;

@@ -137,11 +137,16 @@ impl Question for WhyQuery {
     }
 
     async fn answer(self, opened: Opened) -> Result<Why, ApiError> {
+        if self.at_ns.is_some() && self.rank.is_none() {
+            return Err(
+                ApiError::invalid("`at_ns` chooses one of a rank's waits").cure("give `rank`")
+            );
+        }
         let ranks = ranks_of(&self, &opened.summary).map_err(opened.failure())?;
         let opened = opened.of_group(self.group, ranks)?;
         let group = opened.summary.group_index as u32;
         let answer = move |opened: &Opened, run: MaybeRun| {
-            let mut why = Why { group, ..run?.why(self.step, self.rank)? };
+            let mut why = Why { group, ..run?.why_at(self.step, self.rank, self.at_ns)? };
             why.notes.extend(opened.summary.group_note());
             Ok(why)
         };

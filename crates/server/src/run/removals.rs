@@ -48,7 +48,7 @@ pub(super) fn register(server: &Arc<Server>) {
 impl Removals {
     async fn find(&self, server: &Arc<Server>) -> Result<Vec<Removal>, ApiError> {
         let Self { recorded, step, rank, group, .. } = *self;
-        let question = WhyQuery { step, rank, group, offset: None, limit: Some(1) };
+        let question = WhyQuery { step, rank, group, limit: Some(1), ..WhyQuery::default() };
         let why = query::ask(server, recorded, question).await?.body;
         match why.verdict {
             _ if !why.removal.is_empty() => Ok(why.removal),

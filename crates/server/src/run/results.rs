@@ -131,8 +131,9 @@ impl Results {
         if model.plan().stepping_groups().len() > 1 {
             let main = model.plan().group_in_words(0);
             notes.push(format!(
-                "The job has several step groups. A run's step times are those of group 0, \
-                 {main}, and `compare --group N` gives another's."
+                "{} A run's step times are those of group 0, \
+                 {main}, and `compare --group N` gives another's.",
+                RunSummary::SEVERAL_GROUPS
             ));
         }
         let widest = self.stretches().map(|stretch| stretch.servers.len() as u32).max();

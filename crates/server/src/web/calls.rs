@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use ripplecast_api::ApiError;
 use ripplecast_api::queries::{Reply, StepsQuery, Waits, WaitsQuery};
+use ripplecast_api::{ApiError, RunId};
 use ripplecast_blame::Summary;
 use ripplecast_sim::ClauseKind;
 use ripplecast_trace::NodeId;
@@ -25,7 +25,11 @@ use crate::{Server, build, query, run};
 const TOP: usize = 12;
 
 pub(crate) fn routes() -> Routes {
-    Routes::new().routes(routes!(step_chart)).routes(routes!(names)).routes(routes!(scenario_kinds))
+    Routes::new()
+        .routes(routes!(step_chart))
+        .routes(routes!(names))
+        .routes(routes!(scenario_kinds))
+        .routes(routes!(super::report::report))
 }
 
 /// Step times in columns, with the spread of seeds.
@@ -38,18 +42,25 @@ async fn step_chart(
     State(server): State<Arc<Server>>,
     Auth(caller): Auth,
     Path(name): Path<String>,
-    Query(StepChartQuery { steps, group, columns }): Query<StepChartQuery>,
+    Query(query): Query<StepChartQuery>,
 ) -> Answer<Reply<StepChart>> {
+    Ok(Json(chart_of(&server, named_run(&server, &caller, &name).await?, query).await?))
+}
+
+pub(super) async fn chart_of(
+    server: &Arc<Server>,
+    id: RunId,
+    StepChartQuery { steps, group, columns }: StepChartQuery,
+) -> Result<Reply<StepChart>, ApiError> {
     let most = columns.unwrap_or(DEFAULT_COLUMNS);
     if !(1..=MAX_COLUMNS).contains(&most) {
-        return Err(ApiError::invalid(format!("columns must be from 1 to {MAX_COLUMNS}")).into());
+        return Err(ApiError::invalid(format!("columns must be from 1 to {MAX_COLUMNS}")));
     }
-    let id = named_run(&server, &caller, &name).await?;
     let Reply { run, trace, partial, body } =
-        query::ask(&server, id, StepsQuery { steps, ranks: None, group }).await?;
-    let published = run::open(&server, id).await?;
+        query::ask(server, id, StepsQuery { steps, ranks: None, group }).await?;
+    let published = run::open(server, id).await?;
     let durations =
-        if body.group == 0 { published.variant_steps(&server).await? } else { Vec::new() };
+        if body.group == 0 { published.variant_steps(server).await? } else { Vec::new() };
     let chart = move || {
         let first = body.steps.first().map(|first| first.step);
         let skipped =
@@ -62,7 +73,7 @@ async fn step_chart(
         let (columns, bands) = (step_chart::columns(&body.steps, most), bands.collect());
         StepChart { columns, bands, groups: body.groups }
     };
-    Ok(Json(Reply { run, trace, partial, body: server.compute(chart).await }))
+    Ok(Reply { run, trace, partial, body: server.compute(chart).await })
 }
 
 /// As `waits`, with only the largest entries.

@@ -28,6 +28,12 @@ pub fn pages<S: Clone + Send + Sync + 'static>() -> Router<S> {
     )
 }
 
+/// One of the pages' own files.
+pub(super) fn text_of(name: &str) -> String {
+    let file = Files::get(name).unwrap_or_else(|| panic!("the pages have no {name}"));
+    String::from_utf8_lossy(&file.data).into_owned()
+}
+
 fn file(name: &str, request: &HeaderMap) -> Response {
     let content_type = match name.rsplit('.').next() {
         Some("html") => "text/html; charset=utf-8",

@@ -1,49 +1,89 @@
-// Waiting as a map of nodes or ranks over time, with a stall's origin and chain drawn on it.
+// Waiting as a map of nodes by step or of ranks over time, with a stall's origin and chain drawn on it.
 
 import { h } from '../dom.js';
 import { share, span, time } from '../words.js';
-import { chainLine, clipped, key, leftAxis, plate, roundValues, swatch, timeAxis, write } from './marks.js';
-import { clamp, plot, themeColour } from './plot.js';
+import { chainLine, clipped, key, leftAxis, plate, roundValues, stepAxis, swatch, timeAxis, write } from './marks.js';
+import { clamp, evenEdges, plot, themeColour } from './plot.js';
 
 /** @import { Cell, Surface } from './plot.js' */
+
+/**
+ * @typedef {(ns: number, step: number | null) => number} Across Places a moment in a rank's step.
+ * @typedef {object} Columns How a kind of map lays out, colours and words its cells.
+ * @property {number[]} edges
+ * @property {number[][]} levels From 0 to 1.
+ * @property {[string, string]} scale The key's two ends.
+ * @property {(surface: Surface) => Across} drawAxis
+ * @property {(cell: Cell) => string} waited
+ */
+
+/** Each cell is a share of a span of time. @param {HeatMap} map @returns {Columns} */
+function columnsOfTime(map) {
+  const { edges_ns: edges, rows } = map;
+  const [fromNs, toNs] = [edges[0], Math.max(edges[edges.length - 1], edges[0] + 1)];
+  const shares = rows.map((row) => row.waiting_ns.map((ns, at) => clamp(ns / Math.max(1, edges[at + 1] - edges[at]), 0, 1)));
+  const most = Math.max(...shares.map((row) => Math.max(...row)), 0.001);
+  return {
+    edges: edges.map((ns) => (ns - fromNs) / (toNs - fromNs)),
+    levels: shares.map((row) => row.map((value) => value / most)),
+    scale: ['Time spent waiting: 0%', share(most)],
+    drawAxis: (surface) => {
+      const x = timeAxis(surface, fromNs, toNs);
+      drawSteps(surface, map, x);
+      return x;
+    },
+    waited: ({ column, row }) => `waiting ${share(shares[row][column])} of ${time(edges[column + 1] - edges[column])}`,
+  };
+}
+
+/** Each cell holds its ranks' own steps, which lie at another time on each node. @param {HeatMap} map @returns {Columns} */
+function columnsOfSteps({ edges_ns: edges, rows, column_steps: firsts, column_last_steps: lasts }) {
+  const perStep = (/** @type {number} */ ns, /** @type {number} */ at) => ns / (lasts[at] - firsts[at] + 1);
+  const lengths = firsts.map((_, at) => perStep(edges[at + 1] - edges[at], at)).sort((one, other) => one - other);
+  const waits = rows.map((row) => row.waiting_ns.map(perStep));
+  const [top, usualNs] = [Math.max(...waits.map((row) => Math.max(...row)), 1), Math.max(1, lengths[(lengths.length - 1) >> 1])];
+  // On a linear scale, a stall would hide all ordinary waiting.
+  const isLog = top > usualNs;
+  const place = (/** @type {number} */ ns) => (isLog ? Math.log1p((20 * ns) / usualNs) : ns);
+  return {
+    edges: evenEdges(firsts.length),
+    levels: waits.map((row) => row.map((ns) => place(ns) / place(top))),
+    scale: ['A rank’s waiting in a step: 0', `${time(top)}${isLog ? ', log scale' : ''}`],
+    drawAxis: (surface) => {
+      const x = stepAxis(surface, firsts.map((first, at) => ({ first, last: lasts[at] })));
+      return (ns, step) => x(step ?? (ns < edges[1] ? -1 : Infinity));
+    },
+    waited: ({ column, row }) => `its mean rank waited ${time(rows[row].waiting_ns[column])}`,
+  };
+}
 
 /**
  * @param {Visit} visit @param {HeatMap} map
  * @param {Why | null} why
  * @param {(item: { rank: number, node: number }) => boolean} shown Whether the map has this rank.
- * @param {{ hint: string, open: (cell: Cell) => void, zoom: (first: Cell, last: Cell) => void, stepAt?: (cell: Cell) => Promise<number | null> }} actions
+ * @param {{ hint?: string, open?: (cell: Cell) => void, zoom?: (first: Cell, last: Cell) => void, stepAt?: (cell: Cell) => Promise<number | null> }} actions
  *   `stepAt` gives a single rank's own step, which may be ahead of the slowest rank's that names the column.
  */
-export function heatChart(visit, map, why, shown, { hint, open, zoom, stepAt }) {
-  const { edges_ns: edges, rows } = map;
-  const [fromNs, toNs] = [edges[0], edges[edges.length - 1]];
-  const shares = rows.map((row) => row.waiting_ns.map((ns, at) => clamp(ns / Math.max(1, edges[at + 1] - edges[at]), 0, 1)));
-  const most = Math.max(...shares.map((row) => Math.max(...row)), 0.001);
+export function heatChart(visit, map, why, shown, { hint, open, zoom, stepAt } = {}) {
+  const { rows } = map;
+  const { edges, levels, scale, drawAxis, waited } = map.by_rank ? columnsOfTime(map) : columnsOfSteps(map);
   const noun = map.by_rank ? 'Rank' : 'Node';
-  /** A node that is ahead waits in a step before the slowest rank begins it. @param {Cell} cell */
-  const waited = ({ column, row }) => {
-    const [ns, lengthNs] = [rows[row].waiting_ns[column], edges[column + 1] - edges[column]];
-    return ns > lengthNs ? `${time(ns)}, begun before these ${time(lengthNs)}` : `${share(shares[row][column])} of ${time(lengthNs)}`;
-  };
   /** @param {Cell} cell @param {string | null} steps */
-  const lines = ({ column, row }, steps) => [
-    `${span(noun, rows[row].first, rows[row].last)}${steps ? `, ${steps}` : ''}`,
-    `waiting ${waited({ column, row })}`,
-  ];
+  const lines = (cell, steps) => [`${span(noun, rows[cell.row].first, rows[cell.row].last)}${steps ? `, ${steps}` : ''}`, waited(cell)];
+  /** @param {Cell} cell */
+  const stepsOf = ({ column }) => `${map.by_rank ? 'the slowest rank’s ' : ''}${span('step', map.column_steps[column], map.column_last_steps[column])}`;
   const picture = plot(visit, {
     id: 'heat-map',
-    label: `Waiting by ${noun.toLowerCase()} over time`,
+    label: map.by_rank ? 'Waiting by rank over time' : 'Waiting by node and step',
     height: clamp(rows.length * 20, 60, 320),
-    edges: edges.map((ns) => (ns - fromNs) / Math.max(1, toNs - fromNs)),
+    edges,
     rows: rows.length,
     draw: (surface) => {
-      const x = timeAxis(surface, fromNs, Math.max(toNs, fromNs + 1));
-      drawCells(surface, edges.map(x), shares, most);
-      drawSteps(surface, map, x);
-      const y = rowAxis(surface, map);
+      drawCells(surface, edges, levels);
+      const [x, y] = [drawAxis(surface), rowAxis(surface, map)];
       if (why) clipped(surface, () => drawChain(surface, why, x, (item) => y(map.by_rank ? item.rank : item.node), shown));
     },
-    describe: (cell) => lines(cell, stepAt ? null : span('step', map.column_steps[cell.column], map.column_last_steps[cell.column])),
+    describe: (cell) => lines(cell, stepAt ? null : stepsOf(cell)),
     describeFully: stepAt && (async (cell) => lines(cell, await stepAt(cell).then((step) => (step === null ? 'outside the steps' : `step ${step}`), () => null))),
     open,
     zoom,
@@ -52,7 +92,7 @@ export function heatChart(visit, map, why, shown, { hint, open, zoom, stepAt }) 
   const paint = () => (ramp.style.background = `linear-gradient(to right, ${themeColour('heat').split(/\s+/)})`);
   paint();
   matchMedia('(prefers-color-scheme: dark)').addEventListener('change', paint, { signal: visit.signal });
-  const entries = [h('span', {}, 'Time spent waiting: 0%', ramp, share(most)), why?.origin && swatch('chain', 'Origin and chain', 'line')];
+  const entries = [h('span', {}, scale[0], ramp, scale[1]), why?.origin && swatch('chain', 'Origin and chain', 'line')];
   return [picture, key(entries, hint)];
 }
 
@@ -67,17 +107,17 @@ function palette({ colour }) {
   return new Uint32Array(new Uint8ClampedArray(bytes.flat()).buffer);
 }
 
-/** One image with a pixel for each row, since a rectangle for each cell takes too long. @param {Surface} surface @param {number[]} xs @param {number[][]} shares @param {number} most */
-function drawCells(surface, xs, shares, most) {
+/** One image with a pixel for each row, since a rectangle for each cell takes too long. @param {Surface} surface @param {number[]} edges @param {number[][]} levels */
+function drawCells(surface, edges, levels) {
   const { pen, box } = surface;
   const width = Math.max(1, Math.round(box.width * devicePixelRatio));
-  const [image, colours] = [new ImageData(width, shares.length), palette(surface)];
+  const [image, colours] = [new ImageData(width, levels.length), palette(surface)];
   const pixels = new Uint32Array(image.data.buffer);
-  const starts = xs.map((x) => Math.round(((x - box.left) / box.width) * width));
-  shares.forEach((cells, row) => cells.forEach((value, at) => {
-    pixels.fill(colours[Math.round((255 * value) / most)], row * width + starts[at], row * width + starts[at + 1]);
+  const starts = edges.map((edge) => Math.round(edge * width));
+  levels.forEach((cells, row) => cells.forEach((value, at) => {
+    pixels.fill(colours[Math.round(255 * value)], row * width + starts[at], row * width + starts[at + 1]);
   }));
-  const sheet = new OffscreenCanvas(width, shares.length);
+  const sheet = new OffscreenCanvas(width, levels.length);
   sheet.getContext('2d')?.putImageData(image, 0, 0);
   pen.imageSmoothingEnabled = false;
   pen.drawImage(sheet, box.left, box.top, box.width, box.height);
@@ -124,22 +164,23 @@ function rowAxis(surface, { rows, by_rank }) {
 }
 
 /**
- * @param {Surface} surface @param {Why} why @param {(ns: number) => number} x
+ * @param {Surface} surface @param {Why} why @param {Across} x
  * @param {(item: { rank: number, node: number }) => number} y
  * @param {(item: { rank: number, node: number }) => boolean} shown
  */
 function drawChain(surface, { origin, chain }, x, y, shown) {
   if (!origin) return;
+  const [start, end] = [origin.start_ns, origin.end_ns].map((ns) => x(ns, origin.step));
   /** The chain breaks where it leaves the map. @type {number[][][]} */
-  const pieces = [shown(origin) ? [[x(origin.start_ns), y(origin)]] : []];
+  const pieces = [shown(origin) ? [[start, y(origin)]] : []];
   for (const entry of chain.toReversed()) {
     if (!shown(entry)) pieces.push([]);
-    else pieces[pieces.length - 1].push([x(entry.end_ns), y(entry)], [x(entry.released_ns ?? entry.end_ns), y(entry)]);
+    else pieces[pieces.length - 1].push([x(entry.end_ns, entry.step), y(entry)], [x(entry.released_ns ?? entry.end_ns, entry.step), y(entry)]);
   }
   pieces.forEach((points, at) => points.length && chainLine(surface, points, at === pieces.length - 1));
   const { pen, box } = surface;
-  if (!shown(origin) || x(origin.end_ns) < box.left || x(origin.start_ns) > box.left + box.width) return;
-  const [start, level] = [x(origin.start_ns), y(origin)];
+  if (!shown(origin) || end < box.left || start > box.left + box.width) return;
+  const level = y(origin);
   pen.beginPath();
   pen.arc(start, level, 4, 0, 2 * Math.PI);
   pen.fill();

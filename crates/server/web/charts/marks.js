@@ -54,6 +54,20 @@ export function timeAxis(surface, fromNs, toNs) {
   return x;
 }
 
+/** Draws the axis of columns of equal width, and gives the middle of a step. @param {Surface} surface @param {{ first: number, last: number }[]} columns */
+export function stepAxis(surface, columns) {
+  const { left, width } = surface.box;
+  const [lowest, highest] = [columns[0].first, columns[columns.length - 1].last];
+  const x = (/** @type {number} */ step) => {
+    if (step < lowest || step > highest) return step < lowest ? left - 1 : left + width + 1;
+    const at = columns.findIndex((column) => column.last >= step);
+    const { first, last } = columns[at];
+    return left + (width * (at + (Math.max(step, first) - first + 0.5) / (last - first + 1))) / columns.length;
+  };
+  bottomAxis(surface, 'step', roundValues(lowest, highest, width / 70).values.map((step) => [x(step), `${step}`]));
+  return x;
+}
+
 /** @param {Surface} surface @param {() => void} draw */
 export function clipped({ pen, box }, draw) {
   pen.save();
@@ -103,5 +117,5 @@ export function swatch(colour, text, shape = '') {
   return h('span', {}, mark, text);
 }
 
-/** @param {Child} entries @param {string} hint */
+/** @param {Child} entries @param {Child} hint */
 export const key = (entries, hint) => h('div', { class: 'row key' }, entries, h('span', { class: 'end' }, hint));

@@ -16,8 +16,8 @@ import { fill, h } from '../dom.js';
  * @property {(surface: Surface) => void} draw
  * @property {(cell: Cell) => string[]} describe
  * @property {(cell: Cell) => Promise<string[]>} [describeFully] Asked once the cursor rests.
- * @property {(cell: Cell) => void} open
- * @property {(first: Cell, last: Cell) => void} zoom
+ * @property {(cell: Cell) => void} [open]
+ * @property {(first: Cell, last: Cell) => void} [zoom]
  */
 
 const MARGIN = { left: 76, top: 20, right: 14, bottom: 24 };
@@ -37,7 +37,7 @@ export const themeColour = (name) => getComputedStyle(document.documentElement).
 /** @param {Visit} visit @param {Chart} chart */
 export function plot({ signal }, chart) {
   const canvas = h('canvas');
-  const label = `${chart.label}. ${KEYS}`;
+  const label = `${chart.label}. ${chart.open ? KEYS : 'Arrow keys move.'}`;
   const element = h('div', { id: chart.id, class: 'plot', tabindex: 0, role: 'application', 'aria-label': label }, canvas);
   element.style.height = `${MARGIN.top + chart.height + MARGIN.bottom}px`;
   const box = { left: MARGIN.left, top: MARGIN.top, width: 0, height: chart.height };
@@ -100,8 +100,8 @@ function addCursor(element, box, chart) {
     anchor = press = null;
   };
   const act = () => {
-    if (anchor) chart.zoom(...corners());
-    else chart.open(cell);
+    if (anchor) chart.zoom?.(...corners());
+    else chart.open?.(cell);
     hide();
   };
   const cellAt = (/** @type {PointerEvent} */ event) => {

@@ -1,7 +1,7 @@
 // Step times over a run with its stalls marked, and for a what-if the recording beneath them.
 
 import { counted, signedTime, span, tick, time } from '../words.js';
-import { bottomAxis, key, leftAxis, roundValues, swatch, write } from './marks.js';
+import { key, leftAxis, roundValues, stepAxis, swatch, write } from './marks.js';
 import { clamp, evenEdges, plot } from './plot.js';
 
 /** @import { Surface } from './plot.js' */
@@ -15,23 +15,24 @@ const LABEL_PX = 13;
 
 /**
  * @param {Visit} visit @param {StepChart} chart @param {StepChart | null} recording
- * @param {{ open: (step: number) => void, zoom: (first: number, last: number) => void }} actions
+ * @param {{ open?: (step: number) => void, zoom?: (first: number, last: number) => void, id?: string, beside?: StepChart | null }} options
+ *   The axis also holds the chart `beside`, so that the two have one scale.
  */
-export function stepChart(visit, chart, recording, actions) {
+export function stepChart(visit, chart, recording, { open, zoom, id = 'step-chart', beside } = {}) {
   const { columns, bands } = chart;
   const stalls = columns.flatMap((column, at) => (column.unusual ? at : []));
   stalls.sort((one, other) => columns[other].worst_ns - columns[one].worst_ns);
   const picture = plot(visit, {
-    id: 'step-chart',
+    id,
     label: 'Step times',
     height: 230,
     edges: evenEdges(columns.length),
     rows: 1,
     start: { column: stalls[0] ?? 0, row: 0 },
-    draw: (surface) => draw(surface, chart, recording, stalls),
+    draw: (surface) => draw(surface, chart, recording, stalls, [...fitted(chart, recording), ...(beside ? fitted(beside, null) : [])]),
     describe: ({ column }) => describe(chart, recording, column),
-    open: ({ column }) => actions.open(columns[column].worst),
-    zoom: (first, last) => actions.zoom(columns[first.column].first, columns[last.column].last),
+    open: open && (({ column }) => open(columns[column].worst)),
+    zoom: zoom && ((first, last) => zoom(columns[first.column].first, columns[last.column].last)),
   });
   const merged = columns.some((column) => column.first < column.last);
   const entries = [
@@ -40,7 +41,7 @@ export function stepChart(visit, chart, recording, actions) {
     bands.length ? bands.some((band) => `${band.low_ns}` !== `${band.high_ns}`) && swatch('transfer', 'Range over the seeds', 'band') : merged && swatch('transfer', 'Shortest to longest step', 'band'),
     swatch('origin', 'Stall', 'mark'),
   ];
-  return [picture, key(entries, 'Click a step to see why. Drag to zoom.')];
+  return [picture, key(entries, [open && 'Click a step to see why.', zoom && ' Drag to zoom.'])];
 }
 
 /** @param {StepChart} chart @param {StepChart | null} recording @param {number} at */
@@ -109,19 +110,14 @@ function labelSweep(surface, bands, y) {
   }
 }
 
-/** @param {Surface} surface @param {StepChart} chart @param {StepChart | null} recording @param {number[]} stalls */
-function draw(surface, chart, recording, stalls) {
+/** @param {Surface} surface @param {StepChart} chart @param {StepChart | null} recording @param {number[]} stalls @param {number[]} fittedNs */
+function draw(surface, chart, recording, stalls, fittedNs) {
   const { columns, bands } = chart;
   const { pen, box, colour } = surface;
-  const scale = durationAxis(surface, fitted(chart, recording), !recording);
+  const scale = durationAxis(surface, fittedNs, !recording);
   const y = (/** @type {number} */ ns) => Math.max(scale(ns), box.top + MARK_PX);
   const x = (/** @type {number} */ at) => box.left + (at * box.width) / columns.length;
-  const { values } = roundValues(columns[0].first, columns[columns.length - 1].last, box.width / 70);
-  bottomAxis(surface, 'step', values.map((step) => {
-    const at = columns.findIndex((column) => column.last >= step);
-    const { first, last } = columns[at];
-    return [x(at + (Math.max(step, first) - first + 0.5) / (last - first + 1)), `${step}`];
-  }));
+  stepAxis(surface, columns);
 
   const stairs = (/** @type {number[]} */ heights) => heights.flatMap((ns, at) => [at, at + 1].map((edge) => [Math.round(x(edge)), Math.round(y(ns))]));
   const path = (/** @type {number[][]} */ points) => {

@@ -13,7 +13,7 @@ const KINDS = { compute: 'Compute', waiting: 'Waiting', transfer: 'In MPI', trac
 /**
  * @param {Visit} visit @param {Timelines} timelines @param {Origin | null} origin
  * @param {ChainEntry[]} chain From the origin's side to the victim's.
- * @param {(fromNs: number, toNs: number) => void} zoom
+ * @param {(fromNs: number, toNs: number) => void} [zoom]
  */
 export function timelineChart(visit, timelines, origin, chain, zoom) {
   const { from_ns: fromNs, to_ns: toNs, ranks } = timelines;
@@ -21,7 +21,7 @@ export function timelineChart(visit, timelines, origin, chain, zoom) {
   const zoomTo = (/** @type {number} */ first, /** @type {number} */ end) => {
     // Past the picture's end there may be nothing of the run.
     const to = Math.min(toNs, Math.max(at(end), at(first) + LEAST_SPAN_NS));
-    zoom(Math.max(0, Math.min(at(first), to - LEAST_SPAN_NS)), to);
+    zoom?.(Math.max(0, Math.min(at(first), to - LEAST_SPAN_NS)), to);
   };
   const picture = plot(visit, {
     id: 'timelines',
@@ -44,7 +44,7 @@ export function timelineChart(visit, timelines, origin, chain, zoom) {
         bar.region,
       ];
     },
-    open: ({ column }) => zoomTo(column - CURSOR_COLUMNS / 10, column + 1 + CURSOR_COLUMNS / 10),
+    open: zoom && (({ column }) => zoomTo(column - CURSOR_COLUMNS / 10, column + 1 + CURSOR_COLUMNS / 10)),
     zoom: (first, last) => zoomTo(first.column, last.column + 1),
   });
   const present = new Set(ranks.flatMap(({ bars }) => bars.map((bar) => `${bar.kind}`)));
@@ -53,7 +53,7 @@ export function timelineChart(visit, timelines, origin, chain, zoom) {
     origin && swatch('origin', 'Origin'),
     chain.length > 1 && swatch('chain', 'Chain', 'line'),
   ];
-  return [picture, key(entries, 'Click or drag to zoom in time.')];
+  return [picture, key(entries, zoom && 'Click or drag to zoom in time.')];
 }
 
 /** @param {Surface} surface @param {Timelines} timelines @param {Origin | null} origin @param {ChainEntry[]} chain */

@@ -2,10 +2,10 @@
 
 import { go, hereWith, range } from '../address.js';
 import { ask } from '../api.js';
+import { chainTable, chainTitle } from '../cards/why.js';
 import { timelineChart } from '../charts/timelines.js';
-import { card, h, table } from '../dom.js';
+import { card, h } from '../dom.js';
 import { later } from '../loading.js';
-import { spaced, time } from '../words.js';
 import { pager } from './steps.js';
 
 const HOPS_A_PAGE = 20;
@@ -36,12 +36,8 @@ export function chainCards(visit, why) {
   const zoom = hops > 0 || zoomed
     ? h('a', { id: 'chain-zoom', 'data-heir': !hops && 'timelines', href: hereWith({ time: zoomed ? null : handOver.join('..') }) }, zoomed ? 'Zoom out' : 'Zoom to the hand-overs')
     : null;
-  const rows = page.map((entry, at) => [
-    entry.is_origin ? 'origin' : `${offset + at}`, `${entry.rank}`, `${entry.node}`, `${entry.step ?? '-'}`, entry.op, entry.region,
-    entry.wait && time(entry.waited_ns), entry.wait && spaced(entry.wait),
-  ]);
   return [
-    card(why.chain[hops].is_origin ? 'The chain, from origin to victim' : 'The chain of waits, which has no single origin', [pager('hop', offset, HOPS_A_PAGE, hops, { time: null }), zoom], picture),
-    card('The waits on the chain', null, table(['Hop', '>Rank', '>Node', '>Step', 'Call', 'Region', '>Waited', 'Kind'], rows)),
+    card(chainTitle(why), [pager('hop', offset, HOPS_A_PAGE, hops, { time: null }), zoom], picture),
+    card('The waits on the chain', null, chainTable(page, offset)),
   ];
 }

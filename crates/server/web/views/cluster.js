@@ -7,7 +7,7 @@ import { bytes, count } from '../words.js';
 import { badge, queueCard } from './runs.js';
 
 /** @param {Cluster} cluster */
-export function problems({ healthy, problems }) {
+function problems({ healthy, problems }) {
   return !healthy && h('div', { class: 'notice' }, h('strong', {}, 'The cluster needs attention'), h('ul', {}, problems.map((text) => h('li', {}, text))));
 }
 

@@ -1,6 +1,6 @@
 // The heat map and its zoom: nodes by step from a run's totals, then ranks by time from its detail.
 
-import { go, hereWith, range, runAddress } from '../address.js';
+import { go, hereWith, range, viewAddress } from '../address.js';
 import { ask } from '../api.js';
 import { heatChart } from '../charts/heat.js';
 import { card, fill, h } from '../dom.js';
@@ -19,7 +19,7 @@ const CONTEXT_STEPS = 6;
 /** How many nodes on each side count as near the origin. */
 const NEAR_NODES = 16;
 const [ROWS, COLUMNS] = [256, 400];
-const UNZOOMED = { span: null, nodes: null, ranks: null, frame: null, by: null };
+export const UNZOOMED = { span: null, nodes: null, ranks: null, frame: null, by: null, own: null };
 
 /** @param {Trace} trace @param {number[]} steps */
 const eventsIn = (trace, [first, last]) => ((last - first + 1) * (trace.events ?? 0)) / (trace.steps ?? 1);
@@ -56,9 +56,9 @@ export function heatCard(visit, subject, stall) {
   const steps = zoomed ?? [Math.max(0, subject[0] - context), Math.min(subject[1] + context, trace.last_step ?? 0)];
 
   const body = later(visit, byRank ? 'Simulating these steps again' : 'Reading the totals', async () => {
-    const settings = { steps: steps.join('..'), nodes: nodes?.join('..'), ranks: ranks?.join('..'), by_rank: byRank, exact: true, from_ns: frame?.[0], to_ns: frame?.[1] };
+    const settings = { steps: steps.join('..'), nodes: nodes?.join('..'), ranks: ranks?.join('..'), by_rank: byRank, own_steps: byRank ? query.get('own') : null, from_ns: frame?.[0], to_ns: frame?.[1] };
     const [map, trouble] = [await ask(visit, 'heat-map', { ...settings, rows: ROWS, columns: COLUMNS }), h('div')];
-    return [heatChart(visit, map, why, ({ node, rank }) => holds(nodes, node) && holds(ranks, rank), actions(visit, map, trouble)), trouble];
+    return [heatChart(visit, map, why, ({ node, rank }) => holds(nodes, node) && holds(ranks, rank), actions(visit, map, steps, trouble)), trouble];
   });
 
   const action = (/** @type {string} */ text, /** @type {Settings} */ changes) =>
@@ -72,8 +72,8 @@ export function heatCard(visit, subject, stall) {
   ], body);
 }
 
-/** What a click and a drag do. @param {RunVisit} visit @param {HeatMap} map @param {HTMLElement} trouble */
-function actions(visit, { by_rank, rows, column_steps, column_last_steps, edges_ns }, trouble) {
+/** What a click and a drag do. @param {RunVisit} visit @param {HeatMap} map @param {number[]} steps @param {HTMLElement} trouble */
+function actions(visit, { by_rank, rows, column_steps, column_last_steps, edges_ns }, steps, trouble) {
   /** @param {Cell} first @param {Cell} last */
   const zoom = (first, last) => {
     const [low, high] = [rows[first.row].first, rows[last.row].last];
@@ -83,19 +83,25 @@ function actions(visit, { by_rank, rows, column_steps, column_last_steps, edges_
       ...(by_rank ? { ranks: `${low}..${high}` } : { nodes: `${low}..${high}`, ranks: null }),
       frame: by_rank ? `${edges_ns[first.column]}..${edges_ns[last.column + 1]}` : null,
       by: by_rank || hasRanks(visit.trace, [from, to]) ? 'rank' : 'node',
+      // A node's cell holds the waits of its ranks' own steps, whenever the slowest rank reached those.
+      ...(!by_rank && { own: true }),
     }));
   };
-  /** @param {Cell} cell */
-  const stepAt = async ({ row, column }) => {
-    const own = await ask(visit, 'timelines', { ranks: rows[row].first, from_ns: edges_ns[column], to_ns: edges_ns[column + 1], columns: 1 });
-    return own.ranks[0].bars[0]?.step ?? null;
+  /** The longest wait in a cell of one rank, or else what it did there. @param {Cell} cell */
+  const barAt = async ({ row, column }) => {
+    const { ranks: [{ bars }] } = await ask(visit, 'timelines', { ranks: rows[row].first, from_ns: edges_ns[column], to_ns: edges_ns[column + 1], columns: COLUMNS });
+    return bars.filter(({ kind }) => kind === 'waiting').sort((one, other) => other.longest_ns - one.longest_ns).at(0) ?? bars.at(0);
   };
+  const stepAt = async (/** @type {Cell} */ cell) => (await barAt(cell))?.step ?? null;
+  const [nodes, ranks, own] = ['nodes', 'ranks', 'own'].map((name) => visit.query.get(name));
+  const shown = { span: steps.join('..'), nodes, ranks, frame: `${edges_ns[0]}..${edges_ns.at(-1)}`, by: 'rank', own };
   /** @param {Cell} cell @returns {Promise<void>} */
-  const explain = (cell) => stepAt(cell).then((step) => {
-    if (!visit.signal.aborted) go(runAddress(visit.run.run, 'why', { step: step ?? column_steps[cell.column], rank: rows[cell.row].first }));
+  const explain = (cell) => barAt(cell).then((bar) => {
+    const at = Math.floor(bar ? (bar.start_ns + bar.end_ns) / 2 : edges_ns[cell.column]);
+    if (!visit.signal.aborted) go(viewAddress(visit, 'why', { ...shown, at, step: bar?.step ?? column_steps[cell.column], rank: rows[cell.row].first }));
   }, (error) => fill(trouble, errorNotice(error, () => explain(cell))));
   if (!by_rank) return { zoom, hint: 'Click or drag to zoom to ranks.', open: (/** @type {Cell} */ cell) => zoom(cell, cell) };
-  if (rows.every((row) => row.first === row.last)) return { zoom, hint: 'Click a rank to see why it waited. Drag to zoom.', open: explain, stepAt };
+  if (rows.every((row) => row.first === row.last)) return { zoom, hint: 'Click a wait to see why. Drag to zoom.', open: explain, stepAt };
   const open = (/** @type {Cell} */ { row }) => zoom({ row, column: 0 }, { row, column: column_steps.length - 1 });
   return { zoom, hint: 'Click or drag to zoom.', open };
 }

@@ -1,19 +1,20 @@
 // The frame around every view of one run. It pins the run: a trace's name becomes a run's id.
 
-import { go, range, rewrite, runAddress, showAgain, traceAddress, viewAddress } from '../address.js';
+import { go, range, rewrite, runAddress, search, showAgain, traceAddress, viewAddress } from '../address.js';
 import { ask, get } from '../api.js';
+import { jobSize, partialNotice, scenarioText, shownVariant } from '../cards/run.js';
 import { card, faint, h, link } from '../dom.js';
 import { failureNotice, live, watch } from '../loading.js';
 import { counted, time } from '../words.js';
-import { cancelButton, isNoisy, isPending, runState, scenarioText } from './runs.js';
+import { reportButton } from './actions.js';
+import { cancelButton, isPending, runState } from './runs.js';
 import { stepsView } from './steps.js';
-import { partialNotice } from './traces.js';
 import { waitsView } from './waits.js';
 import { whatIfView } from './what-if.js';
 import { whyView } from './why.js';
 
 /** @type {Record<string, [string, (visit: RunVisit) => Child]>} */
-const TABS = { '': ['Steps', stepsView], why: ['Why', whyView], waits: ['Waits', waitsView], 'what-if': ['What if', whatIfView] };
+const TABS = { '': ['Overview', stepsView], why: ['Why', whyView], waits: ['Waits', waitsView], 'what-if': ['What if', whatIfView] };
 
 /** @param {Visit} visit @param {string} name As it stands in the address. @param {string} tab */
 export async function runView(visit, name, tab = '') {
@@ -21,22 +22,23 @@ export async function runView(visit, name, tab = '') {
   const run = await get(visit, `runs/${name}`);
   /** @type {Trace} */
   const trace = await get(visit, `traces/${encodeURIComponent(run.trace)}`);
-  const [own, groups] = await inGroup({ ...visit, run, trace, group: range(visit.query.get('group'))?.[0] || null });
+  const own = await inGroup({ ...visit, run, trace, groups: [], group: range(visit.query.get('group'))?.[0] || null });
   if (visit.signal.aborted) return null;
   rewrite(runAddress(run.run, tab, Object.fromEntries(visit.query)));
-  const size = `${counted(trace.ranks, 'rank')} on ${counted(trace.nodes ?? 0, 'node')}, ${counted(own.trace.steps ?? 0, 'step')}`;
   const tabs = Object.entries(TABS).map(([view, [title]]) =>
     h('a', { href: viewAddress(own, view, { steps: visit.query.get('steps') }), 'aria-current': view === tab && 'page' }, title));
   const warned = trace.health?.findings.some((finding) => finding.affects_answers);
   return [
     h('div', {},
       h('div', { class: 'row' }, h('h1', {}, run.trace, ' ', faint(run.run)), scenarioText(run.scenario),
-        h('span', { class: 'end' }, faint(size, ' · '), link(traceAddress(run.trace), warned ? 'Health warnings and runs' : 'Health and runs'))),
+        h('div', { class: 'row end' }, faint(jobSize(own.trace)), link(traceAddress(run.trace), warned ? 'Health warnings and runs' : 'Health and runs'),
+          run.run === trace.run && link(`#/diff${search({ new: run.trace })}`, 'Compare with another'),
+          run.state === 'published' && reportButton(visit, run.run, `${run.trace}-${run.run}`))),
       run.state === 'published' && h('nav', { 'aria-label': 'Views of this run' }, tabs)),
     !isPending(run) && watchTrace(own),
     partialNotice(run.partial),
-    tab !== 'what-if' && shownVariant(run, tab),
-    groups.length > 1 && tab !== 'what-if' && groupPicker(own, groups, tab),
+    tab !== 'what-if' && shownVariant(run, tab ? 'This view shows ' : 'The diagnosis, the stalls and the heat map are those of '),
+    own.groups.length > 1 && tab !== 'what-if' && groupPicker(own, tab),
     run.state === 'published' ? TABS[tab][1](own) : await unpublished(own),
   ];
 }
@@ -50,26 +52,17 @@ function watchTrace(visit) {
   });
 }
 
-/** Questions are answered from the first of a run's timelines. @param {Run} run @param {string} tab */
-function shownVariant({ scenario, variants = [] }, tab) {
-  if (variants.length < 2) return null;
-  const { seed, value } = variants[0];
-  const parts = [scenario.sweep && `${scenario.sweep.setting}=${value}`, isNoisy(scenario) && `seed ${JSON.stringify(seed)}`].filter(Boolean);
-  return h('p', { class: 'faint', role: 'note' }, tab ? 'This view shows ' : 'The stalls and the heat map are those of ', h('strong', {}, parts.join(' with ')),
-    `, the first of this run’s ${counted(variants.length, 'timeline')}. To ask about another, run it by itself.`);
-}
-
-/** The visit with its group's steps, and all the groups. @param {RunVisit} visit @returns {Promise<[RunVisit, GroupSteps[]]>} */
+/** The visit with its group's steps, and all the groups. @param {RunVisit} visit @returns {Promise<RunVisit>} */
 async function inGroup(visit) {
-  if (visit.run.state !== 'published' || !visit.trace.steps) return [visit, []];
+  if (visit.run.state !== 'published' || !visit.trace.steps) return visit;
   const { columns: [all], groups } = await ask(visit, 'step-chart', { columns: 1 });
   const { steps } = groups[visit.group ?? 0];
   const trace = { ...visit.trace, steps, first_step: all.first, last_step: all.last };
-  return [{ ...visit, trace }, groups];
+  return { ...visit, trace, groups };
 }
 
-/** @param {RunVisit} visit @param {GroupSteps[]} groups @param {string} tab */
-function groupPicker({ run, group: shown }, groups, tab) {
+/** @param {RunVisit} visit @param {string} tab */
+function groupPicker({ run, group: shown, groups }, tab) {
   const picker = h('select', { id: 'group' }, groups.map(({ group, members, steps, median_step_ns, unusual }) =>
     h('option', { value: group || '', selected: group === (shown ?? 0) },
       `${group}: ${members}, ${counted(steps, 'step')} of ${time(median_step_ns)}${unusual ? `, ${unusual} unusual` : ''}`)));

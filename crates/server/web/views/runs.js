@@ -2,6 +2,7 @@
 
 import { runAddress, traceAddress } from '../address.js';
 import { get, post } from '../api.js';
+import { scenarioText } from '../cards/run.js';
 import { button, card, faint, fill, h, link, table } from '../dom.js';
 import { errorNotice, live } from '../loading.js';
 import { count, flags, signedPercent, time } from '../words.js';
@@ -10,9 +11,6 @@ const MOST_LISTED = 200;
 
 /** @param {Run} run */
 export const isPending = (run) => run.state === 'queued' || run.state === 'running';
-
-/** Whether seeds matter to it. @param {Scenario} scenario */
-export const isNoisy = ({ jitter, sweep }) => Boolean(jitter || sweep?.setting.startsWith('jitter.'));
 
 /** A state in a word and a sign, so that colour is never the only cue. @param {string} word @param {'good' | 'alarm' | 'faint'} look */
 export const badge = (word, look) => h('span', { class: `state ${look}` }, { good: '✓ ', alarm: '! ', faint: '' }[look], word);
@@ -30,9 +28,6 @@ export function runState({ state, queue_position, progress, attempt }) {
   const detail = queue_position ? `, number ${queue_position}` : state === 'running' && attempt > 1 ? `, attempt ${attempt}` : '';
   return [badge(state + detail, look), progressBar(progress)];
 }
-
-/** @param {Scenario} scenario */
-export const scenarioText = (scenario) => (flags(scenario) ? h('code', {}, flags(scenario)) : faint('as recorded'));
 
 /** Each visit's controls for cancelling, by run. They outlast a refresh, and so does a refusal in them. @type {WeakMap<AbortSignal, Map<string, HTMLElement>>} */
 const cancelControls = new WeakMap();

@@ -1,25 +1,25 @@
-// A run at a glance: its step times, its stalls, and where it waited.
+// A run at a glance: its diagnosis or prediction, its step times, its stalls, and where it waited.
 
-import { go, hereWith, range, stepRange, viewAddress } from '../address.js';
+import { go, hereWith, range, runAddress, stepRange, viewAddress } from '../address.js';
 import { ask } from '../api.js';
+import { resultCard } from '../cards/result.js';
+import { figuresCard } from '../cards/run.js';
 import { stepChart } from '../charts/steps.js';
-import { card, faint, h, link, notes, table, terms } from '../dom.js';
+import { card, faint, h, link, notes, table } from '../dom.js';
 import { later } from '../loading.js';
-import { count, flags, signedTime, time, unbroken } from '../words.js';
+import { count, flags, signedTime, unbroken } from '../words.js';
+import { diagnosisCard } from './diagnosis.js';
 import { heatCard } from './heat.js';
-import { resultCard } from './result.js';
 
 const STALLS_A_PAGE = 5;
+const MOST_GROUPS = 8;
 
 /** @param {RunVisit} visit */
 export function stepsView(visit) {
   const { run, trace, query } = visit;
   const recording = flags(run.scenario) ? run.against_recording?.base : undefined;
   // A run's own figures are those of its main group.
-  const summary = visit.group ? null : recording ? resultCard(run) : h('section', { class: 'card' }, terms('figures', [
-    ['Median step', time(run.step_times?.median_ns)], ['Mean step', time(run.step_times?.mean_ns)],
-    ['99th percentile', time(run.step_times?.p99_ns)], ['Whole run', time(run.total_ns)], ['Events', count(run.events)],
-  ]), notes(run.notes));
+  const summary = recording ? [prediction(visit, recording), diagnosisCard(visit)] : [diagnosisCard(visit), !visit.group && figuresCard(run)];
   if (!trace.steps) return [summary, noSteps()];
   const steps = query.get('steps');
   const subject = stepRange(steps || '..', trace);
@@ -35,6 +35,17 @@ export function stepsView(visit) {
     card(steps ? `Step time, steps ${steps}` : 'Step time', allSteps(visit, '', 'step-chart'), chart),
     subject && [stallsCard(visit), heatCard(visit, subject, null)],
   ];
+}
+
+/** @param {RunVisit} visit @param {string} recording */
+function prediction(visit, recording) {
+  const { run, groups } = visit;
+  const links = [link(viewAddress(visit, 'what-if', { scenario: JSON.stringify(run.scenario) }), 'Change the scenario'), link(runAddress(recording, '', { group: visit.group }), 'The recording')];
+  if (groups.length < 2) return resultCard(run, [], links);
+  const shown = groups[visit.group ?? 0];
+  const compare = async (/** @type {GroupSteps} */ group) => ({ ...group, against: await ask(visit, 'compare', { group: group.group }) });
+  return later(visit, 'Comparing each step group', async () =>
+    resultCard(run, await Promise.all([shown, ...groups.filter((group) => group !== shown)].slice(0, MOST_GROUPS).map(compare)), links));
 }
 
 /** Clears the range of steps, if there is one. @param {RunVisit} visit @param {string} view @param {string} heir What then gets the keyboard. */
@@ -53,10 +64,13 @@ export function stallsCard(visit, actions) {
   return card(`Stalls${within}, worst first`, actions, later(visit, 'Tracing each stall to its origin', async () => {
     const { stalls, found, notes: sentences } = await ask(visit, 'stalls', { steps, offset, limit: STALLS_A_PAGE });
     if (!found) return [h('p', {}, `No stall was found${within}.`), notes(sentences)];
+    // Every step of a recurring stall ends with the same sentence about them all.
+    const told = new Set();
+    const untold = (/** @type {string} */ answer) => answer.split(/(?<=\.) (?=[A-Z])/).filter((sentence) => !told.has(sentence) && told.add(sentence)).join(' ');
     const rows = stalls.map(({ step, rank, excess_ns, answer }) => [
-      link(viewAddress(visit, 'why', { step, rank }), `Step ${step}${rank === null ? '' : `, rank ${rank}`}`), signedTime(excess_ns), unbroken(answer),
+      link(viewAddress(visit, 'why', { step, rank }), `Step ${step}${rank === null ? '' : `, rank ${rank}`}`), signedTime(excess_ns), unbroken(untold(answer)),
     ]);
-    return [table(['Where', '>Lost', 'Why'], rows), pager('offset', offset, STALLS_A_PAGE, found), notes(sentences)];
+    return [table(['Where', '>Lost', 'Why'], rows, true), pager('offset', offset, STALLS_A_PAGE, found), notes(sentences)];
   }));
 }
 

@@ -1,19 +1,20 @@
 // The list of traces, and one trace with its health and its runs.
 
-import { runAddress, traceAddress } from '../address.js';
+import { runAddress, search, traceAddress } from '../address.js';
 import { get } from '../api.js';
+import { partialNotice } from '../cards/run.js';
 import { card, faint, h, link, notes, table, terms } from '../dom.js';
 import { failureNotice, live } from '../loading.js';
-import { bytes, count, counted, time } from '../words.js';
-import { problems } from './cluster.js';
+import { bytes, count, counted, moment, time } from '../words.js';
 import { badge, endedCard, inQueueOrder, progressBar, queueCard } from './runs.js';
 
 const FIRST_COMMANDS = `ripplecast import scorep-run/ --name ocean
 ripplecast record --name ocean -- mpirun -n 12 ./model
 ripplecast generate split --name wave --ranks 1024 --steps 30 --seed 1 --stall rank=500,step=12,for=8ms`;
 
-/** @param {Trace} trace */
-function traceState({ state, progress, error }) {
+/** A job does not say how much it will send, so an upload has a count and no bar. @param {Trace} trace @param {number} [chunks] */
+function traceState({ state, progress, error }, chunks) {
+  if (state === 'uploading' && chunks) return [badge(state, 'faint'), ' ', faint(counted(chunks, 'chunk').replace(' ', '\u00a0'))];
   if (error) return badge('failed', 'alarm');
   if (state === 'ready' && !progress) return badge(state, 'good');
   return [badge(state === 'ready' ? 'first run' : state, 'faint'), progressBar(progress)];
@@ -27,27 +28,39 @@ function healthInBrief({ health, partial, error }) {
   return health.findings.length ? counted(health.findings.length, 'note') : 'clean';
 }
 
-/** @param {Trace[]} traces */
-function traceTable(traces) {
-  return table(['Trace', '>Ranks', '>Nodes', '>Steps', '>Events', '>Length', 'Owner', 'State', 'Health'], traces.map((trace) => [
-    h('a', { id: `trace-${trace.trace}`, href: trace.run ? runAddress(trace.run) : traceAddress(trace.trace) }, trace.trace),
+/** Each leads to the traces that have it. @param {Trace} trace */
+function labelLinks({ labels }) {
+  const all = Object.entries(labels).map((pair) => pair.join('='));
+  return all.length > 0 && h('div', { class: 'row labels' }, all.map((label) => link(`#/${search({ label })}`, label)));
+}
+
+/** @param {Trace[]} traces @param {Map<string, number>} uploads */
+function traceTable(traces, uploads) {
+  return table(['Trace', '>Ranks', '>Nodes', '>Steps', '>Events', '>Length', 'Recorded', 'Owner', 'State', 'Health'], traces.map((trace) => [
+    [h('a', { id: `trace-${trace.trace}`, href: trace.run ? runAddress(trace.run) : traceAddress(trace.trace) }, trace.trace), labelLinks(trace)],
     ...[trace.ranks, trace.nodes, trace.steps, trace.events].map(count),
     time(trace.total_ns),
+    moment(trace.recorded_at),
     trace.owner,
-    traceState(trace),
+    traceState(trace, uploads.get(trace.trace)),
     healthInBrief(trace) && link(traceAddress(trace.trace), healthInBrief(trace)),
   ]));
 }
 
+/** @param {Trace[]} traces */
+const newestFirst = (traces) => traces.toSorted((one, other) => Date.parse(one.recorded_at) - Date.parse(other.recorded_at)).reverse();
+
 /** @param {Visit} visit */
 export function tracesView(visit) {
+  const label = visit.query.get('label');
   /** @returns {Promise<[{ traces: Trace[] }, Cluster]>} */
-  const load = () => Promise.all([get(visit, 'traces'), get(visit, 'cluster')]);
+  const load = () => Promise.all([get(visit, 'traces', { label }), get(visit, 'cluster')]);
   return live(visit, load, ([{ traces }, cluster]) => [
-    h('h1', {}, 'Traces'),
-    problems(cluster),
-    traces.length
-      ? h('section', { class: 'card' }, traceTable(traces))
+    // On the title's line, since a notice that came and went would move the buttons below it.
+    h('div', { class: 'row' }, h('h1', {}, label ? `Traces with ${label}` : 'Traces'), label && link('#/', 'All traces'),
+      !cluster.healthy && h('a', { class: 'end', href: '#/cluster', title: cluster.problems.join('\n') }, badge('The cluster needs attention', 'alarm'))),
+    traces.length || label
+      ? h('section', { class: 'card' }, traceTable(newestFirst(traces), new Map(Object.entries(cluster.uploads))))
       : card('No traces yet', null, h('p', {}, 'Import one, record an MPI job, or generate one to try. It appears here by itself.'), h('pre', {}, h('code', {}, FIRST_COMMANDS))),
     queueCard(visit, cluster.queue),
   ]);
@@ -63,9 +76,6 @@ function healthCard({ health, steps_from }) {
     notes(steps_from ? [steps_from] : []));
 }
 
-/** @param {string | null | undefined} partial */
-export const partialNotice = (partial) => partial && h('p', { class: 'notice' }, h('strong', {}, 'Partial trace: '), partial);
-
 /** @param {Visit} visit @param {string} name As it stands in the address. */
 export function traceView(visit, name) {
   /** @returns {Promise<[Trace, { runs: Run[] }]>} */
@@ -76,11 +86,13 @@ export function traceView(visit, name) {
   return live(visit, load, ([trace, { runs }]) => [
     h('div', { class: 'row' }, h('h1', {}, trace.trace), traceState(trace), faint(trace.source),
       trace.run && h('a', { class: 'button primary end', href: runAddress(trace.run) }, 'Open the recording')),
+    labelLinks(trace),
     trace.error && failureNotice(trace.error),
     partialNotice(trace.partial),
     h('section', { class: 'card' }, terms('figures', [
       ['Ranks', count(trace.ranks)], ['Nodes', count(trace.nodes)], ['Steps', count(trace.steps)], ['Events', count(trace.events)],
       ['Length', time(trace.total_ns)], ['Stored', trace.stored_bytes > 0 && bytes(trace.stored_bytes)], ['Owner', trace.owner],
+      ['Recorded', moment(trace.recorded_at)],
     ])),
     healthCard(trace),
     inQueueOrder(runs).length > 0 && queueCard(visit, inQueueOrder(runs)),

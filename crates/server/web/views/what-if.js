@@ -1,16 +1,16 @@
 // The what-if form. It starts from the run's own scenario, and keeps what is typed in the address.
 // It checks the form of each value, and the server checks what they mean.
 
-import { go, hereWith, rewrite, viewAddress } from '../address.js';
-import { ask, get, identity, parse, post } from '../api.js';
+import { hereWith, rewrite } from '../address.js';
+import { ask, Failure, get, identity, parse } from '../api.js';
+import { isNoisy } from '../cards/run.js';
 import { button, card, faint, fill, form, h } from '../dom.js';
 import { errorNotice, later } from '../loading.js';
 import { clausesOf, flags, hostName, quoted, span } from '../words.js';
-import { isNoisy } from './runs.js';
+import { submit } from './actions.js';
+import { markRefused } from './refusal.js';
 
 const SELECTORS = { node: 'Node', rank: 'Ranks', step: 'Steps', region: 'Region' };
-/** How long a submit waits, so that a quick run opens on its result. */
-const WAIT_MS = 700;
 
 /** The form's words for settings, by kind where they differ. Any other goes by its own name. @type {Record<string, string>} */
 const LABELS = {
@@ -35,21 +35,8 @@ const MEASURED = /\.(for|by|share|detour|period|to|over|latency|bandwidth)$/;
 /** The noise that a new form holds. Unless it is edited, any other change takes its place. */
 const SUGGESTED = 'suggested';
 
-/** What was typed in each run's form, and has not been run. @type {Map<string, string>} */
+/** What was typed in each run's form, and has not been run. @type {Map<string, { scenario: string, suggested: string | null }>} */
 const drafts = new Map();
-
-/** Queues a run and opens it, or gives a notice of why not. @param {RunVisit} visit @param {object} request @param {() => void} retry */
-export async function submit(visit, request, retry) {
-  try {
-    const key = crypto.getRandomValues(new Uint32Array(4)).join('-');
-    const run = await post(visit, `runs?wait_ms=${WAIT_MS}`, { trace: visit.run.trace, key, ...request });
-    if ('scenario' in request) drafts.delete(identity(visit));
-    go(viewAddress({ ...visit, run }));
-    return null;
-  } catch (error) {
-    return errorNotice(error, retry);
-  }
-}
 
 /** @param {RunVisit} visit */
 export function whatIfView(visit) {
@@ -121,10 +108,16 @@ function markRequired(clauses, swept) {
   }
 }
 
-/** The scenario that the address holds, or that was left in this form. @param {RunVisit} visit @returns {Scenario | null} */
+/** What the address holds, or was left in this form. @param {RunVisit} visit */
+function draftOf(visit) {
+  const [scenario, suggested] = ['scenario', SUGGESTED].map((name) => visit.query.get(name));
+  return scenario === null ? drafts.get(identity(visit)) : { scenario, suggested };
+}
+
+/** @param {RunVisit} visit @returns {Scenario | null} */
 function typedScenario(visit) {
   try {
-    const scenario = parse(visit.query.get('scenario') ?? drafts.get(identity(visit)) ?? 'null');
+    const scenario = parse(draftOf(visit)?.scenario ?? 'null');
     return scenario && typeof flags(scenario) === 'string' ? scenario : null;
   } catch {
     return null;
@@ -174,9 +167,10 @@ function scenarioForm(visit, names, kinds) {
     const { sweep: swept, loggp } = read();
     if (!loggp && earlierCosts !== null) [costs.value, earlierCosts] = [earlierCosts, null];
     if (clauses.children.length > 1 || costs.value || (swept && !swept.setting.startsWith('jitter.'))) clauses.querySelector(`.${SUGGESTED}`)?.remove();
-    const scenario = JSON.stringify(show());
-    drafts.set(identity(visit), scenario);
-    rewrite(hereWith({ scenario }));
+    for (const input of element.querySelectorAll('[aria-invalid]')) input.ariaInvalid = null;
+    const draft = { scenario: JSON.stringify(show()), suggested: clauses.querySelector(`.${SUGGESTED}`) && 'jitter' };
+    drafts.set(identity(visit), draft);
+    rewrite(hereWith(draft));
   };
   /** Without a clause, it adds the kind's example. @param {string} name @param {Clause} [clause] */
   const add = (name, clause) => {
@@ -190,15 +184,21 @@ function scenarioForm(visit, names, kinds) {
   }));
   const send = async () => {
     run.disabled = true;
-    const notice = await submit(visit, { scenario: read() }, send);
-    fill(trouble, notice);
-    [run.disabled, trouble.hidden] = [false, !notice];
-    run.focus();
+    try {
+      await submit(visit, { scenario: read() });
+      drafts.delete(identity(visit));
+    } catch (error) {
+      fill(trouble, errorNotice(error, send));
+      [run.disabled, trouble.hidden] = [false, false];
+      const isRefusal = error instanceof Failure && error.failure.kind === 'invalid';
+      ((isRefusal && markRefused(error.message, clauses, sweep)) || run).focus();
+    }
   };
 
   for (const [kind, clause] of clausesOf(own)) add(kind, clause);
-  if (!typed && !flags(own)) {
-    const suggested = Object.assign(add('jitter'), { className: SUGGESTED });
+  const suggested = typed ? draftOf(visit)?.suggested && clauses.querySelector('[name=jitter]') : !flags(own) && add('jitter');
+  if (suggested) {
+    suggested.classList.add(SUGGESTED);
     suggested.addEventListener('input', () => suggested.classList.remove(SUGGESTED));
   }
   show();

@@ -2,13 +2,24 @@
 
 import { go, hereWith, range, rewrite, showAgain, viewAddress } from '../address.js';
 import { ask } from '../api.js';
-import { button, card, faint, fill, form, h, notes, table, terms } from '../dom.js';
+import { answerCards } from '../cards/why.js';
+import { card, fill, form, h } from '../dom.js';
 import { later } from '../loading.js';
-import { counted, flags, hostName, spaced, time, unbroken } from '../words.js';
+import { flags } from '../words.js';
+import { actionButton, submit } from './actions.js';
 import { chainCards } from './chain.js';
-import { heatCard, isLarge } from './heat.js';
+import { heatCard, isLarge, UNZOOMED } from './heat.js';
 import { allSteps, noSteps, stallsCard } from './steps.js';
-import { submit } from './what-if.js';
+
+/** The question that was last answered. */
+let answered = '';
+
+/** A zoom keeps the reader's place, but a new answer must be seen. @param {RunVisit} visit @param {HTMLElement} answer */
+function bringIntoSight({ query }, answer) {
+  const question = `${['step', 'rank', 'at'].map((name) => query.get(name))}`;
+  if (question !== answered) requestAnimationFrame(() => answer.getBoundingClientRect().top < 0 && answer.scrollIntoView());
+  answered = question;
+}
 
 /** @param {RunVisit} visit */
 export function whyView(visit) {
@@ -16,13 +27,17 @@ export function whyView(visit) {
   if (!trace.steps) return noSteps();
   if (!query.has('step')) return [questionCard(visit), stallsCard(visit, allSteps(visit, 'why', 'step'))];
   // A rank's wait is in a step of its own group, which the whole view then turns to.
-  const asked = ask(visit, 'why', { step: query.get('step'), rank: query.get('rank'), ...(query.get('rank') && { group: null }) });
+  const asked = ask(visit, 'why', { step: query.get('step'), rank: query.get('rank'), at_ns: query.get('at'), ...(query.get('rank') && { group: null }) });
   asked.then(({ group }) => {
     if (group === (visit.group ?? 0) || visit.signal.aborted) return;
-    rewrite(hereWith({ group: group || null }));
+    rewrite(hereWith({ ...UNZOOMED, group: group || null }));
     showAgain();
   }, () => {});
-  const answer = later(visit, 'Following the waits back', async () => answerCards(visit, await asked), 'stack');
+  /** @type {HTMLElement} */
+  const answer = later(visit, 'Following the waits back', async () => {
+    const why = await asked.finally(() => bringIntoSight(visit, answer));
+    return answerCards(why, removeButton(visit, why));
+  }, 'stack');
   const pictures = later(visit, 'Looking for the wave', async () => {
     // A failure shows once, in place of the answer.
     const why = await asked.catch(() => null);
@@ -48,36 +63,10 @@ function questionCard(visit) {
     form({ class: 'row' }, open, h('label', {}, 'Step', step), h('label', {}, 'Rank', rank), h('button', { id: 'ask' }, 'Ask')));
 }
 
-/** Where time is no rank's, a cause's rank is only the one that the path went through. @param {Cause} cause */
-function whose({ kind, rank, ranks }) {
-  if (['all_ranks', 'more_work', 'slow_transfers', 'one_after_another', 'io', 'polling'].includes(kind)) return '';
-  return `, on ${ranks > 1 && kind !== 'always_slow' ? `${counted(ranks, 'rank')}, most on ` : ''}rank ${rank}`;
-}
-
 /** @param {RunVisit} visit @param {Why} why */
-function answerCards(visit, why) {
-  const { origin, causes, runners_up: others } = why;
-  const trouble = h('div');
-  /** @type {() => void} */
-  const remove = () => submit(visit, { remove_stalls: [{ step: why.step, rank: why.rank, group: why.group }] }, remove).then((notice) => fill(trouble, notice));
-  return [
-    h('section', { class: 'card', 'aria-label': 'Answer' },
-      h('p', { class: 'answer' }, unbroken(why.answer)),
-      origin && terms('facts', [
-        ['Origin', `rank ${origin.rank}, ${origin.step === null ? 'outside the steps' : `step ${origin.step}`}`],
-        ['Node', [`${origin.node} `, faint(hostName(origin))]],
-        ['Region', origin.region_path],
-        ['Excess', `${time(origin.excess_ns)} of ${spaced(origin.kind)}`],
-        ['Chain', why.chain_summary],
-        ['Reach', why.reach && unbroken(why.reach.text)],
-      ]),
-      notes(why.notes),
-      (origin || why.verdict === 'undecided') && !flags(visit.run.scenario) && [button('Run without this stall', remove), trouble]),
-    causes.length > 0 && card('Where the time went', null, table(['Cause', '>Time'], causes.map((cause) => [
-      `${spaced(cause.kind)}${cause.region_path && ` in ${cause.region_path}`}${whose(cause)}`, time(cause.excess_ns),
-    ]))),
-    others.length > 0 && card('Also long, but not the origin', null, table(['Rank', '>Excess', '>Gives back'], others.map((other) => [
-      `${other.rank}${other.region && ` in ${other.region}`}`, time(other.excess_ns), time(other.gain_ns),
-    ]))),
-  ];
+function removeButton(visit, { origin, verdict, step, rank, group }) {
+  // The server would take a rank's longest wait, and not the one that was chosen.
+  const isChosen = visit.query.has('at');
+  if (flags(visit.run.scenario) || !(isChosen ? origin?.scenario.length : origin || verdict === 'undecided')) return null;
+  return actionButton('Run without this stall', () => submit(visit, origin && isChosen ? { flags: origin.scenario } : { remove_stalls: [{ step, rank, group }] }));
 }

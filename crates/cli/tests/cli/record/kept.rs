@@ -216,7 +216,8 @@ fn a_spool_of_stubs_says_where_its_ranks_are() {
     let import = |flags| format!("import {spools}/stubs {flags}");
     assert!(site.error(&import("--name t")).contains("their only copy"));
     assert_eq!(site.json("traces")["traces"], serde_json::json!([]));
-    site.text(&format!("import {spools}/0.3.0 --name t"));
+    let said = site.text(&format!("import {spools}/0.3.0 --name t"));
+    assert!(said.contains(site.json("diagnose t")["answer"].as_str().unwrap()), "{said}");
     let refusal = site.error(&import("--name t --first-step 5"));
     assert!(
         refusal.contains("Do not delete") && !refusal.contains("ripplecast delete"),

@@ -1,14 +1,19 @@
 // What a what-if found, against the recording and over its seeds.
 
-import { runAddress } from '../address.js';
-import { faint, h, link, notes, table } from '../dom.js';
-import { counted, signedPercent, signedTime, time } from '../words.js';
+import { faint, h, notes, table } from '../dom.js';
+import { counted, signedPercent, signedTime, time, unbroken } from '../words.js';
 
 /** @type {[Figure, string][]} */
 const FIGURES = [['mean_step', 'Mean step'], ['median_step', 'Median step'], ['p99_step', '99th percentile'], ['total', 'Whole run']];
 
-/** @param {Run} run */
-export function resultCard({ run, scenario, against_recording: against, spread, variants = [], notes: sentences }) {
+/**
+ * @param {Run} run
+ * @param {GroupChange[]} groups Empty unless the job has several step groups. The table is about the first.
+ * @param {Child} links
+ */
+export function resultCard(run, [shown, ...others], links) {
+  // A run keeps its seeds and ranges for the main group alone.
+  const { against_recording: against, spread, variants = [] } = shown?.group ? { against_recording: shown.against, spread: [] } : run;
   if (!against) return null;
   const recorded = ['Recorded', ...FIGURES.map(([figure]) => time(against[figure].base_ns))];
   const predicted = spread.length
@@ -24,11 +29,21 @@ export function resultCard({ run, scenario, against_recording: against, spread, 
     const allowed = variants.flatMap((own) => (own.value === value && own.range) || []);
     return allowed.length ? [[`Range that the trace allows${value === null ? '' : `, ${value}`}`, ...FIGURES.map(([figure]) => meanRange(allowed, figure))]] : [];
   });
+  const sentences = [
+    headline(against, spread, shown), spread.length < 2 && rangeSentence(variants.flatMap((own) => own.range ?? []), against),
+    ...others.map((group) => headline(group.against, [], group)),
+  ];
   return h('section', { class: 'card', 'aria-label': 'Result' },
-    h('div', { class: 'row' }, h('p', { class: 'answer' }, headline(against, spread)),
-      h('span', { class: 'row end' }, link(runAddress(run, 'what-if', { scenario: JSON.stringify(scenario) }), 'Change the scenario'), link(runAddress(against.base), 'The recording'))),
-    table(['', ...FIGURES.map(([, name]) => `>${name}`)], [recorded, ...predicted, ...ranges]),
-    notes(sentences));
+    h('div', { class: 'row' }, h('p', { class: 'answer' }, unbroken(sentences.filter(Boolean).join(' '))), h('span', { class: 'row end' }, links)),
+    table([shown ? `Step group ${shown.group}` : '', ...FIGURES.map(([, name]) => `>${name}`)], [recorded, ...predicted, ...ranges]),
+    shown && (run.variants ?? []).length > 1 && notes(['Unless a group’s figures are said to be over several seeds or values, they are those of the first timeline.']),
+    notes(run.notes));
+}
+
+/** @param {Allowed[]} seeds @param {Comparison} against */
+function rangeSentence(seeds, against) {
+  const ends = seeds.length ? meanRange(seeds, against.mean_step.base_ns ? 'mean_step' : 'total') : '';
+  return ends.includes(' to ') && `The trace allows ${ends}.`;
 }
 
 /** Each end is a mean over the seeds, as the prediction is. @param {Allowed[]} seeds @param {Figure} figure */
@@ -42,9 +57,10 @@ function scatter({ mean_ns, min_ns, max_ns, change_percent }, seeds) {
   return [time(mean_ns), ' ', faint(signedPercent(change_percent)), seeds > 1 && h('div', { class: 'faint' }, `${time(min_ns)} to ${time(max_ns)}`)];
 }
 
-/** @param {Record<Figure, Change>} against @param {Spread[]} spread */
-function headline(against, spread) {
-  const [subject, figure] = against.mean_step.base_ns ? /** @type {const} */ (['The mean step', 'mean_step']) : /** @type {const} */ (['The run', 'total']);
+/** @param {Comparison} against @param {Spread[]} spread @param {GroupSteps} [group] */
+function headline(against, spread, group) {
+  const step = group ? `The mean step of ${group.members}` : 'The mean step';
+  const [subject, figure] = against.mean_step.base_ns ? /** @type {const} */ ([step, 'mean_step']) : /** @type {const} */ (['The run', 'total']);
   const { base_ns, other_ns, change_percent } = against[figure];
   const means = spread.map((own) => own[figure].mean_ns);
   if (spread.length > 1) return `${subject} would take ${time(Math.min(...means))} to ${time(Math.max(...means))} instead of ${time(base_ns)}.`;

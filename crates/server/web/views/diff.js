@@ -1,0 +1,37 @@
+// Why one recording is slower than another.
+
+import { go, hereWith, runAddress } from '../address.js';
+import { get } from '../api.js';
+import { diffCards, diffCharts } from '../cards/diff.js';
+import { faint, form, h, link } from '../dom.js';
+import { later } from '../loading.js';
+import { reportButton } from './actions.js';
+
+/** @param {Visit} visit @param {string} old @param {string} now */
+async function answer(visit, old, now) {
+  /** @type {Diff} */
+  const diff = await get(visit, 'diff', { old, new: now });
+  const charts = later(visit, 'Reading the steps', async () => {
+    const both = await Promise.all([diff.old, diff.new].map(({ run }) => run && get(visit, `runs/${run}/step-chart`)));
+    return diffCharts(visit, diff, both, ({ run }, step) => run && go(runAddress(run, 'why', { step })));
+  });
+  return [diffCards(diff, ({ trace, run }) => (run ? link(runAddress(run), trace) : trace)), charts];
+}
+
+/** @param {Visit} visit */
+export async function diffView(visit) {
+  const [old, now] = [visit.query.get('old'), visit.query.get('new')];
+  /** @type {{ traces: Trace[] }} */
+  const { traces } = await get(visit, 'traces');
+  const fields = [['old', old], ['new', now]].map(([id, value]) => h('input', { id, value, list: 'trace-names', required: true, autocomplete: 'off' }));
+  const compare = () => go(hereWith({ old: fields[0].value.trim(), new: fields[1].value.trim() }));
+  return [
+    h('div', { class: 'row' }, h('h1', {}, old && now ? `${now} against ${old}` : 'Compare two recordings'),
+      old && now && h('div', { class: 'row end' }, reportButton(visit, now, `${now}-against-${old}`, { against: old }))),
+    form({ class: 'row' }, compare, h('label', {}, 'Old', fields[0]), h('label', {}, 'New', fields[1]), h('button', { id: 'compare', class: 'primary' }, 'Compare'),
+      h('datalist', { id: 'trace-names' }, traces.map(({ trace }) => h('option', { value: trace })))),
+    old && now
+      ? later(visit, 'Pricing each change by a replay', () => answer(visit, old, now), 'stack')
+      : faint('Name two traces of one program, to see what made its steps slower or faster.'),
+  ];
+}

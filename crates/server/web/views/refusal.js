@@ -1,0 +1,33 @@
+// Finds the fields of the what-if form that a server's refusal is about.
+//
+// A refusal begins with the clause, as in `--jitter share=200%: ...`, or names what the trace lacks, as in `no rank 999`.
+
+/** @typedef {HTMLInputElement} Field */
+
+/** @param {string} cause @param {HTMLElement} clauses @param {Field} sweep */
+function refused(cause, clauses, sweep) {
+  const [, flag, clause = '', reason = cause] = /^--([\w-]+) (.*?): (.*)/s.exec(cause) ?? [];
+  const lacked = /has no (\w+)(?: path)? "?([^";]*)/.exec(reason);
+  const all = /** @type {Field[]} */ ([...clauses.querySelectorAll(`${flag ? `[name=${flag.replaceAll('-', '_')}]` : 'fieldset'} [name]`)]);
+  const given = all.filter(({ value }) => value.trim() && (!flag || clause.includes(value.trim())));
+  const words = reason.split(/[\s",;]+/);
+  const named = given.filter(({ name }) => (lacked ? lacked[1] === (name === 'only' ? 'region' : name) : words.includes(name)));
+  const swept = sweep.value.split(/[=,]/).map((part) => part.trim());
+  const isSwept = swept[0] && (flag === 'sweep' || /^a scenario has no|sweep/.test(reason) || swept.slice(1).includes(words.find(Boolean) ?? ''));
+  // From the surest sign to the weakest.
+  const guesses = [
+    named.filter(({ value }) => lacked && value.includes(lacked[2])),
+    flag ? given.filter(({ value }) => value.trim() === words.find(Boolean)) : [],
+    isSwept ? [sweep] : [],
+    named,
+    flag ? given : [],
+  ];
+  return guesses.find((fields) => fields.length) ?? [];
+}
+
+/** Marks them, and gives the first. @param {string} cause @param {HTMLElement} clauses @param {Field} sweep */
+export function markRefused(cause, clauses, sweep) {
+  const fields = refused(cause, clauses, sweep);
+  for (const field of fields) field.ariaInvalid = 'true';
+  return fields.at(0);
+}
