@@ -21,6 +21,7 @@ mod late_calls;
 mod local_cluster;
 mod manual;
 mod own_work;
+mod python;
 mod questions;
 mod ranges;
 mod real_traces;

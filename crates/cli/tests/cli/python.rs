@@ -1,0 +1,50 @@
+//! The Python package, installed as its users install it.
+
+use std::path::Path;
+use std::process::Command;
+
+use crate::support::{Site, succeeded};
+
+const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
+
+/// Runs one class of the package's tests on a site, after `install` has put it in `packages`.
+fn test_installed(install: &str, class: &str, start: impl FnOnce() -> Site) {
+    let found =
+        Command::new("python3").args(["-c", "import hatchling, pandas, pip, pyarrow"]).output();
+    if !found.is_ok_and(|output| output.status.success()) {
+        let need = "this needs Python's hatchling, pandas, pip and pyarrow";
+        assert!(std::env::var("CI").as_deref() != Ok("true"), "{need}");
+        return eprintln!("skipped: {need}");
+    }
+    let site = start();
+    let (binary, mut shell) = (site.command(""), Command::new("bash"));
+    shell.envs(binary.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    shell.envs(site.cluster.as_ref().map(|cluster| ("SERVERS", cluster["servers"].to_string())));
+    shell.env("ROOT", ROOT).env("BIN", Path::new(binary.get_program()).parent().unwrap());
+    let script = format!(
+        r#"pip() {{ python3 -m pip "$@" --quiet --no-index --no-deps --no-build-isolation --no-cache-dir; }}
+        {install}
+        export PATH="$BIN:$PATH" PYTHONPATH="$PWD/packages:$ROOT/python/tests"
+        python3 -B -m unittest test_package.{class}"#
+    );
+    succeeded(class, shell.args(["-ec", &script]).current_dir(site.path("")).output().unwrap());
+}
+
+#[test]
+fn the_wheel_works_on_a_home_and_runs_the_notebook() {
+    test_installed(
+        r#"pip wheel "$ROOT"; pip install --target packages ./*.whl"#,
+        "Home",
+        Site::embedded,
+    );
+}
+
+#[test]
+fn the_package_from_a_git_url_works_on_a_cluster() {
+    let install = r#"git init --quiet source
+        cp -r "$ROOT"/{pyproject.toml,Cargo.toml,LICENSE,python} source
+        git -C source add .
+        git -C source -c user.name=test -c user.email=test@localhost commit --quiet --message Copy
+        pip install --target packages "git+file://$PWD/source""#;
+    test_installed(install, "Cluster", || Site::cluster(3));
+}

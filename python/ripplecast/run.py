@@ -1,0 +1,145 @@
+"""Questions to one run. Times are integer nanoseconds, in columns that end in `_ns`."""
+
+from __future__ import annotations
+
+import os
+import uuid
+from collections.abc import Mapping
+from io import BytesIO
+from pathlib import Path
+from typing import Literal
+
+import pandas as pd
+
+from .frames import Ranks, Steps, frame, spelt
+from .transport import Json, Transport
+
+
+class Run:
+    """A published run: a trace as it was recorded, or a prediction. `info` is its whole reply."""
+
+    def __init__(self, transport: Transport, info: Json) -> None:
+        self._transport, self.info = transport, info
+        self.id: str = info["run"]
+        self.trace: str = info["trace"]
+
+    def __repr__(self) -> str:
+        return f"<{self.id} of {self.trace}>"
+
+    def ask(self, question: str, **query: object) -> Json:
+        """The reply to any question that /openapi.json lists, such as `heat-map`."""
+        return self._transport.json(f"/v1/runs/{self.id}/{question}", query)
+
+    def findings(self, steps: Steps = None) -> pd.DataFrame:
+        """What made the run slow, largest gain first. `attrs["answer"]` is the verdict."""
+        reply = self.ask("diagnose", steps=spelt(steps))
+        return frame(reply, "findings", "kind gain_ns text region ranks nodes hosts scenario")
+
+    def steps(self, steps: Steps = None, *, group: int | None = None) -> pd.DataFrame:
+        """How long each step took."""
+        reply = self.ask("steps", steps=spelt(steps), group=group)
+        return frame(reply, "steps", "step start_ns duration_ns unusual")
+
+    def stalls(
+        self, steps: Steps = None, *, group: int | None = None, offset: int = 0, limit: int = 10
+    ) -> pd.DataFrame:
+        """Unusual steps and waits, worst first. `attrs["found"]` counts them all."""
+        reply = self.ask("stalls", steps=spelt(steps), group=group, offset=offset, limit=limit)
+        return frame(reply, "stalls", "step rank excess_ns answer origin")
+
+    def why(self, step: int, rank: int | None = None, *, group: int | None = None) -> Json:
+        """The origin of a slow step, or of a rank's longest wait in it."""
+        return self.ask("why", step=step, rank=rank, group=group)
+
+    def chain(
+        self, step: int, rank: int | None = None, *, group: int | None = None
+    ) -> pd.DataFrame:
+        """The waits that carried that delay, victim first."""
+        return frame(
+            self.why(step, rank, group=group), "chain", "rank node step op region waited_ns"
+        )
+
+    def waits(
+        self,
+        steps: Steps = None,
+        *,
+        by: Literal["rank", "node", "region"] = "rank",
+        group: int | None = None,
+    ) -> pd.DataFrame:
+        """How long each waited, and how much waiting of others began there."""
+        if by not in ("rank", "node", "region"):
+            raise ValueError(f"waits go by rank, node or region, and not by {by!r}")
+        reply = self.ask("waits", steps=spelt(steps), group=group, no_path=True)
+        return frame(reply, f"{by}s", f"{by} waiting_ns caused_ns")
+
+    def prediction(self) -> pd.DataFrame:
+        """A row for each seed and sweep value, with the range that the trace allows."""
+        recorded_ns = self.info["against_recording"]["mean_step"]["base_ns"]
+        rows = []
+        for variant in self.info["variants"]:
+            times = variant["step_times"]
+            low, high = (variant["range"] or {}).get("mean_step_ns", [times["mean_ns"]] * 2)
+            rows.append(
+                {
+                    "value": variant["value"],
+                    "seed": variant["seed"],
+                    "mean_step_ns": times["mean_ns"],
+                    "change_ns": times["mean_ns"] - recorded_ns,
+                    "low_ns": low,
+                    "high_ns": high,
+                    "median_step_ns": times["median_ns"],
+                    "p99_step_ns": times["p99_ns"],
+                    "total_ns": variant["total_ns"],
+                }
+            )
+        return frame({**self.info, "variants": rows}, "variants", "")
+
+    def compare(self, base: Run | None = None, *, group: int | None = None) -> pd.DataFrame:
+        """Each step against another run of the trace, or else against the recording."""
+        reply = self.ask("compare", base=base and base.id, group=group)
+        return frame(reply, "steps", "step base_ns other_ns change_ns")
+
+    def events(
+        self, steps: Steps = None, *, ranks: Ranks = None, chain: int | None = None
+    ) -> pd.DataFrame:
+        """Every call and compute block, with `waited_ns` and `waited_for`.
+
+        `chain` selects the ranks and steps of that step's chain of waits.
+        """
+        table = BytesIO()
+        query = _selection("parquet", steps, ranks, chain)
+        self._transport.save(f"/v1/runs/{self.id}/export", query, table)
+        events = pd.read_parquet(table, dtype_backend="numpy_nullable")
+        events.attrs = {name: self.info[name] for name in ("run", "trace", "partial")}
+        return events
+
+    def export(
+        self,
+        path: str | os.PathLike[str],
+        format: Literal["csv", "parquet", "perfetto", "goal"],
+        steps: Steps = None,
+        *,
+        ranks: Ranks = None,
+        chain: int | None = None,
+    ) -> None:
+        """Writes the same to a file of any size."""
+        self._write("export", _selection(format, steps, ranks, chain), Path(path))
+
+    def report(self, path: str | os.PathLike[str], *, against: str | None = None) -> None:
+        """Writes one HTML page for a ticket: the diagnosis, or the diff from an older trace."""
+        self._write("report", {"against": against}, Path(path))
+
+    def _write(self, question: str, query: Mapping[str, object], path: Path) -> None:
+        """The file appears only once it is whole."""
+        draft = path.with_name(f".{uuid.uuid4().hex}")
+        try:
+            with draft.open("xb") as sink:
+                self._transport.save(f"/v1/runs/{self.id}/{question}", query, sink)
+            draft.replace(path)
+        finally:
+            draft.unlink(missing_ok=True)
+
+
+def _selection(format: str, steps: Steps, ranks: Ranks, chain: int | None) -> Json:
+    selected = {"format": format, "steps": spelt(steps), "ranks": spelt(ranks)}
+    return selected if chain is None else {**selected, "only_chain": True, "chain_step": chain}

@@ -1,0 +1,146 @@
+"""The installed package on a real home or cluster. crates/cli/tests/cli/python.rs runs this."""
+
+import json
+import os
+import signal
+import socket
+import subprocess
+import sys
+import threading
+import unittest
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
+from unittest.mock import patch
+
+import ripplecast
+
+
+def command(line):
+    return json.loads(subprocess.check_output(["ripplecast", "--json", *line.split()]))
+
+
+def directly(*url, **settings):
+    with patch.dict(os.environ, PATH=""):
+        return ripplecast.connect(*url, **settings)
+
+
+def setUpModule():
+    command(
+        "generate ring --name t --ranks 64 --steps 30 --stall rank=40,step=12,for=20ms --label a=b"
+    )
+
+
+class Answers:
+    def test_frames_have_the_rows_of_the_command_line(self):
+        run = self.client.run("t")
+        steps = command("steps t --steps 3..7")["steps"]
+        self.assertEqual(run.steps(range(3, 8)).to_dict("records"), steps)
+        self.assertEqual(run.waits(by="node").to_dict("records"), command("waits t")["nodes"])
+        findings, diagnosis = run.findings(), command("diagnose t")
+        self.assertEqual(findings.attrs["answer"], diagnosis["answer"])
+        self.assertEqual(list(findings.gain_ns), [it["gain_ns"] for it in diagnosis["findings"]])
+        self.assertEqual(list(run.chain(14, 43)["rank"]), [43, 42, 41, 40])
+        self.assertEqual(run.chain(14, 43).released_ns.dtype, "Int64")
+        self.assertEqual(list(run.stalls("2..5").excess_ns), [])
+        self.assertEqual(list(self.client.traces({"a": "b"}).trace), ["t"])
+        self.assertTrue(self.client.traces({"a": "c"}).empty)
+
+    def test_a_what_if_is_the_run_of_its_flags(self):
+        first = self.client.run("t").findings().iloc[0]
+        mended = self.client.what_if("t", first.scenario)
+        self.assertEqual(mended.info["against_recording"]["total"]["change_ns"], -first.gain_ns)
+        swept = self.client.what_if("t", jitter={"node": 1}, sweep="jitter.share=1%,9%", seeds=2)
+        same = command("run t --jitter node=1 --sweep jitter.share=1%,9% --seeds 2")
+        self.assertEqual(swept.id, same["run"])
+        means = swept.prediction().groupby("value").mean_step_ns.sum() // 2
+        self.assertEqual(list(means), [it["mean_step"]["mean_ns"] for it in same["spread"]])
+
+    def test_events_say_how_long_they_waited_and_for_whom(self):
+        longest = self.client.run("t").events(12, ranks=[3, 41]).nlargest(1, "waited_ns").iloc[0]
+        self.assertEqual((longest["rank"], longest.waited_for), (41, 40))
+        command("generate solver --name cg --ranks 16 --steps 5")
+        for run in self.client.run("t"), self.client.what_if("cg", jitter="share=5%"):
+            events = run.events()
+            waited = events.groupby("rank").waited_ns.sum()
+            self.assertEqual(list(waited), list(run.waits().waiting_ns))
+            self.assertEqual(list(events.waited_for.notna()), list(events.waited_ns > 0))
+
+    def test_a_refusal_has_its_kind_and_leaves_a_file_as_it_was(self):
+        with self.assertRaises(ripplecast.Error) as refused:
+            self.client.run("no/such")
+        self.assertEqual(refused.exception.kind, "not_found")
+        run = self.client.run("t")
+        run.export("t.csv", "csv", 3)
+        self.assertRaises(ripplecast.Error, run.export, "t.csv", "csv", 99)
+        command("export t --steps 3 --output same.csv")
+        self.assertEqual(Path("t.csv").read_bytes(), Path("same.csv").read_bytes())
+
+
+class Home(Answers, unittest.TestCase):
+    def setUp(self):
+        self.client = ripplecast.connect()
+        self.addCleanup(self.client.close)
+
+    def test_the_notebook_runs(self):
+        notebook = json.loads((Path(__file__).parents[2] / "examples/slow_job.ipynb").read_text())
+        names = {}
+        for cell in notebook["cells"]:
+            if cell["cell_type"] == "code":
+                exec("".join(cell["source"]), names)
+        self.assertEqual((names["slowest"], names["stall"].ranks), (12, [37]))
+        self.assertEqual(names["diff"].ranks[0], [37])
+
+    def test_another_client_takes_the_home_over(self):
+        with ripplecast.connect() as second:
+            run = second.run("t")
+            self.client.close()
+            self.assertEqual(len(run.steps()), 30)
+
+    def test_a_killed_python_leaves_no_process(self):
+        script = """if True:
+            import os, ripplecast
+            print(ripplecast.connect()._gateway.url.rsplit(":")[-1], flush=True)
+            input()
+            os.kill(os.getpid(), 9)"""
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        with subprocess.Popen([sys.executable, "-c", script], **pipes) as python:
+            address = "127.0.0.1", int(python.stdout.readline())
+            with socket.create_connection(address, timeout=120) as idle:
+                idle.sendall(b"HEAD / HTTP/1.1\r\nHost: localhost\r\n\r\n")
+                self.assertIn(b"200 OK", idle.recv(4096))
+                python.communicate(b"\n")
+                self.assertEqual(idle.recv(1), b"")
+
+
+class Cluster(Answers, unittest.TestCase):
+    def setUp(self):
+        self.client = directly()
+
+    def test_a_paused_server_is_passed_over(self):
+        run, first = self.client.run("t"), json.loads(os.environ["SERVERS"])[0]["pid"]
+        os.kill(first, signal.SIGSTOP)
+        self.addCleanup(os.kill, first, signal.SIGCONT)
+        self.assertEqual(run.why(12)["origin"]["rank"], 40)
+
+    def test_a_wrong_token_or_address_is_named(self):
+        with self.assertRaises(ripplecast.Error) as refused:
+            directly(token="wrong").traces()
+        self.assertEqual(refused.exception.kind, "unauthenticated")
+        self.assertRaisesRegex(ripplecast.Error, "token", ripplecast.connect, token="wrong")
+        with socket.socket() as closed:
+            closed.bind(("127.0.0.1", 0))
+            client = directly(f"127.0.0.1:{closed.getsockname()[1]}")
+            self.assertRaisesRegex(ripplecast.Error, "no server answered", client.traces)
+
+    def test_a_reply_that_breaks_off_is_fetched_again(self):
+        bodies = [b'{"whole": true}', b'{"whole"']
+
+        class Breaking(BaseHTTPRequestHandler):
+            def do_GET(self):
+                self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 15\r\n\r\n" + bodies.pop())
+
+        with HTTPServer(("127.0.0.1", 0), Breaking) as server:
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+            reply = directly(f"127.0.0.1:{server.server_port}").get("/")
+            server.shutdown()
+        self.assertEqual(reply, {"whole": True})
