@@ -6,7 +6,7 @@
 
 **Cause.** That port passes on the pages' calls, whose replies are JSON. It read the whole export, and failed to parse it.
 
-**Fix.** It refuses at once, and names `ripplecast export`.
+**Fix.** At first it refused at once, and named `ripplecast export`. The Python package reaches a home through this port, so it now streams the file.
 
 **Test.** `web::ui_keeps_the_embedded_server_alive_and_its_key_opens_only_what_the_pages_need` in `crates/cli`.
 

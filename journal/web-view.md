@@ -29,7 +29,7 @@ opens by node, with a link to the ranks near the origin.
 One call for all of `waits` took 2.2 s on 4,096 ranks (debug build, loaded machine), because it
 re-simulates a sample of the critical path. The page now asks for the stored totals first, and for
 the path after. Likewise the map of nodes does not wait for `why`, and step times do not wait for
-`stalls`. The figures are in docs/web.md.
+`stalls`. The figures are below.
 
 ## Laying a what-if over the recording
 
@@ -37,4 +37,25 @@ With an axis that held every step, a 300 ms stall squeezed a 3.6% change into a 
 that both runs have now goes off the scale, and says so. A run kept only its first variant's step
 times, so there was no spread to draw; it now keeps all of them, in a blob that only this chart reads.
 
-The timings in [the manual](../docs/web.md#speed) were taken at a load average of 90 to 150 on 32 cores.
+## Speed, before the pages had a diagnosis
+
+Seconds from asking for the page, in a new browser window, on servers that have just restarted and
+so hold no answer in memory. Each cell gives the range of three such visits: first until the main
+picture or table is drawn, then until every part is. A second visit took 0.2 to 0.5 s in every case.
+
+| View of an `ocean` trace | 65,536 ranks, 30 steps | 256 ranks, 8,500 steps |
+|---|---|---|
+| Steps | 0.2-0.4, then 0.3-0.8 | 0.2-0.4, then 0.3-0.7 |
+| Why | 0.2-0.6, then 0.6-1.4 | 0.3-0.6 |
+| Why, by rank | 1.1-2.1, then 1.6-2.1 | 0.4-0.7 |
+| Waits | 0.2-0.3, then 0.3-0.5 | 0.1-0.3, then 4.4-5.3 for the critical path |
+| What if | 0.3-0.4 | 0.3 |
+
+**65,536 ranks and 8,500 steps together were not measured.** What the browser gets is no larger
+there, but the heat map and the waits of a whole run read totals that grow with both, and for a what-if may first simulate them again.
+
+These are from `node benches/web.mjs sea 'sea/why?step=20' sea/waits ...`, with a release build
+without LTO, `cluster up --servers 3` and headless Chromium. All ran on one heavily loaded
+32-core EPYC machine, with release 0.1.0's engine.
+
+The load average was 90 to 150.

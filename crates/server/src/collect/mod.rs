@@ -7,6 +7,7 @@ mod routes;
 mod save;
 mod seal;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
