@@ -44,7 +44,7 @@ pub use family::Family;
 pub use fault::Fault;
 pub use generate::{Scale, Shape, generate};
 pub use machine::Machine;
-pub use mixed::{Mark, Marked, Mixed};
+pub use mixed::{Mark, Marked, Mixed, Price};
 pub use pairs::{Pair, PairScore};
 pub use product::Product;
 pub use program::Program;

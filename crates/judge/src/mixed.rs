@@ -2,7 +2,7 @@
 //!
 //! A fault's cost is found by executing the program without it, and with the others still there. A
 //! finding's is found by executing the program with the lengths that its own scenario leaves.
-//! Whether what it says is true is for the [`Checker`](crate::Checker) to say.
+//! Whether what it says is true is for the [`Checker`] to say.
 
 use std::fmt;
 
@@ -13,7 +13,7 @@ use serde_json::Value;
 use crate::check::RANK_FAULTS;
 use crate::execute::execute_changed;
 use crate::json::{int, list, numbers, words};
-use crate::{Answers, Case, Execution, Family, Fault, Shape, execute};
+use crate::{Answers, Case, Checker, Execution, Family, Fault, Shape, execute};
 
 /// A fault must be found, and a finding be priced, if it costs one part in so many of the run.
 const COSTLY_PARTS: i64 = 50;
@@ -29,18 +29,24 @@ pub struct Mixed {
     pub execution: Execution,
 }
 
-/// Those after `Innocent` are misses.
+/// Those after `Unplanted` are misses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Mark {
     /// Every culprit of a costly fault is in some finding.
     Found,
     /// A finding's gain is within a tenth of what really making its change gives back.
     Priced,
+    /// It has a range, which holds that.
+    InRange,
     /// A job without faults has none reported.
     Clean,
-    /// Beside the planted faults, one is reported on other ranks alone. It may well be true.
-    Innocent,
+    /// Beside the planted faults, one is reported on other ranks, and the rows show that work of theirs.
+    Unplanted,
+    /// Such a one is reported, and the rows do not show it.
+    Invented,
     Mispriced,
+    /// A finding's range does not hold what really making its change gives back.
+    OutOfRange,
     /// `lost_ns` leaves out much of what the faults cost.
     Understated,
     /// A throttled node is not in `exclude`, or one with more work is.
@@ -54,7 +60,7 @@ pub enum Mark {
 
 impl Mark {
     pub fn is_miss(self) -> bool {
-        self > Self::Innocent
+        self > Self::Unplanted
     }
 }
 
@@ -66,6 +72,15 @@ pub struct Marked {
     /// with long pauses between polls; or else `compute`.
     pub class: &'static str,
     pub about: String,
+    pub price: Option<Price>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Price {
+    pub gain_ns: i64,
+    pub true_ns: i64,
+    /// Of the finding's range, if it has one.
+    pub width_ns: Option<i64>,
 }
 
 fn is_of_ranks(finding: &Value) -> bool {
@@ -81,8 +96,29 @@ fn is_fault(finding: &Value) -> bool {
         || is_of_calls && (is_compared || !finding["first_step"].is_null())
 }
 
-fn is_near(gain_ns: i64, true_ns: i64) -> bool {
-    10 * (gain_ns - true_ns).abs() <= true_ns
+/// A slow majority has the rows of a few lighter ranks, so its finding is no fault.
+fn is_of_majority(finding: &Value) -> bool {
+    finding["kind"] == "imbalance" && !finding["least"].is_null()
+}
+
+/// What a finding says may be lost beyond the replay's figure.
+fn open_ns(finding: &Value) -> i64 {
+    let gain_ns = int(&finding["gain_ns"]);
+    match list(&finding["gain_range_ns"]) {
+        [_, most] => int(most) - gain_ns,
+        _ if is_of_majority(finding) => gain_ns,
+        _ => 0,
+    }
+}
+
+/// A range must hold the truth, and a gain without one must be within a tenth of it.
+fn price(finding: &Value, true_ns: i64) -> Mark {
+    match list(&finding["gain_range_ns"]) {
+        [least, most] if (int(least)..=int(most)).contains(&true_ns) => Mark::InRange,
+        [_, _] => Mark::OutOfRange,
+        _ if 10 * (int(&finding["gain_ns"]) - true_ns).abs() <= true_ns => Mark::Priced,
+        _ => Mark::Mispriced,
+    }
 }
 
 impl Mixed {
@@ -119,32 +155,41 @@ impl Mixed {
     fn is_about(&self, finding: &Value, fault: &Fault) -> bool {
         let ranks = numbers(&finding["ranks"]);
         let names_one = fault.culprits().iter().any(|rank| ranks.contains(rank));
+        let is_slowed = |rank: &&u32| self.faults.iter().any(|it| it.culprits().contains(rank));
+        let slowed = ranks.iter().filter(is_slowed).count();
         match fault {
             Fault::Network { .. } => finding["kind"] == "communication" && is_fault(finding),
             Fault::FileSystem { .. } => finding["kind"] == "io",
+            _ if is_of_majority(finding) => names_one && slowed == ranks.len(),
             // More work is rightly called uneven, if that does not name many ranks besides.
             _ if finding["kind"] == "imbalance" => {
                 self.case.family == Some(Family::MoreWork)
                     && names_one
                     && ranks.len() <= 2 * fault.culprits().len()
             }
+            // It names all ranks of a group, but says only that most of them are slow.
+            _ if finding["kind"] == "slowdown" => names_one && 2 * slowed >= ranks.len(),
             _ => is_fault(finding) && names_one,
         }
     }
 
     fn marked(&self, mark: Mark, is_of_calls: bool, about: String) -> Marked {
-        let has_network = self.faults.iter().any(|fault| matches!(fault, Fault::Network { .. }));
         let class = match self.case.program.shape {
             Shape::Farm => "farm",
-            _ if is_of_calls || mark == Mark::Mispriced && has_network => "calls",
+            _ if is_of_calls => "calls",
             _ if self.case.oversleeps() => "polling",
             _ => "compute",
         };
-        Marked { mark, class, about }
+        Marked { mark, class, about, price: None }
     }
 
     /// Takes the reply of `diagnose` about the execution's table.
-    pub fn score(&self, answers: &dyn Answers, diagnosis: &Value) -> Result<Vec<Marked>> {
+    pub fn score(
+        &self,
+        answers: &dyn Answers,
+        checker: &Checker,
+        diagnosis: &Value,
+    ) -> Result<Vec<Marked>> {
         let findings = list(&diagnosis["findings"]);
         let mut marks =
             Vec::from_iter((0..self.faults.len()).flat_map(|bit| self.of_fault(bit, findings)));
@@ -158,13 +203,17 @@ impl Mixed {
                 false if place == 0 && has_costly && !self.has_ordinary_cost() => {
                     mark(Mark::NotFirst, &finding["text"])
                 }
-                false => mark(Mark::Innocent, &finding["text"]),
+                false if is_of_ranks(finding) && checker.is_own_excess(finding) => {
+                    mark(Mark::Unplanted, &finding["text"])
+                }
+                false => mark(Mark::Invented, &finding["text"]),
             }
         }
         if self.faults.is_empty() && !findings.iter().any(is_fault) {
             mark(Mark::Clean, &Value::Null);
         }
-        if self.is_understated(int(&diagnosis["lost_ns"])) {
+        let open = findings.iter().filter(|it| self.case.oversleeps() || is_of_majority(it));
+        if self.is_understated(int(&diagnosis["lost_ns"]) + open.map(open_ns).sum::<i64>()) {
             mark(Mark::Understated, &diagnosis["answer"]);
         }
         if has_costly && self.excluded().is_some_and(|hosts| hosts != words(&diagnosis["exclude"]))
@@ -193,20 +242,40 @@ impl Mixed {
         let is_ordinary = matches!(fault, Fault::FileSystem { steps, .. } if steps.start == 0);
         if is_found && !is_ordinary && (is_of_calls || self.case.program.shape == Shape::Farm) {
             // Faults that hide each other may be one finding, which is then priced as all of them.
-            let is_priced = |finding: &&Value| {
+            let prices = found.iter().flat_map(|finding| {
                 let its = (0..).zip(&self.faults).filter(|(_, own)| self.is_about(finding, own));
                 let its: u32 = its.map(|(bit, _)| 1 << bit).sum();
-                let mut sets = (0..=its).filter(|set| set & !its == 0 && set >> bit & 1 == 1);
-                let gain_ns = finding["farm_gain_ns"].as_i64().unwrap_or(int(&finding["gain_ns"]));
-                sets.any(|set| is_near(gain_ns, self.cost_ns(set)))
-            };
-            marks.push(marked(if found.iter().any(is_priced) {
-                Mark::Priced
-            } else {
-                Mark::Mispriced
-            }));
+                let sets = (0..=its).filter(move |set| set & !its == 0 && set >> bit & 1 == 1);
+                let ahead = self.ahead_of(finding, findings) & !(1 << bit);
+                let ahead_ns = if ahead == 0 { 0 } else { self.cost_ns(ahead) };
+                sets.map(move |set| self.priced(finding, self.cost_ns(set | ahead) - ahead_ns))
+            });
+            marks
+                .extend(prices.min_by_key(|it| {
+                    (it.mark, it.price.map(|it| (it.gain_ns - it.true_ns).abs()))
+                }));
         }
         marks
+    }
+
+    /// The bits of the faults whose findings it is behind.
+    fn ahead_of(&self, finding: &Value, findings: &[Value]) -> u32 {
+        let Some(ahead) = finding["behind"].as_u64().map(|at| &findings[at as usize]) else {
+            return 0;
+        };
+        let its = (0..).zip(&self.faults).filter(|(_, fault)| self.is_about(ahead, fault));
+        its.fold(self.ahead_of(ahead, findings), |bits, (bit, _)| bits | 1 << bit)
+    }
+
+    fn priced(&self, finding: &Value, true_ns: i64) -> Marked {
+        let (range, text) = (&finding["gain_range_ns"], &finding["text"]);
+        let gain_ns = finding["farm_gain_ns"].as_i64().unwrap_or(int(&finding["gain_ns"]));
+        let about = format!("{text} really gains {true_ns} ns, against {gain_ns} in {range}");
+        let has_network = self.faults.iter().any(|fault| matches!(fault, Fault::Network { .. }));
+        let marked =
+            self.marked(price(finding, true_ns), has_network || finding["kind"] == "io", about);
+        let width_ns = range.as_array().map(|ends| int(&ends[1]) - int(&ends[0]));
+        Marked { price: Some(Price { gain_ns, true_ns, width_ns }), ..marked }
     }
 
     /// Writes that are always slow are the job's ordinary output, and no lost time.
@@ -248,12 +317,7 @@ impl Mixed {
             let Some(before_ns) = before_ns.unwrap_or(Some(total_ns)) else { continue };
             let (gain_ns, true_ns) = (int(&finding["gain_ns"]), before_ns - after_ns);
             if gain_ns.max(true_ns) > total_ns / COSTLY_PARTS {
-                let mark = if is_near(gain_ns, true_ns) { Mark::Priced } else { Mark::Mispriced };
-                marks.push(self.marked(
-                    mark,
-                    false,
-                    format!("{} really gains {true_ns} ns", finding["text"]),
-                ));
+                marks.push(self.priced(finding, true_ns));
             }
         }
         Ok(marks)

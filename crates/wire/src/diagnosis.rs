@@ -80,6 +80,9 @@ pub struct Finding {
     pub alone_ns: Nanos,
     /// In a task farm, an estimate of the gain if the tasks were dealt anew. A replay keeps who did which.
     pub farm_gain_ns: Option<Nanos>,
+    /// The least and the most that the real job would gain. Null unless it would not go as the replay does:
+    /// it pauses between polls, deals out tasks, or has a slower network in these steps.
+    pub gain_range_ns: Option<[Nanos; 2]>,
     /// What its text says of the rank that lost most, or of the median rank.
     pub evidence: Vec<Evidence>,
     /// The same sums for the rank that lies least above its reference, if it has several.
@@ -126,6 +129,7 @@ impl Finding {
             gain_ns: Nanos::ZERO,
             alone_ns: Nanos::ZERO,
             farm_gain_ns: None,
+            gain_range_ns: None,
             evidence: Vec::new(),
             least: None,
             behind: None,

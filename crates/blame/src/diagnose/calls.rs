@@ -13,7 +13,8 @@ use ripplecast_trace::RankId;
 
 use super::Case;
 use super::lines::{Line, Span, divide};
-use super::thresholds::DENSE_SHARE;
+use super::thresholds::{DENSE_SHARE, FEWEST};
+use crate::mended::joined;
 
 /// A wait is passed on within so many steps.
 const ECHO_STEPS: u32 = 2;
@@ -45,6 +46,12 @@ pub(super) struct Echo {
 
 fn each(spans: &[Span]) -> impl Iterator<Item = (usize, i64)> {
     spans.iter().flat_map(|span| span.phases.clone().map(|at| (at as usize, span.step_ns)))
+}
+
+/// Takes ascending spans.
+fn lost_in(spans: &[Span], phase: u32) -> i64 {
+    let next = spans.get(spans.partition_point(|it| *it.phases.end() < phase));
+    next.filter(|it| it.phases.contains(&phase)).map_or(0, |it| it.step_ns)
 }
 
 impl Calls {
@@ -86,11 +93,19 @@ impl Calls {
             .iter()
             .filter(|it| !matches!(it.column.kind, TimeKind::Tracer | TimeKind::Transfers));
         let calls = case.spans(own.clone().filter(|it| it.column.kind == TimeKind::Calls));
+        let overslept =
+            case.spans(own.clone().filter(|it| case.may_oversleep(it.column, it.longest_ns)));
+        // A rank that is slower for long is so in its compute too, where its links are not.
+        let mut stretches = joined(calls.iter().map(|it| it.phases.clone()));
+        stretches.retain(|it| it.clone().count() > FEWEST && case.plan.nodes.len() > 1);
         let mut spans = case.spans(own);
         spans.retain(|span| {
             let (first, ns) = (*span.phases.start(), span.step_ns);
-            let next = calls.get(calls.partition_point(|it| *it.phases.end() < first));
-            let calls_ns = next.filter(|it| it.phases.contains(&first)).map_or(0, |it| it.step_ns);
+            let calls_ns = lost_in(&calls, first);
+            let is_like = |at: u32| 2 * lost_in(&calls, at) >= ns;
+            let is_of_links = stretches.iter().any(|it| it.contains(&first))
+                && (is_like(first.saturating_sub(1)) || is_like(first + 1));
+            let is_asleep = 2 * lost_in(&overslept, first) > calls_ns;
             let is_shared = self.near(first).map(|at| &self.worst[at as usize]).any(|worst| {
                 let others = worst.calls.iter().filter(|it| it.1 != delays[0].rank).map(|it| it.0);
                 2 * others
@@ -102,7 +117,8 @@ impl Calls {
             // A rank without steps has no step in which to compare, and many long calls are no one stall.
             let is_many = !case.table.peers_of(delays[0].rank).has_steps
                 && delays.iter().any(|it| it.column.kind.is_call() && it.spent.pieces > 2);
-            let is_own = 3 * calls_ns <= 2 * ns || !is_shared && !is_many;
+            let is_own =
+                3 * calls_ns <= 2 * ns || !(is_shared || is_many || is_of_links || is_asleep);
             for at in span.phases.clone().filter(|_| !is_own) {
                 let shared_ns = self.shared_ns.entry(at).or_default();
                 *shared_ns = calls_ns.max(*shared_ns);
@@ -146,8 +162,8 @@ impl Calls {
             };
             let spans = (group.start_up.0..=group.shut_down().0).filter_map(span).collect();
             for line in divide(spans, group.steps.len() as u32) {
-                let is_brief =
-                    line.phases().into_iter().all(|it| it.count() <= 1 + ECHO_STEPS as usize);
+                let longest = ECHO_STEPS as usize + usize::from(is_unlinked);
+                let is_brief = line.phases().into_iter().all(|it| it.count() <= longest);
                 let (mut own, mut left) = (Vec::<Echo>::new(), Vec::new());
                 for span in line.spans.iter().cloned() {
                     match self.source(&span, own.last().filter(|_| is_unlinked), is_brief) {
@@ -159,7 +175,7 @@ impl Calls {
                 let echo_ns = own.iter().map(|echo| echo.span.step_ns).sum::<i64>();
                 match echo_ns as f64 >= DENSE_SHARE * line.lost_ns as f64
                     && (is_unlinked || is_brief)
-                    || line.steps < 2 * ECHO_STEPS
+                    || is_brief && line.steps < 2 * ECHO_STEPS
                 {
                     true => echoes.extend(own),
                     false => left = line.spans,

@@ -32,6 +32,10 @@ pub(super) struct Candidate {
     pub least_ns: i64,
     /// Whether it is all the delays that are too many to list one by one.
     pub is_the_rest: bool,
+    /// In a task farm, how much less and how much more it may gain, by the luck of the last tasks.
+    pub farm_errors_ns: [i64; 2],
+    /// See [`Suspect::wake_ns`].
+    pub wake_ns: i64,
 }
 
 impl Candidate {
@@ -287,6 +291,19 @@ impl Case<'_> {
         }
     }
 
+    /// Gives a finding its gain in a farm, and returns that gain's errors.
+    pub fn deal_anew(
+        &self,
+        finding: &mut Finding,
+        saving: Option<farm::Saving>,
+    ) -> Result<[i64; 2]> {
+        let Some(farm::Saving { workers, share, errors_ns }) = saving else { return Ok([0; 2]) };
+        let cuts =
+            self.run.cuts(&[self.in_judged_steps(Mend::by(share).ranks(self.plan, workers))])?;
+        finding.farm_gain_ns = Some(Nanos(self.run.gains_of_cuts(vec![cuts])?[0]));
+        Ok(errors_ns)
+    }
+
     pub fn candidate(&self, suspect: &Suspect) -> Result<Candidate> {
         let mut mends = self.mends(suspect);
         // An echo is mended with it, but is not what it says.
@@ -325,14 +342,17 @@ impl Case<'_> {
             let delays = own.delays.iter().map(|it| it.0).filter(|delay| delay.column.kind == kind);
             finding.cause = self.run.cause_among(delays.collect())?;
         }
-        if let Some((workers, share)) = farm::saving(self.table, &own) {
-            let cuts = self
-                .run
-                .cuts(&[self.in_judged_steps(Mend::by(share).ranks(self.plan, workers))])?;
-            finding.farm_gain_ns = Some(Nanos(self.run.gains_of_cuts(vec![cuts])?[0]));
-        }
+        let farm_errors_ns = self.deal_anew(&mut finding, farm::saving(self.table, &own))?;
         finding.text = words::loss(self, &finding);
         let (mend, line) = (Mend::scenario(&mends), Some(suspect.line.clone()));
-        Ok(Candidate { finding, mend, line, least_ns: self.least_ns(suspect), is_the_rest: false })
+        Ok(Candidate {
+            finding,
+            mend,
+            line,
+            least_ns: self.least_ns(suspect),
+            is_the_rest: false,
+            farm_errors_ns,
+            wake_ns: suspect.wake_ns,
+        })
     }
 }

@@ -6,6 +6,11 @@
 use ripplecast_sim::loss::{LossTable, Selected, TimeKind};
 use ripplecast_trace::RankId;
 
+/// Tasks are not equally long, so a worker's pace may be off by this share.
+const UNEVEN_SHARE: f64 = 0.005;
+/// The end moves by this share of a task besides, since the workers do not begin together.
+const LAST_TASK_SHARE: f64 = 0.35;
+
 #[derive(Clone, Copy)]
 struct Worker {
     tasks: f64,
@@ -49,16 +54,36 @@ fn dealt_ns(workers: &[Worker], most_ns: f64) -> f64 {
     ends_ns.fold(0., f64::max)
 }
 
-/// If some entries are of a farm's workers: all those, and the share of their time that dealing anew
-/// without the entries saves.
-pub(super) fn saving<'a>(table: &'a LossTable, selected: &Selected) -> Option<(&'a [RankId], f64)> {
+/// What dealing the tasks anew saves.
+pub(super) struct Saving<'a> {
+    pub workers: &'a [RankId],
+    /// Of their time.
+    pub share: f64,
+    /// How much later and how much earlier the farm may end.
+    pub errors_ns: [i64; 2],
+}
+
+/// Without some entries, if those are of a farm's workers.
+pub(super) fn saving<'a>(table: &'a LossTable, selected: &Selected) -> Option<Saving<'a>> {
     let delays = selected.delays.iter().map(|(it, _)| (it.rank, it.column, it.excess_ns, 0));
     let levels = selected.levels.iter().map(|(it, _)| (it.rank, it.column, 0, it.excess_ns));
-    let mut lost = delays.chain(levels).filter(|it| !it.1.kind.is_call()).peekable();
+    let lost = delays.chain(levels).filter(|it| !it.1.kind.is_call());
+    saving_without(
+        table,
+        lost.map(|(rank, _, stalled_ns, slower_ns)| (rank, stalled_ns, slower_ns)),
+    )
+}
+
+/// Takes what ranks lost in stalls, and what they lost in all their tasks.
+pub(super) fn saving_without(
+    table: &LossTable,
+    lost: impl Iterator<Item = (RankId, i64, i64)>,
+) -> Option<Saving<'_>> {
+    let mut lost = lost.peekable();
     let farm = Some(table.peers_of(lost.peek()?.0)).filter(|peers| peers.master.is_some())?;
     let was = Vec::from_iter(farm.ranks.iter().map(|&rank| Worker::new(table, rank)));
     let mut workers = was.clone();
-    for (rank, _, stalled_ns, slower_ns) in lost {
+    for (rank, stalled_ns, slower_ns) in lost {
         let worker = &mut workers[farm.ranks.binary_search(&rank).ok()?];
         worker.stalled_ns -= stalled_ns as f64;
         worker.task_ns = (worker.task_ns - slower_ns as f64 / worker.tasks).max(1.);
@@ -72,5 +97,22 @@ pub(super) fn saving<'a>(table: &'a LossTable, selected: &Selected) -> Option<(&
     for (worker, was) in workers.iter_mut().zip(&was) {
         worker.task_ns += (dealing_ns - last_ns - was.busy_ns()).max(0.) / was.tasks;
     }
-    Some((&farm.ranks, (1. - dealt_ns(&workers, end_ns) / end_ns).max(0.)))
+    let ends_ns = [0., UNEVEN_SHARE, -UNEVEN_SHARE].map(|share| {
+        let paces = workers.iter().zip([1. + share, 1. - share].into_iter().cycle());
+        let uneven =
+            paces.map(|(worker, pace)| Worker { task_ns: pace * worker.task_ns, ..*worker });
+        dealt_ns(&Vec::from_iter(uneven), end_ns)
+    });
+    let [late_ns, early_ns] =
+        [f64::max, f64::min].map(|pick| ends_ns.into_iter().fold(ends_ns[0], pick));
+    let likeliest_ns = ends_ns[0];
+    // Where a stall is left, the real farm's luck may stay with it.
+    let has_stall = workers.iter().any(|worker| worker.stalled_ns > 0.);
+    let luck_ns = if has_stall { (end_ns - dealt_ns(&was, end_ns)).clamp(0., last_ns) } else { 0. };
+    let errors_ns = [late_ns - likeliest_ns + luck_ns, likeliest_ns - early_ns];
+    Some(Saving {
+        workers: &farm.ranks,
+        share: (1. - likeliest_ns / end_ns).max(0.),
+        errors_ns: errors_ns.map(|ns| (ns + LAST_TASK_SHARE * last_ns) as i64),
+    })
 }

@@ -91,6 +91,12 @@ impl Line {
         shared
     }
 
+    /// Whether the two have nearly the same phases.
+    pub fn has_steps_of(&self, other: &Self) -> bool {
+        let shared = self.shared_steps(other);
+        f64::from(shared) >= DENSE_SHARE * f64::from(self.steps + other.steps - shared)
+    }
+
     /// In each phase, the most that any of some lines lost.
     pub fn worst<'a>(lines: impl Iterator<Item = &'a Self>) -> Self {
         let mut worst = BTreeMap::<u32, i64>::new();
@@ -154,8 +160,10 @@ fn by_time(line: Line, all_steps: u32, found: &mut Vec<Line>) {
 fn fill_a_stretch(larger: &Line, smaller: &Line) -> bool {
     let (outer, inner) = (larger.extent(), smaller.extent());
     let (length, slack) = (outer.clone().count() as u32, 2 + larger.steps / 8);
+    // Another rank's delays move the median of a few peers, and with it what this rank loses.
+    let is_alike = larger.step_ns() < 2 * smaller.step_ns();
     larger.steps >= FEWEST as u32
-        && f64::from(length) <= OTHER_KIND * f64::from(larger.steps)
+        && (is_alike || f64::from(length) <= OTHER_KIND * f64::from(larger.steps))
         && inner.start() + slack >= *outer.start()
         && *inner.end() <= outer.end() + slack
         && smaller.steps * 8 + larger.steps * 8 >= 7 * length

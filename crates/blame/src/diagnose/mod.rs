@@ -10,10 +10,13 @@ mod cause;
 mod exclude;
 mod farm;
 mod lines;
+mod majority;
 mod overheads;
 mod price;
+mod range;
 mod suspects;
 mod thresholds;
+mod wake;
 mod words;
 
 use std::cmp::Reverse;
@@ -163,11 +166,20 @@ impl<'a> Case<'a> {
     }
 
     /// The findings that are worth a line, with their prices. What the others lost is in the imbalance.
-    fn listed(&self, pricer: &mut Pricer, bottlenecks: Vec<Candidate>) -> Result<Vec<Priced>> {
+    fn listed(
+        &self,
+        pricer: &mut Pricer,
+        bottlenecks: Vec<Candidate>,
+        lost_ns: i64,
+    ) -> Result<Vec<Priced>> {
         let Suspects { apart, folded_ns } = self.suspects();
-        // A replay seldom gives back more than the excess.
+        // A replay gives back at most the worst rank's excess, unless ranks lose theirs one after another.
+        let add_up = lost_ns - apart.iter().map(|it| it.line.lost_ns).sum::<i64>()
+            >= self.judged_ns / LEAST_PARTS;
+        let most_ns =
+            |it: &Suspect| it.line.lost_ns * if add_up { it.ranks.len() as i64 } else { 1 };
         let (mut priced, mut left): (Vec<_>, Vec<_>) =
-            apart.into_iter().partition(|it| 3 * it.line.lost_ns >= 2 * self.least_ns(it));
+            apart.into_iter().partition(|it| 3 * most_ns(it) >= 2 * self.least_ns(it));
         let in_steps = |it: &Suspect| it.entries == Entries::Delays(Some(Stage::Steps));
         let rest =
             priced.extract_if(MOST_PRICED.min(priced.len()).., |it| in_steps(it)).collect_vec();
@@ -191,6 +203,9 @@ impl<'a> Case<'a> {
         let mends = candidates.iter().map(|it| it.mend.clone()).collect_vec();
         candidates.extend(bottlenecks.into_iter().chain(self.tracer()).chain(self.file_calls()));
         candidates.push(self.communication());
+        for peers in &self.table.peers {
+            candidates.extend(self.slow_majority(peers)?);
+        }
         let mut listed = pricer.add_listed(Vec::new(), candidates)?;
 
         let is_listed =
@@ -213,11 +228,10 @@ impl<'a> Case<'a> {
     fn diagnose(&self) -> Result<Diagnosis> {
         let (mut pricer, mut notes) = (Pricer::new(self), Vec::new());
         let (lost, bottlenecks) = self.lost(&mut pricer)?;
-        let listed = self.listed(&mut pricer, bottlenecks)?;
+        let lost_ns = pricer.gains_ns(std::slice::from_ref(&lost))?[0];
+        let listed = self.listed(&mut pricer, bottlenecks, lost_ns)?;
         let mend = together(listed.iter().map(|it| &it.candidate.mend));
-        let [lost_ns, gain_ns] = pricer.gains_ns(&[lost.clone(), mend.clone()])?[..] else {
-            unreachable!("two were priced")
-        };
+        let gain_ns = pricer.gains_ns(std::slice::from_ref(&mend))?[0];
         if !self.run.replayer.scenario().jitter.is_empty() {
             notes.push(
                 "The scenario's jitter is not among the findings. `compare` gives its cost.".into(),

@@ -35,13 +35,15 @@ pub(super) struct Work {
 }
 
 impl Case<'_> {
-    fn overhead(&self, finding: Finding, mend: Scenario) -> Candidate {
+    pub fn overhead(&self, finding: Finding, mend: Scenario) -> Candidate {
         Candidate {
             finding,
             mend,
             line: None,
             least_ns: (self.judged_ns / LEAST_PARTS).max(1),
             is_the_rest: false,
+            farm_errors_ns: [0; 2],
+            wake_ns: 0,
         }
     }
 
@@ -245,7 +247,7 @@ impl Case<'_> {
     }
 
     /// Takes all the time off, in the judged steps if those are not all.
-    fn all_off(&self, in_steps: bool) -> Clause {
+    pub fn all_off(&self, in_steps: bool) -> Clause {
         let steps =
             self.steps.map(|steps| steps.to_string()).or(in_steps.then(|| "0..".to_owned()));
         let settings = [("by", Some("-100%".to_owned())), ("step", steps)].into_iter();

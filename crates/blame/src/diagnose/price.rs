@@ -13,7 +13,7 @@ const MOST_AHEAD: usize = 4;
 
 /// Prices scenarios, each only once.
 pub(super) struct Pricer<'a> {
-    case: &'a Case<'a>,
+    pub case: &'a Case<'a>,
     known: Vec<(Scenario, i64)>,
 }
 
@@ -34,7 +34,7 @@ pub(super) struct Priced {
 }
 
 impl Priced {
-    fn is_mendable(&self) -> bool {
+    pub fn is_mendable(&self) -> bool {
         !self.candidate.mend.mend.is_empty()
     }
 
@@ -46,6 +46,17 @@ impl Priced {
     pub fn worth_ns(&self) -> i64 {
         let finding = &self.candidate.finding;
         finding.gain_ns.max(finding.alone_ns).max(finding.farm_gain_ns.unwrap_or_default()).0
+    }
+
+    fn excess_ns(&self) -> i64 {
+        let is_of_ranks = self.candidate.finding.kind.is_fault();
+        self.candidate.line.as_ref().filter(|_| is_of_ranks).map_or(0, |line| line.lost_ns)
+    }
+
+    /// A large excess is listed if the real job may gain that much, though no replay does.
+    fn is_listed(&self) -> bool {
+        let most_ns = self.candidate.finding.gain_range_ns.map_or(0, |[_, most]| most.0);
+        self.worth_ns().max(most_ns.min(self.excess_ns())) >= self.candidate.least_ns
     }
 }
 
@@ -119,9 +130,13 @@ impl<'a> Pricer<'a> {
                 (Nanos(gain_ns), Nanos(gain_ns));
             Priced { scenario: candidate.mend.clone(), candidate }
         }));
-        let is_listed = |it: &Priced| it.worth_ns() >= it.candidate.least_ns;
-        self.price_alone(&mut all, |it| !is_listed(it))?;
-        all.retain(is_listed);
+        self.price_alone(&mut all, |it| !it.is_listed())?;
+        for at in 0..all.len() {
+            if !all[at].is_listed() && all[at].excess_ns() >= all[at].candidate.least_ns {
+                all[at].candidate.finding.gain_range_ns = self.range(&all, at)?;
+            }
+        }
+        all.retain(Priced::is_listed);
         Ok(all)
     }
 
@@ -140,7 +155,7 @@ impl<'a> Pricer<'a> {
             let hider =
                 all[..at].iter().rposition(|it| shares(it) && it.scenario.mend.len() <= MOST_AHEAD);
             let is_hidden = OTHER_KIND * (finding.gain_ns.0 as f64) < finding.alone_ns.0 as f64;
-            if let Some(hider) = hider.filter(|_| is_hidden) {
+            if let Some(hider) = hider.filter(|_| is_hidden && finding.farm_gain_ns.is_none()) {
                 let both = together([&all[hider].scenario, mend]);
                 all[at].scenario = both;
                 all[at].candidate.finding.behind = Some(hider as u32);
@@ -150,6 +165,9 @@ impl<'a> Pricer<'a> {
         for (priced, gain_ns) in all.iter_mut().zip(&gains_ns) {
             let finding = &mut priced.candidate.finding;
             finding.gain_ns = Nanos(gain_ns - finding.behind.map_or(0, |at| gains_ns[at as usize]));
+        }
+        for at in 0..all.len() {
+            all[at].candidate.finding.gain_range_ns = self.range(all, at)?;
         }
         Ok(())
     }

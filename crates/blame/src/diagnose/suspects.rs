@@ -48,6 +48,9 @@ pub(super) struct Suspect {
     pub sizes_ns: RangeInclusive<i64>,
     /// The phases in which other ranks' calls took as much longer, as unlinked ones do that wait for it.
     pub echo: Vec<RangeInclusive<u32>>,
+    /// What some ranks lost in calls in just its steps. That may go with it, since a transfer shows only in a
+    /// call that waits for it.
+    pub wake_ns: i64,
     /// Whether it is all of some nodes' ranks, in the same steps. A program's work does not keep to those bounds.
     is_of_nodes: bool,
     /// For calls: what other step groups lost in theirs at the same time.
@@ -62,6 +65,7 @@ impl Suspect {
             sizes_ns: line.sizes_ns(),
             line,
             echo: Vec::new(),
+            wake_ns: 0,
             is_of_nodes: false,
             elsewhere: Vec::new(),
         }
@@ -80,15 +84,14 @@ impl Suspect {
             line: Line::worst(all.iter().map(|it| &it.line)),
             sizes_ns: least_ns..=most_ns,
             echo: joined(all.iter().flat_map(|it| it.echo.clone()).sorted_by_key(|it| *it.start())),
+            wake_ns: all.iter().map(|it| it.wake_ns).sum(),
             is_of_nodes: all.iter().all(|it| it.is_of_nodes),
             elsewhere: all.into_iter().flat_map(|it| it.elsewhere).collect(),
         }
     }
 
     fn has_steps_of(&self, other: &Self) -> bool {
-        let shared = self.line.shared_steps(&other.line);
-        let either = self.line.steps + other.line.steps - shared;
-        self.entries == other.entries && f64::from(shared) >= DENSE_SHARE * f64::from(either)
+        self.entries == other.entries && self.line.has_steps_of(&other.line)
     }
 }
 
@@ -432,7 +435,8 @@ impl Case<'_> {
     pub fn suspects(&self) -> Suspects {
         let mut calls = Calls::new(self);
         let mut lines = self.lines_of_ranks(&mut calls);
-        let (echoes, unowned) = calls.rest(self);
+        let (mut echoes, mut unowned) = calls.rest(self);
+        echoes.retain(|echo| !self.is_in_polls(std::slice::from_ref(&echo.span)));
         let mut apart = self.of_levels(&mut lines);
         let steady = lines.extract_if(.., |line| self.kept_its_pace(line)).collect_vec();
         let (alike, mut left) = self.join_alike(self.join_nodes(lines));
@@ -458,7 +462,13 @@ impl Case<'_> {
                 suspect.echo = joined(own.map(|echo| echo.span.phases.clone()));
             }
         }
-        apart.extend(self.of_calls(unowned));
+        unowned.retain(|(_, line)| !self.is_overslept(line, &apart));
+        let mut of_calls = self.of_calls(unowned);
+        of_calls.retain(|calls| {
+            let awaited = apart.iter_mut().find(|it| self.is_wake_of(calls, it));
+            awaited.map(|it| it.wake_ns += calls.line.lost_ns).is_none()
+        });
+        apart.extend(of_calls);
         apart.sort_by_key(|it| (Reverse(it.line.lost_ns), it.ranks[0]));
         Suspects { apart, folded_ns }
     }

@@ -1,6 +1,7 @@
 //! Findings in words. Every figure is a field of the finding, or a sum over its evidence.
 
 use itertools::Itertools;
+use ripplecast_tile::RegionId;
 use ripplecast_trace::Nanos;
 use ripplecast_trace::words::{count, counted, ranks, time};
 
@@ -152,7 +153,17 @@ pub(super) fn loss(case: &Case, finding: &Finding) -> String {
         FindingKind::Communication => {
             let is_shared =
                 evidence.reference != Reference::Peers || evidence.time == TimeSpent::Transfers;
-            let like = if is_shared { ", as on a slower network" } else { "" };
+            let is_polled =
+                |it: &RegionId| case.plan.regions[it.index()].path == evidence.region_path;
+            let like = match evidence.rank {
+                _ if evidence.time == TimeSpent::Calls
+                    && case.table.polled.iter().any(is_polled) =>
+                {
+                    ", as on a slower network or if ranks sleep between polls".to_owned()
+                }
+                Some(rank) if !is_shared => format!(", most of all on rank {}", rank.0),
+                _ => ", as on a slower network".to_owned(),
+            };
             return format!(
                 "calls and transfers took {amount} longer {}{place}{during}{like}",
                 match evidence.reference {
@@ -222,6 +233,15 @@ pub(super) fn imbalance(case: &Case, finding: &Finding, in_turn: bool) -> String
     )
 }
 
+pub(super) fn slow_majority(case: &Case, finding: &Finding, pace: f64) -> String {
+    format!(
+        "{} computed at least {} longer than the few other peers, throughout: most ranks are slower, or \
+         those few have less work",
+        who(case, finding).0,
+        percent(pace)
+    )
+}
+
 pub(super) fn file_calls(case: &Case, finding: &Finding) -> String {
     format!(
         "file calls of {}{}, without waiting for late ranks",
@@ -261,16 +281,22 @@ pub(super) fn answer(diagnosis: &Diagnosis, mended: usize, lead: Option<usize>) 
             ..0.05 => String::new(),
             share => format!(", beyond a scatter of up to {}", percent(1. + share)),
         };
-        let largest = findings
-            .first()
+        let majority =
+            findings.iter().find(|it| it.kind == FindingKind::Imbalance && it.least.is_some());
+        let other = if majority.is_some() { "other " } else { "" };
+        let largest = majority
+            .or(findings.first())
             .filter(|it| it.kind == FindingKind::Imbalance || 10 * it.gain_ns.0 >= judged_ns.0);
         let largest = largest.map_or(String::new(), |finding| {
+            let majority =
+                format!("{}. The quicker pace would give back about", capitalised(&finding.text));
             let what = match finding.kind {
+                FindingKind::Imbalance if finding.least.is_some() => &majority,
                 FindingKind::Io => "File calls take",
                 FindingKind::Imbalance => "Balancing each step's load would give back",
                 _ => "Communication takes",
             };
-            format!(" {what} {}.", share(finding.gain_ns))
+            format!(" {what} {}.", share(finding.farm_gain_ns.unwrap_or(finding.gain_ns)))
         });
         return match is_left {
             true => format!(
@@ -278,7 +304,7 @@ pub(super) fn answer(diagnosis: &Diagnosis, mended: usize, lead: Option<usize>) 
                 share(*lost_ns)
             ),
             false => format!(
-                "{took}.{more}{largest} No fault was found, and under 1% of it was lost to ranks that \
+                "{took}.{more}{largest} No {other}fault was found, and under 1% of it was lost to ranks that \
                  were slower than their peers or to steps that were slower than usual{scatter}."
             ),
         };
@@ -292,13 +318,20 @@ pub(super) fn answer(diagnosis: &Diagnosis, mended: usize, lead: Option<usize>) 
     } else {
         String::new()
     };
-    let farm = lead.farm_gain_ns.map_or(String::new(), |gain| {
-        format!(" With the farm's tasks dealt anew, the first gives back about {}.", share(gain))
+    let (lost, gain) = (time(*lost_ns), share(*gain_ns));
+    let sums = match findings.iter().any(|it| it.gain_range_ns.is_some()) {
+        true => {
+            format!("{took}. By its replay it lost {lost}, and mending {which} gives back {gain}")
+        }
+        false => format!("{took}, and lost {lost}. Mending {which} would give back {gain}"),
+    };
+    let range = lead.gain_range_ns.map_or(String::new(), |[least, most]| {
+        let job = match lead.farm_gain_ns {
+            Some(_) => "With the farm's tasks dealt anew, the job",
+            None => "The real job",
+        };
+        let from = if mended == 1 { "" } else { " from the first" };
+        format!(" {job} would gain {} to {}{from}.", time(least), time(most))
     });
-    format!(
-        "{no_fault}{}. {took}, and lost {}. Mending {which} would give back {}{left}.{farm}{more}",
-        capitalised(&lead.text),
-        time(*lost_ns),
-        share(*gain_ns)
-    )
+    format!("{no_fault}{}. {sums}{left}.{range}{more}", capitalised(&lead.text))
 }

@@ -6,15 +6,17 @@
 use std::collections::BTreeMap;
 
 use ripplecast_judge::{Answers, Case, Checker, Counts, FalseClaim, Mark, Marked, Mixed, Outcome};
-use ripplecast_judge::{Report, Size, examine, trial};
-use serde_json::Value;
+use ripplecast_judge::{Price, Report, Size, examine, trial};
+use serde_json::{Value, json};
 
 use crate::in_memory::InMemory;
 use crate::support::{Built, assert_near};
 
-/// The single seeds are task farms, but for a coupled job whose network is slow beside a stall, and
-/// the last two, which were once missed.
-const DIAGNOSED: &str = "0..11,35,61,81,97,101,196,30101,40120,40439,40587";
+/// The single seeds up to 196 are task farms. The others were once missed or mispriced: they poll, deal
+/// out tasks, have a slower network, or have faults that overlap.
+const DIAGNOSED: &str = "0..11,35,61,81,97,101,196,30009,30101,40017,40028,40091,40103,40120,40211,\
+    40439,40468,40507,40519,40540,40587,50086,9100430,9100804,9100988,20020031,43000087,43000117,43000574,\
+    43001524,43002378,43002425";
 const BLOCKS: [&str; 2] = ["0..39", "1000000..1000059"];
 const ONCE_MISSED: &str = "\
     765,1224,2786,4077,5217,5493,10203,13828,14871,14885,15152,26773,28631,29429,29493,30720,\
@@ -66,13 +68,14 @@ pub fn diagnosed(job: &Mixed) -> (Value, Vec<Marked>, Vec<FalseClaim>) {
     let answers = InMemory::new(&job.execution.table);
     let (diagnosis, mut checker) = (answers.diagnose().unwrap(), Checker::new(&answers).unwrap());
     checker.diagnosis(&diagnosis).unwrap();
-    let marks = job.score(&answers, &diagnosis).unwrap();
+    let marks = job.score(&answers, &checker, &diagnosis).unwrap();
     (diagnosis, marks, checker.take_rejected())
 }
 
 #[test]
 fn costly_faults_are_found_and_priced_and_clean_jobs_have_none() {
     let counts = parking_lot::Mutex::new((BTreeMap::<_, u32>::new(), 0));
+    let widths = parking_lot::Mutex::new(BTreeMap::<_, Vec<i64>>::new());
     for_each_seed(&std::env::var("RIPPLECAST_DIAGNOSED").unwrap_or(DIAGNOSED.into()), |seed| {
         let job = Mixed::draw(seed);
         let (diagnosis, marks, false_claims) = diagnosed(&job);
@@ -81,13 +84,12 @@ fn costly_faults_are_found_and_priced_and_clean_jobs_have_none() {
         *failures += u32::from(!false_claims.is_empty());
         for own in &marks {
             *counts.entry((own.class, own.mark)).or_default() += 1;
-            // A slower network's price, and so that of what it hides, is often off by over a
-            // tenth. A replay keeps the pauses between polls, so it may miss what they add.
-            let loose = [("calls", Mark::Mispriced), ("polling", Mark::Understated)];
-            let is_loose = loose.contains(&(own.class, own.mark));
-            *failures += u32::from(own.mark.is_miss() && !is_loose);
+            *failures += u32::from(own.mark.is_miss());
+            if let Some(Price { true_ns, width_ns: Some(width_ns), .. }) = own.price {
+                widths.lock().entry(own.class).or_default().push(100 * width_ns / true_ns.max(1));
+            }
         }
-        let printed = Vec::from_iter(marks.iter().filter(|own| own.mark >= Mark::Innocent));
+        let printed = Vec::from_iter(marks.iter().filter(|own| own.mark >= Mark::Unplanted));
         printed
             .iter()
             .for_each(|own| println!("seed {seed} {} {:?}: {}", own.class, own.mark, own.about));
@@ -100,7 +102,33 @@ fn costly_faults_are_found_and_priced_and_clean_jobs_have_none() {
     });
     let (counts, failures) = counts.into_inner();
     println!("{counts:?}");
+    for (class, mut percents) in widths.into_inner() {
+        percents.sort_unstable();
+        let median = percents[(percents.len() - 1) / 2];
+        println!("{class}: the median range is {median}% of the true gain wide");
+        // Many of a farm's gains are about one task, and so is its luck.
+        let widest = if class == "farm" { 100 } else { 60 };
+        assert!(percents.len() < 20 || median <= widest, "such ranges say little");
+    }
+    let [ranges, points] = [Mark::InRange, Mark::Priced].map(|it| counts.get(&("compute", it)));
+    assert!(10 * ranges.unwrap_or(&0) <= 10 + points.unwrap_or(&0), "ordinary jobs have ranges");
     assert_eq!(failures, 0);
+}
+
+#[test]
+fn a_fault_on_an_innocent_rank_and_a_range_that_misses_are_failures() {
+    let job = Mixed::draw(40507);
+    let answers = InMemory::new(&job.execution.table);
+    let (mut diagnosis, checker) = (answers.diagnose().unwrap(), Checker::new(&answers).unwrap());
+    let findings = diagnosis["findings"].as_array_mut().unwrap();
+    let slow = findings.iter_mut().find(|it| it["kind"] == "slow").unwrap();
+    assert!(checker.is_own_excess(slow));
+    let mut innocent = slow.clone();
+    innocent["ranks"] = json!([0]);
+    slow["gain_range_ns"] = json!([0, slow["gain_ns"]]);
+    findings.push(innocent);
+    let marks = job.score(&answers, &checker, &diagnosis).unwrap().into_iter().map(|it| it.mark);
+    assert_eq!(Vec::from_iter(marks.filter(|it| it.is_miss())), [Mark::Invented, Mark::OutOfRange]);
 }
 
 /// Takes seeds such as `0..99,512` side by side.

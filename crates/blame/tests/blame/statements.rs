@@ -325,3 +325,20 @@ fn loads_that_travel_or_drift_between_deals_are_one_line_of_imbalance() {
         assert_eq!(Vec::from_iter(of_ranks), [FindingKind::Imbalance], "{}", found.answer);
     }
 }
+
+#[test]
+fn a_slow_majority_and_its_twin_of_a_few_lighter_ranks_get_both_readings() {
+    let job = |work_ms: fn(u32) -> f64, pace: fn(u32) -> f64| {
+        lockstep([16, 50], |rank, _| vec![("work", work_ms(rank) * pace(rank))])
+    };
+    let slower = job(|_| 10., |rank| if rank < 12 { 1.25 } else { 1. });
+    let lighter = job(|rank| if rank < 12 { 12.5 } else { 10. }, |_| 1.);
+    let found = diagnosis(&slower);
+    assert_eq!(found, diagnosis(&lighter));
+    let [finding] = &found.findings[..] else { panic!("{found:?}") };
+    assert!(finding.ranks.iter().map(|rank| rank.0).eq(0..12));
+    assert!(finding.kind == FindingKind::Imbalance && found.exclude.is_empty());
+    let cost_ns = slower.total_ns() - job(|_| 10., |_| 1.).total_ns();
+    assert_near(finding.gain_ns.0, cost_ns, cost_ns / 20);
+    assert!(["are slower", "have less work"].iter().all(|it| found.answer.contains(it)));
+}

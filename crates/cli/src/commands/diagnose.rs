@@ -72,15 +72,19 @@ fn list(text: &mut Text, diagnosis: &Diagnosis, most: usize) {
     let mut table = Table::new(&[">", ">gain", ">share", "finding"]);
     for (number, finding) in (1..).zip(diagnosis.findings.iter().take(most)) {
         // A farm's workers make up for each other, which the replay does not show.
-        let (about, gain) = finding.farm_gain_ns.map_or(("", finding.gain_ns), |gain| ("~", gain));
+        let gain = finding.farm_gain_ns.unwrap_or(finding.gain_ns);
+        let about = if finding.gain_range_ns.is_some() { "~" } else { "" };
         let share = 100. * gain.0 as f64 / diagnosis.judged_ns.0 as f64;
+        let range = finding.gain_range_ns.map_or(String::new(), |[least, most]| {
+            format!(" (the real job gains {} to {})", time(least), time(most))
+        });
         match finding.kind {
             FindingKind::Hang => table.row(&[&number, &"-", &"-", &finding.text]),
             _ => table.row(&[
                 &number,
                 &format!("{about}{}", time(gain)),
                 &format!("{share:.1}%"),
-                &finding.text,
+                &format!("{}{range}", finding.text),
             ]),
         }
     }

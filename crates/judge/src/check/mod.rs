@@ -9,6 +9,7 @@ mod diagnosis;
 mod evidence;
 mod links;
 mod mend;
+mod own;
 mod rows;
 mod sentence;
 mod why;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ripplecast_tile::{ShardId, WorkKind};
+use ripplecast_tile::{RegionId, ShardId, WorkKind};
 use ripplecast_trace::RankId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -95,6 +95,8 @@ pub(super) struct Profile {
     pub collectives: u64,
     /// Its point-to-point calls, without polls.
     pub messages: u64,
+    /// By region, the part of its calls' time that is in tests and probes.
+    polls_ns: BTreeMap<RegionId, i64>,
 }
 
 impl Profile {
@@ -120,7 +122,11 @@ impl Census {
     pub fn read(source: &WorkSource<'_>, place: (ShardId, Range<u32>)) -> Result<Self, SimError> {
         let ranks = &source.plan().shards[place.0.index()].ranks;
         let mut tracks = vec![(FxHashMap::<Column, Pieces>::default(), [0; 2]); ranks.len()];
+        let mut polls_ns = vec![BTreeMap::<RegionId, i64>::new(); ranks.len()];
         let take = |column: Column, Piece { track, class, ns, .. }| {
+            if (column.kind, class.kind) == (TimeKind::Calls, WorkKind::Poll) {
+                *polls_ns[track].entry(column.region).or_default() += ns;
+            }
             let (columns, [collectives, messages]) = &mut tracks[track];
             columns.entry(column).or_default().add(ns);
             if column.kind == TimeKind::Calls {
@@ -129,10 +135,12 @@ impl Census {
             }
         };
         read_into(source, place, work::Pieces::Whole, EachPiece(take))?;
-        let profiles = tracks.into_iter().map(|(columns, [collectives, messages])| Profile {
+        let profiles = tracks.into_iter().zip(polls_ns);
+        let profiles = profiles.map(|((columns, [collectives, messages]), polls_ns)| Profile {
             columns: columns.into_iter().collect(),
             collectives,
             messages,
+            polls_ns,
         });
         Ok(Self(ranks.iter().copied().zip(profiles).collect()))
     }
@@ -145,6 +153,25 @@ impl Census {
             }
             profile.collectives += later.collectives;
             profile.messages += later.messages;
+            for (region, ns) in later.polls_ns {
+                *profile.polls_ns.entry(region).or_default() += ns;
+            }
         }
+    }
+
+    /// The regions that have compute between polls, or an eighth of their calls' time in polls.
+    pub fn polled(&self) -> Vec<RegionId> {
+        let mut regions = BTreeMap::<RegionId, (bool, i64)>::new();
+        for profile in self.0.values() {
+            for (Column { region, kind }, pieces) in &profile.columns {
+                let (has_pauses, over_ns) = regions.entry(*region).or_default();
+                *has_pauses |= *kind == TimeKind::Polling;
+                if *kind == TimeKind::Calls {
+                    *over_ns += 8 * profile.polls_ns.get(region).unwrap_or(&0) - pieces.amount.ns;
+                }
+            }
+        }
+        regions.retain(|_, &mut (has_pauses, over_ns)| has_pauses || over_ns > 0);
+        regions.into_keys().collect()
     }
 }

@@ -377,7 +377,10 @@ impl LossTable {
             read(&pass, Sought::LongPieces, parts)?.found,
         ));
         let peers = (Arc::unwrap_or_clone(pass.peers), Arc::unwrap_or_clone(pass.rank_peers));
-        Ok(Self::new(plan, peers, Arc::unwrap_or_clone(pass.medians), &pass.levels, found))
+        let mut table =
+            Self::new(plan, peers, Arc::unwrap_or_clone(pass.medians), &pass.levels, found);
+        table.polled = whole.polled();
+        Ok(table)
     }
 
     /// The same on rayon's current pool.

@@ -37,6 +37,9 @@ pub struct LossTable {
     /// Indexed like `totals`. The trace's summary is made of it.
     pub in_steps: Vec<Vec<InSteps>>,
     pub bound: Bound,
+    /// Ascending: the regions in which ranks poll. A loop that pauses ends some time after its message
+    /// came, and that time is in its calls.
+    pub polled: Vec<RegionId>,
     slow: Vec<RankId>,
     medians: Medians,
     /// Like `medians`, for steps alone: the rows of the usual step of its like, and of all.

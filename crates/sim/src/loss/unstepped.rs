@@ -250,7 +250,8 @@ pub(super) fn finish(
                     let expected_ns =
                         if goes_by_pieces { by_pieces_ns } else { by_pieces_ns.max(peers_ns) };
                     let chance_ns = DEVIATIONS * deviation_ns * (spent.pieces as f64).sqrt();
-                    let is_chance = goes_by_pieces && spent.ns as f64 - expected_ns < chance_ns;
+                    let is_chance =
+                        goes_by_pieces && (spent.ns as f64 - expected_ns).abs() < chance_ns;
                     sums.spent = spent;
                     sums.reference = Amount { ns: by_pieces_ns as i64, pieces: spent.pieces };
                     sums.expected_ns = if is_chance { spent.ns } else { expected_ns as i64 };

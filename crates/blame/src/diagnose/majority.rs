@@ -1,0 +1,57 @@
+//! Most of a group's ranks take longer than the others, all through the run.
+//!
+//! They are then the table's reference, so they have no entry. The rows are the same whether they are
+//! slower or the others have less work, so the finding gives both readings and is no lost time.
+
+use itertools::Itertools;
+use ripplecast_sim::Scenario;
+use ripplecast_sim::loss::PeerGroup;
+use ripplecast_sim::loss::thresholds::DEVIATIONS;
+use ripplecast_trace::Nanos;
+
+use super::candidate::Candidate;
+use super::thresholds::{FEWEST, OTHER_KIND};
+use super::{Case, farm, words};
+use crate::Result;
+use crate::answer::{FindingKind, LeastEvidence};
+use crate::mended::{listed, runs};
+
+/// The quicker ranks are at least one in so many, and the others take this share longer.
+const QUICK_PARTS: usize = 8;
+const LEAST_GAP: f64 = 0.04;
+
+impl Case<'_> {
+    /// The quicker ranks must keep one pace, as healthy ranks do and uneven loads do not.
+    pub fn slow_majority(&self, peers: &PeerGroup) -> Result<Option<Candidate>> {
+        let paces = peers.ranks.iter().map(|&rank| (self.table.paces[rank.index()], rank));
+        let paces = paces.filter_map(|(pace, rank)| Some((pace.ratio()?, pace, rank)));
+        let paces = paces.sorted_by(|left, right| left.0.total_cmp(&right.0)).collect_vec();
+        let is_gap = |&first: &usize| {
+            let (quick, (slow, pace, _)) = (paces[first - 1].0, paces[first]);
+            let error = DEVIATIONS * pace.error_ns as f64 / pace.expected_ns as f64;
+            slow - quick >= (LEAST_GAP * quick).max(error).max(2. * (quick - paces[0].0))
+                && slow <= OTHER_KIND * quick
+        };
+        let fewest = (paces.len() / QUICK_PARTS).max(1 + usize::from(paces.len() > FEWEST));
+        let first = (fewest..paces.len().div_ceil(2)).find(is_gap);
+        let Some(first) = first.filter(|_| peers.has_steps || peers.master.is_some()) else {
+            return Ok(None);
+        };
+        let (quick, (slow, pace, rank)) = (paces[first - 1].0, paces[first]);
+        let ranks = paces[first..].iter().map(|it| it.2).sorted().collect_vec();
+        let mut clause = self.all_off(peers.has_steps);
+        clause.0.insert("by".into(), format!("{:.1}%", 100. * (quick / slow - 1.)));
+        clause.0.insert("rank".into(), listed(runs(ranks.iter().map(|rank| rank.0))));
+        let mut finding = self.blank(FindingKind::Imbalance, ranks);
+        let reference_ns = Nanos((quick * pace.expected_ns as f64) as i64);
+        finding.least = Some(LeastEvidence { rank, spent_ns: Nanos(pace.spent_ns), reference_ns });
+        finding.text = words::slow_majority(self, &finding, slow / quick);
+        let mend = Scenario { slow_compute: vec![clause], ..Scenario::default() };
+        let lost = paces[first..].iter();
+        let lost = lost
+            .map(|(_, pace, rank)| (*rank, 0, ((1. - quick / slow) * pace.spent_ns as f64) as i64));
+        let farm_errors_ns =
+            self.deal_anew(&mut finding, farm::saving_without(self.table, lost))?;
+        Ok(Some(Candidate { farm_errors_ns, ..self.overhead(finding, mend) }))
+    }
+}

@@ -1,0 +1,132 @@
+//! What the real job would gain, where it would not go as the replay does.
+//!
+//! A replay keeps three things that a mend would change: how long each polling loop overslept, which
+//! calls a slower network held up, and who did which task of a farm. The first two are bracketed by
+//! replays without that time, in the finding's steps. journal/ranges-of-gains.md has the margins' scores.
+
+use std::ops::RangeInclusive;
+
+use ripplecast_sim::Scenario;
+use ripplecast_sim::loss::TimeKind;
+use ripplecast_tile::Phase;
+use ripplecast_trace::Nanos;
+
+use super::Case;
+use super::lines::Line;
+use super::price::{Priced, Pricer, together};
+use crate::answer::FindingKind;
+use crate::{Mend, Result};
+
+/// A doubt of under one part in so many of the gain gives no range.
+const SURE_PARTS: i64 = 20;
+/// Any replay may be off by one part in so many, and one beside a slower network by more.
+const ERROR_PARTS: i64 = 10;
+const NETWORK_PARTS: i64 = 4;
+/// With the oversleeping that it sets off, a loss costs at most so many times its excess.
+const AMPLIFIED: i64 = 3;
+
+impl Case<'_> {
+    /// Limits a mend to some phases, if those are steps.
+    fn during(&self, mend: Mend, phases: &[RangeInclusive<u32>]) -> Scenario {
+        let phases = Vec::from_iter(phases.iter().map(|it| Phase(*it.start())..=Phase(*it.end())));
+        let mut ends = phases.iter().flat_map(|it| [*it.start(), *it.end()]);
+        let are_steps = !phases.is_empty() && ends.all(|it| self.plan.step_of(it).is_some());
+        Mend::scenario(&[if are_steps { mend.steps(self.plan, phases) } else { mend }])
+    }
+
+    /// About what one line lost while another went on. They may be of different step groups.
+    pub fn lost_during(&self, line: &Line, other: &Line) -> i64 {
+        let [own, theirs] =
+            [line, other].map(|it| Phase(*it.extent().start())..=Phase(*it.extent().end()));
+        if self.plan.group_at(*own.start()) == self.plan.group_at(*theirs.start()) {
+            return line.step_ns() * i64::from(line.shared_steps(other));
+        }
+        let [own, theirs] = [own, theirs].map(|phases| self.run.summary.span_ns(&phases));
+        let shared_ns = (own.end.min(theirs.end) - own.start.max(theirs.start)).max(0);
+        (line.lost_ns as f64 * shared_ns as f64 / (own.end - own.start).max(1) as f64) as i64
+    }
+}
+
+impl Pricer<'_> {
+    /// A finding's gain in a job that lacks some time.
+    fn gain_without(&mut self, all: &[Priced], at: usize, time: &Scenario) -> Result<i64> {
+        self.gain_between(all, at, [time, time])
+    }
+
+    /// Its gain if that time went with it.
+    fn gain_with(&mut self, all: &[Priced], at: usize, time: &Scenario) -> Result<i64> {
+        self.gain_between(all, at, [&Scenario::default(), time])
+    }
+
+    fn gain_between(
+        &mut self,
+        all: &[Priced],
+        at: usize,
+        [before, after]: [&Scenario; 2],
+    ) -> Result<i64> {
+        let ahead = all[at].candidate.finding.behind.map(|it| &all[it as usize].scenario);
+        let each =
+            [together(ahead.into_iter().chain([before])), together([&all[at].scenario, after])];
+        let gains_ns = self.gains_ns(&each)?;
+        Ok(gains_ns[1] - gains_ns[0])
+    }
+
+    /// `None` where the replay's gain is the job's.
+    pub(super) fn range(&mut self, all: &[Priced], at: usize) -> Result<Option<[Nanos; 2]>> {
+        let (case, candidate) = (self.case, &all[at].candidate);
+        let (finding, line) = (&candidate.finding, candidate.line.as_ref());
+        let (gain_ns, is_network) = (finding.gain_ns.0, finding.kind == FindingKind::Communication);
+        if let Some(Nanos(dealt_ns)) = finding.farm_gain_ns {
+            let [less_ns, more_ns] = candidate.farm_errors_ns.map(|ns| ns + dealt_ns / ERROR_PARTS);
+            return Ok(Some(
+                [(dealt_ns - less_ns).max(0), gain_ns.max(dealt_ns) + more_ns].map(Nanos),
+            ));
+        }
+        let (mut ends_ns, phases) = (Vec::new(), line.map_or(Vec::new(), Line::phases));
+        if all[at].is_mendable() && !case.table.polled.is_empty() {
+            let polls = Mend::by(1.).kinds(&[TimeKind::Calls, TimeKind::Polling]);
+            let mut until = 0;
+            let asleep = Vec::from_iter(phases.iter().map(|it| {
+                until = if until > *it.end() { until } else { case.oversleeps_until(*it.end()) };
+                *it.start()..=until
+            }));
+            let polls = polls.regions(case.plan, &case.table.polled);
+            let awake_ns = self.gain_without(all, at, &case.during(polls.clone(), &[]))?;
+            let most_ns = self.gain_with(all, at, &case.during(polls, &asleep))?;
+            let excess_ns = line.map_or(awake_ns, |it| it.lost_ns).max(gain_ns);
+            // A slower network's own time is in the polls too.
+            let least_ns = if is_network { gain_ns } else { awake_ns };
+            let both_ns = [least_ns, most_ns.min(AMPLIFIED * excess_ns)];
+            if both_ns.iter().any(|ns| SURE_PARTS * (ns - gain_ns).abs() > gain_ns) {
+                ends_ns.extend(both_ns);
+            }
+        }
+        if SURE_PARTS * candidate.wake_ns > gain_ns.max(0) {
+            ends_ns.push(gain_ns + candidate.wake_ns);
+        }
+        let networks = all.iter().map(|it| &it.candidate);
+        let networks = networks.filter(|it| it.finding.kind == FindingKind::Communication);
+        let met = networks.filter_map(|it| Some(case.lost_during(it.line.as_ref()?, line?)));
+        let network_ns = met.sum::<i64>();
+        if network_ns > 0 && SURE_PARTS * network_ns > gain_ns {
+            let kinds = [TimeKind::Calls, TimeKind::Transfers];
+            let calls = case.during(Mend::by(1.).kinds(&kinds), &phases);
+            // Other step groups may have met the same network, in steps of other numbers.
+            let others = (case.plan.groups.len() > 1).then(|| Mend::all().kinds(&kinds));
+            let everywhere = together([&calls, &Mend::scenario(&others)]);
+            ends_ns.extend(match is_network {
+                true => [network_ns.min(gain_ns), self.gain_with(all, at, &everywhere)?],
+                false => [
+                    gain_ns - network_ns.min(gain_ns / NETWORK_PARTS),
+                    self.gain_without(all, at, &calls)?,
+                ],
+            });
+        }
+        let (Some(&least_ns), Some(&most_ns)) = (ends_ns.iter().min(), ends_ns.iter().max()) else {
+            return Ok(None);
+        };
+        let error_ns = gain_ns.abs() / ERROR_PARTS;
+        let least_ns = (least_ns - least_ns.abs() / SURE_PARTS).min(gain_ns - error_ns);
+        Ok(Some([least_ns, (most_ns + most_ns / SURE_PARTS).max(gain_ns + error_ns)].map(Nanos)))
+    }
+}

@@ -1,0 +1,116 @@
+//! Tells the time that calls lose in the wake of a late rank from a slower network.
+//!
+//! A loop that pauses ends at its next poll, some time after its message came. A loop that backs off
+//! does so the later the longer it waited, and then keeps its own neighbours waiting. That time is an
+//! effect of whatever they waited for, so it is in that finding's range, and is no finding itself.
+
+use std::ops::RangeInclusive;
+
+use ripplecast_sim::loss::thresholds::PAUSE_NS;
+use ripplecast_sim::loss::{Column, TimeKind};
+use ripplecast_tile::Phase;
+
+use super::Case;
+use super::lines::{Line, Span};
+use super::suspects::Suspect;
+use super::thresholds::DENSE_SHARE;
+
+/// Pollers wait for a loss within so many steps.
+const NEAR_STEPS: u32 = 2;
+
+/// What all ranks lost in calls, in some phases.
+#[derive(Default)]
+struct InCalls {
+    all_ns: i64,
+    in_polls_ns: i64,
+    /// The part that the median rank shares.
+    common_ns: i64,
+}
+
+impl Case<'_> {
+    /// Whether calls of up to some length may be the last pauses of polling loops.
+    pub fn may_oversleep(&self, column: Column, piece_ns: i64) -> bool {
+        column.kind == TimeKind::Calls
+            && piece_ns <= PAUSE_NS
+            && self.table.polled.contains(&column.region)
+    }
+
+    fn in_calls(&self, spans: &[Span]) -> InCalls {
+        let mut sums = InCalls::default();
+        for phase in spans.iter().flat_map(|span| span.phases.clone()).map(Phase) {
+            for delay in self.table.delays_in(phase).filter(|it| it.column.kind.is_call()) {
+                let is_poll = self.may_oversleep(delay.column, delay.longest_ns);
+                sums.all_ns += delay.step_ns();
+                sums.in_polls_ns += if is_poll { delay.step_ns() } else { 0 };
+            }
+            for slowdown in self.table.slowdowns_in(phase).filter(|it| it.column.kind.is_call()) {
+                let is_poll =
+                    self.may_oversleep(slowdown.column, slowdown.median.piece_ns() as i64);
+                let lost_ns = slowdown.excess_ns * i64::from(slowdown.ranks);
+                sums.all_ns += lost_ns;
+                sums.common_ns += lost_ns;
+                sums.in_polls_ns += if is_poll { lost_ns } else { 0 };
+            }
+        }
+        sums
+    }
+
+    /// Whether most of what was lost in calls then may have been overslept.
+    pub fn is_in_polls(&self, spans: &[Span]) -> bool {
+        !self.table.polled.is_empty() && {
+            let sums = self.in_calls(spans);
+            2 * sums.in_polls_ns > sums.all_ns
+        }
+    }
+
+    /// A slower network holds up most ranks, or else fills a stretch of steps of its own. Oversleeping comes
+    /// and goes with the suspects that pollers wait for, or is there all along.
+    pub fn is_overslept(&self, line: &Line, suspects: &[Suspect]) -> bool {
+        if !self.is_in_polls(&line.spans) {
+            return false;
+        }
+        let near = |it: &RangeInclusive<u32>| it.start().saturating_sub(NEAR_STEPS)..=*it.end();
+        let follows = |span: &Span, awaited: &[&Line]| {
+            near(&span.phases).any(|at| awaited.iter().any(|it| it.has(at)))
+        };
+        let mut awaited = Vec::from_iter(suspects.iter().map(|it| &it.line));
+        awaited.retain(|it| 2 * it.step_ns() >= line.step_ns());
+        let (sums, length) = (self.in_calls(&line.spans), line.extent().count() as f64);
+        let steps = self.plan.groups[self.plan.group_at(Phase(*line.extent().start()))].steps.len();
+        let is_stretch =
+            f64::from(line.steps) >= DENSE_SHARE * length && length < DENSE_SHARE * steps as f64;
+        let first = near(&line.spans[0].phases);
+        let is_set_off = awaited.iter().any(|it| first.contains(it.extent().start()));
+        if 2 * sums.common_ns < sums.all_ns && (is_set_off || !is_stretch) {
+            return true;
+        }
+        let extent = Line::new(vec![Span { phases: near(&line.extent()), step_ns: 1 }]);
+        awaited.retain(|it| 2 * it.shared_steps(&extent) > it.steps);
+        let following = line.spans.iter().filter(|span| follows(span, &awaited));
+        following.map(|span| span.step_ns).sum::<i64>() as f64 >= DENSE_SHARE * line.lost_ns as f64
+    }
+
+    /// Whether a few ranks' calls lost less than a suspect did, and only then.
+    pub fn is_wake_of(&self, calls: &Suspect, Suspect { line, ranks, .. }: &Suspect) -> bool {
+        let is_then = match calls.ranks.binary_search(&ranks[0]) {
+            Ok(_) => calls.line.has_steps_of(line),
+            Err(_) => {
+                calls.line.steps == 1 && line.steps == 1 && self.lost_during(line, &calls.line) > 0
+            }
+        };
+        is_then && calls.elsewhere.is_empty() && calls.line.lost_ns <= line.lost_ns && {
+            let sums = self.in_calls(&calls.line.spans);
+            2 * sums.common_ns < sums.all_ns
+        }
+    }
+
+    /// The step up to which some pollers keep oversleeping, after a phase.
+    pub fn oversleeps_until(&self, phase: u32) -> u32 {
+        let end = self.plan.groups[self.plan.group_at(Phase(phase))].shut_down().0;
+        let oversleeps = |&at: &u32| {
+            self.table.delays_in(Phase(at)).any(|it| self.may_oversleep(it.column, it.longest_ns))
+        };
+        let next = |&last: &u32| (last + 1..end.min(last + 1 + NEAR_STEPS)).find(oversleeps);
+        std::iter::successors(Some(phase), next).last().unwrap_or(phase)
+    }
+}
