@@ -239,11 +239,14 @@ async fn settle_reading(
     }
     spec.seek_steps = None;
     let mut is_stale = !spec.reading.clocks.iter().all(Clock::is_exact);
+    let mut meeting = None;
     if survey.steps.is_empty() {
-        (survey, is_stale) = match is_running {
-            true => (steps_so_far(workers, &mut spec, survey, (input, choice)).await?, false),
-            false => settle_steps(workers, &mut spec, survey, (input, choice)).await?,
-        };
+        if is_running {
+            meeting = steps::so_far(workers, &mut spec, survey, (input, choice)).await?;
+            (survey, is_stale) = (look(workers, &spec).await?, false);
+        } else {
+            (survey, is_stale) = settle_steps(workers, &mut spec, survey, (input, choice)).await?;
+        }
         findings.steps_from = spec.reading.rule.as_ref().map(|rule| rule.description.clone());
     } else if survey.is_glance {
         (survey, is_stale) = (look(workers, &spec).await?, false);
@@ -258,7 +261,14 @@ async fn settle_reading(
         }
         scale(&mut spec, survey.events());
         sample(&mut spec, survey.events().max(messages(&survey)), true);
-        survey = trim::to_complete_steps(workers, &mut spec, &survey, input).await?;
+        let trimmed = trim::to_complete_steps(workers, &mut spec, &survey, input).await;
+        survey = match meeting.filter(|meeting| meeting.is_better_end_than(&trimmed)) {
+            Some(meeting) => {
+                spec.reading = meeting.reading;
+                look(workers, &spec).await?
+            }
+            None => trimmed?,
+        };
         (findings.partial, is_stale) = (Some(trim::label(&survey)), false);
     }
     survey = list_uneven_channels(workers, &spec, survey, is_stale).await?;
@@ -342,33 +352,6 @@ async fn settle_steps(
     let is_stale = spec.reading.rule != rule;
     spec.reading.rule = rule;
     Ok((survey, is_stale))
-}
-
-/// The same for a running job. A rank's step ends with the mark that it made last, so the ranks agree
-/// on that best if all are read up to one place of the program.
-async fn steps_so_far(
-    workers: &mut impl Workers,
-    spec: &mut SurveySpec,
-    mut glance: Survey,
-    (input, choice): (&Input, &StepChoice),
-) -> Result<Survey, BuildError> {
-    for (rank, clock) in glance.ranks.iter_mut().zip(&spec.reading.clocks) {
-        rank.computed_at_ns = rank.computed_at_ns.map(|local_ns| clock.converted(local_ns));
-    }
-    for trim in trim::alignments(&glance).filter(|_| !matches!(choice, StepChoice::Region(_))) {
-        let mut aligned = SurveySpec { seek_steps: Some(choice.clone()), ..spec.clone() };
-        aligned.reading.trims = vec![trim; glance.ranks.len()];
-        let aligned = look(workers, &aligned).await?;
-        if 4 * aligned.events() >= glance.events() {
-            glance = aligned;
-            break;
-        }
-    }
-    let mut clues = Vec::from_iter(glance.ranks.into_iter().filter_map(|rank| Some(*rank.clues?)));
-    let paths = glance.paths.values().map(String::as_str);
-    let rule = steps::Rule::choose(choice, &mut clues, paths, input.header.first_step, true)?;
-    spec.reading.rule = Some(rule.continued());
-    look(workers, spec).await
 }
 
 /// Surveys until all uneven channels are listed, and at least once if `survey` is stale.

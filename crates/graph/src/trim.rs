@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::defects::name;
 use crate::driver::look;
-use crate::read::is_mpi;
 use crate::survey::RankSurvey;
 use crate::{BuildError, Input, Survey, SurveySpec, Workers, steps};
 
@@ -33,27 +32,6 @@ pub(crate) fn collective_comms(body: &ChunkBody) -> Vec<Option<u64>> {
         Some(part.comm.0)
     };
     body.shapes.iter().map(comm).collect()
-}
-
-/// Trims that are likely to leave all ranks of a glance at one place of the program, the surest first:
-/// the last collective that all have left, and a time at which the rank that lags most was computing.
-pub(crate) fn alignments(glance: &Survey) -> impl Iterator<Item = Trim> + use<> {
-    let of_all = |&(comm, _): &(u64, u32)| {
-        let own = |rank: &RankSurvey| rank.comms.iter().find(|own| own.0 == comm).map(|own| own.1);
-        Some((glance.ranks.iter().map(own).min()??, comm))
-    };
-    let meeting = glance.ranks[0].comms.iter().filter_map(of_all).max();
-    let lull = glance.ranks.iter().filter_map(|rank| rank.computed_at_ns).min().map(Trim::Time);
-    meeting.map(|(count, comm)| Trim::Collectives { comm, count }).into_iter().chain(lull)
-}
-
-/// The middle of the longest time for which a chunk's rank is outside MPI.
-pub(crate) fn computed_at_ns(body: &ChunkBody) -> Option<i64> {
-    let calls = || body.events().filter(|event| is_mpi(event.op));
-    let pauses = calls().zip(calls().skip(1)).map(|(before, after)| (before.end.0, after.start.0));
-    pauses
-        .max_by_key(|(from_ns, to_ns)| to_ns - from_ns)
-        .map(|(from_ns, to_ns)| from_ns.midpoint(to_ns))
 }
 
 /// Gives `spec` a trim for each rank, and surveys what is left. `all` is the survey without trims.

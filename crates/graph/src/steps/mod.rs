@@ -12,7 +12,9 @@ mod marks;
 mod period;
 mod recurrences;
 mod rule;
+mod running;
 mod visits;
 
 pub(crate) use groups::{Pace, PaceMeter, StepLists, describe_groups, groups};
 pub(crate) use rule::{Clues, Labeller, Rule, Seeker};
+pub(crate) use running::{computed_at_ns, so_far};

@@ -44,7 +44,7 @@ pub struct SurveySpec {
     pub(crate) sampling: Sampling,
     /// How to look for steps, until they are settled.
     pub(crate) seek_steps: Option<StepChoice>,
-    /// Whether a glance notes where ranks [could be aligned](crate::trim::alignments).
+    /// Whether a glance notes where ranks of a running job could be aligned.
     pub(crate) seeks_alignment: bool,
 }
 

@@ -126,7 +126,7 @@ impl<'a> Surveyor<'a> {
             seeker.read(&body);
             if self.spec.seeks_alignment {
                 self.rank.computed_at_ns =
-                    crate::trim::computed_at_ns(&body).or(self.rank.computed_at_ns);
+                    crate::steps::computed_at_ns(&body).or(self.rank.computed_at_ns);
                 let comms = crate::trim::collective_comms(&body);
                 for comm in body.shape.iter().filter_map(|&shape| comms[shape as usize]) {
                     *counts.entry(comm).or_default() += 1;
