@@ -42,6 +42,7 @@ mod workers;
 
 pub use linkage::Linkage;
 pub use process::run;
+pub use upload::{Cursor, Tail};
 
 /// Where in a spool the hosts of a job keep their clock comparisons.
 pub const CLOCKS_FOLDER: &str = "ripplecast-clocks";

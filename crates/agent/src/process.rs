@@ -25,10 +25,9 @@ use crate::wire::{Ring, VERSION, stage};
 use crate::{launch, signals, variable};
 
 const UPLOAD_EVERY: Duration = Duration::from_millis(250);
-/// An unfinished chunk is saved after an eighth of the job's age, within these limits.
-const SAVE_EVERY: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(30)];
-/// A rank that has been at one place for so long is saved sooner.
-const STUCK: Duration = Duration::from_secs(2);
+/// A job that is younger than the first saves as often as the second, so that a short one leaves something.
+const YOUNG: (Duration, Nanos) = (Duration::from_secs(10), Nanos(1_000_000_000));
+const COUNT_THREADS_EVERY: Duration = Duration::from_secs(30);
 /// Events this young are not saved, since another call may yet change them.
 const UNSETTLED: Nanos = Nanos(1_000_000_000);
 
@@ -124,6 +123,12 @@ fn detach() -> io::Result<(&'static Ring, UnixStream)> {
     }
 }
 
+/// All of a job's agents save at the same moments. So their reports are of one time, a host's uploads
+/// can be joined, and a job without idle cores is held up once and not by each rank in turn.
+fn next_save_after(time: Nanos, period: Nanos, clock: &Clock) -> Nanos {
+    time + period - Nanos((time + clock.offset()).0.rem_euclid(period.0))
+}
+
 fn serve(
     source: &mut Source,
     arrival: &Arrival,
@@ -159,7 +164,8 @@ fn serve(
     }
     let sync_soon = seat.file.sync_behind()?;
     let mut cores = Cores::new();
-    let [began, mut saved, mut uploaded] = [Instant::now(); 3];
+    let [began, mut uploaded] = [Instant::now(); 2];
+    let mut next_save = next_save_after(now(), YOUNG.1, &clock);
     let mut next_thread_count = UPLOAD_EVERY / 2;
     let (mut whereabouts, slots) = (Whereabouts::new(&hello), &source.ring.slots);
     let ended = loop {
@@ -180,31 +186,24 @@ fn serve(
         if rank.ended || !source.open {
             break woken;
         }
-        let save_every = (began.elapsed() / 8).clamp(SAVE_EVERY[0], SAVE_EVERY[1]);
-        // A job that stands still may be killed together with its agents.
-        let is_stuck = || {
-            let lasted = Duration::from_nanos(whereabouts.lasted(slots, woken).0 as u64);
-            lasted > STUCK && saved.elapsed() > lasted / 3
-        };
-        if source.is_drained()
-            && saved.elapsed() > SAVE_EVERY[0]
-            && (saved.elapsed() > save_every || is_stuck())
-        {
+        if source.is_drained() && woken >= next_save {
             clock.report(rank.timeline.writer(), false);
             let (report, at) =
                 (whereabouts.report(&rank, slots, woken, false), woken + clock.offset());
-            let next_by = Some(at + Nanos(2 * save_every.as_nanos() as i64));
+            let period = if began.elapsed() < YOUNG.0 { YOUNG.1 } else { RankReport::EVERY };
+            next_save = next_save_after(woken, period, &clock);
+            let next_by = Some(at + period + period);
             rank.timeline.writer().report(RankReport { at, next_by, ..report });
             rank.timeline.save(now() - UNSETTLED)?;
             sync_soon();
-            saved = Instant::now();
+            upload.iter().for_each(Upload::send_all);
         }
         if began.elapsed() > next_thread_count {
             rank.watch.look_at_threads();
-            next_thread_count += next_thread_count.min(SAVE_EVERY[1]);
+            next_thread_count += next_thread_count.min(COUNT_THREADS_EVERY);
         }
         if uploaded.elapsed() > UPLOAD_EVERY {
-            upload.iter().for_each(Upload::wake);
+            upload.iter().for_each(Upload::send_full);
             uploaded = Instant::now();
         }
         let (has_core, batch) = (cores.review(), cores.account());

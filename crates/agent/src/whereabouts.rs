@@ -205,11 +205,6 @@ impl Whereabouts {
         }
     }
 
-    /// How long the rank has been at its place.
-    pub fn lasted(&self, slots: &[Slot], now: Nanos) -> Nanos {
-        (now - self.place(&self.waits(slots, now), now).2).max(Nanos::ZERO)
-    }
-
     /// Its times are on this host's clock. The rank must have taken all records.
     pub fn report(&self, rank: &Rank, slots: &[Slot], now: Nanos, is_last: bool) -> RankReport {
         let (comms, mut report) = (&rank.calls.communicators, RankReport::new(now));

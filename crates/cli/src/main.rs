@@ -15,6 +15,7 @@ mod huge_pages;
 mod interrupt;
 mod local;
 mod output;
+mod recordings;
 mod report;
 mod session;
 

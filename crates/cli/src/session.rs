@@ -5,7 +5,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::embedded::Embedded;
-use crate::output::progress;
+use crate::output::{note, progress};
+use crate::recordings;
 
 /// A client, and the embedded server for as long as the client needs it.
 pub struct Session {
@@ -20,6 +21,27 @@ impl Session {
         }
         let (embedded, client) = Embedded::open()?;
         Ok(Self { client, embedded: Some(embedded) })
+    }
+
+    /// The same for a command about running jobs. On a home it uploads their spools, now and from
+    /// now on.
+    pub fn open_live() -> anyhow::Result<Self> {
+        let session = Self::open()?;
+        if session.is_embedded() {
+            let client = session.client.clone();
+            if let Err(error) = progress::while_busy("reading spools", || recordings::feed(&client))
+            {
+                note(format!("warning: a running job's spool is not all in: {error:#}"));
+            }
+            std::thread::spawn(move || {
+                loop {
+                    std::thread::sleep(recordings::FEED_EVERY);
+                    // The answers then say how far they lag.
+                    let _ = recordings::feed(&client);
+                }
+            });
+        }
+        Ok(session)
     }
 
     pub fn remote(config: ClientConfig) -> anyhow::Result<Self> {

@@ -37,21 +37,65 @@ pub struct Verdict {
 pub fn judge(reports: &[Option<RankReport>]) -> Verdict {
     let Some(ranks) = Ranks::new(reports) else { return Verdict::default() };
     let graph = WaitGraph::new(&ranks);
-    let is_waiter = |rank| graph.waits(rank) && ranks.lasted(rank) >= LEAST;
-    let waiters = Vec::from_iter(ranks.all().filter(|&rank| is_waiter(rank)));
-    // Ranks that write in turn each do so for the first time, but the others have waited as long before.
+    let waiters = waiters(&ranks, &graph);
+    let hang = find(&ranks, &graph, &waiters, |rank, waited| {
+        ranks.is_unusual(rank) && outlasts(&ranks, rank, waited)
+    });
+    let notes = words::notes(&ranks, &graph, &waiters, hang.as_ref());
+    let died_first = words::died_first(&ranks).filter(|_| hang.is_none());
+    Verdict { hang, died_first, notes }
+}
+
+/// Who waits for whom in a running job that stands still, hang or not, and whether that is usual there.
+pub fn standstill(reports: &[Option<RankReport>]) -> Option<(Hang, bool)> {
+    let ranks = Ranks::new(reports)?;
+    if ranks.all().all(|rank| ranks.lasted(rank) < LEAST) {
+        return None;
+    }
+    if let Some(hang) = judge(reports).hang {
+        return Some((hang, false));
+    }
+    let graph = WaitGraph::new(&ranks);
+    let waiters = waiters(&ranks, &graph);
+    let pause = find(&ranks, &graph, &waiters, |rank, _| ranks.lasted(rank) >= LEAST)?;
     let waited = ranks.median_longest_here(&waiters);
+    let has_precedent = |&rank: &RankId| {
+        let has_been_here = ranks.report(rank).is_some_and(|report| report.longest_here.is_some());
+        has_been_here && !ranks.is_unusual(rank) || !outlasts(&ranks, rank, waited)
+    };
+    let is_usual = pause.ranks.iter().any(has_precedent);
+    Some((pause, is_usual))
+}
+
+fn waiters(ranks: &Ranks, graph: &WaitGraph) -> Vec<RankId> {
+    ranks.all().filter(|&rank| graph.waits(rank) && ranks.lasted(rank) >= LEAST).collect()
+}
+
+/// Ranks that write in turn each do so for the first time, but the others have `waited` as long before.
+fn outlasts(ranks: &Ranks, rank: RankId, waited: Nanos) -> bool {
+    ranks.lasted(rank).0 > waited.0 + waited.0 / 4
+}
+
+/// The ranks that hold the job up. `stands` says whether a live rank counts as standing still, given
+/// how long the waiters have waited before.
+fn find(
+    ranks: &Ranks,
+    graph: &WaitGraph,
+    waiters: &[RankId],
+    stands: impl Fn(RankId, Nanos) -> bool,
+) -> Option<Hang> {
+    let waited = ranks.median_longest_here(waiters);
     let is_stuck = |rank| match ranks.state(rank) {
         RankState::Finalized | RankState::Died => true,
         RankState::Silent => ranks.silence(rank) > waited,
-        _ => ranks.is_unusual(rank) && ranks.lasted(rank).0 > waited.0 + waited.0 / 4,
+        _ => stands(rank, waited),
     };
     let goes_on = graph.can_go_on(|rank| !is_stuck(rank));
     let held = Vec::from_iter(waiters.iter().copied().filter(|&rank| !goes_on.has(rank)));
     let causes = graph.causes(&held, &goes_on, |rank| !ranks.has_ended(rank));
 
-    let cycles = causes.cycles.iter().filter(|cycle| is_endless(&ranks, cycle));
-    let cycles = Vec::from_iter(cycles.map(|cycle| suspects_in(&ranks, &graph, cycle)));
+    let cycles = causes.cycles.iter().filter(|cycle| is_endless(ranks, cycle));
+    let cycles = Vec::from_iter(cycles.map(|cycle| suspects_in(ranks, graph, cycle)));
     let mut roots = causes.roots;
     if ranks
         .all()
@@ -61,7 +105,7 @@ pub fn judge(reports: &[Option<RankReport>]) -> Verdict {
             !held.is_empty() || ranks.all().any(|it| ranks.state(it) == RankState::Finalized);
         let stands = |&rank: &RankId| !graph.waits(rank) && !ranks.has_ended(rank);
         roots.extend(
-            ranks.all().filter(stands).filter(|&rank| is_awaited || is_suspect(&ranks, rank)),
+            ranks.all().filter(stands).filter(|&rank| is_awaited || is_suspect(ranks, rank)),
         );
         roots.sort_unstable();
         roots.dedup();
@@ -72,10 +116,7 @@ pub fn judge(reports: &[Option<RankReport>]) -> Verdict {
             roots.retain(|&rank| ranks.state(rank) != weaker);
         }
     }
-    let hang = describe(&ranks, &graph, &goes_on, &cycles, roots);
-    let notes = words::notes(&ranks, &graph, &waiters, hang.as_ref());
-    let died_first = words::died_first(&ranks).filter(|_| hang.is_none());
-    Verdict { hang, died_first, notes }
+    describe(ranks, graph, &goes_on, &cycles, roots)
 }
 
 /// A rank that polls may give up, or be at work, so it must have been at it for unusually long.

@@ -16,10 +16,12 @@ mod execute;
 mod jitter;
 mod machine;
 mod mesh;
+mod pace;
 mod pattern;
 mod phase;
 mod schedule;
 mod spec;
 
-pub use emit::{Progress, Summary, generate};
+pub use emit::{Progress, Summary, generate, generate_paced};
+pub use pace::{JobClock, Pace};
 pub use spec::{GenerateError, Jitter, Mode, Pattern, Perturbation, Ring, Spec, Stall};

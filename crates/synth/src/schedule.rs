@@ -73,6 +73,11 @@ impl Schedule {
         self.step
     }
 
+    /// When the steps so far end, if the program keeps to its schedule.
+    pub fn end_ns(&self) -> i64 {
+        self.ready_ns.into_iter().fold(0, i64::max)
+    }
+
     /// A key for draws that all ranks share in this step.
     pub fn step_key(&self) -> u64 {
         draw(self.key, self.step.into())
@@ -88,7 +93,7 @@ impl Schedule {
     pub fn add(&mut self, cast: &Arc<Cast>, tasks: &[Task], talk: Talk) -> Option<Arc<Phase>> {
         if !self.cast.replace(cast.clone()).is_some_and(|last| Arc::ptr_eq(&last, cast)) {
             // Any rank may have changed its group.
-            self.ready_ns = [self.ready_ns.into_iter().fold(0, i64::max); GROUPS];
+            self.ready_ns = [self.end_ns(); GROUPS];
         }
         let key = draw(self.step_key(), self.phases.len() as u64 + 1);
         let tasks = || tasks.iter().filter(|task| cast.sizes[task.group] > 0);

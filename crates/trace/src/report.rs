@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CommId, Nanos, OffCpu, RankId, Step};
+use crate::{CommId, DecodeError, Nanos, OffCpu, RankId, Step, codec};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Doing {
@@ -103,6 +103,19 @@ pub struct RankReport {
 impl RankReport {
     /// A rank that has been at one place for less time is moving.
     pub const SETTLED: Nanos = Nanos(500_000_000);
+
+    /// How often a running job's ranks are saved, each with a report.
+    pub const EVERY: Nanos = Nanos(5_000_000_000);
+
+    /// The first multiple of [`Self::EVERY`] after `time`.
+    pub fn next_after(time: Nanos) -> Nanos {
+        time + Self::EVERY - Nanos(time.0.rem_euclid(Self::EVERY.0))
+    }
+
+    /// The report in a chunk, without decoding its events.
+    pub fn in_chunk(bytes: &[u8]) -> Result<Option<Self>, DecodeError> {
+        codec::decode_report(bytes)
+    }
 
     /// A rank outside MPI, of which nothing else is known.
     pub fn new(at: Nanos) -> Self {

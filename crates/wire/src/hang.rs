@@ -53,7 +53,7 @@ pub struct HangLink {
     pub is_certain: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Hang {
     /// The hang in words.
     pub text: String,

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use ripplecast_trace::{ChunkSink, RankId, SinkError, TraceHeader, TracePart};
 
 pub use self::file::RankFile;
-pub(crate) use self::file::{Frame, Frames};
+pub(crate) use self::file::{Frame, Frames, path_of};
 pub(crate) use self::job::{Arrival, is_mixed};
 pub use self::job::{clear, recordings};
 
@@ -105,6 +105,11 @@ impl Spool {
     /// Its `source` ends in the recording's identity.
     pub fn header(&self) -> &TraceHeader {
         &self.header
+    }
+
+    /// Those that have a file.
+    pub fn ranks(&self) -> &BTreeSet<RankId> {
+        &self.ranks
     }
 
     /// Whether every rank is here and has reached its end.

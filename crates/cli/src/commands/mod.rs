@@ -11,6 +11,7 @@ pub mod diff;
 mod export;
 pub mod founding;
 mod labels;
+mod pace;
 mod rebuild;
 pub mod record;
 mod report;
@@ -60,6 +61,9 @@ pub enum Command {
     /// What the recorder's library starts beside each rank
     #[command(hide = true)]
     RecordAgent,
+    /// What `record` starts to upload to the embedded server while its job runs
+    #[command(hide = true)]
+    RecordFeed,
     Generate(upload::Generate),
     Snapshot(snapshot::Snapshot),
     Restep(restep::Restep),
@@ -102,6 +106,7 @@ impl Command {
             Self::Import(command) => command.execute(output),
             Self::Record(command) => command.execute(output),
             Self::RecordAgent => ripplecast_agent::run(),
+            Self::RecordFeed => crate::recordings::keep_feeding(),
             Self::Generate(command) => command.execute(output),
             Self::Snapshot(command) => command.execute(output),
             Self::Restep(command) => command.execute(output),

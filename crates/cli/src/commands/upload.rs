@@ -13,10 +13,11 @@ use ripplecast_api::{
 };
 use ripplecast_formats::{Clocks, ImportOptions};
 use ripplecast_sim::{Clause, duration_ns};
-use ripplecast_synth::{Mode, Pattern, Spec, Stall};
-use ripplecast_trace::{ChunkSink, Nanos, RankId, Step, StepChoice, TracePart};
+use ripplecast_synth::{Mode, Pace, Pattern, Spec, Stall};
+use ripplecast_trace::{Nanos, RankId, Step, StepChoice, TracePart};
 
 use super::labels::LabelFlags;
+use super::pace::RealTime;
 use super::record::import_spool;
 use super::restep::StepFlags;
 use crate::output::progress::Meter;
@@ -164,6 +165,12 @@ pub struct Generate {
     /// Execute every rank from start to end instead of following the schedule. The trace is the same
     #[arg(long)]
     execute: bool,
+    /// Upload in real time, as a recorded job does, so that `watch` can follow it
+    #[arg(long)]
+    pace: bool,
+    /// The same for only this much of the job's end, such as 300s. The rest is uploaded at once
+    #[arg(long, value_name = "TIME", value_parser = |text: &str| duration_ns(text).map(Nanos))]
+    pace_last: Option<Nanos>,
     /// Upload one of N shares of the ranks. The last client to finish seals the trace
     #[arg(long, value_name = "I/N")]
     part: Option<TracePart>,
@@ -193,25 +200,34 @@ impl Generate {
         spec.check()?;
         let provenance = self.labels.provenance(self.recorded_at)?;
         let session = Session::open()?;
-        show(&session, &generate(&session.client, &self.name, &spec, provenance)?, output)
+        let paced = self.pace_last.or(self.pace.then_some(Pace::WHOLE_JOB));
+        show(&session, &generate(&session.client, &self.name, &spec, paced, provenance)?, output)
     }
 }
 
+/// So much of the job's end as is `paced` is uploaded in real time.
 pub fn generate(
     client: &Client,
     name: &str,
     spec: &Spec,
+    paced: Option<Nanos>,
     provenance: Provenance,
 ) -> anyhow::Result<TraceInfo> {
     let uploader = Uploader::new(client.clone(), name).with_provenance(provenance);
     upload(client, name, spec.part, uploader, |sink, meter| {
-        ripplecast_synth::generate(spec, sink, &|made| {
-            meter.set(
-                &format!("generated {}", units::counted(made.events, "event")),
-                made.done,
-                made.total,
-            );
-        })?;
+        let clock = &RealTime::new(sink);
+        ripplecast_synth::generate_paced(
+            spec,
+            paced.map(|last| Pace { last, clock }),
+            sink,
+            &|made| {
+                meter.set(
+                    &format!("generated {}", units::counted(made.events, "event")),
+                    made.done,
+                    made.total,
+                );
+            },
+        )?;
         Ok(())
     })
 }
@@ -225,7 +241,7 @@ pub fn upload(
     name: &str,
     part: TracePart,
     uploader: Uploader,
-    produce: impl FnOnce(&dyn ChunkSink, &Meter) -> anyhow::Result<()>,
+    produce: impl FnOnce(&Uploader, &Meter) -> anyhow::Result<()>,
 ) -> anyhow::Result<TraceInfo> {
     check_trace_name(name)?;
     let whole = part.is_whole();

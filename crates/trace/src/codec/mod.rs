@@ -146,10 +146,25 @@ pub(crate) fn decode(bytes: &[u8], body: &mut ChunkBody) -> Result<(), DecodeErr
     )
 }
 
-#[inline(always)]
-fn decode_columns(bytes: &[u8], body: &mut ChunkBody) -> Result<(), DecodeError> {
+pub(crate) fn decode_report(bytes: &[u8]) -> Result<Option<crate::RankReport>, DecodeError> {
+    if bytes.first() != Some(&REPORTING) {
+        return Ok(None);
+    }
+    let report = take(&mut unpack(bytes)?.plain.as_slice());
+    report.map(Some).ok_or(DecodeError::Damaged("its report does not parse"))
+}
+
+/// A chunk's sections, with its outline decompressed.
+struct Unpacked<'a> {
+    version: u8,
+    plain: Vec<u8>,
+    gaps: &'a [u8],
+    lengths: &'a [u8],
+}
+
+fn unpack(bytes: &[u8]) -> Result<Unpacked<'_>, DecodeError> {
     use DecodeError::Damaged;
-    let (&(mut version), rest) = bytes.split_first().ok_or(Damaged("it is empty"))?;
+    let (&version, rest) = bytes.split_first().ok_or(Damaged("it is empty"))?;
     if !(LISTED..=REPORTING).contains(&version) {
         return Err(DecodeError::Version(version));
     }
@@ -166,6 +181,13 @@ fn decode_columns(bytes: &[u8], body: &mut ChunkBody) -> Result<(), DecodeError>
     if size.ok() != Some(plain_bytes) {
         return Err(Damaged("it does not decompress"));
     }
+    Ok(Unpacked { version, plain, gaps, lengths })
+}
+
+#[inline(always)]
+fn decode_columns(bytes: &[u8], body: &mut ChunkBody) -> Result<(), DecodeError> {
+    use DecodeError::Damaged;
+    let Unpacked { mut version, plain, gaps, lengths } = unpack(bytes)?;
     let (mut sequence, mut report) = (plain.as_slice(), None);
     if version == REPORTING {
         (report, version) = take(&mut sequence)

@@ -27,7 +27,8 @@ use ripplecast_agent::spool::{self, SendOptions, Spool, SpoolError};
 use ripplecast_agent::variable;
 use ripplecast_api::upload::Uploader;
 use ripplecast_api::{
-    ApiError, Client, ClientConfig, ErrorKind, Provenance, TraceInfo, TraceList, check_trace_name,
+    ApiError, Client, ClientConfig, Deleted, ErrorKind, Provenance, TraceInfo, TraceList,
+    TraceState, check_trace_name, segment,
 };
 use ripplecast_trace::{ChunkSink, StepChoice};
 
@@ -38,6 +39,7 @@ use super::labels::LabelFlags;
 use super::restep::StepFlags;
 use super::upload::{follow, show_diagnosed, upload};
 use crate::output::{self, Output, note};
+use crate::recordings::{Job, Listing};
 use crate::session::Session;
 use crate::{embedded, files};
 
@@ -46,7 +48,7 @@ const START_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Trace an unmodified MPI job, and report the trace's health
 ///
-/// Ranks upload while they run if RIPPLECAST_URL is set. What they cannot upload stays in the
+/// The trace is uploaded while the job runs, so `watch` can follow it. All of it also goes to the
 /// spool, which `import` takes, with --partial if the job was killed.
 #[derive(Debug, Args)]
 #[command(after_help = "Examples:
@@ -110,9 +112,15 @@ impl Record {
             command.stdout(std::io::stderr());
         }
         note(format!("Recording {name} through {}", spool.display()));
+        let job = Job { name: name.clone(), spool: spool.clone(), steps: self.steps.choice() };
+        let listing = (!self.offline && !live).then(|| Listing::new(&job)).and_then(|listing| {
+            listing
+                .inspect_err(|error| note(format!("warning: it cannot be watched: {error:#}")))
+                .ok()
+        });
         let status =
             launch::run(command, &spool).inspect_err(|_| self.remove_spool(&spool, &[]))?;
-        match self.conclude(&spool, status, output) {
+        match self.conclude(&spool, listing, status, output) {
             concluded if status.success() => concluded,
             Err(error) => Err(error.context(JobFailed(status))),
             Ok(()) => {
@@ -142,7 +150,13 @@ impl Record {
     }
 
     /// Makes a trace of what the job has left, or says how to.
-    fn conclude(&self, spool: &Path, status: ExitStatus, output: Output) -> anyhow::Result<()> {
+    fn conclude(
+        &self,
+        spool: &Path,
+        listing: Option<Listing>,
+        status: ExitStatus,
+        output: Output,
+    ) -> anyhow::Result<()> {
         let name = &self.name;
         let recordings = match spool::recordings(spool) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => Vec::new(),
@@ -183,14 +197,37 @@ impl Record {
                 return Err(error);
             }
         };
+        // The import below does whatever this leaves undone.
+        let _ =
+            listing.as_ref().map(|listing| listing.close(&session.client, recordings.len() == 1));
         let imported = match &recordings[..] {
             [only] => self.import(&session.client, only),
             all => Err(anyhow!("the command ran {} MPI jobs, and a trace holds one", all.len())),
         };
         let client = session.client.clone().with_patience(START_PATIENCE);
+        if imported.is_err() && listing.is_some() {
+            self.free_name(&client, &recordings[0]);
+        }
         let trace = imported.inspect_err(|_| say_kept(Kept { client: Some(&client), ..kept }))?;
         self.remove_spool(spool, &recordings);
         show_diagnosed(&session, &trace, output)
+    }
+
+    /// Deletes the home's unfinished or refused trace of a recording. Its spool has all of it.
+    fn free_name(&self, client: &Client, folder: &Path) {
+        let (Ok(spool), Ok(trace)) = (Spool::open(folder), client.trace(&self.name)) else {
+            return;
+        };
+        let is_refused = trace.error.as_ref().is_some_and(|error| error.kind == ErrorKind::Invalid);
+        if trace.source == spool.header().source
+            && (trace.state == TraceState::Uploading || is_refused)
+        {
+            let _ = client.delete::<Deleted>(&format!(
+                "/v1/traces/{}?id={}",
+                segment(&self.name),
+                trace.id
+            ));
+        }
     }
 
     /// Sends the spool, unless its ranks' own uploads have made the whole trace.

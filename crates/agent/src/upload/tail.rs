@@ -1,0 +1,104 @@
+//! Uploads what is new in spool files that are still growing.
+//!
+//! After any failure it goes on from the last frame that the same trace acknowledged. Frames are
+//! synced before they are sent, so the cluster never holds a chunk that the spool could lose.
+
+use std::path::PathBuf;
+
+use ripplecast_api::TraceId;
+use ripplecast_api::upload::Uploader;
+use ripplecast_trace::{ChunkSink, RankId, SinkError, TraceHeader};
+use serde::{Deserialize, Serialize};
+
+use crate::spool::{Frame, Frames, SpoolError, is_mixed, path_of};
+
+/// A failure loses the progress of at most so many bytes.
+const COMMIT_BYTES: u64 = 8 << 20;
+
+/// How much of a rank's file a trace has acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub rank: RankId,
+    pub trace: Option<TraceId>,
+    pub byte: u64,
+}
+
+impl Cursor {
+    pub fn start(rank: RankId) -> Self {
+        Self { rank, trace: None, byte: 0 }
+    }
+}
+
+pub struct Tail {
+    folder: PathBuf,
+    header: TraceHeader,
+    /// Whether ranks that have ended are declared, which seals the trace once all are.
+    declares: bool,
+    connect: Box<dyn Fn() -> Uploader + Send>,
+    uploader: Option<Uploader>,
+}
+
+impl Tail {
+    pub fn new(
+        folder: PathBuf,
+        header: TraceHeader,
+        connect: impl Fn() -> Uploader + Send + 'static,
+    ) -> Self {
+        Self { folder, header, declares: true, connect: Box::new(connect), uploader: None }
+    }
+
+    /// Leaves the trace open, also when the job has ended.
+    #[must_use]
+    pub fn without_declarations(self) -> Self {
+        Self { declares: false, ..self }
+    }
+
+    /// Sends what these ranks' files hold now. Also after a failure, `cursors` show how far it got.
+    pub fn send(&mut self, cursors: &mut [Cursor]) -> Result<(), SpoolError> {
+        // One that has failed takes no more, so it is only put back after a success.
+        let uploader = self.uploader.take().unwrap_or_else(&self.connect);
+        if uploader.info().is_none() {
+            uploader.begin(&self.header)?;
+        }
+        let trace = uploader.info().map(|info| info.id);
+        let (mut sent, mut open_bytes) = (cursors.to_vec(), 0);
+        let mut commit = |sent: &[Cursor]| {
+            let flushed = uploader.flush().map_err(|error| SinkError(error.to_string()));
+            flushed.map(|()| cursors.copy_from_slice(sent))
+        };
+        for index in 0..sent.len() {
+            let Cursor { rank, trace: earlier, byte } = sent[index];
+            let path = path_of(&self.folder, rank);
+            let unreadable = |error| SpoolError::Read(path.clone(), error);
+            let mut frames = Frames::open(&path).map_err(unreadable)?;
+            frames.position = if earlier == trace { byte } else { 0 };
+            let length = frames.file.metadata().map_err(unreadable)?.len();
+            if frames.position < length {
+                frames.file.sync_data().map_err(unreadable)?;
+            }
+            while let Some(frame) = frames.next_frame().map_err(unreadable)?
+                && frames.position <= length
+            {
+                match frame {
+                    Frame::Chunk(chunk) => {
+                        open_bytes += chunk.bytes.len() as u64;
+                        uploader.chunk(chunk)?;
+                    }
+                    Frame::Declaration(_) if !self.declares => break,
+                    Frame::Declaration(end) if !is_mixed(&self.folder).map_err(unreadable)? => {
+                        uploader.declare(end)?;
+                    }
+                    _ => {}
+                }
+                sent[index] = Cursor { rank, trace, byte: frames.position };
+                if open_bytes >= COMMIT_BYTES {
+                    commit(&sent)?;
+                    open_bytes = 0;
+                }
+            }
+        }
+        commit(&sent)?;
+        self.uploader = Some(uploader);
+        Ok(())
+    }
+}
