@@ -101,6 +101,7 @@ def traces() -> None:
     assert call("get", "/v1/traces/noted")["health"]["findings"]
     call("get", "/v1/diff?old=noted&new=sea&max_slowdown_percent=3")
     call("post", "/v1/traces/sea/snapshots", {"temporary": True})
+    assert call("get", "/v1/traces/sea/watch?wait_ms=60000")["trend"]
     call("post", "/v1/traces/sea/restep", {"name": "other", "steps": {"count": 5}})
     call("delete", "/v1/traces/other")
 

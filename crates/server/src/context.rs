@@ -35,6 +35,7 @@ pub struct Server {
     pub(crate) access: Access,
     /// The last call that founded a cluster here, with its reply. It is locked during a founding.
     pub(crate) last_founding: tokio::sync::Mutex<Option<(FoundingRequest, Founded)>>,
+    pub(crate) followers: crate::watch::Followers,
     pub(crate) states: Mutex<FxHashMap<TypeId, Arc<dyn Any + Send + Sync>>>,
     pub(crate) held: Mutex<Option<Held>>,
 }

@@ -24,6 +24,7 @@ pub mod snapshot;
 mod start;
 mod stuck;
 mod upgrade;
+mod watch;
 pub mod web;
 
 use std::sync::Arc;
@@ -46,6 +47,7 @@ fn register(server: &Arc<Server>) {
     http::accept_questions(server);
     across::register(server);
     upgrade::register(server);
+    watch::register(server);
     http::arrival::register(server);
     memory::crashes::register(server);
     // Last, since it may start a job at once.

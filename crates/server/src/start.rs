@@ -140,6 +140,7 @@ impl Server {
             compute,
             access,
             last_founding: Default::default(),
+            followers: Default::default(),
             states: Mutex::default(),
             held: Mutex::new(Some(Held { _lock: lock, control_thread })),
         });

@@ -1,7 +1,8 @@
 //! `diagnose`: what made a whole run slow.
 
 use clap::Args;
-use ripplecast_api::queries::{Diagnosis, DiagnosisQuery, FindingKind, Interval, Reply};
+use ripplecast_api::queries::{Diagnosis, DiagnosisQuery, Finding, FindingKind, Interval, Reply};
+use ripplecast_trace::Nanos;
 
 use crate::output::units::time;
 use crate::output::{Output, Table, Text};
@@ -69,12 +70,26 @@ pub fn top_lines(session: &Session, trace: &str) -> Text {
 
 fn list(text: &mut Text, diagnosis: &Diagnosis, most: usize) {
     text.line(&diagnosis.answer);
+    list_findings(text, (1..).zip(diagnosis.findings.iter().take(most)), diagnosis.judged_ns);
+    diagnosis.hang.iter().for_each(|hang| text.hang(hang));
+    say_exclude(text, &diagnosis.exclude);
+}
+
+pub fn list_findings<'a>(
+    text: &mut Text,
+    numbered: impl Iterator<Item = (u32, &'a Finding)>,
+    judged: Nanos,
+) {
+    let mut numbered = numbered.peekable();
+    if numbered.peek().is_none() {
+        return;
+    }
     let mut table = Table::new(&[">", ">gain", ">share", "finding"]);
-    for (number, finding) in (1..).zip(diagnosis.findings.iter().take(most)) {
+    for (number, finding) in numbered {
         // A farm's workers make up for each other, which the replay does not show.
         let gain = finding.farm_gain_ns.unwrap_or(finding.gain_ns);
         let about = if finding.gain_range_ns.is_some() { "~" } else { "" };
-        let share = 100. * gain.0 as f64 / diagnosis.judged_ns.0 as f64;
+        let share = 100. * gain.0 as f64 / judged.0 as f64;
         let range = finding.gain_range_ns.map_or(String::new(), |[least, most]| {
             format!(" (the real job gains {} to {})", time(least), time(most))
         });
@@ -88,14 +103,14 @@ fn list(text: &mut Text, diagnosis: &Diagnosis, most: usize) {
             ]),
         }
     }
-    if !diagnosis.findings.is_empty() {
-        text.table(&table);
-    }
-    diagnosis.hang.iter().for_each(|hang| text.hang(hang));
-    if !diagnosis.exclude.is_empty() {
+    text.table(&table);
+}
+
+pub fn say_exclude(text: &mut Text, hosts: &[String]) {
+    if !hosts.is_empty() {
         text.line(format!(
             "To avoid the slow nodes in Slurm: --exclude={}",
-            quoted(&diagnosis.exclude.join(","))
+            quoted(&hosts.join(","))
         ));
         text.gap();
     }

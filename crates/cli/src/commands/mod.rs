@@ -24,6 +24,7 @@ mod steps;
 mod ui;
 mod upload;
 mod waits;
+mod watch;
 mod why;
 
 use clap::{CommandFactory, Parser, Subcommand};
@@ -65,6 +66,7 @@ pub enum Command {
     #[command(hide = true)]
     RecordFeed,
     Generate(upload::Generate),
+    Watch(watch::Watch),
     Snapshot(snapshot::Snapshot),
     Restep(restep::Restep),
     Run(Box<run::Run>),
@@ -108,6 +110,7 @@ impl Command {
             Self::RecordAgent => ripplecast_agent::run(),
             Self::RecordFeed => crate::recordings::keep_feeding(),
             Self::Generate(command) => command.execute(output),
+            Self::Watch(command) => command.execute(output),
             Self::Snapshot(command) => command.execute(output),
             Self::Restep(command) => command.execute(output),
             Self::Run(command) => command.execute(output),

@@ -29,7 +29,7 @@ impl Snapshot {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
         let Self { trace, name } = self;
         name.as_deref().map_or(Ok(()), check_trace_name)?;
-        let session = Session::open()?;
+        let session = Session::open_live()?;
         let request = SnapshotRequest { name, ..SnapshotRequest::default() };
         let made = session.client.snapshot(&trace, request)?;
         show(&session, &follow_or_delete(&session.client, &made)?, output)

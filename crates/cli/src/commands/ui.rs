@@ -68,7 +68,7 @@ impl Ui {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, self.port.unwrap_or(0)))
             .context("that port cannot be used; leave --port out for a free one")?;
         listener.set_nonblocking(true)?;
-        let session = Session::open()?;
+        let session = Session::open_live()?;
         let view = self.first_view(&session)?;
         let mut key = [0; 16];
         getrandom::fill(&mut key).map_err(|error| anyhow::anyhow!("no random key: {error}"))?;

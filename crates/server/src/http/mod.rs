@@ -45,6 +45,7 @@ fn routes() -> Routes {
         .merge(crate::backup::routes())
         .merge(founding::routes())
         .merge(crate::collect::routes())
+        .merge(crate::watch::routes())
         .merge(crate::web::routes())
         .merge(metrics::routes())
         .merge(questions::routes())

@@ -1,41 +1,15 @@
 //! Puts a hang at the head of a diagnosis, from the reports in the last chunks of a killed job.
 
-use futures::{StreamExt, TryStreamExt, stream};
-use ripplecast_api::ApiError;
 use ripplecast_api::queries::{Diagnosis, Finding, FindingKind, Hang};
 use ripplecast_blame::BlameError;
 use ripplecast_hang::Verdict;
-use ripplecast_store::SealedTrace;
 use ripplecast_tile::GraphPlan;
 use ripplecast_trace::words::time;
-use ripplecast_trace::{ChunkBody, RankId, RankReport};
 
 use super::opened::Opened;
 use crate::build;
 use crate::run::{source_failure, stopping};
-
-/// A rank that has filled so many chunks since its last report was not standing still.
-const LAST_CHUNKS: usize = 3;
-const RANKS_AT_ONCE: usize = 64;
-
-async fn last_report(trace: &SealedTrace, rank: RankId) -> Result<Option<RankReport>, ApiError> {
-    let chunks = trace.rank(rank).await?.chunks.len() as u32;
-    for number in (0..chunks).rev().take(LAST_CHUNKS) {
-        for chunk in trace.read(rank, number..number + 1).await? {
-            let body = ChunkBody::decode(&chunk.bytes).map_err(ApiError::internal)?;
-            if let Some(report) = body.notes.report {
-                return Ok(Some(*report));
-            }
-        }
-    }
-    Ok(None)
-}
-
-async fn last_reports(opened: &Opened) -> Result<Vec<Option<RankReport>>, ApiError> {
-    let trace = opened.server.open_trace(&opened.trace).await?;
-    let ranks = stream::iter((0..opened.trace.header.ranks).map(RankId));
-    ranks.map(|rank| last_report(&trace, rank)).buffered(RANKS_AT_ONCE).try_collect().await
-}
+use crate::watch::reports;
 
 /// It blocks while it reads.
 pub(super) fn lead(opened: &Opened, mut diagnosis: Diagnosis) -> Result<Diagnosis, BlameError> {
@@ -43,7 +17,8 @@ pub(super) fn lead(opened: &Opened, mut diagnosis: Diagnosis) -> Result<Diagnosi
     if is_whole || diagnosis.steps.is_some() || !opened.trace.header.is_recording() {
         return Ok(diagnosis);
     }
-    let reports = stopping::wait(&opened.runtime, last_reports(opened)).map_err(source_failure)?;
+    let reports = reports::latest(&opened.server, &opened.trace);
+    let reports = stopping::wait(&opened.runtime, reports).map_err(source_failure)?;
     let Verdict { hang, died_first, notes } = ripplecast_hang::judge(&reports);
     diagnosis.notes.splice(..0, notes);
     if let Some(died) = died_first {
@@ -54,14 +29,18 @@ pub(super) fn lead(opened: &Opened, mut diagnosis: Diagnosis) -> Result<Diagnosi
             (if hang.is_deadlock { "was deadlocked" } else { "hung" }, time(hang.for_ns));
         diagnosis.answer =
             format!("The job {what} for its last {lasted}. Before that: {}", diagnosis.answer);
-        for Finding { behind, text, .. } in &mut diagnosis.findings {
-            let Some(at) = behind else { continue };
-            *at += 1;
-            *text = text.replace(&format!("finding {at} "), &format!("finding {} ", *at + 1));
-        }
-        diagnosis.findings.insert(0, finding(hang, &opened.summary.plan));
+        put_first(hang, &opened.summary.plan, &mut diagnosis.findings);
     }
     Ok(Diagnosis { hang, ..diagnosis })
+}
+
+pub(crate) fn put_first(hang: &Hang, plan: &GraphPlan, findings: &mut Vec<Finding>) {
+    for Finding { behind, text, .. } in findings.iter_mut() {
+        let Some(at) = behind else { continue };
+        *at += 1;
+        *text = text.replace(&format!("finding {at} "), &format!("finding {} ", *at + 1));
+    }
+    findings.insert(0, finding(hang, plan));
 }
 
 fn finding(hang: &Hang, plan: &GraphPlan) -> Finding {

@@ -17,13 +17,13 @@
 mod chunks;
 mod desk;
 mod export;
-mod hang;
+pub(crate) mod hang;
 mod lengths;
 mod opened;
 mod pipe;
 mod questions;
 mod queue;
-mod route;
+pub(crate) mod route;
 mod shares;
 mod spread;
 mod tables;

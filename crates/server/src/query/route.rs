@@ -90,7 +90,7 @@ pub async fn answer<Q: Question>(
 
 /// The first answer from `servers`, of which `own` is one. The next is asked when one fails or
 /// falls silent, or is late and among the first `hedged`. It gives up once all have failed or are silent.
-async fn ask_in_turn<
+pub(crate) async fn ask_in_turn<
     T,
     A: Future<Output = Result<T, ApiError>>,
     S: Future<Output = ()>,
@@ -155,12 +155,12 @@ fn link(server: &Server, id: ServerId) -> Link {
     server.net.health(|health, now| health.link(now, id))
 }
 
-pub(super) fn is_fit(server: &Server, id: ServerId) -> bool {
+pub(crate) fn is_fit(server: &Server, id: ServerId) -> bool {
     id == server.id || server.control.catalogue().is_alive(id) && link(server, id) < Link::Silent
 }
 
 /// Resolves once another server no longer answers pings.
-pub(super) async fn silence(server: &Server, id: ServerId) {
+pub(crate) async fn silence(server: &Server, id: ServerId) {
     link_reaches(server, id, Link::Silent).await;
 }
 

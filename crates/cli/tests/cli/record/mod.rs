@@ -15,6 +15,7 @@ mod signals;
 mod threads;
 mod time;
 mod tools;
+mod watching;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;

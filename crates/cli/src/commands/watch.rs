@@ -1,0 +1,135 @@
+//! `watch`: follows a running job.
+
+use std::time::Duration;
+
+use clap::Args;
+use ripplecast_api::queries::FindingKind;
+use ripplecast_api::watch::{JobState, JobStatus};
+use ripplecast_api::{ApiError, ErrorKind, Wait, segment};
+use ripplecast_trace::RankId;
+
+use super::diagnose::{list_findings, say_exclude};
+use crate::output::units::time;
+use crate::output::{Output, Text, note, progress};
+use crate::session::Session;
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// How long the first look waits for findings that are current.
+const FIRST_WAIT_MS: u64 = 20_000;
+
+/// Follow a running job: its step and trend, what it loses now, and whether it is stuck
+///
+/// It prints each change until the job has ended, and exits with 0 in any state. With --json it
+/// prints one object a line. The findings are those of `diagnose` for the last half minute.
+#[derive(Debug, Args)]
+#[command(after_help = "Examples:
+  ripplecast watch ocean
+  ripplecast watch ocean --once --json | jq -e '.state == \"stuck\"' && scancel $JOB")]
+pub struct Watch {
+    /// The trace that the job is uploading
+    trace: String,
+    /// Look once, and exit
+    #[arg(long)]
+    once: bool,
+}
+
+impl Watch {
+    pub fn execute(self, output: Output) -> anyhow::Result<()> {
+        let session = Session::open_live()?;
+        let path = format!("/v1/traces/{}/watch", segment(&self.trace));
+        let look = |wait_ms| session.client.get::<JobStatus>(&path, &Wait { wait_ms });
+        let first_look = || loop {
+            let status = look(Some(FIRST_WAIT_MS))?;
+            // An embedded server ends with this command, so a later look would get no further.
+            let stays = self.once && session.is_embedded() && status.state != JobState::Stuck;
+            if !(stays && status.is_preparing) {
+                return Ok::<_, ApiError>(status);
+            }
+        };
+        let mut status =
+            progress::while_busy(&format!("watch {}: catching up", self.trace), first_look)?;
+        output.show(&status, describe)?;
+        while !self.once && (status.state != JobState::Ended || status.is_preparing) {
+            std::thread::sleep(LOOK_EVERY);
+            let next = match look(None) {
+                Err(error) if error.kind == ErrorKind::NotFound => {
+                    note(format!("The trace {} has been deleted.", self.trace));
+                    return Ok(());
+                }
+                Err(error) if error.is_transient() => {
+                    note(format!("warning: still trying, but {error}"));
+                    continue;
+                }
+                next => next?,
+            };
+            // Another server has just taken over.
+            if next.is_preparing && next.snapshot.is_none() && next.state == status.state {
+                status.is_preparing = true;
+                continue;
+            }
+            if news(&next) != news(&status) {
+                output.show(&next, |text, next| {
+                    text.line("");
+                    describe(text, next);
+                })?;
+            } else if headway(&next) != headway(&status) || output.json && next.run != status.run {
+                output.show(&next, brief)?;
+            }
+            status = next;
+        }
+        Ok(())
+    }
+}
+
+/// What is worth more than a line when it changes.
+fn news(status: &JobStatus) -> impl PartialEq + use<> {
+    let faults = status.findings.iter().filter(|finding| finding.kind.is_fault());
+    let mut faults: Vec<(u8, Vec<RankId>)> =
+        faults.map(|it| (it.kind as u8, it.ranks.clone())).collect();
+    faults.sort_unstable();
+    let is_final = status.snapshot.as_ref().map(|snapshot| *snapshot == status.trace);
+    (status.state, is_final, status.pause.is_some(), status.notes.len(), faults)
+}
+
+fn headway(status: &JobStatus) -> impl PartialEq + use<> {
+    (status.step, status.stuck.as_ref().or(status.pause.as_ref()).map(|it| it.waits.for_ns))
+}
+
+fn describe(text: &mut Text, status: &JobStatus) {
+    text.line(&status.answer);
+    if let Some(stuck) = &status.stuck {
+        text.gap();
+        text.hang(&stuck.waits);
+    }
+    let is_told = status.stuck.is_some()
+        && status.findings.first().is_some_and(|it| it.kind == FindingKind::Hang);
+    if status.stuck.is_some() && status.findings.len() > usize::from(is_told) {
+        text.line("In the steps before that:");
+    }
+    list_findings(text, (1..).zip(&status.findings).skip(is_told.into()), status.judged_ns);
+    say_exclude(text, &status.exclude);
+    status.notes.iter().for_each(|note| text.paragraph(note));
+    match (&status.snapshot, status.run) {
+        (Some(own), Some(run)) if *own == status.trace => text.source(run, own, None),
+        (Some(snapshot), _) => {
+            text.paragraph(&format!("From {snapshot}, {} old.", time(status.age_ns)))
+        }
+        (None, _) => {}
+    }
+}
+
+fn brief(text: &mut Text, status: &JobStatus) {
+    match (status.stuck.as_ref().or(status.pause.as_ref()), &status.trend) {
+        (Some(standstill), _) => {
+            text.line(format!("No progress for {}.", time(standstill.waits.for_ns)))
+        }
+        (None, Some(trend)) => text.line(format!(
+            "Step {}: {} a step, {:.1}% lost, {} ago.",
+            trend.judged.last_step,
+            time(trend.judged.mean_step_ns),
+            100. * status.lost_ns.0 as f64 / status.judged_ns.0.max(1) as f64,
+            time(status.age_ns)
+        )),
+        (None, None) => text.line(&status.answer),
+    }
+}

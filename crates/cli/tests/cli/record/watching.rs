@@ -1,0 +1,102 @@
+//! `watch`, on jobs that are running.
+
+use std::fs;
+use std::process::{Child, Stdio};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use super::{build, launcher};
+use crate::support::{Site, eventually, int, succeeded};
+
+fn start(site: &Site, line: &str) -> Child {
+    site.command(line).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+}
+
+/// It ends when the site's folder is removed, at the latest.
+fn record(site: &Site) -> Option<Child> {
+    fs::write(site.path("run"), "").unwrap();
+    let line = format!("--json record --name t -- {} ./told", launcher("openmpi", 3));
+    build(site, "openmpi", "told").then(|| start(site, &line))
+}
+
+fn finish(job: Child) -> Value {
+    serde_json::from_str(&succeeded("the job", job.wait_with_output().unwrap())).unwrap()
+}
+
+/// The first look that shows it.
+fn watched(site: &Site, what: &str, holds: impl Fn(&Value) -> bool) -> Value {
+    let mut look = Value::Null;
+    eventually(what, || {
+        let output = site.command("--json watch t --once").output().unwrap();
+        look = serde_json::from_slice(&output.stdout).unwrap();
+        output.status.success() && holds(&look)
+    });
+    look
+}
+
+#[test]
+fn a_rank_that_turns_slow_is_named_on_a_home_that_others_use_meanwhile() {
+    let site = Site::embedded();
+    let Some(job) = record(&site) else { return };
+    eventually("record uploads by itself", || site.text("traces").contains("uploading"));
+    watched(&site, "it has steps", |look| look["step"].as_i64() > Some(100));
+    fs::write(site.path("slow"), "").unwrap();
+    site.text("generate ring --name other --ranks 4 --steps 4");
+    let is_it = |finding: &Value| finding["kind"] == "slow" && finding["ranks"] == json!([1]);
+    let look = watched(&site, "it is named", |look| {
+        look["findings"].as_array().unwrap().iter().any(is_it)
+    });
+    assert_eq!((&look["state"], &look["stuck"]), (&json!("running"), &Value::Null));
+    let [snapshot, judged] = [&look["snapshot"], &look["trend"]["judged"]];
+    let same = format!(
+        "diagnose {} --steps {}..{}",
+        snapshot.as_str().unwrap(),
+        judged["first_step"],
+        look["step"]
+    );
+    assert_eq!(site.json(&same)["findings"], look["findings"]);
+
+    fs::remove_file(site.path("run")).unwrap();
+    let (trace, last) = (finish(job), site.json("watch t"));
+    assert_eq!(
+        [&last["state"], &last["snapshot"], &last["step"]],
+        [&json!("ended"), &json!("t"), &trace["last_step"]]
+    );
+    assert_eq!(fs::read_dir(site.path("home/recordings")).unwrap().count(), 0);
+}
+
+#[test]
+fn a_hang_is_seen_whichever_server_is_down_and_is_over_when_the_job_goes_on() {
+    let mut site = Site::cluster(3);
+    let Some(job) = record(&site) else { return };
+    watched(&site, "it has steps", |look| look["step"].is_i64());
+    fs::write(site.path("hang"), "").unwrap();
+    for server in 0..3 {
+        site.signal(server, Signal::KILL);
+        let look =
+            watched(&site, "it is stuck", |look| look["state"] == "stuck" && look["step"].is_i64());
+        assert_eq!((&look["stuck"]["ranks"], int(&look["stuck"]["waiting"])), (&json!([1]), 2));
+        assert_eq!(look["findings"][0]["kind"], "hang");
+        site.up(3);
+    }
+    fs::remove_file(site.path("hang")).unwrap();
+    watched(&site, "it runs again", |look| look["state"] == "running");
+    fs::remove_file(site.path("run")).unwrap();
+    assert_eq!(finish(job)["health"]["unmatched"], 0);
+}
+
+#[test]
+fn a_paced_job_is_followed_to_its_end_and_has_the_digest_of_one_at_once() {
+    let (site, job) =
+        (Site::embedded(), "ocean --ranks 64 --steps 300 --stall rank=7,step=270,for=1s");
+    let paced = start(&site, &format!("--json generate {job} --name t --pace-last 6s"));
+    watched(&site, "it has begun", |_| true);
+    let looks = site.text("--json watch t");
+    let last: Value = serde_json::from_str(looks.lines().last().unwrap()).unwrap();
+    assert_eq!((&last["state"], &last["run"]), (&json!("ended"), &finish(paced)["run"]));
+    site.text(&format!("generate {job} --name at-once"));
+    let [paced, at_once] = ["t", "at-once"]
+        .map(|name| site.json(&format!("run {name} --jitter share=2% --seed 1"))["digest"].clone());
+    assert!(paced.is_string() && paced == at_once);
+}

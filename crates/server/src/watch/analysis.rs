@@ -1,0 +1,78 @@
+//! What one published run says about its job's latest steps.
+
+use std::sync::Arc;
+
+use ripplecast_api::queries::{Diagnosis, DiagnosisQuery, Interval, StepTime};
+use ripplecast_api::watch::{StepSpan, Trend};
+use ripplecast_api::{ApiError, RunId};
+use ripplecast_blame::Summary;
+use ripplecast_control::Trace;
+use ripplecast_trace::Nanos;
+
+use super::pulse::time_of;
+use super::reports;
+use crate::query::{self, Opened};
+use crate::{Server, upgrade};
+
+/// A fault fills the judged steps well within a minute, and one that is over leaves them.
+const JUDGED: Nanos = Nanos(30_000_000_000);
+/// In fewer, a slow rank cannot be told from a stall.
+const FEWEST_JUDGED_STEPS: usize = 8;
+const MOST_SPANS: usize = 120;
+
+pub(super) struct Analysis {
+    pub trace: Arc<Trace>,
+    pub run: RunId,
+    pub summary: Arc<Summary>,
+    /// The time on the job's clock up to which it has all running ranks.
+    pub reached: Option<Nanos>,
+    pub trend: Option<Trend>,
+    pub diagnosis: Diagnosis,
+}
+
+impl Analysis {
+    /// Judges the last steps of a snapshot, or all of a job that `has_ended`.
+    pub async fn of(
+        server: &Arc<Server>,
+        trace: Arc<Trace>,
+        has_ended: bool,
+    ) -> Result<Self, ApiError> {
+        let run = upgrade::recorded_run(&server.control.catalogue(), &trace);
+        let run = run.ok_or_else(|| trace.error.clone().unwrap_or_else(|| trace.not_ready()))?;
+        let summary = Opened::new(server, run).await?.summary;
+        let steps = summary.steps(None).map_or(Vec::new(), |steps| steps.steps);
+        let trend = trend(&steps, if has_ended { 0 } else { first_judged(&steps) });
+        let judged = trend.as_ref().filter(|_| !has_ended).map(|trend| trend.judged);
+        let steps =
+            judged.map(|span| Interval { first: span.first_step.0, last: span.last_step.0 });
+        let diagnosis = query::ask(server, run, DiagnosisQuery { steps }).await?.body;
+        let mut reached = None;
+        if !has_ended {
+            let reports = reports::latest(server, &trace).await?;
+            let running = reports.iter().flatten().filter(|report| report.next_by.is_some());
+            reached = running.map(time_of).min();
+        }
+        Ok(Self { trace, run, summary, reached, trend, diagnosis })
+    }
+}
+
+fn first_judged(steps: &[StepTime]) -> usize {
+    let end = steps.last().map_or(Nanos::ZERO, |step| step.start_ns + step.duration_ns);
+    let recent = steps.partition_point(|step| step.start_ns + step.duration_ns <= end - JUDGED);
+    recent.min(steps.len().saturating_sub(FEWEST_JUDGED_STEPS))
+}
+
+fn span(steps: &[StepTime]) -> Option<StepSpan> {
+    let (first_step, last_step) = (steps.first()?.step, steps.last()?.step);
+    let total_ns: i64 = steps.iter().map(|step| step.duration_ns.0).sum();
+    Some(StepSpan { first_step, last_step, mean_step_ns: Nanos(total_ns / steps.len() as i64) })
+}
+
+fn trend(steps: &[StepTime], first_judged: usize) -> Option<Trend> {
+    let (before, judged) = steps.split_at(first_judged);
+    Some(Trend {
+        judged: span(judged)?,
+        before: span(before),
+        history: steps.chunks(steps.len().div_ceil(MOST_SPANS)).flat_map(span).collect(),
+    })
+}

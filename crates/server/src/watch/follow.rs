@@ -1,0 +1,172 @@
+//! Follows a job for as long as somebody asks about it.
+//!
+//! Two loops run side by side, so that a build which lags never delays the news of a hang. One reads
+//! the ranks' reports. The other takes a snapshot, waits for its run, and diagnoses its last steps.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use parking_lot::Mutex;
+use ripplecast_api::watch::{JobState, JobStatus};
+use ripplecast_api::{ApiError, SnapshotRequest, TraceId};
+use ripplecast_control::{Caller, Trace};
+use ripplecast_trace::Nanos;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::analysis::Analysis;
+use super::pulse::{Pulse, Sighting};
+use super::reports;
+use super::status::Known;
+use crate::{Server, snapshot, upgrade};
+
+const LISTEN_EVERY: Duration = Duration::from_secs(5);
+/// Snapshots are begun four times as far apart as one takes, within these limits.
+const SNAPSHOT_EVERY: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(8)];
+/// A job that is stuck sends reports, and no new steps.
+const STUCK_SNAPSHOT_EVERY: Duration = Duration::from_secs(120);
+const RETRY_EVERY: Duration = Duration::from_secs(2);
+const TICK: Duration = Duration::from_millis(250);
+/// A follower ends when it has not been asked for so long.
+const IDLE: Duration = Duration::from_secs(70);
+/// Every call waits this long for a new follower to read the reports.
+const LEAST_WAIT: Duration = Duration::from_secs(3);
+
+/// The jobs that this server follows, each with when it was last asked about.
+#[derive(Default)]
+pub(crate) struct Followers(Mutex<BTreeMap<TraceId, (watch::Receiver<Known>, Instant)>>);
+
+struct Follower {
+    server: Arc<Server>,
+    trace: TraceId,
+    known: watch::Sender<Known>,
+}
+
+fn time_of_day() -> Nanos {
+    Nanos(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as i64)
+}
+
+/// The job's status, after waiting up to `wait` for one that is prepared.
+pub(super) async fn status(
+    server: &Arc<Server>,
+    id: TraceId,
+    wait: Duration,
+) -> Result<JobStatus, ApiError> {
+    let mut known = join(server, id);
+    let status =
+        |known: &Known| Ok(known.status(server.control.catalogue().trace(id)?, time_of_day()));
+    let is_prepared = |status: JobStatus| !status.is_preparing || status.state == JobState::Stuck;
+    let _ = timeout(LEAST_WAIT, known.wait_for(|known| known.pulse.is_some())).await;
+    let _ = timeout(wait, known.wait_for(|known| status(known).map_or(true, is_prepared))).await;
+    status(&known.borrow())
+}
+
+fn join(server: &Arc<Server>, trace: TraceId) -> watch::Receiver<Known> {
+    let mut followers = server.followers.0.lock();
+    let (known, asked) = followers.entry(trace).or_insert_with(|| {
+        let (known, receiver) = watch::channel(Known::default());
+        server.spawn(Follower { server: server.clone(), trace, known }.run());
+        (receiver, Instant::now())
+    });
+    *asked = Instant::now();
+    known.clone()
+}
+
+impl Follower {
+    async fn run(self) {
+        tokio::select! {
+            () = self.leave_when_idle() => {}
+            () = self.listen() => {}
+            () = self.analyse() => {}
+        }
+    }
+
+    async fn leave_when_idle(&self) {
+        loop {
+            sleep(RETRY_EVERY).await;
+            let mut followers = self.server.followers.0.lock();
+            if self.job().is_err() || followers[&self.trace].1.elapsed() > IDLE {
+                followers.remove(&self.trace);
+                return;
+            }
+        }
+    }
+
+    fn job(&self) -> Result<Arc<Trace>, ApiError> {
+        self.server.control.catalogue().trace(self.trace).cloned()
+    }
+
+    fn is_open(&self) -> bool {
+        self.job().is_ok_and(|job| job.is_open())
+    }
+
+    async fn listen(&self) {
+        loop {
+            let (began, heard) = (time_of_day(), self.sight().await);
+            let pause = if heard.is_ok() { LISTEN_EVERY } else { RETRY_EVERY };
+            self.known.send_modify(|known| {
+                known.listening_error = heard.as_ref().err().cloned();
+                let Ok((sighting, is_recording)) = heard else { return };
+                let pulse = known.pulse.get_or_insert_with(|| Pulse::new(began, is_recording));
+                pulse.take(sighting, began..time_of_day());
+            });
+            sleep(pause).await;
+        }
+    }
+
+    async fn sight(&self) -> Result<(Sighting, bool), ApiError> {
+        let (server, job) = (&self.server, self.job()?);
+        let mut reports = Vec::new();
+        if job.is_open() {
+            reports = reports::latest(server, &job).await?;
+        }
+        // Not on the compute pool, where it would wait behind builds.
+        let sighting = tokio::task::spawn_blocking(move || Sighting::of(&reports)).await;
+        Ok((sighting.map_err(ApiError::internal)?, job.header.is_recording()))
+    }
+
+    async fn analyse(&self) {
+        // Another server's follower may have left one.
+        let left = snapshot::latest_ready(&self.server.control.catalogue(), self.trace).cloned();
+        if let Some(snapshot) = left.filter(|_| self.is_open())
+            && let Ok(analysis) = Analysis::of(&self.server, snapshot, false).await
+        {
+            self.known.send_modify(|known| known.analysis = Some(analysis));
+        }
+        loop {
+            let (began, was_open) = (Instant::now(), self.is_open());
+            let outcome = self.next_analysis(was_open).await;
+            let usual = match &outcome {
+                Err(error) if error.is_transient() => RETRY_EVERY,
+                _ => (4 * began.elapsed()).clamp(SNAPSHOT_EVERY[0], SNAPSHOT_EVERY[1]),
+            };
+            self.known.send_modify(|known| known.take(outcome, was_open));
+            let is_stuck = || self.known.borrow().pulse.as_ref().is_some_and(Pulse::is_stuck);
+            while began.elapsed() < if is_stuck() { STUCK_SNAPSHOT_EVERY } else { usual }
+                && self.is_open() == was_open
+            {
+                sleep(TICK).await;
+            }
+        }
+    }
+
+    /// None if the latest is still right.
+    async fn next_analysis(&self, is_open: bool) -> Result<Option<Analysis>, ApiError> {
+        let (server, job) = (&self.server, self.job()?);
+        let id = if is_open {
+            let request = SnapshotRequest { temporary: true, ..SnapshotRequest::default() };
+            snapshot::take(server, Caller::admin(), &job, request).await?
+        } else {
+            upgrade::start(server, &job).await?;
+            job.id
+        };
+        server.settled(|catalogue| catalogue.pending_job(catalogue.traces.get(&id)?)).await?;
+        let trace = server.control.catalogue().trace(id)?.clone();
+        let latest = self.known.borrow().analysis.as_ref().map(|analysis| analysis.run);
+        if latest.is_some() && latest == trace.recorded_run {
+            return Ok(None);
+        }
+        Analysis::of(server, trace, !is_open).await.map(Some)
+    }
+}

@@ -1,0 +1,119 @@
+//! Gathers each rank's latest report. The holders of its chunks find it, so only reports travel.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use ripplecast_api::{ApiError, TraceId};
+use ripplecast_control::Trace;
+use ripplecast_net::{Lane, Request};
+use ripplecast_store::{GROUP_RANKS, SealedTrace};
+use ripplecast_trace::{RankId, RankReport, ServerId};
+use serde::{Deserialize, Serialize};
+
+use crate::query::route::{is_fit, silence};
+use crate::{Server, snapshot};
+
+/// More than a rank fills between two reports, at ten million events a second.
+const MOST_CHUNKS_BACK: u32 = 8192;
+/// The same for a generated rank.
+const MOST_CHUNKS_PROBED: u32 = 256;
+/// If rank 0 has no report, the trace may be an import or of an earlier release, and have none at all.
+const FEW_CHUNKS_BACK: u32 = 3;
+const MOST_CHUNKS_AT_ONCE: u32 = 32;
+const RANKS_AT_ONCE: usize = 16;
+const HOLDERS_AT_ONCE: usize = 64;
+const HOLDER_PATIENCE: Duration = Duration::from_secs(10);
+
+pub(crate) type Reports = Vec<Option<RankReport>>;
+
+#[derive(Serialize, Deserialize)]
+struct FindReports {
+    trace: TraceId,
+    most_chunks: u32,
+    ranks: Vec<RankId>,
+}
+
+impl Request for FindReports {
+    const NAME: &'static str = "watch.reports";
+    const LANE: Lane = Lane::Bulk;
+    const CANCELLABLE: bool = true;
+    type Reply = Result<Reports, ApiError>;
+}
+
+pub(super) fn register(server: &Arc<Server>) {
+    server.handle(|server, _, request: FindReports| async move {
+        let trace = server.control.catalogue().trace(request.trace)?.clone();
+        request.find(&open(&server, &trace).await?).await
+    });
+}
+
+async fn open(server: &Server, trace: &Trace) -> Result<SealedTrace, ApiError> {
+    if trace.is_open() {
+        Ok(snapshot::prefix(server, trace))
+    } else {
+        server.open_trace(trace).await
+    }
+}
+
+async fn last_report(
+    trace: &SealedTrace,
+    rank: RankId,
+    most_chunks: u32,
+) -> Result<Option<RankReport>, ApiError> {
+    let chunks = trace.rank(rank).await?.chunks.len() as u32;
+    let mut end = chunks;
+    while end > chunks.saturating_sub(most_chunks) {
+        let start = end.saturating_sub((chunks - end).clamp(1, MOST_CHUNKS_AT_ONCE));
+        for chunk in trace.read(rank, start..end).await?.iter().rev() {
+            if let Some(report) = RankReport::in_chunk(&chunk.bytes).map_err(ApiError::invalid)? {
+                return Ok(Some(report));
+            }
+        }
+        end = start;
+    }
+    Ok(None)
+}
+
+impl FindReports {
+    async fn find(&self, trace: &SealedTrace) -> Result<Reports, ApiError> {
+        let each =
+            stream::iter(self.ranks.clone()).map(|rank| last_report(trace, rank, self.most_chunks));
+        each.buffered(RANKS_AT_ONCE).try_collect().await
+    }
+}
+
+/// `trace` may still be open.
+pub(crate) async fn latest(server: &Server, trace: &Trace) -> Result<Reports, ApiError> {
+    let (id, ranks) = (trace.id, trace.header.ranks);
+    let probed = if trace.header.is_recording() { MOST_CHUNKS_BACK } else { MOST_CHUNKS_PROBED };
+    let trace = &open(server, trace).await?;
+    let has_reports = last_report(trace, RankId(0), probed).await?.is_some();
+    let most_chunks = if has_reports { MOST_CHUNKS_BACK } else { FEW_CHUNKS_BACK };
+    let mut shares = BTreeMap::<ServerId, Vec<RankId>>::new();
+    for first in (0..ranks).step_by(GROUP_RANKS as usize) {
+        let holder = trace.holders(RankId(first)).into_iter().find(|&id| is_fit(server, id));
+        let group = (first..ranks).take(GROUP_RANKS as usize).map(RankId);
+        shares.entry(holder.unwrap_or(server.id)).or_default().extend(group);
+    }
+    let ask = |(holder, ranks)| async move {
+        let request = FindReports { trace: id, most_chunks, ranks };
+        if holder != server.id {
+            let reply = tokio::select! {
+                reply = server.net.call(holder, &request, HOLDER_PATIENCE) => reply.ok(),
+                () = silence(server, holder) => None,
+            };
+            if let Some(Ok(reports)) = reply {
+                return Ok((request.ranks, reports));
+            }
+        }
+        request.find(trace).await.map(|reports| (request.ranks, reports))
+    };
+    let mut found = stream::iter(shares).map(ask).buffer_unordered(HOLDERS_AT_ONCE);
+    let mut all = vec![None; ranks as usize];
+    while let Some((ranks, reports)) = found.try_next().await? {
+        ranks.into_iter().zip(reports).for_each(|(rank, report)| all[rank.index()] = report);
+    }
+    Ok(all)
+}
