@@ -1,6 +1,6 @@
 //! How large a loss must be for `why` and `stalls` to show it. Bounds decide nothing about what is true.
 
-use ripplecast_sim::loss::thresholds::FEWEST;
+use ripplecast_sim::loss::thresholds::{DEVIATIONS, FEWEST, MOST_SCATTER};
 use ripplecast_sim::loss::{Delay, LossTable, StepReference, TimeKind};
 use ripplecast_tile::Phase;
 use ripplecast_trace::RankId;
@@ -13,6 +13,8 @@ use crate::stats::median_ns;
 
 /// A loss is notable at so many times what the median rank loses at worst.
 const HICCUPS: i64 = 3;
+/// A step is not healthy once it lost one part in so many, whatever the machine's hiccups.
+const ASKED_PARTS: i64 = 8;
 /// What all steps but one in so many lose is the job's routine, whichever rank loses it.
 const ROUTINE_PARTS: usize = 5;
 /// The graph's build seeks no partner for a shorter excess in a call, so it may well be a wait.
@@ -90,6 +92,14 @@ impl Bounds {
         }
     }
 
+    /// Those for a step that is asked about. A hiccup is no origin, but a short step that it made clearly
+    /// longer is not healthy.
+    pub fn when_asked(self, summary: &Summary, step: usize) -> Self {
+        let notable_ns =
+            self.notable_ns.min(summary.lengths.usual_ns / ASKED_PARTS).max(self.lasting_ns);
+        Self { notable_ns, ..self }.in_step(summary, step)
+    }
+
     /// Whether a loss stands out from one that nearly all steps have.
     pub fn is_beyond(&self, routine_ns: i64, ns: i64) -> bool {
         ns >= self.notable_ns + routine_ns + routine_ns / 2
@@ -97,6 +107,19 @@ impl Bounds {
 }
 
 impl Incident<'_> {
+    /// Whether it is twice what the table lets pass as scatter. Of many cells a few pass that by chance.
+    pub fn is_clear(&self, table: &LossTable) -> bool {
+        let share = (2. * table.bound.share).min(DEVIATIONS * MOST_SCATTER);
+        self.size_ns() as f64 >= share * self.entries[0].reference_ns() as f64
+    }
+
+    /// Whether it is named though a replay gives nothing back: if it is clear, or its step is longer too.
+    pub fn needs_no_gain(&self, summary: &Summary, table: &LossTable) -> bool {
+        let step = summary.group().step_index(self.phase);
+        self.is_clear(table)
+            || step.is_some_and(|step| 3 * summary.lengths.excess_ns(step) >= self.size_ns())
+    }
+
     /// Whether it is slow calls that no rank stands behind. A rank does not freeze in one call after
     /// another, the first step makes connections, and estimated clocks leave their errors in calls.
     pub fn is_network(&self, summary: &Summary, table: &LossTable) -> bool {

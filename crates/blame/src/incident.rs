@@ -72,6 +72,13 @@ impl<'a> Entry<'a> {
         }
     }
 
+    pub fn reference_ns(self) -> i64 {
+        match self {
+            Self::Delay(delay) => delay.reference.ns / i64::from(delay.steps()),
+            Self::Slowdown(slowdown, _) => slowdown.usual.ns,
+        }
+    }
+
     pub fn pieces(self) -> u64 {
         match self {
             Self::Delay(delay) => delay.spent.pieces / u64::from(delay.steps()),

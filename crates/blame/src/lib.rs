@@ -20,6 +20,7 @@ mod read_ahead;
 mod retime;
 mod rhythm;
 mod run;
+mod slow;
 mod stalls;
 mod stats;
 mod steps;

@@ -163,26 +163,22 @@ impl Run {
         let (summary, steps) = (&*self.summary, self.summary.step_indices(query.steps)?);
         let table = self.losses()?;
         let mut listing = Listing::new(self, &table, steps.clone())?;
-        listing.add_others(steps)?;
+        listing.add_others(steps.clone())?;
         let mut found = summary.list(query, listing.items.clone(), |what| listing.explain(what))?;
         found.slow_ranks = summary.always_slow(&table);
         let slow = words::always_slow(&summary.plan, &found.slow_ranks)
             .map(|text| format!("Throughout the run, {text}."));
         found.notes.splice(..0, slow);
         found.notes.extend(listing.heavier_note());
+        found.notes.extend(listing.slight_note(steps));
         found.notes.extend(listing.outside_notes().filter(|_| query.steps.is_none()));
         Ok(found)
     }
 
     /// The steps that an entry of `stalls` is about, or stands for.
     pub(crate) fn stalled_steps(&self) -> Result<BTreeSet<usize>> {
-        let (table, mut steps) = (self.losses()?, BTreeSet::new());
-        for item in Listing::new(self, &table, 0..self.summary.group().steps.len())?.items {
-            if let What::Step(step, alike) = item.what {
-                steps.extend(alike.into_iter().map(|(step, _)| step).chain([step]));
-            }
-        }
-        Ok(steps)
+        let table = self.losses()?;
+        Ok(Listing::new(self, &table, 0..self.summary.group().steps.len())?.listed_steps())
     }
 }
 
@@ -267,7 +263,7 @@ impl<'a> Listing<'a> {
         // The first step also holds a pipeline's fill, and some step of many is the longest by a little.
         let is_plain = is_long
             && !is_heavier
-            && (step > 0 && excess_ns >= 2 * bound_ns || 2 * stall_ns >= excess_ns);
+            && (step > 0 && 2 * excess_ns >= 3 * bound_ns || 2 * stall_ns >= excess_ns);
         let lost_ns = if is_plain && (!is_lost || excess_ns > 2 * replayed_ns) {
             excess_ns
         } else if is_lost {
@@ -323,8 +319,10 @@ impl<'a> Listing<'a> {
             .any(|it| !it.column.kind.is_call() && is_doubted(it.rank, it.step_ns()))
         {
             let stall = Incident::all_in(table, phase).into_iter().find(|it| !it.may_be_waiting());
-            let stall =
-                stall.filter(|it| it.rank.is_some_and(|rank| is_doubted(rank, it.size_ns())));
+            let stall = stall.filter(|it| {
+                it.needs_no_gain(summary, table)
+                    && it.rank.is_some_and(|rank| is_doubted(rank, it.size_ns()))
+            });
             self.items
                 .extend(stall.map(|it| Item { excess_ns: it.size_ns(), what: What::Work(it) }));
         }
@@ -342,7 +340,11 @@ impl<'a> Listing<'a> {
             step - last <= near
                 && (lost_ns.max(last_ns) as f64) < OTHER_KIND * lost_ns.min(last_ns) as f64
         };
+        // The first steps of a drift may be long before the table has it.
+        let unbooked = self.series.entry(Whose::Program).or_default();
+        let onset = unbooked.pop_if(|it| whose == Whose::Nobody && it[0].0 + it.len() == step);
         let all = self.series.entry(whose).or_default();
+        all.extend(onset);
         match all.iter_mut().rev().take(NEAR_STEPS).find(goes_on) {
             Some(series) => series.push((step, lost_ns)),
             None => all.push(vec![(step, lost_ns)]),
@@ -353,7 +355,8 @@ impl<'a> Listing<'a> {
     /// A few stalls in a row are listed one by one.
     fn add_series(&mut self) {
         let (lengths, least_ns) = (&self.run.summary.lengths, self.bounds.notable_ns);
-        let shared_ns = (2 * lengths.scatter_ns.max(least_ns)).min(notable_ns(lengths.usual_ns));
+        let shared_ns =
+            (3 * lengths.scatter_ns.max(least_ns) / 2).min(notable_ns(lengths.usual_ns));
         for (whose, all) in std::mem::take(&mut self.series) {
             for series in all {
                 let &(worst, excess_ns) =
@@ -447,7 +450,8 @@ impl<'a> Listing<'a> {
         let has_cost =
             4 * lost_ns.min(if peers.has_steps { i64::MAX } else { self.lost_by_group() })
                 >= size_ns
-                && (lost_ns <= 8 * size_ns || size_ns >= notable_ns(peers.step_ns));
+                && (lost_ns <= 8 * size_ns && incident.is_clear(self.table)
+                    || size_ns >= notable_ns(peers.step_ns));
         let least_ns = match self.run.summary.lengths.usual_step {
             Some(_) => self.bounds.notable_ns,
             None => peers.least_ns,
@@ -472,6 +476,41 @@ impl<'a> Listing<'a> {
             }
             What::Work(incident) => self.run.explain_incident(losses, incident),
         }
+    }
+
+    fn listed_steps(&self) -> BTreeSet<usize> {
+        let mut steps = BTreeSet::new();
+        for item in &self.items {
+            if let What::Step(step, alike) = &item.what {
+                steps.extend(alike.iter().map(|&(step, _)| step).chain([*step]));
+            }
+        }
+        steps
+    }
+
+    /// On the other steps that `why` would call long. The first may hold a pipeline's fill.
+    fn slight_note(&self, steps: Range<usize>) -> Option<String> {
+        let (summary, listed) = (&*self.run.summary, self.listed_steps());
+        let excess_ns = |step: &usize| summary.lengths.excess_ns(*step);
+        let slight = Vec::from_iter(steps.filter(|step| {
+            let least_ns = self.bounds.when_asked(summary, *step).notable_ns;
+            *step > 0
+                && excess_ns(step) >= summary.lengths.bound_ns(*step, least_ns)
+                && !listed.contains(step)
+                && self.heavier.binary_search(step).is_err()
+        }));
+        let worst = slight
+            .iter()
+            .copied()
+            .max_by_key(excess_ns)
+            .filter(|_| self.has_steps(summary.group_index))?;
+        Some(format!(
+            "Too slight to list: {} longer than usual, by {} in all. The longest is step {}, by {}.",
+            counted(slight.len() as u64, "step"),
+            time(Nanos(slight.iter().map(excess_ns).sum())),
+            summary.group().steps[worst],
+            time(Nanos(excess_ns(&worst)))
+        ))
     }
 
     fn heavier_note(&self) -> Option<String> {

@@ -71,7 +71,7 @@ impl Run {
         whole: bool,
     ) -> Result<Why> {
         let phase = self.summary.phase(step)?;
-        let losses = (losses.0, losses.1.in_step(&self.summary, self.summary.step_index(phase)));
+        let losses = (losses.0, losses.1.when_asked(&self.summary, self.summary.step_index(phase)));
         let target = match (rank.map(|rank| self.summary.rank(rank)).transpose()?, at) {
             (Some(rank), Some(at)) => Target::wait_near(self, phase, rank, at.0)?,
             (Some(rank), None) => Target::longest_wait(self, losses.0, (rank, phase))?,
@@ -290,6 +290,10 @@ impl<'a> Search<'a> {
             if let (Some(wait), Verdict::Healthy) = (target.wait, why.verdict) {
                 self.measure_wait(why, wait.rank)?;
             }
+            if why.verdict == Verdict::Healthy {
+                // A delay that nearly every step has is no origin, and may gain more than the usual least.
+                why.least_gain_ns = why.least_gain_ns.max(Nanos(self.best_gain_ns() + 1));
+            }
             if let (Some(wait), true) = (target.wait, whole) {
                 chain::trace_without_origin(run, why, &self.path, wait.rank);
             }
@@ -342,8 +346,11 @@ impl<'a> Search<'a> {
             slow.extend(causes.into_iter().filter(|_| is_long));
             (Verdict::AlwaysSlow, slow)
         } else if !is_long && !is_slowed && lost_ns < self.bounds.notable_ns {
-            self.bottleneck()
-                .map_or((Verdict::Healthy, Vec::new()), |it| (Verdict::NoSingleOrigin, vec![it]))
+            match (self.bottleneck(), self.uneven_load()) {
+                (Some(cause), _) => (Verdict::NoSingleOrigin, vec![cause]),
+                (_, Some(cause)) => (Verdict::Imbalance, vec![cause]),
+                _ => (Verdict::Healthy, Vec::new()),
+            }
         } else if !is_long
             && is_delay(&causes[0])
             && self.bounds.routine_ns >= self.bounds.notable_ns / 2

@@ -204,7 +204,7 @@ impl<'a> Search<'a> {
                 if is_twins || finding.gain_ns >= bounds.single_ns.max(finding.excess_ns / 4) {
                     return Ok(Some(finding));
                 }
-                if !incident.may_be_waiting() {
+                if !incident.may_be_waiting() && incident.needs_no_gain(summary, table) {
                     self.absorbed.get_or_insert(finding);
                 }
             }
@@ -264,8 +264,9 @@ impl<'a> Search<'a> {
                 };
                 // A rank without steps has its calls in one sum, which does not say when they were slow.
                 let (summary, table) = (&self.run.summary, self.table);
+                let first = incident.entries[0].rank();
                 let is_sum =
-                    incident.is_in_calls() && rank.is_some_and(|it| !table.peers_of(it).has_steps);
+                    incident.is_in_calls() && first.is_some_and(|it| !table.peers_of(it).has_steps);
                 let mut now = self.ledger.incidents(self.target.phase).iter();
                 if incident.size_ns() < least_ns
                     || self.priced.iter().any(has_it)

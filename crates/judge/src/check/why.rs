@@ -82,6 +82,10 @@ impl Checker<'_> {
         if why["verdict"] == "healthy" {
             let is_within = excess_ns == 0 || excess_ns < int(&why["bound_ns"]);
             self.hold(Claim::Bound, is_within, || format!("it is over its bound: {answer}"));
+            let gains_less = |origin: &Value| int(&origin["gain_ns"]) < int(&why["least_gain_ns"]);
+            self.hold(Claim::Bound, list(&why["runners_up"]).iter().all(gains_less), || {
+                format!("a runner-up gains more: {answer}")
+            });
         }
         let has_origin = why["origin"].is_object() == (why["verdict"] == "origin");
         self.hold(Claim::Words, has_origin, || {

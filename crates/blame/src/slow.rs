@@ -1,0 +1,104 @@
+//! Ranks that take longer than the others throughout, as causes of `why` and `stalls`.
+
+use std::cmp::Reverse;
+
+use ripplecast_sim::loss::thresholds::{FEWEST, LEAST_SHARE};
+use ripplecast_sim::loss::{LossTable, PeerGroup, TimeKind};
+use ripplecast_tile::RegionId;
+use ripplecast_trace::{Nanos, RankId};
+
+use crate::answer::{Cause, CauseKind};
+use crate::{Summary, evidence};
+
+impl Summary {
+    pub(crate) fn cause(
+        &self,
+        kind: CauseKind,
+        (rank, region): (RankId, RegionId),
+        [spent_ns, excess_ns]: [i64; 2],
+    ) -> Cause {
+        Cause {
+            kind,
+            region: self.region_name(region).to_owned(),
+            region_path: self.region_path(region).to_owned(),
+            rank,
+            node: self.plan.node_of(rank).id,
+            ranks: 1,
+            excess_ns: Nanos(excess_ns),
+            spent_ns: Nanos(spent_ns),
+            reference_ns: Nanos(spent_ns - excess_ns),
+            evidence: Vec::new(),
+            events: 0,
+            usual_events: 0,
+        }
+    }
+
+    /// The ranks that stand out throughout, slowest first, each with its excess in one step.
+    pub(crate) fn always_slow(&self, table: &LossTable) -> Vec<Cause> {
+        let slow = table.slow_ranks();
+        let cause =
+            |&rank: &RankId| Some(Cause { ranks: slow.len() as u32, ..self.level(table, rank)? });
+        let mut all = Vec::from_iter(slow.iter().filter_map(cause));
+        if all.is_empty() {
+            all.extend(self.lone_bottleneck(table));
+        }
+        all.sort_by_key(|cause| Reverse(cause.excess_ns));
+        all
+    }
+
+    /// What a rank's levels add to one step.
+    pub(crate) fn level(&self, table: &LossTable, rank: RankId) -> Option<Cause> {
+        let levels = table.levels_of(rank);
+        let most = levels.iter().max_by_key(|level| level.excess_ns)?;
+        let steps = match table.peers_of(rank).has_steps {
+            true => table
+                .phases_of(&self.plan, most)
+                .iter()
+                .map(|it| f64::from(it.end().0 - it.start().0 + 1))
+                .sum(),
+            // Its level is of the whole run, which is as long as so many mean steps.
+            false => {
+                let lengths_ns = Vec::from_iter(self.outline.step_durations(self.group()));
+                let mean_ns = lengths_ns.iter().map(|ns| ns.0 as f64).sum::<f64>()
+                    / lengths_ns.len().max(1) as f64;
+                if mean_ns > 0. { self.outline.total().0 as f64 / mean_ns } else { 1. }
+            }
+        };
+        let sums_ns =
+            [levels.iter().map(|it| it.spent.ns).sum(), levels.iter().map(|it| it.excess_ns).sum()];
+        let a_step_ns = sums_ns.map(|ns: i64| (ns as f64 / steps.max(1.)) as i64);
+        Some(Cause {
+            evidence: levels
+                .iter()
+                .map(|level| evidence::of_level((&self.plan, table), level))
+                .collect(),
+            ..self.cause(CauseKind::AlwaysSlow, (rank, most.column.region), a_step_ns)
+        })
+    }
+
+    /// A rank whose compute lies in other regions than anybody else's has no peers. If it makes only the
+    /// calls of most ranks, and works longer than they do, it is slow all the same.
+    fn lone_bottleneck(&self, table: &LossTable) -> Option<Cause> {
+        let roles = table.peers.iter().filter(|it| it.group == self.group_index && it.has_steps);
+        let most =
+            roles.clone().max_by_key(|it| it.ranks.len()).filter(|it| it.ranks.len() >= FEWEST)?;
+        let lone = roles.max_by_key(|it| it.step_ns).filter(|it| it.ranks.len() == 1)?;
+        let totals = |peers: &PeerGroup, kind: TimeKind| {
+            table.totals[peers.ranks[0].index()]
+                .iter()
+                .filter(move |(column, _)| column.kind == kind)
+        };
+        let is_alike = totals(lone, TimeKind::Calls)
+            .all(|own| totals(most, TimeKind::Calls).any(|it| it.0 == own.0));
+        let (column, _) = totals(lone, TimeKind::Compute).max_by_key(|(_, amount)| amount.ns)?;
+        let excess_ns = lone.step_ns - most.step_ns;
+        let stands_out = excess_ns as f64 >= 2. * LEAST_SHARE * most.step_ns as f64;
+        (is_alike && stands_out).then(|| {
+            self.cause(
+                CauseKind::Bottleneck,
+                (lone.ranks[0], column.region),
+                [lone.step_ns, excess_ns],
+            )
+        })
+    }
+}
