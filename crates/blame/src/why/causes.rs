@@ -16,7 +16,7 @@ use super::ledger::{Heading, Ledger, Share, on_path};
 use super::search::Search;
 use super::target::Target;
 use crate::Result;
-use crate::answer::{Cause, CauseKind};
+use crate::answer::{Cause, CauseKind, GainTo};
 use crate::incident::Entry;
 use crate::path::Piece;
 
@@ -219,6 +219,13 @@ impl<'a> Search<'a> {
                 usual_events: usual.events,
                 ..on_path
             });
+        }
+        // Where losses explain the excess, other ranks' ordinary work has only replaced the usual path's.
+        let lost = causes.iter().filter(|it| is_loss(it.kind)).map(|it| it.excess_ns.0);
+        let gain_ns = origin.filter(|it| it.gain_to != GainTo::Run).map_or(0, |it| it.gain_ns);
+        let others_ns = self.priced.iter().map(|it| it.gain_ns.max(0)).sum();
+        if 4 * (gain_ns + lost.sum::<i64>().max(others_ns)) >= 3 * wanted_ns {
+            causes.retain(|cause| cause.kind != CauseKind::Bottleneck);
         }
         self.trace_back(&mut causes, origin, wanted_ns);
         causes.sort_by_key(|cause| Reverse(cause.excess_ns));

@@ -3,6 +3,10 @@
 //! The [`ledger`] looks the path up in the table, and the [`search`] prices what it met by a replay.
 //! For an origin, [`wave`] finds its victims and [`chain`] the waits between them. [`causes`] says where
 //! the rest of the time went.
+//!
+//! A step is healthy only by measurement: it is within its bound of the usual one, and no delay that
+//! touches it has a cost, or a cost that a replay could have missed. A wait is held to its rank's
+//! longest in the usual step. The wire crate describes each field, and [`crate::bounds`] each bound.
 
 mod causes;
 mod chain;
@@ -151,7 +155,7 @@ impl<'a> Search<'a> {
         is_enough.then(|| self.priced.remove(0))
     }
 
-    /// A polling loop that ends late only passes on a wait, so the origin is the largest stall that the
+    /// A polling loop that ends late only passes on a wait, so the origin is the latest stall that the
     /// path met before it. A replay keeps the pauses, and need not give that stall's cost back.
     fn take_stall_before_polling(&mut self, polled_ns: i64) -> Option<Finding<'a>> {
         let stalls = self.priced.iter().enumerate().filter(|(_, it)| {
@@ -160,8 +164,8 @@ impl<'a> Search<'a> {
                 && it.excess_ns >= self.bounds.single_ns.max(polled_ns / BACK_OFF_PARTS)
                 && self.bounds.is_beyond(self.bounds.routine_ns, it.excess_ns)
         });
-        let (at, _) =
-            stalls.max_by_key(|(_, it)| (it.piece.phase == self.target.phase, it.excess_ns))?;
+        let (at, _) = stalls
+            .max_by_key(|(_, it)| (self.run.summary.phase_start(it.piece.phase), it.excess_ns))?;
         Some(self.priced.remove(at))
     }
 
@@ -194,15 +198,10 @@ impl<'a> Search<'a> {
         if is_open(self, 2) {
             self.look_before(wanted_ns)?;
         }
-        let overslept = |it: &Finding| it.is_undecided() && it.piece.may_have_overslept();
-        if is_open(self, 3) || self.priced.first().is_some_and(overslept) {
+        if is_open(self, 3) {
             self.compare_ends()?;
         }
-        let origin = self.take_origin();
-        if let Some(polled) = origin.as_ref().filter(|it| overslept(it)) {
-            return Ok(self.take_stall_before_polling(polled.excess_ns).or(origin));
-        }
-        match origin {
+        match self.take_origin() {
             None if self.target.wait.is_none() => match self.look_beside()? {
                 None => self.look_at_other_model(),
                 beside => Ok(beside),

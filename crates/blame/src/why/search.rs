@@ -145,7 +145,10 @@ impl<'a> Search<'a> {
     pub fn doubt(&self, finding: &Finding) -> Option<GainDoubt> {
         let polls = || self.path.iter().any(|piece| piece.is_pause).then_some(GainDoubt::Polling);
         let doubt = || self.run.summary.gain_doubt(self.table, finding.rank()).or_else(polls);
-        (2 * finding.gain_ns < finding.excess_ns && !finding.entries.is_empty()).then(doubt)?
+        let explains = finding.gain_to != GainTo::Run
+            && 4 * finding.gain_ns >= 3 * self.target.excess_ns().max(self.bounds.single_ns);
+        (2 * finding.gain_ns < finding.excess_ns && !explains && !finding.entries.is_empty())
+            .then(doubt)?
     }
 
     /// Prices the largest incidents of the step, and of other ranks at the same time, on the whole run.
@@ -269,6 +272,7 @@ impl<'a> Search<'a> {
                     incident.is_in_calls() && first.is_some_and(|it| !table.peers_of(it).has_steps);
                 let mut now = self.ledger.incidents(self.target.phase).iter();
                 if incident.size_ns() < least_ns
+                    || incident.is_in_calls() && share.piece.may_have_overslept()
                     || self.priced.iter().any(has_it)
                     || incident.is_network(summary, table)
                     || is_sum && now.any(|it| it.rank.is_none() && it.is_network(summary, table))
@@ -279,7 +283,8 @@ impl<'a> Search<'a> {
             }
             _ => return Ok(false),
         };
-        self.priced.extend(finding);
+        self.priced
+            .extend(finding.filter(|it| !(it.is_undecided() && it.piece.may_have_overslept())));
         self.priced.sort_by_key(|finding| Reverse(finding.gain_ns));
         Ok(true)
     }
@@ -321,7 +326,10 @@ impl<'a> Search<'a> {
                 Ok(2 * located.piece(run)?.within_ns(&(alone.piece.start_ns..alone.piece.end_ns))
                     > size_ns)
             };
-            let is_alike = other.entries[0].column() == incident.entries[0].column();
+            let is_alike = other.entries.iter().any(|it| {
+                it.column() == incident.entries[0].column()
+                    && 2 * it.excess_ns() >= other.entries[0].excess_ns()
+            });
             if is_alike && table.peers_of(rank).has_steps || is_beside()? {
                 together.push(other);
             }
@@ -336,14 +344,8 @@ impl<'a> Search<'a> {
     /// Calls may have been late because of a stall shortly before, by a way that no edge shows.
     fn add_rivals(&mut self, finding: &mut Finding) {
         let (plan, phase) = (&self.run.summary.plan, finding.piece.phase);
-        // A polling loop that backs off pauses longer after a longer wait, and so makes more of a stall.
-        let (steps, least_ns) = match finding.piece.may_have_overslept() {
-            true => (WAKE_STEPS, self.bounds.notable_ns.max(finding.excess_ns / SLIGHT_PARTS)),
-            false => (
-                if plan.clocks_are_estimated { WAKE_STEPS } else { FEWEST as u32 - 1 },
-                finding.excess_ns / 4 * 3,
-            ),
-        };
+        let steps = if plan.clocks_are_estimated { WAKE_STEPS } else { FEWEST as u32 - 1 };
+        let least_ns = finding.excess_ns / 4 * 3;
         let first =
             phase.0.saturating_sub(steps).max(plan.groups[plan.group_at(phase)].start_up.0 + 1);
         let (summary, Piece { start_ns, end_ns, .. }) = (&self.run.summary, finding.piece);

@@ -7,11 +7,13 @@ use ripplecast_trace::RankId;
 use super::entries::Pace;
 use super::peers::PeerGroup;
 use super::stats::median;
-use super::thresholds::{DEVIATIONS, FEWEST, KNOWN_ERROR, LEAST_SHARE, WIDE_GAP};
+use super::thresholds::{DEVIATIONS, FEWEST, KNOWN_ERROR, LEAST_SHARE, SPIKE, WIDE_GAP};
 
 /// Of some paces, the upper ones that stand out: beyond the spread of those below and clear of them, or by
 /// a wide gap. Each is known to within `error`.
 fn outliers<T>(mut all: Vec<(f64, T)>, error: f64) -> impl Iterator<Item = T> {
+    // A rank with far less work, such as a master, says nothing about the spread of the others.
+    all.retain(|(pace, _)| SPIKE * pace >= 1.);
     all.sort_by(|left, right| left.0.total_cmp(&right.0));
     // The largest of n normal values lies about sqrt(2 ln n) deviations out.
     let deviations = DEVIATIONS.max(1.5 + (2. * libm::log(all.len() as f64)).sqrt());
