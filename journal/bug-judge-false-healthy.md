@@ -1,6 +1,11 @@
 # A step that lost time is healthy, or its stall is not listed
 
-**Open, and more frequent** since [the rebuild on the loss table](why-on-the-loss-table.md), which dropped most of the fixes below as rules for one case.
+**Fixed,** by [naming what was measured](measured-before-replayed.md). The seeds below are right, in
+`judged::delays_that_a_replay_of_the_step_does_not_show_are_named`, or state their loss and name no rank, with the undecided ones.
+2101925 and 8300034 make no false statement: `judged::a_stall_in_a_healthy_step_lies_within_the_bounds_that_the_answer_states`.
+The rest is how it stood before.
+
+It was more frequent since [the rebuild on the loss table](why-on-the-loss-table.md), which dropped most of the fixes below as rules for one case.
 9001536 is mended. These miss, and all but the first row were right or undecided in 0.4.0:
 
 | Seeds | Cause |
@@ -54,5 +59,3 @@ A trace whose estimated clocks left many calls to be shifted may get other times
 
 Also undone: candidates for a wait of any length after loops overslept. In 3,000 fresh programs, nine healthy waits became undecided, eight of which were at most 5% longer than without the fault.
 And doubting the slack for any notable stall: under drift, a slow rank's hiccup of 71 us became the origin of a step, and so did 0.6 ms in a step that a filling pipeline made 28 ms longer.
-
-**Expected failure.** `known_issues::judge_false_healthy`, in `crates/blame`.

@@ -1,8 +1,8 @@
 # `stalls` or `why` blames an innocent rank
 
-**Open for jobs that poll, and for pipelines.** In 8200012 and 8200149, a polling loop's pause after a small stall is charged to the rank that polled. They are the expected failure
-`known_issues::judge_wrong_rank`, in `crates/blame`.
-Two pipelines are not traced, and have no test: 8300166 without regions lists 13 us of a clean rank, and 8300268 puts a node's slight stretch on rank 28.
+**Fixed,** by [naming what was measured](measured-before-replayed.md). In 8200012 and 8200149, a polling loop's pause after a small stall was
+charged to the rank that polled. 8300166 without regions listed 13 us of a clean rank, and 8300268 put a node's slight stretch in a pipeline on rank 28.
+They run with 9000920 in `judged::delays_that_a_replay_of_the_step_does_not_show_are_named`.
 
 The earlier seeds are fixed by [the rebuild on the loss table](why-on-the-loss-table.md), which has the scores on fresh seeds. 2100799 and 9001429 now run with those that were once missed.
 The rest is how it stood in 0.4.0.

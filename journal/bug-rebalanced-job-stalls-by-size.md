@@ -43,3 +43,8 @@ rows. With [the loss table](loss-table.md) `diagnose` says that it computed 15% 
 cause and no host to exclude. Loads that move among many ranks are one imbalance. Tests:
 `statements::twins_of_load_and_pace_get_one_statement_with_no_cause`,
 `statements::loads_that_travel_or_drift_between_deals_are_one_line_of_imbalance`.
+
+**The peaks are twins too.** A load that drifts up until a deal and a core that slows down until then are the same rows. `stalls` says by how
+much the rank exceeded its peers, with no cause, and a replay confirms each gain. A run of steps now stays one entry while its node has a delay of
+half the worst, so 120 steps with six deals have at most ten entries, where they had 61. Test:
+`moving::twins_of_a_drifting_load_and_a_drifting_pace_get_a_few_true_stalls_with_no_cause`.

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use ripplecast_blame::answer::CauseKind;
 use ripplecast_judge::{Answers, Case, Checker, Counts, FalseClaim, Mark, Marked, Mixed, Outcome};
 use ripplecast_judge::{Price, Report, Size, examine, trial};
 use serde_json::{Value, json};
@@ -187,6 +188,20 @@ fn a_stall_in_a_healthy_step_lies_within_the_bounds_that_the_answer_states() {
         assert!(
             figure("excess_ns") < figure("bound_ns") && f64::from(stall_ns) < unseen_ns,
             "{why}"
+        );
+    }
+}
+
+/// The judge counts it as a wrong rank in the step after a stall. The job without the stall is its twin.
+#[test]
+fn the_heavier_of_two_models_is_the_bottleneck_of_a_usual_step_with_or_without_a_fault() {
+    let case = Case::simulated(41003505);
+    for run in [&case.disturbed, &case.undisturbed] {
+        let why = Built::new(&run.table.import().unwrap()).why(9);
+        assert!(why.origin.is_none() && why.excess_ns < why.bound_ns, "{why:?}");
+        assert!(
+            why.causes[0].kind == CauseKind::Bottleneck && why.causes[0].rank.0 >= 58,
+            "{why:?}"
         );
     }
 }
