@@ -19,9 +19,12 @@ use crate::{Mend, Result};
 
 /// A doubt of under one part in so many of the gain gives no range.
 const SURE_PARTS: i64 = 20;
-/// Any replay may be off by one part in so many, and one beside a slower network by more.
+/// Any replay may be off by one part in so many.
 const ERROR_PARTS: i64 = 10;
-const NETWORK_PARTS: i64 = 4;
+/// The low end has more room, since no replay has the waits and transfers that a mend uncovers.
+const LOW_PARTS: i64 = 6;
+/// Beside a slower network, those may take this part of the gain.
+const NETWORK_PARTS: i64 = 7;
 /// With the oversleeping that it sets off, a loss costs at most so many times its excess.
 const AMPLIFIED: i64 = 3;
 
@@ -122,11 +125,14 @@ impl Pricer<'_> {
                 ],
             });
         }
-        let (Some(&least_ns), Some(&most_ns)) = (ends_ns.iter().min(), ends_ns.iter().max()) else {
+        if ends_ns.is_empty() {
             return Ok(None);
-        };
-        let error_ns = gain_ns.abs() / ERROR_PARTS;
-        let least_ns = (least_ns - least_ns.abs() / SURE_PARTS).min(gain_ns - error_ns);
-        Ok(Some([least_ns, (most_ns + most_ns / SURE_PARTS).max(gain_ns + error_ns)].map(Nanos)))
+        }
+        let [least_ns, most_ns] =
+            [i64::min, i64::max].map(|pick| ends_ns.iter().copied().fold(gain_ns, pick));
+        Ok(Some(
+            [least_ns - least_ns.abs() / LOW_PARTS, most_ns + most_ns.abs() / ERROR_PARTS]
+                .map(Nanos),
+        ))
     }
 }

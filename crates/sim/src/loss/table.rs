@@ -16,7 +16,7 @@ use super::mend::kept;
 use super::outliers::slow_ranks;
 use super::peers::PeerGroup;
 use super::references::{Median, Medians, SeriesKey, in_steps, is_rare, median_in};
-use super::thresholds::{DEVIATIONS, FEWEST, LEAST_SHARE, RARE_STEPS, USUAL_PARTS};
+use super::thresholds::{DEVIATIONS, FEWEST, LEAST_SHARE, RARE_STEPS, SPIKE, USUAL_PARTS};
 use super::usual;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -158,7 +158,11 @@ impl LossTable {
     /// The crest of a load that travels has a level, where the ranks beside it have delays that come to as much.
     fn without_crests(&self, mut slow: Vec<RankId>) -> Vec<RankId> {
         let mut paces = self.paces.clone();
-        for delay in self.delays.iter().filter(|delay| delay.column.kind == TimeKind::Compute) {
+        let is_load = |it: &&Delay| {
+            it.column.kind == TimeKind::Compute
+                && (it.spent.ns as f64) < SPIKE * it.reference.ns as f64
+        };
+        for delay in self.delays.iter().filter(is_load) {
             paces[delay.rank.index()].spent_ns += delay.spent.ns;
             paces[delay.rank.index()].expected_ns += delay.reference.ns;
         }
