@@ -82,13 +82,6 @@ pub(super) fn saving_without(
     let mut lost = lost.peekable();
     let farm = Some(table.peers_of(lost.peek()?.0)).filter(|peers| peers.master.is_some())?;
     let was = Vec::from_iter(farm.ranks.iter().map(|&rank| Worker::new(table, rank)));
-    // Workers of unlike paces that all did as many tasks were not dealt them as they became free.
-    let [quickest_ns, slowest_ns] =
-        [f64::min, f64::max].map(|pick| was.iter().map(|it| it.task_ns).fold(was[0].task_ns, pick));
-    let is_uneven = was[0].tasks * (slowest_ns - quickest_ns) > 2. * slowest_ns;
-    if is_uneven && was.iter().all(|worker| worker.tasks == was[0].tasks) {
-        return None;
-    }
     let mut workers = was.clone();
     for (rank, stalled_ns, slower_ns) in lost {
         let worker = &mut workers[farm.ranks.binary_search(&rank).ok()?];
@@ -100,8 +93,9 @@ pub(super) fn saving_without(
     // No worker stood idle while tasks were left, so one that computed less took longer to fetch them.
     let dealing_ns =
         was.iter().filter(|it| it.stalled_ns == 0.).map(Worker::busy_ns).fold(0., f64::max);
+    let last_ns = was.iter().map(|worker| worker.task_ns).fold(0., f64::max);
     for (worker, was) in workers.iter_mut().zip(&was) {
-        worker.task_ns += (dealing_ns - slowest_ns - was.busy_ns()).max(0.) / was.tasks;
+        worker.task_ns += (dealing_ns - last_ns - was.busy_ns()).max(0.) / was.tasks;
     }
     let ends_ns = [0., UNEVEN_SHARE, -UNEVEN_SHARE].map(|share| {
         let paces = workers.iter().zip([1. + share, 1. - share].into_iter().cycle());
@@ -114,12 +108,11 @@ pub(super) fn saving_without(
     let likeliest_ns = ends_ns[0];
     // Where a stall is left, the real farm's luck may stay with it.
     let has_stall = workers.iter().any(|worker| worker.stalled_ns > 0.);
-    let luck_ns =
-        if has_stall { (end_ns - dealt_ns(&was, end_ns)).clamp(0., slowest_ns) } else { 0. };
+    let luck_ns = if has_stall { (end_ns - dealt_ns(&was, end_ns)).clamp(0., last_ns) } else { 0. };
     let errors_ns = [late_ns - likeliest_ns + luck_ns, likeliest_ns - early_ns];
     Some(Saving {
         workers: &farm.ranks,
         share: (1. - likeliest_ns / end_ns).max(0.),
-        errors_ns: errors_ns.map(|ns| (ns + LAST_TASK_SHARE * slowest_ns) as i64),
+        errors_ns: errors_ns.map(|ns| (ns + LAST_TASK_SHARE * last_ns) as i64),
     })
 }

@@ -237,6 +237,13 @@ impl<'a> Case<'a> {
                 "The scenario's jitter is not among the findings. `compare` gives its cost.".into(),
             );
         }
+        if (lost_ns - gain_ns) * LEAST_PARTS >= self.judged_ns && self.loses_in_polls() {
+            notes.push(
+                "The unexplained time may be in polls that ended late. Either ranks slept between \
+                 polls after a long wait, or some links were slower now and then."
+                    .into(),
+            );
+        }
         let judged_steps = evidence::steps_of(self.plan, self.phases.iter().flatten().cloned());
         let mended = listed.iter().filter(|it| !it.candidate.mend.mend.is_empty()).count();
         let (findings, lead) = self.findings(&listed);

@@ -7,6 +7,7 @@ use super::Case;
 use super::candidate::Candidate;
 use super::thresholds::OTHER_KIND;
 use crate::Result;
+use crate::answer::FindingKind;
 
 /// A finding is behind no more clauses than this, so that its flags stay short.
 const MOST_AHEAD: usize = 4;
@@ -48,15 +49,23 @@ impl Priced {
         finding.gain_ns.max(finding.alone_ns).max(finding.farm_gain_ns.unwrap_or_default()).0
     }
 
-    fn excess_ns(&self) -> i64 {
+    /// Of its worst rank, if it is a fault.
+    pub fn excess_ns(&self) -> i64 {
         let is_of_ranks = self.candidate.finding.kind.is_fault();
         self.candidate.line.as_ref().filter(|_| is_of_ranks).map_or(0, |line| line.lost_ns)
     }
 
     /// A large excess is listed if the real job may gain that much, though no replay does.
     fn is_listed(&self) -> bool {
-        let most_ns = self.candidate.finding.gain_range_ns.map_or(0, |[_, most]| most.0);
-        self.worth_ns().max(most_ns.min(self.excess_ns())) >= self.candidate.least_ns
+        let Candidate { finding, line, least_ns, .. } = &self.candidate;
+        // Scattered slow calls that a late rank hides would mostly go with it.
+        let is_scattered =
+            line.as_ref().is_some_and(|it| 3 * it.steps as usize <= 2 * it.extent().count());
+        if finding.kind == FindingKind::Communication && is_scattered {
+            return finding.gain_ns.0 >= *least_ns;
+        }
+        let most_ns = finding.gain_range_ns.map_or(0, |[_, most]| most.0);
+        self.worth_ns().max(most_ns.min(self.excess_ns())) >= *least_ns
     }
 }
 

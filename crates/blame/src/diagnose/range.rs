@@ -111,8 +111,9 @@ impl Pricer<'_> {
         let networks = networks.filter(|it| it.finding.kind == FindingKind::Communication);
         let met = networks.filter_map(|it| Some(case.lost_during(it.line.as_ref()?, line?)));
         let network_ns = met.sum::<i64>();
+        let kinds = [TimeKind::Calls, TimeKind::Transfers];
+        let is_far_more = |ns: i64| ERROR_PARTS * (ns - gain_ns) > gain_ns;
         if network_ns > 0 && SURE_PARTS * network_ns > gain_ns {
-            let kinds = [TimeKind::Calls, TimeKind::Transfers];
             let calls = case.during(Mend::by(1.).kinds(&kinds), &phases);
             // Other step groups may have met the same network, in steps of other numbers.
             let others = (case.plan.groups.len() > 1).then(|| Mend::all().kinds(&kinds));
@@ -124,6 +125,11 @@ impl Pricer<'_> {
                     self.gain_without(all, at, &calls)?,
                 ],
             });
+        } else if is_far_more(all[at].excess_ns()) {
+            // Transfers that no call waited for have only the model's costs, and may hide less of it.
+            let free_ns =
+                self.gain_without(all, at, &case.during(Mend::by(1.).kinds(&kinds), &[]))?;
+            ends_ns.extend(is_far_more(free_ns).then_some(free_ns));
         }
         if ends_ns.is_empty() {
             return Ok(None);

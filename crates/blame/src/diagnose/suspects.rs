@@ -462,7 +462,7 @@ impl Case<'_> {
                 suspect.echo = joined(own.map(|echo| echo.span.phases.clone()));
             }
         }
-        unowned.retain(|(_, line)| !self.is_overslept(line, &apart));
+        unowned.retain(|(_, line)| !self.is_ordinary(line) && !self.is_overslept(line, &apart));
         let mut of_calls = self.of_calls(unowned);
         of_calls.retain(|calls| {
             let awaited = apart.iter_mut().find(|it| self.is_wake_of(calls, it));

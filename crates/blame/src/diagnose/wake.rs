@@ -6,14 +6,14 @@
 
 use std::ops::RangeInclusive;
 
-use ripplecast_sim::loss::thresholds::PAUSE_NS;
+use ripplecast_sim::loss::thresholds::{PAUSE_NS, USUAL_PARTS};
 use ripplecast_sim::loss::{Column, TimeKind};
 use ripplecast_tile::Phase;
 
 use super::Case;
 use super::lines::{Line, Span};
-use super::suspects::Suspect;
-use super::thresholds::DENSE_SHARE;
+use super::suspects::{Entries, Suspect};
+use super::thresholds::{DENSE_SHARE, FEWEST};
 
 /// Pollers wait for a loss within so many steps.
 const NEAR_STEPS: u32 = 2;
@@ -25,6 +25,12 @@ struct InCalls {
     in_polls_ns: i64,
     /// The part that the median rank shares.
     common_ns: i64,
+}
+
+impl InCalls {
+    fn is_of_few(&self) -> bool {
+        2 * self.common_ns < self.all_ns
+    }
 }
 
 impl Case<'_> {
@@ -63,6 +69,11 @@ impl Case<'_> {
         }
     }
 
+    /// The same for the whole run.
+    pub fn loses_in_polls(&self) -> bool {
+        self.is_in_polls(&[Span { phases: 0..=self.plan.phases() as u32 - 1, step_ns: 0 }])
+    }
+
     /// A slower network holds up most ranks, or else fills a stretch of steps of its own. Oversleeping comes
     /// and goes with the suspects that pollers wait for, or is there all along.
     pub fn is_overslept(&self, line: &Line, suspects: &[Suspect]) -> bool {
@@ -73,7 +84,8 @@ impl Case<'_> {
         let follows = |span: &Span, awaited: &[&Line]| {
             near(&span.phases).any(|at| awaited.iter().any(|it| it.has(at)))
         };
-        let mut awaited = Vec::from_iter(suspects.iter().map(|it| &it.line));
+        let late = suspects.iter().filter(|it| !matches!(it.entries, Entries::Slowdowns { .. }));
+        let mut awaited = Vec::from_iter(late.map(|it| &it.line));
         awaited.retain(|it| 2 * it.step_ns() >= line.step_ns());
         let (sums, length) = (self.in_calls(&line.spans), line.extent().count() as f64);
         let steps = self.plan.groups[self.plan.group_at(Phase(*line.extent().start()))].steps.len();
@@ -81,13 +93,23 @@ impl Case<'_> {
             f64::from(line.steps) >= DENSE_SHARE * length && length < DENSE_SHARE * steps as f64;
         let first = near(&line.spans[0].phases);
         let is_set_off = awaited.iter().any(|it| first.contains(it.extent().start()));
-        if 2 * sums.common_ns < sums.all_ns && (is_set_off || !is_stretch) {
+        if sums.is_of_few() && (is_set_off || !is_stretch && steps >= FEWEST) {
             return true;
         }
         let extent = Line::new(vec![Span { phases: near(&line.extent()), step_ns: 1 }]);
         awaited.retain(|it| 2 * it.shared_steps(&extent) > it.steps);
         let following = line.spans.iter().filter(|span| follows(span, &awaited));
         following.map(|span| span.step_ns).sum::<i64>() as f64 >= DENSE_SHARE * line.lost_ns as f64
+    }
+
+    /// Whether a few ranks lose time in calls in nearly every step, from the first to the last. Whichever
+    /// rank comes last waits for transfers that the others overlap, so that is ordinary communication.
+    pub fn is_ordinary(&self, line: &Line) -> bool {
+        let steps = self.plan.groups[self.plan.group_at(Phase(*line.extent().start()))].steps.len();
+        steps >= USUAL_PARTS
+            && f64::from(line.steps) >= DENSE_SHARE * steps as f64
+            && line.extent().count() > steps - steps / USUAL_PARTS
+            && self.in_calls(&line.spans).is_of_few()
     }
 
     /// Whether a few ranks' calls lost less than a suspect did, and only then.
@@ -98,10 +120,10 @@ impl Case<'_> {
                 calls.line.steps == 1 && line.steps == 1 && self.lost_during(line, &calls.line) > 0
             }
         };
-        is_then && calls.elsewhere.is_empty() && calls.line.lost_ns <= line.lost_ns && {
-            let sums = self.in_calls(&calls.line.spans);
-            2 * sums.common_ns < sums.all_ns
-        }
+        is_then
+            && calls.elsewhere.is_empty()
+            && calls.line.lost_ns <= line.lost_ns
+            && self.in_calls(&calls.line.spans).is_of_few()
     }
 
     /// The step up to which some pollers keep oversleeping, after a phase.

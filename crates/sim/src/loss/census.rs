@@ -108,10 +108,10 @@ impl Profile {
         self.compute().map(|(_, pieces)| pieces.amount.ns).sum()
     }
 
-    /// The pieces of the region in which it computes most.
-    pub fn tasks(&self) -> u64 {
-        let main = self.compute().map(|(_, pieces)| pieces.amount).max_by_key(|amount| amount.ns);
-        main.map_or(0, |amount| amount.pieces)
+    /// The region in which it computes most, and its pieces there.
+    pub fn tasks(&self) -> (Option<RegionId>, u64) {
+        let main = self.compute().max_by_key(|(_, pieces)| pieces.amount.ns);
+        main.map_or((None, 0), |(column, pieces)| (Some(column.region), pieces.amount.pieces))
     }
 }
 

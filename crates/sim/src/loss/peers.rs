@@ -71,7 +71,12 @@ pub(super) fn master(census: &Census) -> Option<RankId> {
 fn workers(census: &Census, master: RankId) -> Option<Vec<RankId>> {
     let workers =
         census.0.iter().filter(|(rank, profile)| **rank != master && profile.messages > 0);
-    let tasks = workers.clone().map(|(_, profile)| profile.tasks());
+    // A rank with other work, such as an output server, has other numbers in any case.
+    let mut by_work = BTreeMap::<_, Vec<u64>>::new();
+    for (region, count) in workers.clone().map(|(_, profile)| profile.tasks()) {
+        by_work.entry(region).or_default().push(count);
+    }
+    let tasks = by_work.into_values().max_by_key(Vec::len)?.into_iter();
     let usual = median(tasks.clone().map(|count| count as f64)) as u64;
     let is_farm = usual >= FEWEST as u64 && tasks.clone().any(|count| count != usual);
     is_farm.then(|| workers.map(|(rank, _)| *rank).collect())

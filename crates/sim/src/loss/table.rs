@@ -171,13 +171,22 @@ impl LossTable {
             let others = peers.ranks.iter().filter(|rank| slow.binary_search(rank).is_err());
             let delayed = others
                 .filter(|rank| ratio(&paces, rank) - ratio(&self.paces, rank) > LEAST_SHARE / 2.);
-            delayed.map(|rank| ratio(&paces, rank)).sorted_by(f64::total_cmp).collect_vec()
+            // The load reaches them one after another, where a fault comes to its ranks at once.
+            let peak = |rank: &RankId| {
+                self.delays_of(*rank)
+                    .iter()
+                    .max_by_key(|it| it.excess_ns)
+                    .map(|it| *it.phases.start())
+            };
+            let all = delayed.map(|rank| (ratio(&paces, rank), peak(rank)));
+            all.sorted_by(|left, right| left.0.total_cmp(&right.0)).collect_vec()
         }));
         slow.retain(|rank| {
             let (own, beside) = (ratio(&paces, rank), &beside[self.peers_index(*rank) as usize]);
             let [first, end] = [own - LEAST_SHARE, own + LEAST_SHARE]
-                .map(|it| beside.partition_point(|&other| other < it));
+                .map(|it| beside.partition_point(|other| other.0 < it));
             end - first < 2
+                || end - first > 2 && beside[first..end].iter().map(|it| it.1).all_equal()
         });
         slow
     }
