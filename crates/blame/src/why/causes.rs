@@ -69,7 +69,7 @@ fn is_origins(heading: Heading, origin: Option<&Finding>) -> bool {
 impl<'a> Search<'a> {
     /// The table's entries on a path, by kind and column, largest first. Levels are left out.
     pub fn booked(&self, ledger: &Ledger, origin: Option<&Finding>) -> Vec<(Column, Cause)> {
-        let mut sums = BTreeMap::<_, (Share, BTreeMap<RankId, i64>)>::new();
+        let mut sums = BTreeMap::<_, (Share, BTreeMap<RankId, Share>)>::new();
         for (&(heading, column), &share) in &ledger.shares {
             let (kind, rank) = match (heading, column.kind) {
                 _ if is_origins(heading, origin) || share.excess_ns == 0 => continue,
@@ -91,29 +91,33 @@ impl<'a> Search<'a> {
                 _ => (CauseKind::SeveralDelays, share.piece.rank()),
             };
             let sum = sums.entry((column, kind)).and_modify(|sum| sum.0.add(share));
-            *sum.or_insert((share, BTreeMap::new())).1.entry(rank).or_default() += share.excess_ns;
+            let of_rank = sum.or_insert((share, BTreeMap::new())).1.entry(rank);
+            of_rank.and_modify(|sum| sum.add(share)).or_insert(share);
         }
         let summary = &self.run.summary;
-        let cause = |((column, kind), (share, ranks_ns)): ((Column, _), (Share, _))| {
-            let ranks = Spent { ranks_ns, ..Spent::default() };
-            let is_many = kind == CauseKind::SeveralDelays && share.pieces > SEVERAL;
-            let kind = if is_many { CauseKind::ManySmallDelays } else { kind };
-            let cause = summary.cause(
-                kind,
-                (ranks.busiest(), column.region),
-                [share.spent_ns, share.excess_ns],
-            );
-            let entry =
-                share.entry.filter(|entry| entry.rank().is_none_or(|rank| rank == cause.rank));
-            let ranks = match entry {
-                Some(Entry::Slowdown(slowdown, _)) => slowdown.ranks,
-                _ => ranks.ranks_ns.len() as u32,
+        let cause =
+            |((column, kind), (share, by_rank)): ((Column, _), (Share, BTreeMap<_, Share>))| {
+                let ranks_ns =
+                    by_rank.iter().map(|(&rank, share)| (rank, share.excess_ns)).collect();
+                let ranks = Spent { ranks_ns, ..Spent::default() };
+                let is_many = kind == CauseKind::SeveralDelays && share.pieces > SEVERAL;
+                let kind = if is_many { CauseKind::ManySmallDelays } else { kind };
+                let cause = summary.cause(
+                    kind,
+                    (ranks.busiest(), column.region),
+                    [share.spent_ns, share.excess_ns],
+                );
+                let entry = by_rank[&cause.rank].entry;
+                let ranks = match entry {
+                    Some(Entry::Slowdown(slowdown, _)) => slowdown.ranks,
+                    _ => ranks.ranks_ns.len() as u32,
+                };
+                let evidence = entry
+                    .map(|entry| entry.evidence((&summary.plan, self.table)))
+                    .unwrap_or_default();
+                let events = share.pieces.into();
+                (column, Cause { ranks, evidence, events, usual_events: events, ..cause })
             };
-            let evidence =
-                entry.map(|entry| entry.evidence((&summary.plan, self.table))).unwrap_or_default();
-            let events = share.pieces.into();
-            (column, Cause { ranks, evidence, events, usual_events: events, ..cause })
-        };
         let mut all = Vec::from_iter(sums.into_iter().map(cause));
         all.retain(|(_, cause)| cause.excess_ns.0 > 0);
         all.sort_by_key(|(_, cause)| Reverse(cause.excess_ns));

@@ -10,7 +10,9 @@ use ripplecast_trace::{Nanos, Op};
 
 use super::finding::Finding;
 use super::search::Search;
-use crate::answer::{OffCpuCause, Origin, OriginKind, Recurrence, Unexplained, Verdict, Why};
+use crate::answer::{
+    Evidence, OffCpuCause, Origin, OriginKind, Recurrence, Unexplained, Verdict, Why,
+};
 use crate::bounds::OTHER_KIND;
 use crate::incident::Entry;
 use crate::stats::period;
@@ -58,10 +60,30 @@ impl Search<'_> {
         Ok(())
     }
 
+    /// What a finding's removal takes off, with the evidence. In a stretch of steps, an event is shortened by
+    /// their mean, and `--mend` takes that step's own excess.
+    fn measured(&self, finding: &Finding) -> (i64, Vec<Evidence>) {
+        let (source, phase) = ((&*self.run.summary.plan, self.table), finding.piece.phase);
+        let is_of_events = matches!(finding.removal.first(), Some(Removal::Event { .. }));
+        let (mut excess_ns, mut evidence) = (finding.excess_ns, Vec::new());
+        for entry in &finding.entries {
+            evidence.extend(match entry {
+                Entry::Delay(delay) if !is_of_events && delay.phases.contains(&phase) => {
+                    let part = self.table.part(source.0, delay, phase..=phase);
+                    excess_ns += part.excess_ns - delay.step_ns();
+                    Entry::Delay(&part).evidence(source)
+                }
+                _ => entry.evidence(source),
+            });
+        }
+        (excess_ns, evidence)
+    }
+
     pub fn origin(&self, finding: &Finding) -> Origin {
         let (summary, piece) = (&self.run.summary, &finding.piece);
         let node = summary.plan.node_of(piece.rank());
         let scenario = self.run.replayer.scenario().then(&Removal::scenario(&finding.removal));
+        let (excess_ns, evidence) = self.measured(finding);
         Origin {
             rank: piece.rank(),
             node: node.id,
@@ -75,12 +97,8 @@ impl Search<'_> {
             } else {
                 None
             },
-            excess_ns: Nanos(finding.excess_ns),
-            evidence: finding
-                .entries
-                .iter()
-                .flat_map(|entry| entry.evidence((&summary.plan, self.table)))
-                .collect(),
+            excess_ns: Nanos(excess_ns),
+            evidence,
             gain_ns: Nanos(finding.gain_ns),
             gain_to: finding.gain_to,
             gain_doubt: self.doubt(finding),

@@ -253,3 +253,12 @@ fn under_drift_a_slight_stall_does_not_explain_the_step_in_which_a_pipeline_fill
     let (fill, stall) = why.answer.split_once("Besides, ").unwrap();
     assert!(fill.contains("as while a pipeline fills") && stall.starts_with("rank 3 "), "{why:?}");
 }
+
+/// In each a stall of all ranks once diluted a slow rank's level, whose mend then left it over the bound.
+#[test]
+fn no_cell_is_left_over_the_stated_bound() {
+    for_each_seed("30000712,20020147,20012295", |seed| {
+        let false_claims = diagnosed(&Mixed::draw(seed)).2;
+        assert!(false_claims.is_empty(), "seed {seed}: {false_claims:?}");
+    });
+}

@@ -1,10 +1,12 @@
 //! The loss table on jobs whose losses are plain, and `--mend` against real runs with that flag.
 
 use ripplecast_blame::Mend;
-use ripplecast_sim::loss::TimeKind;
+use ripplecast_blame::answer::Interval;
+use ripplecast_sim::loss::{LossTable, TimeKind};
 use ripplecast_trace::{MemoryTrace, RankId};
 
 use crate::job::Job;
+use crate::judged::for_each_seed;
 use crate::support::{Built, MS, assert_near};
 
 /// Rank 2 is 30% slower, and also stalls in step 7. Rank 5 stalls in one of a step's pieces, rank 6 is slow
@@ -87,4 +89,57 @@ fn mends_come_after_a_runs_other_changes_and_after_earlier_rounds() {
     assert_near(gain_ns, 87 * MS, MS);
     let both = built.run.replayer().scenario().then(&Mend::scenario(&mends));
     assert_eq!(built.total_ns() - Built::of(built.graph.clone(), &both).total_ns(), gain_ns);
+}
+
+/// Ranks with levels, stalls in one piece and slow stretches, all on top of each other, and one stall of all.
+fn random_job(rng: &mut fastrand::Rng) -> MemoryTrace {
+    let levels = [(); 6].map(|()| i64::from(rng.u8(..3) == 0) * rng.i64(MS..6 * MS));
+    let stretches = [(); 6].map(|()| (rng.u32(..40), rng.u32(..20), rng.i64(MS..8 * MS)));
+    Job::run(6, 60, |job| {
+        for part in 0..3 {
+            let extra = |rank: u32| {
+                let (first, steps, ns) = stretches[rank as usize];
+                let extra_ns = levels[rank as usize]
+                    + rng.i64(0..MS / 10)
+                    + ns * i64::from((first..first + steps).contains(&job.step))
+                    + 70 * MS * i64::from(rng.u8(..60) == 0)
+                    + 900 * MS * i64::from((job.step, part) == (31, 1));
+                (rank, job.step, extra_ns)
+            };
+            job.work("work", &Vec::from_iter((0..6).map(extra)));
+            job.work("work", &[]);
+            job.allreduce();
+        }
+    })
+}
+
+#[test]
+fn a_findings_flags_take_off_its_cells_what_its_evidence_says() {
+    for_each_seed("0..3", |seed| {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let built = Built::windowed(&random_job(&mut rng), Some(rng.u64(10..200)));
+        let some = Interval { first: rng.u32(..30), last: rng.u32(35..60) };
+        let findings = [None, Some(some)].map(|it| built.run.diagnose_steps(it).unwrap().findings);
+        let mut checked = 0;
+        for finding in findings.iter().flatten().filter(|finding| finding.behind.is_none()) {
+            let flags = Vec::from_iter(finding.scenario.chunks(2).map(|it| (&it[0][2..], &*it[1])));
+            for (item, rank) in finding.evidence.iter().filter_map(|it| Some((it, it.rank?))) {
+                // What is left in those steps is what a further mend of all their work takes.
+                let steps = item.steps.iter().map(|[first, last]| format!("{first}..{last}"));
+                let all = format!("by=100%,round=2,step={}", Vec::from_iter(steps).join(","));
+                let [with_ns, without_ns] = [&[][..], &[("mend", &*all)]].map(|more| {
+                    compute_ns(&built.under(&[&flags, more].concat()).run.losses().unwrap(), rank)
+                });
+                let taken_ns = item.spent_ns.0 - (with_ns - without_ns);
+                assert_near(taken_ns, item.excess_ns.0, 2 * item.pieces as i64);
+                checked += 1;
+            }
+        }
+        assert!(checked >= 4, "seed {seed} has {checked} items");
+    });
+}
+
+fn compute_ns(table: &LossTable, rank: RankId) -> i64 {
+    let totals = table.totals[rank.index()].iter();
+    totals.filter(|total| total.0.kind == TimeKind::Compute).map(|total| total.1.ns).sum()
 }

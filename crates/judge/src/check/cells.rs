@@ -120,6 +120,12 @@ impl Cells {
         let mut cells = Self::default();
         for (rank, own) in (0..).zip(&rows.ranks) {
             for (stay, phase) in stays(own) {
+                // A rank that only passes through a region, in no time, does not run it.
+                let is_empty =
+                    |row: &Row| rows.is_compute(row) && row.gap_ns + row.length_ns() == 0;
+                if own[stay.clone()].iter().all(is_empty) {
+                    continue;
+                }
                 let cell = cells.0.entry((own[stay.start].region, phase)).or_default().entry(rank);
                 add_stay(cell.or_default(), rows, own, stay);
             }

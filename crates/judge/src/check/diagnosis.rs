@@ -18,6 +18,13 @@ fn clauses(scenario: &Value) -> Vec<Vec<String>> {
     words(scenario).chunks(2).map(<[String]>::to_vec).collect()
 }
 
+/// Without those of the finding that it is behind.
+fn own_clauses(finding: &Value, findings: &[Value]) -> Vec<Vec<String>> {
+    let ahead = finding["behind"].as_u64().and_then(|at| findings.get(at as usize));
+    let theirs = ahead.map_or(Vec::new(), |it| clauses(&it["scenario"]));
+    Vec::from_iter(clauses(&finding["scenario"]).into_iter().filter(|it| !theirs.contains(it)))
+}
+
 impl Checker<'_> {
     pub fn diagnosis(&mut self, diagnosis: &Value) -> Result<()> {
         let total_ns = self.rows.total_ns();
@@ -80,7 +87,11 @@ impl Checker<'_> {
             self.hold(Claim::Spent, is_shown, || format!("it has no evidence: {text}"));
         }
         if is_of_ranks {
-            self.taken_as_stated(finding, &changes);
+            // Evidence is of the run as it was, so it is held to the finding's own clauses alone.
+            let own = own_clauses(finding, all).concat();
+            let alone = ahead.map(|_| self.answers.rows(&own)).transpose()?;
+            let taken = alone.map(|rows| self.changes(None, &rows));
+            self.taken_as_stated(finding, taken.as_ref().unwrap_or(&changes));
             self.each_is_above_its_peers(&ranks, finding, &changes);
         }
         Ok(())
@@ -89,13 +100,7 @@ impl Checker<'_> {
     /// Its cost with all other findings mended.
     fn alone(&mut self, finding: &Value, diagnosis: &Value) -> Result<()> {
         let (all, findings) = (clauses(&diagnosis["scenario"]), list(&diagnosis["findings"]));
-        let own = |finding: &Value| {
-            let ahead = finding["behind"].as_u64().and_then(|at| findings.get(at as usize));
-            let theirs = ahead.map_or(Vec::new(), |it| clauses(&it["scenario"]));
-            Vec::from_iter(
-                clauses(&finding["scenario"]).into_iter().filter(|it| !theirs.contains(it)),
-            )
-        };
+        let own = |finding: &Value| own_clauses(finding, findings);
         let is_mended = |finding: &Value| own(finding).iter().all(|clause| all.contains(clause));
         if !is_mended(finding) {
             self.gain(finding, "alone_ns", int(&finding["gain_ns"]));

@@ -148,7 +148,10 @@ impl Checker<'_> {
         let own_piece = Bounds { least: shortest_ns, most: long_ns + long_ns / 100 };
         let theirs = Bounds::median(subject.peers.iter().map(|&peer| {
             let all = lengths(peer);
-            let mean_ns = all.iter().sum::<i64>() / all.len().max(1) as i64;
+            let mean = |all: &[i64]| all.iter().sum::<i64>() / all.len().max(1) as i64;
+            // The rows do not say which pauses between polls are compute.
+            let work = subject.cells(&self.cells, peer).flat_map(|cell| &cell.pieces_ns);
+            let mean_ns = mean(&all).max(mean(&Vec::from_iter(work.copied())));
             Bounds { least: all.into_iter().min().unwrap_or(0), most: mean_ns + mean_ns / 100 + 1 }
         }));
         let is_there = count <= own.len() && int(&item["spent_ns"]) <= most_ns;

@@ -67,8 +67,10 @@ impl Checker<'_> {
             let has_pauses =
                 subject.cells(&self.cells, rank).any(|cell| !cell.pauses_ns.is_empty());
             let excess_ns = int(&item["excess_ns"]);
-            let is_right =
-                has_pauses || (taken_ns - excess_ns).abs() <= excess_ns / 50 + int(&item["pieces"]);
+            // Each piece is rounded. So is the median, which a rank without peers is.
+            let median_ns = if item["reference"] == "peers" { 0 } else { excess_ns / 2000 };
+            let slack_ns = 2 * int(&item["pieces"]) + median_ns;
+            let is_right = has_pauses || (taken_ns - excess_ns).abs() <= slack_ns;
             self.hold(Claim::Mend, is_right, || format!("the mend takes {taken_ns} off {item}"));
         }
     }

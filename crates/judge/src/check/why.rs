@@ -182,9 +182,13 @@ impl Checker<'_> {
             is_companion || origin["rank"] == change.rank && is_then
         };
         self.scope(&changes, is_named, &answer["answer"]);
-        if list(&origin["evidence"]).iter().all(|item| ranges(&item["steps"]).len() <= 1) {
-            self.taken_as_stated(origin, &changes);
+        // Of a stretch of steps, it takes one step's share.
+        let mut one_step = origin.clone();
+        for item in one_step["evidence"].as_array_mut().into_iter().flatten() {
+            let steps = ranges(&item["steps"]).len().max(1) as i64;
+            item["excess_ns"] = (int(&item["excess_ns"]) / steps).into();
         }
+        self.taken_as_stated(&one_step, &changes);
         Ok(())
     }
 
