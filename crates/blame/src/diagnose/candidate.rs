@@ -12,10 +12,11 @@ use ripplecast_tile::Phase;
 use ripplecast_trace::{Nanos, RankId};
 
 use super::lines::Line;
-use super::suspects::{Entries, Suspect};
+use super::suspects::{Entries, Spared, Suspect};
 use super::thresholds::{FEWEST, ONE_REGION, OWN_WORK};
 use super::{Case, farm, words};
 use crate::answer::{Evidence, Finding, FindingKind, LeastEvidence, TimeSpent};
+use crate::mended::runs;
 use crate::{Mend, Result, evidence};
 
 /// A clause lists up to so many ranges of steps. Otherwise it selects by the size of the loss.
@@ -96,7 +97,29 @@ impl Case<'_> {
         mend.steps(self.plan, [phases(&suspect.line.extent())])
     }
 
-    /// The tracer's time and slow transfers are findings of their own.
+    /// A clause for some ranks' delays in some phases, less those that are spared. Ranks that have any such get
+    /// clauses of their own. `mend` has no ranks yet.
+    pub fn sparing(
+        &self,
+        (mend, ranks): (Mend, &[RankId]),
+        phases: Option<RangeInclusive<u32>>,
+        spared: &Spared,
+    ) -> Vec<Mend> {
+        let sets = ranks.iter().copied().into_group_map_by(|rank| spared.get(rank));
+        let clause = |(spared, ranks): (Option<&Vec<RangeInclusive<u32>>>, Vec<RankId>)| {
+            let mend = mend.clone().ranks(self.plan, &ranks);
+            let Some(spared) = spared else { return Some(mend) };
+            let group = self.plan.group_of(ranks[0]);
+            let all = phases.clone().unwrap_or(group.start_up.0 + 1..=group.shut_down().0 - 1);
+            let is_left =
+                |phase: &u32| self.judges(*phase) && !spared.iter().any(|it| it.contains(phase));
+            let left = runs(all.filter(is_left));
+            (!left.is_empty()).then(|| mend.steps(self.plan, left.iter().map(self::phases)))
+        };
+        sets.into_iter().sorted_by_key(|set| set.1[0]).filter_map(clause).collect()
+    }
+
+    /// It has no ranks yet. The tracer's time and slow transfers are findings of their own.
     fn delays_of(&self, Suspect { ranks, line, .. }: &Suspect) -> Mend {
         let delays = ranks.iter().flat_map(|&rank| self.table.delays_of(rank));
         let delays = delays.filter(|it| {
@@ -110,8 +133,8 @@ impl Case<'_> {
             .filter(|kind| !matches!(kind, TimeKind::Tracer | TimeKind::Transfers))
             .collect_vec();
         match own.len() < kinds.len() && !own.is_empty() {
-            true => Mend::delays().ranks(self.plan, ranks).kinds(&own),
-            false => Mend::delays().ranks(self.plan, ranks),
+            true => Mend::delays().kinds(&own),
+            false => Mend::delays(),
         }
     }
 
@@ -124,16 +147,21 @@ impl Case<'_> {
                 let is_exact = ranks.len() == 1 || suspect.line.steps < FEWEST as u32;
                 let over_ns = (!is_exact).then(|| round(*suspect.sizes_ns.start(), false));
                 let under_ns = just_above(*suspect.sizes_ns.end()).filter(|_| !is_exact);
-                vec![self.in_steps_of(
-                    self.delays_of(suspect).losing(over_ns, under_ns),
-                    suspect,
-                    true,
-                )]
+                let mend = self.delays_of(suspect).losing(over_ns, under_ns);
+                let mend = self.in_steps_of(mend, suspect, true);
+                match suspect.line.phases().len() <= LISTED_RANGES {
+                    true => vec![mend.ranks(plan, ranks)],
+                    false => {
+                        self.sparing((mend, ranks), Some(suspect.line.extent()), &suspect.spared)
+                    }
+                }
             }
-            Entries::Delays(Some(stage)) => vec![self.delays_of(suspect).stage(stage)],
+            Entries::Delays(Some(stage)) => {
+                vec![self.delays_of(suspect).ranks(plan, ranks).stage(stage)]
+            }
             Entries::Delays(None) => {
                 let sizes_ns = &suspect.sizes_ns;
-                let mend = self.delays_of(suspect);
+                let mend = self.delays_of(suspect).ranks(plan, ranks);
                 vec![self.in_judged_steps(
                     mend.losing(Some(round(*sizes_ns.start(), false)), just_above(*sizes_ns.end())),
                 )]
@@ -143,10 +171,13 @@ impl Case<'_> {
                     .delays_of(suspect)
                     .stage(Stage::Steps)
                     .losing(None, just_above(with_delays_ns));
-                let both = [Mend::levels().ranks(plan, ranks)]
+                let small =
+                    self.sparing((self.in_judged_steps(small), ranks), None, &suspect.spared);
+                let levels = self.in_judged_steps(Mend::levels().ranks(plan, ranks));
+                [levels]
                     .into_iter()
-                    .chain((with_delays_ns > 0).then_some(small));
-                both.map(|mend| self.in_judged_steps(mend)).collect()
+                    .chain(small.into_iter().filter(|_| with_delays_ns > 0))
+                    .collect()
             }
             Entries::Slowdowns { kind, region } => {
                 let is_its = |it: &TimeKind| *it == kind || it.is_compute() && kind.is_compute();

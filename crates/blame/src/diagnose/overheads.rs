@@ -11,7 +11,7 @@ use ripplecast_trace::{Nanos, RankId};
 
 use super::candidate::{Candidate, just_above, most};
 use super::price::{Pricer, together};
-use super::suspects::{Entries, Suspect};
+use super::suspects::{Entries, Spared, Suspect, stretches_of};
 use super::thresholds::{
     HEADROOM, LEAST_PARTS, ONE_REGION, SERIAL_PARTS, SLIGHT_PARTS, WIDE_SCATTER,
 };
@@ -175,18 +175,20 @@ impl Case<'_> {
         let under_ns = just_above(folded_ns);
         let levelled = but(&|it| matches!(it.entries, Entries::Levels { .. }));
         let delayed = but(&|it| match it.entries {
-            Entries::Delays(Some(Stage::Steps)) => Some(*it.sizes_ns.start()) < under_ns,
+            Entries::Delays(Some(Stage::Steps)) => {
+                !it.is_stretch && Some(*it.sizes_ns.start()) < under_ns
+            }
             Entries::Levels { with_delays_ns } => with_delays_ns > 0,
             _ => false,
         });
         let kinds = [TimeKind::Compute, TimeKind::Polling];
         let delays = Mend::delays().kinds(&kinds).stage(Stage::Steps).losing(None, under_ns);
         let mut mends = Vec::new();
-        for (mend, ranks) in [(Mend::levels(), levelled), (delays, delayed)]
-            .into_iter()
-            .filter(|it| !it.1.is_empty())
-        {
-            let mend = self.in_judged_steps(mend.ranks(self.plan, &ranks));
+        let levels =
+            self.sparing((self.in_judged_steps(Mend::levels()), &levelled), None, &Spared::new());
+        let stretches = stretches_of(listed.iter().copied());
+        let delays = self.sparing((self.in_judged_steps(delays), &delayed), None, &stretches);
+        for mend in levels.into_iter().chain(delays) {
             let selected = self.selected(std::slice::from_ref(&mend))?;
             mends.extend((selected.delays.len() + selected.levels.len() > 0).then_some(mend));
         }

@@ -8,17 +8,18 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use itertools::Itertools;
-use ripplecast_sim::loss::{Amount, Column, Delay, Slowdown, Stage, TimeKind};
+use ripplecast_sim::loss::{Column, Delay, Slowdown, Stage, TimeKind};
 use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::RankId;
 
-use super::Case;
 use super::calls::Calls;
 use super::lines::{Line, Span, divide, sum};
+use super::paces::Paces;
 use super::thresholds::{
     ALIKE, DENSE_SHARE, FEW_RANKS, FEWEST, MOVING_STEPS, ONE_MOVER, OTHER_KIND, SLIGHT_PARTS,
     WIDEST_LINE,
 };
+use super::{Case, stretches};
 use crate::mended::joined;
 
 /// No more suspects are told apart. The smaller ones are folded, and lose nothing by that.
@@ -37,6 +38,22 @@ pub(super) enum Entries {
     Calls,
 }
 
+/// By rank, some ascending ranges of phases.
+pub(super) type Spared = BTreeMap<RankId, Vec<RangeInclusive<u32>>>;
+
+/// The distinct stretches among some suspects.
+pub(super) fn stretches_of<'a>(suspects: impl Iterator<Item = &'a Suspect>) -> Spared {
+    let mut all = Spared::new();
+    let stretches = suspects.filter(|suspect| suspect.is_stretch);
+    for suspect in stretches.sorted_by_key(|suspect| *suspect.line.extent().start()) {
+        suspect
+            .ranks
+            .iter()
+            .for_each(|&rank| all.entry(rank).or_default().push(suspect.line.extent()));
+    }
+    all
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct Suspect {
     pub entries: Entries,
@@ -53,6 +70,10 @@ pub(super) struct Suspect {
     pub wake_ns: i64,
     /// Whether it is all of some nodes' ranks, in the same steps. A program's work does not keep to those bounds.
     is_of_nodes: bool,
+    /// Whether it is a distinct stretch of each of its ranks' steps.
+    pub is_stretch: bool,
+    /// The distinct stretches of its ranks that other suspects have. Its clauses leave those out.
+    pub spared: Spared,
     /// For calls: what other step groups lost in theirs at the same time.
     pub elsewhere: Vec<Suspect>,
 }
@@ -67,6 +88,8 @@ impl Suspect {
             echo: Vec::new(),
             wake_ns: 0,
             is_of_nodes: false,
+            is_stretch: false,
+            spared: Spared::new(),
             elsewhere: Vec::new(),
         }
     }
@@ -86,8 +109,27 @@ impl Suspect {
             echo: joined(all.iter().flat_map(|it| it.echo.clone()).sorted_by_key(|it| *it.start())),
             wake_ns: all.iter().map(|it| it.wake_ns).sum(),
             is_of_nodes: all.iter().all(|it| it.is_of_nodes),
+            is_stretch: all.iter().all(|it| it.is_stretch),
+            spared: all.iter().flat_map(|it| it.spared.clone()).collect(),
             elsewhere: all.into_iter().flat_map(|it| it.elsewhere).collect(),
         }
+    }
+
+    /// Takes all stretches. One that it lies within is its own, or is told from it by the size of the loss.
+    fn spare(&mut self, stretches: &Spared) {
+        let extent = self.line.extent();
+        let is_other = |other: &&RangeInclusive<u32>| match self.entries {
+            Entries::Levels { .. } => true,
+            Entries::Delays(Some(Stage::Steps)) => {
+                extent.contains(other.start()) && **other != extent
+            }
+            _ => false,
+        };
+        let each = self.ranks.iter().filter_map(|rank| {
+            let others = stretches.get(rank)?.iter().filter(is_other).cloned().collect_vec();
+            (!others.is_empty()).then_some((*rank, others))
+        });
+        self.spared = each.collect();
     }
 
     fn has_steps_of(&self, other: &Self) -> bool {
@@ -137,7 +179,7 @@ impl Case<'_> {
         self.table.delays.chunk_by(|left, right| left.rank == right.rank)
     }
 
-    fn lines_of_ranks(&self, calls: &mut Calls) -> Vec<Suspect> {
+    fn lines_of_ranks(&self, calls: &mut Calls, paces: &Paces) -> Vec<Suspect> {
         let mut lines = Vec::new();
         for delays in self.by_rank() {
             let (rank, steps) =
@@ -149,7 +191,18 @@ impl Case<'_> {
                     .then(|| Stage::of(self.plan, Phase(*span.phases.start())))
             };
             let by_stage = calls.own_spans(self, delays).into_iter().into_group_map_by(stage);
-            for (stage, spans) in by_stage.into_iter().sorted_by_key(|it| it.0) {
+            for (stage, mut spans) in by_stage.into_iter().sorted_by_key(|it| it.0) {
+                if stage == Some(Stage::Steps) {
+                    let group = self.plan.group_of(rank);
+                    let (first, last) = (group.phase_at(0), group.phase_at(steps as usize - 1));
+                    let phases = self.judged(&(first..=last)).expect("its spans are judged");
+                    let found;
+                    (found, spans) = stretches::part(spans, &phases, paces.sizes(rank));
+                    lines.extend(found.into_iter().map(|line| Suspect {
+                        is_stretch: true,
+                        ..Suspect::new(Entries::Delays(stage), vec![rank], line)
+                    }));
+                }
                 let each = divide(spans, steps).into_iter();
                 lines.extend(
                     each.map(|line| Suspect::new(Entries::Delays(stage), vec![rank], line)),
@@ -157,27 +210,6 @@ impl Case<'_> {
             }
         }
         lines
-    }
-
-    /// Whether a rank's own time is as in its other steps, and only its peers' median has moved.
-    fn kept_its_pace(&self, Suspect { ranks, line, entries, .. }: &Suspect) -> bool {
-        let steps = self.plan.group_of(ranks[0]).steps.len();
-        let is_its = |it: &&Delay| it.is_even() && line.has(it.phases.start().0);
-        let delays = self.table.delays_of(ranks[0]).iter().filter(is_its);
-        if *entries != Entries::Delays(Some(Stage::Steps))
-            || (line.steps as usize) < FEWEST.max(steps / 8)
-        {
-            return false;
-        }
-        let mut columns = BTreeMap::<Column, Amount>::new();
-        delays.clone().for_each(|delay| *columns.entry(delay.column).or_default() += delay.spent);
-        let rise_ns = self.table.totals[ranks[0].index()].iter().filter_map(|(column, all)| {
-            let own = columns.get(column)?;
-            let others = Amount { ns: all.ns - own.ns, pieces: all.pieces - own.pieces };
-            Some(own.ns as f64 - others.piece_ns() * own.pieces as f64)
-        });
-        let excess_ns = delays.map(|delay| delay.excess_ns).sum::<i64>();
-        2 * excess_ns > line.lost_ns && 4. * rise_ns.sum::<f64>().abs() < excess_ns as f64
     }
 
     /// Losses in calls that are nobody's are one suspect if they come at one time, in whichever groups.
@@ -313,7 +345,7 @@ impl Case<'_> {
         }
         let lasting = all.iter().filter(|it| it.line.steps as usize >= FEWEST);
         let lasting =
-            lasting.map(|it| (it.line.step_ns(), it.line.lost_ns, it.ranks.len())).collect_vec();
+            lasting.map(|it| (it.line.step_ns(), it.line.lost_ns, it.ranks.clone())).collect_vec();
         move |suspect| {
             let (group, ns) = (self.plan.group_of(suspect.ranks[0]), suspect.line.step_ns());
             let others = (group.start_up.0 + 1..group.shut_down().0)
@@ -331,12 +363,13 @@ impl Case<'_> {
                 && most.is_some_and(|most| {
                     most as f64 <= ONE_MOVER * hit || together >= DENSE_SHARE * hit
                 });
-            let like =
-                lasting.iter().filter(|it| 3 * it.0 >= ns && 3 * it.1 >= suspect.line.lost_ns);
+            let like = lasting.iter().filter(|it| {
+                3 * it.0 >= ns && 3 * it.1 >= suspect.line.lost_ns && it.2 != suspect.ranks
+            });
             let peers = self.table.peers_of(suspect.ranks[0]).ranks.len();
             let is_common = suspect.line.steps as usize >= FEWEST
-                && like.clone().count() >= FEW_RANKS
-                && 3 * like.map(|it| it.2).sum::<usize>() > peers;
+                && like.clone().count() + 1 >= FEW_RANKS
+                && 3 * like.flat_map(|it| &it.2).chain(&suspect.ranks).unique().count() > peers;
             suspect.entries == Entries::Delays(Some(Stage::Steps))
                 && (fills_the_rest || is_common)
                 && like_ranks >= FEW_RANKS.min(peers)
@@ -345,7 +378,8 @@ impl Case<'_> {
     }
 
     /// The ranks whose levels stand out, parted where one's excess is far above the next one's. Each set
-    /// takes in the lines of its ranks that are smaller than their level, or like it in most steps.
+    /// takes in the lines of its ranks that are smaller than their level, or like it in most steps. A line that
+    /// has steps of its own and is worth a finding stays apart.
     fn of_levels(&self, lines: &mut Vec<Suspect>) -> Vec<Suspect> {
         let excess = |rank: RankId| self.table.paces[rank.index()].ratio().unwrap_or(1.) - 1.;
         let by_peers = self
@@ -392,8 +426,10 @@ impl Case<'_> {
                 let is_part = |it: &mut Suspect| {
                     let share = f64::from(it.line.steps) / phases.clone().count() as f64;
                     let is_like = share > 0.5 && are_alike(it.line.step_ns(), step_ns, OTHER_KIND);
+                    let is_all_through = share >= DENSE_SHARE || share > 0.5 && !it.is_stretch;
                     it.entries == Entries::Delays(Some(Stage::Steps))
                         && ranks.binary_search(&it.ranks[0]).is_ok()
+                        && (is_all_through || it.line.lost_ns < self.least_ns(it))
                         && (*it.sizes_ns.end() < step_ns
                             || ranks.len() == 1 && (share >= DENSE_SHARE || is_like))
                 };
@@ -434,14 +470,20 @@ impl Case<'_> {
 
     pub fn suspects(&self) -> Suspects {
         let mut calls = Calls::new(self);
-        let mut lines = self.lines_of_ranks(&mut calls);
+        let paces = Paces::new(self);
+        let mut lines = self.lines_of_ranks(&mut calls, &paces);
         let (mut echoes, mut unowned) = calls.rest(self);
         echoes.retain(|echo| !self.is_in_polls(std::slice::from_ref(&echo.span)));
         let mut apart = self.of_levels(&mut lines);
-        let steady = lines.extract_if(.., |line| self.kept_its_pace(line)).collect_vec();
+        let steady = lines
+            .extract_if(.., |it| {
+                it.entries == Entries::Delays(Some(Stage::Steps))
+                    && paces.is_kept(it.ranks[0], &it.line)
+            })
+            .collect_vec();
         let (alike, mut left) = self.join_alike(self.join_nodes(lines));
-        left.extend(steady);
         let is_moving = self.are_moving(&alike.iter().chain(&left).collect_vec());
+        left.extend(steady);
         let is_slight =
             |it: &Suspect| it.line.lost_ns < self.least_ns(it).min(self.judged_ns / SLIGHT_PARTS);
         let (folded, kept): (Vec<_>, Vec<_>) =
@@ -470,6 +512,9 @@ impl Case<'_> {
         });
         apart.extend(of_calls);
         apart.sort_by_key(|it| (Reverse(it.line.lost_ns), it.ranks[0]));
+        let stretches =
+            stretches_of(apart.iter().filter(|it| it.line.lost_ns >= self.least_ns(it)));
+        apart.iter_mut().for_each(|suspect| suspect.spare(&stretches));
         Suspects { apart, folded_ns }
     }
 }

@@ -97,10 +97,12 @@ fn a_fault_makes_no_moved_work_of_an_unsteady_peers_stretches() {
 #[test]
 fn a_fault_on_a_rank_that_is_slow_on_and_off_has_a_finding_within_its_steps() {
     let Some(built) = real("lammps-melt-4-flush", None) else { return };
-    let slower = built.under(&[("slow-compute", "rank=3,step=689..1380,by=64%")]);
-    let found = faults(&slower.run.diagnose().unwrap());
-    let is_its = |[first, last]: [u32; 2]| first >= 689 && last <= 1380 && last - first > 400;
-    assert!(found.iter().any(|own| own.1 == [3] && is_its(own.2)), "{found:?}");
+    for (from, to, by) in [(689, 1380, 64), (1105, 2078, 36)] {
+        let fault = format!("rank=3,step={from}..{to},by={by}%");
+        let found = faults(&built.under(&[("slow-compute", &fault)]).run.diagnose().unwrap());
+        let is_its = |[first, last]: [u32; 2]| first >= from && last <= to && last - first > 400;
+        assert!(found.iter().any(|own| own.1 == [3] && is_its(own.2)), "{found:?}");
+    }
 }
 
 #[test]

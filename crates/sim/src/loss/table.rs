@@ -354,6 +354,24 @@ impl LossTable {
         })
     }
 
+    /// For each group of peers and column of compute, by step: the usual time of its like.
+    pub fn usual_compute(
+        &self,
+        plan: &GraphPlan,
+    ) -> impl Iterator<Item = (SeriesKey, Vec<Amount>)> {
+        let of_series = |(&key, series): (&SeriesKey, &Vec<Median>)| {
+            let count = plan.groups[self.peers[key.0 as usize].group].steps.len();
+            let (steps, mut all) =
+                (&series[in_steps(series, count)], vec![Amount::default(); count]);
+            for (step, &[usual, _]) in steps.iter().zip(&self.usual_rows[&key]) {
+                all[step.row as usize - 1] =
+                    median_in(steps, usual).map_or(step.amount, |it| it.amount);
+            }
+            (key, all)
+        };
+        self.medians.iter().filter(|it| it.0.1.kind == TimeKind::Compute).map(of_series)
+    }
+
     /// For each group of peers and region, the compute in some phases that comes from more pieces than
     /// the usual step has. It is more work, and no loss.
     pub fn more_work_ns(

@@ -1,0 +1,151 @@
+//! Compares a rank's delays with its own other steps. Among few or unlike peers a rank also has delays
+//! where only their median fell, and those are no news about the rank.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use itertools::Itertools;
+use ripplecast_sim::loss::{Amount, Column, Delay, Stage};
+use ripplecast_trace::RankId;
+
+use super::Case;
+use super::lines::{Line, Span, sum};
+use super::thresholds::FEWEST;
+
+/// The sums of some time over the steps before each step, and over all.
+struct Sums(Vec<Amount>);
+
+impl Sums {
+    fn new(steps: &[Amount]) -> Self {
+        let mut sum = Amount::default();
+        let sums = steps.iter().map(|&step| {
+            sum += step;
+            sum
+        });
+        Self([Amount::default()].into_iter().chain(sums).collect())
+    }
+
+    /// Steps count from 1.
+    fn over(&self, steps: RangeInclusive<usize>) -> Amount {
+        self.0[*steps.end()] - self.0[steps.start() - 1]
+    }
+
+    fn all(&self) -> Amount {
+        self.0[self.0.len() - 1]
+    }
+}
+
+pub(super) struct Paces<'a> {
+    case: &'a Case<'a>,
+    /// By peers and column of compute: the usual time, which has the program's rhythm, and that with the
+    /// slowdowns that are too large to be the median's own wavering.
+    columns: BTreeMap<(u32, Column), [Sums; 2]>,
+    /// By peers: the usual time in all those columns, and that of a step between the rhythm's.
+    steps: Vec<(Sums, i64)>,
+}
+
+impl<'a> Paces<'a> {
+    pub fn new(case: &'a Case<'a>) -> Self {
+        let Case { plan, table, .. } = *case;
+        let mut columns = BTreeMap::new();
+        let mut steps = vec![Vec::new(); table.peers.len()];
+        for (key, usual) in table.usual_compute(plan) {
+            let all = &mut steps[key.0 as usize];
+            all.resize(usual.len(), Amount::default());
+            all.iter_mut().zip(&usual).for_each(|(all, &own)| *all += own);
+            columns.insert(key, [usual.clone(), usual]);
+        }
+        for slowdown in table.slowdowns.iter().filter(|it| it.excess_ns >= it.usual.ns) {
+            let step = plan.groups[plan.group_at(slowdown.phase)].step_index(slowdown.phase);
+            if let Some(([_, slowed], step)) =
+                columns.get_mut(&(slowdown.peers, slowdown.column)).zip(step)
+            {
+                slowed[step].ns += slowdown.excess_ns;
+            }
+        }
+        let with_ordinary = |steps: Vec<Amount>| {
+            let ordinary_ns =
+                steps.iter().map(|step| step.ns).sorted_unstable().nth(steps.len() / 4);
+            (Sums::new(&steps), ordinary_ns.unwrap_or(0))
+        };
+        let columns = columns.into_iter().map(|(key, both)| (key, both.map(|it| Sums::new(&it))));
+        Self {
+            case,
+            columns: columns.collect(),
+            steps: steps.into_iter().map(with_ordinary).collect(),
+        }
+    }
+
+    fn steps_of(&self, rank: RankId, [first, last]: [u32; 2]) -> RangeInclusive<usize> {
+        let start_up = self.case.plan.group_of(rank).start_up.0;
+        (first - start_up) as usize..=(last - start_up) as usize
+    }
+
+    /// For some of one rank's delays in steps, how much longer each took than at the pace of the rank's other
+    /// steps.
+    fn rises_ns<'d>(&self, delays: impl Iterator<Item = &'d Delay>) -> Vec<(&'d Delay, i64)> {
+        let (table, mut rises_ns) = (self.case.table, Vec::new());
+        for (column, delays) in delays.into_group_map_by(|delay| delay.column) {
+            let rank = delays[0].rank;
+            let mut totals = table.totals[rank.index()].iter().zip(&table.in_steps[rank.index()]);
+            let all =
+                totals.find(|total| total.0.0 == column).expect("it has a delay there").1.amount;
+            let others = all - delays.iter().map(|delay| delay.spent).sum();
+            let during = |sums: &Sums, delay: &Delay| {
+                sums.over(self.steps_of(rank, [delay.phases.start().0, delay.phases.end().0]))
+            };
+            let usual = self.columns.get(&(table.peers_index(rank), column)).map(|both| {
+                let sums = &both[1];
+                (&both[0], sums.all() - delays.iter().map(|delay| during(sums, delay)).sum())
+            });
+            rises_ns.extend(delays.into_iter().map(|delay| {
+                let heavier = usual.map_or(1., |(sums, others)| {
+                    during(sums, delay).piece_ns().max(1.) / others.piece_ns().max(1.)
+                });
+                let at_pace_ns = heavier * others.piece_ns() * delay.spent.pieces as f64;
+                (delay, delay.spent.ns - at_pace_ns as i64)
+            }));
+        }
+        rises_ns
+    }
+
+    /// Whether a rank's own time in a line's steps is as in its others, and only its peers' median has moved.
+    pub fn is_kept(&self, rank: RankId, line: &Line) -> bool {
+        if (line.steps as usize) < FEWEST.max(self.case.plan.group_of(rank).steps.len() / 8) {
+            return false;
+        }
+        let delays = self.case.table.delays_of(rank).iter();
+        let delays = delays.filter(|delay| delay.is_even() && line.has(delay.phases.start().0));
+        let excess_ns = delays.clone().map(|delay| delay.excess_ns).sum::<i64>();
+        let rise_ns = self.rises_ns(delays).iter().map(|rise| rise.1).sum::<i64>();
+        2 * excess_ns > line.lost_ns && 4 * rise_ns.abs() < excess_ns
+    }
+
+    /// Gives what a rank lost in each step of a span, without the rhythm. It is 0 unless most of that is a
+    /// rise in its own time.
+    pub fn sizes(&self, rank: RankId) -> impl Fn(&Span) -> f64 {
+        let Case { plan, table, .. } = *self.case;
+        let delays = table.delays_of(rank).iter();
+        let delays = delays.filter(|delay| Stage::of(plan, delay.phase) == Stage::Steps);
+        let rises = sum(self.rises_ns(delays).into_iter().map(|(delay, rise_ns)| Span {
+            phases: delay.phases.start().0..=delay.phases.end().0,
+            step_ns: rise_ns.clamp(0, delay.excess_ns) / i64::from(delay.steps()),
+        }));
+        let (usual, ordinary_ns) = &self.steps[table.peers_index(rank) as usize];
+        move |span| {
+            let (first, last) = span.phases.clone().into_inner();
+            let rise = rises.get(rises.partition_point(|rise| *rise.phases.end() < first));
+            let rise_ns =
+                rise.filter(|rise| rise.phases.contains(&first)).map_or(0, |it| it.step_ns);
+            let weight = match ordinary_ns * i64::from(span.steps()) {
+                0 => 1.,
+                ns => usual.over(self.steps_of(rank, [first, last])).ns as f64 / ns as f64,
+            };
+            if 2 * rise_ns < span.step_ns {
+                0.
+            } else {
+                rise_ns.min(span.step_ns) as f64 / weight.max(1.)
+            }
+        }
+    }
+}
