@@ -42,4 +42,17 @@ lower it. That is in the manual's limits. Tests:
 `real::a_fault_on_a_rank_that_is_slow_on_and_off_has_a_finding_within_its_steps`,
 `books::lost_time_is_what_the_slowest_rank_takes_beyond_the_median_that_is_stated`.
 
-**Left in 0.5.0.** With `benches/planted.py`, seed 61004 in the LAMMPS trace with flushes still vanishes into the rank's finding. There is no expected failure for that.
+**Then.** Seed 61004 of `benches/planted.py` (`rank=3,step=1105..2078,by=36%` in the LAMMPS trace with flushes) still vanished, into `imbalance`.
+That machine's cores change between two paces, so the median of four ranks jumps. Three things went wrong:
+
+- A rank's losses were divided by size first. The fault's sizes mingle with the rank's own, and span a factor of seven with the program's rhythm.
+  Now `stretches.rs` first looks in time, for a run of steps that nearly all reach some size and that is twice as long as the rank's other spells.
+  Sizes are taken without the rhythm, and only as far as the rank's own time rose.
+- Two ranks whose own time never changed had delays whenever the median fell. They, and the rank's own other lines, counted as "many ranks lose as much".
+- A slow rank's finding took in every line that was smaller than its level. One that has steps of its own and is worth a finding now stays apart.
+
+Seeking stretches within stretches without limit cut a fault into up to ten findings. Judging an edge by the table's
+means, and not by single steps, cut a steady ramp into three. Letting a clean step cost two slow ones, and not four, bridged the gaps to the rank's own spells.
+
+**Outcome: fixed.** A finding has only the steps in which the rank lay above its peers: for seed 61004, steps 1382 to 2073 and 85 of 104 ms.
+Test: `moving::a_stretch_on_a_rank_that_is_slow_on_and_off_is_named_with_its_steps`, which takes other seeds from `RIPPLECAST_UNSTEADY`.

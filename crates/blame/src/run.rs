@@ -236,7 +236,7 @@ impl Run {
     pub(crate) fn read_sheet(&self, window: WindowId, shard: ShardId) -> Result<Sheet> {
         self.go_on()?;
         let tile = self.replayer.tile(window, shard)?;
-        Ok(Sheet { priced: Priced::new(self.replayer.model(), shard, &tile), tile })
+        Ok(Sheet { priced: Priced::new(self.replayer.model(), (window, shard), &tile), tile })
     }
 
     /// The run's loss table. Every question reads it, so no two answers name different ranks for one loss.

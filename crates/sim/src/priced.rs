@@ -4,7 +4,9 @@
 //! history costs one tile a window.
 
 use ripplecast_tile::program::Class;
-use ripplecast_tile::{Action, Lengths, Link, LinkKind, Network, Rival, ShardId, Tile, WorkKind};
+use ripplecast_tile::{
+    Action, Lengths, Link, LinkKind, Network, Rival, ShardId, Tile, WindowId, WorkKind,
+};
 use ripplecast_trace::Op;
 
 use crate::effects::{Effect, Effects, HALF, ONE, scale};
@@ -27,13 +29,13 @@ pub struct Priced {
 
 impl Priced {
     /// In the model's first variant.
-    pub fn new(model: &Model, shard: ShardId, tile: &Tile) -> Self {
+    pub fn new(model: &Model, (window, shard): (WindowId, ShardId), tile: &Tile) -> Self {
         let (rules, fractions) = (&model.variants[0], &mut vec![HALF; tile.tracks.len()]);
         let is_as_recorded = model.has_only_rules()
             && rules.in_shard(shard).all(|(_, rule)| matches!(rule.change, Change::Jitter { .. }));
         let Lengths { gap_ns, residual_ns: mut body_ns, cost_ns } = match is_as_recorded {
             true => Lengths::of(tile),
-            false => Pricing::new(model, rules, shard, tile, fractions).lengths,
+            false => Pricing::new(model, rules, (window, shard), tile, fractions).lengths,
         };
         let mut costs = cost_ns.iter();
         for (entry, body_ns) in body_ns.iter_mut().enumerate() {
@@ -60,7 +62,7 @@ impl Pricing {
     pub fn new(
         model: &Model,
         rules: &Rules,
-        shard: ShardId,
+        (window, shard): (WindowId, ShardId),
         tile: &Tile,
         fractions: &mut [i64],
     ) -> Self {
@@ -156,7 +158,7 @@ impl Pricing {
             }
         }
         edit(Times::Predicted, &mut all.lengths);
-        rules.cuts().for_each(|cuts| cuts.in_events(ranks, tile, &mut all.lengths));
+        rules.cuts().for_each(|cuts| cuts.in_events(ranks, (window, tile), &mut all.lengths));
         all
     }
 }

@@ -365,7 +365,9 @@ impl WorkSource<'_> {
             {
                 let detail = decoder.detail(shard, &tile(read, window, shard, Part::Detail)?)?;
                 let fractions = &mut vec![HALF; detail.tile.tracks.len()];
-                detail.retimed(&Pricing::new(model, rules, shard, &detail.tile, fractions).lengths)
+                detail.retimed(
+                    &Pricing::new(model, rules, (window, shard), &detail.tile, fractions).lengths,
+                )
             } else {
                 decoder.program(shard, &tile(read, window, shard, Part::Program)?)?
             };

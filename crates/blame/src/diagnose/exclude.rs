@@ -61,7 +61,12 @@ impl Case<'_> {
             !is_common || slower.values().any(|&[excess_ns, ns]| 3 * excess_ns < 2 * ns)
         });
         ranks.retain(|&rank, slower| {
-            self.is_slower_in_all(rank, slower, selected.levels.is_empty())
+            // A rank whose level is as large as the stretch above it never kept up.
+            let [excess_ns, ns] =
+                [0, 1].map(|at| slower.values().map(|it| it[at] as f64).sum::<f64>());
+            let pace = self.table.paces[rank.index()].ratio().unwrap_or(1.);
+            let kept_up = selected.levels.is_empty() && (pace - 1.) * ns < excess_ns;
+            self.is_slower_in_all(rank, slower, kept_up)
         });
         Ok(ranks.into_keys().collect())
     }

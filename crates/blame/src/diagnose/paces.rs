@@ -1,6 +1,7 @@
 //! Compares a rank's delays with its own other steps. Among few or unlike peers a rank also has delays
 //! where only their median fell, and those are no news about the rank.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
@@ -131,21 +132,32 @@ impl<'a> Paces<'a> {
             phases: delay.phases.start().0..=delay.phases.end().0,
             step_ns: rise_ns.clamp(0, delay.excess_ns) / i64::from(delay.steps()),
         }));
-        let (usual, ordinary_ns) = &self.steps[table.peers_index(rank) as usize];
         move |span| {
             let (first, last) = span.phases.clone().into_inner();
             let rise = rises.get(rises.partition_point(|rise| *rise.phases.end() < first));
             let rise_ns =
                 rise.filter(|rise| rise.phases.contains(&first)).map_or(0, |it| it.step_ns);
-            let weight = match ordinary_ns * i64::from(span.steps()) {
-                0 => 1.,
-                ns => usual.over(self.steps_of(rank, [first, last])).ns as f64 / ns as f64,
-            };
-            if 2 * rise_ns < span.step_ns {
-                0.
-            } else {
-                rise_ns.min(span.step_ns) as f64 / weight.max(1.)
-            }
+            let size = rise_ns.min(span.step_ns) as f64 / self.weight(rank, [first, last]);
+            if 2 * rise_ns < span.step_ns { 0. } else { size }
+        }
+    }
+
+    /// Gives what a rank lost in a phase, without the rhythm. A span has only the mean of its steps.
+    pub fn losses(&self, rank: RankId) -> impl Fn(u32) -> f64 {
+        let lost_ns = LazyCell::new(move || {
+            let delays = self.case.table.delays_of(rank).iter();
+            let each = delays.flat_map(|delay| (delay.phases.start().0..).zip(delay.excesses_ns()));
+            each.into_grouping_map().sum()
+        });
+        move |phase| lost_ns.get(&phase).map_or(0., |&ns| ns as f64 / self.weight(rank, [phase; 2]))
+    }
+
+    /// How many times as heavy as ordinary ones the rhythm makes some of a rank's phases.
+    fn weight(&self, rank: RankId, [first, last]: [u32; 2]) -> f64 {
+        let (usual, ordinary_ns) = &self.steps[self.case.table.peers_index(rank) as usize];
+        match ordinary_ns * i64::from(last - first + 1) {
+            0 => 1.,
+            ns => (usual.over(self.steps_of(rank, [first, last])).ns as f64 / ns as f64).max(1.),
         }
     }
 }

@@ -19,6 +19,9 @@ const ABOUT: f64 = 0.85;
 const TRIED_SIZES: u32 = 12;
 const MOST_STRETCHES: usize = 3;
 
+/// Gives the loss in a single phase.
+type LostIn<'a> = &'a dyn Fn(u32) -> f64;
+
 /// Some steps in a row that lost alike, or nothing.
 #[derive(Clone, Debug)]
 struct Run {
@@ -30,20 +33,18 @@ fn steps<'a>(runs: impl IntoIterator<Item = &'a Run>) -> u32 {
     runs.into_iter().map(|run| run.span.steps()).sum()
 }
 
-/// The middle size among the first so many steps.
-fn middle<'a>(runs: impl Iterator<Item = &'a Run>, mut count: u32) -> Option<f64> {
-    let taken = runs.map_while(|run| {
-        let steps = run.span.steps().min(count);
-        count -= steps;
-        (steps > 0).then_some((run.size, steps))
-    });
-    let taken = taken.sorted_by(|left, right| left.0.total_cmp(&right.0)).collect_vec();
-    let mut below = taken.iter().map(|&(_, steps)| i64::from(steps)).sum::<i64>() / 2;
-    let reaches = |&(_, steps): &(f64, u32)| {
-        below -= i64::from(steps);
-        below < 0
+fn phases(runs: &[Run]) -> impl DoubleEndedIterator<Item = u32> {
+    runs.iter().flat_map(|run| run.span.phases.clone())
+}
+
+/// The size of the middle step.
+fn middle<'a>(runs: impl Iterator<Item = &'a Run> + Clone) -> Option<f64> {
+    let (all, mut seen) = (steps(runs.clone()), 0);
+    let reaches = |run: &&Run| {
+        seen += run.span.steps();
+        2 * seen > all
     };
-    taken.into_iter().find(reaches).map(|(size, _)| size)
+    runs.sorted_by(|left, right| left.size.total_cmp(&right.size)).find(reaches).map(|run| run.size)
 }
 
 /// The runs among which the steps that reach a size most outnumber four times the others, and by how many.
@@ -72,7 +73,12 @@ fn likelihood(hits: u32, steps: u32) -> f64 {
 }
 
 /// The distinct stretch at a size, with how well it parts the steps that reach that from the others.
-fn distinct_at(runs: &[Run], size: f64, least_share: f64) -> Option<(f64, Range<usize>)> {
+fn distinct_at(
+    runs: &[Run],
+    size: f64,
+    least_share: f64,
+    lost_in: LostIn,
+) -> Option<(f64, Range<usize>)> {
     let (score, places) = densest(runs, size);
     let (before, inside, after) =
         (&runs[..places.start], &runs[places.clone()], &runs[places.end..]);
@@ -88,9 +94,13 @@ fn distinct_at(runs: &[Run], size: f64, least_share: f64) -> Option<(f64, Range<
         return None;
     }
     let near = (length / 16).max(FEWEST as u32);
+    let lost = |phases: &mut dyn Iterator<Item = u32>| {
+        let all = phases.take(near as usize).map(lost_in).sorted_by(f64::total_cmp).collect_vec();
+        all.get(all.len() / 2).copied()
+    };
     let edges = [
-        (middle(inside.iter(), near), middle(before.iter().rev(), near)),
-        (middle(inside.iter().rev(), near), middle(after.iter(), near)),
+        (lost(&mut phases(inside)), lost(&mut phases(before).rev())),
+        (lost(&mut phases(inside).rev()), lost(&mut phases(after))),
     ];
     let is_sharp = edges.iter().all(|&(within, beside)| within >= beside.map(|size| ALIKE * size));
     // One of the rank's own spells may touch it, and blur that end.
@@ -100,7 +110,7 @@ fn distinct_at(runs: &[Run], size: f64, least_share: f64) -> Option<(f64, Range<
 }
 
 /// It has at least a share of all the steps that reach its size.
-fn most_distinct(runs: &[Run], least_share: f64) -> Option<Range<usize>> {
+fn most_distinct(runs: &[Run], least_share: f64, lost_in: LostIn) -> Option<Range<usize>> {
     let lost = runs.iter().filter(|run| run.size > 0.);
     let largest_first =
         lost.sorted_by(|left, right| right.size.total_cmp(&left.size)).collect_vec();
@@ -114,14 +124,15 @@ fn most_distinct(runs: &[Run], least_share: f64) -> Option<Range<usize>> {
         next = if is_tried { seen + seen.min(all / TRIED_SIZES) } else { next };
         is_tried
     });
-    let found = sizes.filter_map(|(_, run)| distinct_at(runs, ABOUT * run.size, least_share));
+    let found =
+        sizes.filter_map(|(_, run)| distinct_at(runs, ABOUT * run.size, least_share, lost_in));
     found.max_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, places)| places)
 }
 
 /// Takes out of a stretch the few steps that lie clear of the others and come singly, or lie far above.
 fn take_stalls(runs: &mut Vec<Run>, stalls: &mut Vec<Run>) {
     let (all, mut below) = (steps(&*runs), 0);
-    let widest = WIDEST_LINE.sqrt() * middle(runs.iter(), all).unwrap_or(0.);
+    let widest = WIDEST_LINE.sqrt() * middle(runs.iter()).unwrap_or(0.);
     let sorted = runs.iter().sorted_by(|left, right| left.size.total_cmp(&right.size));
     let first = sorted.tuple_windows().find(|(lower, run)| {
         below += lower.span.steps();
@@ -139,10 +150,10 @@ fn take_stalls(runs: &mut Vec<Run>, stalls: &mut Vec<Run>) {
 }
 
 /// Takes out of a stretch a far slower one within it, unless the rank has such spells `outside` too.
-fn take_slower(runs: &mut Vec<Run>, outside: &[Run]) -> Option<Vec<Run>> {
-    let places = most_distinct(runs, DENSE_SHARE)?;
+fn take_slower(runs: &mut Vec<Run>, outside: &[Run], lost_in: LostIn) -> Option<Vec<Run>> {
+    let places = most_distinct(runs, DENSE_SHARE, lost_in)?;
     let others = runs[..places.start].iter().chain(&runs[places.end..]);
-    let (own, others) = (middle(runs[places.clone()].iter(), u32::MAX)?, middle(others, u32::MAX)?);
+    let (own, others) = (middle(runs[places.clone()].iter())?, middle(others)?);
     let by_chance = densest(outside, (own - others) / 2.).0;
     (own >= 2. * others && i64::from(steps(&runs[places.clone()])) >= 2 * by_chance)
         .then(|| runs.drain(places).collect())
@@ -158,6 +169,7 @@ pub(super) fn part(
     spans: Vec<Span>,
     phases: &RangeInclusive<u32>,
     size: impl Fn(&Span) -> f64,
+    lost_in: LostIn,
 ) -> (Vec<Line>, Vec<Span>) {
     let (mut runs, mut next) = (Vec::new(), *phases.start());
     let clean = |phases: Range<u32>| {
@@ -174,10 +186,11 @@ pub(super) fn part(
     let (mut found, mut stalls) = (Vec::new(), Vec::new());
     // One of many spells is the longest by chance, so a further stretch must be about alone at its size.
     while found.len() < MOST_STRETCHES
-        && let Some(places) = most_distinct(&runs, if found.is_empty() { 0. } else { DENSE_SHARE })
+        && let Some(places) =
+            most_distinct(&runs, if found.is_empty() { 0. } else { DENSE_SHARE }, lost_in)
     {
         let mut inside = runs.drain(places).collect_vec();
-        for mut stretch in take_slower(&mut inside, &runs).into_iter().chain([inside]) {
+        for mut stretch in take_slower(&mut inside, &runs, lost_in).into_iter().chain([inside]) {
             take_stalls(&mut stretch, &mut stalls);
             found.extend(Some(lost(stretch)).filter(|spans| !spans.is_empty()).map(Line::new));
         }
@@ -193,7 +206,13 @@ mod tests {
 
     fn stretches(lost_us: impl Fn(u32) -> u32) -> Vec<RangeInclusive<u32>> {
         let span = |at| Span { phases: at..=at, step_ns: i64::from(lost_us(at)) * 1_000 };
-        part(sum((0..400).map(span)), &(0..=399), |_| 1.).0.iter().map(Line::extent).collect()
+        part(sum((0..400).map(span)), &(0..=399), |span| span.step_ns as f64, &|at| {
+            lost_us(at).into()
+        })
+        .0
+        .iter()
+        .map(Line::extent)
+        .collect()
     }
 
     #[test]

@@ -197,7 +197,8 @@ impl Case<'_> {
                     let (first, last) = (group.phase_at(0), group.phase_at(steps as usize - 1));
                     let phases = self.judged(&(first..=last)).expect("its spans are judged");
                     let found;
-                    (found, spans) = stretches::part(spans, &phases, paces.sizes(rank));
+                    (found, spans) =
+                        stretches::part(spans, &phases, paces.sizes(rank), &paces.losses(rank));
                     lines.extend(found.into_iter().map(|line| Suspect {
                         is_stretch: true,
                         ..Suspect::new(Entries::Delays(stage), vec![rank], line)

@@ -1,9 +1,9 @@
 //! The loss table on jobs whose losses are plain, and `--mend` against real runs with that flag.
 
 use ripplecast_blame::Mend;
-use ripplecast_blame::answer::Interval;
+use ripplecast_blame::answer::{Interval, TimeSpent};
 use ripplecast_sim::loss::{LossTable, TimeKind};
-use ripplecast_trace::{MemoryTrace, RankId};
+use ripplecast_trace::{MemoryTrace, Op, RankId};
 
 use crate::job::Job;
 use crate::judged::for_each_seed;
@@ -92,6 +92,7 @@ fn mends_come_after_a_runs_other_changes_and_after_earlier_rounds() {
 }
 
 /// Ranks with levels, stalls in one piece and slow stretches, all on top of each other, and one stall of all.
+/// They also compute between polls.
 fn random_job(rng: &mut fastrand::Rng) -> MemoryTrace {
     let levels = [(); 6].map(|()| i64::from(rng.u8(..3) == 0) * rng.i64(MS..6 * MS));
     let stretches = [(); 6].map(|()| (rng.u32(..40), rng.u32(..20), rng.i64(MS..8 * MS)));
@@ -106,8 +107,18 @@ fn random_job(rng: &mut fastrand::Rng) -> MemoryTrace {
                     + 900 * MS * i64::from((job.step, part) == (31, 1));
                 (rank, job.step, extra_ns)
             };
-            job.work("work", &Vec::from_iter((0..6).map(extra)));
+            let extras = Vec::from_iter((0..6).map(extra));
+            job.work("work", &extras);
             job.work("work", &[]);
+            for (rank, _, extra_ns) in extras.repeat(3) {
+                let end_ns = job.now(rank) + 200;
+                let pause_ns = MS + (extra_ns / 16).min(MS / 2);
+                job.rank(rank)
+                    .call(Op::Test, &[], end_ns)
+                    .region("work")
+                    .compute(pause_ns)
+                    .region("talk");
+            }
             job.allreduce();
         }
     })
@@ -126,9 +137,16 @@ fn a_findings_flags_take_off_its_cells_what_its_evidence_says() {
             for (item, rank) in finding.evidence.iter().filter_map(|it| Some((it, it.rank?))) {
                 // What is left in those steps is what a further mend of all their work takes.
                 let steps = item.steps.iter().map(|[first, last]| format!("{first}..{last}"));
-                let all = format!("by=100%,round=2,step={}", Vec::from_iter(steps).join(","));
+                let is_polling = item.time == TimeSpent::Polling;
+                let kind = if is_polling { TimeKind::Polling } else { TimeKind::Compute };
+                let steps = Vec::from_iter(steps).join(",");
+                let all = format!("by=100%,round=2,time={},step={steps}", kind.name());
                 let [with_ns, without_ns] = [&[][..], &[("mend", &*all)]].map(|more| {
-                    compute_ns(&built.under(&[&flags, more].concat()).run.losses().unwrap(), rank)
+                    total_ns(
+                        &built.under(&[&flags, more].concat()).run.losses().unwrap(),
+                        rank,
+                        kind,
+                    )
                 });
                 let taken_ns = item.spent_ns.0 - (with_ns - without_ns);
                 assert_near(taken_ns, item.excess_ns.0, 2 * item.pieces as i64);
@@ -139,7 +157,7 @@ fn a_findings_flags_take_off_its_cells_what_its_evidence_says() {
     });
 }
 
-fn compute_ns(table: &LossTable, rank: RankId) -> i64 {
+fn total_ns(table: &LossTable, rank: RankId, kind: TimeKind) -> i64 {
     let totals = table.totals[rank.index()].iter();
-    totals.filter(|total| total.0.kind == TimeKind::Compute).map(|total| total.1.ns).sum()
+    totals.filter(|total| total.0.kind == kind).map(|total| total.1.ns).sum()
 }

@@ -149,9 +149,12 @@ impl Checker<'_> {
         let theirs = Bounds::median(subject.peers.iter().map(|&peer| {
             let all = lengths(peer);
             let mean = |all: &[i64]| all.iter().sum::<i64>() / all.len().max(1) as i64;
-            // The rows do not say which pauses between polls are compute.
-            let work = subject.cells(&self.cells, peer).flat_map(|cell| &cell.pieces_ns);
-            let mean_ns = mean(&all).max(mean(&Vec::from_iter(work.copied())));
+            // The rows do not say which pauses after polls are compute. At most, the long ones are.
+            let work = || subject.cells(&self.cells, peer).flat_map(|cell| &cell.pieces_ns);
+            let pauses = subject.cells(&self.cells, peer).flat_map(|cell| &cell.pauses_ns);
+            let work_ns = mean(&Vec::from_iter(work().copied()));
+            let mean_ns =
+                mean(&Vec::from_iter(work().chain(pauses.filter(|&&ns| ns > work_ns)).copied()));
             Bounds { least: all.into_iter().min().unwrap_or(0), most: mean_ns + mean_ns / 100 + 1 }
         }));
         let is_there = count <= own.len() && int(&item["spent_ns"]) <= most_ns;

@@ -74,7 +74,8 @@ impl Events {
         }
         let mut fractions = state.fractions.clone();
         fractions.resize(state.clocks.len(), HALF);
-        let pricing = Pricing::new(model, rules, shard, &detail.tile, &mut fractions);
+        let pricing =
+            Pricing::new(model, rules, (setting.window, shard), &detail.tile, &mut fractions);
         let events = model.plan().windows[setting.window.index()].events;
         limits::check_window(0, events, pricing.dearest_call_ns)?;
         Ok(Self { detail, pricing, fractions })

@@ -26,11 +26,16 @@ pub(super) struct Cell {
 pub(super) struct Track {
     pub rank: RankId,
     pub columns: Vec<(Column, Vec<Cell>)>,
+    /// The windows that begin in a pause between its polls.
+    pub paused: Vec<Range<u32>>,
 }
 
 /// Takes work with the kind of time that it is. Compute of no length is left out.
 pub(super) trait Sink {
     fn add(&mut self, kind: TimeKind, work: Work<'_>);
+
+    /// Takes a pause that it was given, with the windows that begin between its two polls.
+    fn add_divided(&mut self, _pause: Piece, _windows: Range<u32>) {}
 }
 
 /// What a bundle's lanes did last.
@@ -40,6 +45,8 @@ struct Polls {
     polled: Mask,
     paused: Mask,
     pauses: [Option<Piece>; LANES],
+    /// Of each lane's last poll.
+    windows: [WindowId; LANES],
 }
 
 impl Polls {
@@ -60,7 +67,16 @@ impl Polls {
         }
         if self.paused & work.mask != 0 {
             let kind = if is_poll { TimeKind::Polling } else { TimeKind::Compute };
+            for lane in lanes_of(self.paused & work.mask).filter(|_| is_poll) {
+                if let Some(pause) = self.pauses[lane].filter(|_| self.windows[lane] != work.window)
+                {
+                    sink.add_divided(pause, self.windows[lane].0 + 1..work.window.0 + 1);
+                }
+            }
             self.release(work.mask, kind, sink);
+        }
+        if is_poll {
+            lanes_of(work.mask).for_each(|lane| self.windows[lane] = work.window);
         }
         let polled = self.polled & work.mask;
         self.polled = if is_poll { self.polled | work.mask } else { self.polled & !work.mask };
@@ -106,6 +122,20 @@ pub(super) struct EachPiece<F>(pub F);
 impl<F: FnMut(Column, Piece)> Sink for EachPiece<F> {
     fn add(&mut self, kind: TimeKind, work: Work<'_>) {
         work.each().for_each(|piece| self.0(Column { region: work.class.region, kind }, piece));
+    }
+}
+
+/// A sink beside the pauses that the starts of windows divide.
+pub(super) struct WithDivided<S>(pub S, pub Vec<(Piece, Range<u32>)>);
+
+impl<S: Sink> Sink for WithDivided<S> {
+    #[inline(always)]
+    fn add(&mut self, kind: TimeKind, work: Work<'_>) {
+        self.0.add(kind, work);
+    }
+
+    fn add_divided(&mut self, pause: Piece, windows: Range<u32>) {
+        self.1.push((pause, windows));
     }
 }
 
@@ -184,14 +214,19 @@ pub(super) fn read(
     let plan: &GraphPlan = source.plan();
     let (ranks, regions) = (&plan.shards[shard.index()].ranks, plan.regions.len());
     let places = vec![0; ranks.len().div_ceil(LANES) * regions * TimeKind::ALL.len()];
-    let mut all = read_into(
-        source,
-        (shard, windows),
-        Pieces::Whole,
-        Cells { regions, places, sums: Vec::new() },
-    )?;
+    let sink = WithDivided(Cells { regions, places, sums: Vec::new() }, Vec::new());
+    let WithDivided(mut all, divided) = read_into(source, (shard, windows), Pieces::Whole, sink)?;
     all.sums.sort_by_key(|sums| sums.column);
-    let mut tracks = Vec::from_iter(ranks.iter().map(|&rank| Track { rank, columns: Vec::new() }));
+    let mut tracks = Vec::from_iter(ranks.iter().map(|&rank| Track {
+        rank,
+        columns: Vec::new(),
+        paused: Vec::new(),
+    }));
+    for (pause, windows) in divided {
+        let track = &mut tracks[pause.track];
+        let row = pause.phase.0.wrapping_sub(plan.group_of(track.rank).start_up.0);
+        track.paused.extend(rows.contains(&row).then_some(windows));
+    }
     for mut sums in all.sums {
         for (lane, track) in tracks[sums.bundle * LANES..].iter_mut().take(LANES).enumerate() {
             sums.close(lane);

@@ -8,7 +8,7 @@ use ripplecast_trace::RankId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::cells::{EachPiece, read_into};
+use super::cells::{EachPiece, WithDivided, read_into};
 use super::column::{Amount, Column, TimeKind};
 use super::stats::usual_level;
 use super::thresholds::USUAL_PARTS;
@@ -92,6 +92,8 @@ impl Pieces {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Profile {
     pub columns: BTreeMap<Column, Pieces>,
+    /// The windows that begin in a pause between its polls.
+    pub paused: Vec<Range<u32>>,
     pub collectives: u64,
     /// Its point-to-point calls, without polls.
     pub messages: u64,
@@ -134,14 +136,18 @@ impl Census {
                 *messages += u64::from(class.kind == WorkKind::PointToPoint);
             }
         };
-        read_into(source, place, work::Pieces::Whole, EachPiece(take))?;
+        let sink = WithDivided(EachPiece(take), Vec::new());
+        let divided = read_into(source, place, work::Pieces::Whole, sink)?.1;
         let profiles = tracks.into_iter().zip(polls_ns);
         let profiles = profiles.map(|((columns, [collectives, messages]), polls_ns)| Profile {
             columns: columns.into_iter().collect(),
             collectives,
             messages,
             polls_ns,
+            paused: Vec::new(),
         });
+        let mut profiles = Vec::from_iter(profiles);
+        divided.into_iter().for_each(|(pause, windows)| profiles[pause.track].paused.push(windows));
         Ok(Self(ranks.iter().copied().zip(profiles).collect()))
     }
 
@@ -151,6 +157,7 @@ impl Census {
             for (column, pieces) in &later.columns {
                 profile.columns.entry(*column).or_default().merge(pieces);
             }
+            profile.paused.extend(later.paused);
             profile.collectives += later.collectives;
             profile.messages += later.messages;
             for (region, ns) in later.polls_ns {

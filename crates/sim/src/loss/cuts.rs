@@ -5,6 +5,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use itertools::Itertools;
 use ripplecast_tile::{
     GraphPlan, Lengths, Phase, Program, RegionId, ShardId, Tile, WindowId, WorkKind,
 };
@@ -118,6 +119,32 @@ impl List {
 
 type Phases = Vec<RangeInclusive<Phase>>;
 
+/// For each rank, the windows that begin in a pause between two of its polls, ascending. A tile alone does
+/// not tell such a pause from other compute.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Paused(Vec<(RankId, Range<u32>)>);
+
+impl Paused {
+    pub fn new(mut all: Vec<(RankId, Range<u32>)>) -> Self {
+        all.sort_by_key(|(rank, windows)| (*rank, windows.start));
+        all.dedup_by(|next, last| {
+            let touches = last.0 == next.0 && last.1.end >= next.1.start;
+            last.1.end = if touches { last.1.end.max(next.1.end) } else { last.1.end };
+            touches
+        });
+        Self(all)
+    }
+
+    fn has(&self, rank: RankId, window: u32) -> bool {
+        let next = self.0.partition_point(|own| (own.0, own.1.end) <= (rank, window));
+        self.0.get(next).is_some_and(|own| own.0 == rank && own.1.contains(&window))
+    }
+
+    fn only(&self, is_wanted: impl Fn(&(RankId, Range<u32>)) -> bool) -> Self {
+        Self(self.0.iter().filter(|own| is_wanted(own)).cloned().collect())
+    }
+}
+
 /// What some `--mend` clauses do to a run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Cuts {
@@ -127,6 +154,7 @@ pub struct Cuts {
     shared: Vec<(Vec<RankId>, List)>,
     /// By shard: the phases that have any cut, and those with one that needs single events.
     reach: Vec<[Phases; 2]>,
+    paused: Paused,
 }
 
 impl Cuts {
@@ -134,6 +162,7 @@ impl Cuts {
         plan: &GraphPlan,
         ranks: Vec<(RankId, Vec<Cut>)>,
         shared: Vec<(Vec<RankId>, Vec<Cut>)>,
+        paused: &Paused,
     ) -> Self {
         fn listed<T>(all: Vec<(T, Vec<Cut>)>) -> Vec<(T, List)> {
             let all = all.into_iter().filter(|(_, cuts)| !cuts.is_empty());
@@ -152,13 +181,21 @@ impl Cuts {
                 shards.iter().for_each(|shard| reach[shard.index()][at].extend(phases.clone()));
             }
         }
-        Self { ranks, shared, reach: reach.into_iter().map(|both| both.map(disjoint)).collect() }
+        let paused = paused.only(|(rank, _)| !reach[places[rank.index()].0.index()][1].is_empty());
+        Self {
+            ranks,
+            shared,
+            paused,
+            reach: reach.into_iter().map(|both| both.map(disjoint)).collect(),
+        }
     }
 
     /// Without the cuts that lie in none of some windows.
     #[must_use]
     pub fn only(&self, plan: &GraphPlan, windows: impl Iterator<Item = u32>) -> Self {
-        let held = plan.phases_in(windows);
+        let windows = Vec::from_iter(windows);
+        let held = plan.phases_in(windows.iter().copied());
+        let (first, last) = windows.into_iter().minmax().into_option().unwrap_or_default();
         let only = |list: &List| {
             List::new(list.all().filter(|cut| overlaps(&held, &cut.phases)).cloned().collect())
         };
@@ -166,6 +203,7 @@ impl Cuts {
             ranks: self.ranks.iter().map(|(rank, list)| (*rank, only(list))).collect(),
             shared: self.shared.iter().map(|(ranks, list)| (ranks.clone(), only(list))).collect(),
             reach: self.reach.clone(),
+            paused: self.paused.only(|(_, own)| own.start <= last + 1 && first < own.end),
         }
     }
 
@@ -210,17 +248,25 @@ impl Cuts {
         rewrite((ranks, program), edits)
     }
 
-    pub(crate) fn in_events(&self, ranks: &[RankId], tile: &Tile, lengths: &mut Lengths) {
+    pub(crate) fn in_events(
+        &self,
+        ranks: &[RankId],
+        (window, tile): (WindowId, &Tile),
+        lengths: &mut Lengths,
+    ) {
         let mut edge = 0;
         for ((spans, entries), &rank) in tile.track_spans().zip(ranks) {
-            let mut own = entries.start..entries.start;
-            for span in spans {
-                own = own.end..own.end + span.entries as usize;
-                let cuts = self.of(rank, span.phase);
-                if !cuts.is_empty() {
-                    cut_pieces(&cuts, (tile, own.clone()), lengths);
-                }
-                for action in own.clone().map(|entry| tile.action_of(entry)) {
+            let mut end = entries.start;
+            let spans = Vec::from_iter(spans.iter().map(|span| {
+                end += span.entries as usize;
+                (end - span.entries as usize..end, self.of(rank, span.phase))
+            }));
+            if spans.iter().any(|(_, cuts)| !cuts.is_empty()) {
+                let paused = [0, 1].map(|next| self.paused.has(rank, window.0 + next));
+                cut_pieces((tile, &spans), paused, lengths);
+            }
+            for (own, cuts) in spans {
+                for action in own.map(|entry| tile.action_of(entry)) {
                     let costs = &mut lengths.cost_ns[edge..edge + action.edges as usize];
                     edge += action.edges as usize;
                     let transfers =
@@ -235,15 +281,26 @@ impl Cuts {
     }
 }
 
-fn cut_pieces(cuts: &[&Cut], (tile, entries): (&Tile, Range<usize>), lengths: &mut Lengths) {
-    let mut pieces = pieces_of(tile, entries, lengths);
-    pieces.retain(|piece| piece.ns > 0 || piece.class.kind != WorkKind::Compute);
-    let is_poll =
-        |at: usize| pieces.get(at).is_some_and(|piece| piece.class.kind == WorkKind::Poll);
-    for (at, piece) in pieces.iter().enumerate() {
+/// Takes the entries and cuts of each span of a track, and whether that begins and ends between polls.
+fn cut_pieces(
+    (tile, spans): (&Tile, &[(Range<usize>, Vec<&Cut>)]),
+    [begins_paused, ends_paused]: [bool; 2],
+    lengths: &mut Lengths,
+) {
+    let pieces = spans.iter().flat_map(|(entries, cuts)| {
+        pieces_of(tile, entries.clone(), lengths).into_iter().map(move |piece| (piece, cuts))
+    });
+    let pieces =
+        Vec::from_iter(pieces.filter(|it| it.0.ns > 0 || it.0.class.kind != WorkKind::Compute));
+    let is_poll = |at: usize, beyond: bool| {
+        pieces.get(at).map_or(beyond, |(piece, _)| piece.class.kind == WorkKind::Poll)
+    };
+    for (at, (piece, cuts)) in pieces.iter().enumerate() {
         let kind = match TimeKind::of(piece.class.kind) {
             TimeKind::Compute
-                if piece.ns <= PAUSE_NS && is_poll(at.wrapping_sub(1)) && is_poll(at + 1) =>
+                if piece.ns <= PAUSE_NS
+                    && is_poll(at.wrapping_sub(1), begins_paused)
+                    && is_poll(at + 1, ends_paused) =>
             {
                 TimeKind::Polling
             }

@@ -57,6 +57,7 @@ impl Sums {
 pub(super) struct Found {
     pub delays: Vec<Delay>,
     pub lulls: Vec<Delay>,
+    pub paused: Vec<(RankId, Range<u32>)>,
     pub sums: BTreeMap<(RankId, Column), Sums>,
 }
 
@@ -64,6 +65,7 @@ impl Found {
     pub fn merge(&mut self, other: Self) {
         self.delays.extend(other.delays);
         self.lulls.extend(other.lulls);
+        self.paused.extend(other.paused);
         for (key, later) in other.sums {
             let sums = self.sums.entry(key).or_default();
             sums.all += later.all;

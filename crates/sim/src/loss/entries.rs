@@ -82,6 +82,12 @@ impl Delay {
         self.excess_ns / i64::from(self.steps())
     }
 
+    /// Its excess in each of its phases.
+    pub fn excesses_ns(&self) -> impl Iterator<Item = i64> {
+        let cells = self.cells.iter().map(|cell| cell.excess_ns);
+        cells.chain(self.cells.is_empty().then_some(self.excess_ns))
+    }
+
     /// The part of its excess that lies in one of its pieces.
     pub fn excess_in(&self, piece_ns: i64) -> i64 {
         let cut_ns = self.trim.map_or(0, Trim::cut_ns);

@@ -231,7 +231,7 @@ impl LossTable {
             (ranks.clone(), cuts.collect_vec())
         });
         let shared = slowdowns.chain(mends.iter().filter_map(|mend| mend.of_share(&polled)));
-        Cuts::new(plan, ranks.into_iter().collect(), shared.collect())
+        Cuts::new(plan, ranks.into_iter().collect(), shared.collect(), &self.paused)
     }
 }
 

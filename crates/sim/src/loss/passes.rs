@@ -169,6 +169,10 @@ impl Pass {
             Sought::Delays => {
                 let mut unresolved = Vec::new();
                 for track in tracks()? {
+                    reading
+                        .found
+                        .paused
+                        .extend(track.paused.iter().map(|it| (track.rank, it.clone())));
                     unresolved
                         .extend(judge(track.rank).judge(&self.series(&track), &mut reading.found));
                 }

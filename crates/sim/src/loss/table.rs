@@ -9,6 +9,7 @@ use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
 use super::column::{Amount, Column, TimeKind};
+use super::cuts::Paused;
 use super::delays::{CELL_PARTS, Found, Sums};
 use super::entries::{Bound, Delay, InSteps, Level, Pace, Slowdown};
 use super::levels::Levels;
@@ -41,6 +42,7 @@ pub struct LossTable {
     /// came, and that time is in its calls.
     pub polled: Vec<RegionId>,
     slow: Vec<RankId>,
+    pub(super) paused: Paused,
     medians: Medians,
     /// Like `medians`, for steps alone: the rows of the usual step of its like, and of all.
     usual_rows: BTreeMap<SeriesKey, Vec<[u32; 2]>>,
@@ -76,6 +78,7 @@ impl LossTable {
             peers,
             rank_peers,
             delays: found.delays,
+            paused: Paused::new(found.paused),
             paces: vec![Pace::default(); ranks],
             totals: vec![Vec::new(); ranks],
             in_steps: vec![Vec::new(); ranks],

@@ -232,6 +232,7 @@ pub(super) fn finish(
     for peers in groups.iter().filter(|peers| !peers.has_steps) {
         let mut columns = BTreeMap::<Column, Vec<(RankId, &Pieces, Amount)>>::new();
         for &rank in &peers.ranks {
+            found.paused.extend(census.0[&rank].paused.iter().map(|it| (rank, it.clone())));
             for (&column, pieces) in &census.0[&rank].columns {
                 let left = pieces.amount - long.get(&(rank, column)).copied().unwrap_or_default();
                 columns.entry(column).or_default().push((rank, pieces, left));
