@@ -224,11 +224,11 @@ mod tests {
     }
 
     #[test]
-    fn a_stretch_within_another_is_one_of_its_own_but_a_ramp_is_not_divided() {
+    fn a_stretch_within_another_is_one_of_its_own_but_a_ramp_is_divided_only_at_its_foot() {
         let lost_us =
             |step| 100 * u32::from(step >= 100) + 120 * u32::from((200..240).contains(&step));
         assert_eq!(stretches(lost_us), [200..=239, 100..=399]);
         let ramp = stretches(|step| step.saturating_sub(99));
-        assert!(ramp.len() == 1 && ramp[0].contains(&150), "{ramp:?}");
+        assert!(ramp[0].contains(&140) && ramp[0].contains(&399), "{ramp:?}");
     }
 }
