@@ -126,7 +126,16 @@ fn most_distinct(runs: &[Run], least_share: f64, lost_in: LostIn) -> Option<Rang
     });
     let found =
         sizes.filter_map(|(_, run)| distinct_at(runs, ABOUT * run.size, least_share, lost_in));
-    found.max_by(|left, right| left.0.total_cmp(&right.0)).map(|(_, places)| places)
+    let found = found.sorted_by(|left, right| right.0.total_cmp(&left.0));
+    // The best may be one of the rank's own spells, on top of a fault that is far longer.
+    found.map(|(_, places)| places).reduce(|best, other| {
+        let holds_it = other.start <= best.start && best.end <= other.end;
+        let is_longer = steps(&runs[other.clone()]) >= 2 * steps(&runs[best.clone()]);
+        let outside = [&runs[..other.start], &runs[other.end..]].concat();
+        let is_a_spell =
+            || take_slower(&mut runs[other.clone()].to_vec(), &outside, lost_in).is_none();
+        if holds_it && is_longer && least_share == 0. && is_a_spell() { other } else { best }
+    })
 }
 
 /// Takes out of a stretch the few steps that lie clear of the others and come singly, or lie far above.
