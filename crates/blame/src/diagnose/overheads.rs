@@ -188,7 +188,20 @@ impl Case<'_> {
             self.sparing((self.in_judged_steps(Mend::levels()), &levelled), None, &Spared::new());
         let stretches = stretches_of(listed.iter().copied());
         let delays = self.sparing((self.in_judged_steps(delays), &delayed), None, &stretches);
-        for mend in levels.into_iter().chain(delays) {
+        // A slow rank's finding has only its smaller delays.
+        let unlisted =
+            but(&|it| it.entries == Entries::Delays(Some(Stage::Steps)) && !it.is_stretch);
+        let larger = listed.iter().filter_map(|suspect| {
+            let Entries::Levels { with_delays_ns: ns @ 1.. } = suspect.entries else { return None };
+            let mend =
+                Mend::delays().kinds(&kinds).stage(Stage::Steps).losing(just_above(ns), under_ns);
+            let ranks =
+                suspect.ranks.iter().copied().filter(|it| unlisted.binary_search(it).is_ok());
+            (just_above(ns) < under_ns).then(|| {
+                self.sparing((self.in_judged_steps(mend), &ranks.collect_vec()), None, &stretches)
+            })
+        });
+        for mend in levels.into_iter().chain(delays).chain(larger.flatten()) {
             let selected = self.selected(std::slice::from_ref(&mend))?;
             mends.extend((selected.delays.len() + selected.levels.len() > 0).then_some(mend));
         }

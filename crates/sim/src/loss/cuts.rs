@@ -263,7 +263,7 @@ impl Cuts {
             }));
             if spans.iter().any(|(_, cuts)| !cuts.is_empty()) {
                 let paused = [0, 1].map(|next| self.paused.has(rank, window.0 + next));
-                cut_pieces((tile, &spans), paused, lengths);
+                cut_pieces(tile, &spans, paused, lengths);
             }
             for (own, cuts) in spans {
                 for action in own.map(|entry| tile.action_of(entry)) {
@@ -283,7 +283,8 @@ impl Cuts {
 
 /// Takes the entries and cuts of each span of a track, and whether that begins and ends between polls.
 fn cut_pieces(
-    (tile, spans): (&Tile, &[(Range<usize>, Vec<&Cut>)]),
+    tile: &Tile,
+    spans: &[(Range<usize>, Vec<&Cut>)],
     [begins_paused, ends_paused]: [bool; 2],
     lengths: &mut Lengths,
 ) {
