@@ -26,13 +26,14 @@ fn duration_ns(steps: &BTreeMap<u32, Range<i64>>, step: u32) -> i64 {
     steps.get(&step).map_or(0, |time| time.end - time.start)
 }
 
-/// The ranks that words such as "ranks 0..7, 9" name.
+/// The ranks that words such as "ranks 0..7, 9 and 1 more" name.
 fn named_ranks(members: &str) -> Vec<u32> {
     let range = |word: &str| {
         let (first, last) = word.split_once("..").unwrap_or((word, word));
         Some(first.parse::<u32>().ok()?..=last.parse().ok()?)
     };
-    members.split([' ', ',']).filter_map(range).flatten().collect()
+    let listed = members.split_once(" and ").map_or(members, |(listed, _)| listed);
+    listed.split([' ', ',']).filter_map(range).flatten().collect()
 }
 
 impl Checker<'_> {
