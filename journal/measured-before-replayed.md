@@ -37,6 +37,21 @@ Each seed's table entries were printed beside its planted fault. The first guess
 - **A new verdict for an absorbed delay.** Programs that test for `healthy` would break, and the step did lose nothing. It is a field and a sentence.
 - **Following both paths until they meet,** which needs no table. In a job with only halos they need never meet. Not built.
 
+## Fresh seeds
+
+Each block was run once on code that had not seen it, and its misses were then mended.
+
+| Seeds from | Programs | Wrong rank | False "healthy" | Rejected claim | Cannot tell | What they showed |
+|---|---|---|---|---|---|---|
+| 41000000, before any change | 600 | 4 | 2 | 4 | 5 | Pipelines |
+| 41001000 | 600 | 0 | 1 | 0 | 3 | A drift passed for scatter |
+| 41002000 | 1,000 | 2 | 1 | 1 | 7 | Doubted delays that were chance |
+| 41003000 | 1,000 | 3 | 1 | 0 | 6 | A poller as the only candidate; a master among its workers' peers |
+| 41004000 | 1,000 | 1 | 5 | 1 | 2 | Mostly jobs of 4 to 7 ranks: a false farm, a light rank that widened the spread, long steps that `stalls` left out |
+| 41005000, on the same code | 1,000 | 0 | 1 | 1 | 2 | Two ranks at 2.4% and 3.1% were not clear of each other's peers; a chain out of order |
+
+In three real traces and a generated ocean, 1 of 102 planted faults (seeds 41000..41025) left a hit step healthy, within its stated bound.
+
 ## What no change mends
 
 Two seeds are still scored as falsely healthy in their disguise, and the statement is true in both.

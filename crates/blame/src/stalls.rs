@@ -28,6 +28,8 @@ const MAX_STALLS: u32 = 100;
 const NEAR_STEPS: usize = 3;
 /// A node's stalls in so many steps in a row are one entry.
 const LASTING_STEPS: usize = 8;
+/// A loss of one part in so many of a step counts however widely the steps scatter.
+const LARGE_PARTS: i64 = 8;
 /// A step has more work if that is one part in so many of its excess.
 const MORE_WORK_PARTS: i64 = 16;
 
@@ -244,7 +246,7 @@ impl<'a> Listing<'a> {
         let is_its_own = 4 * stall_ns >= replayed_ns
             && bounds.is_beyond(bounds.routine_ns, stall_ns.max(replayed_ns))
             || 4 * shared_ns >= replayed_ns
-                && (replayed_ns >= 2 * bound_ns
+                && (replayed_ns >= (2 * bound_ns).min(summary.lengths.usual_ns / LARGE_PARTS)
                     || (least_wait_ns..=2 * excess_ns).contains(&replayed_ns));
         let is_lost = bounds.is_beyond(routine_ns, replayed_ns) && (is_long || is_its_own);
         // What only a few ranks do more of holds the others up.
@@ -355,22 +357,22 @@ impl<'a> Listing<'a> {
     /// A few stalls in a row are listed one by one.
     fn add_series(&mut self) {
         let (lengths, least_ns) = (&self.run.summary.lengths, self.bounds.notable_ns);
-        let shared_ns =
-            (3 * lengths.scatter_ns.max(least_ns) / 2).min(notable_ns(lengths.usual_ns));
         for (whose, all) in std::mem::take(&mut self.series) {
             for series in all {
                 let &(worst, excess_ns) =
                     series.iter().max_by_key(|&&(_, ns)| ns).expect("it has a step");
+                let (sum_ns, longer_ns) =
+                    (series.iter().map(|&(_, ns)| ns).sum::<i64>(), lengths.excess_ns(worst));
+                // A step that is long, and shorter in the replay, is no chance peak of the scatter.
+                let is_confirmed =
+                    longer_ns >= lengths.scatter_ns && 2 * self.lost_in(worst) >= longer_ns;
+                let chance_ns =
+                    if is_confirmed { least_ns } else { least_ns.max(lengths.scatter_ns) };
+                let shared_ns = (3 * chance_ns / 2).min(notable_ns(lengths.usual_ns));
                 if matches!(whose, Whose::Node(_)) && series.len() < LASTING_STEPS {
                     let notable = series.into_iter().filter(|&(_, ns)| ns >= least_ns);
                     self.items.extend(notable.map(|(step, ns)| Item::step(step, ns)));
-                } else if series
-                    .iter()
-                    .map(|&(_, ns)| ns)
-                    .sum::<i64>()
-                    .max(lengths.excess_ns(worst).min(2 * excess_ns))
-                    >= shared_ns
-                {
+                } else if sum_ns.max(longer_ns.min(2 * excess_ns)) >= shared_ns {
                     self.items.push(Item { what: What::Step(worst, series), excess_ns });
                 }
             }

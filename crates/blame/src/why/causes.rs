@@ -305,18 +305,43 @@ impl<'a> Search<'a> {
             .then_some(cause)
     }
 
-    /// The levels on a step's path, if they are more of it than the loads of an even job differ by.
-    pub fn uneven_load(&self) -> Option<Cause> {
+    /// What a rank without peers adds to the path at a fixed period. That may be work or a stall.
+    pub fn lone_rhythm(&self) -> Option<Cause> {
+        let (summary, table) = (&self.run.summary, self.table);
+        let lone = self
+            .path
+            .iter()
+            .filter(|it| it.is_compute() && table.peers_of(it.rank()).ranks.len() == 1);
+        let cells =
+            BTreeSet::from_iter(lone.map(|piece| (piece.rank(), piece.phase, piece.column())));
+        let heavy = cells.into_iter().filter_map(|(rank, phase, column)| {
+            let mut references = table.references_in(&summary.plan, phase);
+            let own =
+                references.find(|it| (it.peers, it.column) == (table.peers_index(rank), column))?;
+            let times_ns = [own.median.ns, own.usual.ns - own.base.ns];
+            let events = own.median.pieces;
+            Some(Cause {
+                events,
+                usual_events: events,
+                ..summary.cause(CauseKind::MoreWork, (rank, column.region), times_ns)
+            })
+        });
+        heavy.max_by_key(|it| it.excess_ns).filter(|it| it.excess_ns.0 >= self.bounds.notable_ns)
+    }
+
+    /// The largest level on a step's path, and whether all are more of it than an even job's loads differ by.
+    pub fn uneven_load(&self) -> Option<(Cause, bool)> {
         let mut levels =
             self.ledger.headings().into_iter().filter_map(|(heading, share)| match heading {
                 Heading::Level(rank) => Some((rank, share)),
                 _ => None,
             });
         let all_ns = levels.clone().map(|(_, share)| share.excess_ns).sum::<i64>();
-        let is_wide = self.target.wait.is_none()
-            && all_ns as f64 >= WIDE_GAP * self.target.duration_ns() as f64;
-        let (rank, _) = levels.next().filter(|_| is_wide)?;
-        Some(Cause { kind: CauseKind::Imbalance, ..self.run.summary.level(self.table, rank)? })
+        let is_notable = self.target.wait.is_none() && all_ns >= self.bounds.notable_ns;
+        let (rank, _) = levels.next().filter(|_| is_notable)?;
+        let cause =
+            Cause { kind: CauseKind::Imbalance, ..self.run.summary.level(self.table, rank)? };
+        Some((cause, all_ns as f64 >= WIDE_GAP * self.target.duration_ns() as f64))
     }
 
     /// Whether the path runs through the extra time of a rank that is always slow.

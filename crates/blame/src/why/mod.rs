@@ -345,9 +345,10 @@ impl<'a> Search<'a> {
             slow.extend(causes.into_iter().filter(|_| is_long));
             (Verdict::AlwaysSlow, slow)
         } else if !is_long && !is_slowed && lost_ns < self.bounds.notable_ns {
-            match (self.bottleneck(), self.uneven_load()) {
+            match (self.bottleneck().or_else(|| self.lone_rhythm()), self.uneven_load()) {
                 (Some(cause), _) => (Verdict::NoSingleOrigin, vec![cause]),
-                (_, Some(cause)) => (Verdict::Imbalance, vec![cause]),
+                (_, Some((cause, true))) => (Verdict::Imbalance, vec![cause]),
+                (_, Some((cause, false))) => (Verdict::Healthy, vec![cause]),
                 _ => (Verdict::Healthy, Vec::new()),
             }
         } else if !is_long

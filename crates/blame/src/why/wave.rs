@@ -129,7 +129,10 @@ impl<'a> Wave<'a> {
         let (mut hits, mut next) = (Vec::new(), wait.hop.map(|hop| hop.cause));
         while next != Some(self.origin.rank()) {
             let cause = next.filter(|&own| own != wait.rank() && hits.len() < first.len());
-            let Some(&hit) = cause.and_then(|own| first.get(&own)) else { return Ok(None) };
+            // A rank that became late only afterwards did not carry it.
+            let by_ns = hits.last().map_or(wait.start_ns, |later: &&Hit| later.released_ns);
+            let hit = cause.and_then(|own| first.get(&own)).filter(|hit| hit.start_ns <= by_ns);
+            let Some(&hit) = hit else { return Ok(None) };
             hits.push(hit);
             next = hit.cause;
         }

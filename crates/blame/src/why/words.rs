@@ -138,9 +138,14 @@ fn verdict(plan: &GraphPlan, why: &Why) -> String {
         }
         _ => {
             let (bound, least) = (time(why.bound_ns), time(why.least_gain_ns));
+            let always = why
+                .causes
+                .first()
+                .map(|it| format!(" As in every step, {}.", cause(it)))
+                .unwrap_or_default();
             let within = why.usual_step.map(|_| format!("it is less than {bound} longer, and "));
             format!(
-                "{subject}, and {}is healthy: {}no delay beyond the ranks' scatter of {:.0}% cost it {least} or more.",
+                "{subject}, and {}is healthy: {}no delay beyond the ranks' scatter of {:.0}% cost it {least} or more.{always}",
                 if why.rank.is_some() { "that " } else { "" },
                 within.unwrap_or_default(),
                 100. * why.scatter_share
@@ -304,6 +309,9 @@ fn cause(cause: &Cause) -> String {
         ranks => format!("on {}, most on rank {}", counted(ranks, "rank"), cause.rank),
     };
     match cause.kind {
+        CauseKind::MoreWork if cause.events <= cause.usual_events && cause.ranks == 1 => {
+            format!("{excess} went to more work or a stall{region} {ranks}, at a fixed period")
+        }
         CauseKind::MoreWork if cause.events <= cause.usual_events => {
             format!("{excess} went to more work{region}, which is heavier at a fixed period")
         }

@@ -34,7 +34,8 @@ const MISSED_BY_REPLAY_ALONE: &str = "\
     30366,304305,2001157,2002744,2003414,2007575,2013288,2100117,2101249,2200553,8200012,8200030,\
     8200149,8200338,8200343,8300128,8300145,8300166,8300268,9000598,9000920,9002873,41000006,\
     41000033,41000035,41000066,41001323,41002278,41002312,41002693,41002696,41003087,\
-    41003287,41003514,41003641";
+    41003287,41003514,41003641,41004146,41004315,41004470,41004534,41004556,\
+    41004607,41005768,41005813";
 /// These were once missed too, and now end in "cannot tell".
 const UNDECIDED: &str = "\
     517,25778,2000006,2000583,2002402,2002956,2003898,2006770,2007346,2008747,2012466,2014080,\
@@ -191,6 +192,18 @@ fn a_stall_in_a_healthy_step_lies_within_the_bounds_that_the_answer_states() {
             "{why}"
         );
     }
+}
+
+/// Without marks, rank 2 gets steps of its own and so has no peers. Its stall in every seventh step and
+/// as much more work in those steps are then the same rows.
+#[test]
+fn a_lone_rank_that_takes_longer_at_a_fixed_period_gets_both_readings() {
+    let (seed, case) = (41004565, Case::simulated(41004565));
+    let (table, _) = trial::disguised(seed, &case, &Report::default());
+    let why = Built::new(&table.import().unwrap()).why(4);
+    assert_eq!((why.causes[0].kind, why.causes[0].rank.0), (CauseKind::MoreWork, 2));
+    assert_near(why.causes[0].excess_ns.0, 213_869, 10_000);
+    assert!(why.answer.contains("more work or a stall"), "{why:?}");
 }
 
 /// The judge counts it as a wrong rank in the step after a stall. The job without the stall is its twin.

@@ -1,6 +1,7 @@
 //! Each rank's level above its peers, and how much each column scatters.
 
 use std::collections::BTreeMap;
+use std::f64::consts::SQRT_2;
 
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
@@ -83,7 +84,12 @@ impl Survey {
             .insert((rank, key.1), vec![([narrow, wide.unwrap_or(narrow)], steps.len() as u32)]);
         // Of two peers, the one that tells may be the one that stalls all the time.
         let own = match (4 * telling.len() >= ratios.len(), peers.ranks.len() < FEWEST) {
-            (true, true) => capped / ONE_SIDED,
+            (true, true) => {
+                // Its own pieces have twice as many values, but also scatter with the program's load.
+                let pieces = Vec::from_iter(steps.iter().map(|step| step.cell.amount.piece_ns()));
+                let of_ratios = capped / ONE_SIDED;
+                (SQRT_2 * scatter(&pieces)).clamp(of_ratios, 2. * of_ratios)
+            }
             (true, false) => own.min(WIDEST_SCATTER),
             (false, true) => return,
             (false, false) => 0.,

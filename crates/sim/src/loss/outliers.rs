@@ -22,13 +22,17 @@ fn outliers<T>(mut all: Vec<(f64, T)>, error: f64) -> impl Iterator<Item = T> {
         let (pace, middle, next) = (all[first].0, at(50), at(100));
         // A few ranks may well lie closer together than their loads scatter.
         let deviation = (at(84) - at(16)) / 2. * (1. + 2. / first as f64);
+        // One light rank among a few widens only the lower half.
+        let deviation =
+            if first > FEWEST + 1 { deviation.min(SPIKE * (at(84) - at(34))) } else { deviation };
         // Loads that lie in tight clusters have no such spread, however far apart those are.
         let gap = median(all[..first].windows(2).map(|pair| pair[1].0 - pair[0].0));
         let deviation = if first > FEWEST { deviation.min(gap * first as f64) } else { deviation };
         // The part of the spread that is only the scatter of the steps is known, and need not be estimated.
         let deviation = (deviation - 2. * error).max(KNOWN_ERROR * error);
         let bar = (deviations * deviation).max(LEAST_SHARE * middle);
-        pace - middle >= bar && pace - next >= (bar / 4.).max(LEAST_SHARE)
+        let clear = (deviations * deviation).clamp(LEAST_SHARE / 2., LEAST_SHARE).max(bar / 4.);
+        pace - middle >= bar && pace - next >= clear
             || pace >= next * (1. + WIDE_GAP.max(deviations * error))
     };
     let first = (all.len().div_ceil(2).max(1)..all.len()).find(stands_out).unwrap_or(all.len());

@@ -64,7 +64,12 @@ pub(super) fn master(census: &Census) -> Option<RankId> {
     let busy_ns = others.map(Profile::compute_ns).sum::<i64>();
     let is_hub =
         profile.messages.min(messages) as f64 > SAME_WORK * profile.messages.max(messages) as f64;
-    (census.0.len() >= FEWEST && is_hub && 2 * profile.compute_ns() < busy_ns).then_some(master)
+    // Among four ranks, one that computes like the others may be the hub of their messages too.
+    let repeated = profile.compute().filter(|(_, it)| it.amount.pieces >= FEWEST as u64);
+    let ordinary_ns = repeated.map(|(_, it)| it.ordinary_ns()[1] * it.amount.pieces as f64);
+    let computes_little =
+        2 * profile.compute_ns() < busy_ns && 4. * ordinary_ns.sum::<f64>() < busy_ns as f64;
+    (census.0.len() >= FEWEST && is_hub && computes_little).then_some(master)
 }
 
 /// A master's workers, if they did unlike numbers of tasks. Ranks in lockstep all do the same.
