@@ -153,7 +153,10 @@ fn expand(
     let mut readies_ns = vec![Vec::new(); detail.tile.tracks.len()];
     alone.passages().iter().for_each(|own| readies_ns[own.track as usize].push(own.ready_ns));
     let (plan, tile, began) = (model.plan(), detail.tile, log.began.clone().into_clocks());
-    let Lengths { gap_ns, residual_ns, cost_ns } = pricing.lengths;
+    let Lengths { gap_ns, residual_ns, mut cost_ns } = pricing.lengths;
+    if let Some(links) = &rules.node_links {
+        links.add_in_tile((plan, rules, shard), (&tile, &slots), &mut cost_ns);
+    }
     let (mut start, mut end) =
         (Vec::with_capacity(tile.entries()), Vec::with_capacity(tile.entries()));
     let (segment, mut detours) = (model.recorded_start(window), Vec::<Detours>::new());

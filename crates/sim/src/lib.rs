@@ -16,6 +16,7 @@ mod local;
 pub mod loss;
 mod mending;
 mod model;
+mod node_links;
 mod noise;
 mod outline;
 mod passes;

@@ -18,6 +18,7 @@ use crate::balance::Balance;
 use crate::digest::{draw, mix};
 use crate::effects::MAX_KERNEL_FACTOR;
 use crate::loss::Cuts;
+use crate::node_links::NodeLinks;
 use crate::noise::restart::{Restart, Span};
 use crate::noise::{self, Pattern, Sharing};
 use crate::rerun::Probe;
@@ -118,6 +119,7 @@ pub(crate) struct Rules {
     pub network: Network,
     /// If it is an end of the range of a change of network: which, and the networks that may have been recorded.
     pub end: Option<(End, Vec<Rival>)>,
+    pub node_links: Option<NodeLinks>,
     /// What shortens it last: each round of `--mend` once it is measured, and then a question's own.
     pub cuts: Vec<Arc<OnceLock<Arc<Cuts>>>>,
     pub seed: u64,
@@ -131,6 +133,7 @@ impl Rules {
             patterns: Vec::new(),
             network: plan.network,
             end: None,
+            node_links: None,
             cuts: Vec::new(),
             seed: 0,
         }
@@ -138,7 +141,7 @@ impl Rules {
 
     /// Whether anchored edges get other costs than they have in the graph.
     pub fn changes_network(&self, plan: &GraphPlan) -> bool {
-        self.network != plan.network || self.end.is_some()
+        self.network != plan.network || self.end.is_some() || self.node_links.is_some()
     }
 
     pub fn in_shard(&self, shard: ShardId) -> impl Iterator<Item = (usize, &Rule)> + Clone {
@@ -288,7 +291,7 @@ impl Model {
         }
         notes.extend(network_note.into_iter().chain(limits::length_note(&plan)));
         notes.extend(fit_notes(&plan, &changes));
-        let changes_any = !rules.is_empty() || changes.network(plan.network) != plan.network;
+        let changes_any = !rules.is_empty() || changes.node_network(plan.network) != plan.network;
         if (changes_any || changes.costs == Costs::Model) && !plan.unmodelled.is_empty() {
             notes.push(format!(
                 "A change may spread otherwise than predicted through what is not modelled: {}.",
@@ -307,10 +310,16 @@ impl Model {
         let rival = |&recorded| Rival { recorded, changed: changes.network(recorded) };
         let edges = end.filter(|&end| plan.windows.iter().any(|window| window.has_end(end)));
         let end = end.filter(|_| Self::rests_on_fit(&plan, scenario));
+        let nodes = changes.nodes().map(|nodes| nodes.select(&plan)).transpose()?;
+        let node_links = nodes.map(|nodes| {
+            let rival = |&recorded| Rival { recorded, changed: changes.node_network(recorded) };
+            let end = end.map(|end| (end, plan.rivals.iter().map(rival).collect()));
+            NodeLinks::new(&plan, nodes, changes.node_network(plan.network), end)
+        });
         let end = end.map(|end| (end, plan.rivals.iter().map(rival).collect()));
         let cuts = mending::rounds(&rules).iter().map(|_| Arc::default()).collect();
         let seed = changes.seed;
-        let variants = vec![Rules { rules, patterns, network, end, cuts, seed }];
+        let variants = vec![Rules { rules, patterns, network, end, node_links, cuts, seed }];
         limits::check_overlaps(&plan, &variants[0])?;
         limits::check_work(&plan, &variants[0], 0.)?;
         let instructions = InstructionSet::default();
@@ -512,7 +521,7 @@ impl Model {
 
 /// What is doubtful about the fitted costs that the scenario rests on.
 fn fit_notes(plan: &GraphPlan, changes: &Changes) -> impl Iterator<Item = String> + use<> {
-    let [fitted, blank] = [plan.network, Network::default()].map(|base| changes.network(base));
+    let [fitted, blank] = [plan.network, Network::default()].map(|base| changes.node_network(base));
     let (before, after) = (plan.network.off_node, fitted.off_node);
     // Added latency comes out the same from any fit too.
     let adds_latency = after.per_byte_fs == before.per_byte_fs

@@ -8,6 +8,7 @@ use ripplecast_tile::edges::{Runs, Sources};
 use ripplecast_tile::packed::Short;
 use ripplecast_tile::program::{Code, Instruction, LANES, Mask, lanes_of};
 
+use super::extras::WaitExtras;
 use super::memory::{Bundle, ByKind};
 use super::prices::Prices;
 use super::tape::Tape;
@@ -46,6 +47,16 @@ pub(super) fn in_runs<V: Vector>(table: &[V::Word], Runs { starts, turn }: Runs,
     V::load(&second, mask).with_where_less(V::load(&first, mask), lanes, V::splat(turn.into()))
 }
 
+/// The entries of a table of slots.
+#[inline(always)]
+pub(super) fn at_sources<V: Vector>(table: &[V::Word], sources: Sources<'_>, mask: Mask) -> V {
+    match sources {
+        Sources::One(slot) => V::splat(row_of(table, slot)[0].into()),
+        Sources::Runs(runs) => in_runs(table, runs, mask),
+        Sources::Any(pack) => entries(table, pack, mask),
+    }
+}
+
 #[inline(always)]
 fn slots_of<N: Vector>(Runs { starts, turn }: Runs, mask: Mask) -> N {
     let lanes = N::load(&Lanes::of(|lane| lane as i64), mask);
@@ -74,12 +85,13 @@ pub(super) fn cost_ns<V: Vector, const PART: bool, const PLAIN: bool>(
     cost_ns
 }
 
-/// Reads the edges of a wait, given the times of slots and the costs of links. If they are of several
+/// Reads the edges of a wait, given the times of slots, the costs of links and the origins of slots. If they
+/// are of several
 /// kinds, `by_kind` gets the latest of each. It may be `PLAIN` unless the prices [change edges](Prices::changes_edges).
 #[inline(always)]
 pub(super) fn causes<V: Vector, const PART: bool, const PLAIN: bool>(
     outer: &mut Tape<'_, PART>,
-    ([times, link_ns], prices): ([&[V::Word]; 2], &Prices),
+    tables @ ([times, link_ns, _], prices): ([&[V::Word]; 3], &Prices),
     (bundle, wait): (&Bundle<V::Word>, Instruction),
     start: V,
     by_kind: &mut ByKind<V::Word>,
@@ -93,6 +105,8 @@ pub(super) fn causes<V: Vector, const PART: bool, const PLAIN: bool>(
         let slot = V::Narrow::splat(slot.into());
         return Causes { ready, latest: ready, slot, kinds: 1 << wait.kind as u8 };
     }
+    let extras =
+        if PLAIN { None } else { WaitExtras::of::<V, PART>(tape, tables, (bundle, wait.mask)) };
     while tape.code() == Code::Edge {
         let edge = tape.take();
         let (mut mask, (sources, links)) = (edge.mask, tape.edges(edge.mask));
@@ -107,7 +121,11 @@ pub(super) fn causes<V: Vector, const PART: bool, const PLAIN: bool>(
             }
         };
         let link_ns = entries::<V>(link_ns, links, mask);
-        let cost_ns = cost_ns::<V, PART, PLAIN>(&mut tape, prices, (bundle, wait, edge), link_ns);
+        let mut cost_ns =
+            cost_ns::<V, PART, PLAIN>(&mut tape, prices, (bundle, wait, edge), link_ns);
+        if let Some(extras) = &extras {
+            cost_ns = extras.add(cost_ns, (sources, links), mask);
+        }
         if !PLAIN && prices.leaves_edges_out {
             mask &= !link_ns.less(V::splat(0), mask);
         }
@@ -136,7 +154,7 @@ pub(super) fn causes<V: Vector, const PART: bool, const PLAIN: bool>(
 #[inline(always)]
 pub(super) fn bindings<V: Vector, const PART: bool>(
     mut tape: Tape<'_, PART>,
-    ([times, link_ns], prices): ([&[V::Word]; 2], &Prices),
+    tables @ ([times, link_ns, _], prices): ([&[V::Word]; 3], &Prices),
     (bundle, wait): (&Bundle<V::Word>, Instruction),
     start: &Lanes<V::Word>,
 ) -> [(i64, u32); LANES] {
@@ -150,11 +168,15 @@ pub(super) fn bindings<V: Vector, const PART: bool>(
         let slot = tape.edges(wait.mask).0.of_lane(1, 0);
         lanes_of(wait.mask).for_each(|lane| arrive(lane, slot, 0));
     }
+    let extras = WaitExtras::of::<V, PART>(tape, tables, (bundle, wait.mask));
     while tape.code() == Code::Edge {
         let edge = tape.take();
         let (sources, links) = tape.edges(edge.mask);
         let link_ns = entries::<V>(link_ns, links, edge.mask);
-        let costs = cost_ns::<V, PART, false>(&mut tape, prices, (bundle, wait, edge), link_ns);
+        let mut costs = cost_ns::<V, PART, false>(&mut tape, prices, (bundle, wait, edge), link_ns);
+        if let Some(extras) = &extras {
+            costs = extras.add(costs, (sources, links), edge.mask);
+        }
         let left_out =
             if prices.leaves_edges_out { link_ns.less(V::splat(0), edge.mask) } else { 0 };
         let costs = costs.lanes();

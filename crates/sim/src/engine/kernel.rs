@@ -413,8 +413,10 @@ impl<'a, W: Word> Kernel<'a, W> {
         if let Some(log) = self.passages.as_mut().filter(|_| !PART) {
             cold_path();
             let (edges, own, index, zero_ns) = (*tape, &*bundle, row.index, self.slots.zero_ns);
-            let (tables, start) =
-                (([&self.slots.times[..], self.link_ns], &*self.prices), start.lanes());
+            let (tables, start) = (
+                ([&self.slots.times, self.link_ns, &self.slots.origins], &*self.prices),
+                start.lanes(),
+            );
             V::apart(
                 #[inline(always)]
                 move || {
@@ -430,7 +432,7 @@ impl<'a, W: Word> Kernel<'a, W> {
                 },
             );
         }
-        let tables = ([&self.slots.times[..], self.link_ns], &*self.prices);
+        let tables = ([&self.slots.times, self.link_ns, &self.slots.origins], &*self.prices);
         let Causes { ready, latest, slot, kinds } = match self.prices.changes_edges() {
             true => causes::<V, PART, false>(tape, tables, (bundle, wait), start, self.by_kind),
             false => causes::<V, PART, true>(tape, tables, (bundle, wait), start, self.by_kind),

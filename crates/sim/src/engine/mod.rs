@@ -13,6 +13,7 @@ mod budget;
 mod causes;
 mod dense;
 mod difference;
+mod extras;
 mod kernel;
 mod levels;
 mod memory;

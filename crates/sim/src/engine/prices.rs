@@ -3,6 +3,7 @@
 use ripplecast_tile::program::{Class, Instruction, LANES, Mask, lanes_of};
 use ripplecast_tile::{Phase, Wiring, WorkKind};
 
+use super::extras::ExtraTables;
 use super::memory::Bundle;
 use super::slots::Origins;
 use super::tile_run::Setting;
@@ -17,6 +18,7 @@ use crate::{Costs, SimError};
 pub(super) struct Prices {
     /// For each link, its dearest cost before any slow-down.
     pub link_ns: Vec<i64>,
+    pub extras: Option<Box<ExtraTables>>,
     pub effects: Effects,
     /// Whether the times have yet to be scaled.
     pub scales: bool,
@@ -37,9 +39,12 @@ impl Prices {
     ) -> Result<Self, SimError> {
         let Setting { model, rules, shard, .. } = setting;
         let (changed, recorded) = (&rules.network, &model.plan().network);
+        let (node_links, mut extras) = (rules.node_links.as_ref(), Vec::new());
         if is_priced || rules.changes_network(model.plan()) {
             for (link, ns) in wiring.links.decode()?.iter().zip(&mut link_ns) {
-                if changed != recorded && changed.is_past_limit(recorded, link) {
+                extras.extend(node_links.map(|links| links.extras(model.plan(), rules, link)));
+                let mut networks = node_links.iter().map(|links| &links.network).chain([changed]);
+                if networks.any(|own| own != recorded && own.is_past_limit(recorded, link)) {
                     refuse(
                         "one transfer would take over the limit of 19 hours; use a faster network",
                     )?;
@@ -53,9 +58,13 @@ impl Prices {
         }
         // A table of one vector is the fastest to look up.
         link_ns.resize(link_ns.len() + 2 * LANES, 0);
+        let extras = node_links.map(|links| {
+            Box::new(ExtraTables::append(links, Origins::of(model.plan()), &extras, &mut link_ns))
+        });
         let effects = Effects::new(rules, shard, &wiring.classes);
         Ok(Self {
             link_ns,
+            extras,
             scales: effects.scales && !is_priced,
             effects,
             leaves_edges_out: is_priced && model.costs() == Costs::Model,
@@ -66,7 +75,7 @@ impl Prices {
 
     #[inline(always)]
     pub fn changes_edges(&self) -> bool {
-        self.scales || self.leaves_edges_out
+        self.scales || self.leaves_edges_out || self.extras.is_some()
     }
 
     /// The most that the variant can make of a length in the program.

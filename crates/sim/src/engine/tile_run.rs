@@ -164,7 +164,8 @@ impl TileRun {
         let (plan, wiring, preamble) = (model.plan(), &*program.wiring, program.preamble());
         let recorded_ns = dearest_of(&preamble.link_cost_ns);
         let prices = Prices::new(setting, wiring, preamble.link_cost_ns, fractions.is_some())?;
-        let dearest_ns = recorded_ns.max(dearest_of(&prices.link_ns));
+        let parts = 1 + i64::from(prices.extras.is_some());
+        let dearest_ns = recorded_ns.max(dearest_of(&prices.link_ns)).saturating_mul(parts);
         let (first_ns, last_ns) = state.bounds_ns();
         if !model.has_only_rules() {
             let edge_ns = dearest_ns as f64 * limits::slowest(rules.rules.iter());

@@ -124,6 +124,9 @@ pub(crate) struct Changes {
     pub noise_clock: NoiseClock,
     both_paths: Vec<PathChange>,
     off_node: Vec<PathChange>,
+    /// For the links of some nodes, after all the others.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    of_nodes: Option<(Selector, Vec<PathChange>)>,
 }
 
 type Read<T> = Result<T, ScenarioError>;
@@ -146,7 +149,7 @@ enum Parser {
 pub(super) enum Meaning {
     Rule(Selector, Change, Times),
     BothPaths(Vec<PathChange>),
-    OffNode(Vec<PathChange>),
+    OffNode(Option<Selector>, Vec<PathChange>),
 }
 
 /// In the order of a [`Scenario`]'s lists of clauses.
@@ -183,7 +186,10 @@ impl Kind {
                 Meaning::Rule(Selector::read(reader)?, change(reader)?, times(self.flag, reader)?)
             }
             Parser::BothPaths(changes) => Meaning::BothPaths(changes(reader)?),
-            Parser::OffNode(changes) => Meaning::OffNode(changes(reader)?),
+            Parser::OffNode(changes) => {
+                let changes = changes(reader)?;
+                Meaning::OffNode(Selector::read_nodes(reader)?, changes)
+            }
         })
     }
 }
@@ -202,8 +208,8 @@ impl Changes {
         let seed = if scenario.jitter.is_empty() { 0 } else { scenario.seed.unwrap_or(0) };
         let noise_clock =
             scenario.noise_clock.filter(|_| !scenario.jitter.is_empty()).unwrap_or_default();
-        let (rules, both_paths, off_node) = Default::default();
-        let mut changes = Self { rules, costs, seed, noise_clock, both_paths, off_node };
+        let (rules, both_paths, off_node, of_nodes) = Default::default();
+        let mut changes = Self { rules, costs, seed, noise_clock, both_paths, off_node, of_nodes };
         for (kind, (flag, clauses)) in KINDS.iter().zip(scenario.clause_lists()) {
             for clause in clauses {
                 match Reader::read(flag, clause, |reader| kind.read(reader))? {
@@ -211,11 +217,40 @@ impl Changes {
                         changes.rules.push((selector, change, times));
                     }
                     Meaning::BothPaths(own) => changes.both_paths.extend(own),
-                    Meaning::OffNode(own) => changes.off_node.extend(own),
+                    Meaning::OffNode(None, own) => changes.off_node.extend(own),
+                    Meaning::OffNode(Some(nodes), own) => changes.add_for_nodes(nodes, own)?,
                 }
             }
         }
         Ok(changes)
+    }
+
+    fn add_for_nodes(&mut self, nodes: Selector, changes: Vec<PathChange>) -> Read<()> {
+        if self.costs == Costs::Model {
+            return refuse("--network node= changes recorded costs; leave out --costs model");
+        }
+        let (known, all) = self.of_nodes.get_or_insert_with(|| (nodes.clone(), Vec::new()));
+        if *known != nodes {
+            return refuse("each --network node= must name the same nodes, as in node=1,5,9");
+        }
+        all.extend(changes);
+        Ok(())
+    }
+
+    /// Those whose links have changes of their own.
+    pub fn nodes(&self) -> Option<&Selector> {
+        self.of_nodes.as_ref().map(|(nodes, _)| nodes)
+    }
+
+    fn node_changes(&self) -> impl Iterator<Item = &PathChange> {
+        self.of_nodes.iter().flat_map(|(_, changes)| changes)
+    }
+
+    /// The network of those links.
+    pub fn node_network(&self, fitted: Network) -> Network {
+        let mut network = self.network(fitted);
+        self.node_changes().for_each(|change| change.apply(&mut network.off_node));
+        network
     }
 
     /// The network that this variant supposes, given the one that was fitted.
@@ -229,7 +264,7 @@ impl Changes {
     /// Refuses a network past the limits, and says where one could not be given all that was asked.
     pub fn check_network(&self, fitted: Network) -> Read<Option<String>> {
         let (mut path, mut note) = (fitted.off_node, None);
-        for change in self.both_paths.iter().chain(&self.off_node) {
+        for change in self.both_paths.iter().chain(&self.off_node).chain(self.node_changes()) {
             if let PathChange::AddLatency(ns) = *change
                 && path.latency_ns + ns < 0
             {
@@ -250,7 +285,7 @@ impl Changes {
     }
 
     pub fn changes_off_node_path(&self) -> bool {
-        !self.off_node.is_empty()
+        self.off_node.iter().chain(self.node_changes()).next().is_some()
     }
 }
 

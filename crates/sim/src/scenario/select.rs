@@ -13,7 +13,7 @@ use serde::Serialize;
 use super::reader::Reader;
 use super::{ScenarioError, refuse, units};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub(crate) struct Selector {
     ranks: Option<Vec<RangeInclusive<u32>>>,
     nodes: Option<String>,
@@ -43,6 +43,11 @@ impl Selector {
             region: reader.maybe("region", |text| Ok(text.trim_matches('/').to_owned()))?,
             only: reader.maybe("only", |text| Ok(text.to_owned()))?,
         })
+    }
+
+    /// For a clause that takes no other selector.
+    pub(super) fn read_nodes(reader: &mut Reader<'_>) -> Result<Option<Self>, ScenarioError> {
+        reader.maybe("node", |text| Ok(Self { nodes: Some(text.to_owned()), ..Self::default() }))
     }
 
     /// Whether its `only` is a list of paths.

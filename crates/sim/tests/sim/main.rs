@@ -7,6 +7,7 @@ mod ends;
 mod engine;
 mod files;
 mod model_costs;
+mod node_links;
 mod noise;
 mod oracle;
 mod range;

@@ -76,9 +76,10 @@ fn state(
 }
 
 impl Unpacker {
-    /// Under model costs a send's cost depends on the clocks, so nothing can be priced ahead.
+    /// Under model costs a send's cost depends on the clocks, so nothing can be priced ahead. Nor can the
+    /// links of some nodes, since a sweep's values have no origins.
     pub fn suits(model: &Model) -> bool {
-        model.costs() == Costs::Anchored
+        model.costs() == Costs::Anchored && model.variants.iter().all(|it| it.node_links.is_none())
     }
 
     /// If the `start` is known already, it [takes](Self::takes_more) any window.

@@ -63,7 +63,8 @@ fn foresee<V: Vector, const PART: bool>(
     let row = tape.next().expect("it is at a row");
     let wait = tape.next().expect("a row has its wait");
     tape.times::<V::Narrow>(wait.mask);
-    let (bundle, tables) = (&bundles[row.operand as usize], [&slots.times[..], link_ns]);
+    let (bundle, tables) =
+        (&bundles[row.operand as usize], [&slots.times[..], link_ns, &slots.origins]);
     let start = V::load(&bundle.clock, wait.mask);
     let causes =
         causes::<V, PART, false>(&mut tape, (tables, prices), (bundle, wait), start, by_kind);

@@ -35,7 +35,12 @@ impl Lookahead {
                         (Code::Work, Some(pack)) => work_ns[track] += tile.least_ns(pack.get(at)),
                         (Code::Edge, Some(pack)) => {
                             let link = tile.all_edges.links[all.cost_ns.len()] as usize;
-                            all.cost_ns.push(tile.least_ns(prices.link_ns[link] - pack.get(at)));
+                            let extra_ns = prices
+                                .extras
+                                .as_ref()
+                                .map_or(0, |it| it.least_ns(&prices.link_ns, link));
+                            let cost_ns = tile.least_ns(prices.link_ns[link] - pack.get(at));
+                            all.cost_ns.push((cost_ns + extra_ns).max(0));
                         }
                         _ => {}
                     }

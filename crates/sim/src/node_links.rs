@@ -1,0 +1,112 @@
+//! `--network node=N`: other costs for the transfers to and from some nodes.
+//!
+//! A tile does not say whose slot an edge reads, so that is decided as it runs, from the slot's origin. An
+//! edge takes an *extra* on top of its cost if its own rank or its origin is on those nodes. Two kinds have
+//! ends that their origins do not show:
+//!
+//! - A collective of all nodes in which everyone's data counts always takes it.
+//! - The second half of a rendezvous comes from the rank's own post. It takes the extra if its call has a
+//!   large message from or to those nodes.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use ripplecast_tile::{
+    Arrival, End, GraphPlan, Group, Link, LinkKind, Network, Rival, ShardId, Tile,
+};
+use ripplecast_trace::{Collective, RankId};
+
+use crate::model::Rules;
+use crate::priced::change_ns;
+use crate::scenario::select::Selection;
+
+#[derive(Clone, Debug)]
+pub(crate) struct NodeLinks {
+    selection: Arc<Selection>,
+    /// From the first selected rank to the last.
+    pub ranks: RangeInclusive<u32>,
+    /// Whether every link between nodes has an end on them.
+    has_all: bool,
+    /// As those of [`Rules`], for these links.
+    pub network: Network,
+    end: Option<(End, Vec<Rival>)>,
+}
+
+/// What a link's edges cost more.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Extras {
+    pub always_ns: i64,
+    /// If the call has a large message of the nodes.
+    pub beside_large_ns: i64,
+    /// If the edge has an end on them.
+    pub own_ns: i64,
+    pub is_large: bool,
+}
+
+impl NodeLinks {
+    pub fn new(
+        plan: &GraphPlan,
+        selection: Selection,
+        network: Network,
+        end: Option<(End, Vec<Rival>)>,
+    ) -> Self {
+        let (own, others): (Vec<_>, Vec<_>) =
+            (0..plan.ranks()).partition(|&rank| selection.has_rank(RankId(rank)));
+        let node = |rank: u32| plan.rank_node[rank as usize];
+        let has_all = others.iter().all(|&rank| node(rank) == node(others[0]));
+        let ranks = own[0]..=own[own.len() - 1];
+        Self { selection: Arc::new(selection), ranks, has_all, network, end }
+    }
+
+    pub fn has(&self, rank: RankId) -> bool {
+        self.ranks.contains(&rank.0) && self.selection.has_rank(rank)
+    }
+
+    pub fn extras(&self, plan: &GraphPlan, rules: &Rules, link: &Link) -> Extras {
+        let own_ns = change_ns(&plan.network, (&self.network, &self.end), link)
+            - change_ns(&plan.network, (&rules.network, &rules.end), link);
+        match link.kind {
+            LinkKind::Pull => Extras { own_ns, beside_large_ns: own_ns, ..Extras::default() },
+            LinkKind::Collective(Group { kind, nodes, members: 3.., .. }) => {
+                // It goes at the pace of its slowest link.
+                let own_ns = if self.has_all || nodes == 2 { own_ns } else { own_ns.max(0) };
+                let needs_all =
+                    !matches!(kind, Collective::Bcast | Collective::Scatter | Collective::Scan);
+                let is_sure = self.has_all || needs_all && nodes as usize == plan.nodes.len();
+                let always_ns = if is_sure { own_ns } else { 0 };
+                Extras { always_ns, beside_large_ns: always_ns, own_ns, is_large: false }
+            }
+            _ => {
+                let is_large = link.off_node && link.bytes > plan.network.off_node.eager_bytes;
+                Extras { own_ns, is_large, ..Extras::default() }
+            }
+        }
+    }
+
+    /// Adds to the costs of a tile's edges what the kernel has added, given the values of its slots.
+    pub fn add_in_tile(
+        &self,
+        (plan, rules, shard): (&GraphPlan, &Rules, ShardId),
+        (tile, slots): (&Tile, &[Arrival]),
+        cost_ns: &mut [i64],
+    ) {
+        let all = Vec::from_iter(tile.links.iter().map(|link| self.extras(plan, rules, link)));
+        let extras = |edge: usize| all[tile.edge_link[edge] as usize];
+        let is_from_nodes = |edge: usize| self.has(slots[tile.edge_slot[edge] as usize].rank);
+        let mut edges = 0..0;
+        for ((_, entries), &rank) in tile.track_spans().zip(&plan.shards[shard.index()].ranks) {
+            for entry in entries {
+                edges = edges.end..edges.end + tile.action_of(entry).edges as usize;
+                let has_large = edges.clone().any(|it| extras(it).is_large && is_from_nodes(it));
+                for edge in edges.clone() {
+                    let extra_ns = match self.has(rank) || is_from_nodes(edge) {
+                        true => extras(edge).own_ns,
+                        false if has_large => extras(edge).beside_large_ns,
+                        false => extras(edge).always_ns,
+                    };
+                    cost_ns[edge] = (cost_ns[edge] + extra_ns).max(0);
+                }
+            }
+        }
+    }
+}
