@@ -4,10 +4,11 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use ripplecast_trace::{Nanos, NodeId, RankId};
+use ripplecast_trace::{Nanos, NodeId, RankId, Step};
 use ripplecast_wire::{Diff, DiffCause, DiffFinding, DiffSide, FindingKind};
 
 use crate::change::Change;
+use crate::links::NODE_PARTS;
 use crate::plan::Price;
 use crate::stats::median;
 use crate::summary::{RankTime, SeriesKey, TraceSummary};
@@ -60,7 +61,7 @@ impl Plan {
         let mut findings = listed.map(|(change, price)| self.finding(change, *price)).collect_vec();
         let left_ns =
             new_ns - old_ns - self.chance_ns - priced.iter().map(|it| it.1.step_ns).sum::<f64>();
-        findings.extend(scatter::finding(&self.scatters, &self.runs, left_ns));
+        findings.extend(scatter::finding(self, left_ns));
         findings.sort_by_key(|finding| Reverse(finding.gain_ns.0.abs()));
         let extra_ns = nanos((new_ns - old_ns) * self.runs[NEW].step_count());
         let change_percent = (old_ns > 0.).then(|| 100. * (new_ns / old_ns - 1.));
@@ -95,58 +96,106 @@ impl Plan {
             }
             _ => 0.,
         };
-        let explains_change =
-            change_ns >= LISTED_SHARE * step_ns && own_ns * CHANGE_PARTS >= change_ns;
-        own_ns > chance_ns.max(LISTED_PART_SHARE * step_ns)
+        let is_stall =
+            change.label.is_brief && 2. * own_ns * self.runs[NEW].step_count() >= step_ns;
+        let explains_change = (is_stall || change_ns >= 2. * LISTED_SHARE * step_ns)
+            && price.step_ns / (new_ns - old_ns) * CHANGE_PARTS >= 1.;
+        let most_ns = all.iter().map(|other| other.1.step_ns.abs()).fold(0., f64::max);
+        own_ns > chance_ns.max(LISTED_PART_SHARE * step_ns).max(LISTED_SHARE * most_ns)
             && (own_ns.max(cause_ns) >= LISTED_SHARE * step_ns || explains_change)
     }
 
-    /// A figure of one series in a step, as the mean of a change's ranks in one run.
+    /// A figure of one series in a step, as the mean of some ascending ranks in one run, or of all.
     pub(crate) fn mean(
         &self,
-        (change, side): (&Change, usize),
+        (ranks, side): (&[RankId], usize),
         series: &SeriesKey,
         of: fn(&RankTime) -> f64,
     ) -> f64 {
-        let (run, ranks) = (&self.runs[side], &change.ranks[side]);
+        let run = &self.runs[side];
         let Some(series) = run.series(series) else { return 0. };
-        let own = series.ranks.iter().filter(|it| ranks.is_empty() || ranks.contains(&it.rank));
+        let own = series
+            .ranks
+            .iter()
+            .filter(|it| ranks.is_empty() || ranks.binary_search(&RankId(it.rank)).is_ok());
         let count = if ranks.is_empty() { series.ranks.len() } else { ranks.len() };
         own.map(of).sum::<f64>() / count as f64 / run.step_count()
     }
 
-    fn finding(&self, change: &Change, price: Price) -> DiffFinding {
-        let (cause, slower) = (change.label.cause, usize::from(price.step_ns > 0.));
-        let run = &self.runs[slower];
-        let has_ranks = !matches!(cause, DiffCause::Transfers | DiffCause::Tracer);
-        let ranks = change.ranks[slower].iter().copied().filter(|_| has_ranks).collect_vec();
-        let nodes = BTreeSet::from_iter(ranks.iter().map(|&rank| run.node_of(rank)));
+    /// Which ranks of each run a finding's figures are of. Empty is all.
+    pub(crate) fn counterparts<'a>(&self, ranks: &'a [RankId], slower: usize) -> [&'a [RankId]; 2] {
+        let is_alike = self.runs[OLD].ranks.len() == self.runs[NEW].ranks.len();
+        SIDES.map(|side| if is_alike || side == slower { ranks } else { &[] })
+    }
+
+    /// If most of a change lies in delays: where the largest one in a run began.
+    fn first_step(&self, change: &Change, side: usize, ranks: &[RankId]) -> Option<Step> {
+        let series = change.sizes_ns.keys().filter_map(|key| self.runs[side].series(key));
+        let times = series.flat_map(|series| ranks.iter().filter_map(|rank| series.of(rank.0)));
+        let is_delayed = change.label.cause == DiffCause::Nodes && change.is_mostly_delays();
+        times.filter(|_| is_delayed).max_by_key(|time| time.delay_ns)?.delay_step.map(Step)
+    }
+
+    /// A finding with its price and place, and nothing else yet.
+    pub(crate) fn placed(
+        &self,
+        (cause, step_ns): (DiffCause, f64),
+        region_path: Option<&str>,
+        ranks: Vec<RankId>,
+    ) -> DiffFinding {
+        let run = &self.runs[usize::from(step_ns > 0.)];
+        let nodes = BTreeSet::from_iter(ranks.iter().map(|rank| run.node_of(rank.0)));
         let nodes = nodes.iter().map(|&node| &run.nodes[node as usize]);
-        let [old_spent_ns, new_spent_ns] = SIDES.map(|side| {
-            let spent = |time: &RankTime| (time.steady_ns + time.delay_ns) as f64;
-            nanos(change.sizes_ns.keys().map(|key| self.mean((change, side), key, spent)).sum())
-        });
-        let [old_scenario, scenario] = SIDES.map(|side| match self.has_events[side] {
-            true => cut::mends(&self.runs[side], &change.cuts[side]).words(),
-            false => Vec::new(),
-        });
-        let region_path = change.region().filter(|path| !path.is_empty());
-        let mut finding = DiffFinding {
+        let region_path = region_path.filter(|path| !path.is_empty());
+        DiffFinding {
             cause,
-            kind: kind(change, slower),
+            kind: FindingKind::Imbalance,
             text: String::new(),
-            ranks: ranks.iter().copied().map(RankId).collect(),
+            ranks,
             nodes: nodes.clone().map(|node| NodeId(node.0)).collect(),
             hosts: nodes.map(|node| node.1.clone()).collect(),
             region: region_path.and_then(|path| path.rsplit('/').next()).map(str::to_owned),
             region_path: region_path.map(str::to_owned),
-            gain_ns: nanos(price.step_ns * self.runs[NEW].step_count()),
-            step_ns: nanos(price.step_ns),
+            first_step: None,
+            gain_ns: nanos(step_ns * self.runs[NEW].step_count()),
+            step_ns: nanos(step_ns),
+            old_spent_ns: Nanos::ZERO,
+            new_spent_ns: Nanos::ZERO,
+            replayed: false,
+            scenario: Vec::new(),
+            old_scenario: Vec::new(),
+        }
+    }
+
+    fn finding(&self, change: &Change, price: Price) -> DiffFinding {
+        let (cause, slower) = (change.label.cause, usize::from(price.step_ns > 0.));
+        let spent_ns = |ranks: &[RankId]| {
+            let spent = |time: &RankTime| (time.steady_ns + time.delay_ns) as f64;
+            SIDES.map(|side| {
+                let whose = (self.counterparts(ranks, slower)[side], side);
+                nanos(change.sizes_ns.keys().map(|key| self.mean(whose, key, spent)).sum())
+            })
+        };
+        let (all_ns, ranks, run) = (spent_ns(&[]), change.slower_ranks(slower), &self.runs[slower]);
+        let nodes = ranks.iter().map(|&rank| run.node_of(rank)).unique().count();
+        let is_of_all = matches!(cause, DiffCause::Transfers | DiffCause::Tracer)
+            && all_ns[slower] > all_ns[1 - slower]
+            && nodes * NODE_PARTS > run.nodes.len();
+        let ranks = ranks.into_iter().filter(|_| !is_of_all).map(RankId).collect_vec();
+        let [old_spent_ns, new_spent_ns] = spent_ns(&ranks);
+        let [old_scenario, scenario] = SIDES.map(|side| match self.has_events[side] {
+            true => cut::mends(&self.runs[side], &change.cuts[side]).words(),
+            false => Vec::new(),
+        });
+        let mut finding = DiffFinding {
+            kind: kind(change, slower),
+            first_step: self.first_step(change, slower, &ranks),
             old_spent_ns,
             new_spent_ns,
             replayed: price.measured_ns * MEASURED_PARTS <= price.step_ns.abs(),
             scenario,
             old_scenario,
+            ..self.placed((cause, price.step_ns), change.region(), ranks)
         };
         finding.text = words::finding(self, change, &finding);
         finding
@@ -159,7 +208,7 @@ fn kind(change: &Change, slower: usize) -> FindingKind {
     let delays = change.delays_ns.powi(2) * ranks / change.delay_variances[slower];
     match change.label.cause {
         DiffCause::Compute | DiffCause::Iterations => FindingKind::Slowdown,
-        DiffCause::Nodes if 2. * change.delays_ns <= change.size_ns() => FindingKind::Slow,
+        DiffCause::Nodes if !change.label.is_brief => FindingKind::Slow,
         DiffCause::Nodes if delays < 2.5 => FindingKind::Stall,
         DiffCause::Nodes => FindingKind::Recurring,
         DiffCause::Imbalance | DiffCause::Noise | DiffCause::Scatter => FindingKind::Imbalance,

@@ -1,6 +1,6 @@
 //! One cause in one region, before it has a price.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use ripplecast_wire::DiffCause;
 
@@ -16,11 +16,13 @@ pub struct Label {
     pub cause: DiffCause,
     /// For nodes and links, the run in which they are slower. Other causes are netted.
     pub slower: Option<usize>,
+    /// For nodes, whether they are slower only in single steps.
+    pub is_brief: bool,
 }
 
 impl From<DiffCause> for Label {
     fn from(cause: DiffCause) -> Self {
-        Self { cause, slower: None }
+        Self { cause, slower: None, is_brief: false }
     }
 }
 
@@ -45,12 +47,13 @@ pub struct Change {
     pub label: Label,
     /// For each run.
     pub cuts: [Vec<Cut>; 2],
-    pub ranks: [BTreeSet<u32>; 2],
+    /// Each with how much longer the change makes its step in NEW.
+    pub ranks: [BTreeMap<u32, f64>; 2],
     /// The most that it changes any rank's step, in each series.
     pub sizes_ns: BTreeMap<SeriesKey, f64>,
     /// The same for its delays alone, in all.
     pub delays_ns: f64,
-    /// Its named ranks' own factors, each times its time in OLD, and the sum of those times.
+    /// The time of its named ranks in OLD: with this change alone, and as it was.
     pub paces: [f64; 2],
     /// For each run, the variance of the delays in its mean step.
     pub delay_variances: [f64; 2],
@@ -74,7 +77,7 @@ impl Change {
         });
         let ranks = SIDES.map(|side| {
             let named = parts.iter().filter(|part| part.is_named && part.ns() != 0.);
-            named.filter_map(|part| part.pair.ranks[side]).collect()
+            named.filter_map(|part| Some((part.pair.ranks[side]?, part.ns()))).collect()
         });
         // Delays of different ranks seldom fall into the same step, so they add up.
         let join = |all: f64, ns: f64| match label.cause {
@@ -83,9 +86,10 @@ impl Change {
         };
         let variance =
             |side: usize| delayed.clone().map(|pair| pair.times[side].delay_error_ns.powi(2)).sum();
-        let named = parts.iter().filter(|part| part.is_named).map(|part| part.pair);
-        let paces = named.fold([0.; 2], |[sum, all_ns], pair| {
-            [sum + pair.own * pair.times[OLD].steady_ns, all_ns + pair.times[OLD].steady_ns]
+        let named = parts.iter().filter(|part| part.is_named);
+        let paces = named.fold([0.; 2], |[sum, all_ns], Part { pair, factor, .. }| {
+            let pace = if label.cause == DiffCause::Nodes { pair.own } else { *factor };
+            [sum + libm::exp(pace) * pair.times[OLD].steady_ns, all_ns + pair.times[OLD].steady_ns]
         });
         Self {
             label,
@@ -101,7 +105,9 @@ impl Change {
     pub fn absorb(&mut self, mut other: Self) {
         for side in SIDES {
             self.cuts[side].append(&mut other.cuts[side]);
-            self.ranks[side].append(&mut other.ranks[side]);
+            for (&rank, ns) in &other.ranks[side] {
+                *self.ranks[side].entry(rank).or_default() += ns;
+            }
             self.delay_variances[side] += other.delay_variances[side];
         }
         for (series, ns) in other.sizes_ns {
@@ -113,6 +119,22 @@ impl Change {
 
     pub fn size_ns(&self) -> f64 {
         self.sizes_ns.values().sum()
+    }
+
+    pub fn is_mostly_delays(&self) -> bool {
+        2. * self.delays_ns > self.size_ns()
+    }
+
+    /// The ranks, ascending, that it makes slower in one run.
+    pub fn slower_ranks(&self, side: usize) -> Vec<u32> {
+        let sign = if side == NEW { 1. } else { -1. };
+        let most_ns = self.ranks[side].values().fold(0f64, |most, ns| most.max(sign * ns));
+        let least_ns = match self.label.cause {
+            _ if most_ns == 0. => f64::MIN,
+            DiffCause::Imbalance | DiffCause::Noise | DiffCause::Transfers => most_ns / 2.,
+            _ => 0.,
+        };
+        self.ranks[side].iter().filter(|it| sign * it.1 > least_ns).map(|it| *it.0).collect()
     }
 
     /// The region that has most of it, if any does.

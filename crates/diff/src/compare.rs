@@ -10,7 +10,7 @@ use crate::factors::{Factors, Pair};
 use crate::links::{Affected, Links, Partners};
 use crate::scatter::Scatter;
 use crate::stats::{common, spread};
-use crate::summary::{Kind, Steps, TraceSummary};
+use crate::summary::{Kind, RankTime, Series, Steps, TraceSummary};
 use crate::thresholds::{LISTED_PART_SHARE, NAMED_PARTS, RANK_ERRORS};
 use crate::{NEW, OLD, Plan, SIDES};
 
@@ -29,6 +29,7 @@ impl Comparison {
         if runs.iter().any(|run| run.steps == Steps::None) {
             runs.iter_mut().for_each(|run| run.steps_ns = vec![run.total_ns]);
         }
+        runs.iter_mut().for_each(count_transfers_by_calls);
         let all = runs.iter().flat_map(|run| &run.series);
         let keys = BTreeSet::from_iter(all.map(|series| (series.region.clone(), series.kind)));
         let factors = keys.into_iter().map(|key| Factors::new(runs.each_ref(), key)).collect_vec();
@@ -50,24 +51,32 @@ impl Comparison {
         let (links, delayed) = (links.into_iter().flatten().collect_vec(), self.delayed_ranks());
         let mut changes = Vec::new();
         for factors in &self.factors {
-            let mut parts = BTreeMap::<Label, Vec<Part>>::new();
+            let mut parts = BTreeMap::<Label, BTreeMap<Ranks, Part>>::new();
             self.sort(factors, (&links, &delayed), |label, part| {
                 if part.factor != 0. || part.has_delays && part.pair.delay_ns() != 0. {
-                    parts.entry(label).or_default().push(part);
+                    let known = parts.entry(label).or_default().entry(part.pair.ranks);
+                    let known = known.or_insert(Part { factor: 0., ..part });
+                    known.factor += part.factor;
+                    known.has_delays |= part.has_delays;
                 }
             });
-            changes.extend(parts.iter().map(|(&label, all)| Change::new(label, &factors.key, all)));
+            for (label, all) in parts {
+                changes.push(Change::new(label, &factors.key, &all.into_values().collect_vec()));
+            }
         }
         for change in changes.iter_mut().filter(|it| it.label.cause == DiffCause::Links) {
             let own = links.iter().filter(|links| Some(links.slower) == change.label.slower);
-            own.for_each(|links| change.ranks = [links.ranks.clone(), links.ranks.clone()]);
+            change.ranks = SIDES
+                .map(|_| own.clone().flat_map(|it| &it.ranks).map(|&rank| (rank, 0.)).collect());
         }
         let region = |change: &Change| {
             change.region().filter(|_| change.label.cause != DiffCause::Noise).map(str::to_owned)
         };
         let changes = joined(changes, |change| (change.label, region(change)));
         // A host that is slow in both runs is no cause, whichever ranks it has.
-        let changes = joined(changes, |it| (it.label.cause, region(it), self.slower_hosts(it)));
+        let changes = joined(changes, |it| {
+            (Label { slower: None, ..it.label }, region(it), self.slower_hosts(it))
+        });
         let chance_ns = self.factors.iter().map(|factors| factors.chance_ns).sum();
         let scatters = self.factors.iter().filter_map(Scatter::of).collect();
         Plan::new(self.runs, (changes, scatters, chance_ns), has_events)
@@ -77,7 +86,7 @@ impl Comparison {
     fn slower_hosts(&self, change: &Change) -> Option<Result<BTreeSet<String>, usize>> {
         let side = change.label.slower?;
         let run = &self.runs[side];
-        let nodes = change.ranks[side].iter().map(|&rank| run.node_of(rank)).dedup();
+        let nodes = change.ranks[side].keys().map(|&rank| run.node_of(rank)).dedup();
         let hosts = BTreeSet::from_iter(nodes.map(|node| run.nodes[node as usize].1.clone()));
         let on_them = run.ranks.iter().filter(|it| hosts.contains(&run.nodes[it.node as usize].1));
         let is_whole = 2 * change.ranks[side].len() > on_them.count();
@@ -131,12 +140,15 @@ impl Comparison {
             match kind {
                 Kind::Files => add(DiffCause::Files.into(), whole),
                 Kind::Tracer => add(DiffCause::Tracer.into(), whole),
+                Kind::Compute if factors.has_moved => {
+                    add(DiffCause::Imbalance.into(), part(pair, pair.count, false))
+                }
                 _ => add(DiffCause::Iterations.into(), part(pair, pair.count, false)),
             }
             if is_call {
                 let slower = links.iter().find(|links| links.has(pair.ranks)).map(|it| it.slower);
                 let cause = if slower.is_some() { DiffCause::Links } else { DiffCause::Transfers };
-                add(Label { cause, slower }, pace);
+                add(Label { cause, slower, is_brief: false }, pace);
             }
         }
         if !is_computing(kind) {
@@ -146,7 +158,10 @@ impl Comparison {
         let own_ns = |pair| part(pair, pair.own, true).ns();
         let outliers = factors.pairs.iter().filter(|pair| stands_out(pair)).map(own_ns);
         let most_ns = outliers.fold([0f64; 2], |[old, new], ns| [old.max(-ns), new.max(ns)]);
-        let nodes = |slower| Label { cause: DiffCause::Nodes, slower: Some(slower) };
+        let nodes =
+            |slower, is_brief| Label { cause: DiffCause::Nodes, slower: Some(slower), is_brief };
+        let are_brief =
+            factors.pairs.iter().filter(|pair| stands_out(pair)).all(|pair| pair.is_brief);
         let (shared, uneven) = match kind {
             Kind::OffCpu => (DiffCause::Noise, DiffCause::Noise),
             _ if self.runs[OLD].ranks.len() != self.runs[NEW].ranks.len() => {
@@ -158,7 +173,7 @@ impl Comparison {
             add(shared.into(), part(pair, pair.shared, false));
             let slower = usize::from(own_ns(pair) > 0.);
             if stands_out(pair) && NAMED_PARTS * own_ns(pair).abs() >= most_ns[slower] {
-                add(nodes(slower), part(pair, pair.own + pair.dealt, true));
+                add(nodes(slower, pair.is_brief), part(pair, pair.own + pair.dealt, true));
                 continue;
             }
             add(DiffCause::Noise.into(), part(pair, 0., true));
@@ -166,12 +181,31 @@ impl Comparison {
             if factors.is_farm && most_ns != [0.; 2] {
                 // They do the tasks that the slow workers leave.
                 let slower = usize::from(most_ns[NEW] > most_ns[OLD]);
-                add(nodes(slower), Part { is_named: false, ..own });
+                add(nodes(slower, are_brief), Part { is_named: false, ..own });
             } else {
                 add(uneven.into(), own);
             }
         }
     }
+}
+
+/// Which calls have an edge depends on the costs that were fitted, so every call counts as one transfer,
+/// of at least a nanosecond.
+fn count_transfers_by_calls(run: &mut TraceSummary) {
+    let of_calls = |calls: &Series| {
+        let known = run.series(&(calls.region.clone(), Kind::Transfers));
+        let ranks = calls.ranks.iter().map(|&RankTime { rank, pieces, .. }| {
+            let own = known.and_then(|series| series.of(rank)).copied().unwrap_or_default();
+            RankTime { rank, pieces, steady_ns: own.steady_ns.max(pieces as i64), ..own }
+        });
+        let (region, steps) = (calls.region.clone(), calls.steps.clone());
+        Series { region, kind: Kind::Transfers, ranks: ranks.collect(), steps }
+    };
+    let transfers =
+        run.series.iter().filter(|it| it.kind == Kind::Calls).map(of_calls).collect_vec();
+    run.series.retain(|series| series.kind != Kind::Transfers);
+    run.series.extend(transfers);
+    run.sort();
 }
 
 fn is_computing(kind: Kind) -> bool {

@@ -48,7 +48,7 @@ impl Cut {
     }
 
     /// What it takes off each of its ranks in a step.
-    fn measured_ns(&self, run: &TraceSummary) -> impl Iterator<Item = (u32, f64)> {
+    pub fn measured_ns(&self, run: &TraceSummary) -> impl Iterator<Item = (u32, f64)> {
         let series = run.series(&self.series);
         self.ranks.iter().filter_map(move |&rank| {
             let time = series?.of(rank)?;

@@ -6,7 +6,7 @@
 use itertools::{EitherOrBoth, Itertools};
 use ripplecast_sim::loss::thresholds::FEWEST;
 
-use crate::stats::{common, median, relative_error, spread, toward_zero};
+use crate::stats::{common, median, quantile, relative_error, spread, toward_zero};
 use crate::summary::{Kind, RankTime, Role, Series, SeriesKey, StepTime, TraceSummary};
 use crate::thresholds::{
     ALIKE_SHARE, ERRORS, LEAST_COUNT_SHARE, LEAST_RANK_SHARE, LEAST_SHARE, LONGEST_SHARE,
@@ -16,6 +16,8 @@ use crate::{NEW, OLD, SIDES};
 
 /// Stands for no time at all, so that every ratio has a logarithm.
 const NOTHING: f64 = 1e-9;
+/// The sum of the work is the same if it changed by under one part in so many of what the median did.
+const MOVED_PARTS: f64 = 10.;
 
 /// A rank's time in the mean step.
 #[derive(Clone, Copy, Debug, Default)]
@@ -27,6 +29,7 @@ pub struct PerStep {
     pub deviation_ns: f64,
     pub delay_ns: f64,
     pub delay_error_ns: f64,
+    pub stretch_ns: f64,
 }
 
 impl PerStep {
@@ -38,12 +41,12 @@ impl PerStep {
             deviation_ns: time.steady_error_ns as f64 / steps.sqrt(),
             delay_ns: time.delay_ns as f64 / steps,
             delay_error_ns: time.delay_error_ns as f64 / steps,
+            stretch_ns: time.stretch_ns as f64 / steps,
         }
     }
 }
 
-/// A rank in both runs. If they have other numbers of ranks, it is a rank of one run beside the rank that
-/// has the same place, by its time, in the other.
+/// A rank in both runs, or a rank of one run beside what stands for it in the other.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Pair {
     pub ranks: [Option<u32>; 2],
@@ -55,6 +58,8 @@ pub struct Pair {
     pub dealt: f64,
     /// Whether its own factor lies far outside those of the others.
     pub stands_out: bool,
+    /// Whether its own change lies mostly in single steps.
+    pub is_brief: bool,
 }
 
 fn factor([old, new]: [f64; 2]) -> f64 {
@@ -85,6 +90,12 @@ impl Pair {
         (longer.steady_ns * (1. - libm::exp(-factor.abs()))).copysign(factor)
     }
 
+    /// Its own change in single steps, and the rest of it.
+    fn brief_and_lasting_ns(&self) -> [f64; 2] {
+        let stretch_ns = self.times[NEW].stretch_ns - self.times[OLD].stretch_ns;
+        [self.delay_ns() - stretch_ns, self.ns(self.own) + stretch_ns]
+    }
+
     pub fn delay_ns(&self) -> f64 {
         self.times[NEW].delay_ns - self.times[OLD].delay_ns
     }
@@ -97,6 +108,8 @@ pub struct Factors {
     pub pairs: Vec<Pair>,
     /// Whether its ranks are a farm's workers, who take over each other's tasks.
     pub is_farm: bool,
+    /// Whether pieces have mostly gone from some ranks to others.
+    pub has_moved: bool,
     /// What other numbers of pieces add to the mean rank's step, if they are within their own scatter.
     pub chance_ns: f64,
 }
@@ -118,7 +131,19 @@ impl Both<'_> {
             });
             ranks.map(|time| (time.rank, PerStep::new(time, steps))).collect_vec()
         });
-        if self.runs[OLD].ranks.len() != self.runs[NEW].ranks.len() {
+        let visit_pieces = SIDES.map(|side| {
+            let pieces = self.steps(side).iter().map(|step| step.pieces).sum::<u64>();
+            pieces as f64 / self.runs[side].step_count()
+        });
+        let travels = |side: usize| {
+            2. * median(times[side].iter().map(|time| time.1.pieces)) < visit_pieces[side]
+        };
+        if SIDES.into_iter().any(travels)
+            && times.iter().all(|all| !all.is_empty())
+            && !visit_pieces.contains(&0.)
+        {
+            return by_visit(&times, visit_pieces);
+        } else if self.runs[OLD].ranks.len() != self.runs[NEW].ranks.len() {
             return by_place(times);
         }
         let [old, new] = times;
@@ -172,21 +197,44 @@ impl Both<'_> {
     }
 }
 
-fn by_place(mut times: [Vec<(u32, PerStep)>; 2]) -> Vec<Pair> {
-    times.iter_mut().for_each(|all| all.sort_by(|a, b| a.1.steady_ns.total_cmp(&b.1.steady_ns)));
+type Times = [Vec<(u32, PerStep)>; 2];
+
+/// Each rank of either run, beside what `other` gives for its run and place.
+fn one_sided(times: &Times, other: impl Fn(usize, usize) -> PerStep) -> Vec<Pair> {
     let mut pairs = Vec::new();
     for side in SIDES {
-        let (own, others) = (&times[side], &times[1 - side]);
-        for (at, &(rank, time)) in own.iter().enumerate() {
-            let other = others.get((2 * at + 1) * others.len() / (2 * own.len()));
-            let other = other.map(|other| other.1).unwrap_or_default();
-            let other = PerStep { delay_ns: 0., delay_error_ns: 0., ..other };
+        for (at, &(rank, time)) in times[side].iter().enumerate() {
+            let other =
+                PerStep { delay_ns: 0., delay_error_ns: 0., stretch_ns: 0., ..other(side, at) };
             let mut pair = Pair { times: [other; 2], ..Pair::default() };
             (pair.ranks[side], pair.times[side]) = (Some(rank), time);
             pairs.push(pair);
         }
     }
     pairs
+}
+
+/// For runs with other numbers of ranks: beside the rank that has the same place, by its time, in the other.
+fn by_place(mut times: Times) -> Vec<Pair> {
+    times.iter_mut().for_each(|all| all.sort_by(|a, b| a.1.steady_ns.total_cmp(&b.1.steady_ns)));
+    one_sided(&times, |side, at| {
+        let others = &times[1 - side];
+        let other = others.get((2 * at + 1) * others.len() / (2 * times[side].len()));
+        other.map(|other| other.1).unwrap_or_default()
+    })
+}
+
+/// For work that goes from rank to rank: beside as many of the other run's mean visits.
+fn by_visit(times: &Times, visit_pieces: [f64; 2]) -> Vec<Pair> {
+    let piece_ns = times.each_ref().map(|all| {
+        all.iter().map(|it| it.1.steady_ns).sum::<f64>()
+            / all.iter().map(|it| it.1.pieces).sum::<f64>()
+    });
+    one_sided(times, |side, at| {
+        let own = times[side][at].1;
+        let pieces = own.pieces * visit_pieces[1 - side] / visit_pieces[side];
+        PerStep { pieces, steady_ns: pieces * piece_ns[1 - side], ..own }
+    })
 }
 
 impl Factors {
@@ -198,9 +246,10 @@ impl Factors {
             SIDES.into_iter().any(|side| role(side) == Some(Role::FarmWorker))
         };
         let is_farm = pairs.iter().all(is_worker);
-        let mut factors = Self { key, pairs, is_farm, chance_ns: 0. };
+        let mut factors = Self { key, pairs, is_farm, has_moved: false, chance_ns: 0. };
         factors.split_off_counts(&both);
-        factors.split_paces(&both);
+        let shared = factors.split_paces(&both);
+        factors.pool_nodes(runs, shared);
         factors.settle_counts(&both);
         factors
     }
@@ -226,12 +275,18 @@ impl Factors {
         }
     }
 
-    fn split_paces(&mut self, both: &Both) {
+    /// Gives the factor that most ranks share.
+    fn split_paces(&mut self, both: &Both) -> f64 {
         let pace = |pair: &Pair| pair.steady() - pair.count;
         let in_both = self.pairs.iter().filter(|pair| pair.is_in_both());
         let middle = common(in_both.clone().map(pace));
         let scatter = spread(in_both.clone().map(|pair| pace(pair) - middle));
         let chance = both.chance(|step| step.ns as f64 / step.pieces as f64);
+        // Work that has moved between ranks moves the median too, but not the mean.
+        let old_ns = in_both.clone().map(|pair| pair.times[OLD].steady_ns * libm::exp(pair.count));
+        let mean = factor([old_ns.sum(), in_both.clone().map(|it| it.times[NEW].steady_ns).sum()]);
+        let is_moved = middle.abs() < ERRORS * scatter || mean.abs() * MOVED_PARTS < middle.abs();
+        let middle = if is_moved { toward_zero(middle, mean) } else { middle };
         let shared = if middle.abs() > chance.max(LEAST_SHARE) { middle } else { 0. };
         let slower = usize::from(shared > 0.);
         let usual_ns = median(in_both.map(|pair| pair.times[slower].steady_ns));
@@ -252,6 +307,44 @@ impl Factors {
             };
             pair.stands_out =
                 pair.own.abs() > (RANK_ERRORS * error.max(scatter)).max(LEAST_RANK_SHARE);
+            let [brief_ns, lasting_ns] = pair.brief_and_lasting_ns();
+            pair.is_brief = brief_ns.abs() > lasting_ns.abs();
+        }
+        shared
+    }
+
+    /// Lets a node's ranks stand out together, where each alone is within its noise.
+    fn pool_nodes(&mut self, runs: [&TraceSummary; 2], shared: f64) {
+        let beyond = |pair: &Pair| {
+            factor(pair.times.map(|time| time.steady_ns + time.delay_ns)) - pair.count - shared
+        };
+        let all = self.pairs.iter().filter(|pair| pair.is_in_both()).map(beyond);
+        let middle = common(all.clone());
+        let scatter = spread(all.map(|own| own - middle));
+        for (side, sign) in [(OLD, -1.), (NEW, 1.)] {
+            let in_both = self.pairs.iter_mut().filter(|pair| pair.is_in_both());
+            let placed = in_both.filter_map(|it| Some((runs[side].node_of(it.ranks[side]?), it)));
+            let nodes = placed.into_group_map().into_values().collect_vec();
+            let change = |pairs: &[&mut Pair], share: f64| {
+                quantile(pairs.iter().map(|pair| sign * (beyond(pair) - middle)), share)
+            };
+            let of_nodes = spread(nodes.iter().map(|pairs| change(pairs, 0.5)));
+            for mut pairs in nodes.into_iter().filter(|pairs| pairs.len() > 1) {
+                let error = of_nodes.max(scatter / (pairs.len() as f64).sqrt());
+                let least = (RANK_ERRORS * error).max(LEAST_RANK_SHARE / 2.);
+                if change(&pairs, 0.5).min(3. * change(&pairs, 0.25)) <= least {
+                    continue;
+                }
+                for pair in pairs.iter_mut().filter(|pair| pair.own == 0. && pair.shared == shared)
+                {
+                    pair.own = pair.steady() - pair.count - shared;
+                }
+                let [brief_ns, lasting_ns] = [0, 1]
+                    .map(|at| pairs.iter().map(|it| it.brief_and_lasting_ns()[at]).sum::<f64>());
+                for pair in pairs {
+                    (pair.stands_out, pair.is_brief) = (true, brief_ns.abs() > lasting_ns.abs());
+                }
+            }
         }
     }
 
@@ -279,5 +372,7 @@ impl Factors {
                 pair.count = 0.;
             }
         }
+        let each_ns = self.pairs.iter().map(|pair| pair.ns(pair.count));
+        self.has_moved = 2. * each_ns.clone().sum::<f64>().abs() < each_ns.map(f64::abs).sum();
     }
 }

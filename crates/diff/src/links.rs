@@ -17,7 +17,7 @@ use crate::thresholds::{LEAST_SHARE, LISTED_PART_SHARE, MAIN_SHARE};
 /// A rank's calls changed if it has this share of the largest change.
 const AFFECTED_SHARE: f64 = 0.2;
 /// More nodes than one in so many, or than a large switch has, are the network as a whole.
-const NODE_PARTS: usize = 4;
+pub(crate) const NODE_PARTS: usize = 4;
 const MOST_NODES: usize = 64;
 /// Other links changed by at most one part in so many of what the culprit's did.
 const WITNESS_PARTS: f64 = 3.;
@@ -77,21 +77,25 @@ impl Affected {
                 reach.entry(run.node_of(rank)).or_default().insert(rank);
             }
         }
-        let own_ns = |node: u32| {
-            let own = reach[&node].iter().filter(|&&rank| run.node_of(rank) == node);
-            own.map(|rank| self.0[rank]).sum::<f64>() as i64
-        };
         let (mut nodes, mut affected) = (BTreeSet::new(), BTreeSet::new());
         let all_ns = self.0.values().sum::<f64>();
         let mut first_ns = None;
         while nodes.len() < (run.nodes.len() / NODE_PARTS).clamp(1, MOST_NODES) {
             let more = reach.iter().map(|(&node, ranks)| {
                 let ns = ranks.difference(&affected).map(|rank| self.0[rank]).sum::<f64>();
-                (ns as i64, own_ns(node), Reverse(node))
+                (ns as i64, Reverse(node))
             });
-            let (ns, _, Reverse(node)) = more.max()?;
+            let (ns, Reverse(node)) = more.max()?;
             if ns as f64 <= AFFECTED_SHARE * *first_ns.get_or_insert(ns) as f64 {
                 break;
+            }
+            // A single link has two ends, and nothing tells which is at fault.
+            let rival_ns = |ranks: &BTreeSet<u32>| {
+                let common = ranks.intersection(&reach[&node]).filter(|&it| !affected.contains(it));
+                common.map(|rank| self.0[rank]).sum::<f64>()
+            };
+            if reach.iter().any(|(&other, ranks)| other != node && rival_ns(ranks) as i64 >= ns) {
+                return None;
             }
             nodes.insert(node);
             affected.extend(&reach[&node]);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
 use ripplecast_sim::Outline;
 use ripplecast_sim::loss::{Column, LossTable, Stage, TimeKind};
 use ripplecast_tile::{GraphPlan, Phase};
@@ -33,18 +34,16 @@ impl Kind {
 fn by_rank(plan: &GraphPlan, table: &LossTable) -> BTreeMap<Column, Vec<RankTime>> {
     let mut columns = BTreeMap::<Column, Vec<RankTime>>::new();
     for rank in (0..plan.ranks()).map(RankId) {
-        let mut delays = BTreeMap::<Column, (i64, f64)>::new();
         let has_steps = table.peers_of(rank).has_steps;
-        for delay in table.delays_of(rank) {
-            if !has_steps || Stage::of(plan, delay.phase) == Stage::Steps {
-                let (ns, squares) = delays.entry(delay.column).or_default();
-                *ns += delay.excess_ns;
-                *squares += delay.excess_ns as f64 * delay.step_ns() as f64;
-            }
-        }
+        let delays = table.delays_of(rank).iter();
+        let delays = delays.filter(|it| !has_steps || Stage::of(plan, it.phase) == Stage::Steps);
+        let delays = delays.into_group_map_by(|delay| delay.column);
         let sums = table.totals[rank.index()].iter().zip(&table.in_steps[rank.index()]);
         for ((column, _), sum) in sums.filter(|(_, sum)| sum.amount.ns > 0) {
-            let (delay_ns, squares) = delays.get(column).copied().unwrap_or_default();
+            let delays = || delays.get(column).into_iter().flatten();
+            let delay_ns = delays().map(|delay| delay.excess_ns).sum::<i64>();
+            let squares = delays().map(|it| it.excess_ns as f64 * it.step_ns() as f64).sum::<f64>();
+            let largest = delays().max_by_key(|delay| delay.excess_ns);
             columns.entry(*column).or_default().push(RankTime {
                 rank: rank.0,
                 pieces: sum.amount.pieces,
@@ -52,6 +51,8 @@ fn by_rank(plan: &GraphPlan, table: &LossTable) -> BTreeMap<Column, Vec<RankTime
                 steady_error_ns: sum.error_ns,
                 delay_ns,
                 delay_error_ns: squares.sqrt() as i64,
+                stretch_ns: delays().filter(|it| it.steps() > 1).map(|it| it.excess_ns).sum(),
+                delay_step: largest.and_then(|it| Some(plan.step_of(*it.phases.start())?.0)),
             });
         }
     }
@@ -77,14 +78,13 @@ fn by_step(plan: &GraphPlan, table: &LossTable) -> BTreeMap<Column, Vec<StepTime
 impl TraceSummary {
     pub fn new(plan: &GraphPlan, outline: &Outline, table: &LossTable) -> Self {
         let mut steps = by_step(plan, table);
-        let mut series =
+        let series =
             Vec::from_iter(by_rank(plan, table).into_iter().map(|(column, ranks)| Series {
                 region: plan.regions[column.region.index()].path.clone(),
                 kind: Kind::of(column.kind),
                 ranks,
                 steps: steps.remove(&column).unwrap_or_default(),
             }));
-        series.sort_by(|a, b| (&a.region, a.kind).cmp(&(&b.region, b.kind)));
         let ranks = Vec::from_iter((0..).zip(&plan.rank_node).map(|(rank, &node)| {
             let peers = table.peers_of(RankId(rank));
             let role = match (peers.has_steps, peers.master) {
@@ -109,6 +109,8 @@ impl TraceSummary {
             _ => outline.step_durations(plan.main_group()).map(|ns| ns.0).collect(),
         };
         let nodes = plan.nodes.iter().map(|node| (node.id.0, node.host.clone())).collect();
-        Self { steps_ns, steps, total_ns, nodes, ranks, series }
+        let mut summary = Self { steps_ns, steps, total_ns, nodes, ranks, series };
+        summary.sort();
+        summary
     }
 }

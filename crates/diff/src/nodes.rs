@@ -187,3 +187,75 @@ fn answer(jobs: u32, nodes: &[HostHarm]) -> String {
         ),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::hosts::lists;
+
+    /// A job's hosts, and the one that hurt it with its first rank and whether it was sick.
+    type Job = (Vec<u32>, Option<(u32, u32, bool)>);
+
+    fn tally(jobs: impl IntoIterator<Item = Job>) -> Nodes {
+        let names = (0..2_048).map(|number| format!("n{number}")).collect_vec();
+        let encode = |(hosts, hurt): Job| {
+            let hurt = hurt.map(|(host, rank, is_sick)| {
+                let place = Place { rank, region: "ice" };
+                Hurt { host: &names[host as usize], lost_ns: 9, is_sick, place }
+            });
+            let seen = lists(hosts.iter().map(|&host| &*names[host as usize]));
+            JobHosts { seen, hurt: Vec::from_iter(hurt) }.encode()
+        };
+        let (jobs, mut tally) = (jobs.into_iter().map(encode).collect_vec(), HostTally::default());
+        jobs.iter().for_each(|job| tally.add("t", JobHosts::decode(job).unwrap()));
+        tally.finish()
+    }
+
+    fn excluded(hurts: impl IntoIterator<Item = Option<(u32, u32, bool)>>) -> Vec<String> {
+        tally(hurts.into_iter().map(|hurt| (Vec::from_iter(0..32), hurt))).exclude
+    }
+
+    #[test]
+    fn every_host_is_counted_in_each_job_that_has_it() {
+        let jobs = (1..90).map(|job| Vec::from_iter((0..120).filter(|host| host * host % job < 9)));
+        let nodes = tally(jobs.clone().map(|hosts| (hosts, None))).nodes;
+        assert_eq!(nodes.len(), 120);
+        for node in nodes {
+            let number = node.host[1..].parse().unwrap();
+            assert_eq!(
+                node.jobs_seen as usize,
+                jobs.clone().filter(|it| it.contains(&number)).count()
+            );
+        }
+    }
+
+    #[test]
+    fn a_host_is_excluded_if_the_fault_follows_it() {
+        assert_eq!(excluded([Some((9, 36, false)), Some((9, 40, false))]), ["n9"]);
+        assert_eq!(excluded([Some((9, 36, true)), None, Some((9, 36, true))]), ["n9"]);
+    }
+
+    #[test]
+    fn one_job_or_the_same_load_excludes_nobody() {
+        assert!(excluded([Some((9, 36, true))]).is_empty());
+        assert!(excluded([Some((9, 36, false)); 5]).is_empty());
+        // Two programs each have a heavy rank, and one host happens to get both.
+        let hosts = [(9, 0), (1, 0), (2, 0), (9, 64), (3, 64), (4, 64)];
+        assert!(excluded(hosts.map(|(host, rank)| Some((host, rank, false)))).is_empty());
+    }
+
+    #[test]
+    fn chance_excludes_nobody_and_hides_no_bad_host() {
+        let noise = (0..640).map(|job| Some((job * 7 % 32, job, false)));
+        assert!(excluded(noise.clone()).is_empty());
+        let bad = (0..640).map(|job| (job % 10 == 0).then_some((9, job, false)));
+        assert_eq!(excluded(noise.interleave(bad)), ["n9"]);
+    }
+
+    #[test]
+    fn a_host_that_has_been_mended_leaves_the_list() {
+        let then_clean = |jobs| [vec![Some((9, 36, true)); 6], vec![None; jobs]].concat();
+        assert_eq!(excluded(then_clean(1)), ["n9"]);
+        assert!(excluded(then_clean(70)).is_empty());
+    }
+}

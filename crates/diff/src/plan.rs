@@ -52,6 +52,30 @@ pub(crate) struct Price {
     pub measured_ns: f64,
 }
 
+/// When a change is taken back.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Turn {
+    /// First, or a share that is cut from a region would take its share of a stall there.
+    Delays,
+    Steady,
+    /// What both runs have, in other places. Other changes would hide it in only one of them.
+    Moved,
+}
+
+impl Turn {
+    fn of(change: &Change, runs: &[TraceSummary; 2]) -> Self {
+        let [old_ns, new_ns] = SIDES.map(|side| {
+            let each = change.cuts[side].iter().flat_map(|cut| cut.measured_ns(&runs[side]));
+            each.map(|(_, ns)| ns).sum::<f64>()
+        });
+        match change.is_mostly_delays() {
+            _ if 2. * old_ns.min(new_ns) > old_ns.max(new_ns) => Self::Moved,
+            true => Self::Delays,
+            false => Self::Steady,
+        }
+    }
+}
+
 impl Pricing {
     /// A run without events is not cut. The other one is made as slow instead.
     fn new(
@@ -73,8 +97,9 @@ impl Pricing {
         let forward =
             Vec::from_iter((0..changes.len()).filter(|&at| clauses[at] != Scenario::default()));
         let mut reverse = forward.clone();
-        let first = forward.partition_point(|&at| is_mostly_delays(&changes[at]));
-        reverse[first..forward.len().min(first + MOST_REORDERED)].reverse();
+        let [first, end] = [Turn::Delays, Turn::Steady]
+            .map(|turn| forward.partition_point(|&at| Turn::of(&changes[at], runs) <= turn));
+        reverse[first..end.min(first + MOST_REORDERED)].reverse();
         let orders = [forward, reverse];
         let mut sets = Vec::from_iter(orders.iter().flat_map(|order| beginnings(order)));
         sets.sort();
@@ -97,11 +122,6 @@ fn beginnings(order: &[usize]) -> impl Iterator<Item = Vec<usize>> {
     })
 }
 
-/// Those come first, or a share that is cut from a region would also take its share of a stall there.
-fn is_mostly_delays(change: &Change) -> bool {
-    2. * change.delays_ns > change.size_ns()
-}
-
 impl Plan {
     pub(crate) fn new(
         runs: [TraceSummary; 2],
@@ -118,7 +138,8 @@ impl Plan {
         let apart = changes.partition_point(|it| it.size_ns() >= PRICED_SHARE * step_ns);
         let rest = joined(changes.split_off(apart.min(MOST_PRICED)), |change| change.label);
         changes.extend(rest.into_iter().filter(may_matter));
-        changes.sort_by(|a, b| is_mostly_delays(b).cmp(&is_mostly_delays(a)).then(by_size(a, b)));
+        changes.sort_by(by_size);
+        changes.sort_by_cached_key(|change| Turn::of(change, &runs));
         let pricings = SIDES.map(|side| Pricing::new(&runs, &changes, side, has_events));
         Self { runs, changes, scatters, has_events, chance_ns, pricings }
     }

@@ -75,6 +75,10 @@ pub(crate) struct RankTime {
     pub steady_error_ns: i64,
     pub delay_ns: i64,
     pub delay_error_ns: i64,
+    /// The part of the excess that lies in stretches of steps, and not in single ones.
+    pub stretch_ns: i64,
+    /// The step in which its largest delay began.
+    pub delay_step: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +107,10 @@ impl TraceSummary {
 
     pub(crate) fn mean_step_ns(&self) -> f64 {
         self.steps_ns.iter().sum::<i64>() as f64 / self.step_count()
+    }
+
+    pub(crate) fn sort(&mut self) {
+        self.series.sort_by(|a, b| (&a.region, a.kind).cmp(&(&b.region, b.kind)));
     }
 
     pub(crate) fn series(&self, (region, kind): &SeriesKey) -> Option<&Series> {

@@ -11,6 +11,8 @@ use crate::thresholds::{LEAST_RANK_SHARE, LISTED_SHARE};
 use crate::{NEW, Plan, SIDES, Source};
 
 const NAMED_HOSTS: usize = 3;
+/// A larger factor is hard to read as a percentage.
+const FAR_LONGER: f64 = 11.;
 /// What is unexplained is worth a sentence from one part in so many of the change.
 const UNEXPLAINED_PARTS: i64 = 5;
 /// So is a change of start-up and shut-down, from one in so many of the run.
@@ -53,36 +55,51 @@ fn compared([old, new]: [f64; 2], [less, more]: [&str; 2]) -> String {
     }
 }
 
+/// The recorder names unmarked compute by the call that follows it.
+fn within(region: &str) -> String {
+    format!("{} {region}", if region.starts_with("before ") { "" } else { " in" })
+}
+
 pub fn finding(plan: &Plan, change: &Change, finding: &DiffFinding) -> String {
     let slower = usize::from(finding.step_ns.0 > 0);
     let (run, is_slower) = (&plan.runs[slower], slower == NEW);
     let who = who(run, finding);
     let regions = change.sizes_ns.keys().map(|key| &key.0).dedup().count();
     let place = match (&finding.region, change.region()) {
-        (Some(name), _) => format!(" in {name}"),
+        (Some(name), _) => within(name),
         (None, None) => format!(" in {regions} regions"),
         (None, Some(_)) => String::new(),
     };
     let spent = [finding.old_spent_ns, finding.new_spent_ns];
     let times = format!("{} a step against {}", time(spent[1]), time(spent[0]));
     let longer = match spent.map(|ns| ns.0 as f64) {
-        [0., _] => "longer".to_owned(),
+        [old, new] if new > FAR_LONGER * old => "far longer".to_owned(),
+        [0., _] => "as long".to_owned(),
         spent => compared(spent, ["less", "longer"]),
     };
     let more = if is_slower { "more" } else { "less" };
-    let pace = libm::exp(change.paces[0] / change.paces[1].max(1.));
+    let pace = change.paces[0] / change.paces[1].max(1.);
+    let step =
+        |word: &str| finding.first_step.map_or(String::new(), |it| format!("{word} step {it}"));
     match (finding.cause, finding.kind) {
         (DiffCause::Nodes, FindingKind::Stall) => {
             let length = time(Nanos((change.delays_ns * run.step_count()) as i64));
             match is_slower {
-                true => format!("{who} stalled for {length} more{place}"),
-                false => format!("{who} had stalled for {length} more{place} in the old run"),
+                true => format!("{who} stalled for {length} more{place}{}", step(", in")),
+                false => format!(
+                    "in the old run, {who} stalled for {length} more{place}{}",
+                    step(", in")
+                ),
             }
         }
         (DiffCause::Nodes, FindingKind::Recurring) => {
-            format!("{who} computed {longer}{place}, through a change in some steps: {times}")
+            format!("{who} lost {more} to recurring stalls{place}: {times}")
         }
-        (DiffCause::Nodes, _)
+        (DiffCause::Nodes, _) if change.is_mostly_delays() => {
+            let whose = if is_slower { "" } else { " of the old run" };
+            format!("{who} computed {longer}{place}{}{whose}: {times}", step(", mainly from"))
+        }
+        (DiffCause::Compute | DiffCause::Nodes, _)
             if (pace * spent[0].0 as f64 / spent[1].0 as f64 - 1.).abs() > LEAST_RANK_SHARE =>
         {
             let longer = compared([1., pace], ["less", "longer"]);
@@ -94,7 +111,8 @@ pub fn finding(plan: &Plan, change: &Change, finding: &DiffFinding) -> String {
         (DiffCause::Iterations, _) => {
             let largest = change.sizes_ns.iter().max_by(|a, b| a.1.total_cmp(b.1));
             let series = largest.expect("a change has a series").0;
-            match SIDES.map(|side| plan.mean((change, side), series, |it| it.pieces as f64)) {
+            let ranks = plan.counterparts(&finding.ranks, slower);
+            match SIDES.map(|side| plan.mean((ranks[side], side), series, |it| it.pieces as f64)) {
                 [0., _] => format!("{who} had new work{place}: {times}"),
                 [_, 0.] => format!("{who} no longer had some work{place}: {times}"),
                 pieces => {
@@ -105,10 +123,13 @@ pub fn finding(plan: &Plan, change: &Change, finding: &DiffFinding) -> String {
         }
         (DiffCause::Imbalance, _) => {
             let how = if is_slower { "worse" } else { "better" };
-            format!("compute{place} was spread {how} over the ranks")
+            format!("compute{place} was spread {how} over the ranks: {who} took {times}")
         }
         (DiffCause::Noise | DiffCause::Scatter, _) => {
-            format!("scattered delays{place} cost {more}, on {who}")
+            format!("scattered delays{place} cost {more}, above all on {who}")
+        }
+        (DiffCause::Transfers, _) if !finding.ranks.is_empty() => {
+            format!("calls and transfers{place} took {longer} on {who}: {times}")
         }
         (DiffCause::Transfers, _) => format!("calls and transfers{place} took {longer}: {times}"),
         (DiffCause::Links, _) => {
@@ -118,6 +139,21 @@ pub fn finding(plan: &Plan, change: &Change, finding: &DiffFinding) -> String {
         (DiffCause::Files, _) => format!("file calls{place} took {longer} on {who}: {times}"),
         (DiffCause::Tracer, _) => format!("the tracer took {longer}{place}: {times}"),
     }
+}
+
+pub fn scatter(plan: &Plan, finding: &DiffFinding) -> String {
+    let slower = usize::from(finding.step_ns.0 > 0);
+    let whose = match finding.ranks.len() {
+        0 => String::new(),
+        _ => format!(" of {}", who(&plan.runs[slower], finding)),
+    };
+    format!(
+        "the compute{whose}{} varied {} from step to step: by {} against {}",
+        finding.region.as_deref().map_or(String::new(), within),
+        ["less", "more"][slower],
+        time(finding.new_spent_ns),
+        time(finding.old_spent_ns)
+    )
 }
 
 pub fn answer(diff: &Diff) -> String {

@@ -1,6 +1,6 @@
 //! `diff`: why one recording's steps are slower than another's.
 
-use ripplecast_trace::{Nanos, NodeId, RankId};
+use ripplecast_trace::{Nanos, NodeId, RankId, Step};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -71,7 +71,8 @@ pub struct DiffFinding {
     pub kind: FindingKind,
     /// The finding in words, without its price.
     pub text: String,
-    /// Ascending. They are NEW's, or OLD's if the finding got faster. Empty for transfers, scatter and the tracer.
+    /// Ascending. They are NEW's, or OLD's if the finding got faster. Transfers, scatter and the tracer have
+    /// none if they are the whole job's.
     pub ranks: Vec<RankId>,
     /// The nodes of those ranks in that run, ascending, and their names.
     pub nodes: Vec<NodeId>,
@@ -79,6 +80,8 @@ pub struct DiffFinding {
     /// The innermost region, and all the regions around it. Null unless the change lies in one.
     pub region: Option<String>,
     pub region_path: Option<String>,
+    /// If particular ranks were slower only in some steps: where the largest such delay began, in their run.
+    pub first_step: Option<Step>,
     /// Its part of NEW's extra time, over all of NEW's steps. Below 0 for what got faster.
     pub gain_ns: Nanos,
     /// The same for one step.
