@@ -99,6 +99,7 @@ def runs() -> None:
 
 def traces() -> None:
     assert call("get", "/v1/traces/noted")["health"]["findings"]
+    call("get", "/v1/nodes?since=30d")
     call("get", "/v1/diff?old=noted&new=sea&max_slowdown_percent=3")
     call("post", "/v1/traces/sea/snapshots", {"temporary": True})
     assert call("get", "/v1/traces/sea/watch?wait_ms=60000")["trend"]

@@ -12,6 +12,7 @@ mod export;
 pub mod founding;
 mod labels;
 mod pace;
+mod nodes;
 mod rebuild;
 pub mod record;
 mod report;
@@ -76,6 +77,7 @@ pub enum Command {
     Why(why::Why),
     Waits(waits::Waits),
     Diff(diff::Diff),
+    Nodes(nodes::Nodes),
     Compare(compare::Compare),
     Tolerance(compare::Tolerance),
     Export(export::Export),
@@ -120,6 +122,7 @@ impl Command {
             Self::Why(command) => command.execute(output),
             Self::Waits(command) => command.execute(output),
             Self::Diff(command) => command.execute(output),
+            Self::Nodes(command) => command.execute(output),
             Self::Compare(command) => command.execute(output),
             Self::Tolerance(command) => command.execute(output),
             Self::Export(command) => command.execute(output),

@@ -6,6 +6,7 @@ mod backups;
 mod capacity;
 mod containers;
 mod description;
+mod diff;
 mod difference;
 mod embedded;
 mod end_to_end;

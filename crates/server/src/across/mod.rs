@@ -4,7 +4,9 @@
 //! it, so it goes to that run's holders, and outlives any of them.
 
 mod diff;
+mod nodes;
 mod questions;
+pub(crate) mod summary;
 
 use std::sync::Arc;
 
@@ -22,5 +24,5 @@ pub(crate) fn register(server: &Arc<Server>) {
 }
 
 pub(crate) fn routes() -> Routes {
-    Routes::new().routes(routes!(diff::diff))
+    Routes::new().routes(routes!(diff::diff)).routes(routes!(nodes::nodes))
 }

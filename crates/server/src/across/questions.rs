@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use bytes::Bytes;
 use ripplecast_api::queries::Reply;
 use ripplecast_api::{ApiError, RunId, Scenario};
 use ripplecast_blame::Summary;
@@ -39,8 +40,8 @@ pub(super) struct Summarised {
 
 impl Summarised {
     /// An encoded [`TraceSummary`].
-    pub fn bytes(&self) -> Result<Vec<u8>, ApiError> {
-        BASE64_STANDARD.decode(&*self.base64).map_err(ApiError::internal)
+    pub fn bytes(&self) -> Result<Bytes, ApiError> {
+        BASE64_STANDARD.decode(&*self.base64).map(Bytes::from).map_err(ApiError::internal)
     }
 }
 

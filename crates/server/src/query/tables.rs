@@ -58,16 +58,21 @@ impl Question for MakeTable {
 #[derive(Clone, Serialize)]
 pub(super) struct Made {}
 
-/// Makes the table of a recording's run once that is published. If this fails, the first question does.
+/// Makes the table of a recording's run once that is published, and then its trace's summary.
+/// If this fails, the first question does.
 pub(crate) fn make_table_of(server: &Arc<Server>, run: RunId) {
     let own = server.clone();
     server.spawn(async move {
         let state = |catalogue: &Arc<Catalogue>| catalogue.runs.get(&run).map(|run| run.state);
         let has_ended = |catalogue: &Arc<Catalogue>| state(catalogue).is_none_or(RunState::is_final).then(|| state(catalogue));
         if own.control.until(has_ended).await == Some(RunState::Published) {
+            let make = async {
+                super::answer(&own, run, MakeTable).await?;
+                crate::across::summary::follow_recording(&own, run).await
+            };
             tokio::select! {
-                made = super::answer(&own, run, MakeTable) => {
-                    made.inspect_err(|error| tracing::info!(%run, %error, "the loss table is left to the first question")).ok();
+                made = make => {
+                    made.inspect_err(|error| tracing::info!(%run, %error, "the loss table or the summary is left to the first question")).ok();
                 }
                 () = own.control.until(|catalogue| state(catalogue).is_none().then_some(())) => {}
             }

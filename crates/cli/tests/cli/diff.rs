@@ -1,0 +1,122 @@
+//! `diff` and `nodes`, on generated jobs with known changes and on the judge's pairs.
+
+use std::path::Path;
+
+use ripplecast_judge::{Pair, Product};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::support::{Site, int};
+
+const JOB: &str = "generate ocean --ranks 64 --ranks-per-node 8";
+
+const SLOW_NODE: &str = "--slow-compute node=5,by=40%";
+
+/// Stores a job as if it had been recorded under a scenario.
+fn record(site: &Site, name: &str, job: &str, scenario: &str) {
+    site.text(&format!("{job} --name source"));
+    let run = site.json(&format!("run source {scenario}"))["run"].clone();
+    site.text(&format!("export {} --output {name}.csv", run.as_str().unwrap()));
+    site.text(&format!("import {name}.csv --name {name}"));
+    site.text("delete source");
+}
+
+fn assert_near(value: &Value, expected: &Value) {
+    assert!(
+        10 * (int(value) - int(expected)).abs() < int(expected).abs(),
+        "{value} for {expected}"
+    );
+}
+
+#[test]
+fn a_slow_node_is_the_cause_and_closes_the_gate() {
+    let site = Site::embedded();
+    site.text(&format!("{JOB} --name old --steps 30 --seed 1"));
+    site.text(&format!("{JOB} --name same --steps 50 --seed 2"));
+    record(&site, "new", &format!("{JOB} --steps 40 --seed 3"), SLOW_NODE);
+    let clean = site.json("diff old same --max-slowdown 3%");
+    assert_eq!((&clean["findings"], &clean["over_limit"]), (&json!([]), &json!(false)));
+
+    let gate = site.command("--json diff old new --max-slowdown 3%").output().unwrap();
+    let diff: Value = serde_json::from_slice(&gate.stdout).unwrap();
+    assert_eq!((gate.status.code(), &diff["over_limit"]), (Some(3), &json!(true)));
+    let findings = diff["findings"].as_array().unwrap();
+    assert!(
+        findings.iter().all(|it| it["cause"] == "nodes" && it["nodes"] == json!([5])),
+        "{diff}"
+    );
+    assert!(findings[0]["text"].as_str().unwrap().contains(" 40% "), "{diff}");
+    let explained_ns = findings.iter().map(|it| int(&it["gain_ns"])).sum::<i64>();
+    assert_eq!(explained_ns + int(&diff["unexplained_ns"]), int(&diff["extra_ns"]));
+    assert_near(&explained_ns.into(), &diff["extra_ns"]);
+    let flags = findings.iter().flat_map(|it| it["scenario"].as_array().unwrap());
+    let flags = Vec::from_iter(flags.map(|word| word.as_str().unwrap())).join(" ");
+    let run = site.json(&format!("run new {flags}"));
+    let mended = &run["against_recording"]["total"];
+    assert!((int(&mended["change_ns"]) + explained_ns).abs() * 100 < explained_ns);
+
+    let back = site.json("diff new old --max-slowdown 0%");
+    assert_eq!(int(&back["findings"][0]["step_ns"]), -int(&findings[0]["step_ns"]));
+    assert!(
+        site.error(&format!("diff old {}", run["run"].as_str().unwrap()))
+            .contains("ripplecast compare")
+    );
+}
+
+#[test]
+fn a_node_that_is_slow_in_both_is_no_cause_and_a_dead_server_changes_no_answer() {
+    let site = Site::cluster(3);
+    record(&site, "old", &format!("{JOB} --steps 30 --seed 1"), SLOW_NODE);
+    record(&site, "new", &format!("{JOB} --steps 30 --stall rank=7,step=8,for=3s"), SLOW_NODE);
+    let diff = site.json("diff old new");
+    let [finding] = &diff["findings"].as_array().unwrap()[..] else { panic!("{diff}") };
+    let told = ["kind", "ranks", "first_step"].map(|key| finding[key].clone());
+    assert_eq!(told, [json!("stall"), json!([7]), json!(8)]);
+    assert_near(&finding["gain_ns"], &diff["extra_ns"]);
+    let nodes = site.json("nodes");
+    site.signal(0, Signal::KILL);
+    assert_eq!((site.json("diff old new"), site.json("nodes")), (diff, nodes));
+}
+
+#[test]
+fn other_numbers_of_ranks_are_compared_by_region() {
+    let site = Site::embedded();
+    site.text("generate ocean --name old --ranks 36 --steps 30");
+    record(&site, "new", "generate ocean --ranks 64 --steps 20", "--slow-compute by=50%");
+    let diff = site.json("diff old new");
+    assert_eq!(diff["findings"][0]["cause"], "compute");
+    assert!(10 * int(&diff["unexplained_ns"]).abs() < int(&diff["extra_ns"]), "{diff}");
+    assert!(diff["notes"][0].as_str().unwrap().contains("by region"));
+}
+
+#[test]
+fn a_job_counts_once_and_a_host_is_excluded_after_two() {
+    let site = Site::embedded();
+    let worst = |flags: &str| {
+        let nodes = site.json(&format!("nodes {flags}"));
+        let counts = ["jobs_seen", "jobs_hurt"].map(|key| int(&nodes["nodes"][0][key]));
+        (counts, nodes["exclude"].as_array().unwrap().len())
+    };
+    record(&site, "a", &format!("{JOB} --steps 20"), SLOW_NODE);
+    site.text("restep a --name copy --step-count 10");
+    assert_eq!(worst(""), ([1, 1], 0));
+    site.text(&format!("{JOB} --name b --steps 20 --seed 2"));
+    record(&site, "c", &format!("{JOB} --steps 20 --seed 3"), SLOW_NODE);
+    assert_eq!(worst("--since 30d"), ([3, 2], 1));
+    site.text("delete a");
+    assert_eq!(worst(""), ([3, 2], 1));
+    assert_eq!(site.json("nodes --since 0s")["nodes"], json!([]));
+    assert!(site.error("nodes --since soon").contains("30d"));
+}
+
+#[test]
+fn the_judges_pairs_get_their_causes() {
+    let product = Product::start(Path::new(env!("CARGO_BIN_EXE_ripplecast"))).unwrap();
+    let scores =
+        Vec::from_iter((0..16).map(|seed| Pair::draw(seed).score(&product, seed).unwrap()));
+    let shares = Vec::from_iter(scores.iter().filter_map(|score| score.right_share));
+    assert!(shares.iter().sum::<f64>() >= 0.9 * shares.len() as f64, "{shares:?}");
+    let mut clean = scores.iter().filter(|score| score.right_share.is_none()).peekable();
+    assert!(clean.peek().is_some() && clean.all(|score| score.holds()));
+    assert!(scores.iter().any(|score| score.names_links == Some(true)));
+}
