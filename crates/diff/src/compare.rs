@@ -14,6 +14,9 @@ use crate::summary::{Kind, RankTime, Series, Steps, TraceSummary};
 use crate::thresholds::{LISTED_PART_SHARE, NAMED_PARTS, RANK_ERRORS};
 use crate::{NEW, OLD, Plan, SIDES};
 
+const LIKE_RATIO: f64 = 1.1;
+const UNLIKE_RATIO: f64 = 1.5;
+
 /// What differs between two runs.
 #[derive(Debug)]
 pub struct Comparison {
@@ -26,8 +29,11 @@ type Ranks = [Option<u32>; 2];
 
 impl Comparison {
     pub fn new(mut runs: [TraceSummary; 2]) -> Self {
-        if runs.iter().any(|run| run.steps == Steps::None) {
-            runs.iter_mut().for_each(|run| run.steps_ns = vec![run.total_ns]);
+        if !have_like_steps(&runs) {
+            for run in &mut runs {
+                (run.steps, run.steps_ns) = (Steps::None, vec![run.total_ns]);
+                run.series.iter_mut().for_each(|series| series.steps.clear());
+            }
         }
         runs.iter_mut().for_each(count_transfers_by_calls);
         let all = runs.iter().flat_map(|run| &run.series);
@@ -187,6 +193,19 @@ impl Comparison {
             }
         }
     }
+}
+
+/// Steps that were found may be rounds of different loops. They are if the runs make about as many calls, and
+/// their steps do not.
+fn have_like_steps(runs: &[TraceSummary; 2]) -> bool {
+    let calls = runs.each_ref().map(|run| {
+        let calls = run.series.iter().filter(|it| it.kind == Kind::Calls).flat_map(|it| &it.ranks);
+        calls.map(|time| time.pieces).sum::<u64>() as f64 / run.ranks.len() as f64
+    });
+    let ratio = |[old, new]: [f64; 2]| old.max(new) / old.min(new);
+    let is_other_loop = ratio(calls) < LIKE_RATIO
+        && ratio(runs.each_ref().map(TraceSummary::step_count)) > UNLIKE_RATIO;
+    runs.iter().all(|run| run.steps == Steps::Marked || run.steps == Steps::Found && !is_other_loop)
 }
 
 /// Which calls have an edge depends on the costs that were fitted, so every call counts as one transfer,

@@ -16,6 +16,8 @@ use crate::thresholds::{LEAST_SHARE, LISTED_PART_SHARE, MAIN_SHARE};
 
 /// A rank's calls changed if it has this share of the largest change.
 const AFFECTED_SHARE: f64 = 0.2;
+/// Calls that are long in fewer steps may only have been interrupted.
+const FEWEST_DELAYS: f64 = 8.;
 /// More nodes than one in so many, or than a large switch has, are the network as a whole.
 pub(crate) const NODE_PARTS: usize = 4;
 const MOST_NODES: usize = 64;
@@ -46,8 +48,11 @@ impl Affected {
         for factors in all.iter().filter(|it| matches!(it.key.1, Kind::Calls | Kind::Transfers)) {
             for pair in &factors.pairs {
                 let Some(rank) = pair.ranks[slower] else { continue };
+                let time = pair.times[slower];
+                let is_lasting = time.delay_ns >= FEWEST_DELAYS.sqrt() * time.delay_error_ns;
+                let delay_ns = if is_lasting { pair.delay_ns() } else { 0. };
                 *longer_ns.entry(rank).or_default() +=
-                    sign * (pair.ns(pair.shared + pair.own) + pair.delay_ns());
+                    sign * (pair.ns(pair.shared + pair.own) + delay_ns);
             }
         }
         let shared_ns = quantile(longer_ns.values().copied(), 0.25).max(0.);

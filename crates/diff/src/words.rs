@@ -215,7 +215,7 @@ pub fn notes(plan: &Plan, diff: &Diff, sources: &[Source; 2]) -> Vec<String> {
     }
     for (side, Source { trace, partial, .. }) in sources.iter().enumerate() {
         match plan.runs[side].steps {
-            Steps::None => notes.push(format!("{trace} has no steps, so whole runs are compared.")),
+            Steps::None => notes.push("The two have no like steps, so whole runs are compared.".into()),
             Steps::Found if old.steps != new.steps => notes.push(format!(
                 "The steps of {trace} were found from its calls. If they are rounds of another loop \
                  than the other run's, choose the same with `ripplecast restep`."

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use ripplecast_api::queries::{Nodes, NodesQuery};
 use ripplecast_api::{ApiError, ErrorKind, RunState, Timestamp};
-use ripplecast_control::{Caller, Catalogue, Trace};
+use ripplecast_control::{Catalogue, Trace};
 use ripplecast_diff::{HostTally, JobHosts};
 use ripplecast_trace::words::{counted, shorten};
 
@@ -21,7 +21,7 @@ use crate::{Server, upgrade};
 const MADE_AT_ONCE: usize = 4;
 
 /// One trace for each job since some time: the job's own, or else its latest snapshot or copy.
-fn jobs(catalogue: &Catalogue, caller: &Caller, since_unix_ms: u64) -> Vec<Arc<Trace>> {
+fn jobs(catalogue: &Catalogue, since_unix_ms: u64) -> Vec<Arc<Trace>> {
     let counts = |trace: &&Arc<Trace>| {
         let run = || catalogue.runs.get(&trace.recorded_run?);
         trace.recorded_at().unix_ms() >= since_unix_ms
@@ -67,7 +67,7 @@ pub(super) async fn nodes(
     let catalogue = server.control.read().await?;
     let (mut known, mut missing, mut outdated) = (Vec::new(), Vec::new(), 0u64);
     let all = catalogue.clone();
-    for trace in server.compute(move || jobs(&all, &caller, since_unix_ms)).await {
+    for trace in server.compute(move || jobs(&all, since_unix_ms)).await {
         match trace.summary.as_ref().map(|summary| summary.hosts.clone()) {
             Some(hosts) => known.push((trace, hosts)),
             None if upgrade::is_outdated(&catalogue, &trace) => outdated += 1,
