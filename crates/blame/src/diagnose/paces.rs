@@ -11,7 +11,7 @@ use ripplecast_trace::RankId;
 
 use super::Case;
 use super::lines::{Line, Span, sum};
-use super::thresholds::FEWEST;
+use super::thresholds::{DENSE_SHARE, FEWEST};
 
 /// The sums of some time over the steps before each step, and over all.
 struct Sums(Vec<Amount>);
@@ -112,7 +112,11 @@ impl<'a> Paces<'a> {
 
     /// Whether a rank's own time in a line's steps is as in its others, and only its peers' median has moved.
     pub fn is_kept(&self, rank: RankId, line: &Line) -> bool {
-        if (line.steps as usize) < FEWEST.max(self.case.plan.group_of(rank).steps.len() / 8) {
+        // One that lies above its peers in nearly all steps is slow, and the median rose in the others.
+        let steps = self.case.plan.group_of(rank).steps.len();
+        if !(FEWEST.max(steps / 8)..(DENSE_SHARE * steps as f64) as usize)
+            .contains(&(line.steps as usize))
+        {
             return false;
         }
         let delays = self.case.table.delays_of(rank).iter();

@@ -210,3 +210,18 @@ fn a_stretch_on_a_rank_that_is_slow_on_and_off_is_named_with_its_steps() {
     let misses = misses.into_inner();
     assert!(misses.is_empty(), "{misses:#?}");
 }
+
+#[test]
+fn other_ranks_stalls_do_not_make_uneven_load_of_a_slow_rank() {
+    // In the first job they add up to its level, and in the second they now and then make it the median.
+    type Stall = fn(u32, u32) -> f64;
+    let jobs: [(u32, Stall); 2] = [
+        (16, |rank, step| 1.5 * f64::from(rank >= 12 && [2, 8, 13, 23].contains(&step))),
+        (5, |rank, step| f64::from(rank >= 3 && [2, 8, 13, 23, 29, 34].contains(&step))),
+    ];
+    for (ranks, stall) in jobs {
+        let load = |rank, step| 1. + 0.15 * f64::from(rank == 1) + stall(rank, step);
+        let found = faults(&loaded([ranks, 40], 30 * US, load).run.diagnose().unwrap());
+        assert!(found.iter().any(|own| own.1 == [1] && own.2 == [0, 39]), "{found:?}");
+    }
+}

@@ -19,6 +19,7 @@ use super::peers::PeerGroup;
 use super::references::{Median, Medians, SeriesKey, in_steps, is_rare, median_in};
 use super::thresholds::{DEVIATIONS, FEWEST, LEAST_SHARE, RARE_STEPS, SPIKE, USUAL_PARTS};
 use super::usual;
+use crate::scenario::select::disjoint;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LossTable {
@@ -165,9 +166,17 @@ impl LossTable {
             it.column.kind == TimeKind::Compute
                 && (it.spent.ns as f64) < SPIKE * it.reference.ns as f64
         };
-        for delay in self.delays.iter().filter(is_load) {
-            paces[delay.rank.index()].spent_ns += delay.spent.ns;
-            paces[delay.rank.index()].expected_ns += delay.reference.ns;
+        for delays in self.delays.chunk_by(|left, right| left.rank == right.rank) {
+            let delays = delays.iter().filter(is_load);
+            let phases = disjoint(delays.clone().map(|delay| delay.phases.clone()).collect());
+            // A load stays for some steps in a row, where stalls come singly.
+            let stays = |pair: &[RangeInclusive<Phase>]| pair[0].end().0 + 1 == pair[1].start().0;
+            if phases.iter().any(|it| it.start() < it.end()) || phases.windows(2).any(stays) {
+                for delay in delays {
+                    paces[delay.rank.index()].spent_ns += delay.spent.ns;
+                    paces[delay.rank.index()].expected_ns += delay.reference.ns;
+                }
+            }
         }
         let ratio = |paces: &[Pace], rank: &RankId| paces[rank.index()].ratio().unwrap_or(1.);
         let beside = Vec::from_iter(self.peers.iter().map(|peers| {
