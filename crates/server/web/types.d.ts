@@ -67,7 +67,8 @@ interface StepChart { columns: StepColumn[]; bands: StepBand[]; groups: GroupSte
 interface Placed { nodes: number[]; hosts: string[]; node_count?: number }
 interface Finding extends Placed {
   kind: string; text: string; group: number; first_step: number | null; last_step: number | null;
-  gain_ns: number; alone_ns: number; farm_gain_ns: number | null; behind: number | null; scenario: string[] | null;
+  gain_ns: number; alone_ns: number; farm_gain_ns: number | null; gain_range_ns: [number, number] | null;
+  behind: number | null; scenario: string[] | null;
 }
 interface Hang { text: string; is_deadlock: boolean; places: { text: string }[]; chain: { text: string }[]; links: number }
 interface Diagnosis { answer: string; judged_ns: number; findings: Finding[]; exclude: string[]; notes: string[]; hang: Hang | null }

@@ -35,15 +35,16 @@ export function hangDetails(hang) {
 /** @param {Finding[]} findings @param {number} judgedNs @param {(finding: Finding, index: number) => Child} actions */
 export function findingList(findings, judgedNs, actions) {
   return findings.length > 0 && h('ol', { class: 'findings', 'aria-label': 'Findings' }, findings.map((finding, index) => {
-    const { kind, text, farm_gain_ns: farmNs, alone_ns, behind } = finding;
+    const { kind, text, farm_gain_ns: farmNs, gain_range_ns: range, alone_ns, behind } = finding;
     // A farm's workers make up for each other, which the replay does not show.
     const gainNs = farmNs ?? finding.gain_ns;
     return findingItem({
-      price: kind === 'hang' ? h('strong', { class: 'alarm' }, 'Hang') : [h('strong', {}, farmNs === null ? '' : '~', time(gainNs)), ' ', faint(share(gainNs, judgedNs))],
+      price: kind === 'hang' ? h('strong', { class: 'alarm' }, 'Hang') : [h('strong', {}, farmNs !== null || range ? '~' : '', time(gainNs)), ' ', faint(share(gainNs, judgedNs))],
       bar: kind !== 'hang' && meter(gainNs, judgedNs),
       text,
       facts: [
         KINDS[kind] ?? kind, hostsOf(finding), behind !== null && `gains this only once finding ${behind + 1} is mended`,
+        range && `the real job gains ${range.map(time).join(' to ')}`,
         alone_ns > 1.1 * finding.gain_ns && `costs ${time(alone_ns)} once the others are mended`,
       ],
       actions: actions(finding, index),
