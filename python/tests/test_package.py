@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -44,6 +45,8 @@ class Answers:
         self.assertEqual(list(run.stalls("2..5").excess_ns), [])
         self.assertEqual(list(self.client.traces({"a": "b"}).trace), ["t"])
         self.assertTrue(self.client.traces({"a": "c"}).empty)
+        hosts = [harm["host"] for harm in command("nodes")["nodes"]]
+        self.assertEqual(list(self.client.nodes().host), hosts)
 
     def test_a_what_if_is_the_run_of_its_flags(self):
         first = self.client.run("t").findings().iloc[0]
@@ -131,6 +134,18 @@ class Cluster(Answers, unittest.TestCase):
             closed.bind(("127.0.0.1", 0))
             client = directly(f"127.0.0.1:{closed.getsockname()[1]}")
             self.assertRaisesRegex(ripplecast.Error, "no server answered", client.traces)
+
+    def test_tls_trusts_the_clusters_own_authority(self):
+        command("access setup --dir tls --hosts 127.0.0.1")
+        line = "ripplecast serve --data alone --access tls --listen 127.0.0.1:0 --alone --threads 1"
+        with subprocess.Popen(line.split(), stderr=subprocess.PIPE, text=True) as server:
+            try:
+                found = (re.search(r"127\.0\.0\.1:[1-9]\d*", said) for said in server.stderr)
+                url = f"https://{next(filter(None, found))[0]}"
+                directly(url, ca="tls/ca.pem").get("/openapi.json")
+                self.assertRaisesRegex(ripplecast.Error, "certificate", directly(url).traces)
+            finally:
+                server.kill()
 
     def test_a_reply_that_breaks_off_is_fetched_again(self):
         bodies = [b'{"whole": true}', b'{"whole"']

@@ -25,7 +25,7 @@ impl Write for Watched<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.sink.write_all(bytes).map_err(|error| self.error.insert(error).kind())?;
         self.written += bytes.len() as u64;
-        self.meter.set(&format!("exported {}", units::bytes(self.written)), 0, 0);
+        self.meter.set(&format!("wrote {}", units::bytes(self.written)), 0, 0);
         Ok(bytes.len())
     }
 

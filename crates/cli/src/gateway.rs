@@ -28,13 +28,14 @@ const PIECES_AHEAD: usize = 16;
 
 type Json = Box<RawValue>;
 
-/// Passes on what the pages do: read, submit a run and cancel one.
+/// Passes on what the pages do: read, submit a run, cancel one, and take a snapshot.
 pub fn router(client: &Client, key: &str) -> Router {
     Router::new()
         .route("/v1/{*call}", get(read))
         .route("/v1/cluster", get(look))
         .route("/v1/runs", get(read).post(submit))
         .route("/v1/runs/{run}/cancel", post(submit))
+        .route("/v1/traces/{name}/snapshots", post(submit))
         .route("/v1/runs/{run}/export", get(download))
         .route("/v1/runs/{run}/report", get(download))
         .route_layer(middleware::from_fn_with_state(blake3::hash(key.as_bytes()), check_key))

@@ -48,6 +48,9 @@ export const hasSecret = () => secret() !== null;
 /** Tells a run from any of its name that another home or cluster has at this address. @param {RunVisit} visit */
 export const identity = ({ run, trace }) => JSON.stringify([localStorage.getItem('key'), trace.id, trace.trace, run.run, run.digest]);
 
+/** Makes a request safe to repeat. */
+export const newKey = () => crypto.getRandomValues(new Uint32Array(4)).join('-');
+
 /** @param {number} ms */
 export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 

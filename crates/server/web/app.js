@@ -6,18 +6,22 @@ import { button, fill, h, link } from './dom.js';
 import { errorNotice, lateNotice, rememberFocus, replace, whenLate } from './loading.js';
 import { clusterView } from './views/cluster.js';
 import { diffView } from './views/diff.js';
+import { nodesView } from './views/nodes.js';
 import { runView } from './views/run.js';
 import { runsView } from './views/runs.js';
 import { signInView } from './views/sign-in.js';
 import { traceView, tracesView } from './views/traces.js';
+import { watchView } from './views/watch.js';
 
 /** @type {[RegExp, (visit: Visit, ...parts: string[]) => Promise<Child>][]} */
 const VIEWS = [
   [/^\/$/, tracesView],
   [/^\/traces\/([^/]+)$/, traceView],
+  [/^\/traces\/([^/]+)\/watch$/, watchView],
   [/^\/runs$/, runsView],
   [/^\/runs\/([^/]+)(?:\/(why|waits|what-if))?$/, runView],
   [/^\/diff$/, diffView],
+  [/^\/nodes$/, nodesView],
   [/^\/cluster$/, clusterView],
 ];
 
@@ -51,7 +55,7 @@ async function show() {
   leaving.abort();
   leaving = new AbortController();
   const [{ path, query }, { signal }] = [here(), leaving];
-  const section = `#${/^\/(runs|diff|cluster)/.exec(path)?.[0] ?? '/'}`;
+  const section = `#${/^\/(runs|diff|nodes|cluster)/.exec(path)?.[0] ?? '/'}`;
   for (const tab of document.querySelectorAll('header nav a')) {
     tab.ariaCurrent = tab.getAttribute('href') === section ? 'page' : null;
   }

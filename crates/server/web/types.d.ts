@@ -68,7 +68,7 @@ interface Placed { nodes: number[]; hosts: string[]; node_count?: number }
 interface Finding extends Placed {
   kind: string; text: string; group: number; first_step: number | null; last_step: number | null;
   gain_ns: number; alone_ns: number; farm_gain_ns: number | null; gain_range_ns: [number, number] | null;
-  behind: number | null; scenario: string[] | null;
+  scenario: string[] | null;
 }
 interface Hang { text: string; is_deadlock: boolean; places: { text: string }[]; chain: { text: string }[]; links: number }
 interface Diagnosis { answer: string; judged_ns: number; findings: Finding[]; exclude: string[]; notes: string[]; hang: Hang | null }
@@ -81,6 +81,19 @@ interface DiffFinding extends Placed {
   cause: string; text: string; gain_ns: number; step_ns: number; replayed: boolean; scenario: string[] | null; old_scenario: string[] | null;
 }
 interface Diff { answer: string; old: DiffSide; new: DiffSide; mean_step_change_ns: number; findings: DiffFinding[]; unexplained_ns: number; notes: string[] }
+
+interface HostHarm {
+  host: string; jobs_seen: number; jobs_hurt: number; lost_ns: number; excluded: boolean; reason: string | null;
+  worst_jobs: { trace: string; lost_ns: number }[];
+}
+interface Nodes { answer: string; nodes: HostHarm[]; exclude: string[]; notes: string[] }
+
+interface StepSpan { first_step: number; last_step: number; mean_step_ns: number }
+interface JobStatus {
+  trace: string; state: 'running' | 'stuck' | 'ended'; answer: string; step: number | null; snapshot: string | null; run: string | null;
+  age_ns: number; trend: { judged: StepSpan; before: StepSpan | null; history: StepSpan[] } | null; judged_ns: number; lost_ns: number;
+  findings: Finding[]; exclude: string[]; stuck: Hang | null; notes: string[];
+}
 
 interface Origin {
   rank: number; node: number; host: string; step: number | null; region: string;

@@ -5,17 +5,16 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::Args;
-use ripplecast_api::ApiError;
+use ripplecast_api::{ApiError, Client};
 use serde::Serialize;
-use serde::de::IgnoredAny;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::gateway;
 use crate::output::{Output, note};
 use crate::session::Session;
 
-/// A cluster that has no leader for longer has lost its majority. The pages then show what its servers last knew.
-const ELECTION: Duration = Duration::from_secs(3);
+/// Long enough for a cluster to choose a new leader.
+const ELECTION: Duration = Duration::from_secs(5);
 
 /// Serve the web view, and print an address that signs a browser in
 #[derive(Debug, Args)]
@@ -46,15 +45,8 @@ impl Ui {
     /// Its calls also show a wrong address or token here, and not first in the browser.
     fn first_view(&self, session: &Session) -> Result<String, ApiError> {
         let client = &session.client;
-        if !session.is_embedded()
-            && let Err(error) = client.with_patience(ELECTION).get::<IgnoredAny>("/v1/traces", &())
-        {
-            let is_anyone_there =
-                || client.with_patience(Duration::ZERO).get::<bool>("/healthz", &()).is_ok();
-            if !(error.is_transient() && is_anyone_there()) {
-                return Err(error);
-            }
-            note(format!("warning: {error}"));
+        if !session.is_embedded() && !is_serving(client)? {
+            note("warning: the cluster does not answer, so the pages begin with its servers");
             return Ok("/cluster?".to_owned());
         }
         let Some(run) = &self.run else { return Ok("/?".to_owned()) };
@@ -97,6 +89,14 @@ impl Ui {
         runtime.shutdown_background();
         served
     }
+}
+
+/// False if a server lives but holds or refuses calls, as each does in turn once the majority is lost.
+fn is_serving(client: &Client) -> Result<bool, ApiError> {
+    client.with_patience(ELECTION).get::<bool>("/healthz", &())?;
+    let ((sender, outcome), asker) = (std::sync::mpsc::channel(), client.clone());
+    std::thread::spawn(move || sender.send(asker.traces().map(drop)).is_ok());
+    outcome.recv_timeout(ELECTION).map_or(Ok(false), |asked| asked.map(|()| true))
 }
 
 async fn stdin_closed() {

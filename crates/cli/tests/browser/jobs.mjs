@@ -1,6 +1,7 @@
 // The pages about several jobs. tests/cli/web.rs starts a cluster of three and runs this.
 
 import assert from 'node:assert/strict';
+import { spawn } from 'node:child_process';
 import { test } from 'node:test';
 import { command } from './browser.mjs';
 import { arrive, importGroups, open, openFile, page, region, text } from './reader.mjs';
@@ -39,4 +40,42 @@ test('a recording leads to its diff from another, whose report says the same', a
   assert.equal(await report.locator('canvas').count(), 2);
   await open('/diff?old=sunday&new=tuesday');
   assert.match(await text(page.getByRole('alert')), /no trace "sunday"/);
+});
+
+test('the nodes that hurt jobs come first, and lead to those jobs', async () => {
+  const { answer, nodes } = await command('nodes');
+  await open('/nodes');
+  assert.ok((await text(region('Hosts'))).includes(answer));
+  assert.match(await text(region('Hosts').locator('tbody tr')), /^host3\t.*2 of 3.*friday.*tuesday/s);
+  await page.getByRole('link', { name: 'All 8 hosts' }).click();
+  await arrive(/all=true/);
+  assert.deepEqual(await page.locator('td:first-child').allInnerTexts(), nodes.map(({ host }) => host));
+  await page.getByLabel('Only jobs').fill('soon');
+  await page.keyboard.press('Enter');
+  assert.match(await text(page.getByRole('alert')), /soon/);
+});
+
+test('a running job shows its findings as they come, and leads to a snapshot that stays', async () => {
+  const stalls = Array.from({ length: 40 }, (_, at) => `--stall rank=5,step=${10 * at + 8},for=900ms`);
+  const running = spawn(process.env.RIPPLECAST, `generate ocean --name now --ranks 16 --steps 400 --pace ${stalls.join(' ')}`.split(' '), { stdio: 'ignore' });
+  try {
+    await open('/');
+    await page.getByRole('link', { name: 'now', exact: true }).click();
+    await page.getByLabel('Findings').getByText('Rank 5').first().waitFor();
+    assert.match(await text(), /✓ running.*Last complete step\n\d+/s);
+    assert.equal(await page.locator('#step-chart').count(), 1);
+    await page.getByRole('button', { name: 'Keep a snapshot' }).click();
+    await page.getByRole('link', { name: 'Open the recording' }).click();
+    await arrive(/runs\/run-/);
+    await page.getByLabel('Findings').getByText('Rank 5').first().waitFor();
+    assert.match(await text(page.locator('h1')), /^now@\d/);
+  } finally {
+    running.kill();
+  }
+});
+
+test('a job that has ended leads to its recording', async () => {
+  await open('/traces/friday/watch');
+  await page.getByRole('link', { name: 'Open the recording' }).click();
+  await arrive(new RegExp(`runs/${(await command('wait friday')).run}$`));
 });

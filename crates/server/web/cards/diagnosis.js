@@ -35,7 +35,7 @@ export function hangDetails(hang) {
 /** @param {Finding[]} findings @param {number} judgedNs @param {(finding: Finding, index: number) => Child} actions */
 export function findingList(findings, judgedNs, actions) {
   return findings.length > 0 && h('ol', { class: 'findings', 'aria-label': 'Findings' }, findings.map((finding, index) => {
-    const { kind, text, farm_gain_ns: farmNs, gain_range_ns: range, alone_ns, behind } = finding;
+    const { kind, text, farm_gain_ns: farmNs, gain_range_ns: range, alone_ns } = finding;
     // A farm's workers make up for each other, which the replay does not show.
     const gainNs = farmNs ?? finding.gain_ns;
     return findingItem({
@@ -43,7 +43,7 @@ export function findingList(findings, judgedNs, actions) {
       bar: kind !== 'hang' && meter(gainNs, judgedNs),
       text,
       facts: [
-        KINDS[kind] ?? kind, hostsOf(finding), behind !== null && `gains this only once finding ${behind + 1} is mended`,
+        KINDS[kind] ?? kind, hostsOf(finding),
         range && `the real job gains ${range.map(time).join(' to ')}`,
         alone_ns > 1.1 * finding.gain_ns && `costs ${time(alone_ns)} once the others are mended`,
       ],

@@ -15,10 +15,10 @@ const LABEL_PX = 13;
 
 /**
  * @param {Visit} visit @param {StepChart} chart @param {StepChart | null} recording
- * @param {{ open?: (step: number) => void, zoom?: (first: number, last: number) => void, id?: string, beside?: StepChart | null }} options
- *   The axis also holds the chart `beside`, so that the two have one scale.
+ * @param {{ open?: (step: number) => void, zoom?: (first: number, last: number) => void, id?: string, beside?: StepChart | null, onlyMeans?: boolean }} options
+ *   The axis also holds the chart `beside`, so that the two have one scale. With `onlyMeans`, nothing is known of single steps.
  */
-export function stepChart(visit, chart, recording, { open, zoom, id = 'step-chart', beside } = {}) {
+export function stepChart(visit, chart, recording, { open, zoom, id = 'step-chart', beside, onlyMeans } = {}) {
   const { columns, bands } = chart;
   const stalls = columns.flatMap((column, at) => (column.unusual ? at : []));
   stalls.sort((one, other) => columns[other].worst_ns - columns[one].worst_ns);
@@ -30,7 +30,7 @@ export function stepChart(visit, chart, recording, { open, zoom, id = 'step-char
     rows: 1,
     start: { column: stalls[0] ?? 0, row: 0 },
     draw: (surface) => draw(surface, chart, recording, stalls, [...fitted(chart, recording), ...(beside ? fitted(beside, null) : [])]),
-    describe: ({ column }) => describe(chart, recording, column),
+    describe: ({ column }) => describe(chart, recording, column, onlyMeans),
     open: open && (({ column }) => open(columns[column].worst)),
     zoom: zoom && ((first, last) => zoom(columns[first.column].first, columns[last.column].last)),
   });
@@ -41,16 +41,16 @@ export function stepChart(visit, chart, recording, { open, zoom, id = 'step-char
     bands.length ? bands.some((band) => `${band.low_ns}` !== `${band.high_ns}`) && swatch('transfer', 'Range over the seeds', 'band') : merged && swatch('transfer', 'Shortest to longest step', 'band'),
     swatch('origin', 'Stall', 'mark'),
   ];
-  return [picture, key(entries, [open && 'Click a step to see why.', zoom && ' Drag to zoom.'])];
+  return [picture, key(onlyMeans ? entries[0] : entries, [open && 'Click a step to see why.', zoom && ' Drag to zoom.'])];
 }
 
 /** @param {StepChart} chart @param {StepChart | null} recording @param {number} at */
-function describe({ columns, bands }, recording, at) {
+function describe({ columns, bands }, recording, at, onlyMeans = false) {
   const [{ first, last, mean_ns, max_ns, worst, worst_ns, unusual }, before] = [columns[at], recording?.columns[at]];
   const one = first === last;
   return [
     span('Step', first, last),
-    one ? time(mean_ns) : `mean ${time(mean_ns)}, longest ${time(max_ns)}`,
+    one ? time(mean_ns) : `mean ${time(mean_ns)}${onlyMeans ? '' : `, longest ${time(max_ns)}`}`,
     before && `recorded ${time(before.mean_ns)} (${signedTime(mean_ns - before.mean_ns)})`,
     ...bands.slice(0, 8).map((band) => `${band.value ?? 'seeds'}: ${[...new Set([band.low_ns[at], band.high_ns[at]])].map(time).join(' to ')}`),
     unusual && (one ? 'A stall' : `${counted(unusual, 'stall')}, the worst ${time(worst_ns)} in step ${worst}`),

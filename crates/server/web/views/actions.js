@@ -1,7 +1,7 @@
 // Buttons that make the server do something: run a scenario, or write a report.
 
 import { go, viewAddress } from '../address.js';
-import { getFile, post } from '../api.js';
+import { getFile, newKey, post } from '../api.js';
 import { button, fill, h } from '../dom.js';
 import { errorNotice } from '../loading.js';
 
@@ -25,8 +25,7 @@ export function actionButton(label, act) {
 
 /** Queues a run and opens it. @param {RunVisit} visit @param {object} request */
 export async function submit(visit, request) {
-  const key = crypto.getRandomValues(new Uint32Array(4)).join('-');
-  const run = await post(visit, `runs?wait_ms=${WAIT_MS}`, { trace: visit.run.trace, key, ...request });
+  const run = await post(visit, `runs?wait_ms=${WAIT_MS}`, { trace: visit.run.trace, key: newKey(), ...request });
   go(viewAddress({ ...visit, run }));
 }
 

@@ -28,6 +28,9 @@ function healthInBrief({ health, partial, error }) {
   return health.findings.length ? counted(health.findings.length, 'note') : 'clean';
 }
 
+/** @param {Trace} trace */
+const mainAddress = ({ trace, run, state }) => (run ? runAddress(run) : `${traceAddress(trace)}${state === 'uploading' ? '/watch' : ''}`);
+
 /** Each leads to the traces that have it. @param {Trace} trace */
 function labelLinks({ labels }) {
   const all = Object.entries(labels).map((pair) => pair.join('='));
@@ -37,7 +40,7 @@ function labelLinks({ labels }) {
 /** @param {Trace[]} traces @param {Map<string, number>} uploads */
 function traceTable(traces, uploads) {
   return table(['Trace', '>Ranks', '>Nodes', '>Steps', '>Events', '>Length', 'Recorded', 'Owner', 'State', 'Health'], traces.map((trace) => [
-    [h('a', { id: `trace-${trace.trace}`, href: trace.run ? runAddress(trace.run) : traceAddress(trace.trace) }, trace.trace), labelLinks(trace)],
+    [h('a', { id: `trace-${trace.trace}`, href: mainAddress(trace) }, trace.trace), labelLinks(trace)],
     ...[trace.ranks, trace.nodes, trace.steps, trace.events].map(count),
     time(trace.total_ns),
     moment(trace.recorded_at),
@@ -85,7 +88,7 @@ export function traceView(visit, name) {
   };
   return live(visit, load, ([trace, { runs }]) => [
     h('div', { class: 'row' }, h('h1', {}, trace.trace), traceState(trace), faint(trace.source),
-      trace.run && h('a', { class: 'button primary end', href: runAddress(trace.run) }, 'Open the recording')),
+      (trace.run || trace.state === 'uploading') && h('a', { class: 'button primary end', href: mainAddress(trace) }, trace.run ? 'Open the recording' : 'Watch the job')),
     labelLinks(trace),
     trace.error && failureNotice(trace.error),
     partialNotice(trace.partial),
