@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::Timestamp;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct TokenRequest {
@@ -13,6 +15,12 @@ pub struct TokenRequest {
     pub admin: bool,
     /// Allows only uploading the trace of this name.
     pub upload: Option<String>,
+    /// Its holder reads these groups' traces, and they read those that it makes. All tokens with no
+    /// group share one. An upload token has by default the groups of its user.
+    #[serde(default)]
+    pub groups: Vec<String>,
+    /// How long it works, such as `90d` or `12h`. A user's upload token ends with theirs at the latest.
+    pub expires: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -20,6 +28,8 @@ pub struct Token {
     /// Shown only once. The cluster keeps its hash.
     pub token: String,
     pub user: String,
+    pub groups: Vec<String>,
+    pub expires_at: Option<Timestamp>,
 }
 
 /// The user whose tokens no longer work.

@@ -58,6 +58,8 @@ pub struct TraceInfo {
     pub id: TraceId,
     pub state: TraceState,
     pub owner: String,
+    /// Who reads it beside its owner and admins. If there is none, all tokens with no group do.
+    pub groups: Vec<String>,
     pub source: String,
     /// When the job began, or if nobody has said, when its upload did.
     pub recorded_at: Timestamp,

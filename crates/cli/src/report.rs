@@ -43,6 +43,9 @@ pub fn trace(text: &mut Text, trace: &TraceInfo) {
     let numbers = numbers.map_or_else(String::new, |(first, last)| format!(" ({first}..{last})"));
     let per_event = trace.stored_bytes as f64 / summary.events.max(1) as f64;
     text.line(format!("  source  {}", trace.source));
+    if !trace.groups.is_empty() {
+        text.line(format!("  groups  {}", trace.groups.join(", ")));
+    }
     if !trace.labels.is_empty() {
         text.line(format!("  labels  {}", labels(trace)));
     }

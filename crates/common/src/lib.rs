@@ -11,4 +11,4 @@ pub use error::{ApiError, ErrorKind, Refusal};
 pub use ids::{MAX_NAME_BYTES, RunId, TraceId, check_trace_name};
 pub use provenance::{Label, Labels, Provenance};
 pub use states::{Progress, RunState, TraceState};
-pub use timestamp::Timestamp;
+pub use timestamp::{Timestamp, parse_lifetime};

@@ -7,6 +7,8 @@ use std::time::{Duration, SystemTime};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::ToSchema;
 
+use crate::ApiError;
+
 /// The end of the year 9999, after which RFC 3339 has no form.
 const LAST_UNIX_MS: u64 = 253_402_300_799_999;
 
@@ -41,6 +43,13 @@ impl Timestamp {
     pub fn date(self) -> String {
         self.to_string()[.."YYYY-MM-DD".len()].to_owned()
     }
+}
+
+/// Reads a span of time such as `90d`, which must be above zero.
+pub fn parse_lifetime(text: &str) -> Result<Duration, ApiError> {
+    humantime::parse_duration(text).ok().filter(|span| span.as_millis() > 0).ok_or_else(|| {
+        ApiError::invalid("that is no span of time above zero").cure("give one such as 90d or 12h")
+    })
 }
 
 impl fmt::Display for Timestamp {

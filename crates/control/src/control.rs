@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::discovery::{self, Known, Lead};
 use crate::gate::Card;
-use crate::identity::{ClusterId, Contact, Identity, Provenance};
+use crate::identity::{ClusterId, Contact, FolderOrigin, Identity};
 use crate::leader::{self, Answer, Ask, Suspect, Unanswered};
 use crate::raft::{self, Log, LogId, Raft, Vote};
 use crate::replica::Replica;
@@ -324,8 +324,8 @@ impl Control {
         self.0.settings.profile.boot
     }
 
-    pub fn provenance(&self) -> Provenance {
-        self.0.own_card().provenance
+    pub fn folder_origin(&self) -> FolderOrigin {
+        self.0.own_card().folder_origin
     }
 
     /// Whether its folder is a copy that has not caught up, under any name.
@@ -336,7 +336,7 @@ impl Control {
     /// Whether no voter's return would let it go on, because of what the folders are.
     pub fn needs_recovery(&self) -> bool {
         let obstacle = self.0.known.lock().obstacle.clone();
-        self.provenance() == Provenance::Renamed
+        self.folder_origin() == FolderOrigin::Renamed
             || matches!(obstacle, Some(Obstacle::Copies | Obstacle::OnlyVoter)) && !self.is_ready()
     }
 
@@ -345,15 +345,15 @@ impl Control {
         if self.is_ready() {
             return Ok(());
         }
-        let (provenance, trouble) = (self.provenance(), self.last_trouble());
+        let (folder_origin, trouble) = (self.folder_origin(), self.last_trouble());
         let known = self.0.known.lock();
         let address = &self.0.contact.address;
-        Err(match (provenance, &known.obstacle, trouble) {
-            (Provenance::Empty, ..) => ApiError::unfounded(),
-            (Provenance::Renamed, _, Some(NetError::OtherCluster(other))) => {
+        Err(match (folder_origin, &known.obstacle, trouble) {
+            (FolderOrigin::Empty, ..) => ApiError::unfounded(),
+            (FolderOrigin::Renamed, _, Some(NetError::OtherCluster(other))) => {
                 Obstacle::Rival(other).explain(address)
             }
-            (Provenance::Renamed, ..) => {
+            (FolderOrigin::Renamed, ..) => {
                 let (id, was) = (known.identity.id, &known.identity.name);
                 let cause =
                     format!("this folder was moved or copied from server {id}, named {was}");
@@ -473,8 +473,8 @@ impl Control {
     pub async fn propose(&self, command: Command) -> Result<Outcome, ApiError> {
         /// What is refused at this size is refused before it enters every voter's log.
         const LARGE_BYTES: usize = 4 << 10;
-        let command = command.tied_to_call();
-        if command.is_a_clients() && crate::records::encode(&command).len() > LARGE_BYTES {
+        let (command, is_a_clients) = command.tied_to_call();
+        if is_a_clients && crate::records::encode(&command).len() > LARGE_BYTES {
             self.read().await?.try_out(command.clone())?;
         }
         self.0.ask_leader(Some(command)).await

@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout};
 use crate::Control;
 use crate::control::Node;
 use crate::gate::Card;
-use crate::identity::{ClusterId, Contact, Identity, Provenance};
+use crate::identity::{ClusterId, Contact, FolderOrigin, Identity};
 use crate::raft::{History, Standing, Vote};
 use crate::startup::Obstacle;
 
@@ -127,13 +127,13 @@ impl Node {
         let is_peer = is_peer && !has_parted;
         if is_peer {
             self.check_start(&from).await?;
-        } else if own.provenance == Provenance::Empty && places.contains(&self.contact.place) {
+        } else if own.folder_origin == FolderOrigin::Empty && places.contains(&self.contact.place) {
             // A cluster is looking for the member whose disk this server has lost.
             self.known.lock().callers.insert(from.contact.id, from.contact.clone());
         }
         self.note_stand_in(&from.contact, is_peer);
         // A renamed folder may be a trial, which has nothing to do with its original.
-        let is_renamed = |it: &Card| it.provenance == Provenance::Renamed;
+        let is_renamed = |it: &Card| it.folder_origin == FolderOrigin::Renamed;
         if own.cluster.is_some()
             && own.cluster == from.cluster
             && is_renamed(&own) == is_renamed(&from)
@@ -180,7 +180,8 @@ impl Node {
     /// Whether a leader of this server's cluster has a majority, after this call began.
     pub async fn has_majority(self: &Arc<Self>) -> bool {
         let control = Control(self.clone());
-        let may_have = self.own_card().provenance != Provenance::Empty && !control.needs_recovery();
+        let may_have =
+            self.own_card().folder_origin != FolderOrigin::Empty && !control.needs_recovery();
         let read = control.read_paced();
         may_have && matches!(timeout(MAJORITY_WAIT, read).await, Ok(Ok(_)))
     }
@@ -225,7 +226,7 @@ impl Node {
     pub fn contacts(&self) -> Vec<Contact> {
         let known = self.known.lock();
         // A copy that is tried under another name must not find its way to the original.
-        if known.identity.provenance(&self.settings.profile.home) == Provenance::Renamed {
+        if known.identity.folder_origin(&self.settings.profile.home) == FolderOrigin::Renamed {
             return self.settings.join.iter().map(Contact::at).collect();
         }
         // A voter's own last address may have gone to another.
@@ -256,7 +257,7 @@ impl Node {
     pub async fn greet(&self, to: &Contact, purpose: Purpose) -> Option<View> {
         let (from, history) = (self.own_card(), self.log.history());
         let mut places = vec![to.place];
-        if from.provenance != Provenance::Renamed {
+        if from.folder_origin != FolderOrigin::Renamed {
             places.extend(self.known.lock().identity.voters.iter().map(|voter| voter.place));
         }
         let greeting = Greeting { from, history, places, purpose };
@@ -287,7 +288,7 @@ impl Node {
         let address = view.card.contact.address.clone();
         if view.has_parted {
             *self.last_trouble.lock() = Some(NetError::Parted(address));
-        } else if own.provenance == Provenance::Empty {
+        } else if own.folder_origin == FolderOrigin::Empty {
             // A voter that restarts must hear from a wiped one's successor.
             self.known.lock().callers.extend(view.voters.iter().map(|it| (it.id, it.clone())));
         } else if view.card.cluster.is_some_and(|theirs| Some(theirs) != own.cluster) {

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::control::Node;
-use crate::identity::{ClusterId, Contact, Provenance};
+use crate::identity::{ClusterId, Contact, FolderOrigin};
 use crate::raft::History;
 use crate::{Ended, records};
 
@@ -28,7 +28,7 @@ pub(crate) struct Card {
     /// A hash of its name.
     pub name: u32,
     pub cluster: Option<ClusterId>,
-    pub provenance: Provenance,
+    pub folder_origin: FolderOrigin,
     /// The catalogue's version once this start had joined.
     pub joined_at: Option<u64>,
 }
@@ -36,7 +36,8 @@ pub(crate) struct Card {
 impl Card {
     /// Whether the two take part in one cluster.
     pub fn is_peer_of(&self, other: &Self) -> bool {
-        let takes_part = |it: &Self| matches!(it.provenance, Provenance::Own | Provenance::Copied);
+        let takes_part =
+            |it: &Self| matches!(it.folder_origin, FolderOrigin::Own | FolderOrigin::Copied);
         self.cluster == other.cluster && takes_part(self) && takes_part(other)
     }
 }
@@ -78,7 +79,7 @@ impl Node {
             boot: self.settings.profile.boot,
             name: crc32c::crc32c(name.as_bytes()),
             cluster: known.identity.cluster,
-            provenance: known.identity.provenance(name),
+            folder_origin: known.identity.folder_origin(name),
             joined_at: known.joined_at,
         }
     }

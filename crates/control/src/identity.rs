@@ -45,7 +45,7 @@ impl Profile {
 
 /// What a data folder is to the server that has started on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Provenance {
+pub enum FolderOrigin {
     /// It belongs to no cluster.
     Empty,
     /// It is the server's own, though the whole device may have been rolled back.
@@ -110,12 +110,12 @@ impl Identity {
         self.cluster.is_some()
     }
 
-    pub(crate) fn provenance(&self, name: &str) -> Provenance {
+    pub(crate) fn folder_origin(&self, name: &str) -> FolderOrigin {
         match self {
-            Self { cluster: None, .. } => Provenance::Empty,
-            _ if self.name != name => Provenance::Renamed,
-            Self { is_copy: true, .. } => Provenance::Copied,
-            _ => Provenance::Own,
+            Self { cluster: None, .. } => FolderOrigin::Empty,
+            _ if self.name != name => FolderOrigin::Renamed,
+            Self { is_copy: true, .. } => FolderOrigin::Copied,
+            _ => FolderOrigin::Own,
         }
     }
 

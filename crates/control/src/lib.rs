@@ -29,5 +29,6 @@ mod transfer;
 pub use catalogue::*;
 pub use control::{Control, Ended, Settings};
 pub use founding::{Founded, Plan};
-pub use identity::{ClusterId, Identity, Provenance};
+pub use identity::{ClusterId, FolderOrigin, Identity};
 pub use jobs::Attempt;
+pub use losses::LostChunks;

@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use crate::control::{Node, until};
 use crate::discovery::{Purpose, TWIN, View};
 use crate::founding::{self, Orders, Sequel};
-use crate::identity::{Contact, Identity, Provenance};
+use crate::identity::{Contact, FolderOrigin, Identity};
 use crate::startup::Obstacle;
 use crate::{Catalogue, Command, Ended, Entrant, follow, leader, raft, scrub};
 
@@ -66,15 +66,15 @@ async fn live(node: &Arc<Node>, mut orders: Orders) -> Result<Ended, ApiError> {
 
 async fn serve(node: &Arc<Node>, mut is_new: bool) -> Result<Ended, ApiError> {
     let name = &node.settings.profile.home;
-    match node.own_card().provenance {
-        Provenance::Own | Provenance::Copied => {}
-        Provenance::Empty => {
+    match node.own_card().folder_origin {
+        FolderOrigin::Own | FolderOrigin::Copied => {}
+        FolderOrigin::Empty => {
             let View { card, voters, .. } = find_cluster(node).await;
             let identity = node.known.lock().identity.clone();
             node.enter(Identity { cluster: card.cluster, voters, ..identity }, "join").await?;
             is_new = true;
         }
-        Provenance::Renamed => {
+        FolderOrigin::Renamed => {
             let View { card, voters, .. } = find_cluster(node).await;
             tracing::warn!(name, "this folder was another server's, and joins as a new one");
             let new = Identity::empty(name, node.dice.roll());
@@ -207,7 +207,7 @@ async fn take_part(node: &Arc<Node>) {
     let (renewed, ()) = tokio::join!(biased; renew, join(node));
     node.replica.mark_current();
     let stay = async {
-        if node.settings.is_alone && node.own_card().provenance == Provenance::Copied {
+        if node.settings.is_alone && node.own_card().folder_origin == FolderOrigin::Copied {
             // The original may have gone on, and given out the next numbers.
             let skip = Command::SkipRunsAtRandom { roll: node.dice.roll() };
             while node.ask_leader(Some(skip.clone())).await.is_err() {}
@@ -239,7 +239,7 @@ async fn take_part(node: &Arc<Node>) {
 
 /// A copy becomes the server's own folder once it has caught up, or has no vote.
 async fn end_suspicion(node: &Node) {
-    if node.own_card().provenance != Provenance::Copied {
+    if node.own_card().folder_origin != FolderOrigin::Copied {
         return;
     }
     while node.replica.get().voters.contains(&node.contact.id) && !node.has_whole_log() {

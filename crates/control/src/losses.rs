@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ripplecast_common::TraceId;
 use ripplecast_store::{Health, Owner, Seal, Stock, Store};
 use tokio::time::{Instant, sleep};
 
@@ -42,7 +43,7 @@ pub struct LossReport {
 #[derive(Default)]
 pub struct LostChunks {
     pub chunks: u64,
-    pub traces: Vec<String>,
+    pub traces: Vec<TraceId>,
 }
 
 impl LossReport {
@@ -160,7 +161,7 @@ impl Control {
                 let part = if is_unchecked { &mut report.earlier } else { &mut report.confirmed };
                 // Traces may share their chunks.
                 part.chunks += if listed.insert(owner) { lost } else { 0 };
-                part.traces.push(trace.name.clone());
+                part.traces.push(trace.id);
             }
         }
         report

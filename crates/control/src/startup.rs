@@ -14,7 +14,7 @@ use ripplecast_common::{ApiError, ErrorKind};
 use ripplecast_trace::ServerId;
 
 use crate::discovery::{TWIN, View};
-use crate::identity::{ClusterId, Contact, Provenance};
+use crate::identity::{ClusterId, Contact, FolderOrigin};
 use crate::raft::{Standing, Vote, fence_above};
 
 /// What is known of a voter's log. Where several servers speak for one voter, the last kind counts.
@@ -145,11 +145,11 @@ impl Startup {
         // If a successor has seen it replaced, there are newer voters to ask.
         let is_seated = view.seats.is_empty() || view.seats.contains(&voter.id);
         let is_in_its_place = card.contact.place == voter.place && !is_twin && is_seated;
-        match (is_it, view.standing.is_some(), card.provenance) {
-            (true, true, Provenance::Own) if !view.is_damaged => Testimony::Whole,
+        match (is_it, view.standing.is_some(), card.folder_origin) {
+            (true, true, FolderOrigin::Own) if !view.is_damaged => Testimony::Whole,
             (true, true, _) => Testimony::Suspect,
-            (true, false, Provenance::Own) if is_elsewhere => Testimony::Rival,
-            (true, false, Provenance::Own | Provenance::Copied) if !is_elsewhere => {
+            (true, false, FolderOrigin::Own) if is_elsewhere => Testimony::Rival,
+            (true, false, FolderOrigin::Own | FolderOrigin::Copied) if !is_elsewhere => {
                 Testimony::Silent
             }
             _ if is_in_its_place => Testimony::Lost,

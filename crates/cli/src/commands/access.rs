@@ -15,7 +15,7 @@ use crate::session::Session;
 #[derive(Debug, Args)]
 #[command(after_help = "Examples:
   ripplecast access setup --dir ~/access --hosts hpc-a,hpc-b,hpc-c
-  ripplecast access token --user ana
+  ripplecast access token --user ana --group ocean --expires 90d
   ripplecast access token --upload ocean-42
   ripplecast access revoke ana")]
 pub struct Access {
@@ -47,6 +47,13 @@ enum Action {
         /// Allow only uploading this trace, as a batch job needs
         #[arg(long, value_name = "TRACE")]
         upload: Option<String>,
+        /// Share traces with this group. May be repeated [default: with all who have no group; for
+        /// --upload, the user's groups]
+        #[arg(long = "group", value_name = "GROUP", value_delimiter = ',')]
+        groups: Vec<String>,
+        /// How long the token works, such as 90d or 12h [default: until it is revoked]
+        #[arg(long, value_name = "TIME")]
+        expires: Option<String>,
     },
     /// Revoke all of a user's tokens
     Revoke {
@@ -59,8 +66,8 @@ impl Access {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
         match self.action {
             Action::Setup { dir, hosts } => set_up(&std::path::absolute(dir)?, &hosts, output),
-            Action::Token { user, admin, upload } => {
-                let request = TokenRequest { user, admin, upload };
+            Action::Token { user, admin, upload, groups, expires } => {
+                let request = TokenRequest { user, admin, upload, groups, expires };
                 let made: Token = Session::open()?.client.post("/v1/tokens", &request)?;
                 output.show(&made, |text, made| text.line(&made.token))
             }

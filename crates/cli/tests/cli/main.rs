@@ -22,6 +22,7 @@ mod late_calls;
 mod local_cluster;
 mod manual;
 mod own_work;
+mod private;
 mod python;
 mod questions;
 mod ranges;

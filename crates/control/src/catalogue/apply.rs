@@ -3,16 +3,17 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ripplecast_common::{ApiError, ErrorKind, Refusal, RunId, RunState, TraceId, TraceState};
+use ripplecast_common::{
+    ApiError, ErrorKind, Refusal, RunId, RunState, Timestamp, TraceId, TraceState,
+};
 use ripplecast_store::Lapse;
 use ripplecast_trace::{ChunkHash, TraceHeader};
 
 use super::{
     Caller, Catalogue, Change, Command, Crashes, Fence, Finished, Job, JobId, MAX_CATALOGUE_BYTES,
-    MAX_VALUE_BYTES, Needs, Outcome, Role, Run, Submission, Trace,
+    MAX_VALUE_BYTES, Needs, Outcome, Run, Submission, Trace,
 };
 
-const MAX_TOKENS: u64 = 20_000;
 /// Jobs wait for room as long as it takes, but for a build that replaces a graph: the runs of that one
 /// answer again once it has failed.
 const MAX_BUILDS_WITHOUT_ROOM: u32 = 12;
@@ -101,6 +102,7 @@ impl Catalogue {
     }
 
     fn execute(&mut self, command: Command, unix_ms: u64) -> Result<Outcome, ApiError> {
+        let now = Timestamp::from_unix_ms(unix_ms);
         match command {
             Command::CreateTrace { by, name, header } => {
                 return self.create_trace(by, name, header, unix_ms).map(Outcome::Trace);
@@ -180,13 +182,9 @@ impl Catalogue {
             Command::Forget { server } => self.forget(server),
             Command::SetVoters(voters) => self.voters = voters,
             Command::AddToken { by, hash, grant } => {
-                // Users make upload tokens for their own batch jobs.
-                let own_upload = matches!(grant.role, Role::Upload { .. }) && grant.user == by.user;
-                if own_upload { by.may_read() } else { by.may_administer() }?;
-                check_room("tokens", self.tokens.len() as u64, MAX_TOKENS, 1)
-                    .map_err(|error| error.cure("revoke some"))?;
-                self.tokens.entry(hash).or_insert(Arc::new(grant));
+                self.issue_token(&by, hash, grant.into(), now)?
             }
+            Command::IssueToken { by, hash, grant } => self.issue_token(&by, hash, grant, now)?,
             Command::RevokeTokens { by, user } => {
                 by.may_administer()?;
                 self.tokens.retain(|_, grant| grant.user != user);
@@ -194,8 +192,8 @@ impl Catalogue {
             Command::Crashed { server, jobs, memory } => {
                 self.crashed(server, &jobs, memory, unix_ms)
             }
-            Command::WithToken { hash, command } => {
-                self.caller(hash)?;
+            Command::WithToken { hash, mut command } => {
+                command.set_caller(self.caller(hash, now)?);
                 return self.execute(*command, unix_ms);
             }
             Command::AsOf { version, command } => {
@@ -295,6 +293,9 @@ impl Catalogue {
         by.may_follow(&name)?;
         self.check_restored()?;
         if let Some(trace) = self.trace_named(&name) {
+            if !by.can_see(trace) {
+                return Err(name_is_taken(&name).cure("pick another name"));
+            }
             by.may_upload(trace)?;
             // A recording that was killed is finished by an import that allows a partial trace.
             if trace.header != (TraceHeader { partial: trace.header.partial, ..header.clone() }) {
@@ -331,6 +332,7 @@ impl Catalogue {
             steps: None,
             chunks_of: id,
             maker: None,
+            groups: by.groups,
             provenance: Default::default(),
             summary: None,
             snapshot: None,

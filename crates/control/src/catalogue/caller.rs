@@ -1,17 +1,14 @@
 //! Who is asking, and what each role allows.
 
-use ripplecast_common::{ApiError, ErrorKind};
+use ripplecast_common::{ApiError, ErrorKind, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{Catalogue, Trace};
-
-/// The catalogue holds only this of a token, so a copy of its disk grants nothing.
-pub type TokenHash = [u8; 32];
+use super::{Groups, TokenHash, Trace};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
     Admin,
-    /// Reads everything, adds traces and runs, and removes their own.
+    /// Reads their own and their groups' traces, adds traces and runs, and removes their own.
     User,
     /// Uploads the trace of this name, and follows it until it is ready.
     Upload {
@@ -19,10 +16,15 @@ pub enum Role {
     },
 }
 
+/// The log holds only the user and the role. The token gives the rest where a command is applied.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Caller {
     pub user: String,
     pub role: Role,
+    #[serde(skip)]
+    pub groups: Groups,
+    #[serde(skip)]
+    pub expires_at: Option<Timestamp>,
     /// The token that the caller gave, unless it is the first one, which cannot be revoked.
     #[serde(skip)]
     pub token: Option<TokenHash>,
@@ -34,23 +36,17 @@ pub struct Caller {
     pub is_undated: bool,
 }
 
-impl Catalogue {
-    /// Who holds a token.
-    pub fn caller(&self, hash: TokenHash) -> Result<Caller, ApiError> {
-        let grant =
-            self.tokens.get(&hash).ok_or_else(|| Caller::unknown("the token is not known"))?;
-        Ok(Caller { token: Some(hash), ..Caller::clone(grant) })
-    }
-
-    /// Refuses a caller whose token has been revoked since it was looked up.
-    pub fn check_token(&self, by: &Caller) -> Result<(), ApiError> {
-        by.token.map_or(Ok(()), |hash| self.caller(hash).map(drop))
-    }
-}
-
 impl Caller {
     pub fn new(user: &str, role: Role) -> Self {
-        Self { user: user.to_owned(), role, token: None, as_of: None, is_undated: false }
+        Self {
+            user: user.to_owned(),
+            role,
+            groups: Groups::default(),
+            expires_at: None,
+            token: None,
+            as_of: None,
+            is_undated: false,
+        }
     }
 
     pub fn admin() -> Self {

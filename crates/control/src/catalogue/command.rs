@@ -10,8 +10,8 @@ use ripplecast_trace::{ChunkHash, ServerId, StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Caller, Derivation, Entrant, Fence, JobId, KeptSummary, Kernel, LastMemory, Maker, Needs,
-    Opening, Profile, RestoreStep, SnapshotOrder, TokenHash,
+    Caller, Derivation, Entrant, Fence, Grant, JobId, KeptSummary, Kernel, LastMemory, Maker,
+    Needs, Opening, Profile, RestoreStep, SnapshotOrder, TokenHash,
 };
 
 /// A run as it was asked for.
@@ -115,6 +115,7 @@ pub enum Command {
     /// Mirrors Raft's own record of its voters.
     SetVoters(BTreeSet<ServerId>),
 
+    /// An `IssueToken` with no groups and no expiry.
     AddToken {
         by: Caller,
         hash: TokenHash,
@@ -263,23 +264,43 @@ pub enum Command {
     },
     /// Removes the temporary snapshots that are due.
     ExpireSnapshots,
+    IssueToken {
+        by: Caller,
+        hash: TokenHash,
+        grant: Grant,
+    },
 }
 
 impl Command {
     /// Ties the command to the token that its caller gave, and to the time of the call.
-    pub(crate) fn tied_to_call(self) -> Self {
+    /// Also says whether it is a client's.
+    pub(crate) fn tied_to_call(mut self) -> (Self, bool) {
+        let is_tied = self.wrapped().is_some();
         match self.caller().cloned() {
-            Some(by) => self.asked_by(&by),
-            None => self,
+            Some(by) => (self.asked_by(&by), true),
+            None => (self, is_tied),
         }
     }
 
-    pub(crate) fn is_a_clients(&self) -> bool {
-        self.caller().is_some()
-            || matches!(self, Self::WithToken { .. } | Self::AsOf { .. } | Self::Undated { .. })
+    /// Replaces the caller as the log has it with all that the token grants.
+    pub(super) fn set_caller(&mut self, holder: Caller) {
+        if let Some(command) = self.wrapped() {
+            command.set_caller(holder);
+        } else if let Some(by) = self.caller() {
+            *by = holder;
+        }
     }
 
-    fn caller(&self) -> Option<&Caller> {
+    fn wrapped(&mut self) -> Option<&mut Self> {
+        match self {
+            Self::WithToken { command, .. }
+            | Self::AsOf { command, .. }
+            | Self::Undated { command, .. } => Some(command),
+            _ => None,
+        }
+    }
+
+    fn caller(&mut self) -> Option<&mut Caller> {
         match self {
             Self::CreateTrace { by, .. }
             | Self::OpenTrace { by, .. }
@@ -297,6 +318,7 @@ impl Command {
             | Self::ChooseSteps { by, .. }
             | Self::DeriveTrace { by, .. }
             | Self::BeginSnapshot { by, .. }
+            | Self::IssueToken { by, .. }
             | Self::AddToken { by, .. }
             | Self::Restore { by, .. }
             | Self::RevokeTokens { by, .. } => Some(by),

@@ -165,6 +165,7 @@ impl Catalogue {
                 [deleted(trace), (!is_tied).then_some(Event::RunRemoved(*trace))]
             }
             Command::AddToken { grant: super::Caller { user, .. }, .. }
+            | Command::IssueToken { grant: super::Grant { user, .. }, .. }
             | Command::RevokeTokens { user, .. } => [Some(Event::TokensRevoked(user)), None],
             Command::Drain { server, .. } | Command::DeclareLost { server, .. } => {
                 [Some(Event::ServerChanged(*server)), None]

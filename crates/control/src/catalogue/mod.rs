@@ -23,11 +23,13 @@ mod snapshots;
 mod steps;
 mod stored;
 mod summaries;
+mod tokens;
 mod tombstones;
 mod v1;
 mod v2;
 mod v3;
 mod v4;
+mod visibility;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
@@ -39,7 +41,7 @@ use ripplecast_store::{Era, Owner, Relabelling};
 use ripplecast_trace::{ServerId, StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 
-pub use caller::{Caller, Role, TokenHash};
+pub use caller::{Caller, Role};
 pub use command::{Change, Command, Finished, Outcome, Submission};
 pub use crashes::{Crashes, LastMemory};
 pub use machines::Kernel;
@@ -54,6 +56,8 @@ pub use restore::{Restore, RestoreStep};
 pub use snapshots::{Snapshot, SnapshotCounts, SnapshotOrder};
 pub use steps::Derivation;
 pub use summaries::KeptSummary;
+pub use tokens::{Grant, TokenHash};
+pub use visibility::Groups;
 
 /// The most that one opaque value (a seal, a scenario, a result) may hold.
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
@@ -133,6 +137,8 @@ pub struct Trace {
     pub chunks_of: TraceId,
     /// The client that made it, until another joins its upload.
     pub maker: Option<Maker>,
+    /// Who may read it beside its owner: those of the token that made it, or of its source.
+    pub groups: Groups,
     pub provenance: Provenance,
     pub summary: Option<KeptSummary>,
     pub snapshot: Option<Snapshot>,
@@ -271,7 +277,7 @@ pub struct Catalogue {
     pub traces: BTreeMap<TraceId, Arc<Trace>>,
     pub runs: BTreeMap<RunId, Arc<Run>>,
     pub jobs: BTreeMap<JobId, Arc<Job>>,
-    pub tokens: BTreeMap<TokenHash, Arc<Caller>>,
+    pub tokens: BTreeMap<TokenHash, Arc<Grant>>,
     /// Drained servers, each with the start of it that is to stop.
     pub retired: BTreeMap<ServerId, u64>,
     last_trace: TraceId,
@@ -311,6 +317,10 @@ enum Rules {
     V5,
 }
 
+fn no_such_run(id: RunId) -> ApiError {
+    ApiError::not_found(format!("there is no {id}")).cure("`ripplecast runs` lists them")
+}
+
 impl Catalogue {
     fn upgraded(&self) -> bool {
         self.rules >= Rules::V2
@@ -339,14 +349,13 @@ impl Catalogue {
         self.traces.get(&id).ok_or_else(|| ApiError::not_found("the trace has been deleted"))
     }
 
+    /// For a client, use [`Self::find_trace`].
     pub fn trace_named(&self, name: &str) -> Option<&Arc<Trace>> {
         self.traces.values().find(|trace| trace.name == name)
     }
 
     pub fn run(&self, id: RunId) -> Result<&Arc<Run>, ApiError> {
-        self.runs.get(&id).ok_or_else(|| {
-            ApiError::not_found(format!("there is no {id}")).cure("`ripplecast runs` lists them")
-        })
+        self.runs.get(&id).ok_or_else(|| no_such_run(id))
     }
 
     /// The job that stands between a trace and its first answer.

@@ -22,6 +22,7 @@ pub struct Derivation {
 impl Trace {
     /// Takes over what holds of every trace that is made from the events of `source`.
     pub(super) fn inherit_from(&mut self, source: &Self) {
+        self.groups = source.groups.clone();
         self.provenance = source.provenance.clone();
         self.provenance.recorded_at = Some(source.recorded_at());
     }

@@ -23,7 +23,7 @@ pub(super) struct Catalogue {
     traces: BTreeMap<TraceId, Trace>,
     runs: BTreeMap<RunId, Run>,
     jobs: BTreeMap<JobId, Job>,
-    tokens: BTreeMap<TokenHash, Arc<Caller>>,
+    tokens: BTreeMap<TokenHash, Caller>,
     retired: BTreeMap<ServerId, u64>,
     last_trace: TraceId,
     last_run: RunId,

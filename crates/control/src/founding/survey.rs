@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::control::Node;
 use crate::gate::Card;
-use crate::identity::{Contact, Provenance};
+use crate::identity::{Contact, FolderOrigin};
 use crate::raft::{History, logged_catalogue};
 
 /// It outlasts a server's search for a leader.
@@ -54,7 +54,7 @@ pub(super) fn register(node: &Arc<Node>) {
         let (has_majority, card) = (node.has_majority().await, node.own_card());
         let mut members = Vec::new();
         // A renamed folder may be a trial, which must leave the original's servers alone.
-        if card.provenance != Provenance::Renamed && !has_majority {
+        if card.folder_origin != FolderOrigin::Renamed && !has_majority {
             members = node.contacts();
             let logged = logged_catalogue(&node.log).await;
             members.extend(logged.members.values().map(|member| member.contact()));

@@ -21,7 +21,7 @@ use super::{Log, Membership, Raft, Standing, Vote};
 use crate::Catalogue;
 use crate::control::Node;
 use crate::discovery::{Lead, Purpose};
-use crate::identity::{Contact, Provenance};
+use crate::identity::{Contact, FolderOrigin};
 use crate::startup::{Startup, Step};
 
 const RETRY: Duration = Duration::from_millis(100);
@@ -150,7 +150,7 @@ async fn recover(node: &Arc<Node>, own: &Standing) -> Membership {
 async fn ask_peers(node: &Arc<Node>, own: &Standing, fence: Option<Vote>) -> Startup {
     let (card, me) = (node.own_card(), node.contact.id);
     let cluster = card.cluster.expect("only a member runs Raft");
-    let is_suspect = card.provenance == Provenance::Copied || node.is_damaged();
+    let is_suspect = card.folder_origin == FolderOrigin::Copied || node.is_damaged();
     let mut startup = Startup::new((me, cluster), own.clone(), is_suspect, fence);
     let (mut asked, mut calls, mut deadline) = (BTreeSet::new(), FuturesUnordered::new(), None);
     loop {

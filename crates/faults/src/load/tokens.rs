@@ -33,8 +33,10 @@ pub(super) fn keep_revoking(mut user: User, config: &ClientConfig) {
 }
 
 fn make(user: &mut User, call: Call, name: &str, config: &ClientConfig) -> Option<Client> {
-    let (request, made) =
-        (TokenRequest { user: Some(name.into()), admin: true, upload: None }, Cell::new(None));
+    let (request, made) = (
+        TokenRequest { user: Some(name.into()), admin: true, ..Default::default() },
+        Cell::new(None),
+    );
     user.call(call, |client| {
         made.set(Some(client.post::<Token>("/v1/tokens", &request)?.token));
         Ok(Reply::Done)

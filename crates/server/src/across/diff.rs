@@ -10,9 +10,9 @@ use ripplecast_diff::{Comparison, Partners, Replays, Source, TraceSummary};
 use tokio::try_join;
 
 use super::questions::{FindPartners, Price, Summarise, ask};
-use crate::auth::Auth;
+use crate::auth::{Auth, Caller};
 use crate::http::Answer;
-use crate::http::describe::{find_run, find_trace};
+use crate::http::describe::find_run;
 use crate::{Server, build, upgrade};
 
 /// One of the two traces.
@@ -24,10 +24,10 @@ struct Side {
 }
 
 /// The trace's name, given that or the id of its recording.
-async fn trace_name(server: &Server, name: &str) -> Result<String, ApiError> {
+async fn trace_name(server: &Server, by: &Caller, name: &str) -> Result<String, ApiError> {
     let Ok(id) = name.parse::<RunId>() else { return Ok(name.to_owned()) };
     let catalogue = server.control.read().await?;
-    let trace = catalogue.trace(catalogue.run(id)?.trace)?;
+    let trace = catalogue.trace(catalogue.run_for(by, id)?.trace)?;
     if trace.recorded_run == Some(id) {
         return Ok(trace.name.clone());
     }
@@ -35,11 +35,11 @@ async fn trace_name(server: &Server, name: &str) -> Result<String, ApiError> {
         .cure("give the names of two traces, or use `ripplecast compare` for two runs of one"))
 }
 
-async fn side(server: &Arc<Server>, name: &str) -> Result<Side, ApiError> {
-    let name = trace_name(server, name).await?;
-    let catalogue = upgrade::catalogue_for(server, &name).await?;
-    let partial = build::summary(find_trace(&catalogue, &name)?).and_then(|it| it.partial);
-    let run = find_run(&catalogue, &name)?;
+async fn side(server: &Arc<Server>, by: &Caller, name: &str) -> Result<Side, ApiError> {
+    let name = trace_name(server, by, name).await?;
+    let catalogue = upgrade::catalogue_for(server, by, &name).await?;
+    let partial = build::summary(catalogue.find_trace(by, &name)?).and_then(|it| it.partial);
+    let run = find_run(&catalogue, by, &name)?;
     let (run, bytes) = (Some(run), ask(server, run, Summarise).await?.bytes()?);
     let summary = server.compute(move || TraceSummary::decode(&bytes)).await;
     let summary = summary.map_err(|error| ApiError::conflict(format!("{name}: {error}")))?;
@@ -61,7 +61,7 @@ pub(crate) async fn diff(
     if max_slowdown_percent.is_some_and(|percent| !(0.0..f64::INFINITY).contains(&percent)) {
         return Err(ApiError::invalid("max_slowdown_percent must be 0 or more, such as 3").into());
     }
-    let (old, new) = try_join!(side(&server, &old), side(&server, &new))?;
+    let (old, new) = try_join!(side(&server, &caller, &old), side(&server, &caller, &new))?;
     let (runs, sources) = ([old.run, new.run], [old.source, new.source]);
     let comparison = server.compute(move || Comparison::new([old.summary, new.summary])).await;
     let partners = match new.run.or(old.run).filter(|_| comparison.needs_partners()) {

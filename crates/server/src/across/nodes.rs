@@ -13,7 +13,7 @@ use ripplecast_diff::{HostTally, JobHosts};
 use ripplecast_trace::words::{counted, shorten};
 
 use super::summary;
-use crate::auth::Auth;
+use crate::auth::{Auth, Caller};
 use crate::http::Answer;
 use crate::{Server, upgrade};
 
@@ -21,14 +21,14 @@ use crate::{Server, upgrade};
 const MADE_AT_ONCE: usize = 4;
 
 /// One trace for each job since some time: the job's own, or else its latest snapshot or copy.
-fn jobs(catalogue: &Catalogue, since_unix_ms: u64) -> Vec<Arc<Trace>> {
+fn jobs(catalogue: &Catalogue, by: &Caller, since_unix_ms: u64) -> Vec<Arc<Trace>> {
     let counts = |trace: &&Arc<Trace>| {
         let run = || catalogue.runs.get(&trace.recorded_run?);
         trace.recorded_at().unix_ms() >= since_unix_ms
             && !trace.is_temporary()
             && (trace.summary.is_some() || run().is_some_and(|it| it.state == RunState::Published))
     };
-    let mut traces = Vec::from_iter(catalogue.traces.values().filter(counts).cloned());
+    let mut traces = Vec::from_iter(catalogue.traces_for(by).filter(counts).cloned());
     traces.sort_by_key(|it| (it.chunks_of, it.id == it.chunks_of, it.stored_bytes, it.id));
     traces.reverse();
     traces.dedup_by_key(|trace| trace.chunks_of);
@@ -67,7 +67,7 @@ pub(super) async fn nodes(
     let catalogue = server.control.read().await?;
     let (mut known, mut missing, mut outdated) = (Vec::new(), Vec::new(), 0u64);
     let all = catalogue.clone();
-    for trace in server.compute(move || jobs(&all, since_unix_ms)).await {
+    for trace in server.compute(move || jobs(&all, &caller, since_unix_ms)).await {
         match trace.summary.as_ref().map(|summary| summary.hosts.clone()) {
             Some(hosts) => known.push((trace, hosts)),
             None if upgrade::is_outdated(&catalogue, &trace) => outdated += 1,

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, TraceId, TraceState};
-use ripplecast_control::{Catalogue, Command, Trace};
+use ripplecast_control::{Caller, Catalogue, Command, Trace};
 use ripplecast_net::Net;
 use ripplecast_store::{Health, Owner, Seal, SealedTrace, Settings, Store};
 
@@ -81,8 +81,12 @@ pub(crate) fn unreachable(catalogue: &Catalogue, health: &Health) -> Unreachable
 }
 
 /// How many chunks each open trace has at least.
-pub(crate) fn uploads(catalogue: &Catalogue, health: &Health) -> BTreeMap<String, u64> {
-    let open = catalogue.traces.values().filter(|trace| trace.state == TraceState::Uploading);
+pub(crate) fn uploads(
+    catalogue: &Catalogue,
+    by: &Caller,
+    health: &Health,
+) -> BTreeMap<String, u64> {
+    let open = catalogue.traces_for(by).filter(|trace| trace.state == TraceState::Uploading);
     let counted = |trace: &Arc<Trace>| {
         let chunks = health.stock.as_ref()?.chunks.get(&Owner::Trace(trace.id.0))?;
         Some((trace.name.clone(), *chunks))

@@ -15,7 +15,7 @@ use ripplecast_api::upload::{
     Acknowledgement, Batch, DiscardRequest, MAX_BATCH_BYTES, MAX_BATCH_ITEMS, SealReply,
     SealRequest, UploadInfo, UploadRequest,
 };
-use ripplecast_api::{ApiError, Deleted, ErrorKind, Provenance, TraceId, TraceState};
+use ripplecast_api::{ApiError, Deleted, ErrorKind, Provenance, Timestamp, TraceId, TraceState};
 use ripplecast_control::{Command, Maker, Opening, Trace};
 use ripplecast_net::Buffer;
 use ripplecast_store::{Admission, GROUP_RANKS, Owner, Upload};
@@ -62,7 +62,7 @@ async fn create_upload(
     steps.iter().try_for_each(|steps| steps.check().map_err(ApiError::invalid))?;
     let catalogue = server.control.read().await?;
     server.check_has_peer(&catalogue)?;
-    catalogue.trace_named(&name).map_or(Ok(()), |trace| refuse_snapshot(trace))?;
+    catalogue.find_trace(&by, &name).map_or(Ok(()), |trace| refuse_snapshot(trace))?;
     let (maker, forgets_steps) = (key.as_deref().map(Maker::of), forget_steps && steps.is_none());
     // All ranks of a job ask at once, and only the first needs an entry in the log.
     let changes_nothing = |trace: &Arc<Trace>| {
@@ -70,7 +70,7 @@ async fn create_upload(
             && trace.maker.is_none_or(|it| Some(it) == maker)
             && !(forgets_steps && trace.steps.is_some())
     };
-    let trace = match catalogue.trace_named(&name).cloned().filter(changes_nothing) {
+    let trace = match catalogue.find_trace(&by, &name).ok().cloned().filter(changes_nothing) {
         Some(trace) => by.may_upload(&trace).map(|()| trace)?,
         None => {
             let opening = Opening { name, header, maker, forgets_steps };
@@ -150,7 +150,7 @@ async fn upload_chunks(
     // A body may take any time, so only now does the leader's word on the token cover all of it.
     let mut confirmed = None;
     if by.token.is_some() {
-        confirmed.insert(server.control.read_paced().await?).check_token(&by)?;
+        confirmed.insert(server.control.read_paced().await?).check_token(&by, Timestamp::now())?;
     }
     let Batch { chunks, declarations } = Batch::decode(bytes.freeze())?;
     let reply =
@@ -160,7 +160,7 @@ async fn upload_chunks(
     let upload = Upload { chunks, declarations };
     let save = super::save::save(&server, &trace, confirmed, upload, admission);
     server.store.unless_cut_off(Owner::Trace(id), ranks, save).await?;
-    server.control.catalogue().check_token(&by)?;
+    server.control.catalogue().check_token(&by, Timestamp::now())?;
     Ok(Json(reply))
 }
 
@@ -221,7 +221,7 @@ async fn read_chunk(
 ) -> Result<Bytes, Failure> {
     let hash = variant.hash.as_deref().map(parse_hash).transpose()?;
     by.may_read()?;
-    let mut trace = find(&server, id).await?;
+    let mut trace = find(&server, &by, id).await?;
     if trace.state == TraceState::Uploading {
         // It may have been sealed, and only the seal says which bytes a key has then.
         trace = server.control.read_paced().await?.trace(trace.id)?.clone();
@@ -287,6 +287,10 @@ async fn discard_trace(
     Json(DiscardRequest { key }): Json<DiscardRequest>,
 ) -> Answer<Deleted> {
     let (trace, maker) = (TraceId(id), Maker::of(&key));
+    let catalogue = server.control.read().await?;
+    if !catalogue.trace_is_deleted(trace) {
+        catalogue.trace_for(&by, trace)?;
+    }
     match server.control.propose(Command::DiscardTrace { by, trace, maker }).await {
         Err(error) if error.kind != ErrorKind::NotFound => Err(error.into()),
         _ => Ok(crate::http::deleted(&server, id.to_string()).await),
@@ -301,18 +305,16 @@ fn refuse_snapshot(trace: &Trace) -> Result<(), ApiError> {
 }
 
 async fn uploadable(server: &Server, by: &Caller, id: u64) -> Result<Arc<Trace>, ApiError> {
-    let trace = find(server, id).await?;
+    let trace = find(server, by, id).await?;
     by.may_upload(&trace)?;
     Ok(trace)
 }
 
 /// From the local catalogue if possible, which may be old.
-async fn find(server: &Server, id: u64) -> Result<Arc<Trace>, ApiError> {
+async fn find(server: &Server, by: &Caller, id: u64) -> Result<Arc<Trace>, ApiError> {
     let mut catalogue = server.control.catalogue();
     if !catalogue.traces.contains_key(&TraceId(id)) {
         catalogue = server.control.read().await?;
     }
-    let unknown =
-        || ApiError::not_found(format!("no trace has the id {id}; it may have been deleted"));
-    catalogue.traces.get(&TraceId(id)).cloned().ok_or_else(unknown)
+    catalogue.trace_for(by, TraceId(id)).cloned()
 }

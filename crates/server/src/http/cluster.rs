@@ -7,8 +7,8 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use futures::FutureExt;
 use futures::future::join_all;
-use ripplecast_api::{ApiError, ClusterStatus, ServerInfo, Wait};
-use ripplecast_control::{Catalogue, Command, Member};
+use ripplecast_api::{ApiError, ClusterStatus, ServerInfo, Timestamp, Wait};
+use ripplecast_control::{Caller, Catalogue, Command, LostChunks, Member};
 use ripplecast_store::{COPIES, Health, StoreError};
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
@@ -138,7 +138,7 @@ async fn status(
         true => server.control.catalogue(),
         false => server.control.last_known().await,
     };
-    catalogue.check_token(&caller)?;
+    catalogue.check_token(&caller, Timestamp::now())?;
     let Unreachable { chunks, open_traces } = unreachable(&catalogue, &stored);
     let losses = server.control.lost_chunks(&catalogue);
     let (lost, lost_earlier, unchecked) =
@@ -159,10 +159,9 @@ async fn status(
             format!("{down} of the {} servers cannot be reached", catalogue.members.len())
         }),
         (lost.chunks > 0)
-            .then(|| format!("{LOST}: {}; {LOST_CURE}", loss(lost.chunks, &lost.traces))),
-        (lost_earlier.chunks > 0).then(|| {
-            format!("{LOST_EARLIER}: {}", loss(lost_earlier.chunks, &lost_earlier.traces))
-        }),
+            .then(|| format!("{LOST}: {}; {LOST_CURE}", loss(lost, &catalogue, &caller))),
+        (lost_earlier.chunks > 0)
+            .then(|| format!("{LOST_EARLIER}: {}", loss(lost_earlier, &catalogue, &caller))),
         (chunks > 0).then(|| format!("chunks that no server that is up has: {chunks}")),
         (open_traces > 0).then(|| {
             format!("open traces that may have chunks only on servers that are down: {open_traces}")
@@ -185,7 +184,7 @@ async fn status(
             .then(|| format!("traces that cannot be checked for lost chunks now: {unchecked}")),
     ];
     let problems: Vec<_> = problems.into_iter().flatten().collect();
-    let active: Vec<_> = catalogue.runs.values().filter(|run| !run.state.is_final()).collect();
+    let active: Vec<_> = catalogue.runs_for(&caller).filter(|run| !run.state.is_final()).collect();
     let mut queue = describe::runs(&server, &catalogue, active).await;
     queue.sort_by_key(|run| run.queue_position);
     let describe = async |member: &Arc<Member>| {
@@ -217,7 +216,7 @@ async fn status(
         lost_chunks: losses.chunks(),
         servers,
         queue,
-        uploads: uploads(&catalogue, &stored),
+        uploads: uploads(&catalogue, &caller, &stored),
     }))
 }
 
@@ -236,10 +235,15 @@ async fn count_copies(server: &Server) -> (Health, bool) {
     (second, are_in_flight)
 }
 
-fn loss(chunks: u64, traces: &[String]) -> String {
+fn loss(LostChunks { chunks, traces }: &LostChunks, catalogue: &Catalogue, by: &Caller) -> String {
     const NAMED: usize = 10;
-    let mut names = Vec::from_iter(traces.iter().take(NAMED).map(|name| format!("{name:?}")));
-    names.extend((traces.len() > NAMED).then(|| format!("{} more", traces.len() - NAMED)));
+    let visible = traces.iter().filter_map(|&id| catalogue.trace_for(by, id).ok());
+    let mut names = Vec::from_iter(visible.take(NAMED).map(|trace| format!("{:?}", trace.name)));
+    match traces.len() - names.len() {
+        0 => {}
+        _ if names.is_empty() => names.push("other users' traces".into()),
+        unnamed => names.push(format!("{unnamed} more")),
+    }
     format!("{chunks}, of {}", names.join(", "))
 }
 

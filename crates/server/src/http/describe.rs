@@ -7,7 +7,7 @@ use ripplecast_api::{
     ApiError, Comparison, Progress, RunId, RunInfo, RunState, RunSummary, SnapshotInfo, Spread,
     TraceInfo, TraceState, VariantSummary,
 };
-use ripplecast_control::{Catalogue, JobId, Run, Trace};
+use ripplecast_control::{Caller, Catalogue, JobId, Run, Trace};
 use ripplecast_sim::Variants;
 
 use crate::run::{Spec, summary as run_summary};
@@ -21,31 +21,12 @@ const STEPS_SHORTER_ALONE: &str = "The steps take less time, but the run does no
     from when the last rank leaves start-up, so what the others do while one is late there is in no \
     step. Go by the total, or select the steps alone, as with `step=1..`.";
 
-/// How many other traces the error for an unknown name lists.
-const NAMES_LISTED: usize = 8;
-
-pub(crate) fn find_trace<'a>(
-    catalogue: &'a Catalogue,
-    name: &str,
-) -> Result<&'a Arc<Trace>, ApiError> {
-    catalogue.trace_named(name).ok_or_else(|| {
-        let error = ApiError::not_found(format!("there is no trace {name:?}"));
-        let listed = catalogue.traces.values().filter(|trace| !trace.is_temporary());
-        let names: Vec<_> = listed.map(|trace| trace.name.as_str()).collect();
-        match names.len() {
-            0 => error.cure("add one with `ripplecast import`, `record` or `generate`"),
-            1..=NAMES_LISTED => error.cure(format!("the traces are: {}", names.join(", "))),
-            _ => error.cure("`ripplecast traces` lists them"),
-        }
-    })
-}
-
 /// The run with this id, or the as-recorded run of the trace with this name.
-pub(crate) fn find_run(catalogue: &Catalogue, name: &str) -> Result<RunId, ApiError> {
+pub(crate) fn find_run(catalogue: &Catalogue, by: &Caller, name: &str) -> Result<RunId, ApiError> {
     if let Ok(id) = name.parse() {
-        return Ok(catalogue.run(id)?.id);
+        return Ok(catalogue.run_for(by, id)?.id);
     }
-    let trace = find_trace(catalogue, name)?;
+    let trace = catalogue.find_trace(by, name)?;
     upgrade::recorded_run(catalogue, trace).ok_or_else(|| match &trace.error {
         Some(error) => {
             ApiError { cause: format!("{name} cannot be run: {}", error.cause), ..error.clone() }
@@ -72,6 +53,7 @@ pub(super) async fn trace(server: &Server, catalogue: &Catalogue, trace: &Trace)
             state => state,
         },
         owner: trace.owner.clone(),
+        groups: trace.groups.names().to_vec(),
         source: trace.header.source.clone(),
         recorded_at: trace.recorded_at(),
         labels: trace.provenance.labels.clone(),

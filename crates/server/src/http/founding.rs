@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use ripplecast_api::{Adoption, ApiError, Founded, FoundingRequest, ServerState};
-use ripplecast_control::{Plan, Provenance};
+use ripplecast_control::{FolderOrigin, Plan};
 use utoipa_axum::routes;
 
 use super::{Answer, Routes};
@@ -36,7 +36,7 @@ async fn state(State(server): State<Arc<Server>>, _: Operator) -> Json<ServerSta
         name: server.name.clone(),
         cluster: control.cluster().map(|it| it.to_string()),
         start: server.start_mark(),
-        copy: control.is_in_a_copy() && control.provenance() != Provenance::Empty,
+        copy: control.is_in_a_copy() && control.folder_origin() != FolderOrigin::Empty,
         needs_recovery: control.needs_recovery(),
         waiting: control.check_ready().err(),
     })

@@ -37,7 +37,7 @@ pub(crate) async fn named_run(
     name: &str,
 ) -> Result<RunId, ApiError> {
     caller.may_read()?;
-    find_run(&*upgrade::catalogue_for(server, name).await?, name)
+    find_run(&*upgrade::catalogue_for(server, caller, name).await?, caller, name)
 }
 
 /// The same for a question that needs more than the run's summaries.
@@ -129,22 +129,23 @@ async fn compare(
     Query(query): Query<CompareQuery>,
 ) -> Answer<Reply<Compared>> {
     caller.may_read()?;
-    Ok(Json(compared(&server, &name, query).await?))
+    Ok(Json(compared(&server, &caller, &name, query).await?))
 }
 
 pub(crate) async fn compared(
     server: &Arc<Server>,
+    caller: &Caller,
     name: &str,
     CompareQuery { base, group }: CompareQuery,
 ) -> Result<Reply<Compared>, ApiError> {
     if let Some(base) = &base {
-        upgrade::catalogue_for(server, base).await?;
+        upgrade::catalogue_for(server, caller, base).await?;
     }
-    let catalogue = upgrade::catalogue_for(server, name).await?;
-    let run = describe::run(server, &catalogue, find_run(&catalogue, name)?).await?;
+    let catalogue = upgrade::catalogue_for(server, caller, name).await?;
+    let run = describe::run(server, &catalogue, find_run(&catalogue, caller, name)?).await?;
     let base = match (base, &run.against_recording) {
         (None, Some(recording)) => recording.base,
-        (base, _) => find_run(&catalogue, base.as_ref().unwrap_or(&run.trace))?,
+        (base, _) => find_run(&catalogue, caller, base.as_ref().unwrap_or(&run.trace))?,
     };
     let base = describe::run(server, &catalogue, base).await?;
     if base.trace != run.trace {

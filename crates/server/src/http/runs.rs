@@ -10,7 +10,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::describe::{self, find_trace};
+use super::describe;
 use super::{Answer, Routes, deleted, hold, named_run};
 use crate::Server;
 use crate::auth::Auth;
@@ -43,10 +43,9 @@ async fn list_runs(
 ) -> Answer<RunList> {
     caller.may_read()?;
     let catalogue = server.control.read().await?;
-    let trace = trace.map(|name| find_trace(&catalogue, &name)).transpose()?;
+    let trace = trace.map(|name| catalogue.find_trace(&caller, &name)).transpose()?;
     let runs: Vec<_> = catalogue
-        .runs
-        .values()
+        .runs_for(&caller)
         .filter(|run| match trace {
             Some(trace) => trace.id == run.trace,
             None => {
@@ -103,6 +102,8 @@ async fn cancel_run(
     Path(run): Path<RunId>,
     Query(Own { key }): Query<Own>,
 ) -> Answer<RunInfo> {
+    by.may_read()?;
+    server.control.read().await?.run_for(&by, run)?;
     let command = match key {
         Some(key) => Command::WithdrawRun { by, run, key },
         None => Command::CancelRun { by, run },
@@ -123,6 +124,10 @@ async fn delete_run(
     Path(run): Path<RunId>,
 ) -> Answer<Deleted> {
     by.may_read()?;
+    let catalogue = server.control.read().await?;
+    if !catalogue.run_is_deleted(run) {
+        catalogue.run_for(&by, run)?;
+    }
     match server.control.propose(Command::DeleteRun { by, run }).await {
         Err(error) if !server.control.catalogue().run_is_deleted(run) => Err(error.into()),
         _ => Ok(deleted(&server, run.to_string()).await),

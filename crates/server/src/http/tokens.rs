@@ -5,9 +5,10 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, State};
 use ripplecast_api::{
-    ApiError, OwnerProof, Revoked, Token, TokenRequest, check_trace_name, hash_token,
+    ApiError, OwnerProof, Revoked, Timestamp, Token, TokenRequest, check_trace_name, hash_token,
+    parse_lifetime,
 };
-use ripplecast_control::{Caller, Catalogue, Command, Role};
+use ripplecast_control::{Caller, Catalogue, Command, Grant, Role};
 use utoipa_axum::routes;
 
 use super::{Answer, Routes};
@@ -15,7 +16,8 @@ use crate::Server;
 use crate::access::random_text;
 use crate::auth::Auth;
 
-const MAX_USER_BYTES: usize = 64;
+const MAX_NAME_BYTES: usize = 64;
+const MAX_GROUPS: usize = 16;
 
 pub(super) fn routes() -> Routes {
     Routes::new().routes(routes!(make)).routes(routes!(revoke)).routes(routes!(prove_owner))
@@ -64,12 +66,19 @@ async fn make(
     Json(request): Json<TokenRequest>,
 ) -> Answer<Token> {
     let user = request.user.unwrap_or_else(|| by.user.clone());
-    let plain = user.starts_with(char::is_alphanumeric)
-        && user.chars().all(|letter| letter.is_alphanumeric() || "-_.@".contains(letter));
-    if !plain || user.len() > MAX_USER_BYTES {
-        let cure = format!("use up to {MAX_USER_BYTES} letters, digits and any of - _ . @");
-        return Err(ApiError::invalid("that cannot name a user").cure(cure).into());
+    check_name("a user", &user)?;
+    request.groups.iter().try_for_each(|group| check_name("a group", group))?;
+    if request.groups.len() > MAX_GROUPS {
+        return Err(ApiError::invalid(format!("a token has at most {MAX_GROUPS} groups")).into());
     }
+    let (now, lifetime) = (Timestamp::now(), request.expires.as_deref().map(parse_lifetime));
+    let expires_at = lifetime.transpose()?.map(|lifetime| now.after(lifetime));
+    let inherits_groups = request.upload.is_some() && request.groups.is_empty();
+    let groups = match inherits_groups {
+        true if user == by.user => by.groups.clone(),
+        true => server.control.read().await?.groups_of(&user, now),
+        false => request.groups.into_iter().collect(),
+    };
     let role = match (request.admin, request.upload) {
         (true, Some(_)) => {
             return Err(ApiError::invalid("an upload token cannot be an admin's").into());
@@ -78,9 +87,26 @@ async fn make(
         (false, None) => Role::User,
         (false, Some(trace)) => check_trace_name(&trace).map(|()| Role::Upload { trace })?,
     };
-    let (token, grant) = (random_text(), Caller::new(&user, role));
-    server.control.propose(Command::AddToken { by, hash: hash_token(&token), grant }).await?;
-    Ok(Json(Token { token, user }))
+    let expires_at = expires_at.or(by.expires_at.filter(|_| by.role != Role::Admin));
+    let made = Token {
+        token: random_text(),
+        user: user.clone(),
+        groups: groups.names().to_vec(),
+        expires_at,
+    };
+    let (hash, grant) = (hash_token(&made.token), Grant { user, role, groups, expires_at });
+    server.control.propose(Command::IssueToken { by, hash, grant }).await?;
+    Ok(Json(made))
+}
+
+pub(super) fn check_name(what: &str, name: &str) -> Result<(), ApiError> {
+    let is_plain = name.starts_with(char::is_alphanumeric)
+        && name.chars().all(|letter| letter.is_alphanumeric() || "-_.@".contains(letter));
+    if is_plain && name.len() <= MAX_NAME_BYTES {
+        return Ok(());
+    }
+    let cure = format!("use up to {MAX_NAME_BYTES} letters, digits and any of - _ . @");
+    Err(ApiError::invalid(format!("that cannot name {what}")).cure(cure))
 }
 
 /// Revokes all of a user's tokens. Their traces and runs stay.

@@ -41,8 +41,8 @@ async fn tolerance(
     if slowdown_percent <= 0. {
         return Err(ApiError::invalid("the slowdown must be more than 0%").into());
     }
-    let catalogue = upgrade::catalogue_for(&server, &trace).await?;
-    let entry = describe::find_trace(&catalogue, &trace)?;
+    let catalogue = upgrade::catalogue_for(&server, &caller, &trace).await?;
+    let entry = catalogue.find_trace(&caller, &trace)?;
     if build::summary(entry).is_some_and(|summary| summary.nodes < 2) {
         let cause = format!("{trace} ran on one node, so none of its messages crossed the network");
         return Err(ApiError::invalid(cause)
@@ -50,7 +50,7 @@ async fn tolerance(
             .into());
     }
     // Slowdowns are relative to the recording, which may not be published yet.
-    let recorded = find_run(&catalogue, &trace)?;
+    let recorded = find_run(&catalogue, &caller, &trace)?;
     ended(&server, recorded).await?;
     let mut reply = query::latency_search(&server, recorded, slowdown_percent / 100.).await?;
     let (search, mut points): (&mut LatencySearch, _) = (&mut reply.body, Vec::new());

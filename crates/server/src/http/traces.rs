@@ -14,7 +14,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::describe::{self, find_trace};
+use super::describe;
 use super::{Answer, Routes, deleted, hold};
 use crate::auth::Auth;
 use crate::collect::{build_needs, seal_of};
@@ -45,8 +45,7 @@ async fn list_traces(
     let labels: Vec<Label> = labels.collect::<Result<_, _>>()?;
     let catalogue = server.control.read().await?;
     let traces: Vec<_> = catalogue
-        .traces
-        .values()
+        .traces_for(&caller)
         .filter(|trace| labels.iter().all(|label| label.is_among(&trace.provenance.labels)))
         .filter(|trace| !trace.is_temporary())
         .map(|trace| describe::trace(&server, &catalogue, trace))
@@ -70,11 +69,7 @@ async fn get_trace(
 ) -> Answer<TraceInfo> {
     caller.may_follow(&name)?;
     let catalogue = server.control.read().await?;
-    if catalogue.trace_named(&name).is_none() && caller.may_read().is_err() {
-        // An upload token must not learn the names of other traces.
-        return Err(ApiError::not_found(format!("there is no trace {name:?}")).into());
-    }
-    let id = find_trace(&catalogue, &name)?.id;
+    let id = catalogue.find_trace(&caller, &name)?.id;
     if wait.wait_ms.is_some() {
         upgrade::start(&server, catalogue.trace(id)?).await?;
     }
@@ -106,7 +101,7 @@ async fn restep(
     ripplecast_api::check_trace_name(&name)?;
     steps.check().map_err(ApiError::invalid)?;
     let catalogue = server.control.read().await?;
-    let source = find_trace(&catalogue, &source)?;
+    let source = catalogue.find_trace(&by, &source)?;
     let needs = build_needs(&server, &seal_of(source)?);
     let derivation = Derivation { from: source.id, name, steps, first_step, needs };
     let id = server.control.propose(Command::DeriveTrace { by, derivation }).await?.trace();
@@ -131,7 +126,8 @@ async fn take_snapshot(
 ) -> Answer<TraceInfo> {
     by.may_read()?;
     let catalogue = server.control.read().await?;
-    let id = crate::snapshot::take(&server, by, find_trace(&catalogue, &source)?, request).await?;
+    let source = catalogue.find_trace(&by, &source)?;
+    let id = crate::snapshot::take(&server, by, source, request).await?;
     let catalogue = server.control.catalogue();
     Ok(Json(describe::trace(&server, &catalogue, catalogue.trace(id)?).await))
 }
@@ -162,7 +158,7 @@ async fn delete_trace(
     if id.is_some_and(|id| catalogue.trace_is_deleted(id)) {
         return Ok(Json(Deleted { deleted: name }));
     }
-    let trace = find_trace(&catalogue, &name)?.id;
+    let trace = catalogue.find_trace(&by, &name)?.id;
     if id.is_some_and(|id| id != trace) {
         return Err(ApiError::conflict(format!("the trace {name:?} has the id {trace}")).into());
     }

@@ -9,7 +9,7 @@ use ripplecast_api::{ApiError, RunInfo, RunRequest, Wait};
 use ripplecast_trace::words::shorten;
 use utoipa_axum::routes;
 
-use super::describe::{self, find_run};
+use super::describe::find_run;
 use super::runs::follow;
 use super::{Answer, Routes};
 use crate::auth::Auth;
@@ -34,8 +34,8 @@ async fn submit_run(
     Json(mut request): Json<RunRequest>,
 ) -> Answer<RunInfo> {
     caller.may_read()?;
-    let catalogue = upgrade::catalogue_for(&server, &request.trace).await?;
-    let trace = describe::find_trace(&catalogue, &request.trace)?;
+    let catalogue = upgrade::catalogue_for(&server, &caller, &request.trace).await?;
+    let trace = catalogue.find_trace(&caller, &request.trace)?;
     add_flags(&mut request)?;
     let stalls = std::mem::take(&mut request.remove_stalls);
     if stalls.len() > MAX_REMOVED_STALLS {
@@ -46,7 +46,9 @@ async fn submit_run(
     }
     let mut removed = BTreeSet::new();
     for stall in stalls {
-        for removal in run::removals(&server, find_run(&catalogue, &request.trace)?, stall).await? {
+        for removal in
+            run::removals(&server, find_run(&catalogue, &caller, &request.trace)?, stall).await?
+        {
             // One origin may lie behind several stalls, and must be taken out only once.
             if removed.insert(removal.place()) {
                 removal.add_to(&mut request.scenario);

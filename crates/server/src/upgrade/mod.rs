@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ripplecast_api::{ApiError, ErrorKind, RunId, RunState, TraceState};
-use ripplecast_control::{Catalogue, Command, JobId, Trace};
+use ripplecast_control::{Caller, Catalogue, Command, JobId, Trace};
 use ripplecast_graph::Accepted;
 
 pub(crate) use self::steps::check_same_steps;
@@ -143,9 +143,13 @@ pub(crate) async fn start(server: &Server, trace: &Trace) -> Result<(), ApiError
 }
 
 /// A catalogue at least as new as this call, in which any trace of this name is up to date.
-pub(crate) async fn catalogue_for(server: &Server, name: &str) -> Result<Arc<Catalogue>, ApiError> {
+pub(crate) async fn catalogue_for(
+    server: &Server,
+    by: &Caller,
+    name: &str,
+) -> Result<Arc<Catalogue>, ApiError> {
     let catalogue = server.control.read().await?;
-    let Some(trace) = catalogue.trace_named(name) else { return Ok(catalogue) };
+    let Ok(trace) = catalogue.find_trace(by, name) else { return Ok(catalogue) };
     let own_room = || (server.store.usage().free_bytes, server.store.reserve_bytes());
     if !(found_no_room(trace) && is_hopeless(&catalogue, trace, own_room())) {
         start(server, trace).await?;
@@ -163,7 +167,7 @@ pub(crate) fn being_rebuilt(name: &str) -> ApiError {
 #[cfg(test)]
 mod tests {
     use ripplecast_api::TraceId;
-    use ripplecast_control::{Caller, Change, Finished, Profile, Submission};
+    use ripplecast_control::{Change, Finished, Profile, Submission};
     use ripplecast_trace::ServerId;
 
     use super::*;

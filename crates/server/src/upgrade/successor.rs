@@ -92,7 +92,7 @@ pub(crate) async fn make_successor(
     scenario.seed.take_if(|seed| *seed == 0);
     let trace = catalogue.trace(run.trace)?;
     let made = async {
-        super::catalogue_for(server, &trace.name).await?;
+        super::catalogue_for(server, by, &trace.name).await?;
         let trace = server.control.catalogue().trace(trace.id)?.clone();
         let request = RunRequest { scenario, ..RunRequest::default() };
         let job =

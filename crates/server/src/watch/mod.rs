@@ -29,7 +29,6 @@ pub(crate) use self::follow::Followers;
 use crate::Server;
 use crate::auth::Auth;
 use crate::calls::NO_TIMEOUT;
-use crate::http::describe::find_trace;
 use crate::http::{Failure, Routes};
 use crate::query::route::{ask_in_turn, is_fit, silence};
 
@@ -77,7 +76,7 @@ async fn watch(
 ) -> Result<Response, Failure> {
     caller.may_read()?;
     let catalogue = server.control.read().await?;
-    let trace = find_trace(&catalogue, &name)?;
+    let trace = catalogue.find_trace(&caller, &name)?;
     if let Some(snapshot) = &trace.snapshot {
         let refusal = ApiError::invalid(format!("{name:?} is a snapshot, which never changes"));
         return Err(refusal.cure(format!("watch its job, {}", snapshot.of)).into());

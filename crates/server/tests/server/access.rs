@@ -119,7 +119,7 @@ async fn a_change_is_refused_if_its_token_is_revoked_before_it_commits() {
     let grant = |by, hash| Command::AddToken { by, hash, grant: Caller::new("bo", Role::Admin) };
     server.control.propose(grant(Caller::admin(), [1; 32])).await.unwrap();
     // What a server that is cut off goes on believing.
-    let bo = server.control.catalogue().caller([1; 32]).unwrap();
+    let bo = server.control.catalogue().caller([1; 32], ripplecast_api::Timestamp::now()).unwrap();
     server.control.propose(grant(bo.clone(), [2; 32])).await.unwrap();
 
     let revoke = Command::RevokeTokens { by: Caller::admin(), user: "bo".into() };

@@ -1,5 +1,7 @@
 //! Real servers in this process, on loopback sockets and real disks.
 
+#![allow(clippy::disallowed_methods, reason = "tests may look at any trace")]
+
 mod access;
 mod adoption;
 mod build;

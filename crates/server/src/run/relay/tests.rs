@@ -34,7 +34,10 @@ async fn a_saved_slab_that_began_from_a_wrong_baton_is_never_published() {
     let trace = ripplecast_synth::Spec::new(Pattern::Split, 96, 70, 5).in_memory();
     tokio::task::block_in_place(|| upload(&server, &trace));
     let ready = |all: &Arc<Catalogue>| {
-        all.trace_named("t").filter(|it| it.state == TraceState::Ready).cloned()
+        all.find_trace(&crate::auth::Caller::admin(), "t")
+            .ok()
+            .filter(|it| it.state == TraceState::Ready)
+            .cloned()
     };
     let trace = server.control.until(ready).await;
     let mut scenario = Scenario::default();

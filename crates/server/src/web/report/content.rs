@@ -95,8 +95,9 @@ impl Reporter {
         let groups = groups.filter(|all| all.len() > 1 && !scenario.is_as_recorded());
         for (group, figures) in (0..).zip(groups.into_iter().flatten()) {
             let query = CompareQuery { base: None, group: Some(group) };
-            figures["against"] =
-                json!(compared(&self.server, &id.to_string(), query).await?.body.comparison);
+            figures["against"] = json!(
+                compared(&self.server, &self.caller, &id.to_string(), query).await?.body.comparison
+            );
         }
         Ok(data)
     }

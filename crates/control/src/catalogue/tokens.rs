@@ -1,0 +1,104 @@
+//! The tokens that clients give, and what each grants.
+
+use std::sync::Arc;
+
+use ripplecast_common::{ApiError, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::apply::check_room;
+use super::{Caller, Catalogue, Groups, Role};
+
+const MAX_TOKENS: u64 = 20_000;
+
+/// The catalogue holds only this of a token, so a copy of its disk grants nothing.
+pub type TokenHash = [u8; 32];
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub user: String,
+    pub role: Role,
+    pub groups: Groups,
+    pub expires_at: Option<Timestamp>,
+}
+
+/// A token of a release that had no groups and no expiry.
+impl From<Caller> for Grant {
+    fn from(Caller { user, role, .. }: Caller) -> Self {
+        Self { user, role, groups: Groups::default(), expires_at: None }
+    }
+}
+
+impl Grant {
+    fn expired_by(&self, now: Timestamp) -> Option<Timestamp> {
+        self.expires_at.filter(|&end| end <= now)
+    }
+}
+
+impl Catalogue {
+    /// Who holds a token.
+    pub fn caller(&self, hash: TokenHash, now: Timestamp) -> Result<Caller, ApiError> {
+        let grant =
+            self.tokens.get(&hash).ok_or_else(|| Caller::unknown("the token is not known"))?;
+        if let Some(end) = grant.expired_by(now) {
+            return Err(Caller::unknown(&format!("the token expired at {end}")));
+        }
+        let caller = Caller::new(&grant.user, grant.role.clone());
+        Ok(Caller {
+            token: Some(hash),
+            groups: grant.groups.clone(),
+            expires_at: grant.expires_at,
+            ..caller
+        })
+    }
+
+    /// Refuses a caller whose token has been revoked, or has expired, since it was looked up.
+    pub fn check_token(&self, by: &Caller, now: Timestamp) -> Result<(), ApiError> {
+        by.token.map_or(Ok(()), |hash| self.caller(hash, now).map(drop))
+    }
+
+    /// The groups of all of a user's tokens that still work.
+    pub fn groups_of(&self, user: &str, now: Timestamp) -> Groups {
+        let own = self.tokens.values().filter(|it| it.user == user && it.expired_by(now).is_none());
+        own.flat_map(|grant| grant.groups.names().to_vec()).collect()
+    }
+
+    pub(super) fn issue_token(
+        &mut self,
+        by: &Caller,
+        hash: TokenHash,
+        grant: Grant,
+        now: Timestamp,
+    ) -> Result<(), ApiError> {
+        by.may_grant(&grant)?;
+        // Until their room is needed, expired tokens stay, so that their refusal can say why.
+        if self.tokens.len() as u64 >= MAX_TOKENS {
+            self.tokens.retain(|_, grant| grant.expired_by(now).is_none());
+        }
+        check_room("tokens", self.tokens.len() as u64, MAX_TOKENS, 1)
+            .map_err(|error| error.cure("revoke some"))?;
+        self.tokens.entry(hash).or_insert(Arc::new(grant));
+        Ok(())
+    }
+}
+
+impl Caller {
+    /// Users make upload tokens for their own batch jobs, which grant nothing that their own do not.
+    fn may_grant(&self, grant: &Grant) -> Result<(), ApiError> {
+        let is_own_upload = matches!(grant.role, Role::Upload { .. }) && grant.user == self.user;
+        if !is_own_upload || self.role == Role::Admin {
+            return self.may_administer();
+        }
+        self.may_read()?;
+        if !grant.groups.is_within(&self.groups) {
+            return Err(ApiError::forbidden("an upload token can have only groups that yours has")
+                .cure("leave out --group, or ask an admin"));
+        }
+        match self.expires_at.filter(|&own| grant.expired_by(own).is_none()) {
+            Some(own) => {
+                Err(ApiError::forbidden(format!("your own token expires earlier, at {own}"))
+                    .cure("leave out --expires, or give a shorter time"))
+            }
+            None => Ok(()),
+        }
+    }
+}
