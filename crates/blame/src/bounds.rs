@@ -125,8 +125,13 @@ impl Incident<'_> {
     pub fn is_network(&self, summary: &Summary, table: &LossTable) -> bool {
         let (plan, size_ns) = (&summary.plan, self.size_ns());
         let group = &plan.groups[plan.group_at(self.phase)];
+        // With such an error, a collective file call's waiting is taken for its work.
+        let is_in_calls = |it: &Incident| {
+            it.is_in_calls()
+                || plan.clocks_are_estimated && it.entries[0].column().kind == TimeKind::Files
+        };
         let has_like = |phase: &Phase| {
-            let is_like = |other: &Incident| other.is_in_calls() && 8 * other.size_ns() >= size_ns;
+            let is_like = |other: &Incident| is_in_calls(other) && 8 * other.size_ns() >= size_ns;
             group.phases().contains(phase) && Incident::all_in(table, *phase).iter().any(is_like)
         };
         let near = if self.rank.is_some() { NEAR_STEPS } else { FAR_STEPS };
@@ -134,7 +139,7 @@ impl Incident<'_> {
         let is_first = group.step_index(self.phase) == Some(0) && group.steps.len() >= FEWEST;
         let least_ns =
             if plan.clocks_are_estimated { notable_ns(summary.lengths.usual_ns) } else { 0 };
-        self.is_in_calls()
+        is_in_calls(self)
             && (self.rank.is_none() && is_first
                 || size_ns < least_ns.max(UNTOLD_WAIT_NS)
                 || around.filter(has_like).count() >= FEWEST)

@@ -242,10 +242,12 @@ impl<'a> Listing<'a> {
         let stall = incidents.iter().find(|incident| !incident.is_network(summary, table));
         let stall_ns = stall.map_or(0, Incident::size_ns);
         let shared_ns = Entry::all_in(table, phase).map(Entry::excess_ns).sum::<i64>() - stall_ns;
+        // What each rank of a pipeline loses adds up along it.
+        let adds_up = shared_ns > stall_ns && 2 * replayed_ns >= summary.lengths.value_ns(step);
         // Where ranks seldom meet, a stall also changes which of them is last in other steps.
         let is_its_own = 4 * stall_ns >= replayed_ns
             && bounds.is_beyond(bounds.routine_ns, stall_ns.max(replayed_ns))
-            || 4 * shared_ns >= replayed_ns
+            || (4 * shared_ns >= replayed_ns || adds_up)
                 && (replayed_ns >= (2 * bound_ns).min(summary.lengths.usual_ns / LARGE_PARTS)
                     || (least_wait_ns..=2 * excess_ns).contains(&replayed_ns));
         let is_lost = bounds.is_beyond(routine_ns, replayed_ns) && (is_long || is_its_own);

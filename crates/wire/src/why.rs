@@ -185,6 +185,8 @@ pub struct Origin {
     pub companions: u32,
     /// Up to 128 of them.
     pub companion_ranks: Vec<RankId>,
+    /// The nodes of those.
+    pub companion_nodes: Vec<NodeId>,
     /// How many pieces the excess is spread over. The fields below describe the longest.
     pub pieces: u32,
     /// Null if it happened only once or twice, and in a runner-up.

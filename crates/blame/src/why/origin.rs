@@ -82,6 +82,8 @@ impl Search<'_> {
     pub fn origin(&self, finding: &Finding) -> Origin {
         let (summary, piece) = (&self.run.summary, &finding.piece);
         let node = summary.plan.node_of(piece.rank());
+        let nodes =
+            finding.companions.iter().take(MOST_RANKS).map(|&it| summary.plan.node_of(it).id);
         let scenario = self.run.replayer.scenario().then(&Removal::scenario(&finding.removal));
         let (excess_ns, evidence) = self.measured(finding);
         Origin {
@@ -105,6 +107,7 @@ impl Search<'_> {
             scenario: if finding.removal.is_empty() { Vec::new() } else { scenario.words() },
             companions: finding.companions.len() as u32,
             companion_ranks: finding.companions.iter().copied().take(MOST_RANKS).collect(),
+            companion_nodes: BTreeSet::from_iter(nodes).into_iter().collect(),
             pieces: finding.pieces,
             recurrence: None,
             start_ns: Nanos(piece.own_start_ns()),

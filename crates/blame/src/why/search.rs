@@ -179,7 +179,11 @@ impl<'a> Search<'a> {
         let phases = BTreeSet::from_iter(phases.chain(own.iter().copied()));
         let mut all =
             Vec::from_iter(phases.into_iter().flat_map(|phase| Incident::all_in(table, phase)));
-        all.retain(|incident| !incident.is_in_calls() && is_large(incident.size_ns()));
+        all.retain(|incident| {
+            !incident.is_in_calls()
+                && is_large(incident.size_ns())
+                && !incident.is_network(summary, table)
+        });
         all.sort_by_cached_key(|incident| Reverse(incident.size_ns()));
         let mut left = MOST_PRICED;
         for incident in &all {

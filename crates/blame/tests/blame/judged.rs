@@ -35,11 +35,11 @@ const MISSED_BY_REPLAY_ALONE: &str = "\
     8200149,8200338,8200343,8300128,8300145,8300166,8300268,9000598,9000920,9002873,41000006,\
     41000033,41000035,41000066,41001323,41002278,41002312,41002693,41002696,41003087,\
     41003287,41003514,41003641,41004146,41004315,41004470,41004534,41004556,\
-    41004607,41005768,41005813";
+    41004607,41005768,41005813,42001799,41006061";
 /// These were once missed too, and now end in "cannot tell".
 const UNDECIDED: &str = "\
     517,25778,2000006,2000583,2002402,2002956,2003898,2006770,2007346,2008747,2012466,2014080,\
-    2200137,3002351";
+    2200137,3002351,41006402";
 
 /// What the judge says of a seed's trace as it is, and in its disguise.
 pub fn reports(seed: u64, case: &Case) -> [Report; 2] {
@@ -176,9 +176,12 @@ fn delays_that_a_replay_of_the_step_does_not_show_are_named() {
 
 /// Without marks, the first program's steps are rounds of four, and the stall is 0.6% of one. In the
 /// second, repairing the clocks takes up to 241 us off compute blocks, which widens their scatter.
+/// In the third, a rank without peers is 6% slower, which is at most so much of a step.
 #[test]
 fn a_stall_in_a_healthy_step_lies_within_the_bounds_that_the_answer_states() {
-    for (seed, step, stall_ns) in [(2101925, 12, 160_078), (8300034, 3, 244_134)] {
+    for (seed, step, stall_ns) in
+        [(2101925, 12, 160_078), (8300034, 3, 244_134), (41006422, 4, 210_000)]
+    {
         let case = Case::simulated(seed);
         let [plain, disguised] = reports(seed, &case);
         assert_eq!(plain.outcome, Outcome::Right);
@@ -204,6 +207,18 @@ fn a_lone_rank_that_takes_longer_at_a_fixed_period_gets_both_readings() {
     assert_eq!((why.causes[0].kind, why.causes[0].rank.0), (CauseKind::MoreWork, 2));
     assert_near(why.causes[0].excess_ns.0, 213_869, 10_000);
     assert!(why.answer.contains("more work or a stall"), "{why:?}");
+}
+
+/// Found steps put 7 of a drifting model's 17 ranks with the other model. The judge wants most of the 17.
+#[test]
+fn where_found_steps_split_a_drifting_model_only_its_ranks_are_named() {
+    let (seed, case) = (41006933, Case::simulated(41006933));
+    let [plain, disguised] = reports(seed, &case);
+    assert!(plain.outcome == Outcome::Right && disguised.false_claims.is_empty(), "{disguised:?}");
+    let (table, truth) = trial::disguised(seed, &case, &plain);
+    let origin = Built::new(&table.import().unwrap()).why(19).origin.unwrap();
+    let mut named = origin.companion_ranks.iter().chain([&origin.rank]);
+    assert!(named.all(|rank| truth.culprits.contains(&rank.0)), "{origin:?}");
 }
 
 /// The judge counts it as a wrong rank in the step after a stall. The job without the stall is its twin.

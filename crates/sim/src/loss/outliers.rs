@@ -7,7 +7,9 @@ use ripplecast_trace::RankId;
 use super::entries::Pace;
 use super::peers::PeerGroup;
 use super::stats::median;
-use super::thresholds::{DEVIATIONS, FEWEST, KNOWN_ERROR, LEAST_SHARE, SPIKE, WIDE_GAP};
+use super::thresholds::{
+    DEVIATIONS, FEWEST, KNOWN_ERROR, LEAST_SHARE, SPIKE, USUAL_PARTS, WIDE_GAP,
+};
 
 /// Of some paces, the upper ones that stand out: beyond the spread of those below and clear of them, or by
 /// a wide gap. Each is known to within `error`.
@@ -25,6 +27,8 @@ fn outliers<T>(mut all: Vec<(f64, T)>, error: f64) -> impl Iterator<Item = T> {
         // One light rank among a few widens only the lower half.
         let deviation =
             if first > FEWEST + 1 { deviation.min(SPIKE * (at(84) - at(34))) } else { deviation };
+        // So does a lighter model among many.
+        let deviation = if first >= USUAL_PARTS { deviation.min(next - middle) } else { deviation };
         // Loads that lie in tight clusters have no such spread, however far apart those are.
         let gap = median(all[..first].windows(2).map(|pair| pair[1].0 - pair[0].0));
         let deviation = if first > FEWEST { deviation.min(gap * first as f64) } else { deviation };
