@@ -26,3 +26,46 @@ pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Unrea
         _ => Err(Unreadable::Damaged),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::summary::{Kind, RankTime, Role, StepTime, Steps};
+    use crate::{HostTally, JobHosts, TraceSummary};
+
+    #[test]
+    fn summaries_of_version_1_open_for_ever() {
+        let head = b"\x01\x01\x14\x01\x18\x01\x07\x01h\x01\x00\x02";
+        let series = b"\x01\x01r\x04\x01\x00\x01\x04\x06\x08\x0a\x0c\x01\x07\x01\x08\x12\x0a\x16";
+        let summary: TraceSummary = decode(&[&head[..], series].concat()).unwrap();
+        assert_eq!(
+            (&summary.steps_ns[..], summary.steps, summary.total_ns),
+            (&[10][..], Steps::Found, 12)
+        );
+        assert_eq!(
+            (&summary.nodes[0], summary.ranks[0].role),
+            (&(7, "h".into()), Role::FarmWorker)
+        );
+        let series = summary.series(&("r".into(), Kind::Files)).unwrap();
+        let time = RankTime {
+            rank: 0,
+            pieces: 1,
+            steady_ns: 2,
+            steady_error_ns: 3,
+            delay_ns: 4,
+            delay_error_ns: 5,
+            stretch_ns: 6,
+            delay_step: Some(7),
+        };
+        assert_eq!(series.ranks, [time]);
+        assert_eq!(series.steps, [StepTime { step: 8, ns: 9, pieces: 10, longest_ns: 11 }]);
+
+        let hosts = b"\x01\x01\x01n\x02\x01\x08\x03\x01\x03n09\x14\x01\x04\x01r";
+        let mut tally = HostTally::default();
+        tally.add("t", JobHosts::decode(hosts).unwrap());
+        let nodes = tally.finish().nodes;
+        let told = Vec::from_iter(nodes.iter().map(|node| (&*node.host, node.lost_ns.0)));
+        assert_eq!(told, [("n09", 10), ("n08", 0), ("n10", 0)]);
+        assert_eq!(JobHosts::decode(b"\x02"), Err(Unreadable::Later(2)));
+    }
+}
