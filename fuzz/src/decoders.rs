@@ -92,6 +92,15 @@ pub fn pack(bytes: &[u8]) {
     });
 }
 
+/// The records, the labels and the hosts, with a zero byte between them.
+pub fn paraver(bytes: &[u8]) {
+    let mut files = bytes.splitn(3, |&byte| byte == 0);
+    for name in ["job.prv", "job.pcf", "job.row"] {
+        fs::write(SCRATCH.join(name), files.next().unwrap_or_default()).unwrap();
+    }
+    import(&SCRATCH.join("job.prv"), bytes.len() % 2 == 1);
+}
+
 /// As all that a peer sends on a connection, and as the frames and checkpoints of a run.
 pub fn peer(bytes: &[u8]) {
     let _ = (postcard::from_bytes::<Frame>(bytes), postcard::from_bytes::<Checkpoint>(bytes));

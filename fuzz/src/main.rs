@@ -18,6 +18,7 @@ static DECODER: LazyLock<Decoder> = LazyLock::new(|| {
         "chunk" => (decoders::chunk, seeds::chunk()),
         "otf2" => (decoders::otf2, seeds::otf2()),
         "pack" => (decoders::pack, seeds::pack()),
+        "paraver" => (decoders::paraver, seeds::paraver()),
         "peer" => (decoders::peer, seeds::peer()),
         "raft" => (decoders::raft, seeds::raft()),
         "scenario" => (decoders::scenario, seeds::scenario()),

@@ -83,6 +83,11 @@ pub fn pack() -> Vec<Vec<u8>> {
     [files(&packs), files(&cache)].concat()
 }
 
+pub fn paraver() -> Vec<Vec<u8>> {
+    let read = |end| fs::read(format!("{DATA}/extrae.{end}")).unwrap();
+    vec![["prv", "pcf", "row"].map(read).join(&0)]
+}
+
 struct Pipe(Mutex<Option<DuplexStream>>);
 
 impl Dialer for Pipe {

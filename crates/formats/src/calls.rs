@@ -2,6 +2,15 @@
 
 use ripplecast_trace::{Collective, Function, MpiCall, Op, Unmodelled};
 
+/// Common libraries send up to this much without waiting for the receive.
+pub(crate) const EAGER_BYTES: u64 = 4096;
+pub(crate) const UNAWAITED: &str =
+    "not modelled: large or synchronous sends with no record of their completion";
+pub(crate) const UNRECORDED: &str =
+    "not modelled: sends and receives that the tracer wrote no record of";
+pub(crate) const VARYING_ALLTOALLS: &str =
+    "not modelled: the peers of all-to-alls of varying sizes, taken to be every member";
+
 /// What a call is if the trace does not say whom it synchronises with.
 pub(crate) fn without_members(op: Op) -> Op {
     match op {

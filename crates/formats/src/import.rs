@@ -12,7 +12,7 @@ use ripplecast_trace::{
 };
 use rustc_hash::FxBuildHasher;
 
-use crate::{otf2, table};
+use crate::{otf2, paraver, table};
 
 /// No time is further from zero, so that sums and differences of times cannot overflow.
 pub(crate) const MAX_TIME_NS: i64 = 4_000_000_000_000_000_000;
@@ -97,7 +97,7 @@ macro_rules! refuse {
 }
 pub(crate) use refuse;
 
-/// Reads the OTF2 archive (anchor file or folder) or event table at `path` into `sink`.
+/// Reads the OTF2 archive (anchor file or folder), Paraver trace or event table at `path` into `sink`.
 pub fn import(
     path: &Path,
     options: &ImportOptions,
@@ -120,6 +120,9 @@ pub fn import(
     match start[..] {
         _ if path.extension().is_some_and(|end| end == "otf2") => otf2::import(path, &job),
         [3, _, b'O', b'T', b'F', b'2', ..] => otf2::import(path, &job),
+        _ if start == paraver::MAGIC || paraver::stem(path).is_some() => {
+            paraver::import(path, &job)
+        }
         [3, 0x42, ..] => refuse!("{name} is one file of an OTF2 archive; give its .otf2 anchor"),
         [0x1f, 0x8b, ..] | [0x28, 0xb5, 0x2f, 0xfd, ..] => {
             refuse!("{name} is compressed; unpack it first")
@@ -183,6 +186,10 @@ impl Counters {
             Some((_, total)) => *total += amount,
             None => self.0.push((name, amount)),
         }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        self.0.iter().copied()
     }
 
     pub fn write(&self, writer: &mut RankWriter) {

@@ -7,6 +7,7 @@ mod calls;
 pub mod export;
 mod import;
 mod otf2;
+mod paraver;
 mod side;
 mod table;
 

@@ -317,9 +317,7 @@ impl<'a> Translator<'a> {
                 counters.add("not modelled: sparse all-to-alls, whose peers OTF2 does not give");
             }
         } else if varies {
-            counters.add(
-                "not modelled: the peers of all-to-alls of varying sizes, taken to be every member",
-            );
+            counters.add(calls::VARYING_ALLTOALLS);
         }
         let is_empty = is_sized && self.has_no_share(record, counters);
         Some(if is_empty { part.with_size(0) } else { part })

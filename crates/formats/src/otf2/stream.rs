@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use super::acts::Act;
 use super::thread::Call;
 use crate::ImportError;
+use crate::calls::{EAGER_BYTES, UNAWAITED};
 use crate::import::Counters;
 
 /// The threads of a rank are numbered from this one on.
@@ -20,12 +21,8 @@ pub(super) const MAIN: Thread = 0;
 const PATIENCE: usize = 1 << 18;
 /// Requests that are freed leave no record, so they would pile up.
 const MAX_OPEN_REQUESTS: usize = 1 << 18;
-/// Common libraries send up to this much without waiting for the receive.
-const EAGER_BYTES: u64 = 4096;
 /// A receive whose peer is not known at its start.
 const WILDCARD: Part = Part::new(PartKind::Recv);
-const UNAWAITED: &str =
-    "not modelled: large or synchronous sends with no record of their completion";
 const NEVER_COMPLETED: &str = "defect: receives or collectives with no record of their completion";
 const NEVER_STARTED: &str = "completions of requests that no recorded call started";
 

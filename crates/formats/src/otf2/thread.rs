@@ -323,7 +323,7 @@ impl<'a> Thread<'a> {
             | (Op::Recv | Op::Sendrecv | Op::Start, _)
                 if !may_be_null =>
             {
-                "not modelled: sends and receives that the tracer wrote no record of"
+                calls::UNRECORDED
             }
             _ => return op,
         };

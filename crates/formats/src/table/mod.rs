@@ -13,9 +13,9 @@ mod mentions;
 mod number;
 mod probes;
 mod rank;
-mod row;
+pub(crate) mod row;
 mod sizes;
-mod spill;
+pub(crate) mod spill;
 mod unit;
 mod visits;
 
@@ -41,33 +41,63 @@ const MAX_BLOCKS_AT_ONCE: usize = 32;
 
 /// What is wrong with a line.
 #[derive(Debug)]
-struct Fault {
-    line: u64,
-    cause: String,
+pub(crate) struct Fault {
+    pub line: u64,
+    pub cause: String,
 }
 
 impl Fault {
-    fn of(self, path: &Path) -> ImportError {
+    pub fn of(self, path: &Path) -> ImportError {
         ImportError::Refused(format!("{}, line {}: {}", path.display(), self.line, self.cause))
     }
 }
 
 /// A table whose rows have been parsed and put aside.
-struct Table<'a> {
-    path: &'a Path,
-    header: Header,
-    names: Names,
-    spill: Spill,
+pub(crate) struct Table<'a> {
+    pub path: &'a Path,
+    /// What its rows were read from.
+    format: &'static str,
+    pub has_regions: bool,
+    /// For the health report, beside what its rows count.
+    pub counters: Vec<(String, u64)>,
+    pub names: Names,
+    pub spill: Spill,
     /// Whether a last row that was cut off has been left out.
-    cut_off: bool,
+    pub cut_off: bool,
     /// Whether a row says that calls before the table have their other side in it.
     is_continued: bool,
     /// How many calls overlapped on several threads, if a row says so.
     overlaps: u64,
     /// Reading the text counts as the first half of the progress, and sending it as the second.
     bytes: u64,
-    rows: u64,
+    pub rows: u64,
     lengths: Lengths,
+}
+
+impl<'a> Table<'a> {
+    pub fn new(path: &'a Path, format: &'static str, bytes: u64) -> Self {
+        let (has_regions, counters, names, spill) = Default::default();
+        let (cut_off, is_continued, overlaps, rows, lengths) = Default::default();
+        Self {
+            path,
+            format,
+            has_regions,
+            counters,
+            names,
+            spill,
+            cut_off,
+            is_continued,
+            overlaps,
+            bytes,
+            rows,
+            lengths,
+        }
+    }
+
+    /// Checks its rows against each other, and writes them as events.
+    pub fn send(&self, job: &Job<'_>) -> Result<Imported, ImportError> {
+        rank::convert(self, job)
+    }
 }
 
 pub(crate) fn import(path: &Path, job: &Job<'_>) -> Result<Imported, ImportError> {
@@ -76,7 +106,7 @@ pub(crate) fn import(path: &Path, job: &Job<'_>) -> Result<Imported, ImportError
         refuse!("{} has a header and no rows", path.display());
     }
     table.lengths.check().map_err(|fault| fault.of(path))?;
-    rank::convert(&table, job)
+    table.send(job)
 }
 
 fn read<'a>(path: &'a Path, job: &Job<'_>) -> Result<Table<'a>, ImportError> {
@@ -88,14 +118,16 @@ fn read<'a>(path: &'a Path, job: &Job<'_>) -> Result<Table<'a>, ImportError> {
         refuse!("{} is empty; an event table starts with a header", path.display());
     };
     let header = Header::take_from(&mut first).map_err(|fault| fault.of(path))?;
-    let (names, spill, cut_off, is_continued, overlaps, rows, lengths) = Default::default();
-    let mut table =
-        Table { path, header, names, spill, cut_off, is_continued, overlaps, bytes, rows, lengths };
+    let mut table = Table::new(path, "event table", bytes);
+    table.has_regions = header.has(cells::Column::Region);
+    table
+        .counters
+        .extend(header.ignored.iter().map(|name| (format!("column {name:?} ignored"), 1)));
 
     let at_once = rayon::current_num_threads().min(MAX_BLOCKS_AT_ONCE);
     let mut batch = vec![first];
     while !batch.is_empty() {
-        let parse = |block| row::parse(block, &table.header, &table.names, job.options.partial);
+        let parse = |block| row::parse(block, &header, &table.names, job.options.partial);
         let (mut parsed, mut next) = (Vec::new(), Ok(Vec::new()));
         rayon::in_place_scope(|scope| {
             scope.spawn(|_| parsed = batch.par_iter().map(parse).collect());

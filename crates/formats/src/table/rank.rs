@@ -11,7 +11,7 @@ use ripplecast_trace::words::{count, near_names};
 use ripplecast_trace::{Event, Nanos, Part, PartKind, RankId, RankWriter, RegionKey, Step};
 use rustc_hash::{FxHashMap, FxHasher};
 
-use super::cells::{Column, NO_EVENTS};
+use super::cells::NO_EVENTS;
 use super::excerpt::{self, Ends, Filter, LEFT_OUT, Plan, Scan};
 use super::mentions::Mentions;
 use super::probes::Probes;
@@ -281,8 +281,8 @@ impl Context<'_> {
             (RANKS_CUT_OFF, u64::from(rank.0 == 0 && self.table.cut_off)),
         ];
         counters.iter().filter(|c| c.1 > 0).for_each(|&(name, total)| writer.count(name, total));
-        for column in self.table.header.ignored.iter().filter(|_| rank.0 == 0) {
-            writer.count(&format!("column {column:?} ignored"), 1);
+        for (name, total) in self.table.counters.iter().filter(|_| rank.0 == 0) {
+            writer.count(name, *total);
         }
         writer
     }
@@ -350,8 +350,7 @@ pub(super) fn convert(table: &Table<'_>, job: &Job<'_>) -> Result<Imported, Impo
     {
         let hosts: BTreeSet<usize> = wholes.values().map(|whole| whole.node as usize).collect();
         let paths = context.names.iter().enumerate().filter(|(index, _)| !hosts.contains(index));
-        let has_regions = table.header.has(Column::Region);
-        let regions = paths.filter(|_| has_regions).flat_map(|(_, path)| path.split('/'));
+        let regions = paths.filter(|_| table.has_regions).flat_map(|(_, path)| path.split('/'));
         let near = near_names(wanted, regions);
         refuse!("the table has no region {wanted:?}; the nearest names are {near}");
     }
@@ -378,7 +377,7 @@ pub(super) fn convert(table: &Table<'_>, job: &Job<'_>) -> Result<Imported, Impo
         (*rank, context.names[whole.node as usize].as_str(), whole.content.finish())
     };
     let filters = context.filters(&wholes)?;
-    job.begin(ranks, "event table", wholes.iter().map(of_rank).collect::<Vec<_>>())?;
+    job.begin(ranks, table.format, wholes.iter().map(of_rank).collect::<Vec<_>>())?;
     let sizes = wholes.values().fold(Sizes::default(), |all, whole| all.with(whole.sizes));
     let part = job.options.part.ranks(ranks);
     let write = |bin: usize| -> Result<u64, ImportError> {

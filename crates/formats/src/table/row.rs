@@ -27,7 +27,7 @@ const MAX_BYTES: i128 = 1 << 48;
 
 /// A row but for its parts, which follow it in a bin.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Row {
+pub(crate) struct Row {
     pub line: u64,
     pub rank: RankId,
     /// Indices into [`Names`].
@@ -55,7 +55,7 @@ pub(super) struct Rows {
 }
 
 /// The table's texts, each once. Index 0 is the empty text.
-pub(super) struct Names(Mutex<(FxHashMap<String, u32>, Vec<String>)>);
+pub(crate) struct Names(Mutex<(FxHashMap<String, u32>, Vec<String>)>);
 
 impl Default for Names {
     fn default() -> Self {
@@ -64,7 +64,7 @@ impl Default for Names {
 }
 
 impl Names {
-    fn index(&self, name: &str) -> Result<u32, String> {
+    pub fn index(&self, name: &str) -> Result<u32, String> {
         let (indices, names) = &mut *self.0.lock();
         if !indices.contains_key(name) {
             if names.len() == MAX_NAMES {

@@ -6,16 +6,18 @@ use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
 
-use ripplecast_trace::Part;
+use ripplecast_trace::{Part, RankId};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use super::row::Row;
 use crate::ImportError;
 
 /// Few enough for a small index, and enough that few ranks' chunks are open in one at a time.
-pub(super) const BINS: usize = 1024;
+pub(crate) const BINS: usize = 1024;
 const MAX_MEMORY_BYTES: usize = 64 << 20;
 
-pub(super) struct Bins(Vec<Vec<u8>>);
+pub(crate) struct Bins(Vec<Vec<u8>>);
 
 impl Default for Bins {
     fn default() -> Self {
@@ -24,6 +26,11 @@ impl Default for Bins {
 }
 
 impl Bins {
+    /// For a reader whose records are not yet rows.
+    pub fn push_value(&mut self, rank: RankId, value: &impl Serialize) {
+        postcard::to_io(value, &mut self.0[rank.index() % BINS]).expect("a record serialises");
+    }
+
     pub fn push(&mut self, row: &Row, parts: &[Part]) {
         let bin = &mut self.0[row.rank.index() % BINS];
         postcard::to_io(row, &mut *bin).expect("a row serialises");
@@ -34,7 +41,7 @@ impl Bins {
 }
 
 #[derive(Default)]
-pub(super) struct Spill {
+pub(crate) struct Spill {
     memory: Bins,
     memory_bytes: usize,
     /// The file, its length, and each bin's pieces in it.
@@ -82,8 +89,8 @@ impl Spill {
         bin: usize,
         mut visit: impl FnMut(&Row, &mut Vec<Part>) -> Result<(), ImportError>,
     ) -> Result<(), ImportError> {
-        let (mut parts, mut piece) = (Vec::new(), Vec::new());
-        let mut rows = |mut bytes: &[u8]| {
+        let mut parts = Vec::new();
+        self.each_piece(bin, |mut bytes| {
             while !bytes.is_empty() {
                 let row: Row = take(&mut bytes)?;
                 parts.clear();
@@ -93,7 +100,29 @@ impl Spill {
                 visit(&row, &mut parts)?;
             }
             Ok(())
-        };
+        })
+    }
+
+    /// The same for what [`Bins::push_value`] has put there.
+    pub fn each_value<T: DeserializeOwned>(
+        &self,
+        bin: usize,
+        mut visit: impl FnMut(T) -> Result<(), ImportError>,
+    ) -> Result<(), ImportError> {
+        self.each_piece(bin, |mut bytes| {
+            while !bytes.is_empty() {
+                visit(take(&mut bytes)?)?;
+            }
+            Ok(())
+        })
+    }
+
+    fn each_piece(
+        &self,
+        bin: usize,
+        mut rows: impl FnMut(&[u8]) -> Result<(), ImportError>,
+    ) -> Result<(), ImportError> {
+        let mut piece = Vec::new();
         if let Some((file, _, pieces)) = &self.disk {
             for &(offset, length) in &pieces[bin] {
                 piece.resize(length, 0);
@@ -106,7 +135,7 @@ impl Spill {
 }
 
 #[inline]
-fn take<T: serde::de::DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, ImportError> {
+fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, ImportError> {
     let (value, rest) =
         postcard::take_from_bytes(bytes).map_err(|error| failed(std::io::Error::other(error)))?;
     *bytes = rest;

@@ -2,6 +2,7 @@
 
 mod export;
 mod otf2;
+mod paraver;
 mod real;
 mod support;
 mod table;

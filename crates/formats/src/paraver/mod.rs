@@ -1,0 +1,112 @@
+//! Paraver traces, as Extrae writes them: a `.prv` of records, plain or gzipped, with its names in a `.pcf`
+//! and a `.row`.
+//!
+//! The records of all ranks stand in order of time, and one record has both ends of a message. So they are
+//! first [put aside by rank](records), and then each rank's become [rows](rank) of an event table.
+
+mod header;
+mod names;
+mod rank;
+mod records;
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, ErrorKind, Read};
+use std::path::{Path, PathBuf};
+
+use flate2::bufread::MultiGzDecoder;
+
+use self::header::Header;
+use self::names::Labels;
+use self::records::Records;
+use crate::import::{Job, TRY_PARTIAL, refuse};
+use crate::table::{Fault, Table};
+use crate::{ImportError, Imported};
+
+pub(crate) const MAGIC: &[u8] = b"#Paraver";
+/// Holds the header of a million ranks.
+const MAX_LINE_BYTES: u64 = 64 << 20;
+
+/// Its path without `.prv` or `.prv.gz`.
+pub(crate) fn stem(path: &Path) -> Option<PathBuf> {
+    let has = |path: &Path, end: &str| path.extension().is_some_and(|own| own == end);
+    let plain = if has(path, "gz") { path.with_extension("") } else { path.to_owned() };
+    has(&plain, "prv").then(|| plain.with_extension(""))
+}
+
+/// Reading the file counts as the first half of the progress.
+struct Counted<'a> {
+    file: File,
+    job: &'a Job<'a>,
+    bytes: u64,
+}
+
+impl Read for Counted<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        self.file.read(buffer).inspect(|&count| self.job.advance(count as u64 / 2, self.bytes))
+    }
+}
+
+struct Lines<'a> {
+    text: Box<dyn BufRead + 'a>,
+    line: Vec<u8>,
+    number: u64,
+    /// Whether the text ended within a line, or within its compressed stream.
+    is_cut_off: bool,
+}
+
+impl Lines<'_> {
+    fn advance(&mut self) -> Result<bool, String> {
+        self.line.clear();
+        self.number += 1;
+        match self.text.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut self.line) {
+            Ok(_) if self.line.ends_with(b"\n") => return Ok(true),
+            Ok(bytes) if bytes as u64 == MAX_LINE_BYTES => {
+                return Err("the line is longer than the limit of 64 MiB".into());
+            }
+            Ok(bytes) => self.is_cut_off = bytes > 0,
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => self.is_cut_off = true,
+            Err(error) => return Err(format!("{error}; copy the file again")),
+        }
+        Ok(false)
+    }
+}
+
+fn read(lines: &mut Lines, labels: &Labels, path: &Path) -> Result<Records, ImportError> {
+    let fault = |line| move |cause| Fault { line, cause }.of(path);
+    lines.advance().map_err(fault(1))?;
+    let mut records = Records::new(Header::parse(lines.line.trim_ascii()).map_err(fault(1))?);
+    while lines.advance().map_err(|cause| fault(lines.number)(cause))? {
+        let line = (lines.number, lines.line.trim_ascii());
+        records.add(line, labels).map_err(fault(lines.number))?;
+        records.put_aside(false)?;
+    }
+    records.put_aside(true)?;
+    Ok(records)
+}
+
+pub(crate) fn import(path: &Path, job: &Job<'_>) -> Result<Imported, ImportError> {
+    let stem = stem(path).unwrap_or_else(|| path.with_extension(""));
+    let labels = Labels::read(&stem.with_added_extension("pcf"))?;
+    let hosts = names::hosts(&stem.with_added_extension("row"))?;
+    let file = File::open(path).map_err(ImportError::io(path))?;
+    let bytes = file.metadata().map_err(ImportError::io(path))?.len();
+    let mut file = BufReader::with_capacity(1 << 20, Counted { file, job, bytes });
+    let text: Box<dyn BufRead> = match file.fill_buf().map_err(ImportError::io(path))? {
+        [0x1f, 0x8b, ..] => Box::new(BufReader::new(MultiGzDecoder::new(file))),
+        _ => Box::new(file),
+    };
+    let mut lines = Lines { text, line: Vec::new(), number: 0, is_cut_off: false };
+    let records = read(&mut lines, &labels, path)?;
+    let cut_off = lines.is_cut_off || records.ends_early();
+    if cut_off && !job.options.partial {
+        let cause = format!("the trace is cut off here. Copy or merge it again, {TRY_PARTIAL}");
+        return Err(Fault { line: lines.number, cause }.of(path));
+    }
+    if !records.has_calls {
+        refuse!("{} has no MPI calls, so there is nothing to replay", path.display());
+    }
+    let mut table = Table::new(path, "Paraver trace", bytes);
+    (table.cut_off, table.has_regions) = (cut_off, true);
+    rank::add_rows(&records, (&labels, &hosts), &mut table)?;
+    table.send(job)
+}

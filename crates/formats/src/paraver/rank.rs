@@ -1,0 +1,392 @@
+//! Turns one rank's records into rows: each call with the ends of messages that lie in it, and the compute
+//! between calls.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use ripplecast_trace::{Collective, CommId, MpiCall, Op, Part, PartKind, Quirk, RankId, Step};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::names::{CALLER, Labels, USER_FUNCTION};
+use super::records::{Communicator, End, Mark, Record, Records};
+use crate::ImportError;
+use crate::calls::{self, EAGER_BYTES, UNAWAITED, UNRECORDED, VARYING_ALLTOALLS};
+use crate::table::row::{Names, Row};
+use crate::table::spill::{BINS, Bins};
+use crate::table::{Fault, Table};
+
+const BLIND: Op = MpiCall::UNKNOWN.op;
+/// A send or receive with no message that takes less was with `MPI_PROC_NULL`.
+const NULL_NS: i64 = 100_000;
+const BATCH_ROWS: u64 = 1 << 16;
+
+/// The collectives of one communicator that all its members have in the trace.
+struct Turns<'a> {
+    communicator: &'a Communicator,
+    count: u64,
+    roots: FxHashMap<u64, RankId>,
+}
+
+impl<'a> Turns<'a> {
+    fn new(communicator: &'a Communicator) -> Self {
+        let Communicator { members, turns, roots, is_shared } = communicator;
+        let fewest = turns.values().map(|[count, early]| count - early).min();
+        let count = fewest.filter(|_| !is_shared && turns.len() as u64 == *members).unwrap_or(0);
+        let root = |&(rank, turn): &(RankId, u64)| Some((turn.checked_sub(turns[&rank][1])?, rank));
+        Self { communicator, count, roots: roots.iter().filter_map(root).collect() }
+    }
+}
+
+/// What all ranks read, and the rows that they have made.
+struct Context<'a> {
+    labels: &'a Labels,
+    /// The first communicator of all ranks.
+    world: Option<u64>,
+    turns: FxHashMap<u64, Turns<'a>>,
+    names: &'a Names,
+    bins: Bins,
+    rows: u64,
+}
+
+struct Call {
+    function: MpiCall,
+    varies: bool,
+    start_ns: i64,
+    /// Those sent and received.
+    bytes: [u64; 2],
+    turn: Option<(u64, u64)>,
+}
+
+#[derive(Default)]
+struct Rank {
+    id: RankId,
+    node: u32,
+    line: u64,
+    /// Those that no row has taken yet, by time.
+    ends: VecDeque<Record<End>>,
+    /// By its message's line, the request of each open receive. Numbers are used again.
+    requests: FxHashMap<u64, u64>,
+    free_requests: std::collections::BTreeSet<u64>,
+    /// The lines of the messages that blocking receives have taken whole.
+    received: FxHashSet<u64>,
+    has_unawaited: bool,
+    has_communicated: bool,
+    has_rows: bool,
+    functions: Vec<u64>,
+    /// The latest, and when it was noted.
+    caller: Option<(u64, i64)>,
+    call: Option<Call>,
+    /// A blocking probe that waits for the next call to tell its message, and the compute since.
+    held: Vec<Row>,
+    now_ns: Option<i64>,
+}
+
+/// Sends share one, since each is let go of at once.
+const SEND_REQUEST: u64 = 0;
+
+impl Rank {
+    fn take(&mut self, record: Record<Mark>, context: &mut Context) -> Result<(), String> {
+        let Record { line, time_ns, what, .. } = record;
+        self.line = line;
+        let call = |(function, varies)| {
+            Some(Call { function, varies, start_ns: time_ns, bytes: [0; 2], turn: None })
+        };
+        match (what, &mut self.call) {
+            (Mark::Enter(kind, value), _) => self.call = call(context.labels.calls[&(kind, value)]),
+            (Mark::Flush, _) => self.call = call((MpiCall::plain(Op::Flush), false)),
+            (Mark::Leave, _) => self.leave(time_ns, context)?,
+            (Mark::Caller(value), _) => self.caller = Some((value, time_ns)),
+            (Mark::Function(value), call) => {
+                if call.is_none() {
+                    self.compute_until(time_ns, "", context)?;
+                }
+                if value == 0 { _ = self.functions.pop() } else { self.functions.push(value) }
+            }
+            (Mark::SentBytes(bytes), Some(call)) => call.bytes[0] = bytes,
+            (Mark::ReceivedBytes(bytes), Some(call)) => call.bytes[1] = bytes,
+            (Mark::Collective(id, turn), Some(call)) => call.turn = Some((id, turn)),
+            (_, None) => {}
+        }
+        Ok(())
+    }
+
+    /// A call that has not ended is left out, but not the ends of messages in and after it.
+    fn finish(&mut self, context: &mut Context) -> Result<(), String> {
+        if let Some(last_ns) = self.ends.back().map(|end| end.time_ns) {
+            self.compute_until((last_ns + 1).max(self.now_ns.unwrap_or(0)), "", context)?;
+        }
+        self.release(None, context);
+        if !self.has_rows {
+            self.push(Row { is_event: false, ..self.row(Op::Other, 0, [0; 2]) }, &[], context);
+        }
+        Ok(())
+    }
+
+    /// The user's functions, or else the name that its caller gives.
+    fn region(&self, site: &str, context: &Context) -> Result<u32, String> {
+        const DEEPEST: usize = 32;
+        let name = |&value: &u64| context.labels.functions.get(&(USER_FUNCTION, value));
+        let names = self.functions.iter().take(DEEPEST).filter_map(name).map(String::as_str);
+        let path = Vec::from_iter(names).join("/");
+        context.names.index(if path.is_empty() { site } else { &path })
+    }
+
+    fn push(&mut self, row: Row, parts: &[Part], context: &mut Context) {
+        (self.now_ns, self.has_rows) = (Some(row.start_ns + row.length_ns as i64), true);
+        if !self.held.is_empty() && matches!(row.op, Op::Compute | Op::Other) && parts.is_empty() {
+            return self.held.push(row);
+        }
+        self.release(parts.first().filter(|part| part.kind == PartKind::Recv), context);
+        context.bins.push(&Row { parts: parts.len() as u32, ..row }, parts);
+        context.rows += 1;
+    }
+
+    fn release(&mut self, message: Option<&Part>, context: &mut Context) {
+        for (at, row) in self.held.drain(..).enumerate() {
+            match message.filter(|_| at == 0) {
+                Some(&part) => context.bins.push(
+                    &Row { op: Op::Probe, parts: 1, counter: 0, ..row },
+                    &[Part { kind: PartKind::Probe, bytes: 0, request: None, ..part }],
+                ),
+                None => context.bins.push(&row, &[]),
+            }
+            context.rows += 1;
+        }
+    }
+
+    fn row(&self, op: Op, region: u32, [start_ns, end_ns]: [i64; 2]) -> Row {
+        let (line, rank, node, length_ns) =
+            (self.line, self.id, self.node, (end_ns - start_ns) as u64);
+        let (counter, step, parts, is_event) = (0, Step::NONE, 0, true);
+        Row { line, rank, node, region, counter, step, op, start_ns, length_ns, parts, is_event }
+    }
+
+    /// An end of a message that lies in no call gets one of no length.
+    fn compute_until(
+        &mut self,
+        end_ns: i64,
+        site: &str,
+        context: &mut Context,
+    ) -> Result<(), String> {
+        let region = self.region(site, context)?;
+        loop {
+            let stray = self.ends.pop_front_if(|end| end.time_ns < end_ns);
+            let op = match stray.map(|end| end.what) {
+                Some(End::Send(_)) => Op::Isend,
+                Some(End::Post { .. }) => Op::Irecv,
+                _ => Op::Wait,
+            };
+            let mut parts = Vec::new();
+            stray.inspect(|end| self.add_end(end, (op, end.time_ns), &mut parts));
+            if stray.is_some() && parts.is_empty() {
+                continue;
+            }
+            let time_ns = stray.map_or(end_ns, |end| end.time_ns.max(self.now_ns.unwrap_or(0)));
+            if let Some(now_ns) = self.now_ns.filter(|&now_ns| now_ns < time_ns) {
+                self.push(self.row(Op::Compute, region, [now_ns, time_ns]), &[], context);
+            }
+            self.now_ns = Some(time_ns);
+            if stray.is_none() {
+                return Ok(());
+            }
+            let counter = context.names.index("ends of messages that lie in no call")?;
+            self.push(Row { counter, ..self.row(op, region, [time_ns; 2]) }, &parts, context);
+        }
+    }
+
+    fn add_end(&mut self, end: &Record<End>, (op, end_ns): (Op, i64), parts: &mut Vec<Part>) {
+        match end.what {
+            End::Send(part) => {
+                let kind = match op {
+                    Op::Ssend | Op::Issend => PartKind::SyncSend,
+                    Op::Bsend | Op::Ibsend => PartKind::BufferedSend,
+                    _ => PartKind::Send,
+                };
+                let blocks = matches!(op, Op::Send | Op::Ssend | Op::Bsend | Op::Sendrecv);
+                let request = (!blocks).then_some(SEND_REQUEST);
+                parts.push(Part { kind, request, ..part });
+                parts
+                    .extend(request.map(|it| Part { kind: PartKind::Freed, ..Part::complete(it) }));
+            }
+            End::Post { part, done_ns }
+                if done_ns <= end_ns && !matches!(op, Op::Irecv | Op::Start) =>
+            {
+                self.received.insert(end.line);
+                parts.push(part);
+            }
+            End::Post { part, .. } => {
+                let request =
+                    self.free_requests.pop_first().unwrap_or(1 + self.requests.len() as u64);
+                self.requests.insert(end.line, request);
+                parts.push(Part { request: Some(request), ..part });
+            }
+            End::Done => {
+                self.received.remove(&end.line);
+                let request = self.requests.remove(&end.line);
+                self.free_requests.extend(request);
+                parts.extend(request.map(Part::complete));
+            }
+        }
+    }
+
+    /// Takes the ends that lie in a call. One at its very end may be the next call's.
+    fn message_parts(&mut self, op: Op, [start_ns, end_ns]: [i64; 2]) -> Vec<Part> {
+        let (mut parts, mut left) = (Vec::new(), Vec::new());
+        while let Some(end) = self.ends.pop_front_if(|end| end.time_ns <= end_ns) {
+            let has = |sends: bool| parts.iter().any(|part: &Part| part.kind.sends() == sends);
+            let is_own = end.time_ns < end_ns
+                || match end.what {
+                    End::Send(_) => start_ns == end_ns && can_send(op) && !has(true),
+                    End::Post { .. } if op == Op::Start => true,
+                    End::Post { done_ns, .. } => {
+                        (op == Op::Irecv || done_ns <= end_ns && can_receive(op)) && !has(false)
+                    }
+                    End::Done => {
+                        self.received.contains(&end.line)
+                            || self.requests.contains_key(&end.line) && can_receive(op)
+                    }
+                };
+            if is_own { self.add_end(&end, (op, end_ns), &mut parts) } else { left.push(end) }
+        }
+        left.into_iter().rev().for_each(|end| self.ends.push_front(end));
+        // Ends of one instant stand in the order in which their senders ran, which no loop repeats.
+        if parts.iter().all(|part| part.kind == PartKind::Complete || part.request.is_none()) {
+            parts.sort_by_key(|part| (part.kind, part.request));
+        }
+        parts
+    }
+
+    fn collective_part(&self, kind: Collective, call: &Call, context: &Context) -> Option<Part> {
+        let (id, turn) = call.turn?;
+        let Turns { communicator: Communicator { members, turns, .. }, count, roots } =
+            &context.turns[&id];
+        let turn = turn.checked_sub(turns[&self.id][1]).filter(|turn| turn < count)?;
+        let bytes = match (kind, call.bytes) {
+            (Collective::Alltoall, [_, received]) => received / members,
+            (Collective::Scatter, [_, bytes])
+            | (Collective::Bcast | Collective::Reduce, [0, bytes]) => bytes,
+            (_, [sent, _]) => sent,
+        };
+        Some(Part {
+            peer: if calls::has_root(kind) { *roots.get(&turn)? } else { RankId::NONE },
+            comm: if Some(id) == context.world { CommId::WORLD } else { CommId(id.max(1)) },
+            bytes,
+            ..Part::new(PartKind::Collective(kind))
+        })
+    }
+
+    fn leave(&mut self, end_ns: i64, context: &mut Context) -> Result<(), String> {
+        let Some(call) = self.call.take() else { return Ok(()) };
+        let (function, times) = (call.function, [call.start_ns, end_ns]);
+        let caller = self.caller.take().filter(|caller| caller.1 >= call.start_ns);
+        let site = caller.and_then(|caller| context.labels.functions.get(&(CALLER, caller.0)));
+        let before = site.map(|site| format!("before {site}")).unwrap_or_default();
+        self.compute_until(call.start_ns, &before, context)?;
+        let mut parts = self.message_parts(function.op, times);
+        if let Op::Collective(kind) = function.op {
+            parts.extend(self.collective_part(kind, &call, context));
+        }
+        let (op, counter) = self.settle(&call, end_ns, &parts);
+        let region = self.region(site.map_or("", String::as_str), context)?;
+        let row = Row { counter: context.names.index(counter)?, ..self.row(op, region, times) };
+        if parts.is_empty() && matches!(function.quirk, Quirk::Probe { blocks: true, .. }) {
+            self.release(None, context);
+            self.held.push(row);
+            (self.now_ns, self.has_rows) = (Some(end_ns), true);
+        } else {
+            self.push(row, &parts, context);
+        }
+        Ok(())
+    }
+
+    /// What a call is taken for, and what it is counted as in the health report.
+    fn settle(&mut self, call: &Call, end_ns: i64, parts: &[Part]) -> (Op, &'static str) {
+        let MpiCall { op, quirk } = call.function;
+        let is_unawaited = |part: &Part| {
+            let may_wait = part.kind == PartKind::SyncSend || part.bytes > EAGER_BYTES;
+            part.kind.sends() && part.request.is_some() && may_wait
+        };
+        self.has_communicated |= !parts.is_empty();
+        self.has_unawaited |= parts.iter().any(is_unawaited) || matches!(op, Op::Icollective(_));
+        match op {
+            _ if parts.iter().any(is_unawaited) => (op, UNAWAITED),
+            _ if !parts.is_empty() => (op, if call.varies { VARYING_ALLTOALLS } else { "" }),
+            _ if call.function.makes_comm() && !self.has_communicated => {
+                (BLIND, "communicators made before any message")
+            }
+            Op::Collective(_) => {
+                (BLIND, "not modelled: collectives that some member has no record of")
+            }
+            Op::Icollective(_) => (BLIND, "not modelled: non-blocking collectives"),
+            Op::Probe if matches!(quirk, Quirk::Probe { blocks: true, .. }) => {
+                (BLIND, "not modelled: probes whose message is not known")
+            }
+            Op::Wait if self.has_unawaited => (BLIND, ""),
+            _ if (can_send(op) || can_receive(op))
+                && op != Op::Test
+                && end_ns - call.start_ns > NULL_NS =>
+            {
+                (BLIND, UNRECORDED)
+            }
+            _ => (
+                calls::without_members(op),
+                calls::counter(calls::without_members(op)).unwrap_or(""),
+            ),
+        }
+    }
+}
+
+fn can_send(op: Op) -> bool {
+    use Op::*;
+    matches!(op, Send | Ssend | Bsend | Isend | Issend | Ibsend | Sendrecv | Start)
+}
+
+fn can_receive(op: Op) -> bool {
+    matches!(op, Op::Recv | Op::Sendrecv | Op::Wait | Op::Test)
+}
+
+pub(super) fn add_rows(
+    records: &Records,
+    (labels, hosts): (&Labels, &[String]),
+    table: &mut Table<'_>,
+) -> Result<(), ImportError> {
+    let Table { path, names, spill, .. } = table;
+    let (nodes, all) = (&records.header.nodes, &records.communicators);
+    let of_all_ranks = all.iter().filter(|it| it.1.turns.len() == nodes.len());
+    let world = of_all_ranks.map(|it| *it.0).min();
+    let turns = all.iter().map(|(&id, communicator)| (id, Turns::new(communicator))).collect();
+    let context = &mut Context { labels, world, turns, names, bins: Bins::default(), rows: 0 };
+    let path = *path;
+    let fault = |line| move |cause| Fault { line, cause }.of(path);
+    let mut spilled = 0;
+    for bin in 0..BINS.min(nodes.len()) {
+        let mut ranks = BTreeMap::new();
+        for (id, &node) in (0..).map(RankId).zip(nodes).skip(bin).step_by(BINS) {
+            let node = node.saturating_sub(1);
+            let host = hosts.get(node as usize).cloned().unwrap_or_else(|| node.to_string());
+            let node = context.names.index(&host).map_err(fault(1))?;
+            ranks.insert(id, Rank { id, node, ..Rank::default() });
+        }
+        records.ends.each_value(bin, |end: Record<End>| {
+            ranks.entry(end.rank).or_default().ends.push_back(end);
+            Ok(())
+        })?;
+        for rank in ranks.values_mut() {
+            rank.ends.make_contiguous().sort_by_key(|end| end.time_ns);
+        }
+        records.marks.each_value(bin, |mark: Record<Mark>| {
+            ranks.entry(mark.rank).or_default().take(mark, context).map_err(fault(mark.line))?;
+            if context.rows >= spilled + BATCH_ROWS {
+                spilled = context.rows;
+                spill.append(std::mem::take(&mut context.bins))?;
+            }
+            Ok(())
+        })?;
+        for mut rank in ranks.into_values() {
+            rank.finish(context).map_err(fault(rank.line))?;
+        }
+    }
+    spill.append(std::mem::take(&mut context.bins))?;
+    table.rows = context.rows;
+    table.counters.extend(records.counters.iter().map(|(name, total)| (name.to_owned(), total)));
+    Ok(())
+}
