@@ -47,3 +47,6 @@ The records say that in 6 of 173 faults planted in real traces, no finding of `d
 `benches/planted.py` now checks it: in four other traces it is so for 2 of 204 faults, and for 4 in 0.3.0. Each of those stalls gains 0.1 to 0.2% of the run, and is too slight for a finding.
 
 **Tried, and undone.** Under 30% of scatter, 8 of 600 clean runs in `books.rs` name a rank. With `KNOWN_ERROR` at 1 none does, but a rank that is a tenth slower is then named in 300 of 600 runs, down from 472.
+
+**Seed 42002138** named a rank because clock repair had left two coupled models up to 1.7 ms apart, and the calls that were then moved cut five ranks' compute.
+One model always waited in a synchronous send, so its messages bounded the offset loosely. That send's end now bounds it from the other side.

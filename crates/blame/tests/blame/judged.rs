@@ -282,11 +282,18 @@ fn under_drift_a_slight_stall_does_not_explain_the_step_in_which_a_pipeline_fill
     assert!(fill.contains("as while a pipeline fills") && stall.starts_with("rank 3 "), "{why:?}");
 }
 
-/// In each a stall of all ranks once diluted a slow rank's level, whose mend then left it over the bound.
+/// In the first three a stall of all ranks once diluted a slow rank's level, whose mend then left it over the bound.
 #[test]
 fn no_cell_is_left_over_the_stated_bound() {
-    for_each_seed("30000712,20020147,20012295", |seed| {
+    for_each_seed("30000712,20020147,20012295,47000553,47000590", |seed| {
         let false_claims = diagnosed(&Mixed::draw(seed)).2;
         assert!(false_claims.is_empty(), "seed {seed}: {false_claims:?}");
     });
+}
+
+/// In the first, only synchronous sends tie the clocks of two models closely. In the second, most steps'
+/// medians round to one value.
+#[test]
+fn coupled_clocks_are_repaired_and_equal_medians_are_usual() {
+    assert_outcomes("42002138,42002529", |all| all.iter().all(|it| it.1 == Outcome::Right));
 }

@@ -137,6 +137,10 @@ impl<'a> Evidence<'a> {
                 [a, b] if a.rank != b.rank && is_source(a) != is_source(b) => {
                     let (send, receive) = if is_source(a) { (a, b) } else { (b, a) };
                     messages.push(Message::between(send, receive));
+                    // A synchronous send ends after its receive was posted, as if that had replied.
+                    if is_wrong && send.role == Role::SyncSend && receive.role == Role::Recv {
+                        messages.push(Message { call_ns: 0, ..Message::between(receive, send) });
+                    }
                 }
                 [_, _, ..] if same.iter().all(meets) => meetings.push(same),
                 [_, _, ..] if same.iter().all(may_meet) => loose.push(same),

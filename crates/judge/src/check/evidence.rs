@@ -107,7 +107,9 @@ impl Checker<'_> {
                 let medians: Vec<_> =
                     medians.map(|phase| subject.median(&self.cells, phase)).collect();
                 let run = medians.iter().filter(|it| it.most > 0);
-                let as_low = run.clone().filter(|it| it.least <= usual.most).count();
+                // Medians that round to the same 12 bits are equal.
+                let as_low =
+                    run.clone().filter(|it| it.least - it.least / 2000 <= usual.most).count();
                 self.hold(Claim::Reference, is_usual(as_low, run.count()), || {
                     format!("only {as_low} steps are as low as the usual one: {item}")
                 });
