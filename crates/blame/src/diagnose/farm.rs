@@ -108,7 +108,7 @@ pub(super) fn saving_without(
     let likeliest_ns = ends_ns[0];
     // Where a stall is left, the real farm's luck may stay with it.
     let has_stall = workers.iter().any(|worker| worker.stalled_ns > 0.);
-    let luck_ns = if has_stall { (end_ns - dealt_ns(&was, end_ns)).clamp(0., last_ns) } else { 0. };
+    let luck_ns = if has_stall { (end_ns - dealt_ns(&was, end_ns)).max(0.) } else { 0. };
     let errors_ns = [late_ns - likeliest_ns + luck_ns, likeliest_ns - early_ns];
     Some(Saving {
         workers: &farm.ranks,

@@ -85,7 +85,7 @@ impl<'a> Case<'a> {
 
     /// The least gain that is worth a line. A stall that shows in any plot of the steps needs less, and a
     /// loss that still lasts at the end goes by what it costs now.
-    fn least_ns(&self, Suspect { line, ranks, entries, .. }: &Suspect) -> i64 {
+    fn least_ns(&self, Suspect { line, ranks, entries, is_stretch, .. }: &Suspect) -> i64 {
         let (share_ns, slight_ns) = (self.judged_ns / LEAST_PARTS, self.judged_ns / SLIGHT_PARTS);
         let [first, last] = [*line.extent().start(), *line.extent().end()].map(Phase);
         let step_ns = self.table.peers_of(ranks[0]).step_ns;
@@ -98,7 +98,10 @@ impl<'a> Case<'a> {
                 (RARE_STEPS[1] * step_ns).max(slight_ns.min(LONG_STALL_NS))
             }
             ..FEWEST => (step_ns / 2).max(slight_ns.min(LONG_STALL_NS)),
-            steps if last.0 + 1 >= judged.0.min(end) && 8 * steps >= 7 * line.extent().count() => {
+            steps
+                if last.0 + 1 >= judged.0.min(end)
+                    && (*is_stretch || 8 * steps >= 7 * line.extent().count()) =>
+            {
                 let span_ns = self.run.summary.span_ns(&(first..=last));
                 (span_ns.end - span_ns.start) / LATE_PARTS
             }

@@ -7,7 +7,7 @@ use super::Case;
 use super::candidate::Candidate;
 use super::thresholds::OTHER_KIND;
 use crate::Result;
-use crate::answer::FindingKind;
+use crate::answer::TimeSpent;
 
 /// A finding is behind no more clauses than this, so that its flags stay short.
 const MOST_AHEAD: usize = 4;
@@ -61,7 +61,11 @@ impl Priced {
         // Scattered slow calls that a late rank hides would mostly go with it.
         let is_scattered =
             line.as_ref().is_some_and(|it| 3 * it.steps as usize <= 2 * it.extent().count());
-        if finding.kind == FindingKind::Communication && is_scattered {
+        let is_in_calls = finding
+            .evidence
+            .iter()
+            .any(|it| matches!(it.time, TimeSpent::Calls | TimeSpent::Transfers));
+        if is_in_calls && is_scattered {
             return finding.gain_ns.0 >= *least_ns;
         }
         let most_ns = finding.gain_range_ns.map_or(0, |[_, most]| most.0);

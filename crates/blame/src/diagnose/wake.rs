@@ -91,8 +91,11 @@ impl Case<'_> {
         let steps = self.plan.groups[self.plan.group_at(Phase(*line.extent().start()))].steps.len();
         let is_stretch =
             f64::from(line.steps) >= DENSE_SHARE * length && length < DENSE_SHARE * steps as f64;
-        let first = near(&line.spans[0].phases);
-        let is_set_off = awaited.iter().any(|it| first.contains(it.extent().start()));
+        let first = *line.extent().start();
+        let is_set_off = awaited.iter().any(|it| {
+            it.phases()[0].clone().count() < FEWEST
+                && it.extent().start().abs_diff(first) <= NEAR_STEPS
+        });
         if sums.is_of_few() && (is_set_off || !is_stretch && steps >= FEWEST) {
             return true;
         }
@@ -104,18 +107,27 @@ impl Case<'_> {
 
     /// Whether a few ranks lose time in calls in nearly every step, from the first to the last. Whichever
     /// rank comes last waits for transfers that the others overlap, so that is ordinary communication.
+    /// So are polls that end late now and then, all through the run.
     pub fn is_ordinary(&self, line: &Line) -> bool {
         let steps = self.plan.groups[self.plan.group_at(Phase(*line.extent().start()))].steps.len();
+        let is_dense = f64::from(line.steps) >= DENSE_SHARE * steps as f64;
         steps >= USUAL_PARTS
-            && f64::from(line.steps) >= DENSE_SHARE * steps as f64
             && line.extent().count() > steps - steps / USUAL_PARTS
-            && self.in_calls(&line.spans).is_of_few()
+            && if is_dense {
+                self.in_calls(&line.spans).is_of_few()
+            } else {
+                self.is_in_polls(&line.spans)
+            }
     }
 
     /// Whether a few ranks' calls lost less than a suspect did, and only then.
     pub fn is_wake_of(&self, calls: &Suspect, Suspect { line, ranks, .. }: &Suspect) -> bool {
         let is_then = match calls.ranks.binary_search(&ranks[0]) {
-            Ok(_) => calls.line.has_steps_of(line),
+            Ok(_) => {
+                let is_within = calls.line.shared_steps(line) == calls.line.steps;
+                let extent = Line::new(vec![Span { phases: calls.line.extent(), step_ns: 1 }]);
+                calls.line.has_steps_of(line) || is_within && extent.has_steps_of(line)
+            }
             Err(_) => {
                 calls.line.steps == 1 && line.steps == 1 && self.lost_during(line, &calls.line) > 0
             }

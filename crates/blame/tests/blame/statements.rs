@@ -342,3 +342,48 @@ fn a_slow_majority_and_its_twin_of_a_few_lighter_ranks_get_both_readings() {
     assert_near(finding.gain_ns.0, cost_ns, cost_ns / 20);
     assert!(["are slower", "have less work"].iter().all(|it| found.answer.contains(it)));
 }
+
+/// In steps 20 to 29, rank 1's message comes so long after it was sent, and the rank backs off between its
+/// polls. The rows do not show when in its last pause the message came.
+fn late_polls(flight_ns: i64) -> Diagnosis {
+    diagnosis(&Built::new(&Job::run(8, 60, |job| {
+        let request = u64::from(job.step);
+        let (flight_ns, mut pause_ns) =
+            if (20..30).contains(&job.step) { (flight_ns, 9 * US) } else { (2 * US, 0) };
+        job.work("work", &[]);
+        let sent_ns = job.now(0);
+        job.send(0, 1);
+        let poller = job.rank(1).irecv(0, request, sent_ns + 200);
+        while poller.now_ns() < sent_ns + flight_ns {
+            poller.test(&[], poller.now_ns() + 200).gap(pause_ns);
+            pause_ns *= 3;
+        }
+        poller.test(&[request], poller.now_ns() + 200);
+        job.allreduce();
+    })))
+}
+
+#[test]
+fn polls_that_end_late_and_their_twin_of_a_slower_link_get_both_readings() {
+    let found = late_polls(400 * US);
+    assert_eq!(found, late_polls(1_080 * US));
+    let late = found.findings.iter().find(|finding| finding.steps == [[20, 29]]).unwrap();
+    assert!(late.kind == FindingKind::Communication);
+    assert!(found.findings.iter().all(|finding| finding.ranks.is_empty()));
+    assert!(["slower network", "sleep between polls"].iter().all(|it| late.text.contains(it)));
+    assert_near(late.gain_ns.0, 10_900 * US, 200 * US);
+}
+
+#[test]
+fn slower_work_that_has_no_reference_and_its_twin_of_more_work_are_one_bottleneck() {
+    let job = |input_ms: f64, pace: f64| {
+        diagnosis(&lockstep([8, 30], |rank, _| {
+            let input = (rank == 0).then_some(("input", input_ms * pace));
+            input.into_iter().chain([("work", 10.)]).collect()
+        }))
+    };
+    let found = job(2., 1.25);
+    assert_eq!(found, job(2.5, 1.));
+    assert_eq!(kinds(&found), [FindingKind::Bottleneck]);
+    assert!(found.findings[0].ranks.iter().map(|rank| rank.0).eq([0]));
+}

@@ -49,7 +49,12 @@ impl Pieces {
     /// The lowest that the longest pieces stay for an eighth of the time, if there are enough to tell.
     pub fn usual_peak_ns(&self) -> Option<f64> {
         let peaks = Vec::from_iter(self.peaks_ns.iter().map(|&ns| ns as f64));
-        (self.amount.pieces >= MOST_RUNS as u64 / 2).then(|| usual_level(&peaks, 0.5))
+        (self.amount.pieces >= MOST_RUNS as u64 / 2).then(|| {
+            // Short pieces that come between long ones all along, as from a rank's own node, are no level.
+            let eighths = peaks.windows(peaks.len().div_ceil(USUAL_PARTS));
+            let highest = eighths.map(|eighth| eighth.iter().copied().fold(0., f64::max));
+            highest.fold(f64::MAX, f64::min).max(usual_level(&peaks, 0.5))
+        })
     }
 
     fn add(&mut self, ns: i64) {

@@ -76,10 +76,11 @@ pub(super) fn master(census: &Census) -> Option<RankId> {
 fn workers(census: &Census, master: RankId) -> Option<Vec<RankId>> {
     let workers =
         census.0.iter().filter(|(rank, profile)| **rank != master && profile.messages > 0);
-    // A rank with other work, such as an output server, has other numbers in any case.
+    // A rank with other work, such as an output server or another model, has other numbers in any case.
     let mut by_work = BTreeMap::<_, Vec<u64>>::new();
-    for (region, count) in workers.clone().map(|(_, profile)| profile.tasks()) {
-        by_work.entry(region).or_default().push(count);
+    for (_, profile) in workers.clone() {
+        let (region, count) = profile.tasks();
+        by_work.entry((region, profile.collectives)).or_default().push(count);
     }
     let tasks = by_work.into_values().max_by_key(Vec::len)?.into_iter();
     let usual = median(tasks.clone().map(|count| count as f64)) as u64;

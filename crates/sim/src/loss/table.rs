@@ -184,13 +184,12 @@ impl LossTable {
             let delayed = others
                 .filter(|rank| ratio(&paces, rank) - ratio(&self.paces, rank) > LEAST_SHARE / 2.);
             // The load reaches them one after another, where a fault comes to its ranks at once.
-            let peak = |rank: &RankId| {
-                self.delays_of(*rank)
-                    .iter()
-                    .max_by_key(|it| it.excess_ns)
-                    .map(|it| *it.phases.start())
+            let onset = |rank: &RankId| {
+                let mut delays = self.delays_of(*rank).iter();
+                let most_ns = delays.clone().map(Delay::step_ns).max()?;
+                delays.find(|it| 2 * it.step_ns() >= most_ns).map(|it| *it.phases.start())
             };
-            let all = delayed.map(|rank| (ratio(&paces, rank), peak(rank)));
+            let all = delayed.map(|rank| (ratio(&paces, rank), onset(rank)));
             all.sorted_by(|left, right| left.0.total_cmp(&right.0)).collect_vec()
         }));
         slow.retain(|rank| {

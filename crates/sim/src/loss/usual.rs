@@ -115,6 +115,19 @@ impl Series<'_> {
     }
 }
 
+/// Takes the median rise out of values that nearly always rise, so that it does not pass for scatter.
+fn without_drift(mut values: Vec<f64>) -> Vec<f64> {
+    let rises =
+        values.windows(2).map(|pair| pair[1] - pair[0]).sorted_by(f64::total_cmp).collect_vec();
+    if rises.len() > USUAL_PARTS && rises[rises.len() / USUAL_PARTS] > 0. {
+        let rise = rises[rises.len() / 2];
+        (0..)
+            .zip(values.iter_mut().rev())
+            .for_each(|(left, value)| *value += f64::from(left) * rise);
+    }
+    values
+}
+
 /// Compares each of a column's steps with the usual one. The ranks' own scatter may move their median by
 /// the share `of_median`.
 pub(super) fn compare(
@@ -131,7 +144,8 @@ pub(super) fn compare(
         _ => step.amount.piece_ns(),
     };
     let most_scatter = MOST_SCATTER.max(kind.least_share()).max(of_median);
-    series.scatter = scatter(&Vec::from_iter(steps.iter().map(piece_ns))).min(most_scatter);
+    series.scatter =
+        scatter(&without_drift(steps.iter().map(piece_ns).collect())).min(most_scatter);
     let base = series.usual_among(&Vec::from_iter(0..steps.len()));
     let mut usual = vec![base; steps.len()];
     let mut heavy = series.heavy(&usual);
