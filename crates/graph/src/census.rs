@@ -34,6 +34,8 @@ pub(crate) struct Channel {
     pub comm: u64,
     pub sends: u32,
     pub receives: u32,
+    /// The receives up to the last that a call waits for. Known once channels are listed.
+    pub awaited: u32,
     /// How many of the receives were freed.
     pub freed: u32,
     pub probed: bool,
@@ -119,7 +121,8 @@ impl Counts {
         let (sends, receives) = (channel.sends + side.sends, channel.receives + side.receives);
         let last_post_ns = [0, 1].map(|end| channel.last_post_ns[end].max(side.last_post_ns[end]));
         let (probed, freed) = (channel.probed | side.probed, channel.freed + side.freed);
-        *channel = Channel { sends, receives, freed, probed, last_post_ns, ..side };
+        let awaited = channel.awaited.max(side.awaited);
+        *channel = Channel { sends, receives, awaited, freed, probed, last_post_ns, ..side };
     }
 }
 

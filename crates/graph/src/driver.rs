@@ -11,7 +11,7 @@ use crate::clock::{self, Clock, Evidence};
 use crate::fit::{self, Sampling};
 use crate::habits::Library;
 use crate::health::{Findings, Tally};
-use crate::read::{Fates, Reading};
+use crate::read::{Fates, Reading, add_owed_sends};
 use crate::survey::{RankSurvey, sample_below};
 use crate::trim::Trim;
 use crate::{
@@ -23,6 +23,8 @@ use crate::{defects, plan, shards, steps, trim, windows};
 const SAMPLED_EVENTS: u64 = 1 << 16;
 /// The same to estimate clocks, for each rank and at least.
 const CLOCK_EVENTS: (u64, u64) = (64, 1 << 19);
+/// A rank that goes on to an owed send may wait on its way, for a send that another then owes.
+const OWING_ROUNDS: u32 = 4;
 const MARKS_PER_WINDOW: u64 = 64;
 /// Meetings are noted as if they were at least this many of a rank's calls apart.
 const MEETING_CALLS: u64 = 24;
@@ -272,6 +274,21 @@ async fn settle_reading(
         (findings.partial, is_stale) = (Some(trim::label(&survey)), false);
     }
     survey = list_uneven_channels(workers, &spec, survey, is_stale).await?;
+    for _ in (0..OWING_ROUNDS).filter(|_| is_running) {
+        let mut longer = spec.clone();
+        if !add_owed_sends(&survey, &mut longer.reading.owed) {
+            break;
+        }
+        let found = look(workers, &longer).await?;
+        let found = list_uneven_channels(workers, &longer, found, false).await?;
+        // A send whose record is lost never comes, and its rank would go on to its end.
+        let end_ns = |survey: &Survey| survey.ranks.iter().map(|rank| rank.end_ns).max();
+        let slack_ns = survey.ranks.iter().filter_map(|rank| rank.pace.median_ns()).max();
+        if end_ns(&found) > end_ns(&survey).map(|end_ns| end_ns + slack_ns.unwrap_or(0) / 2) {
+            break;
+        }
+        (spec, survey) = (longer, found);
+    }
     spec.reading.fates = Fates::of(&survey);
     if let Fates { settled: settled @ 1.., guessed, .. } = spec.reading.fates {
         findings.receives_inferred(settled, guessed);

@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::Fates;
+use super::owed::{self, OwedSends};
 use crate::BuildError;
 use crate::clock::Clock;
 use crate::habits::Library;
@@ -35,6 +36,8 @@ pub(crate) struct Reading {
     pub rule: Option<Rule>,
     /// By rank, or empty if all is kept.
     pub trims: Vec<Trim>,
+    /// By rank, the sends up to which it goes on beyond its trim.
+    pub owed: FxHashMap<u32, Vec<OwedSends>>,
     /// For channels whose sides differ in length, how many of their halves have partners.
     pub limits: FxHashMap<u64, u32>,
     pub fates: Fates,
@@ -69,6 +72,8 @@ pub(crate) struct Source<'a> {
     last_step: Option<Step>,
     /// How many of those that its trim counts have been read.
     collectives: u32,
+    /// What it still owes, once it has passed its trim.
+    owed: Option<Vec<OwedSends>>,
     ended: bool,
 }
 
@@ -86,6 +91,7 @@ impl<'a> Source<'a> {
             step,
             last_step: None,
             collectives: 0,
+            owed: None,
             ended: false,
         }
     }
@@ -113,6 +119,10 @@ impl<'a> Source<'a> {
         if let Some(labeller) = &mut self.labeller {
             labeller.label(body);
         }
+        if self.owed.is_some() {
+            self.end_before(0, body);
+            return self.set_clock(body).map(|()| true);
+        }
         self.check_steps(body)?;
         self.set_clock(body)?;
         if let Some(Trim::Time(until_ns)) = self.trim()
@@ -137,8 +147,10 @@ impl<'a> Source<'a> {
         self.reading.trims.get(self.rank.index()).copied()
     }
 
-    /// Leaves out the event at `index`, and all that follows.
+    /// Leaves out the event at `index`, and all that follows, but for what is owed.
     fn end_before(&mut self, index: usize, body: &mut ChunkBody) {
+        let all = || self.reading.owed.get(&self.rank.0).cloned().unwrap_or_default();
+        let Some(index) = owed::pay(self.owed.get_or_insert_with(all), body, index) else { return };
         self.ended = true;
         body.shape.truncate(index);
         body.step.truncate(index);

@@ -82,6 +82,8 @@ pub(super) struct Surveyor<'a> {
     open_requests: u64,
     /// For the channels that are listed, by whether the rank sends on them.
     last_posts_ns: FxHashMap<(u64, bool), i64>,
+    /// The same for [`Channel::awaited`].
+    awaited: FxHashMap<u64, u32>,
     samples: Samples,
     ends: Ends,
     follower: Follower,
@@ -106,6 +108,7 @@ impl<'a> Surveyor<'a> {
             next_mark,
             open_requests,
             last_posts_ns: FxHashMap::default(),
+            awaited: FxHashMap::default(),
             samples,
             ends: Ends::default(),
             follower: Follower::default(),
@@ -296,6 +299,9 @@ impl<'a> Surveyor<'a> {
         }
         if self.spec.census.lists(route.channel) {
             self.last_posts_ns.insert((route.channel, route.role.sends()), call.start_ns);
+            if route.role == Role::Recv && !half.detached {
+                self.awaited.insert(route.channel, half.number + 1);
+            }
         }
         if key <= self.spec.sample_below {
             self.samples.want(index);
@@ -324,7 +330,10 @@ impl<'a> Surveyor<'a> {
                     *peers.entry(route.peer).or_default() += posted;
                     Channel { from: rank, to: route.peer, sends: posted, ..side }
                 }
-                _ => Channel { from: route.peer, to: rank, receives: posted, ..side },
+                _ => {
+                    let awaited = self.awaited.get(&route.channel).copied().unwrap_or(0);
+                    Channel { from: route.peer, to: rank, receives: posted, awaited, ..side }
+                }
             };
             unreceived_probes += u64::from(probed);
             self.shared.counts.count(&self.spec.census, route.channel, side);

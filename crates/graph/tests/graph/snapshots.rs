@@ -2,7 +2,7 @@
 
 use ripplecast_graph::{MemoryGraph, Tuning, build_snapshot};
 use ripplecast_synth::{Pattern, Spec};
-use ripplecast_trace::{ChunkBody, ChunkSink, MemoryTrace, Nanos, RankId};
+use ripplecast_trace::{ChunkBody, ChunkSink, MemoryTrace, Nanos, RankId, Step, TraceBuilder};
 
 use crate::real::shared;
 use crate::replay::{as_recorded, build};
@@ -97,5 +97,31 @@ fn no_step_is_complete_while_a_rank_has_sent_nothing_or_is_in_its_first() {
         let open = arrived(&trace, |rank| if rank == 9 { percent } else { 80 });
         let error = build_snapshot(&open, Tuning::default()).unwrap_err().to_string();
         assert!(error.contains("rank 9 "), "{error}");
+    }
+}
+
+/// Rank 1 ends each step by waiting for what rank 0 sends in its next, or outside any step.
+fn fed_from_ahead(feeder_has_steps: bool) -> MemoryTrace {
+    const MS: i64 = 1_000_000;
+    let mut job = TraceBuilder::new(2);
+    for step in 1..=60 {
+        let end_ns = i64::from(step) * 10 * MS;
+        job.rank(0).step(if feeder_has_steps { step + 1 } else { Step::NONE.0 });
+        job.rank(0).compute_until(end_ns - 2000).send(1, end_ns + 3000);
+        job.rank(1).step(step).compute(MS).recv(0, end_ns);
+    }
+    job.finish()
+}
+
+#[test]
+fn a_wait_in_the_last_step_keeps_a_cause_that_lies_beyond_it() {
+    for feeder_has_steps in [true, false] {
+        let (trace, whole) = saved(&fed_from_ahead(feeder_has_steps));
+        for least in [30, 41, 52] {
+            let snapshot = build_snapshot(&arrived(&trace, lagging(least)), Tuning::default());
+            let what = format!("{feeder_has_steps} at {least}%");
+            let percent = assert_waits_are_linked(&snapshot.unwrap(), &whole, &what);
+            assert!(percent.abs_diff(least as i64) <= 8, "{what}: {percent}%");
+        }
     }
 }
