@@ -50,6 +50,7 @@ Each block was run once on code that had not seen it, and its misses were then m
 | 41004000 | 1,000 | 1 | 5 | 1 | 2 | Mostly jobs of 4 to 7 ranks: a false farm, a light rank that widened the spread, long steps that `stalls` left out |
 | 41005000, on the same code | 1,000 | 0 | 1 | 1 | 2 | Two ranks at 2.4% and 3.1% were not clear of each other's peers; a chain out of order |
 | 41006000 | 1,000 | 2 | 2 | 1 | 3 | A pipeline's drift; file calls under wrong clocks. 41006422 and 41006933 are left, see below |
+| 41007000 | 1,000 | 0 | 0 | 0 | 2 | |
 
 In three real traces and a generated ocean, 1 of 102 planted faults (seeds 41000..41025) left a hit step healthy, within its stated bound.
 
@@ -61,9 +62,10 @@ Two seeds are still scored as falsely healthy in their disguise, and the stateme
 - In 8300034, repairing drifting clocks takes up to 241 us off compute blocks, as the import warns. The stall of 4% is then within the stated scatter of 6%.
   The sentence used to leave that bound out.
 
-Four fresh seeds are scored as misses too, though the checker accepts every claim.
+Five fresh seeds are scored as misses too, though the checker accepts every claim.
 
 - In 41003505, a usual step beside a stall is said to wait for the heavier model. So it is without the stall.
 - In 41004565, found steps leave a rank without peers, and its periodic stall is "more work or a stall". `stalls` does not list it.
 - In 41006422, with only calls, a rank of three has no peers. It is 6% slower, within the stated scatter of 10%.
+- In 42002741, the last found step is healthy, and as long as without the fault. The loss falls after it.
 - In 41006933, found steps put 7 of a drifting model's 17 ranks with the other model. Those 7 are named, where the judge wants most of the 17.

@@ -40,7 +40,9 @@ impl Rhythm {
             .zip(catching_up(&values))
             .filter(|&(&ns, is_hurried)| ns > 0 && !is_hurried);
         let paced = Vec::from_iter(paced.map(|(&ns, _)| ns as f64));
-        let reach = (DEVIATIONS * quiet_scatter(&paced)).min(1.);
+        // The first step is unlike the others, and would hide a short run's trend.
+        let reach =
+            (DEVIATIONS * quiet_scatter(&paced[usize::from(paced.len() > FEWEST)..])).min(1.);
         // The lowest eighth of a normal distribution lies over a deviation below its middle.
         let usual_ns = usual_level(&paced, (1.5 * reach).max(LEAST_SHARE)) as i64;
         // The first step's path may hold a pipeline's fill.
@@ -96,9 +98,9 @@ fn catching_up(values: &[i64]) -> Vec<bool> {
         hurried
     };
     let mut marks = Vec::from_iter(values.iter().map(mark));
-    // The first step may hold a pipeline's fill, which no later step makes up for.
+    // The first step may hold a pipeline's fill or start-up, which no later step makes up for.
     let after_first = marks.iter().skip(1).take_while(|&&mark| mark).count();
-    if after_first >= USUAL_PARTS {
+    if after_first >= USUAL_PARTS || after_first > 0 && 4 * values[1] > 3 * middle_ns {
         marks[..=after_first].fill(false);
     }
     marks

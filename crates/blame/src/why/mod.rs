@@ -176,7 +176,13 @@ impl<'a> Search<'a> {
             Some(phase) => {
                 self.against_usual((phase, Some(&Target::step(self.run, phase))), origin)?
             }
-            None => self.booked(&self.ledger, origin).into_iter().map(|(_, cause)| cause).collect(),
+            None => {
+                let on_path = self.booked(&self.ledger, origin);
+                let sum_ns = on_path.iter().map(|(_, cause)| cause.excess_ns.0).sum::<i64>();
+                let is_earlier = sum_ns < self.bounds.notable_ns && !self.net.shares.is_empty();
+                let booked = if is_earlier { self.booked(&self.net, origin) } else { on_path };
+                booked.into_iter().map(|(_, cause)| cause).collect()
+            }
         };
         causes.truncate(MOST_CAUSES);
         Ok(causes)
@@ -312,11 +318,16 @@ impl<'a> Search<'a> {
             matches!(cause.kind, CauseKind::SeveralDelays | CauseKind::ManySmallDelays)
         };
         let sum_ns = |causes: &[Cause]| causes.iter().map(|cause| cause.excess_ns.0).sum::<i64>();
-        // Most ranks lost time in this step, though its last rank may have lost less.
+        // Most ranks lost time in this step, or its path and its length agree that it did.
         let slowdowns = self.table.slowdowns_in(self.target.phase).filter(|it| it.ranks > 1);
-        let is_slowed = self.target.wait.is_none()
-            && slowdowns.map(|it| it.excess_ns).sum::<i64>() >= self.bounds.notable_ns
-            && !causes.iter().all(is_delay);
+        let on_path_ns =
+            causes.iter().filter(|it| !is_delay(it)).map(|it| it.excess_ns.0).sum::<i64>();
+        let slowed_ns = slowdowns
+            .map(|it| it.excess_ns)
+            .sum::<i64>()
+            .max(on_path_ns.min(self.target.excess_ns()));
+        let is_slowed =
+            self.target.wait.is_none() && on_path_ns > 0 && slowed_ns >= self.bounds.notable_ns;
         if !is_long {
             // What a delay adds to a step of usual length may be hidden by something else.
             let gained_ns: i64 = self.priced.iter().map(|finding| finding.gain_ns.max(0)).sum();
@@ -337,7 +348,9 @@ impl<'a> Search<'a> {
         }
         let (lost_ns, slow_ns) =
             (sum_ns(&causes), slow.first().map_or(0, |cause| cause.excess_ns.0));
-        let has_loss = causes.iter().any(|cause| causes::is_loss(cause.kind));
+        let is_scatter =
+            |it: &Cause| it.kind == CauseKind::ManySmallDelays && it.evidence.is_empty();
+        let has_loss = causes.iter().any(|cause| causes::is_loss(cause.kind) && !is_scatter(cause));
         if slow_ns > 0
             && (!is_long && lost_ns < self.bounds.notable_ns.max(2 * slow_ns)
                 || !has_loss && lost_ns < slow_ns)

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use ripplecast_blame::answer::CauseKind;
+use ripplecast_blame::answer::{CauseKind, Verdict};
 use ripplecast_judge::{Answers, Case, Checker, Counts, FalseClaim, Mark, Marked, Mixed, Outcome};
 use ripplecast_judge::{Price, Report, Size, examine, trial};
 use serde_json::{Value, json};
@@ -37,11 +37,11 @@ const MISSED_BY_REPLAY_ALONE: &str = "\
     8200149,8200338,8200343,8300128,8300145,8300166,8300268,9000598,9000920,9002873,41000006,\
     41000033,41000035,41000066,41001323,41002278,41002312,41002693,41002696,41003087,\
     41003287,41003514,41003641,41004146,41004315,41004470,41004534,41004556,\
-    41004607,41005768,41005813,42001799,41006061";
+    41004607,41005768,41005813,42001799,41006061,42002090,42002742";
 /// These were once missed too, and now end in "cannot tell".
 const UNDECIDED: &str = "\
     517,25778,2000006,2000583,2002402,2002956,2003898,2006770,2007346,2008747,2012466,2014080,\
-    2200137,3002351,41006402";
+    2200137,3002351,41006402,42002125";
 
 /// What the judge says of a seed's trace as it is, and in its disguise.
 pub fn reports(seed: u64, case: &Case) -> [Report; 2] {
@@ -180,7 +180,7 @@ fn delays_that_a_replay_of_the_step_does_not_show_are_named() {
 /// second, repairing the clocks takes up to 241 us off compute blocks, which widens their scatter.
 /// In the third, a rank without peers is 6% slower, which is at most so much of a step.
 #[test]
-fn a_stall_in_a_healthy_step_lies_within_the_bounds_that_the_answer_states() {
+fn a_stall_that_is_not_named_lies_within_the_bounds_that_the_answer_states() {
     for (seed, step, stall_ns) in
         [(2101925, 12, 160_078), (8300034, 3, 244_134), (41006422, 4, 210_000)]
     {
@@ -191,7 +191,7 @@ fn a_stall_in_a_healthy_step_lies_within_the_bounds_that_the_answer_states() {
         let why = InMemory::new(&trial::disguised(seed, &case, &plain).0).why(step, None).unwrap();
         let figure = |field: &str| why[field].as_f64().unwrap();
         let unseen_ns = figure("least_gain_ns").max(figure("scatter_share") * figure("usual_ns"));
-        assert_eq!(why["verdict"], "healthy");
+        assert!(why["origin"].is_null(), "{why}");
         assert!(
             figure("excess_ns") < figure("bound_ns") && f64::from(stall_ns) < unseen_ns,
             "{why}"
@@ -221,6 +221,20 @@ fn where_found_steps_split_a_drifting_model_only_its_ranks_are_named() {
     let origin = Built::new(&table.import().unwrap()).why(19).origin.unwrap();
     let mut named = origin.companion_ranks.iter().chain([&origin.rank]);
     assert!(named.all(|rank| truth.culprits.contains(&rank.0)), "{origin:?}");
+}
+
+/// The other model's last coupling comes after the last found step, so that step does not pay for it.
+#[test]
+fn a_healthy_found_step_beside_a_drifting_model_is_as_long_as_without_the_drift() {
+    let (seed, case) = (42002741, Case::simulated(42002741));
+    let [with, without] = [&case.disturbed, &case.undisturbed].map(|run| {
+        let mut table = run.table.clone();
+        trial::disguise_of(seed).apply(seed, &mut table, &mut case.truth(false));
+        Built::new(&table.import().unwrap())
+    });
+    let why = with.why(36);
+    assert_near(why.duration_ns.0, without.why(36).duration_ns.0, why.least_gain_ns.0);
+    assert_ne!(with.why(34).verdict, Verdict::Healthy);
 }
 
 /// The judge counts it as a wrong rank in the step after a stall. The job without the stall is its twin.
