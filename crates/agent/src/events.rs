@@ -8,6 +8,7 @@ use ripplecast_trace::{
     WriteError,
 };
 
+use crate::listing::Listing;
 use crate::lost::Lost;
 
 /// Where a rank's chunks go.
@@ -31,6 +32,7 @@ fn longer(one: Freeze, other: Freeze) -> Freeze {
 
 pub struct Events<'a> {
     pub writer: RankWriter,
+    pub listing: Listing,
     sink: &'a dyn Store,
     /// Readings that no event has taken yet, in order of time.
     lost: VecDeque<Lost>,
@@ -40,7 +42,7 @@ pub struct Events<'a> {
 
 impl<'a> Events<'a> {
     pub fn new(writer: RankWriter, sink: &'a dyn Store) -> Self {
-        Self { writer, sink, lost: VecDeque::new(), run_of_polls: None }
+        Self { writer, listing: Listing::new(), sink, lost: VecDeque::new(), run_of_polls: None }
     }
 
     /// Notes time that was lost in the event that reaches `lost.at`.
@@ -93,6 +95,7 @@ impl<'a> Events<'a> {
 impl Output for Events<'_> {
     #[inline]
     fn write(&mut self, event: Event<'_>) -> Result<(), WriteError> {
+        self.listing.note(&event, &mut self.writer);
         let has_losses = self.lost.front().is_some_and(|lost| lost.at <= event.end)
             || self.run_of_polls.is_some_and(|longest| longest.is_some());
         if has_losses {
@@ -104,6 +107,11 @@ impl Output for Events<'_> {
             _ => None,
         };
         self.writer.push(event, self.sink)
+    }
+
+    #[inline]
+    fn locate(&mut self, stack: u32) {
+        self.listing.stack = stack;
     }
 
     fn reserve(&mut self, step: Step, at: Nanos) -> Result<Reserved, WriteError> {

@@ -10,6 +10,7 @@ use crate::calls::Calls;
 use crate::events::Store;
 use crate::lost::Lost;
 use crate::sites::Sites;
+use crate::stacks::RawFrame;
 use crate::timeline::Timeline;
 use crate::watch::Watch;
 use crate::wire::{Usage, VERSION, mark, record, verb};
@@ -132,6 +133,8 @@ pub struct Rank<'a> {
     process: u32,
     pub calls: Calls,
     pub sites: Sites,
+    /// The agent's numbers for the library's stacks.
+    stacks: Vec<u32>,
     main_thread: u32,
     /// How long the threads that the rank's line follows have slept.
     asleep_ns: u64,
@@ -149,6 +152,7 @@ impl<'a> Rank<'a> {
             process: hello.process,
             calls: Calls::new(hello),
             sites: Sites::default(),
+            stacks: Vec::new(),
             main_thread: hello.main_thread,
             asleep_ns: 0,
             watch: Watch::new(hello.process, hello.main_thread),
@@ -176,14 +180,23 @@ impl<'a> Rank<'a> {
         }
     }
 
-    fn call(&mut self, thread: u32, site: u32, call: Call) -> Result<(), Error> {
+    fn stack(&self, number: u16) -> Option<u32> {
+        self.stacks.get(usize::from(number).checked_sub(1)?).copied()
+    }
+
+    fn call(&mut self, thread: u32, (site, stack): (u32, u16), call: Call) -> Result<(), Error> {
+        let stack = self.stack(stack);
         let (line, site) = (&mut self.timeline.line, self.sites.get(site).ok_or(Error::Damaged)?);
         let Call { start, end, .. } = call;
         if call.verb == verb::FLUSH {
             line.output.writer.count(TRACER_TIME, (end - start).0.max(0) as u64 / 1000);
         }
         let op = self.calls.translate(line, site, &call, thread != self.main_thread);
-        Ok(line.call(ripplecast_timeline::Call { thread, op, site: site.regions, start, end })?)
+        let site = ripplecast_timeline::Site {
+            stack: stack.unwrap_or(site.regions.stack),
+            ..site.regions
+        };
+        Ok(line.call(ripplecast_timeline::Call { thread, op, site, start, end })?)
     }
 
     /// Takes how a thread spent the time until `at`.
@@ -213,12 +226,16 @@ impl<'a> Rank<'a> {
             (record::CALL, &[how, start, end, handle, ref parts @ ..]) => {
                 let (verb, mode, parts) = (how as u8, (how >> 8) as u8, parts.as_chunks().0);
                 let call = Call { verb, mode, start: time(start), end: time(end), handle, parts };
-                self.call((how >> 32) as u32, record.aux, call)?;
+                self.call((how >> 32) as u32, (record.aux, (how >> 16) as u16), call)?;
             }
             (record::SITE, &[offset, ref names @ ..]) => {
                 let names = text(names);
                 let (call, file) = names.split_once('\n').ok_or(Error::Damaged)?;
-                sites.add(call, file, offset, timeline.writer());
+                sites.add(call, file, offset, &mut timeline.line.output);
+            }
+            (record::STACK, words) => {
+                let frames = text(words).lines().map_while(RawFrame::parse).collect();
+                self.stacks.push(timeline.line.output.listing.stacks.add(frames));
             }
             (record::COMM, &[handle, parent, tag, ref ranks @ ..]) => {
                 let groups = ranks.split_at_checked(record.aux as usize).ok_or(Error::Damaged)?;
@@ -241,7 +258,8 @@ impl<'a> Rank<'a> {
                 timeline.line.begin(time(start));
             }
             (record::MARK, &[at, number, ref name @ ..]) => {
-                timeline.mark(time(at))?;
+                let (stack, timeline) = (self.stack((number >> 32) as u16), &mut self.timeline);
+                timeline.mark(time(at), stack.unwrap_or(0))?;
                 match record.aux {
                     mark::NEXT_STEP => timeline.begin_step(None),
                     mark::STEP => timeline.begin_step(Some(number as i32)),
@@ -256,7 +274,7 @@ impl<'a> Rank<'a> {
                 *ended = true;
             }
             (record::END, &[at]) => {
-                let site = sites.add("MPI_Finalize", "", 0, timeline.writer()).regions;
+                let site = sites.add("MPI_Finalize", "", 0, &mut timeline.line.output).regions;
                 let (thread, op, start) = (self.main_thread, Op::Other, time(at));
                 timeline.line.call(ripplecast_timeline::Call {
                     thread,
@@ -292,14 +310,14 @@ mod tests {
         #[test]
         fn any_records_give_an_error_or_chunks_that_decode(
             input in prop::collection::vec(
-                (prop_oneof![4 => Just(record::CALL), 1 => 0u8..12], 0u32..2, prop::collection::vec(word(), 0..14)),
+                (prop_oneof![4 => Just(record::CALL), 1 => 0u8..15], 0u32..2, prop::collection::vec(word(), 0..14)),
                 0..60,
             ),
         ) {
             let trace = MemoryTrace::default();
             let hello = Hello { rank: RankId(1), ranks: 3, start: Nanos(0), world: 0, own: 1, process: 0, main_thread: 0, mpi: String::new() };
             let mut rank = Rank::new(&hello, "host", &trace);
-            rank.sites.add("MPI_Send", "", 0, rank.timeline.writer());
+            rank.sites.add("MPI_Send", "", 0, &mut rank.timeline.line.output);
             for (kind, aux, words) in &input {
                 let result = rank.take(&Record { kind: *kind, aux: *aux, words });
                 prop_assert!(matches!(result, Ok(()) | Err(Error::Damaged)), "{result:?}");

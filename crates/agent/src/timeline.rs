@@ -49,8 +49,8 @@ impl<'a> Timeline<'a> {
     }
 
     /// Comes before a change of region or step. A mark does not name its thread.
-    pub fn mark(&mut self, time: Nanos) -> Result<(), WriteError> {
-        self.line.mark(self.line.leader(), time)
+    pub fn mark(&mut self, time: Nanos, stack: u32) -> Result<(), WriteError> {
+        self.line.mark_with_stack(self.line.leader(), time, stack)
     }
 
     /// Without a number, steps count from 1. Those below 0 come before the trace's first step.
@@ -112,7 +112,7 @@ impl<'a> Timeline<'a> {
 
     /// Saves all of a rank that was cut off. A last instant shows which step it had got to.
     pub fn abandon(mut self) -> Result<(), WriteError> {
-        self.mark(self.line.now() + Nanos(1))?;
+        self.mark(self.line.now() + Nanos(1), 0)?;
         self.line.finish()?.flush()
     }
 

@@ -7,6 +7,7 @@
 mod absence;
 mod account;
 mod bounds;
+mod call_paths;
 mod diagnose;
 mod evidence;
 mod for_diff;

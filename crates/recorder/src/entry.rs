@@ -14,9 +14,10 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use crate::clock::Clock;
 use crate::handover::{self, Side};
 use crate::mpi::{Handle, Mpi};
+use crate::stack::Stacks;
 use crate::table::Family;
 use crate::usage::Meter;
-use crate::wire::{Slot, mode, record, verb};
+use crate::wire::{LONG_EVENT_NS, Slot, mode, record, verb};
 use crate::{collectives, communicators, linker, point, session, stubs, sys, world};
 
 type Word = usize;
@@ -144,6 +145,9 @@ pub struct Scratch {
     /// Known from the first reading of the meter.
     thread: u32,
     pub slot: Option<&'static Slot>,
+    stacks: Stacks,
+    /// When its last call ended.
+    left_ns: u64,
     record: Vec<u64>,
     pub requests: Vec<Handle>,
     statuses: Vec<[u64; 4]>,
@@ -184,6 +188,8 @@ thread_local! {
             meter: Meter::new(),
             thread: 0,
             slot: None,
+            stacks: Stacks::new(),
+            left_ns: 0,
             record: Vec::new(),
             requests: Vec::new(),
             statuses: Vec::new(),
@@ -258,8 +264,17 @@ unsafe extern "C-unwind" fn dispatch(entry: &'static Entry, arguments: Arguments
         let scratch = &mut *thread.scratch.get();
         scratch.record.clear();
         scratch.record.extend([0; 5]);
-        let mut call =
-            Call { entry, mpi, caller, site: 0, arguments, scratch, code: 0, failed: false };
+        let mut call = Call {
+            entry,
+            mpi,
+            caller,
+            site: 0,
+            stack: 0,
+            arguments,
+            scratch,
+            code: 0,
+            failed: false,
+        };
         call.record();
         call.code
     }
@@ -293,6 +308,8 @@ pub struct Call<'a> {
     caller: Word,
     /// Known once the call is about to be made.
     pub site: u32,
+    /// Known once it has returned, if it ends a long event.
+    stack: u16,
     pub arguments: Arguments,
     pub scratch: &'a mut Scratch,
     code: c_int,
@@ -329,7 +346,8 @@ impl Call<'_> {
                 }
                 Family::Pcontrol => {
                     let now_ns = self.scratch.start_ns();
-                    self.code = session::pcontrol(self.entry, &self.arguments, now_ns);
+                    self.leave(now_ns);
+                    self.code = session::pcontrol(self.entry, &self.arguments, now_ns, self.stack);
                 }
                 Family::Finalize => {
                     let now_ns = self.scratch.start_ns();
@@ -366,9 +384,20 @@ impl Call<'_> {
             end_ns = self.scratch.read_meter(end_ns)[0];
         }
         self.scratch.record[3] = end_ns;
+        self.leave(end_ns);
         unsafe { world::settle(self.mpi) };
         self.failed = self.code != 0 && !self.mpi.is_truncation(self.code);
         !self.failed
+    }
+
+    /// Notes the call's end, and looks its stack up if the last call's end was long ago.
+    #[inline(always)]
+    fn leave(&mut self, end_ns: u64) {
+        let length_ns = end_ns.wrapping_sub(std::mem::replace(&mut self.scratch.left_ns, end_ns));
+        if length_ns >= LONG_EVENT_NS {
+            self.stack =
+                self.scratch.stacks.number(self.caller, self.arguments.0 as usize, length_ns);
+        }
     }
 
     /// Records a call that waits for nothing as an instant, and then makes it.
@@ -376,6 +405,7 @@ impl Call<'_> {
         self.site = session::site(self.entry, self.caller);
         let now_ns = self.scratch.start_ns();
         self.scratch.record[2..4].fill(now_ns);
+        self.leave(now_ns);
         self.emit(verb, mode::BLOCKING, 0);
         self.code = unsafe { self.entry.call(&self.arguments) };
     }
@@ -475,7 +505,10 @@ impl Call<'_> {
         let (verb, mode) = if self.failed { (verb::FAILED, 0) } else { (verb, mode) };
         let words = &mut self.scratch.record;
         words[0] = session::header(record::CALL, words.len() - 1, 0);
-        words[1] = u64::from(self.scratch.thread) << 32 | u64::from(mode) << 8 | u64::from(verb);
+        words[1] = u64::from(self.scratch.thread) << 32
+            | u64::from(self.stack) << 16
+            | u64::from(mode) << 8
+            | u64::from(verb);
         words[4] = handle;
         let idle = words.len() == 5 && matches!(verb, verb::TEST | verb::PROBE);
         session::call(self.site, words, idle);

@@ -91,7 +91,7 @@ pub fn variable(name: &CStr) -> usize {
     }
 }
 
-fn ask(scope: isize, name: &CStr) -> usize {
+pub fn ask(scope: isize, name: &CStr) -> usize {
     // SAFETY: the name ends in NUL. A failure's message is not left for the program to find.
     unsafe { (dlsym(scope, name.as_ptr()), dlerror()).0 }
 }

@@ -19,6 +19,9 @@ use crate::{handover, linker, stubs, sys};
 /// Polls that find nothing are one event while they follow each other this closely.
 const POLL_GAP_NS: u64 = 500;
 
+/// Calls with further stacks, as in a deep recursion, have only their own site.
+pub const MOST_STACKS: usize = 4096;
+
 static MPI: OnceLock<Mpi> = OnceLock::new();
 static RECORDING: AtomicBool = AtomicBool::new(false);
 static SESSION: BiasedLock<Option<Session>> = BiasedLock::new(None);
@@ -34,6 +37,8 @@ struct Session {
     threads: usize,
     /// Numbers by (caller, entry).
     sites: HashMap<(usize, usize), u32, BuildHasherDefault<AddressHasher>>,
+    /// Numbers by their text.
+    stacks: HashMap<String, u16>,
     /// A run of polls that may yet grow.
     polls: Option<[u64; 5]>,
     /// Whether the main thread's last call was a poll that found nothing.
@@ -167,6 +172,22 @@ fn first_site(entry: &Entry, key: (usize, usize)) -> u32 {
     site
 }
 
+/// The number of a stack, or 0 if there are too many.
+pub fn stack(text: String) -> u16 {
+    let mut number = 0;
+    with(|session| {
+        number = session.stacks.get(&text).copied().unwrap_or(0);
+        if number != 0 || session.stacks.len() == MOST_STACKS {
+            return true;
+        }
+        number = session.stacks.len() as u16 + 1;
+        let words = compose(record::STACK, 0, &[], text.as_bytes());
+        session.stacks.insert(text, number);
+        session.write(&words)
+    });
+    number
+}
+
 /// Writes a call's record. An `idle` one is a poll that found nothing.
 #[inline]
 pub fn call(site: u32, words: &mut [u64], idle: bool) {
@@ -268,6 +289,7 @@ unsafe fn begin(link: Link, start_ns: impl FnOnce() -> u64) -> Result<(), String
         main_thread,
         threads: 0,
         sites: HashMap::default(),
+        stacks: HashMap::new(),
         polls: None,
         is_polling: false,
     };
@@ -293,7 +315,7 @@ pub unsafe fn finalize(entry: &Entry, arguments: &Arguments, now_ns: u64) -> c_i
     code
 }
 
-pub unsafe fn pcontrol(entry: &Entry, arguments: &Arguments, now_ns: u64) -> c_int {
+pub unsafe fn pcontrol(entry: &Entry, arguments: &Arguments, now_ns: u64, stack: u16) -> c_int {
     let (level, value) = (arguments[0] as u32, arguments[1]);
     if (mark::NEXT_STEP..=mark::LEAVE).contains(&level) {
         let name = match level {
@@ -301,7 +323,12 @@ pub unsafe fn pcontrol(entry: &Entry, arguments: &Arguments, now_ns: u64) -> c_i
             _ => &[],
         };
         let name = &name[..name.len().min(200)];
-        let words = compose(record::MARK, level, &[now_ns, (value as u32).into()], name);
+        let words = compose(
+            record::MARK,
+            level,
+            &[now_ns, u64::from(stack) << 32 | u64::from(value as u32)],
+            name,
+        );
         with(|session| session.write(&words));
         return 0;
     }

@@ -4,7 +4,7 @@
 
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 
-pub const VERSION: u64 = 5;
+pub const VERSION: u64 = 6;
 /// 4 MiB, or about 65,000 calls.
 pub const RING_WORDS: usize = 1 << 19;
 /// About 500 calls. An agent gets through fewer than this too quickly for a rank to notice.
@@ -81,7 +81,7 @@ pub mod record {
     pub const HELLO: u8 = 1;
     /// `aux` numbers the site. Its offset in its file, then "call\nfile" as text.
     pub const SITE: u8 = 2;
-    /// `aux` is the site. Verb and mode under the thread, start, end, a request or message handle,
+    /// `aux` is the site. Verb, mode and stack under the thread, start, end, a request or message handle,
     /// then parts.
     pub const CALL: u8 = 3;
     /// `aux` is the local group's size, or 0 for a copy of the parent. Handle, parent, the tag of
@@ -89,7 +89,7 @@ pub mod record {
     pub const COMM: u8 = 4;
     /// A handle.
     pub const COMM_FREE: u8 = 5;
-    /// `aux` is a level of [`super::mark`]. The time, a number, and a name as text.
+    /// `aux` is a level of [`super::mark`]. The time, a number under the stack, and a name as text.
     pub const MARK: u8 = 6;
     /// The time of `MPI_Finalize`.
     pub const END: u8 = 7;
@@ -104,10 +104,15 @@ pub mod record {
     pub const WORLD: u8 = 11;
     /// The handle of a communicator on which a collective was made whose parts do not name it.
     pub const JOINED: u8 = 12;
+    /// The next stack, counting from 1, as text. Each line is a frame: its offset or Python's line,
+    /// Python's function, and its file, with tabs between.
+    pub const STACK: u8 = 13;
 }
 
 /// The least time between two readings of a thread's usage.
 pub const READ_EVERY_NS: u64 = 2_000_000;
+/// A call has its whole stack if it takes this long, or the compute before it does.
+pub const LONG_EVENT_NS: u64 = 500_000;
 /// Less time than this off the processor is not worth a record.
 pub const LEAST_LOST_NS: u64 = 1_000_000;
 /// A stretch this long has a record in any case: the thread may have spun for one that waited for a disk.

@@ -213,6 +213,7 @@ impl<O: Output> Timeline<O> {
         self.note_receives(early.posts, early.at);
         if !is_background {
             self.end_polls(Some(thread).filter(|&it| it == self.threads.main), start)?;
+            self.output.locate(site.stack);
             self.compute_until(start, or(region, site.before), step)?;
         }
         let mut op = None;
@@ -309,6 +310,7 @@ impl<O: Output> Timeline<O> {
     #[inline]
     fn write_whole(&mut self, held: &Held) -> Result<(), WriteError> {
         if held.call.op == Op::Compute {
+            self.output.locate(held.call.site.stack);
             return self.compute_until(held.call.start, held.region, held.step);
         }
         self.parts.clear();
@@ -322,6 +324,7 @@ impl<O: Output> Timeline<O> {
     #[inline]
     pub(crate) fn write_call(&mut self, held: &Held, op: Op, end: Nanos) -> Result<(), WriteError> {
         let Held { call, region, step, .. } = *held;
+        self.output.locate(call.site.stack);
         self.compute_until(call.start, or(region, call.site.before), step)?;
         let (start, region) = (self.written, or(region, call.site.region));
         self.written = start.max(end);

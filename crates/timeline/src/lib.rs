@@ -53,6 +53,8 @@ pub mod counter {
 /// Where a rank's events go.
 pub trait Output {
     fn write(&mut self, event: Event<'_>) -> Result<(), WriteError>;
+    /// Says that the next events end at, or are, a call with this [stack](Site::stack).
+    fn locate(&mut self, _stack: u32) {}
     /// Keeps a place for the posts of a call that has not ended.
     fn reserve(&mut self, step: Step, at: Nanos) -> Result<Reserved, WriteError>;
     fn fill(&mut self, place: Reserved, posts: &[Part]) -> Result<(), WriteError>;
@@ -64,10 +66,12 @@ pub trait Output {
 pub struct Site {
     pub region: RegionKey,
     pub before: RegionKey,
+    /// The source's own number for the call's stack, or 0.
+    pub stack: u32,
 }
 
 impl Site {
-    pub const NONE: Self = Self { region: RegionKey::NONE, before: RegionKey::NONE };
+    pub const NONE: Self = Self { region: RegionKey::NONE, before: RegionKey::NONE, stack: 0 };
 }
 
 /// One MPI call, or a flush of the tracer's buffer.
@@ -258,8 +262,18 @@ impl<O: Output> Timeline<O> {
     /// Says that `thread` was computing at `time`, when the region or the step changed.
     #[inline]
     pub fn mark(&mut self, thread: Thread, time: Nanos) -> Result<(), WriteError> {
+        self.mark_with_stack(thread, time, 0)
+    }
+
+    #[inline]
+    pub fn mark_with_stack(
+        &mut self,
+        thread: Thread,
+        time: Nanos,
+        stack: u32,
+    ) -> Result<(), WriteError> {
         self.last_end = self.last_end.max(time);
-        let (site, end) = (Site::NONE, self.last_end);
+        let (site, end) = (Site { stack, ..Site::NONE }, self.last_end);
         self.hold(self.describe(Call { thread, op: Op::Compute, site, start: time, end }))
     }
 

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::open::OpenChunk;
 use crate::{
-    DecodeError, Event, MAX_CHUNK_EVENTS, MAX_TIME, Nanos, RankId, RankReport, Shape, Step, codec,
+    CallPath, DecodeError, Event, MAX_CHUNK_EVENTS, MAX_TIME, Nanos, RankId, RankReport, Shape,
+    Step, codec,
 };
 
 /// The BLAKE3 hash of a chunk's bytes, or of a rank's chunk hashes in order, cut to 128 bits.
@@ -99,6 +100,9 @@ pub struct Notes {
     /// What the rank was doing when the chunk was saved. The codec writes it ahead of the rest.
     #[serde(skip)]
     pub report: Option<Box<RankReport>>,
+    /// For some events, by ascending index. The codec writes these ahead too.
+    #[serde(skip)]
+    pub paths: Vec<(u32, CallPath)>,
 }
 
 /// A decoded chunk, in columns of one entry per event.

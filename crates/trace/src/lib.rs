@@ -14,6 +14,7 @@ mod function;
 mod ids;
 mod mpi;
 mod open;
+mod paths;
 mod report;
 mod requests;
 pub mod setup;
@@ -31,6 +32,7 @@ pub use event::{Collective, Event, OffCpu, Op, Part, PartKind, Shape, Unmodelled
 pub use function::Function;
 pub use ids::{CommId, MAX_RANKS, Nanos, NodeId, RankId, RegionKey, ServerId, Step};
 pub use mpi::{MpiCall, Quirk};
+pub use paths::{CallPath, CallSite};
 pub use report::{Counter, Doing, Entered, Need, RankReport};
 pub use requests::RequestNumbers;
 pub use share::{BadPart, TracePart};

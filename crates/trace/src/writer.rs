@@ -8,8 +8,8 @@ use rustc_hash::FxHashSet;
 
 use crate::open::OpenChunk;
 use crate::{
-    Chunk, ChunkHash, ChunkSink, ClockSample, Event, MAX_TIME, Nanos, Notes, OffCpu, Op, Part,
-    PartKind, RankDeclaration, RankHasher, RankId, RankReport, RegionKey, SinkError, Step,
+    CallPath, Chunk, ChunkHash, ChunkSink, ClockSample, Event, MAX_TIME, Nanos, Notes, OffCpu, Op,
+    Part, PartKind, RankDeclaration, RankHasher, RankId, RankReport, RegionKey, SinkError, Step,
 };
 
 const CHUNK_EVENTS: usize = 8192;
@@ -110,6 +110,25 @@ impl RankWriter {
     /// Goes with the next chunk, in place of any earlier one.
     pub fn report(&mut self, report: RankReport) {
         self.notes.report = Some(Box::new(report));
+    }
+
+    /// How many chunks have ended.
+    pub fn chunks(&self) -> u32 {
+        self.chunks
+    }
+
+    /// The numbers of the events in the open chunk.
+    pub fn open_events(&self) -> std::ops::Range<u64> {
+        self.closed_events..self.closed_events + self.open.events() as u64
+    }
+
+    /// Gives the path of the next event, or of one in the open chunk after all that have a path.
+    pub fn list_path(&mut self, event: u64, path: CallPath) {
+        if let CallPath::Frames(frames) = &path {
+            let names = frames.iter().flat_map(|site| site.file.iter().chain([&site.function]));
+            self.note_bytes += names.map(String::len).sum::<usize>();
+        }
+        self.notes.paths.push(((event - self.closed_events) as u32, path));
     }
 
     /// Adds to a named counter of the trace's health report.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ripplecast_trace::{Nanos, NodeId, RankId, Step};
+use ripplecast_trace::{CallSite, Nanos, NodeId, RankId, Step};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -64,6 +64,9 @@ pub struct Finding {
     /// The innermost region, and all the regions around it. Null unless the time lies in one.
     pub region: Option<String>,
     pub region_path: Option<String>,
+    /// The stack of the call that has its time or ends it, innermost first. Of several stacks, the
+    /// frames that they share. Empty where the trace cannot tell.
+    pub call_path: Vec<CallSite>,
     /// Null unless the trace shows that the ranks were not running.
     pub cause: Option<OffCpuCause>,
     /// The step group that its steps belong to.
@@ -120,6 +123,7 @@ impl Finding {
             hosts,
             region: None,
             region_path: None,
+            call_path: Vec::new(),
             cause: None,
             group: 0,
             first_step: None,

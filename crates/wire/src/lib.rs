@@ -22,6 +22,7 @@ pub use hang::{Hang, HangLink, RankPlace, RankState};
 pub use interval::{Interval, Intervals};
 pub use nodes::{HostHarm, HurtJob, Nodes, NodesQuery};
 pub use removal::Removal;
+pub use ripplecast_trace::CallSite;
 pub use views::{
     Bar, BarKind, GroupSteps, HeatMap, HeatMapQuery, HeatRow, RankTimeline, StepTime, Steps,
     StepsQuery, Timelines, TimelinesQuery,
@@ -31,7 +32,7 @@ pub use waits::{
     Waits, WaitsQuery,
 };
 pub use why::{
-    AlikeSteps, CallSite, Cause, CauseKind, ChainEntry, GainDoubt, GainTo, OffCpuCause, Origin,
-    OriginKind, Reach, Recurrence, Stall, StallKind, Stalls, StallsQuery, Unexplained, Verdict,
-    WaitKind, Why, WhyQuery,
+    AlikeSteps, Cause, CauseKind, ChainEntry, GainDoubt, GainTo, OffCpuCause, Origin, OriginKind,
+    Reach, Recurrence, Stall, StallKind, Stalls, StallsQuery, Unexplained, Verdict, WaitKind, Why,
+    WhyQuery,
 };

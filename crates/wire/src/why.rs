@@ -3,7 +3,7 @@
 use std::fmt;
 
 use ripplecast_trace::words::{count, counted, time};
-use ripplecast_trace::{Nanos, NodeId, OffCpu, RankId, Step};
+use ripplecast_trace::{CallSite, Nanos, NodeId, OffCpu, RankId, Step};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -87,14 +87,6 @@ pub enum GainDoubt {
     Unmodelled,
     /// The steps were found from the calls, and need not be the program's own.
     FoundSteps,
-}
-
-/// One call on a rank's stack.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct CallSite {
-    pub function: String,
-    pub file: Option<String>,
-    pub line: Option<u32>,
 }
 
 /// Why a rank was not running, or that it was.
@@ -199,8 +191,10 @@ pub struct Origin {
     pub op: String,
     /// Whether the time lies in the gap before the event, and not in the event itself.
     pub before_event: bool,
-    /// The calls around the piece, innermost first. Empty if the trace has none.
+    /// The stack of the call, or of the call that ends the block, innermost first. Empty if the trace has none.
     pub call_path: Vec<CallSite>,
+    /// For a compute block, that of the call after which it begins. Often only its innermost frame is known.
+    pub previous_call_path: Vec<CallSite>,
 }
 
 /// How one rank came to wait for another.

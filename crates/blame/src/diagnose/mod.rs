@@ -251,7 +251,10 @@ impl<'a> Case<'a> {
         }
         let judged_steps = evidence::steps_of(self.plan, self.phases.iter().flatten().cloned());
         let mended = listed.iter().filter(|it| !it.candidate.mend.mend.is_empty()).count();
-        let (findings, lead) = self.findings(&listed);
+        let (mut findings, lead) = self.findings(&listed);
+        for finding in &mut findings {
+            finding.call_path = self.run.call_path_of(finding)?;
+        }
         let mut diagnosis = Diagnosis {
             answer: String::new(),
             total_ns: self.run.summary.outline.total(),

@@ -36,6 +36,8 @@ impl Search<'_> {
                     cause => cause,
                 };
             }
+            [origin.call_path, origin.previous_call_path] =
+                self.run.call_paths_around(piece.rank(), piece.event)?;
             (why.verdict, why.origin) = (Verdict::Origin, Some(origin));
             return Ok(());
         }
@@ -116,6 +118,7 @@ impl Search<'_> {
             op: piece.op.word().to_owned(),
             before_event: piece.gap,
             call_path: Vec::new(),
+            previous_call_path: Vec::new(),
         }
     }
 

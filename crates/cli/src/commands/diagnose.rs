@@ -2,7 +2,7 @@
 
 use clap::Args;
 use ripplecast_api::queries::{Diagnosis, DiagnosisQuery, Finding, FindingKind, Interval, Reply};
-use ripplecast_trace::Nanos;
+use ripplecast_trace::{CallSite, Nanos};
 
 use crate::output::units::time;
 use crate::output::{Output, Table, Text};
@@ -85,7 +85,9 @@ pub fn list_findings<'a>(
         return;
     }
     let mut table = Table::new(&[">", ">gain", ">share", "finding"]);
+    let mut sources = Vec::new();
     for (number, finding) in numbered {
+        sources.extend((!finding.call_path.is_empty()).then_some((number, &finding.call_path)));
         // A farm's workers make up for each other, which the replay does not show.
         let gain = finding.farm_gain_ns.unwrap_or(finding.gain_ns);
         let about = if finding.gain_range_ns.is_some() { "~" } else { "" };
@@ -104,6 +106,13 @@ pub fn list_findings<'a>(
         }
     }
     text.table(&table);
+    if !sources.is_empty() {
+        text.line("In the source, that time ends at:");
+        sources.iter().for_each(|(number, path)| {
+            text.line(format!("  {number}  {}", CallSite::describe(path)))
+        });
+        text.gap();
+    }
 }
 
 pub fn say_exclude(text: &mut Text, hosts: &[String]) {

@@ -1,6 +1,7 @@
 //! `watch`: follows a running job.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use clap::Args;
 use ripplecast_api::queries::FindingKind;
@@ -14,6 +15,7 @@ use crate::output::{Output, Text, note, progress};
 use crate::session::Session;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+const REMEMBER_FOR: Duration = Duration::from_secs(300);
 /// How long the first look waits for findings that are current.
 const FIRST_WAIT_MS: u64 = 20_000;
 
@@ -49,6 +51,8 @@ impl Watch {
         let mut status =
             progress::while_busy(&format!("watch {}: catching up", self.trace), first_look)?;
         output.show(&status, describe)?;
+        let mut shown = Shown::default();
+        shown.add(&status);
         while !self.once && (status.state != JobState::Ended || status.is_preparing) {
             std::thread::sleep(LOOK_EVERY);
             let next = match look(None) {
@@ -67,7 +71,7 @@ impl Watch {
                 status.is_preparing = true;
                 continue;
             }
-            if news(&next) != news(&status) {
+            if shown.add(&next) || outline(&next) != outline(&status) {
                 output.show(&next, |text, next| {
                     text.line("");
                     describe(text, next);
@@ -82,13 +86,26 @@ impl Watch {
 }
 
 /// What is worth more than a line when it changes.
-fn news(status: &JobStatus) -> impl PartialEq + use<> {
-    let faults = status.findings.iter().filter(|finding| finding.kind.is_fault());
-    let mut faults: Vec<(u8, Vec<RankId>)> =
-        faults.map(|it| (it.kind as u8, it.ranks.clone())).collect();
-    faults.sort_unstable();
+fn outline(status: &JobStatus) -> impl PartialEq + use<> {
     let is_final = status.snapshot.as_ref().map(|snapshot| *snapshot == status.trace);
-    (status.state, is_final, status.pause.is_some(), status.notes.len(), faults)
+    let has_faults = status.findings.iter().any(|finding| finding.kind.is_fault());
+    (status.state, is_final, status.pause.is_some(), status.notes.len(), has_faults)
+}
+
+/// The faults that have been shown, each with when it was last seen. On a noisy machine they come and go.
+#[derive(Default)]
+struct Shown(BTreeMap<(u8, Vec<RankId>), Instant>);
+
+impl Shown {
+    /// Returns whether any of them is new.
+    fn add(&mut self, status: &JobStatus) -> bool {
+        self.0.retain(|_, seen| seen.elapsed() < REMEMBER_FOR);
+        let (before, faults) =
+            (self.0.len(), status.findings.iter().filter(|it| it.kind.is_fault()));
+        self.0
+            .extend(faults.map(|fault| ((fault.kind as u8, fault.ranks.clone()), Instant::now())));
+        self.0.len() > before
+    }
 }
 
 fn headway(status: &JobStatus) -> impl PartialEq + use<> {

@@ -7,7 +7,7 @@ use ripplecast_api::queries::{
     self, Cause, CauseKind, ChainEntry, Interval, OffCpuCause, Origin, OriginKind, Reply,
     StallKind, StallsQuery, Verdict, WaitKind, WhyQuery,
 };
-use ripplecast_trace::{RankId, Step};
+use ripplecast_trace::{CallSite, RankId, Step};
 
 use crate::output::units::{count, counted, signed_time, time};
 use crate::output::{Output, Table, Text, or_dash};
@@ -151,6 +151,13 @@ pub fn describe_why(text: &mut Text, reply: &Reply<queries::Why>, shorten: bool)
     if let Some(origin) = &why.origin {
         text.gap();
         text.line(format!("  origin  {}", place(origin)));
+        if !origin.previous_call_path.is_empty() {
+            text.line(format!("  after   {}", CallSite::describe(&origin.previous_call_path)));
+        }
+        if !origin.call_path.is_empty() {
+            let label = if origin.op == "compute" || origin.before_event { "before" } else { "at" };
+            text.line(format!("  {label:6}  {}", CallSite::describe(&origin.call_path)));
+        }
         let step = origin.step.map_or("outside the steps".into(), |step| format!("in step {step}"));
         text.line(format!(
             "  when    {step}, from {} to {}",

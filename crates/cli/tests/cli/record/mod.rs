@@ -8,6 +8,7 @@ mod jobs;
 mod kept;
 mod labels;
 mod launching;
+mod lines;
 mod marks;
 mod recorded;
 mod safety;

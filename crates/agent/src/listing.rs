@@ -1,0 +1,86 @@
+//! Chooses the events whose [call paths](CallPath) a chunk lists.
+
+use ripplecast_trace::{CallPath, Event, Op, RankWriter, RegionKey};
+use rustc_hash::FxHashSet;
+
+use crate::stacks::Stacks;
+
+#[derive(Clone, Copy, Default)]
+struct Listed {
+    /// The event that has its frames.
+    spelt_at: Option<u64>,
+    /// The chunk, op and region of its last compute block, and of its last call.
+    last: [Option<(u32, Op, RegionKey)>; 2],
+}
+
+pub struct Listing {
+    pub stacks: Stacks,
+    /// Those of the next event, and of the last.
+    pub stack: u32,
+    last_stack: u32,
+    is_last_listed: bool,
+    /// By stack.
+    listed: Vec<Listed>,
+    /// The open chunk, and the places that it lists.
+    places: (u32, FxHashSet<(u32, Op, RegionKey)>),
+}
+
+impl Listing {
+    pub fn new() -> Self {
+        let (listed, places) = Default::default();
+        Self {
+            stacks: Stacks::new(),
+            stack: 0,
+            last_stack: 0,
+            is_last_listed: true,
+            listed,
+            places,
+        }
+    }
+
+    /// To be called just before `writer` is given the event.
+    #[inline]
+    pub fn note(&mut self, event: &Event, writer: &mut RankWriter) {
+        let place = Some((writer.chunks(), event.op, event.region));
+        let is_known = |listed: &Listed| listed.last[usize::from(event.op != Op::Compute)] == place;
+        let is_long = event.end - event.start >= CallPath::LONG;
+        let is_plain = !is_long && self.listed.get(self.stack as usize).is_some_and(is_known);
+        self.is_last_listed = !is_plain && self.consider(event, is_long, writer);
+        self.last_stack = self.stack;
+    }
+
+    /// Returns whether it has listed the event.
+    #[cold]
+    fn consider(
+        &mut self,
+        &Event { op, region, .. }: &Event,
+        is_long: bool,
+        writer: &mut RankWriter,
+    ) -> bool {
+        let (stack, chunk, open) = (self.stack, writer.chunks(), writer.open_events());
+        self.listed.resize(self.listed.len().max(stack as usize + 1), Listed::default());
+        self.listed[stack as usize].last[usize::from(op != Op::Compute)] =
+            Some((chunk, op, region));
+        if std::mem::replace(&mut self.places.0, chunk) != chunk {
+            self.places.1.clear();
+        }
+        let is_listed = self.places.1.insert((stack, op, region)) || is_long;
+        if is_long && op == Op::Compute && !self.is_last_listed && !open.is_empty() {
+            self.list(self.last_stack, open.end - 1, writer);
+        }
+        if is_listed {
+            self.list(stack, open.end, writer);
+        }
+        is_listed
+    }
+
+    fn list(&mut self, stack: u32, event: u64, writer: &mut RankWriter) {
+        let spelt_at = &mut self.listed[stack as usize].spelt_at;
+        let path = spelt_at.map(CallPath::SameAs).unwrap_or_else(|| {
+            let frames = self.stacks.get(stack);
+            *spelt_at = frames.map(|_| event);
+            CallPath::Frames(frames.unwrap_or_default().to_vec())
+        });
+        writer.list_path(event, path);
+    }
+}

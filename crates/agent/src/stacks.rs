@@ -1,0 +1,174 @@
+//! A rank's call stacks, as the program's author knows them.
+//!
+//! They are resolved on a thread of their own, since reading a large program's debug information may
+//! take longer than the ring can wait.
+
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::{Duration, Instant};
+
+use ripplecast_trace::CallSite;
+
+use crate::symbols::Lines;
+
+const MOST_FRAMES: usize = 16;
+const MOST_NAME_BYTES: usize = 400;
+/// How long a rank's events wait for their stacks, in all. Later ones go without until those are known.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// Debug information is let go of after so long without a new stack.
+const KEEP_LINES: Duration = Duration::from_secs(20);
+
+/// The files and functions of libraries that make MPI calls for the program, and of its step marks.
+const LIBRARIES: [&str; 18] = [
+    "libmpi",
+    "libhdf5",
+    "libnetcdf",
+    "libpnetcdf",
+    "libpio",
+    "libadios",
+    "libsion",
+    "libcgns",
+    "libpetsc",
+    "libslepc",
+    "libHYPRE",
+    "libfftw",
+    "libscalapack",
+    "libmkl_",
+    "libparmetis",
+    "libboost_mpi",
+    "libcaf_",
+    "MPI.",
+];
+const LIBRARY_FUNCTIONS: [&str; 16] = [
+    "PMPI_",
+    "pmpi_",
+    "MPI_",
+    "MPI::",
+    "boost::mpi::",
+    "H5",
+    "NC_",
+    "NC4_",
+    "nc_",
+    "nc4_",
+    "nf_",
+    "nf90_",
+    "ncmpi",
+    "hypre_",
+    "HYPRE_",
+    "ripplecast_",
+];
+/// What starts a program or a thread.
+const RUNTIMES: [&str; 5] = ["libc.so", "libc-", "libpthread", "libgomp", "libstdc++"];
+
+/// A frame as the library knows it.
+#[derive(Debug)]
+pub enum RawFrame {
+    /// A return address, in the terms of the file's symbols.
+    Native {
+        file: String,
+        address: u64,
+    },
+    Python(CallSite),
+}
+
+impl RawFrame {
+    /// One line of a `STACK` record.
+    pub fn parse(line: &str) -> Option<Self> {
+        let [number, function, file] = Vec::from_iter(line.splitn(3, '\t'))[..] else {
+            return None;
+        };
+        Some(match function {
+            "" => Self::Native { file: file.into(), address: number.parse().ok()? },
+            _ => Self::Python(CallSite {
+                function: function.into(),
+                file: Some(file.into()),
+                line: number.parse().ok(),
+            }),
+        })
+    }
+
+    fn is_in(&self, libraries: &[&str]) -> bool {
+        let Self::Native { file, .. } = self else { return false };
+        let name = file.rsplit('/').next().unwrap_or(file);
+        name.is_empty() || libraries.iter().any(|library| name.starts_with(library))
+    }
+}
+
+/// From the first frame outside libraries, to `main`.
+fn resolve(lines: &mut Lines, raw: Vec<RawFrame>) -> Vec<CallSite> {
+    let own = raw.into_iter().skip_while(|frame| frame.is_in(&LIBRARIES));
+    let all = own.take_while(|frame| !frame.is_in(&RUNTIMES)).flat_map(|frame| match frame {
+        RawFrame::Native { file, address } => lines.frames(&file, address),
+        RawFrame::Python(site) => vec![site],
+    });
+    let is_library =
+        |site: &CallSite| LIBRARY_FUNCTIONS.iter().any(|it| site.function.starts_with(it));
+    let mut path = Vec::from_iter(all.skip_while(is_library).take(MOST_FRAMES));
+    path.truncate(
+        path.iter().position(|site| site.function == "main").map_or(MOST_FRAMES, |at| at + 1),
+    );
+    for name in path.iter_mut().flat_map(|site| site.file.iter_mut().chain([&mut site.function])) {
+        name.truncate(name.floor_char_boundary(MOST_NAME_BYTES));
+    }
+    path
+}
+
+fn keep_resolving(asked: &Receiver<Vec<RawFrame>>, answer: &Sender<Vec<CallSite>>) {
+    while let Ok(first) = asked.recv() {
+        let mut lines = Lines::default();
+        for raw in
+            std::iter::once(first).chain(std::iter::from_fn(|| asked.recv_timeout(KEEP_LINES).ok()))
+        {
+            let _ = answer.send(resolve(&mut lines, raw));
+        }
+    }
+}
+
+/// Stack 0 is the unknown one.
+pub struct Stacks {
+    ask: Sender<Vec<RawFrame>>,
+    answers: Receiver<Vec<CallSite>>,
+    count: u32,
+    resolved: Vec<Vec<CallSite>>,
+    patience: Duration,
+}
+
+impl Stacks {
+    pub fn new() -> Self {
+        let ((ask, asked), (answer, answers)) = (channel(), channel());
+        // Without it, no stack is ever known.
+        let _ = std::thread::Builder::new().spawn(move || keep_resolving(&asked, &answer));
+        Self { ask, answers, count: 0, resolved: vec![Vec::new()], patience: PATIENCE }
+    }
+
+    /// Gives the stack's number.
+    pub fn add(&mut self, frames: Vec<RawFrame>) -> u32 {
+        let _ = self.ask.send(frames);
+        self.count += 1;
+        self.count
+    }
+
+    /// None if it is not resolved yet.
+    pub fn get(&mut self, number: u32) -> Option<&[CallSite]> {
+        while self.resolved.len() <= number as usize {
+            let (began, answer) = (Instant::now(), self.answers.recv_timeout(self.patience));
+            self.patience = self.patience.saturating_sub(began.elapsed());
+            self.resolved.push(answer.ok()?);
+        }
+        Some(&self.resolved[number as usize])
+    }
+}
+
+#[test]
+fn a_path_runs_from_outside_libraries_to_the_programs_start() {
+    let native = |file: &str| RawFrame::Native { file: format!("/nowhere/{file}"), address: 16 };
+    let linked_in = RawFrame::parse("7\tH5Dwrite\tH5D.c").unwrap();
+    let raw = vec![
+        native("libhdf5.so.103"),
+        linked_in,
+        native("ocean"),
+        native("libc.so.6"),
+        native("ocean"),
+    ];
+    let path = resolve(&mut Lines::default(), raw);
+    assert_eq!(Vec::from_iter(path.iter().map(|site| &site.function)), ["ocean+0x10"]);
+}

@@ -1,0 +1,194 @@
+//! Where in the program's source an origin or a finding lies, from the call paths in a recording's chunks.
+
+use ripplecast_tile::{Phase, WindowId};
+use ripplecast_trace::{CallPath, CallSite, ChunkBody, Op, RankId, Step};
+use rustc_hash::FxHashMap;
+
+use crate::answer::{Evidence, Finding, Outside, TimeSpent};
+use crate::view::track_rows;
+use crate::{Chunks, Result, Run};
+
+/// A finding's paths are compared in up to so many of its steps, if each has no more windows than this.
+const COMPARED_STEPS: usize = 3;
+const MOST_WINDOWS: usize = 16;
+
+type Frames = Vec<CallSite>;
+
+/// The innermost frames that all have.
+fn shared(paths: impl IntoIterator<Item = Frames>) -> Frames {
+    let both = |one: Frames, other: Frames| {
+        let same = one.iter().zip(&other).take_while(|(a, b)| a == b).count();
+        // Two lines of one function still name that.
+        let fork = one
+            .get(same)
+            .zip(other.get(same))
+            .filter(|(a, b)| (&a.function, &a.file) == (&b.function, &b.file));
+        one[..same]
+            .iter()
+            .cloned()
+            .chain(fork.map(|(a, _)| CallSite { line: None, ..a.clone() }))
+            .collect()
+    };
+    paths.into_iter().reduce(both).unwrap_or_default()
+}
+
+/// Reads one rank's paths.
+struct Paths<'a> {
+    chunks: &'a dyn Chunks,
+    rank: RankId,
+    body: ChunkBody,
+    spelt: FxHashMap<u64, Frames>,
+}
+
+impl Paths<'_> {
+    /// Makes `body` the chunk with that event, and gives its index there.
+    fn seek(&mut self, event: u64) -> Result<usize> {
+        if event.wrapping_sub(self.body.first_event) >= self.body.len() as u64 {
+            self.body = self.chunks.holding(self.rank, event)?;
+        }
+        Ok((event - self.body.first_event) as usize)
+    }
+
+    fn frames(&mut self, path: CallPath) -> Result<Frames> {
+        let event = match path {
+            CallPath::SameAs(event) => event,
+            CallPath::Frames(frames) => return Ok(frames),
+        };
+        // Chunks are clients' data, and may name any event.
+        if !self.spelt.contains_key(&event)
+            && event < self.body.first_event + self.body.len() as u64
+        {
+            let body = self.chunks.holding(self.rank, event)?;
+            for (index, path) in body.notes.paths {
+                if let CallPath::Frames(frames) = path {
+                    self.spelt.insert(body.first_event + u64::from(index), frames);
+                }
+            }
+        }
+        Ok(self.spelt.entry(event).or_default().clone())
+    }
+
+    fn of(&mut self, event: u64) -> Result<Frames> {
+        let index = self.seek(event)?;
+        let possible = Vec::from_iter(self.body.possible_paths(index).into_iter().cloned());
+        Ok(shared(possible.into_iter().map(|path| self.frames(path)).collect::<Result<Vec<_>>>()?))
+    }
+
+    /// Adds up the times of events by their paths.
+    fn add_up(&mut self, events: Vec<(u64, i64)>, sums: &mut Vec<(Frames, i64)>) -> Result<()> {
+        let mut places = FxHashMap::default();
+        for (event, ns) in events {
+            let index = self.seek(event)?;
+            let key = match self.body.listed_path(index) {
+                Some(&CallPath::SameAs(first)) => (first, None),
+                Some(CallPath::Frames(_)) => (event, None),
+                None => (self.body.first_event, Some(self.body.event(index).op)),
+            };
+            let place = match places.get(&key) {
+                Some(&place) => place,
+                None => {
+                    let frames = self.of(event)?;
+                    sums.iter().position(|sum| sum.0 == frames).unwrap_or_else(|| {
+                        sums.push((frames, 0));
+                        sums.len() - 1
+                    })
+                }
+            };
+            places.insert(key, place);
+            sums[place].1 += ns;
+        }
+        Ok(())
+    }
+}
+
+impl Run {
+    fn paths(&self, rank: RankId) -> Option<Paths<'_>> {
+        let chunks = self.chunks.as_deref().filter(|chunks| chunks.has_cpu_times())?;
+        Some(Paths { chunks, rank, body: ChunkBody::default(), spelt: FxHashMap::default() })
+    }
+
+    /// An event's path, and for a compute block also that of the call before it.
+    pub(crate) fn call_paths_around(&self, rank: RankId, event: u64) -> Result<[Frames; 2]> {
+        let Some(mut paths) = self.paths(rank) else { return Ok(Default::default()) };
+        let index = paths.seek(event)?;
+        let previous = event.checked_sub(1).filter(|_| paths.body.event(index).op == Op::Compute);
+        Ok([paths.of(event)?, previous.map_or(Ok(Vec::new()), |event| paths.of(event))?])
+    }
+
+    /// What the paths have in common in which its rank took longer than its reference did.
+    pub(crate) fn call_path_of(&self, finding: &Finding) -> Result<Frames> {
+        let (Some(evidence), Some(&first), Some(_)) =
+            (finding.evidence.first(), finding.ranks.first(), &finding.region_path)
+        else {
+            return Ok(Vec::new());
+        };
+        let group = &self.summary.plan.groups[finding.group as usize];
+        let phase = |step| group.phases_of(step, step).map(|phases| *phases.start());
+        let steps = evidence
+            .steps
+            .iter()
+            .flat_map(|&[first, last]| group.phases_of(Step(first), Step(last)));
+        let mut phases =
+            Vec::from_iter(steps.flat_map(|own| own.start().0..=own.end().0).map(Phase));
+        phases.extend(match evidence.outside {
+            Some(Outside::StartUp) => Some(group.start_up),
+            Some(Outside::ShutDown) => Some(group.shut_down()),
+            _ => None,
+        });
+        let rank = evidence.rank.unwrap_or(first);
+        let mut peers = evidence.peers.iter().flat_map(|&[first, last]| first..=last).map(RankId);
+        let peer = peers.find(|peer| finding.ranks.binary_search(peer).is_err());
+        let (usual, mut sums) = (evidence.usual_step.and_then(phase), Vec::new());
+        let stride = phases.len().div_ceil(COMPARED_STEPS).max(1);
+        for &own in phases.iter().skip(stride / 2).step_by(stride) {
+            let reference = usual.map(|usual| (rank, usual)).or(peer.map(|peer| (peer, own)));
+            for ((rank, phase), sign) in
+                [((rank, own), 1)].into_iter().chain(reference.zip(Some(-1)))
+            {
+                let Some(mut paths) = self.paths(rank) else { return Ok(Vec::new()) };
+                let Some(events) = self.events_of(evidence, rank, phase, sign)? else {
+                    return Ok(Vec::new());
+                };
+                paths.add_up(events, &mut sums)?;
+            }
+        }
+        // Without a reference, any of them may hold the excess.
+        let most_ns =
+            sums.iter().map(|sum| sum.1).max().filter(|_| usual.is_some() || peer.is_some());
+        let least_ns = most_ns.unwrap_or(0).max(0) / 4;
+        Ok(shared(sums.into_iter().filter(|sum| sum.1 > least_ns).map(|sum| sum.0)))
+    }
+
+    /// A rank's events of the evidence's region and kind in one step, with their times by `sign`.
+    /// None if the step is too long to look through.
+    fn events_of(
+        &self,
+        evidence: &Evidence,
+        rank: RankId,
+        phase: Phase,
+        sign: i64,
+    ) -> Result<Option<Vec<(u64, i64)>>> {
+        let (windows, (shard, track)) =
+            (self.summary.windows_of(&(phase..=phase)), self.summary.place_of(rank));
+        if windows.len() > MOST_WINDOWS {
+            return Ok(None);
+        }
+        let is_of_kind = |op: Op| match evidence.time {
+            TimeSpent::Compute => op == Op::Compute,
+            TimeSpent::Files => op.is_file_call(),
+            TimeSpent::OffCpu => matches!(op, Op::OffCpu(_)),
+            _ => false,
+        };
+        let mut events = Vec::new();
+        for window in windows {
+            let sheet = self.sheet(WindowId(window), shard)?;
+            let rows = track_rows(&sheet.tile, track).filter(|row| {
+                row.phase == phase
+                    && is_of_kind(row.action.op)
+                    && self.summary.region_path(row.action.region) == evidence.region_path
+            });
+            events.extend(rows.map(|row| (row.event, sign * sheet.priced.body_ns[row.entry])));
+        }
+        Ok(Some(events))
+    }
+}

@@ -1,0 +1,83 @@
+//! Answers name the lines of the program's source.
+
+use serde_json::{Value, json};
+
+use super::{MPIS, PROGRAMS, RECORDER, compile, launcher};
+use crate::support::Site;
+
+/// Each frame's function, and the comment that ends its line.
+fn frames(path: &Value) -> Vec<String> {
+    let frame = |site: &Value| {
+        let source = std::fs::read_to_string(site["file"].as_str().unwrap()).unwrap();
+        let line = source.lines().nth(site["line"].as_u64().unwrap() as usize - 1).unwrap();
+        let comment = line.trim_end_matches(" */").rsplit(['*', '!', '#']).next().unwrap();
+        format!("{}:{comment}", site["function"].as_str().unwrap())
+    };
+    path.as_array().unwrap().iter().map(frame).collect()
+}
+
+fn record(mpi: &str, compiler: &str, source: &str, debug: &str) -> Option<Site> {
+    let (site, source) = (Site::embedded(), format!("{PROGRAMS}/{source}"));
+    let arguments = [debug, &source, &format!("-I{RECORDER}/include"), "-o", "job"];
+    compile(&site, &format!("/usr/bin/{compiler}.{mpi}"), &arguments).then(|| {
+        site.text(&format!("record --name t -- {} ./job", launcher(mpi, 3)));
+        site
+    })
+}
+
+fn origin(site: &Site, step: u32) -> Value {
+    site.json(&format!("why t --step {step}"))["origin"].clone()
+}
+
+#[test]
+fn losses_before_one_call_are_told_apart_by_its_callers() {
+    for (mpi, compiler) in MPIS.into_iter().zip(["mpicc", "mpicxx"]) {
+        let Some(site) = record(mpi, compiler, "lines.c", "-g") else { continue };
+        let physics = ["sum: sum", "physics: physics", "main: to physics"];
+        let dynamics = ["sum: sum", "dynamics: dynamics", "main: to dynamics"];
+        assert_eq!(frames(&origin(&site, 10)["call_path"]), dynamics);
+        assert_eq!(frames(&origin(&site, 20)["call_path"]), physics);
+        assert_eq!(frames(&origin(&site, 20)["previous_call_path"]), dynamics);
+        assert_eq!(frames(&origin(&site, 30)["call_path"]), ["main: to library"]);
+        let findings = site.json("diagnose t")["findings"].as_array().unwrap().clone();
+        let slow = findings.iter().find(|it| it["kind"] == "slow" && it["ranks"] == json!([2]));
+        assert_eq!(frames(&slow.unwrap()["call_path"]), physics);
+    }
+}
+
+#[test]
+fn without_debug_information_the_functions_are_still_named() {
+    let Some(site) = record("openmpi", "mpicc", "lines.c", "-g0") else { return };
+    let path = origin(&site, 20)["call_path"].as_array().unwrap().clone();
+    assert_eq!(
+        Vec::from_iter(path.iter().map(|site| &site["function"])),
+        ["sum", "physics", "main"]
+    );
+    assert!(path.iter().all(|site| site["line"].is_null()));
+}
+
+#[test]
+fn fortran_has_its_own_lines_and_not_those_of_its_binding() {
+    for site in MPIS.into_iter().filter_map(|mpi| record(mpi, "mpif90", "lines.F90", "-g")) {
+        assert_eq!(
+            frames(&origin(&site, 10)["call_path"])[..2],
+            ["physics: physics", "lines: to physics"]
+        );
+    }
+}
+
+#[test]
+fn python_has_its_own_frames() {
+    if !crate::installed::installed("/usr/lib/python3/dist-packages/mpi4py") {
+        return;
+    }
+    let site = Site::embedded();
+    site.text(&format!(
+        "record --name t -- {} /usr/bin/python3 {PROGRAMS}/lines.py",
+        launcher("openmpi", 3)
+    ));
+    assert_eq!(
+        frames(&origin(&site, 10)["call_path"]),
+        ["physics: physics", "<module>: to physics"]
+    );
+}

@@ -1,0 +1,155 @@
+//! Numbers the call stacks at which long events end.
+//!
+//! Unwinding takes microseconds, so a thread remembers where each stack had its return addresses.
+//! If it calls from the same site and depth, and those words are unchanged, the stack is the same.
+
+use std::collections::BTreeMap;
+use std::ffi::{c_int, c_void};
+use std::fmt::Write;
+use std::ops::Range;
+
+use crate::python::Python;
+use crate::session::MOST_STACKS;
+use crate::wire::READ_EVERY_NS;
+use crate::{linker, session};
+
+const MOST_FRAMES: usize = 64;
+/// A thread whose stacks keep changing, as in a recursion, starts afresh after so many.
+const MOST_REMEMBERED: usize = 4096;
+
+unsafe extern "C" {
+    fn _Unwind_Backtrace(
+        visit: unsafe extern "C" fn(*mut c_void, *mut c_void) -> c_int,
+        state: *mut c_void,
+    ) -> c_int;
+    fn _Unwind_GetIP(frame: *mut c_void) -> usize;
+    fn _Unwind_GetCFA(frame: *mut c_void) -> usize;
+    fn pthread_self() -> usize;
+    fn pthread_getattr_np(thread: usize, attributes: &mut [u64; 8]) -> c_int;
+    fn pthread_attr_getstack(attributes: &[u64; 8], start: &mut usize, size: &mut usize) -> c_int;
+    fn pthread_attr_destroy(attributes: &mut [u64; 8]) -> c_int;
+}
+
+/// Where on the stack a return address lies, and the address.
+type Frame = (usize, usize);
+
+pub struct Stacks {
+    /// The thread's own stack. A coroutine's may end in anything, and is not unwound.
+    extent: Option<Range<usize>>,
+    /// By the caller and the depth.
+    known: BTreeMap<(usize, usize), Vec<Known>>,
+    remembered: usize,
+    /// By their return addresses alone, since a function's frame may differ in size from call to call.
+    numbers: BTreeMap<Vec<usize>, u16>,
+}
+
+struct Known {
+    frames: Vec<Frame>,
+    /// None if it is mpi4py's, so that Python's own frames stand for it.
+    number: Option<u16>,
+}
+
+impl Stacks {
+    pub const fn new() -> Self {
+        Self { extent: None, known: BTreeMap::new(), remembered: 0, numbers: BTreeMap::new() }
+    }
+
+    /// The number of the current stack from `caller` outwards, or 0. `depth` is an address in the
+    /// frame of the intercepted call, and `length_ns` how long the event that ends here was.
+    #[cold]
+    pub fn number(&mut self, caller: usize, depth: usize, length_ns: u64) -> u16 {
+        let extent = self.extent.get_or_insert_with(own_extent).clone();
+        if !extent.contains(&depth) {
+            return 0;
+        }
+        // SAFETY: each place lies between this same depth and the end of the thread's stack.
+        let holds = |&(place, address): &Frame| unsafe { word_at(place) } == address;
+        let mut candidates = self.known.get(&(caller, depth)).into_iter().flatten();
+        let number = match candidates.find(|known| known.frames.iter().all(holds)) {
+            Some(known) => known.number,
+            None => self.learn(caller, depth..extent.end),
+        };
+        let of_python = || {
+            let python = Python::get().filter(|_| length_ns >= READ_EVERY_NS)?;
+            // SAFETY: the call comes from mpi4py.
+            Some(session::stack(unsafe { python.frames() }?))
+        };
+        number.or_else(of_python).unwrap_or(0)
+    }
+
+    fn learn(&mut self, caller: usize, live: Range<usize>) -> Option<u16> {
+        if self.remembered == MOST_REMEMBERED {
+            (self.known, self.remembered) = (BTreeMap::new(), 0);
+        }
+        let is_python = linker::place(caller).0.contains("/mpi4py/");
+        let frames = if is_python { Vec::new() } else { unwind(caller, live.clone()) };
+        let number = (!is_python).then(|| self.number_of(&frames));
+        self.known.entry((caller, live.start)).or_default().push(Known { frames, number });
+        self.remembered += 1;
+        number
+    }
+
+    fn number_of(&mut self, frames: &[Frame]) -> u16 {
+        let addresses = Vec::from_iter(frames.iter().map(|&(_, address)| address));
+        if addresses.is_empty() || self.numbers.len() == MOST_STACKS {
+            return self.numbers.get(&addresses).copied().unwrap_or(0);
+        }
+        *self.numbers.entry(addresses).or_insert_with_key(|new| session::stack(describe(new)))
+    }
+}
+
+/// As the text of a `STACK` record.
+fn describe(addresses: &[usize]) -> String {
+    let mut text = String::new();
+    for (file, offset) in addresses.iter().map(|&address| linker::place(address)) {
+        let _ = writeln!(text, "{offset}\t\t{file}");
+    }
+    text
+}
+
+unsafe fn word_at(place: usize) -> usize {
+    unsafe { (place as *const usize).read_volatile() }
+}
+
+fn own_extent() -> Range<usize> {
+    let (mut attributes, mut start, mut size) = ([0; 8], 0, 0);
+    // SAFETY: the array is larger than a `pthread_attr_t`.
+    unsafe {
+        if pthread_getattr_np(pthread_self(), &mut attributes) == 0 {
+            pthread_attr_getstack(&attributes, &mut start, &mut size);
+            pthread_attr_destroy(&mut attributes);
+        }
+    }
+    start..start + size
+}
+
+/// The frames from `caller` outwards, as far as each is a plain call within `live`.
+fn unwind(caller: usize, live: Range<usize>) -> Vec<Frame> {
+    struct Walk {
+        caller: usize,
+        live: Range<usize>,
+        frames: Vec<Frame>,
+    }
+    unsafe extern "C" fn visit(frame: *mut c_void, walk: *mut c_void) -> c_int {
+        const GO_ON: c_int = 0;
+        const STOP: c_int = 5;
+        // SAFETY: these are the unwinder's frame and our own state, and the place is checked.
+        unsafe {
+            let Walk { caller, live, frames } = &mut *walk.cast::<Walk>();
+            let (place, address) = (_Unwind_GetCFA(frame).wrapping_sub(8), _Unwind_GetIP(frame));
+            if frames.is_empty() && address != *caller {
+                return GO_ON;
+            }
+            if !live.contains(&place) || place % 8 != 0 || address == 0 || word_at(place) != address
+            {
+                return STOP;
+            }
+            frames.push((place, address));
+            if frames.len() < MOST_FRAMES { GO_ON } else { STOP }
+        }
+    }
+    let mut walk = Walk { caller, live, frames: Vec::new() };
+    // SAFETY: the state outlasts the walk.
+    unsafe { _Unwind_Backtrace(visit, (&raw mut walk).cast()) };
+    walk.frames
+}
