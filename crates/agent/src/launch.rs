@@ -32,6 +32,29 @@ pub fn hydra_proxy(rank: u32) -> Option<Vec<String>> {
     })
 }
 
+/// Where the job's `mpiexec` listens, if that is its launcher. Empty if the rank cannot see that.
+fn hydra_address(
+    proxy: Option<&[String]>,
+    variable: &impl Fn(&str) -> Option<String>,
+) -> Option<String> {
+    let address = || proxy?.iter().skip_while(|&word| word != "--control-port").nth(1).cloned();
+    address().or_else(|| variable("MPI_LOCALNRANKS").map(|_| String::new()))
+}
+
+/// A name for the job by its launcher, unless that is `srun`. It needs no rank's number.
+pub fn other_than_srun(
+    proxy: Option<&[String]>,
+    variable: &impl Fn(&str) -> Option<String>,
+) -> Option<String> {
+    let named = || {
+        LAUNCHERS
+            .into_iter()
+            .filter_map(|(name, _)| variable(name))
+            .find(|it| !it.starts_with("slurm."))
+    };
+    hydra_address(proxy, variable).or_else(named)
+}
+
 /// One word `LAUNCHER=NAME` for each launcher that may have started the rank. The name is empty if
 /// the rank cannot see it.
 pub fn names(
@@ -50,9 +73,7 @@ pub fn names(
         let (job, step) = (number("SLURM_JOB_ID")?, number("SLURM_STEP_ID")?);
         is_task.then(|| format!("{job}.{step}"))
     };
-    // The address at which the job's `mpiexec` listens.
-    let address = || proxy?.iter().skip_while(|&word| word != "--control-port").nth(1).cloned();
-    let address = address().or_else(|| variable("MPI_LOCALNRANKS").map(|_| String::new()));
+    let address = hydra_address(proxy, &variable);
     let own = LAUNCHERS.into_iter().filter(|&(_, rank)| is_rank(rank));
     let all = own.map(|(name, _)| (name, variable(name)));
     let all = all.chain([("hydra", address), ("srun", step())]);

@@ -58,6 +58,9 @@ pub mod variable {
     /// The program that the library starts as `PROGRAM record-agent`.
     pub const AGENT: &str = "RIPPLECAST_AGENT";
     pub const SPOOL: &str = "RIPPLECAST_SPOOL";
+    /// Without that, where each launch [makes its own](crate::spool::slurm), and how many bytes that may hold.
+    pub const SPOOL_ROOT: &str = "RIPPLECAST_SPOOL_ROOT";
+    pub const SPOOL_LIMIT: &str = "RIPPLECAST_SPOOL_LIMIT";
     /// The name under which agents upload, if `RIPPLECAST_URL` is set as well.
     pub const TRACE: &str = "RIPPLECAST_TRACE";
     /// What the uploaded trace's steps are: each visit to a region, or so many of a pattern.

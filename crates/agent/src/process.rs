@@ -12,14 +12,15 @@ use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
+use ripplecast_api::check_trace_name;
 use ripplecast_trace::{Nanos, RankId, RankReport};
 
 use crate::clock::Clock;
 use crate::cores::{self, Cores};
 use crate::rank::{Error, Hello, Rank, records};
 use crate::source::Source;
-use crate::spool::Arrival;
-use crate::upload::Upload;
+use crate::spool::{Arrival, slurm};
+use crate::upload::{Name, Upload};
 use crate::whereabouts::Whereabouts;
 use crate::wire::{Ring, VERSION, stage};
 use crate::{launch, signals, variable};
@@ -80,9 +81,13 @@ pub fn run() -> ! {
     *RANK.lock().unwrap_or_else(PoisonError::into_inner) = Some(ring);
     std::panic::set_hook(Box::new(|panic| warn(&format!("an agent {panic}"))));
     cores::widen_to_allocation(ring.process.load(Relaxed));
-    let arrival =
-        Arrival::at(&PathBuf::from(std::env::var_os(variable::SPOOL).unwrap_or_default()));
     let proxy = launch::hydra_proxy(ring.process.load(Relaxed));
+    let arrival = Arrival::at(&match spool_root() {
+        Some(root) => {
+            root.join(slurm::folder_name(proxy.as_deref(), |name| std::env::var(name).ok()))
+        }
+        None => std::env::var_os(variable::SPOOL).unwrap_or_default().into(),
+    });
     ring.stage.store(stage::ARRIVED, Release);
     let saved = || ring.stage.store(stage::SAVED, Release);
     let source = Source::new(ring, socket).map_err(Error::from);
@@ -90,6 +95,19 @@ pub fn run() -> ! {
         warn(&format!("a rank is not recorded: {error}"));
     }
     std::process::exit(0)
+}
+
+/// Where the job makes a spool of its own, unless it was given one.
+fn spool_root() -> Option<PathBuf> {
+    let root = std::env::var_os(variable::SPOOL_ROOT);
+    root.filter(|_| std::env::var_os(variable::SPOOL).is_none()).map(PathBuf::from)
+}
+
+/// What one rank may keep in such a spool.
+fn share_of_limit(ranks: u32) -> Option<u64> {
+    const LEAST_BYTES: u64 = 256 << 10;
+    let limit: u64 = spool_root().and(std::env::var(variable::SPOOL_LIMIT).ok())?.parse().ok()?;
+    Some((limit / u64::from(ranks)).max(LEAST_BYTES))
 }
 
 fn detach() -> io::Result<(&'static Ring, UnixStream)> {
@@ -148,8 +166,14 @@ fn serve(
         }
     };
     let launch = launch::names(&hello, proxy.as_deref(), |name| std::env::var(name).ok());
-    let seat = arrival.seat(hello.rank, hello.ranks, &hello.mpi, &launch)?;
-    if !seat.is_first && hello.rank == RankId(0) {
+    let mut seat = arrival.seat(hello.rank, hello.ranks, &hello.mpi, &launch)?;
+    seat.file.limit_bytes = share_of_limit(hello.ranks).unwrap_or(u64::MAX);
+    let given = std::env::var(variable::TRACE)
+        .ok()
+        .filter(|name| seat.is_first && check_trace_name(name).is_ok());
+    let name =
+        spool_root().map(|_| Name::OfSpool(arrival.spool.clone())).or(given.map(Name::Given));
+    if !seat.is_first && name.is_none() && hello.rank == RankId(0) {
         let folder = seat.folder.display();
         warn(&format!("the spool holds another job, so this one is only recorded in {folder}"));
     }
@@ -157,7 +181,7 @@ fn serve(
         RankId(0) => crate::spool::provenance::begin(&arrival.spool, &seat.folder),
         _ => Default::default(),
     };
-    let upload = seat.is_first.then(|| Upload::start(&seat.file, hello.rank, provenance)).flatten();
+    let upload = name.and_then(|name| Upload::start(&seat.file, hello.rank, name, provenance));
     let mut rank = Rank::new(&hello, &host, &seat.file);
     if let Some(name) = crate::setup::counter(&hello.mpi, |name| std::env::var(name).ok()) {
         rank.timeline.writer().count(name, 1);

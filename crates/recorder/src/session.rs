@@ -234,6 +234,11 @@ pub unsafe fn init(entry: &Entry, arguments: &Arguments) -> c_int {
     extern "C" fn in_forked_child() {
         RECORDING.store(false, Relaxed);
     }
+    // A job script has the library from its prolog, and may switch it off for one launch.
+    let is_off = std::env::var_os("RIPPLECAST_RECORD").is_some_and(|value| value == "off");
+    if is_off && std::env::var_os("RIPPLECAST_SPOOL").is_none() {
+        return unsafe { entry.call(arguments) };
+    }
     FIRST.call_once(|| {
         SESSION.bias();
         // SAFETY: the handler only stores a flag.
@@ -241,7 +246,8 @@ pub unsafe fn init(entry: &Entry, arguments: &Arguments) -> c_int {
     });
     let began = Moment::exact();
     // Before MPI has pinned any memory, and so that it evens out the ranks' start as usual.
-    let link = match std::env::var_os("RIPPLECAST_SPOOL") {
+    let link = match ["RIPPLECAST_SPOOL", "RIPPLECAST_SPOOL_ROOT"].iter().find_map(std::env::var_os)
+    {
         Some(_) => Link::start().map_err(|error| format!("its agent did not start: {error}")),
         None => Err("RIPPLECAST_SPOOL is not set".to_owned()),
     };

@@ -4,10 +4,12 @@
 //! frame. Its agent holds a lock on it for as long as it may write.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::sync_channel;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use ripplecast_trace::{
     Chunk, ChunkSink, MAX_CHUNK_BYTES, RankDeclaration, RankId, SinkError, TraceHeader,
@@ -19,7 +21,7 @@ use crate::process::warn;
 
 /// With the dash, no flipped bit makes it an earlier version's.
 const MAGIC: &[u8] = b"ripplecast-spool 3\n";
-/// These have the same frames. Version 2 has no chunk with a report, and version 1 no fallback either.
+/// These have the same frames. Version 2 drops none and has no chunk with a report, and version 1 no fallback either.
 const EARLIER_MAGICS: [&[u8]; 2] = [b"ripplecast spool 1\n", b"ripplecast spool 2\n"];
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -32,6 +34,12 @@ pub(crate) enum Frame {
     Uploaded,
     /// Stands in for a chunk that is reserved, if the file ends without that one.
     Fallback(Chunk),
+    /// Follows the header, in place of the frames before this byte of the file as it was written. A
+    /// trace has acknowledged their chunks.
+    Dropped {
+        until: u64,
+        fallbacks: Vec<Chunk>,
+    },
 }
 
 impl Frame {
@@ -55,11 +63,37 @@ fn sync_folder(file: &Path) {
     let _ = file.parent().map(|folder| File::open(folder)?.sync_all());
 }
 
+/// How far a file has come, in bytes as it was written.
+#[derive(Default)]
+pub(crate) struct Extent {
+    written: AtomicU64,
+    acknowledged: AtomicU64,
+}
+
+impl Extent {
+    pub fn acknowledge(&self, until: u64) {
+        self.acknowledged.store(until, Relaxed);
+    }
+
+    pub fn unsent_bytes(&self) -> u64 {
+        self.written.load(Relaxed).saturating_sub(self.acknowledged.load(Relaxed))
+    }
+}
+
 /// The writing end.
 pub struct RankFile {
     pub(crate) path: PathBuf,
     pub(crate) header: TraceHeader,
+    pub(crate) extent: Arc<Extent>,
+    pub(crate) limit_bytes: u64,
+    open: Mutex<Open>,
+}
+
+struct Open {
     file: File,
+    bytes: u64,
+    /// Of the chunks that are still reserved.
+    fallbacks: Vec<Chunk>,
 }
 
 impl RankFile {
@@ -69,28 +103,79 @@ impl RankFile {
         let mut file = File::create_new(&path)?;
         // Some cluster file systems have no locks. Then nobody can wait for this agent.
         let _ = file.try_lock();
-        file.write_all(&[MAGIC, &Frame::Header(header.clone()).encode()].concat())?;
-        Ok(Self { path, header: header.clone(), file })
+        let start = [MAGIC, &Frame::Header(header.clone()).encode()].concat();
+        file.write_all(&start)?;
+        let bytes = start.len() as u64;
+        let extent = Arc::new(Extent { written: bytes.into(), ..Extent::default() });
+        let open = Mutex::new(Open { file, bytes, fallbacks: Vec::new() });
+        Ok(Self { path, header: header.clone(), extent, limit_bytes: u64::MAX, open })
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Open> {
+        self.open.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn append(&self, frame: &Frame) -> Result<(), SinkError> {
         let failed = |error| SinkError(format!("cannot write {}: {error}", self.path.display()));
-        (&self.file).write_all(&frame.encode()).map_err(failed)
+        let (mut open, encoded) = (self.lock(), frame.encode());
+        let (more, unsent) = (encoded.len() as u64, self.extent.unsent_bytes());
+        // The copy of what is not acknowledged has to fit beside the file.
+        if open.bytes + more > self.limit_bytes / 2
+            && unsent <= open.bytes / 2
+            && open.bytes + unsent <= self.limit_bytes
+        {
+            self.keep_last(&mut open, unsent).map_err(failed)?;
+        }
+        if open.bytes + more > self.limit_bytes {
+            return Err(SinkError(format!(
+                "{} has reached its limit of {} bytes, and the cluster has not acknowledged enough of it",
+                self.path.display(),
+                self.limit_bytes
+            )));
+        }
+        open.file.write_all(&encoded).map_err(failed)?;
+        open.bytes += more;
+        self.extent.written.fetch_add(more, Relaxed);
+        match frame {
+            Frame::Fallback(chunk) => open.fallbacks.push(chunk.clone()),
+            Frame::Chunk(chunk) => open.fallbacks.retain(|it| it.number != chunk.number),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Replaces the file with one that has only its last `bytes`.
+    fn keep_last(&self, open: &mut Open, bytes: u64) -> io::Result<()> {
+        let (draft, mut old) = (self.path.with_extension("new"), File::open(&self.path)?);
+        let (until, fallbacks) =
+            (self.extent.written.load(Relaxed) - bytes, open.fallbacks.clone());
+        let frames = [Frame::Header(self.header.clone()), Frame::Dropped { until, fallbacks }];
+        let mut file = File::create(&draft)?;
+        let _ = file.try_lock();
+        file.write_all(&[MAGIC, &frames[0].encode(), &frames[1].encode()].concat())?;
+        old.seek(SeekFrom::Start(open.bytes - bytes))?;
+        io::copy(&mut old, &mut file)?;
+        file.sync_data()?;
+        fs::rename(draft, &self.path)?;
+        (open.bytes, open.file) = (file.stream_position()?, file);
+        Ok(())
     }
 
     pub(crate) fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()?;
+        self.lock().file.sync_data()?;
         sync_folder(&self.path);
         Ok(())
     }
 
     /// Returns a way to have the file synced soon, on a thread that can wait for the disk.
     pub(crate) fn sync_behind(&self) -> io::Result<impl Fn() + use<>> {
-        let (file, path, (wake, woken)) =
-            (self.file.try_clone()?, self.path.clone(), sync_channel(1));
+        let (path, (wake, woken)) = (self.path.clone(), sync_channel(1));
         std::thread::Builder::new().spawn(move || {
-            let synced =
-                woken.iter().try_for_each(|()| file.sync_data().map(|()| sync_folder(&path)));
+            let synced = woken.iter().try_for_each(|()| match File::open(&path) {
+                // It has been removed, since all of it is acknowledged.
+                Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+                file => file?.sync_data().map(|()| sync_folder(&path)),
+            });
             if let Err(error) = synced {
                 warn(&format!("{} may not survive its host: {error}", path.display()));
             }
@@ -129,6 +214,22 @@ pub(crate) struct Frames {
 impl Frames {
     pub fn open(path: &Path) -> io::Result<Self> {
         Ok(Self { file: File::open(path)?, position: 0 })
+    }
+
+    /// How many of the bytes that were written it no longer has. If any, it is then just after them.
+    pub fn dropped_bytes(&mut self) -> io::Result<u64> {
+        self.position = 0;
+        self.next_frame()?;
+        Ok(if let Some(Frame::Dropped { until, .. }) = self.next_frame()? { until } else { 0 })
+    }
+
+    /// Goes to a byte of the file as it was written, and gives what that lies beyond `position`.
+    pub fn seek(&mut self, byte: u64) -> io::Result<u64> {
+        let dropped = self.dropped_bytes()?;
+        let gone = || io::Error::other("its first chunks went to a trace that has been deleted");
+        let start = if dropped > 0 { self.position } else { 0 };
+        self.position = start + byte.checked_sub(dropped).ok_or_else(gone)?;
+        Ok(byte.wrapping_sub(self.position))
     }
 
     fn read(&self, offset: u64, length: usize) -> io::Result<Option<Vec<u8>>> {

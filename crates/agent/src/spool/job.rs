@@ -53,6 +53,10 @@ pub fn clear(spool: &Path) {
     }
 }
 
+pub(super) fn has_later_claims(spool: &Path) -> bool {
+    folder_of(spool, 2).exists()
+}
+
 pub(crate) fn is_mixed(folder: &Path) -> io::Result<bool> {
     folder.join(MIXED).try_exists()
 }

@@ -1,11 +1,12 @@
 //! A spool: the folder in which a job's agents leave one file for each rank.
 //!
 //! Sending one is repeatable: it gives the same chunks that the agents may have uploaded already.
-//! Agents never shorten a file, since a trace can be deleted or lost after it has acknowledged them.
+//! A trace can be deleted after it has acknowledged them, so agents shorten a file only to keep its limit.
 
 mod file;
 mod job;
 pub mod provenance;
+pub mod slurm;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, TryLockError};
@@ -16,7 +17,7 @@ use std::time::{Duration, Instant};
 use ripplecast_trace::{ChunkSink, RankId, SinkError, TraceHeader, TracePart};
 
 pub use self::file::RankFile;
-pub(crate) use self::file::{Frame, Frames, path_of};
+pub(crate) use self::file::{Extent, Frame, Frames, path_of};
 pub(crate) use self::job::{Arrival, is_mixed};
 pub use self::job::{clear, recordings};
 
@@ -125,6 +126,21 @@ impl Spool {
         self.endings().filter(|ending| matches!(ending, Some(Frame::Uploaded))).count()
     }
 
+    /// Whether it lacks chunks that its trace has acknowledged.
+    pub fn has_dropped(&self) -> bool {
+        self.files().any(|mut frames| frames.dropped_bytes().is_ok_and(|bytes| bytes > 0))
+    }
+
+    /// Whether an agent is seen to be at work in it.
+    pub fn is_being_written(&self) -> bool {
+        self.files()
+            .any(|frames| matches!(frames.file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    }
+
+    fn files(&self) -> impl Iterator<Item = Frames> {
+        self.ranks.iter().flat_map(|&rank| Frames::open(&file::path_of(&self.folder, rank)))
+    }
+
     /// None if a release before 0.4 has recorded it.
     pub fn identity(&self) -> Option<&str> {
         Some(self.header.source.rsplit_once(TraceHeader::BEFORE_IDENTITY)?.1)
@@ -192,6 +208,9 @@ impl Spool {
                 }
                 Ok(Some(Frame::Declaration(end))) => {
                     return Ok(sink.declare(end).map(|()| true)?);
+                }
+                Ok(Some(Frame::Dropped { fallbacks: open, .. })) => {
+                    fallbacks.extend(open.into_iter().map(|chunk| (chunk.number, chunk)));
                 }
                 Ok(Some(Frame::Uploaded)) => return Ok(true),
                 Ok(Some(_)) => return Err(SpoolError::Foreign(path)),
@@ -273,6 +292,33 @@ mod tests {
         writer.fill(filled, &parts, &file).unwrap();
         drop(file);
         assert_eq!(send(folder.path(), true).unwrap().chunks(RankId(0))[1..], expected);
+    }
+
+    #[test]
+    fn a_file_keeps_its_limit_by_dropping_only_what_is_acknowledged() {
+        let (folder, header) =
+            (tempfile::tempdir().unwrap(), TraceHeader { ranks: 1, ..TraceHeader::default() });
+        let mut file = RankFile::create(folder.path(), RankId(0), &header).unwrap();
+        file.limit_bytes = 1000;
+        let chunk =
+            |number| ripplecast_trace::Chunk { rank: RankId(0), number, bytes: vec![7; 50].into() };
+        let mut sent = 0;
+        for number in 0..100 {
+            file.chunk(chunk(number)).unwrap();
+            let mut frames = Frames::open(&file.path).unwrap();
+            let shift = frames.seek(sent).unwrap();
+            let last = std::iter::from_fn(|| frames.next_frame().unwrap())
+                .find(|it| !matches!(it, Frame::Header(_)));
+            assert!(matches!(last, Some(Frame::Chunk(new)) if new.number == number));
+            sent = frames.position + shift;
+            file.extent.acknowledge(sent);
+        }
+        let taken = (100..).take_while(|&number| file.chunk(chunk(number)).is_ok()).count() as u32;
+        assert!(taken > 8 && file.path.metadata().unwrap().len() <= 1000);
+        assert!(Frames::open(&file.path).unwrap().seek(0).is_err());
+        drop(file);
+        let left = send(folder.path(), true).unwrap().chunks(RankId(0));
+        assert!(left.ends_with(&Vec::from_iter((100..100 + taken).map(chunk))));
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::{fs, io};
 
 use ripplecast_api::{Provenance, Timestamp};
 
-const FILE: &str = "ripplecast-labels.json";
+pub(super) const FILE: &str = "ripplecast-labels.json";
 
 /// Nothing if the folder has no such file, as those of earlier releases do not.
 pub fn read(folder: &Path) -> Provenance {

@@ -7,17 +7,18 @@ mod host;
 mod tail;
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
 use ripplecast_api::upload::{UploadLimits, Uploader};
-use ripplecast_api::{Client, ClientConfig, Provenance};
-use ripplecast_trace::{RankId, StepChoice, TraceHeader};
+use ripplecast_api::{Client, ClientConfig, ErrorKind, Provenance};
+use ripplecast_trace::{ChunkSink, RankId, StepChoice, TraceHeader};
 
 use self::host::Member;
 pub use self::tail::{Cursor, Tail};
 use crate::process::warn;
-use crate::spool::RankFile;
+use crate::spool::{Extent, Frames, RankFile, is_mixed, slurm};
 use crate::variable;
 
 /// How long the end of the job waits for the cluster.
@@ -34,10 +35,18 @@ pub(crate) struct Upload {
     ended: Receiver<()>,
 }
 
+#[derive(Clone)]
+pub(crate) enum Name {
+    Given(String),
+    /// That of this spool, which the job has made for itself and removes once it is uploaded.
+    OfSpool(PathBuf),
+}
+
 /// Where a recording's chunks go.
+#[derive(Clone)]
 struct Destination {
     client: Client,
-    name: String,
+    name: Name,
     header: TraceHeader,
     /// Only rank 0 has any.
     provenance: Provenance,
@@ -47,6 +56,9 @@ struct Destination {
 struct Follower {
     destination: Destination,
     path: PathBuf,
+    extent: Arc<Extent>,
+    /// So many bytes are sent without waiting for the next save.
+    full_bytes: u64,
     cursor: Cursor,
     tail: Tail,
     member: Option<Member>,
@@ -54,9 +66,13 @@ struct Follower {
 
 impl Upload {
     /// None if the job was given no cluster.
-    pub fn start(file: &RankFile, rank: RankId, provenance: Provenance) -> Option<Self> {
-        let (config, name) = (ClientConfig::from_env()?, std::env::var(variable::TRACE).ok()?);
-        ripplecast_api::check_trace_name(&name).ok()?;
+    pub fn start(
+        file: &RankFile,
+        rank: RankId,
+        name: Name,
+        provenance: Provenance,
+    ) -> Option<Self> {
+        let config = ClientConfig::from_env()?;
         // One rank speaks for all.
         let say = move |cause: &dyn std::fmt::Display| {
             if rank == RankId(0) {
@@ -68,7 +84,9 @@ impl Upload {
         let (header, folder) = (file.header.clone(), path.parent()?.to_owned());
         let destination = Destination { client, name, header, provenance, folder };
         let (tail, cursor) = (destination.tail(), Cursor::start(rank));
-        let follower = Follower { destination, path, cursor, tail, member: None };
+        let (extent, full_bytes) = (file.extent.clone(), BATCH_BYTES.min(file.limit_bytes / 16));
+        let follower =
+            Follower { destination, path, extent, full_bytes, cursor, tail, member: None };
         let ((wake, woken), (running, ended)) = (channel(), channel());
         std::thread::Builder::new().spawn(move || follower.run(&woken, running, say)).ok()?;
         Some(Self { wake, ended })
@@ -99,14 +117,33 @@ fn chosen_steps() -> Option<StepChoice> {
 
 impl Destination {
     fn tail(&self) -> Tail {
-        let (client, name) = (self.client.clone(), self.name.clone());
-        let provenance = self.provenance.clone();
-        Tail::new(self.folder.clone(), self.header.clone(), move || {
-            let limits = UploadLimits { batch_bytes: BATCH_BYTES, lanes: 1 };
-            Uploader::with_limits(client.clone(), &name, limits)
-                .with_steps(chosen_steps())
-                .with_provenance(provenance.clone())
-        })
+        let destination = self.clone();
+        Tail::new(self.folder.clone(), self.header.clone(), move || destination.connect())
+    }
+
+    fn connect(&self) -> Uploader {
+        let uploader = self.uploader();
+        let is_taken = || {
+            uploader.begin(&self.header).is_err()
+                && uploader.error().is_some_and(|it| it.kind == ErrorKind::Conflict)
+        };
+        if matches!(self.name, Name::OfSpool(_))
+            && is_taken()
+            && slurm::give_up_name(&self.folder).is_ok()
+        {
+            return self.uploader();
+        }
+        uploader
+    }
+
+    fn uploader(&self) -> Uploader {
+        let name = match &self.name {
+            Name::Given(name) => name.clone(),
+            Name::OfSpool(spool) => slurm::trace_name(spool, &self.folder, &self.header),
+        };
+        let limits = UploadLimits { batch_bytes: BATCH_BYTES, lanes: 1 };
+        let uploader = Uploader::with_limits(self.client.clone(), &name, limits);
+        uploader.with_steps(chosen_steps()).with_provenance(self.provenance.clone())
     }
 
     fn join_host(&self) -> Option<Member> {
@@ -126,7 +163,9 @@ impl Follower {
         let (mut pause, mut next_try) = (RETRY_PAUSE[0], Instant::now());
         while let Ok(first) = woken.recv() {
             let is_saved = woken.try_iter().fold(first, |any, next| any | next);
-            if Instant::now() < next_try || !is_saved && self.unsent_bytes() < BATCH_BYTES {
+            if Instant::now() < next_try
+                || !is_saved && self.extent.unsent_bytes() < self.full_bytes
+            {
                 continue;
             }
             match self.catch_up(false) {
@@ -138,17 +177,39 @@ impl Follower {
                 }
             }
         }
-        let _ = self.catch_up(true);
+        if self.catch_up(true).is_ok() {
+            self.remove_if_safe();
+        }
         self.member.into_iter().for_each(Member::leave);
     }
 
-    fn unsent_bytes(&self) -> u64 {
-        self.path.metadata().map_or(0, |file| file.len().saturating_sub(self.cursor.byte))
+    /// A rank that was cut off keeps its file, since its trace is yet to be sealed as partial.
+    fn remove_if_safe(&mut self) {
+        let Destination { name: Name::OfSpool(spool), folder, .. } = &self.destination else {
+            return;
+        };
+        let is_declared = Frames::open(&self.path).is_ok_and(|frames| frames.ending().is_some());
+        let is_safe = is_declared
+            && self.extent.unsent_bytes() == 0
+            && is_mixed(folder).is_ok_and(|mixed| !mixed);
+        if is_safe
+            && std::fs::remove_file(&self.path).is_ok()
+            && !slurm::has_ranks(folder)
+            && self.tail.seal()
+        {
+            slurm::remove(spool, folder);
+        }
     }
 
     fn catch_up(&mut self, is_last: bool) -> Result<(), String> {
+        let outcome = self.send(is_last);
+        self.extent.acknowledge(self.cursor.byte);
+        outcome
+    }
+
+    fn send(&mut self, is_last: bool) -> Result<(), String> {
         let brings_labels = self.cursor == Cursor::start(RankId(0));
-        if self.unsent_bytes() < OWN_CALL_BYTES
+        if self.extent.unsent_bytes() < OWN_CALL_BYTES
             && !brings_labels
             && let Some(member) = self.member.take().or_else(|| self.destination.join_host())
             && let Ok((cursor, failure)) = member.send(self.cursor, is_last)

@@ -53,10 +53,19 @@ impl Tail {
         Self { declares: false, ..self }
     }
 
+    /// Seals the trace if all its ranks are whole, and says whether it is sealed.
+    pub(super) fn seal(&mut self) -> bool {
+        self.send(&mut []).is_ok()
+            && self.uploader.as_ref().is_some_and(|it| it.finish_part() == Ok(true))
+    }
+
     /// Sends what these ranks' files hold now. Also after a failure, `cursors` show how far it got.
     pub fn send(&mut self, cursors: &mut [Cursor]) -> Result<(), SpoolError> {
         // One that has failed takes no more, so it is only put back after a success.
         let uploader = self.uploader.take().unwrap_or_else(&self.connect);
+        if let Some(error) = uploader.error() {
+            return Err(SinkError(error.to_string()).into());
+        }
         if uploader.info().is_none() {
             uploader.begin(&self.header)?;
         }
@@ -71,7 +80,7 @@ impl Tail {
             let path = path_of(&self.folder, rank);
             let unreadable = |error| SpoolError::Read(path.clone(), error);
             let mut frames = Frames::open(&path).map_err(unreadable)?;
-            frames.position = if earlier == trace { byte } else { 0 };
+            let shift = frames.seek(if earlier == trace { byte } else { 0 }).map_err(unreadable)?;
             let length = frames.file.metadata().map_err(unreadable)?.len();
             if frames.position < length {
                 frames.file.sync_data().map_err(unreadable)?;
@@ -90,7 +99,7 @@ impl Tail {
                     }
                     _ => {}
                 }
-                sent[index] = Cursor { rank, trace, byte: frames.position };
+                sent[index] = Cursor { rank, trace, byte: frames.position.wrapping_add(shift) };
                 if open_bytes >= COMMIT_BYTES {
                     commit(&sent)?;
                     open_bytes = 0;

@@ -60,6 +60,7 @@ pub enum Command {
     Demo(demo::Demo),
     Import(upload::Import),
     Record(record::Record),
+    Slurm(record::Slurm),
     /// What the recorder's library starts beside each rank
     #[command(hide = true)]
     RecordAgent,
@@ -109,6 +110,7 @@ impl Command {
             Self::Demo(command) => command.execute(output),
             Self::Import(command) => command.execute(output),
             Self::Record(command) => command.execute(output),
+            Self::Slurm(command) => command.execute(output),
             Self::RecordAgent => ripplecast_agent::run(),
             Self::RecordFeed => crate::recordings::keep_feeding(),
             Self::Generate(command) => command.execute(output),

@@ -14,22 +14,35 @@ use super::signals::Job;
 use super::{exports, reach};
 
 pub const LIBRARY_FILE: &str = "libripplecast_recorder.so";
-const CLUSTER_VARIABLES: [&str; 3] = ["RIPPLECAST_URL", "RIPPLECAST_TOKEN", "RIPPLECAST_CA"];
+pub const CLUSTER_VARIABLES: [&str; 3] = ["RIPPLECAST_URL", "RIPPLECAST_TOKEN", "RIPPLECAST_CA"];
 
 pub type Variables = Vec<(&'static str, OsString)>;
 
 /// Puts the library in the spool, which every host has to see anyway, and says how to load it.
 /// With a `trace`, ranks upload to it while they run.
 pub fn prepare(spool: &Path, trace: Option<&str>) -> anyhow::Result<Variables> {
+    write_library(spool)?;
+    let mut variables = loading_from(spool)?;
+    variables.push((variable::SPOOL, spool.into()));
+    variables.push((variable::TRACE, trace.unwrap_or_default().into()));
+    Ok(variables)
+}
+
+pub fn write_library(folder: &Path) -> anyhow::Result<()> {
     ensure!(!LIBRARY.is_empty(), "the recorder runs only on Linux with glibc, on x86-64");
-    let library = spool.join(LIBRARY_FILE);
+    let library = folder.join(LIBRARY_FILE);
     let write = || -> anyhow::Result<()> {
         // Never in place: a job that has it loaded would crash.
-        let mut file = tempfile::NamedTempFile::new_in(spool)?;
+        let mut file = tempfile::NamedTempFile::new_in(folder)?;
         file.write_all(LIBRARY)?;
         Ok(file.persist(&library).map(drop)?)
     };
-    write().with_context(|| format!("{} cannot be written", library.display()))?;
+    write().with_context(|| format!("{} cannot be written", library.display()))
+}
+
+/// The variables that make a process load the library in `folder`.
+pub fn loading_from(folder: &Path) -> anyhow::Result<Variables> {
+    let library = folder.join(LIBRARY_FILE);
     let before_own = |name, first: &OsStr| {
         let own = std::env::var_os(name).filter(|own| !own.is_empty());
         (name, own.map_or(first.into(), |own| [first, &own].join(OsStr::new(":"))))
@@ -48,14 +61,12 @@ pub fn prepare(spool: &Path, trace: Option<&str>) -> anyhow::Result<Variables> {
     let mut variables = match path.contains(&b' ') {
         false => vec![preload(library.as_os_str())],
         true => {
-            vec![preload(LIBRARY_FILE.as_ref()), before_own("LD_LIBRARY_PATH", spool.as_os_str())]
+            vec![preload(LIBRARY_FILE.as_ref()), before_own("LD_LIBRARY_PATH", folder.as_os_str())]
         }
     };
     // The library asks for this too, but a program may have defaults of its own.
     variables.push(before_own("ASAN_OPTIONS", "verify_asan_link_order=0".as_ref()));
     variables.push((variable::AGENT, std::env::current_exe()?.into()));
-    variables.push((variable::SPOOL, spool.into()));
-    variables.push((variable::TRACE, trace.unwrap_or_default().into()));
     Ok(variables)
 }
 

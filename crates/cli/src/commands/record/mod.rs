@@ -15,6 +15,7 @@ mod options;
 mod preload;
 mod reach;
 mod signals;
+mod slurm;
 
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
@@ -35,6 +36,7 @@ use ripplecast_trace::{ChunkSink, StepChoice};
 use self::kept::Kept;
 use self::launch::quoted;
 pub use self::signals::JobFailed;
+pub use self::slurm::Slurm;
 use super::labels::LabelFlags;
 use super::restep::StepFlags;
 use super::upload::{follow, show_diagnosed, upload};
@@ -328,6 +330,12 @@ pub fn import_spool(
     let spool = Spool::open(path).context("the spool cannot be imported")?;
     for later in spool::recordings(path).unwrap_or_default().iter().skip(1) {
         note(format!("{} holds another job, to be imported by itself.", later.display()));
+    }
+    if spool.has_dropped() {
+        ensure!(
+            client.trace(name).is_ok_and(|trace| trace.source == spool.header().source),
+            "this spool has dropped the chunks that its trace acknowledged, so it can only complete that trace"
+        );
     }
     let stubs = spool.stubs();
     let elsewhere = || {

@@ -13,6 +13,7 @@ mod marks;
 mod recorded;
 mod safety;
 mod signals;
+mod slurm;
 mod threads;
 mod time;
 mod tools;

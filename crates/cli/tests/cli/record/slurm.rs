@@ -1,0 +1,176 @@
+//! One line in the task prolog of a real Slurm, which each test starts for itself on this host.
+
+use std::fs;
+use std::net::TcpListener;
+use std::process::{Child, Command, Stdio};
+
+use serde_json::Value;
+
+use super::{build, launcher, script};
+use crate::installed::installed;
+use crate::support::{Site, eventually, free_address, int, succeeded};
+
+struct Centre {
+    site: Site,
+    daemons: Vec<Child>,
+}
+
+impl Centre {
+    fn start() -> Option<Self> {
+        let site = installed("/usr/sbin/slurmd").then(|| Site::cluster(2))?;
+        if !installed("/usr/sbin/slurmctld") || !build(&site, "mpich", "steps") {
+            return None;
+        }
+        let (cluster, folder) = (site.cluster.clone()?, site.path("").display().to_string());
+        let (url, token, program) =
+            (&cluster["url"], &cluster["token"], env!("CARGO_BIN_EXE_ripplecast"));
+        let line = format!("{program} slurm prolog --spools {folder}spools --spool-limit 512KiB");
+        script(
+            &site,
+            "prolog",
+            &format!("RIPPLECAST_URL=${{URL:-{url}}} RIPPLECAST_TOKEN={token} {line}"),
+        );
+        let mut centre = Self { site, daemons: Vec::new() };
+        let [user, host] = ["id -un", "hostname -s"].map(|line| centre.shell(line));
+        let ports = [(); 2].map(|()| TcpListener::bind("0.0.0.0:0").unwrap());
+        let [control, node] = ports.map(|listener| listener.local_addr().unwrap().port());
+        let settings = format!(
+            "ClusterName=test\nSlurmctldHost={host}(127.0.0.1)\nSlurmctldPort={control}\nSlurmdPort={node}\n\
+             SlurmUser={user}\nSlurmdUser={user}\nAuthInfo=socket={folder}munge.socket,cred_expire=5\n\
+             StateSaveLocation={folder}state\nSlurmdSpoolDir={folder}slurmd\n\
+             SlurmctldPidFile={folder}slurmctld.pid\nSlurmdPidFile={folder}slurmd.pid\n\
+             SlurmctldLogFile={folder}slurmctld.log\nSlurmdLogFile={folder}slurmd.log\n\
+             ProctrackType=proctrack/linuxproc\nMpiDefault=pmi2\nTaskProlog={folder}prolog\n\
+             SlurmdParameters=config_overrides\nSchedulerParameters=batch_sched_delay=0,sched_interval=1\n\
+             MailProg=/bin/true\nNodeName=node NodeHostname={host} NodeAddr=127.0.0.1 CPUs=4\n\
+             PartitionName=all Nodes=node Default=YES\n"
+        );
+        fs::write(centre.site.path("slurm.conf"), settings).unwrap();
+        centre.shell("mkdir state slurmd; umask 077; head -c 64 /dev/urandom > munge.key");
+        centre.daemon(
+            "munged --foreground --force --socket $PWD/munge.socket --key-file $PWD/munge.key \
+             --pid-file $PWD/munge.pid --seed-file $PWD/munge.seed",
+        );
+        eventually("munge listens", || centre.site.path("munge.socket").exists());
+        centre.daemon("slurmctld -D");
+        centre.daemon("slurmd -D -N node");
+        eventually("the node is up", || centre.shell("sinfo -h -o %T || true") == "idle");
+        Some(centre)
+    }
+
+    /// With none of Ripplecast's variables.
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new("sh");
+        command.args(["-c", line]).current_dir(self.site.path("")).env_clear().stdin(Stdio::null());
+        command.env("PATH", "/usr/sbin:/usr/bin:/bin").env("HOME", self.site.path(""));
+        command.env("SLURM_CONF", self.site.path("slurm.conf"));
+        command
+    }
+
+    fn shell(&self, line: &str) -> String {
+        succeeded(line, self.command(line).output().unwrap()).trim().to_owned()
+    }
+
+    fn daemon(&mut self, line: &str) {
+        let mut command = self.command(&format!("exec {line}"));
+        self.daemons.push(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    }
+
+    fn submit(&self, lines: &str) {
+        script(&self.site, "job", &format!("set -e\n{lines}\necho finished"));
+        self.shell("sbatch -n 2 -o job.out job");
+    }
+
+    /// What the job has printed.
+    fn finished(&self) -> String {
+        eventually("the job ends", || self.shell("squeue -h").is_empty());
+        let printed = fs::read_to_string(self.site.path("job.out")).unwrap();
+        assert!(printed.ends_with("finished\n"), "{printed}");
+        printed
+    }
+
+    fn spools(&self) -> String {
+        self.shell("find spools -name 'slurm-*'")
+    }
+
+    fn trace(&self, name: &str) -> Value {
+        self.site.text(&format!("wait {name}"));
+        self.site.client().get(&format!("/v1/traces/{name}"), &()).unwrap()
+    }
+}
+
+impl Drop for Centre {
+    fn drop(&mut self) {
+        let _ = self.command("scancel --partition all").output();
+        for daemon in self.daemons.iter_mut().rev() {
+            let _ = daemon.kill().and_then(|()| daemon.wait());
+        }
+    }
+}
+
+#[test]
+fn each_launch_of_a_script_is_a_trace_and_leaves_no_spool() {
+    let Some(centre) = Centre::start() else { return };
+    assert!(build(&centre.site, "openmpi", "lines"));
+    let (open_mpi, mpich) = (launcher("openmpi", 2), launcher("mpich", 2));
+    centre.site.text("generate ring --name slurm-1.2 --ranks 4 --steps 4");
+    centre.submit(&format!(
+        "srun ./steps 11\nsrun true\nsrun ./steps 12\nRIPPLECAST_RECORD=off srun ./steps 13\n\
+         {mpich} ./steps 14\n{open_mpi} ./lines"
+    ));
+    assert_eq!(centre.finished(), "finished\n");
+    let traces = centre.site.json("traces --label slurm_job_id=1")["traces"].clone();
+    let names =
+        Vec::from_iter(traces.as_array().unwrap().iter().map(|it| it["trace"].as_str().unwrap()));
+    assert!(names[0] == "slurm-1.0" && names.iter().all(|name| name.starts_with("slurm-1.")));
+    assert_eq!(
+        Vec::from_iter(names.iter().map(|name| int(&centre.trace(name)["steps"]))),
+        [11, 12, 14, 40]
+    );
+    assert_eq!(centre.spools(), "");
+}
+
+#[test]
+fn both_attempts_of_a_requeued_job_are_recorded() {
+    let Some(centre) = Centre::start() else { return };
+    centre.submit("srun ./steps $((${SLURM_RESTART_COUNT:-0} ? 12 : 1000000))");
+    eventually("it has steps", || {
+        centre.site.command("snapshot slurm-1.0").output().unwrap().status.success()
+    });
+    assert_eq!(
+        centre.site.json("slurm collect --spools spools --idle 0s")["traces"][0],
+        Value::Null
+    );
+    centre.shell("scontrol requeue 1");
+    centre.finished();
+    let traces = centre.site.json("traces")["traces"].as_array().unwrap().clone();
+    let again = traces.last().unwrap()["trace"].as_str().unwrap();
+    assert!(again.starts_with("slurm-1r1.") && centre.trace(again)["steps"] == 12, "{again}");
+    let first = &centre.site.json("slurm collect --spools spools --idle 0s")["traces"][0];
+    assert!(first["trace"] == "slurm-1.0" && first["partial"].is_string(), "{first}");
+    assert_eq!(centre.spools(), "");
+}
+
+#[test]
+fn a_full_spool_drops_what_is_acknowledged_or_else_ends_the_recording_and_not_the_job() {
+    let Some(centre) = Centre::start() else { return };
+    assert!(build(&centre.site, "mpich", "chatty"));
+    centre.submit(&format!(
+        "srun ./chatty 600 10000\nURL=http://{} srun ./chatty 600 0",
+        free_address()
+    ));
+    let (printed, whole) = (centre.finished(), centre.trace("slurm-1.0"));
+    assert!(whole["steps"] == 600 && int(&whole["stored_bytes"]) > 512 << 10, "{whole}");
+    assert!(printed.contains("slurm-1.1/rank-0.spool has reached its limit"), "{printed}");
+    assert_eq!(centre.shell("find spools -name '*.spool' -size +256k"), "");
+    let cut = &centre.site.json("slurm collect --spools spools --idle 0s")["traces"][0];
+    assert!((1..600).contains(&int(&cut["steps"])), "{cut}");
+}
+
+#[test]
+fn a_prolog_that_cannot_record_lets_the_task_run() {
+    let site = Site::embedded();
+    fs::write(site.path("file"), "").unwrap();
+    let printed = site.text("slurm prolog --spools file");
+    assert!(printed.starts_with("print ripplecast: ") && printed.lines().count() == 1, "{printed}");
+}
