@@ -51,6 +51,7 @@ impl<'a> Events<'a> {
     }
 
     pub fn flush(&mut self) -> Result<(), WriteError> {
+        self.listing.list_last(&mut self.writer);
         Ok(self.writer.flush(self.sink)?)
     }
 

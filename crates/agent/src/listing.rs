@@ -18,7 +18,8 @@ pub struct Listing {
     /// Those of the next event, and of the last.
     pub stack: u32,
     last_stack: u32,
-    is_last_listed: bool,
+    /// The event after the last that is listed.
+    unlisted_from: u64,
     /// By stack.
     listed: Vec<Listed>,
     /// The open chunk, and the places that it lists.
@@ -28,14 +29,7 @@ pub struct Listing {
 impl Listing {
     pub fn new() -> Self {
         let (listed, places) = Default::default();
-        Self {
-            stacks: Stacks::new(),
-            stack: 0,
-            last_stack: 0,
-            is_last_listed: true,
-            listed,
-            places,
-        }
+        Self { stacks: Stacks::new(), stack: 0, last_stack: 0, unlisted_from: 0, listed, places }
     }
 
     /// To be called just before `writer` is given the event.
@@ -45,18 +39,19 @@ impl Listing {
         let is_known = |listed: &Listed| listed.last[usize::from(event.op != Op::Compute)] == place;
         let is_long = event.end - event.start >= CallPath::LONG;
         let is_plain = !is_long && self.listed.get(self.stack as usize).is_some_and(is_known);
-        self.is_last_listed = !is_plain && self.consider(event, is_long, writer);
+        if !is_plain {
+            self.consider(event, is_long, writer);
+        }
         self.last_stack = self.stack;
     }
 
-    /// Returns whether it has listed the event.
     #[cold]
     fn consider(
         &mut self,
         &Event { op, region, .. }: &Event,
         is_long: bool,
         writer: &mut RankWriter,
-    ) -> bool {
+    ) {
         let (stack, chunk, open) = (self.stack, writer.chunks(), writer.open_events());
         self.listed.resize(self.listed.len().max(stack as usize + 1), Listed::default());
         self.listed[stack as usize].last[usize::from(op != Op::Compute)] =
@@ -65,13 +60,22 @@ impl Listing {
             self.places.1.clear();
         }
         let is_listed = self.places.1.insert((stack, op, region)) || is_long;
-        if is_long && op == Op::Compute && !self.is_last_listed && !open.is_empty() {
-            self.list(self.last_stack, open.end - 1, writer);
+        if is_long && op == Op::Compute {
+            self.list_last(writer);
         }
         if is_listed {
             self.list(stack, open.end, writer);
+            self.unlisted_from = open.end + 1;
         }
-        is_listed
+    }
+
+    /// Also before a chunk is saved by the clock, since a long block often follows then.
+    pub fn list_last(&mut self, writer: &mut RankWriter) {
+        let open = writer.open_events();
+        if self.unlisted_from.max(open.start) < open.end {
+            self.list(self.last_stack, open.end - 1, writer);
+            self.unlisted_from = open.end;
+        }
     }
 
     fn list(&mut self, stack: u32, event: u64, writer: &mut RankWriter) {

@@ -62,9 +62,11 @@ impl Slurm {
                 let lines = self.prolog(spool_limit.as_u64()).unwrap_or_else(|error| {
                     let is_first = std::env::var("SLURM_PROCID").map_or(true, |task| task == "0");
                     let cause = output::harmless(&format!("{error:#}"));
-                    is_first
-                        .then(|| format!("print ripplecast: this job is not recorded: {cause}\n"))
-                        .unwrap_or_default()
+                    if is_first {
+                        format!("print ripplecast: this job is not recorded: {cause}\n")
+                    } else {
+                        String::new()
+                    }
                 });
                 drop(output::print(lines.as_bytes()));
                 Ok(())
