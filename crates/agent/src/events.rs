@@ -1,15 +1,20 @@
 //! Writes the timeline's events into chunks, each with the time that it lost off the processor.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use ripplecast_timeline::Output;
 use ripplecast_trace::{
-    Chunk, ChunkSink, Event, Nanos, OffCpu, Op, Part, RankWriter, Reserved, SinkError, Step,
-    WriteError,
+    Chunk, ChunkSink, Event, Measure, Nanos, OffCpu, Op, Part, RankWriter, Reserved, SinkError,
+    Step, WriteError,
 };
 
 use crate::listing::Listing;
 use crate::lost::Lost;
+use crate::sampler::Sampler;
+
+/// A rank that stands still for long has its later measures left out.
+const MOST_MEASURES: usize = 1 << 15;
 
 /// Where a rank's chunks go.
 pub trait Store: ChunkSink {
@@ -33,6 +38,9 @@ fn longer(one: Freeze, other: Freeze) -> Freeze {
 pub struct Events<'a> {
     pub writer: RankWriter,
     pub listing: Listing,
+    pub sampler: Option<Sampler>,
+    /// Those that no event has taken yet, each with its time.
+    measures: VecDeque<(Nanos, Measure)>,
     sink: &'a dyn Store,
     /// Readings that no event has taken yet, in order of time.
     lost: VecDeque<Lost>,
@@ -42,12 +50,46 @@ pub struct Events<'a> {
 
 impl<'a> Events<'a> {
     pub fn new(writer: RankWriter, sink: &'a dyn Store) -> Self {
-        Self { writer, listing: Listing::new(), sink, lost: VecDeque::new(), run_of_polls: None }
+        Self {
+            writer,
+            listing: Listing::new(),
+            sampler: None,
+            measures: VecDeque::new(),
+            sink,
+            lost: VecDeque::new(),
+            run_of_polls: None,
+        }
     }
 
     /// Notes time that was lost in the event that reaches `lost.at`.
     pub fn lose(&mut self, lost: Lost) {
         self.lost.insert(self.lost.partition_point(|other| other.at <= lost.at), lost);
+    }
+
+    /// Notes what was measured in the event that reaches `at`.
+    pub fn measure(&mut self, at: Nanos, measure: Measure) {
+        if self.measures.len() < MOST_MEASURES {
+            self.measures
+                .insert(self.measures.partition_point(|other| other.0 <= at), (at, measure));
+        }
+    }
+
+    /// The number of the stack that the rank had for most of a span outside MPI.
+    pub fn sampled_stack(&mut self, span: Range<Nanos>) -> Option<u32> {
+        self.listing.stacks.add_sampled(self.sampler.as_ref()?.usual_stack(span))
+    }
+
+    #[cold]
+    fn write_measures(&mut self, &Event { op, start, end, .. }: &Event) {
+        while let Some((_, measure)) = self.measures.pop_front_if(|(at, _)| *at <= end) {
+            self.writer.measure(measure);
+        }
+        if op == Op::Compute
+            && let Some(stack) = self.sampled_stack(start..end)
+        {
+            let path = self.listing.path(stack, self.writer.open_events().end);
+            self.writer.measure(Measure::Sampled(path));
+        }
     }
 
     pub fn flush(&mut self) -> Result<(), WriteError> {
@@ -97,6 +139,11 @@ impl Output for Events<'_> {
     #[inline]
     fn write(&mut self, event: Event<'_>) -> Result<(), WriteError> {
         self.listing.note(&event, &mut self.writer);
+        if event.end - event.start >= Sampler::SHORTEST_BLOCK
+            || self.measures.front().is_some_and(|it| it.0 <= event.end)
+        {
+            self.write_measures(&event);
+        }
         let has_losses = self.lost.front().is_some_and(|lost| lost.at <= event.end)
             || self.run_of_polls.is_some_and(|longest| longest.is_some());
         if has_losses {

@@ -19,6 +19,7 @@ mod launch;
 mod linkage;
 mod listing;
 mod lost;
+mod perf;
 mod posts;
 mod process;
 #[cfg(test)]
@@ -26,6 +27,7 @@ mod races;
 mod rank;
 #[cfg(test)]
 mod reuse;
+mod sampler;
 mod setup;
 pub mod signals;
 mod sites;
@@ -41,6 +43,7 @@ mod whereabouts;
 #[allow(dead_code, reason = "each side uses a part")]
 #[path = "../../recorder/src/wire.rs"]
 mod wire;
+mod work;
 mod workers;
 
 pub use linkage::Linkage;

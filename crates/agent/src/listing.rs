@@ -79,12 +79,17 @@ impl Listing {
     }
 
     fn list(&mut self, stack: u32, event: u64, writer: &mut RankWriter) {
+        writer.list_path(event, self.path(stack, event));
+    }
+
+    /// A stack as it is to be written for `event`.
+    pub fn path(&mut self, stack: u32, event: u64) -> CallPath {
+        self.listed.resize(self.listed.len().max(stack as usize + 1), Listed::default());
         let spelt_at = &mut self.listed[stack as usize].spelt_at;
-        let path = spelt_at.map(CallPath::SameAs).unwrap_or_else(|| {
+        spelt_at.map(CallPath::SameAs).unwrap_or_else(|| {
             let frames = self.stacks.get(stack);
             *spelt_at = frames.map(|_| event);
             CallPath::Frames(frames.unwrap_or_default().to_vec())
-        });
-        writer.list_path(event, path);
+        })
     }
 }

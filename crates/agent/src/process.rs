@@ -13,16 +13,18 @@ use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use ripplecast_api::check_trace_name;
-use ripplecast_trace::{Nanos, RankId, RankReport};
+use ripplecast_trace::{Measure, Nanos, RankId, RankReport};
 
 use crate::clock::Clock;
 use crate::cores::{self, Cores};
 use crate::rank::{Error, Hello, Rank, records};
+use crate::sampler::Sampler;
 use crate::source::Source;
 use crate::spool::{Arrival, slurm};
 use crate::upload::{Name, Upload};
 use crate::whereabouts::Whereabouts;
-use crate::wire::{Ring, VERSION, stage};
+use crate::wire::{Ring, Slot, VERSION, stage};
+use crate::work::WorkMeter;
 use crate::{launch, signals, variable};
 
 const UPLOAD_EVERY: Duration = Duration::from_millis(250);
@@ -192,9 +194,17 @@ fn serve(
     let mut next_save = next_save_after(now(), YOUNG.1, &clock);
     let mut next_thread_count = UPLOAD_EVERY / 2;
     let (mut whereabouts, slots) = (Whereabouts::new(&hello), &source.ring.slots);
+    rank.timeline.line.output.sampler = Some(Sampler::start(hello.process, hello.main_thread));
+    let mut work = WorkMeter::start(hello.main_thread, now());
     let ended = loop {
         let woken = now();
         rank.watch.look(woken, source.is_silent);
+        let (events, is_in_block) =
+            (&mut rank.timeline.line.output, source.is_silent && slots[0].is_computing(woken));
+        events.sampler.iter_mut().for_each(|sampler| sampler.look(woken, is_in_block));
+        if let Some(work) = work.as_mut().and_then(|meter| meter.read(woken)) {
+            events.measure(woken, Measure::Work(work));
+        }
         loop {
             let mut used = 0;
             for record in records(&source.words) {
@@ -213,12 +223,17 @@ fn serve(
         if source.is_drained() && woken >= next_save {
             clock.report(rank.timeline.writer(), false);
             let (report, at) =
-                (whereabouts.report(&rank, slots, woken, false), woken + clock.offset());
+                (whereabouts.report(&mut rank, slots, woken, false), woken + clock.offset());
             let period = if began.elapsed() < YOUNG.0 { YOUNG.1 } else { RankReport::EVERY };
             next_save = next_save_after(woken, period, &clock);
             let next_by = Some(at + period + period);
             rank.timeline.writer().report(RankReport { at, next_by, ..report });
             rank.timeline.save(now() - UNSETTLED)?;
+            for since in slots.iter().filter_map(Slot::receives_since) {
+                if woken - since > RankReport::EVERY {
+                    rank.timeline.line.release_receive(since)?;
+                }
+            }
             sync_soon();
             upload.iter().for_each(Upload::send_all);
         }
@@ -242,7 +257,7 @@ fn serve(
     clock.report(rank.timeline.writer(), true);
     // A rank that has given its agent up goes on, and nobody knows where.
     if source.ring.abandoned.load(Relaxed) == 0 {
-        let report = whereabouts.report(&rank, slots, ended, true);
+        let report = whereabouts.report(&mut rank, slots, ended, true);
         rank.timeline.writer().report(RankReport { at: ended + clock.offset(), ..report });
     }
     rank.count_untraced_threads();

@@ -3,7 +3,7 @@
 //! The ring lies in the job's memory, where a stray write can reach it, so no word is trusted.
 
 use ripplecast_trace::setup::{KEPT_RANKS, REORDERED_WORLD};
-use ripplecast_trace::{MAX_RANKS, Nanos, OffCpu, Op, RankId, SinkError, WriteError};
+use ripplecast_trace::{MAX_RANKS, Measure, Nanos, OffCpu, Op, RankId, SinkError, WriteError};
 use rustc_hash::FxHashSet;
 
 use crate::calls::Calls;
@@ -13,7 +13,7 @@ use crate::sites::Sites;
 use crate::stacks::RawFrame;
 use crate::timeline::Timeline;
 use crate::watch::Watch;
-use crate::wire::{Usage, VERSION, mark, record, verb};
+use crate::wire::{LONG_STRETCH_NS, Usage, VERSION, mark, record, verb};
 
 const UNSEEN_WORK: &str = "not modelled: threads that do a rank's work and never call MPI";
 const TRACER_TIME: &str = "microseconds for which ranks waited for the recorder's agents";
@@ -213,6 +213,9 @@ impl<'a> Rank<'a> {
             let spells =
                 self.watch.spells.iter().filter(|it| is_main || it.state == OffCpu::Stopped);
             let lost = Lost::new(at, usage, spells);
+            if usage.blocks > 0 && usage.wall_ns >= LONG_STRETCH_NS {
+                line.output.measure(at, Measure::FileBytes(usage.blocks.saturating_mul(512)));
+            }
             line.output.lose(lost.explained_by(&mut self.watch));
         }
         if leads {
@@ -250,6 +253,9 @@ impl<'a> Rank<'a> {
                     timeline.writer().count(REORDERED_WORLD, 1);
                 }
                 calls.communicators.replace_world(handle, ranks)
+            }
+            (record::FILE_BYTES, &[at, bytes]) => {
+                timeline.line.output.measure(time(at), Measure::FileBytes(bytes))
             }
             (record::COMM_FREE, &[handle]) => calls.communicators.free(handle),
             (record::COMM_RENAME, &[old, new]) => calls.communicators.rename(old, new),
@@ -310,7 +316,7 @@ mod tests {
         #[test]
         fn any_records_give_an_error_or_chunks_that_decode(
             input in prop::collection::vec(
-                (prop_oneof![4 => Just(record::CALL), 1 => 0u8..15], 0u32..2, prop::collection::vec(word(), 0..14)),
+                (prop_oneof![4 => Just(record::CALL), 1 => 0u8..16], 0u32..2, prop::collection::vec(word(), 0..14)),
                 0..60,
             ),
         ) {

@@ -7,10 +7,13 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
 use ripplecast_trace::CallSite;
+use rustc_hash::FxHashMap;
 
+use crate::sampler::Frame;
 use crate::symbols::Lines;
 
 const MOST_FRAMES: usize = 16;
+const MOST_SAMPLED: usize = 1 << 14;
 const MOST_NAME_BYTES: usize = 400;
 /// How long a rank's events wait for their stacks, in all. Later ones go without until those are known.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -18,7 +21,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const KEEP_LINES: Duration = Duration::from_secs(20);
 
 /// The files and functions of libraries that make MPI calls for the program, and of its step marks.
-const LIBRARIES: [&str; 18] = [
+const LIBRARIES: [&str; 19] = [
+    "libopen-pal",
     "libmpi",
     "libhdf5",
     "libnetcdf",
@@ -56,8 +60,20 @@ const LIBRARY_FUNCTIONS: [&str; 16] = [
     "HYPRE_",
     "ripplecast_",
 ];
-/// What starts a program or a thread.
-const RUNTIMES: [&str; 5] = ["libc.so", "libc-", "libpthread", "libgomp", "libstdc++"];
+/// Those of languages. An interpreter's own frames say nothing about its program.
+const RUNTIMES: [&str; 11] = [
+    "[vdso]",
+    "libm.so",
+    "libm-",
+    "libgfortran",
+    "python",
+    "libpython",
+    "libc.so",
+    "libc-",
+    "libpthread",
+    "libgomp",
+    "libstdc++",
+];
 
 /// A frame as the library knows it.
 #[derive(Debug)]
@@ -95,8 +111,8 @@ impl RawFrame {
 
 /// From the first frame outside libraries, to `main`.
 fn resolve(lines: &mut Lines, raw: Vec<RawFrame>) -> Vec<CallSite> {
-    let own = raw.into_iter().skip_while(|frame| frame.is_in(&LIBRARIES));
-    let all = own.take_while(|frame| !frame.is_in(&RUNTIMES)).flat_map(|frame| match frame {
+    let own = raw.into_iter().filter(|frame| !frame.is_in(&RUNTIMES));
+    let all = own.skip_while(|frame| frame.is_in(&LIBRARIES)).flat_map(|frame| match frame {
         RawFrame::Native { file, address } => lines.frames(&file, address),
         RawFrame::Python(site) => vec![site],
     });
@@ -128,6 +144,7 @@ pub struct Stacks {
     ask: Sender<Vec<RawFrame>>,
     answers: Receiver<Vec<CallSite>>,
     count: u32,
+    sampled: FxHashMap<Vec<Frame>, u32>,
     resolved: Vec<Vec<CallSite>>,
     patience: Duration,
 }
@@ -137,7 +154,14 @@ impl Stacks {
         let ((ask, asked), (answer, answers)) = (channel(), channel());
         // Without it, no stack is ever known.
         let _ = std::thread::Builder::new().spawn(move || keep_resolving(&asked, &answer));
-        Self { ask, answers, count: 0, resolved: vec![Vec::new()], patience: PATIENCE }
+        Self {
+            ask,
+            answers,
+            count: 0,
+            sampled: FxHashMap::default(),
+            resolved: vec![Vec::new()],
+            patience: PATIENCE,
+        }
     }
 
     /// Gives the stack's number.
@@ -145,6 +169,20 @@ impl Stacks {
         let _ = self.ask.send(frames);
         self.count += 1;
         self.count
+    }
+
+    /// The same for one from samples, which may have been added before. None if it is empty, or one too many.
+    pub fn add_sampled(&mut self, frames: Vec<Frame>) -> Option<u32> {
+        if !frames.is_empty()
+            && self.sampled.len() < MOST_SAMPLED
+            && !self.sampled.contains_key(&frames)
+        {
+            let raw =
+                |it: &Frame| RawFrame::Native { file: it.file.to_string(), address: it.address };
+            let number = self.add(frames.iter().map(raw).collect());
+            self.sampled.insert(frames.clone(), number);
+        }
+        self.sampled.get(&frames).copied()
     }
 
     /// None if it is not resolved yet.

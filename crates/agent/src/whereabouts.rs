@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use crate::posts::Posts;
 use crate::rank::{Call, Hello, Rank, RawPart, Record, time};
-use crate::wire::{Slot, mark, record, slot, verb};
+use crate::wire::{Slot, mark, part, record, slot, verb};
 
 /// Another thread's wait is not the rank's if the rank has gone on for so long since it began.
 const LEFT_BEHIND: Nanos = Nanos(1_000_000_000);
@@ -55,6 +55,20 @@ struct Wait {
     last: Nanos,
     polls: u64,
     parts: Vec<RawPart>,
+}
+
+impl Slot {
+    /// Since when its thread has been in a blocking receive, if it is in one.
+    pub fn receives_since(&self) -> Option<Nanos> {
+        let wait = Wait::read(self, false).filter(|wait| wait.state == slot::IN_CALL)?;
+        matches!(wait.parts[..], [RawPart { kind: part::RECV, .. }]).then_some(wait.since)
+    }
+
+    /// Whether its thread is neither in a call, nor between two polls that follow each other closely.
+    pub fn is_computing(&self, now: Nanos) -> bool {
+        self.state.load(Acquire) & slot::IN_CALL == 0
+            && (now - time(self.last_ns.load(Acquire))).0 > TIGHT_POLLS_NS as i64
+    }
 }
 
 impl Wait {
@@ -206,7 +220,7 @@ impl Whereabouts {
     }
 
     /// Its times are on this host's clock. The rank must have taken all records.
-    pub fn report(&self, rank: &Rank, slots: &[Slot], now: Nanos, is_last: bool) -> RankReport {
+    pub fn report(&self, rank: &mut Rank, slots: &[Slot], now: Nanos, is_last: bool) -> RankReport {
         let (comms, mut report) = (&rank.calls.communicators, RankReport::new(now));
         report.step = rank.timeline.place().0;
         report.omits_counts = self.posts.omits_counts();
@@ -235,6 +249,13 @@ impl Whereabouts {
             report.counts = self.posts.counts(None, comms);
             return report;
         }
+        let events = &mut rank.timeline.line.output;
+        let stack = match doing {
+            Doing::OutsideMpi => events.sampled_stack(since..now),
+            _ => rank.sites.get(site).map(|site| site.regions.stack),
+        };
+        report.call_path =
+            stack.and_then(|it| events.listing.stacks.get(it)).unwrap_or_default().to_vec();
         let ([own, others], mut posted) = (&waits, Vec::new());
         for (at, wait) in own.iter().chain(others).enumerate() {
             let pending = self.posts.pending(&wait.parts, wait.state & slot::OVERFLOW != 0, comms);

@@ -1,10 +1,10 @@
 //! Where in the program's source an origin or a finding lies, from the call paths in a recording's chunks.
 
 use ripplecast_tile::{Phase, WindowId};
-use ripplecast_trace::{CallPath, CallSite, ChunkBody, Op, RankId, Step};
+use ripplecast_trace::{CallPath, CallSite, ChunkBody, Measure, Op, RankId, Step};
 use rustc_hash::FxHashMap;
 
-use crate::answer::{Evidence, Finding, Outside, TimeSpent};
+use crate::answer::{Evidence, Finding, Origin, Outside, TimeSpent};
 use crate::view::track_rows;
 use crate::{Chunks, Result, Run};
 
@@ -74,6 +74,21 @@ impl Paths<'_> {
         Ok(shared(possible.into_iter().map(|path| self.frames(path)).collect::<Result<Vec<_>>>()?))
     }
 
+    fn sampled(&mut self, event: u64) -> Result<Frames> {
+        let mut of = |event| -> Result<_> {
+            let index = self.seek(event)?;
+            let path = |it: &Measure| {
+                if let Measure::Sampled(path) = it { Some(path.clone()) } else { None }
+            };
+            Ok(self.body.measures(index).find_map(path))
+        };
+        let path = match of(event)? {
+            Some(CallPath::SameAs(first)) if first < event => of(first)?,
+            path => path,
+        };
+        Ok(if let Some(CallPath::Frames(frames)) = path { frames } else { Vec::new() })
+    }
+
     /// Adds up the times of events by their paths.
     fn add_up(&mut self, events: Vec<(u64, i64)>, sums: &mut Vec<(Frames, i64)>) -> Result<()> {
         let mut places = FxHashMap::default();
@@ -107,12 +122,18 @@ impl Run {
         Some(Paths { chunks, rank, body: ChunkBody::default(), spelt: FxHashMap::default() })
     }
 
-    /// An event's path, and for a compute block also that of the call before it.
-    pub(crate) fn call_paths_around(&self, rank: RankId, event: u64) -> Result<[Frames; 2]> {
-        let Some(mut paths) = self.paths(rank) else { return Ok(Default::default()) };
-        let index = paths.seek(event)?;
-        let previous = event.checked_sub(1).filter(|_| paths.body.event(index).op == Op::Compute);
-        Ok([paths.of(event)?, previous.map_or(Ok(Vec::new()), |event| paths.of(event))?])
+    /// Adds where in the source an origin lies, and what was measured there.
+    pub(crate) fn add_source(&self, origin: &mut Origin) -> Result<()> {
+        let Some(mut paths) = self.paths(origin.rank) else { return Ok(()) };
+        let index = paths.seek(origin.event)?;
+        (origin.file_bytes, origin.work) = (paths.body.file_bytes(index), paths.body.work(index));
+        origin.call_path = paths.of(origin.event)?;
+        if paths.body.event(index).op == Op::Compute {
+            origin.sampled_call_path = paths.sampled(origin.event)?;
+            origin.previous_call_path =
+                origin.event.checked_sub(1).map_or(Ok(Vec::new()), |event| paths.of(event))?;
+        }
+        Ok(())
     }
 
     /// What the paths have in common in which its rank took longer than its reference did.

@@ -33,6 +33,11 @@ fn location(report: &RankReport) -> String {
     if !report.caller.is_empty() && report.caller != report.call {
         text += &format!(" from {}", report.caller);
     }
+    if let Some(site) =
+        report.call_path.first().filter(|it| it.line.is_some() || it.function != report.caller)
+    {
+        text += &format!(", at {site}");
+    }
     if !report.region.is_empty() {
         text += &format!(", in region {}", report.region);
     }
@@ -87,6 +92,7 @@ pub fn place(ranks: &Ranks, rank: RankId) -> RankPlace {
         longest_before_ns: report.and_then(|report| report.longest_here),
         call: named(|report| &report.call),
         caller: named(|report| &report.caller),
+        call_path: report.map(|report| report.call_path.clone()).unwrap_or_default(),
         region_path: named(|report| &report.region),
         step: report.map(|report| report.step).filter(|&step| step != Step::NONE),
         cause: report.and_then(|report| report.off_cpu).map(Into::into),

@@ -135,6 +135,7 @@ pub unsafe fn sync(call: &mut Call, object: Object, handle: usize, request: usiz
     };
     unsafe {
         if call.run() {
+            call.note_file_bytes();
             call.part(part::SYNC, handle, ANY, 0, 0);
         }
         call.emit_with_request(verb::COLLECTIVE, request);
@@ -145,6 +146,9 @@ pub unsafe fn sync(call: &mut Call, object: Object, handle: usize, request: usiz
 pub unsafe fn split(call: &mut Call, begins: bool) {
     let file = call.arguments[0] as Handle;
     if unsafe { call.run() } {
+        if begins {
+            unsafe { call.note_file_bytes() };
+        }
         call.part(if begins { part::SYNC } else { part::DONE }, file, ANY, 0, 0);
     }
     match begins {

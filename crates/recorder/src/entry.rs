@@ -355,7 +355,9 @@ impl Call<'_> {
                 }
                 Family::Init | Family::Place => self.code = self.entry.call(&self.arguments),
                 Family::Unmodelled(request) => {
-                    self.run();
+                    if self.run() {
+                        self.note_file_bytes();
+                    }
                     self.emit_with_request(verb::UNMODELLED, request);
                 }
             }
@@ -459,6 +461,17 @@ impl Call<'_> {
             _ => self.int(count).into(),
         };
         unsafe { self.mpi.bytes(count, self.handle(datatype)) }
+    }
+
+    /// For a call that has succeeded. Those that read or write have a file, perhaps an offset, a
+    /// buffer, a count and a type.
+    pub unsafe fn note_file_bytes(&self) {
+        let Some(name) = self.entry.name.strip_prefix("MPI_File_") else { return };
+        if name.contains("read") || name.contains("write") {
+            let count = if name.contains("_at") { 3 } else { 2 };
+            let bytes = unsafe { self.bytes(count, count + 1) };
+            session::write(record::FILE_BYTES, 0, &[self.scratch.record[3], bytes]);
+        }
     }
 
     /// Has MPI fill in `count` statuses even if the caller ignores them.

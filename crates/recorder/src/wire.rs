@@ -107,6 +107,8 @@ pub mod record {
     /// The next stack, counting from 1, as text. Each line is a frame: its offset or Python's line,
     /// Python's function, and its file, with tabs between.
     pub const STACK: u8 = 13;
+    /// The end of a file call, and the bytes that it asked to read or write. It comes before the call.
+    pub const FILE_BYTES: u8 = 14;
 }
 
 /// The least time between two readings of a thread's usage.

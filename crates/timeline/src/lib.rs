@@ -259,6 +259,13 @@ impl<O: Output> Timeline<O> {
         self.insert_early(Early { at, posts: Posts::Unknown });
     }
 
+    /// Gives up the place of a receive that was announced at `start` and still has no message, so that
+    /// the events after it can be read. It is posted later instead, as one that was never announced.
+    pub fn release_receive(&mut self, start: Nanos) -> Result<(), WriteError> {
+        let index = self.reserved.iter().position(|(kept, _)| kept.at.time == start);
+        index.map_or(Ok(()), |index| self.output.fill(self.reserved.swap_remove(index).1, &[]))
+    }
+
     /// Says that `thread` was computing at `time`, when the region or the step changed.
     #[inline]
     pub fn mark(&mut self, thread: Thread, time: Nanos) -> Result<(), WriteError> {

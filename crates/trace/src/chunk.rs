@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::open::OpenChunk;
 use crate::{
-    CallPath, DecodeError, Event, MAX_CHUNK_EVENTS, MAX_TIME, Nanos, RankId, RankReport, Shape,
-    Step, codec,
+    CallPath, DecodeError, Event, MAX_CHUNK_EVENTS, MAX_TIME, Measure, Nanos, RankId, RankReport,
+    Shape, Step, codec,
 };
 
 /// The BLAKE3 hash of a chunk's bytes, or of a rank's chunk hashes in order, cut to 128 bits.
@@ -103,6 +103,8 @@ pub struct Notes {
     /// For some events, by ascending index. The codec writes these ahead too.
     #[serde(skip)]
     pub paths: Vec<(u32, CallPath)>,
+    #[serde(skip)]
+    pub measures: Vec<(u32, Measure)>,
 }
 
 /// A decoded chunk, in columns of one entry per event.

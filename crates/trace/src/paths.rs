@@ -48,6 +48,15 @@ pub enum CallPath {
 impl CallPath {
     /// Events of this length are long.
     pub const LONG: Nanos = Nanos(500_000);
+
+    pub(crate) fn text_bytes(&self) -> usize {
+        let Self::Frames(frames) = self else { return 0 };
+        frames
+            .iter()
+            .flat_map(|site| site.file.iter().chain([&site.function]))
+            .map(String::len)
+            .sum()
+    }
 }
 
 impl ChunkBody {

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CommId, DecodeError, Nanos, OffCpu, RankId, Step, codec};
+use crate::{CallSite, CommId, DecodeError, Nanos, OffCpu, RankId, Step, codec};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Doing {
@@ -78,6 +78,8 @@ pub struct RankReport {
     pub call: String,
     /// The function that made that call.
     pub caller: String,
+    /// If it has settled, where in the source: by samples outside MPI, or else the call's own line.
+    pub call_path: Vec<CallSite>,
     /// The path of the program's own regions that are open.
     pub region: String,
     /// None if it is running.
@@ -127,6 +129,7 @@ impl RankReport {
             lasted: Nanos::ZERO,
             call: String::new(),
             caller: String::new(),
+            call_path: Vec::new(),
             region: String::new(),
             off_cpu: None,
             longest_here: None,

@@ -8,8 +8,9 @@ use rustc_hash::FxHashSet;
 
 use crate::open::OpenChunk;
 use crate::{
-    CallPath, Chunk, ChunkHash, ChunkSink, ClockSample, Event, MAX_TIME, Nanos, Notes, OffCpu, Op,
-    Part, PartKind, RankDeclaration, RankHasher, RankId, RankReport, RegionKey, SinkError, Step,
+    CallPath, Chunk, ChunkHash, ChunkSink, ClockSample, Event, MAX_TIME, Measure, Nanos, Notes,
+    OffCpu, Op, Part, PartKind, RankDeclaration, RankHasher, RankId, RankReport, RegionKey,
+    SinkError, Step,
 };
 
 const CHUNK_EVENTS: usize = 8192;
@@ -124,11 +125,18 @@ impl RankWriter {
 
     /// Gives the path of the next event, or of one in the open chunk after all that have a path.
     pub fn list_path(&mut self, event: u64, path: CallPath) {
-        if let CallPath::Frames(frames) = &path {
-            let names = frames.iter().flat_map(|site| site.file.iter().chain([&site.function]));
-            self.note_bytes += names.map(String::len).sum::<usize>();
-        }
+        self.note_bytes += path.text_bytes();
         self.notes.paths.push(((event - self.closed_events) as u32, path));
+    }
+
+    /// For the next event.
+    pub fn measure(&mut self, measure: Measure) {
+        self.note_bytes += if let Measure::Sampled(path) = &measure {
+            path.text_bytes()
+        } else {
+            size_of::<Measure>()
+        };
+        self.notes.measures.push((self.open.events() as u32, measure));
     }
 
     /// Adds to a named counter of the trace's health report.

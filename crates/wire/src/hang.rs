@@ -1,6 +1,6 @@
 //! A job that has stopped making progress: the ranks that the others wait for, and where they are.
 
-use ripplecast_trace::{Nanos, RankId, Step};
+use ripplecast_trace::{CallSite, Nanos, RankId, Step};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -35,6 +35,8 @@ pub struct RankPlace {
     /// The MPI function that it is in, or else the last that it left, and the function that called that.
     pub call: Option<String>,
     pub caller: Option<String>,
+    /// Where in the source it is, innermost first. Empty if that is not known.
+    pub call_path: Vec<CallSite>,
     /// Null outside the program's own regions and marked steps.
     pub region_path: Option<String>,
     pub step: Option<Step>,

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use ripplecast_trace::words::{count, counted, time};
-use ripplecast_trace::{CallSite, Nanos, NodeId, OffCpu, RankId, Step};
+use ripplecast_trace::{CallSite, Nanos, NodeId, OffCpu, RankId, Step, Work};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -195,6 +195,12 @@ pub struct Origin {
     pub call_path: Vec<CallSite>,
     /// For a compute block, that of the call after which it begins. Often only its innermost frame is known.
     pub previous_call_path: Vec<CallSite>,
+    /// For a block of over 0.15 s, the frames that most samples of its stack had. Empty if there are none.
+    pub sampled_call_path: Vec<CallSite>,
+    /// What a file call asked to read or write, or a long block moved to and from disks.
+    pub file_bytes: Option<u64>,
+    /// Over the piece and up to 70 ms around it. Null unless the job's machine let its user count them.
+    pub work: Option<Work>,
 }
 
 /// How one rank came to wait for another.

@@ -36,8 +36,7 @@ impl Search<'_> {
                     cause => cause,
                 };
             }
-            [origin.call_path, origin.previous_call_path] =
-                self.run.call_paths_around(piece.rank(), piece.event)?;
+            self.run.add_source(&mut origin)?;
             (why.verdict, why.origin) = (Verdict::Origin, Some(origin));
             return Ok(());
         }
@@ -119,6 +118,9 @@ impl Search<'_> {
             before_event: piece.gap,
             call_path: Vec::new(),
             previous_call_path: Vec::new(),
+            sampled_call_path: Vec::new(),
+            file_bytes: None,
+            work: None,
         }
     }
 

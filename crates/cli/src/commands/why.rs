@@ -154,9 +154,22 @@ pub fn describe_why(text: &mut Text, reply: &Reply<queries::Why>, shorten: bool)
         if !origin.previous_call_path.is_empty() {
             text.line(format!("  after   {}", CallSite::describe(&origin.previous_call_path)));
         }
+        if !origin.sampled_call_path.is_empty() {
+            text.line(format!("  most in {}", CallSite::describe(&origin.sampled_call_path)));
+        }
         if !origin.call_path.is_empty() {
             let label = if origin.op == "compute" || origin.before_event { "before" } else { "at" };
             text.line(format!("  {label:6}  {}", CallSite::describe(&origin.call_path)));
+        }
+        if let Some(bytes) = origin.file_bytes {
+            text.line(format!("  files   {} read or written", bytesize::ByteSize(bytes)));
+        }
+        if let Some(work) = origin.work.filter(|work| work.cycles > 0) {
+            let [instructions, cycles] = [work.instructions, work.cycles].map(|count| count as f64);
+            let (rate, ghz) = (instructions / cycles, cycles / work.over_ns.0 as f64);
+            text.line(format!(
+                "  core    {rate:.2} instructions a cycle, at {ghz:.2} GHz in user mode"
+            ));
         }
         let step = origin.step.map_or("outside the steps".into(), |step| format!("in step {step}"));
         text.line(format!(

@@ -51,5 +51,11 @@ fn finding(hang: &Hang, plan: &GraphPlan) -> Finding {
     finding.set_region(first.region_path.clone());
     finding.set_steps(Vec::from_iter(first.step.map(|step| [step.0; 2])));
     let group = plan.rank_group[first.rank.index()].into();
-    Finding { text: hang.text.clone(), cause: first.cause, group, ..finding }
+    Finding {
+        text: hang.text.clone(),
+        call_path: first.call_path.clone(),
+        cause: first.cause,
+        group,
+        ..finding
+    }
 }

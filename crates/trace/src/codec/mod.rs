@@ -21,7 +21,7 @@ use crate::{ChunkBody, Nanos, Notes, Op, Part, RegionKey, Shape, Step, with_newe
 /// The version of a chunk that lists its shapes, and of one that has them in columns.
 const LISTED: u8 = 2;
 const IN_COLUMNS: u8 = 3;
-/// The version of a chunk with a report or call paths. Its outline starts with those, each path after
+/// The version of a chunk with a report, call paths or measures. Its outline starts with those, each path after
 /// its distance from the last, and then has one of the two versions above.
 const REPORTING: u8 = 4;
 /// A chunk with more shapes has them in columns.
@@ -102,13 +102,13 @@ pub(crate) fn encode(columns: Columns<'_>) -> Result<Bytes, TooLarge> {
     let parts: usize = shapes.iter().map(|shape| shape.parts.len()).sum();
     let has_columns = shapes.len() > FEW_SHAPES && parts <= columns::MAX_PARTS;
     let (mut plain, mut version) = (Vec::new(), if has_columns { IN_COLUMNS } else { LISTED });
-    if notes.report.is_some() || !notes.paths.is_empty() {
+    if notes.report.is_some() || !notes.paths.is_empty() || !notes.measures.is_empty() {
         let mut last = 0;
         let skips = notes
             .paths
             .iter()
             .map(|(at, path)| (at.wrapping_sub(std::mem::replace(&mut last, *at)), path));
-        append(&(&notes.report, Vec::from_iter(skips), version), &mut plain);
+        append(&(&notes.report, Vec::from_iter(skips), &notes.measures, version), &mut plain);
         version = REPORTING;
     }
     append(&(notes, first_event, origin), &mut plain);
@@ -195,9 +195,10 @@ fn decode_columns(bytes: &[u8], body: &mut ChunkBody) -> Result<(), DecodeError>
     use DecodeError::Damaged;
     let Unpacked { mut version, plain, gaps, lengths } = unpack(bytes)?;
     let (mut sequence, mut report, mut paths) = (plain.as_slice(), None, Vec::<(u32, _)>::new());
+    let mut measures = Vec::new();
     if version == REPORTING {
-        (report, paths, version) = take(&mut sequence)
-            .filter(|&(_, _, layout)| layout == LISTED || layout == IN_COLUMNS)
+        (report, paths, measures, version) = take(&mut sequence)
+            .filter(|&(_, _, _, layout)| layout == LISTED || layout == IN_COLUMNS)
             .ok_or(Damaged("its report or its call paths do not parse"))?;
         let mut last = 0u32;
         for (at, _) in &mut paths {
@@ -241,7 +242,7 @@ fn decode_columns(bytes: &[u8], body: &mut ChunkBody) -> Result<(), DecodeError>
         times::read(gaps, &body.shape, &gap_codes, &mut body.start)?;
     }
     accumulate(origin, &mut body.start, &mut body.end)?;
-    (body.notes, body.first_event) = (Notes { report, paths, ..notes }, first_event);
+    (body.notes, body.first_event) = (Notes { report, paths, measures, ..notes }, first_event);
     Ok(())
 }
 

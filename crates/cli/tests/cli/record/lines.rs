@@ -81,3 +81,32 @@ fn python_has_its_own_frames() {
         ["physics: physics", "<module>: to physics"]
     );
 }
+
+#[test]
+fn a_long_block_is_placed_by_samples_as_far_as_the_host_allows_and_a_write_has_its_bytes() {
+    let Some(site) = record("openmpi", "mpicc", "inside.c", "-g") else { return };
+    let setting = |name| {
+        std::fs::read_to_string(format!("/proc/sys/kernel/{name}")).ok()?.trim().parse::<i32>().ok()
+    };
+    let is_confined = std::fs::read_to_string("/proc/self/status").unwrap().contains("Seccomp:\t2");
+    for (step, is_allowed, expected) in [
+        (
+            5,
+            !is_confined && setting("perf_event_paranoid").is_some_and(|it| it <= 2),
+            ["radiation: spins", "main: to radiation"],
+        ),
+        (
+            10,
+            setting("yama/ptrace_scope").unwrap_or(0) == 0,
+            ["coupling: sleeps", "main: to coupling"],
+        ),
+    ] {
+        let sampled = frames(&origin(&site, step)["sampled_call_path"]);
+        assert!(sampled == expected || !is_allowed && sampled.is_empty(), "{sampled:?}");
+    }
+    let write = origin(&site, 15);
+    assert_eq!(
+        (frames(&write["call_path"]), &write["file_bytes"]),
+        (vec!["main: writes".to_owned()], &json!(160_000_000))
+    );
+}

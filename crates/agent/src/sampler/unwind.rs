@@ -1,0 +1,191 @@
+//! Walks another process's stack by the call frame information in its files.
+#![allow(unsafe_code, reason = "mapped files")]
+
+use std::fs::{self, File};
+use std::ops::{Deref, Range};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use addr2line::gimli::{
+    BaseAddresses, CfaRule, EhFrame, EhFrameHdr, EvaluationResult, LittleEndian, Location,
+    Register, RegisterRule, UnwindContext, UnwindExpression, UnwindSection, Value, X86_64,
+};
+use object::read::elf::ElfFile64;
+use object::{Endianness, Object, ObjectSection, ObjectSegment};
+
+use super::capture::State;
+
+const MOST_FRAMES: usize = 128;
+const VDSO: &str = "[vdso]";
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Frame {
+    pub file: Arc<str>,
+    /// Where its function starts in the process.
+    pub function: u64,
+    /// Just after its current instruction's start, in the terms of the file's symbols.
+    pub address: u64,
+}
+
+/// A file's code, as the process has it mapped.
+struct Module {
+    range: Range<u64>,
+    path: Arc<str>,
+    bytes: Box<dyn Deref<Target = [u8]>>,
+    /// What the process's addresses lie above the file's.
+    bias: u64,
+    /// The address and the bytes of `.eh_frame_hdr` and `.eh_frame`.
+    sections: [(u64, Range<usize>); 2],
+}
+
+#[derive(Clone, Copy)]
+struct Registers {
+    rip: u64,
+    rsp: u64,
+    rbp: Option<u64>,
+}
+
+pub struct Unwinder {
+    process: u32,
+    modules: Vec<Module>,
+}
+
+/// The addresses, the offset and the file of the first mapping that `is_it`.
+fn mapping(
+    process: &str,
+    is_it: impl Fn(&Range<u64>, &str) -> bool,
+) -> Option<(Range<u64>, u64, String)> {
+    let number = |digits| u64::from_str_radix(digits, 16).ok();
+    let maps = fs::read_to_string(format!("/proc/{process}/maps")).ok()?;
+    maps.lines().find_map(|line| {
+        let [range, _, offset, _, _, path] = Vec::from_iter(line.splitn(6, ' '))[..] else {
+            return None;
+        };
+        let (start, end) = range.split_once('-')?;
+        let (range, offset, path) =
+            (number(start)?..number(end)?, number(offset)?, path.trim_start());
+        is_it(&range, path).then(|| (range, offset, path.to_owned()))
+    })
+}
+
+impl Module {
+    fn at(process: u32, address: u64) -> Option<Self> {
+        let (range, offset, path) =
+            mapping(&process.to_string(), |range, _| range.contains(&address))?;
+        let bytes: Box<dyn Deref<Target = [u8]>> = if path == VDSO {
+            // Every process has the same one.
+            let (own, ..) = mapping("self", |_, path| path == VDSO)?;
+            let mut bytes = vec![0; (own.end - own.start) as usize];
+            File::open("/proc/self/mem").ok()?.read_exact_at(&mut bytes, own.start).ok()?;
+            Box::new(bytes)
+        } else {
+            // SAFETY: the rank runs this file's code, so changing it in place would break the job too.
+            Box::new(unsafe { memmap2::Mmap::map(&File::open(&path).ok()?) }.ok()?)
+        };
+        let elf = ElfFile64::<Endianness>::parse(&bytes[..]).ok()?;
+        let in_file = address - range.start + offset;
+        let own_address = elf.segments().find_map(|segment| {
+            let (start, length) = segment.file_range();
+            Some(segment.address() + in_file.checked_sub(start).filter(|&into| into < length)?)
+        });
+        let section = |name| {
+            let section = elf.section_by_name(name)?;
+            let (start, length) = section.file_range()?;
+            Some((section.address(), start as usize..start.checked_add(length)? as usize))
+        };
+        let (bias, sections) = (
+            address.wrapping_sub(own_address?),
+            [section(".eh_frame_hdr")?, section(".eh_frame")?],
+        );
+        Some(Self { range, path: path.into(), bytes, bias, sections })
+    }
+
+    /// The frame that has these registers, and those of its caller if they can be found.
+    fn step(&self, own: Registers, state: &State) -> Option<(Frame, Option<Registers>)> {
+        let [(index_at, index), (table_at, table)] = self.sections.clone();
+        let bases = BaseAddresses::default().set_eh_frame_hdr(index_at).set_eh_frame(table_at);
+        let index = EhFrameHdr::new(self.bytes.get(index)?, LittleEndian).parse(&bases, 8).ok()?;
+        let (table, address) =
+            (EhFrame::new(self.bytes.get(table)?, LittleEndian), own.rip.wrapping_sub(self.bias));
+        let within = address.wrapping_sub(1);
+        let entry = index
+            .table()?
+            .fde_for_address(&table, &bases, within, EhFrame::cie_from_offset)
+            .ok()?;
+        let register = |number: Register| match number {
+            X86_64::RSP => Some(own.rsp),
+            X86_64::RBP => own.rbp,
+            _ => None,
+        };
+        // Functions that align their stack for vectors describe it in expressions.
+        let evaluate = |expression: &UnwindExpression<usize>| {
+            let mut evaluation = expression.get(&table).ok()?.evaluation(entry.cie().encoding());
+            evaluation.set_max_iterations(64);
+            let mut next = evaluation.evaluate();
+            loop {
+                next = match next.ok()? {
+                    EvaluationResult::RequiresRegister { register: number, .. } => {
+                        evaluation.resume_with_register(Value::Generic(register(number)?))
+                    }
+                    EvaluationResult::RequiresMemory { address, .. } => {
+                        evaluation.resume_with_memory(Value::Generic(state.word_at(address)?))
+                    }
+                    EvaluationResult::Complete => break,
+                    _ => return None,
+                };
+            }
+            let Location::Address { address } = evaluation.result().first()?.location else {
+                return None;
+            };
+            Some(address)
+        };
+        let caller = || {
+            let mut context = UnwindContext::new();
+            let rules = entry.unwind_info_for_address(&table, &bases, &mut context, within).ok()?;
+            let rsp = match rules.cfa() {
+                CfaRule::RegisterAndOffset { register: base, offset } => {
+                    register(*base)?.wrapping_add_signed(*offset)
+                }
+                CfaRule::Expression(expression) => evaluate(expression)?,
+            };
+            let saved = |number, unchanged| match rules.register(number) {
+                RegisterRule::Offset(offset) => state.word_at(rsp.wrapping_add_signed(offset)),
+                RegisterRule::Expression(expression) => state.word_at(evaluate(&expression)?),
+                RegisterRule::Undefined | RegisterRule::SameValue => unchanged,
+                _ => None,
+            };
+            Some(Registers { rip: saved(X86_64::RA, None)?, rsp, rbp: saved(X86_64::RBP, own.rbp) })
+        };
+        let function = entry.initial_address().wrapping_add(self.bias);
+        Some((Frame { file: self.path.clone(), function, address }, caller()))
+    }
+}
+
+impl Unwinder {
+    pub fn new(process: u32) -> Self {
+        Self { process, modules: Vec::new() }
+    }
+
+    fn module(&mut self, address: u64) -> Option<&Module> {
+        if !self.modules.iter().any(|module| module.range.contains(&address)) {
+            self.modules.push(Module::at(self.process, address)?);
+        }
+        self.modules.iter().find(|module| module.range.contains(&address))
+    }
+
+    /// Outermost first, as far as they can be found.
+    pub fn unwind(&mut self, state: &State) -> Vec<Frame> {
+        let mut next =
+            Some(Registers { rip: state.rip.wrapping_add(1), rsp: state.rsp, rbp: state.rbp });
+        let mut frames = Vec::new();
+        while let Some(own) = next.filter(|_| frames.len() < MOST_FRAMES)
+            && let Some((frame, caller)) =
+                self.module(own.rip).and_then(|module| module.step(own, state))
+        {
+            frames.push(frame);
+            next = caller;
+        }
+        frames.reverse();
+        frames
+    }
+}
