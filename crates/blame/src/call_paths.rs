@@ -68,8 +68,18 @@ impl Paths<'_> {
         Ok(self.spelt.entry(event).or_default().clone())
     }
 
-    fn of(&mut self, event: u64) -> Result<Frames> {
+    /// The event itself, or for a mark of time off the processor, the call that it is about.
+    fn unmarked(&mut self, event: u64) -> Result<u64> {
         let index = self.seek(event)?;
+        Ok(event.saturating_sub(match self.body.event(index).op {
+            Op::OffCpu(_) => 1,
+            Op::Resume => 2,
+            _ => 0,
+        }))
+    }
+
+    fn of(&mut self, event: u64) -> Result<Frames> {
+        let index = self.unmarked(event).and_then(|event| self.seek(event))?;
         let possible = Vec::from_iter(self.body.possible_paths(index).into_iter().cloned());
         Ok(shared(possible.into_iter().map(|path| self.frames(path)).collect::<Result<Vec<_>>>()?))
     }
@@ -93,6 +103,7 @@ impl Paths<'_> {
     fn add_up(&mut self, events: Vec<(u64, i64)>, sums: &mut Vec<(Frames, i64)>) -> Result<()> {
         let mut places = FxHashMap::default();
         for (event, ns) in events {
+            let event = self.unmarked(event)?;
             let index = self.seek(event)?;
             let key = match self.body.listed_path(index) {
                 Some(&CallPath::SameAs(first)) => (first, None),
@@ -125,7 +136,7 @@ impl Run {
     /// Adds where in the source an origin lies, and what was measured there.
     pub(crate) fn add_source(&self, origin: &mut Origin) -> Result<()> {
         let Some(mut paths) = self.paths(origin.rank) else { return Ok(()) };
-        let index = paths.seek(origin.event)?;
+        let index = paths.unmarked(origin.event).and_then(|event| paths.seek(event))?;
         (origin.file_bytes, origin.work) = (paths.body.file_bytes(index), paths.body.work(index));
         origin.call_path = paths.of(origin.event)?;
         if paths.body.event(index).op == Op::Compute {
@@ -136,13 +147,13 @@ impl Run {
         Ok(())
     }
 
-    /// What the paths have in common in which its rank took longer than its reference did.
-    pub(crate) fn call_path_of(&self, finding: &Finding) -> Result<Frames> {
-        let (Some(evidence), Some(&first), Some(_)) =
-            (finding.evidence.first(), finding.ranks.first(), &finding.region_path)
+    /// Adds what the paths have in common in which its rank took longer than its reference did.
+    pub(crate) fn add_sources(&self, finding: &mut Finding) -> Result<()> {
+        let Some(evidence) = finding.evidence.first().filter(|_| finding.region_path.is_some())
         else {
-            return Ok(Vec::new());
+            return Ok(());
         };
+        let Some(rank) = evidence.rank.or(finding.ranks.first().copied()) else { return Ok(()) };
         let group = &self.summary.plan.groups[finding.group as usize];
         let phase = |step| group.phases_of(step, step).map(|phases| *phases.start());
         let steps = evidence
@@ -156,7 +167,7 @@ impl Run {
             Some(Outside::ShutDown) => Some(group.shut_down()),
             _ => None,
         });
-        let rank = evidence.rank.unwrap_or(first);
+        let mut sampled = Vec::new();
         let mut peers = evidence.peers.iter().flat_map(|&[first, last]| first..=last).map(RankId);
         let peer = peers.find(|peer| finding.ranks.binary_search(peer).is_err());
         let (usual, mut sums) = (evidence.usual_step.and_then(phase), Vec::new());
@@ -166,10 +177,16 @@ impl Run {
             for ((rank, phase), sign) in
                 [((rank, own), 1)].into_iter().chain(reference.zip(Some(-1)))
             {
-                let Some(mut paths) = self.paths(rank) else { return Ok(Vec::new()) };
+                let Some(mut paths) = self.paths(rank) else { return Ok(()) };
                 let Some(events) = self.events_of(evidence, rank, phase, sign)? else {
-                    return Ok(Vec::new());
+                    return Ok(());
                 };
+                // Samples say where the excess lies only if that is most of one block.
+                let spent_ns: i64 = events.iter().map(|it| it.1).sum();
+                if sign > 0 && 3 * evidence.excess_ns.0 > 2 * evidence.spent_ns.0 {
+                    let block = events.iter().find(|it| 3 * it.1 > 2 * spent_ns);
+                    sampled.push(block.map_or(Ok(Vec::new()), |block| paths.sampled(block.0))?);
+                }
                 paths.add_up(events, &mut sums)?;
             }
         }
@@ -177,7 +194,11 @@ impl Run {
         let most_ns =
             sums.iter().map(|sum| sum.1).max().filter(|_| usual.is_some() || peer.is_some());
         let least_ns = most_ns.unwrap_or(0).max(0) / 4;
-        Ok(shared(sums.into_iter().filter(|sum| sum.1 > least_ns).map(|sum| sum.0)))
+        finding.call_path =
+            shared(sums.into_iter().filter(|sum| sum.1 > least_ns).map(|sum| sum.0));
+        sampled.dedup_by_key(|path| path.first().map(|site| site.function.clone()));
+        finding.sampled_call_path = <[_; 1]>::try_from(sampled).map_or(Vec::new(), |[only]| only);
+        Ok(())
     }
 
     /// A rank's events of the evidence's region and kind in one step, with their times by `sign`.

@@ -67,6 +67,8 @@ pub struct Finding {
     /// The stack of the call that has its time or ends it, innermost first. Of several stacks, the
     /// frames that they share. Empty where the trace cannot tell.
     pub call_path: Vec<CallSite>,
+    /// If its time is most of long blocks, the frames that most samples of their stack had.
+    pub sampled_call_path: Vec<CallSite>,
     /// Null unless the trace shows that the ranks were not running.
     pub cause: Option<OffCpuCause>,
     /// The step group that its steps belong to.
@@ -124,6 +126,7 @@ impl Finding {
             region: None,
             region_path: None,
             call_path: Vec::new(),
+            sampled_call_path: Vec::new(),
             cause: None,
             group: 0,
             first_step: None,

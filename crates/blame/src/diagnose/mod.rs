@@ -253,7 +253,7 @@ impl<'a> Case<'a> {
         let mended = listed.iter().filter(|it| !it.candidate.mend.mend.is_empty()).count();
         let (mut findings, lead) = self.findings(&listed);
         for finding in &mut findings {
-            finding.call_path = self.run.call_path_of(finding)?;
+            self.run.add_sources(finding)?;
         }
         let mut diagnosis = Diagnosis {
             answer: String::new(),

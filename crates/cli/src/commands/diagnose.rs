@@ -87,7 +87,13 @@ pub fn list_findings<'a>(
     let mut table = Table::new(&[">", ">gain", ">share", "finding"]);
     let mut sources = Vec::new();
     for (number, finding) in numbered {
-        sources.extend((!finding.call_path.is_empty()).then_some((number, &finding.call_path)));
+        let paths =
+            [("mostly in", &finding.sampled_call_path), ("at or before", &finding.call_path)];
+        let known =
+            paths.into_iter().find(|it| !it.1.is_empty() && finding.kind != FindingKind::Hang);
+        sources.extend(
+            known.map(|(how, path)| format!("  {number}  {how} {}", CallSite::describe(path))),
+        );
         // A farm's workers make up for each other, which the replay does not show.
         let gain = finding.farm_gain_ns.unwrap_or(finding.gain_ns);
         let about = if finding.gain_range_ns.is_some() { "~" } else { "" };
@@ -107,10 +113,8 @@ pub fn list_findings<'a>(
     }
     text.table(&table);
     if !sources.is_empty() {
-        text.line("In the source, that time ends at:");
-        sources.iter().for_each(|(number, path)| {
-            text.line(format!("  {number}  {}", CallSite::describe(path)))
-        });
+        text.line("In the source:");
+        sources.iter().for_each(|line| text.line(line));
         text.gap();
     }
 }

@@ -22,7 +22,13 @@ fn the_launcher_gets_each_signal_once_whether_it_was_sent_to_one_process_or_to_a
     let mut record = site.command("record --name t --offline -- ./job");
     record.process_group(0).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
     let mut record = record.spawn().unwrap();
-    let (id, _input) = (record.id(), record.stdin.take());
+    let (id, mut input) = (record.id(), record.stdin.take().unwrap());
+    // A shell runs the trap of a signal that comes just before `read` blocks only once that returns.
+    std::thread::spawn(move || {
+        while std::io::Write::write_all(&mut input, b"\n").is_ok() {
+            std::thread::sleep(std::time::Duration::from_millis(200));
+        }
+    });
     let mut lines = BufReader::new(record.stdout.take().unwrap()).lines().map(Result::unwrap);
     assert_eq!(lines.next().unwrap(), "ready");
     let mut expect = |signal, target| {
