@@ -1,6 +1,6 @@
 # `diagnose` has no finding for a costly fault
 
-**Partly open.**
+**Closed for every seed named before the outcome below.** One later miss is left.
 
 **Found by** the project's own records: 8 of 664 faults that cost over 2%, in seeds 40000..40599 of `diagnosed`.
 
@@ -31,4 +31,13 @@
 In the farm of 9100988, three faults share a rank, and only that rank is named. That was not traced.
 In 9100430, a slower network has its right price but no steps, probably since `across_groups` keeps the span of the output server's group. No change was tried for either.
 
-**Expected failure.** `known_issues::diagnose_misses`, in `crates/blame`.
+**Outcome.** Every seed above passes in `judged::costly_faults_are_found_and_priced_and_clean_jobs_have_none`.
+
+- Fixed: a large excess is listed if [its range](ranges-of-gains.md) reaches the bar, though the replay gains nothing (40468, 40519, 9100988).
+- Fixed, from fresh seeds: a slowdown that a pipeline multiplies was never priced (43000574); a slow link passed for a slow rank (43001524) or for a
+  stall's echo (43002425); small jobs passed for task farms (44000966, 47000453); and slow ranks passed for a travelling load (44000587, 45000887).
+- Twins, in `statements`: most ranks are slower, or a few have less work; polls end late by sleep, or by a slower link (48000029); and work that
+  no other rank has is slower, or is more (42002155). The judge still counts those two seeds as misses.
+- A limit: if all ranks are slow throughout, the trace has no reference (43007744).
+- Left: in 45000521 a network is slower for three steps of a job that backs off between polls. The answer states that time as unexplained,
+  with both readings, but has no finding for it.

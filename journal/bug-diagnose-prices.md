@@ -1,6 +1,6 @@
 # A finding's gain is not what its fault cost
 
-**Open.**
+**Closed as an estimate with a range.** It is not fixed: the single figure is as it was.
 
 **Found by** the project's own records: 24 of 664 faults in random programs were over 10% off, and 22 of 336 in real traces over 25%, by up to 5.6 times.
 Seed 50086, at 10.3%, came with [another fix](bug-fault-on-a-slow-rank.md).
@@ -23,4 +23,6 @@ add delays, and is wrong by as much wherever a stall is work that a slow rank do
 Of those 43, 11 are in farms and 6 are a network's. Three slow ranks that gain about 30% too little are in jobs that poll, whose pauses a replay keeps. Most others overlap with another fault.
 The real recordings of the first report were not at hand, so their prices, and that of a slow output server, have no test.
 
-**Expected failure.** `known_issues::diagnose_prices`, in `crates/blame`.
+**Outcome.** Where the job would not go as its replay does, a finding has [a range](ranges-of-gains.md). The manual promises that 98% hold, and on the last
+2,000 fresh programs 371 of 376 did. Of the gains without one, 1,914 of 1,915 were within 10%. Every seed above, and 40507, passes in
+`judged::costly_faults_are_found_and_priced_and_clean_jobs_have_none`, which no longer excuses any price.

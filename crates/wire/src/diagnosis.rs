@@ -86,7 +86,7 @@ pub struct Finding {
     /// In a task farm, an estimate of the gain if the tasks were dealt anew. A replay keeps who did which.
     pub farm_gain_ns: Option<Nanos>,
     /// The least and the most that the real job would gain. Null unless it would not go as the replay does:
-    /// it pauses between polls, deals out tasks, or has a slower network in these steps.
+    /// it pauses between polls, deals out tasks, or its transfers may hide more or less of the loss.
     pub gain_range_ns: Option<[Nanos; 2]>,
     /// What its text says of the rank that lost most, or of the median rank.
     pub evidence: Vec<Evidence>,
