@@ -16,6 +16,8 @@ pub struct ServerInfo {
     pub name: String,
     pub address: String,
     pub machine: String,
+    /// Its `--zone`.
+    pub zone: Option<String>,
     pub cores: u32,
     pub memory_bytes: u64,
     /// False once it is declared down. With no majority to declare that, false if it is `silent`.
@@ -44,6 +46,9 @@ pub struct ClusterStatus {
     pub leader: Option<ServerId>,
     /// How many copies of each chunk are kept.
     pub copies: u32,
+    /// How many zones they are spread over. Zero while there are fewer than three.
+    #[serde(default)]
+    pub zones: u32,
     /// Copies still to be made, of chunks or of the Raft log, those that cannot be reached included.
     pub under_replicated: u64,
     /// Chunks of sealed traces that are only on servers that are down.

@@ -41,6 +41,7 @@ pub struct Settings {
     pub profile: Profile,
     /// None if the operator has named the machine.
     pub kernel: Option<Kernel>,
+    pub zone: Option<String>,
     /// Where the file system of its folder is mounted.
     pub mount: String,
     /// Addresses of servers of the cluster.

@@ -179,8 +179,8 @@ impl Node {
     }
 
     pub async fn entrant(&self) -> Entrant {
-        let crate::Settings { profile, kernel, mount, .. } = self.settings.clone();
-        Entrant { profile, kernel, mount, free_disk_bytes: self.free_disk_bytes().await }
+        let crate::Settings { profile, kernel, zone, mount, .. } = self.settings.clone();
+        Entrant { profile, kernel, zone, mount, free_disk_bytes: self.free_disk_bytes().await }
     }
 }
 

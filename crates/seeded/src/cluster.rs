@@ -37,7 +37,8 @@ struct Running {
 pub struct Cluster {
     pub machines: Vec<Machine>,
     pub client: Client,
-    settings: Settings,
+    /// For servers that start from now on.
+    pub settings: Settings,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -52,6 +53,8 @@ pub struct Settings {
     pub window_rank_calls: Option<u64>,
     /// Whether servers list their packs on a disk of its own, as in a real folder.
     pub has_rolls: bool,
+    /// Machines are dealt to so many zones in turn.
+    pub zones: usize,
 }
 
 struct Port(usize);
@@ -122,6 +125,7 @@ impl Cluster {
         let config = Config {
             join: contacts.map(network::address).collect(),
             machine: Some(format!("m{index}")),
+            zone: index.checked_rem(self.settings.zones).map(|zone| format!("z{zone}")),
             threads,
             memory_bytes: 4 << 30,
             team_size: team_size.unwrap_or(defaults.team_size),

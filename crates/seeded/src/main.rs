@@ -21,6 +21,7 @@ mod promises;
 mod restarts;
 mod scale;
 mod snapshots;
+mod zones;
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -87,13 +88,15 @@ enum Check {
     Losses,
     /// Recoveries, restores, trials and cloned folders lose nothing else, and mix no two histories
     Histories,
+    /// Under load, losing or cutting off a whole zone loses nothing and stops nothing
+    Zones,
     /// Snapshots of a job that uploads through faults never change, and change nothing of its trace
     Snapshots,
 }
 
 impl Check {
     fn has_load(self) -> bool {
-        matches!(self, Self::Promises | Self::Storage | Self::Rolls | Self::Zeros)
+        matches!(self, Self::Promises | Self::Storage | Self::Rolls | Self::Zeros | Self::Zones)
     }
 }
 
@@ -224,6 +227,7 @@ impl Cli {
             Check::Snapshots => {
                 snapshots::run(snapshots::settings(&mut rng, servers), &history, rng)?
             }
+            Check::Zones => zones::run(zones::settings(&mut rng, servers), &history, seed, rng)?,
             Check::Outage => scale::outage(scale::settings(servers), &history, rng)?,
         };
         history.close();

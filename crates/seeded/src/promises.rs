@@ -117,6 +117,7 @@ pub fn settings(rng: &mut Rng, servers: Option<usize>) -> Settings {
         server_events,
         window_rank_calls: None,
         has_rolls: false,
+        zones: 0,
     }
 }
 

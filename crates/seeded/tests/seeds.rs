@@ -79,6 +79,11 @@ fn snapshots_and_their_sealed_trace_answer_as_if_they_had_come_at_once() {
 }
 
 #[test]
+fn losing_or_cutting_off_a_zone_loses_nothing_and_stops_nothing() {
+    run(&["zones", "0..6"]);
+}
+
+#[test]
 fn a_seed_repeats_exactly() {
     let hash = |seed| {
         let (said, complaints) = run(&["promises", seed]);

@@ -21,6 +21,8 @@ pub struct Config {
     /// Servers with the same name here are taken to fail together. The default is the host name,
     /// and one name for all containers on a host.
     pub machine: Option<String>,
+    /// Its rack or room. Once a cluster has three, they take the place of machines.
+    pub zone: Option<String>,
     /// For simulation. Sockets and the control plane have threads of their own.
     pub threads: usize,
     /// What admission may reserve on it.
@@ -57,6 +59,7 @@ impl Config {
             name: None,
             alone: false,
             machine: None,
+            zone: None,
             threads: std::thread::available_parallelism().map_or(1, usize::from),
             memory_bytes: machine_memory_bytes() / 4 * 3,
             trim_heap: || (),

@@ -214,13 +214,14 @@ pub fn plain_address(server: &str) -> Result<String, ApiError> {
 fn settings(config: &Config, address: &str, access: &Access) -> Result<Settings, ApiError> {
     let path = std::fs::canonicalize(&config.data).unwrap_or_else(|_| config.data.clone());
     let name = config.name.clone().unwrap_or_else(|| format!("{}:{}", host_name(), path.display()));
-    if config
-        .name
-        .as_ref()
-        .is_some_and(|it| it.len() > MAX_NAME_BYTES || it.contains(char::is_control))
-    {
-        let cure = format!("use up to {MAX_NAME_BYTES} bytes of plain text");
-        return Err(ApiError::invalid("that cannot name a server").cure(cure));
+    for (what, name) in [("a server", &config.name), ("a zone", &config.zone)] {
+        if name
+            .as_ref()
+            .is_some_and(|it| it.len() > MAX_NAME_BYTES || it.contains(char::is_control))
+        {
+            let cure = format!("use up to {MAX_NAME_BYTES} bytes of plain text");
+            return Err(ApiError::invalid(format!("that cannot name {what}")).cure(cure));
+        }
     }
     let profile = Profile {
         id: Default::default(),
@@ -234,6 +235,7 @@ fn settings(config: &Config, address: &str, access: &Access) -> Result<Settings,
     Ok(Settings {
         profile,
         kernel: kernel().filter(|_| config.machine.is_none()),
+        zone: config.zone.clone(),
         join: config.join.iter().map(|it| plain_address(it)).collect::<Result<_, _>>()?,
         is_alone: config.alone,
         token_salt: if config.alone { access.lone_token_salt() } else { 0 },

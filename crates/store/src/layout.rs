@@ -1,7 +1,8 @@
 //! Which servers should hold a group: its copyset, or else those that rendezvous hashing picks.
 //!
 //! A layout is a function of the membership and its eras alone, and the loss of a server moves only
-//! that server's share. A group's holders are on different machines.
+//! that server's share. A group's holders are on different machines. Where a cluster has zones, the
+//! store is given each zone as one machine.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -196,8 +196,21 @@ fn describe(text: &mut Text, status: &ClusterStatus, all: bool) {
     ));
     text.line(match status.copies {
         1 => "It keeps one copy of its data, which a lost disk takes with it.".into(),
+        copies if status.zones > 0 => format!(
+            "It keeps {copies} copies of its data, each in another of its {} zones.",
+            status.zones
+        ),
         copies => format!("It keeps {copies} copies of its data, on different machines."),
     });
+    let unzoned = status.servers.iter().filter(|server| server.zone.is_none()).count();
+    if status.zones == 0 && unzoned < status.servers.len() {
+        text.line("It has fewer than three zones, so it may not survive the loss of one.");
+    } else if status.zones > 0 && unzoned > 0 {
+        let unzoned = counted(unzoned as u64, "server");
+        text.line(format!(
+            "It may not survive the loss of a zone until you give {unzoned} a --zone."
+        ));
+    }
     status.problems.iter().for_each(|problem| text.line(sentence(problem)));
     let mut table =
         Table::new(&[">server", "address", "machine", "state", "role", ">cores", ">memory"]);
@@ -221,15 +234,11 @@ fn describe(text: &mut Text, status: &ClusterStatus, all: bool) {
             false => "worker",
         };
         let memory = units::bytes(server.memory_bytes);
-        table.row(&[
-            &server.id,
-            &server.address,
-            &server.machine,
-            &state,
-            &role,
-            &server.cores,
-            &memory,
-        ]);
+        let place = match &server.zone {
+            Some(zone) => format!("{zone}/{}", server.machine),
+            None => server.machine.clone(),
+        };
+        table.row(&[&server.id, &server.address, &place, &state, &role, &server.cores, &memory]);
     }
     text.table(&table);
     if hidden > 0 {

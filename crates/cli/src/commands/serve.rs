@@ -50,6 +50,9 @@ pub struct Serve {
     /// for all containers on a host]
     #[arg(long, value_name = "NAME")]
     machine: Option<String>,
+    /// Its rack or room. A cluster with three zones or more survives the loss of any one
+    #[arg(long, value_name = "NAME", value_parser = NonEmptyStringValueParser::new())]
+    zone: Option<String>,
     /// The folder made by `ripplecast access setup`
     #[arg(long, value_name = "DIR")]
     access: Option<PathBuf>,
@@ -102,6 +105,7 @@ impl Serve {
         let host = Host::start(Config {
             join: self.join,
             machine: self.machine,
+            zone: self.zone,
             access: self.access,
             advertise: self.advertise,
             threads: self.threads.map_or(defaults.threads, usize::from),

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use ripplecast_store::{COPIES, Copyset, Era, Owner};
 
-use super::{Catalogue, Member};
+use super::{Catalogue, Member, Rules};
 
 /// With fewer servers, each has few peers anyway, and scattered groups spread more evenly.
 const MIN_SERVERS: usize = 24;
@@ -55,17 +55,21 @@ impl Catalogue {
         let ids: BTreeSet<_> = usable.iter().map(|member| member.id).collect();
         let may_return = |member: &Arc<Member>| !member.alive && !member.covered;
         let stays = |id| ids.contains(id) || self.members.get(id).is_some_and(may_return);
+        let is_apart = |set: &Copyset| {
+            self.rules < Rules::V5
+                || BTreeSet::from(set.map(|id| &self.members[&id].domain)).len() == COPIES
+        };
         let mut sets: Vec<_> =
-            current.iter().filter(|set| set.iter().all(stays)).copied().collect();
+            current.iter().filter(|set| set.iter().all(stays) && is_apart(set)).copied().collect();
         let seated: BTreeSet<_> = sets.iter().flatten().copied().collect();
         let mut loose: Vec<_> = usable.iter().filter(|it| !seated.contains(&it.id)).collect();
         if sets.len() < current.len() || loose.len() * LOOSE_PART >= usable.len() {
             // Machines with neighbouring names tend to share a rack, so a set takes distant ones.
-            loose.sort_by_key(|member| (member.machine.len(), &member.machine, member.id));
+            loose.sort_by_key(|member| (member.domain.len(), &member.domain, member.id));
             let stride = loose.len() / COPIES;
             for first in 0..stride {
                 let set: [_; COPIES] = std::array::from_fn(|copy| loose[first + copy * stride]);
-                if BTreeSet::from_iter(set.map(|member| &member.machine)).len() == COPIES {
+                if BTreeSet::from_iter(set.map(|member| &member.domain)).len() == COPIES {
                     sets.push(set.map(|member| member.id));
                 }
             }

@@ -1,7 +1,8 @@
 //! The evidence on which a server that is down may be released, and a key's holders be found.
 //!
 //! Doubt is kept here so that it outlives the server that had it: one that restarted may have come
-//! back on an old disk, and one that was forgotten took its copies along.
+//! back on an old disk, and one that was forgotten took its copies along. A machine here is a
+//! member's [domain](super::zones).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -92,7 +93,7 @@ impl Catalogue {
         for (id, member) in members {
             let Member { starts, alive, draining, .. } = *member;
             let takes_no_data = draining || held_back.contains(&id);
-            let state = State { starts, machine: member.machine.clone(), alive, takes_no_data };
+            let state = State { starts, machine: member.domain.clone(), alive, takes_no_data };
             match tenures.get_mut(&id) {
                 Some(tenure) if tenure.state == state => {}
                 Some(tenure) => {
@@ -197,7 +198,7 @@ impl Catalogue {
     fn makes_do_with_two_copies(&self) -> bool {
         let held_back = self.held_back();
         let staying = self.members.values().filter(|it| !(it.covered || it.draining));
-        let staying = staying.filter(|it| !held_back.contains(&it.id)).map(|it| &it.machine);
+        let staying = staying.filter(|it| !held_back.contains(&it.id)).map(|it| &it.domain);
         BTreeSet::from_iter(staying).len() < COPIES
     }
 
@@ -309,7 +310,7 @@ impl Catalogue {
             })
         };
         let heirs: Vec<_> = replaced.flat_map(|member| newcomers(member)).collect();
-        let are_several = heirs.iter().any(|heir| heir.machine != heirs[0].machine);
+        let are_several = heirs.iter().any(|heir| heir.domain != heirs[0].domain);
         let was_held =
             |id: &ServerId| self.custody.tenures.get(id).is_some_and(|it| it.state.takes_no_data);
         heirs.into_iter().map(|heir| heir.id).filter(|id| are_several || was_held(id)).collect()
@@ -331,7 +332,7 @@ impl Catalogue {
                 tenure.map_or((unknown, true), |it| (it.changed, it.may_be_old));
             ripplecast_store::Member {
                 id: member.id,
-                machine: member.machine.clone(),
+                machine: member.domain.clone(),
                 standing,
                 changed,
                 may_be_old,

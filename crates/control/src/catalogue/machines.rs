@@ -6,7 +6,7 @@
 //! snapshot share a boot id.
 //!
 //! Copies were placed under the names of their time. So until a complete count has found them all on
-//! their holders, a server whose machine has a new name may share copies with any other.
+//! their holders, a server whose machine or zone has a new name may share copies with any other.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -52,7 +52,7 @@ impl Catalogue {
         }
         let relabelling = Relabelling { when: self.now(), is_counted: false };
         let is_renamed =
-            |it: &&Arc<Member>| self.noted_machine(it.id).is_some_and(|name| name != it.machine);
+            |it: &&Arc<Member>| self.noted_machine(it.id).is_some_and(|name| name != it.domain);
         let renamed = Vec::from_iter(self.members.values().filter(is_renamed).map(|it| it.id));
         let relabelled = Arc::make_mut(&mut self.relabelled);
         relabelled.retain(|id, _| self.members.contains_key(id));
@@ -67,13 +67,13 @@ impl Catalogue {
     pub(super) fn proven_machine(&self, member: &Member) -> String {
         match self.relabelled.get(&member.id) {
             Some(Relabelling { is_counted: false, .. }) => format!("\0{}", member.id),
-            _ => member.machine.clone(),
+            _ => member.domain.clone(),
         }
     }
 
     /// Whether all members, up or down, are on one machine.
     pub fn is_on_one_machine(&self) -> bool {
-        let mut machines = self.members.values().map(|member| &member.machine);
+        let mut machines = self.members.values().map(|member| &member.domain);
         let first = machines.next();
         machines.all(|machine| Some(machine) == first)
     }

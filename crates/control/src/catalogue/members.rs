@@ -24,7 +24,7 @@ impl Catalogue {
         let dead = self.voters.iter().filter(|voter| !self.is_alive(**voter)).count();
         let is_last_majority = self.voters.len() - dead <= self.voters.len() / 2 + 1;
         // The third of three loses its vote while it is down.
-        let is_third_away = self.voters.len() < 3 && self.machines_staying(|_| true) >= 3;
+        let is_third_away = self.voters.len() < 3 && self.domains_staying(|_| true) >= 3;
         let dead = if is_last_majority { dead } else { 0 };
         self.missing_voters().max(dead).max(is_third_away.into())
     }
@@ -33,6 +33,7 @@ impl Catalogue {
         &mut self,
         profile: Profile,
         kernel: Option<Kernel>,
+        zone: Option<String>,
         free_disk_bytes: u64,
         unix_ms: u64,
     ) {
@@ -60,6 +61,8 @@ impl Catalogue {
         let member = Member {
             kernel,
             machine: profile.machine.clone(),
+            zone,
+            domain: profile.machine.clone(),
             profile,
             starts,
             alive: true,
@@ -121,14 +124,14 @@ impl Catalogue {
         if draining && self.workers().all(|member| member.id == server) {
             return Err(ApiError::conflict("no other server could take over").cure("add one first"));
         }
-        let machines = |without| self.machines_staying(|it| Some(it.id) != without);
+        let machines = |without| self.domains_staying(|it| Some(it.id) != without);
         let is_counted = self.is_alive(server) || self.rules >= super::Rules::V4;
         let is_leaving = draining && self.upgraded() && is_counted;
         if is_leaving && machines(None) == 2 && machines(Some(server)) == 1 {
             let cause = "that would leave one machine, which can save no uploads and no runs";
             return Err(ApiError::conflict(cause).cure("add a server on another machine first"));
         }
-        let up = |without| self.machines_staying(|it| it.alive && Some(it.id) != without);
+        let up = |without| self.domains_staying(|it| it.alive && Some(it.id) != without);
         if is_leaving && self.rules >= super::Rules::V4 && up(None) == 2 && up(Some(server)) == 1 {
             let cause = "that would leave one machine up, which can save no uploads and no runs";
             return Err(ApiError::conflict(cause)
@@ -142,9 +145,9 @@ impl Catalogue {
         Ok(())
     }
 
-    fn machines_staying(&self, counts: impl Fn(&Member) -> bool) -> usize {
+    fn domains_staying(&self, counts: impl Fn(&Member) -> bool) -> usize {
         let staying = self.members.values().filter(|it| !it.draining && counts(it));
-        staying.map(|member| &member.machine).collect::<BTreeSet<_>>().len()
+        staying.map(|member| &member.domain).collect::<BTreeSet<_>>().len()
     }
 
     pub(super) fn retire(&mut self, server: ServerId) -> Result<(), ApiError> {
@@ -193,7 +196,7 @@ impl Catalogue {
         self.note_leaving(server, false);
         self.forget_mount(server);
         if self.members.remove(&server).is_some() {
-            if self.rules >= super::Rules::V4 && self.machines_staying(|_| true) < 2 {
+            if self.rules >= super::Rules::V4 && self.domains_staying(|_| true) < 2 {
                 // Those drains could never end, and would keep the cluster from saving anything.
                 let drained = self.members.values_mut().filter(|it| it.draining && it.alive);
                 drained.for_each(|member| Arc::make_mut(member).draining = false);
@@ -218,6 +221,7 @@ impl Catalogue {
                 self.members.values().filter(|m| m.alive).map(|m| place(m)).collect();
             self.members.retain(|_, member| member.alive || !taken.contains(&place(member)));
         }
+        self.name_domains();
         self.note_members();
         let leaders = self.jobs.values().filter_map(|job| job.leader);
         let down: Vec<ServerId> = leaders.filter(|&leader| !self.is_alive(leader)).collect();

@@ -30,6 +30,7 @@ mod v2;
 mod v3;
 mod v4;
 mod visibility;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
@@ -58,6 +59,7 @@ pub use steps::Derivation;
 pub use summaries::KeptSummary;
 pub use tokens::{Grant, TokenHash};
 pub use visibility::Groups;
+pub(crate) use zones::spread_voters;
 
 /// The most that one opaque value (a seal, a scenario, a result) may hold.
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
@@ -74,7 +76,7 @@ pub struct Profile {
     /// Random for each start of the process.
     pub boot: u64,
     pub address: String,
-    /// Its host name, unless it was given another. [`Member::machine`] decides what fails with it.
+    /// Its host name, unless it was given another. [`Member::domain`] decides what fails with it.
     pub machine: String,
     /// Its name: its host and its data folder there, unless it was given another.
     pub home: String,
@@ -99,8 +101,11 @@ pub struct Member {
     /// A new server has taken its folder or its address, so its disk is probably gone.
     pub replaced: bool,
     pub kernel: Option<Kernel>,
-    /// Members with the same name here are taken to fail together.
+    /// Its profile's, unless it is in a container.
     pub machine: String,
+    pub zone: Option<String>,
+    /// Its zone or its machine. Members with the same name here are taken to fail together.
+    pub domain: String,
 }
 
 impl std::ops::Deref for Member {
@@ -386,14 +391,5 @@ impl Catalogue {
                 self.traces.get(&id).map_or(id <= self.last_trace, built)
             }
         }
-    }
-
-    /// The copies of the Raft log that could be made and have not been.
-    pub fn missing_voters(&self) -> usize {
-        let machines = |only_voters: bool| {
-            let chosen = self.workers().filter(|m| !only_voters || self.voters.contains(&m.id));
-            chosen.map(|member| &member.machine).collect::<BTreeSet<_>>().len().min(MAX_VOTERS)
-        };
-        machines(false) - machines(true)
     }
 }

@@ -18,6 +18,7 @@ pub struct Entrant {
     pub profile: Profile,
     /// None if the operator has named the machine.
     pub kernel: Option<Kernel>,
+    pub zone: Option<String>,
     /// Where the file system of its folder is mounted.
     pub mount: String,
     pub free_disk_bytes: u64,
@@ -95,7 +96,7 @@ impl Catalogue {
             Arc::make_mut(&mut self.origin).named_since = Some(self.version);
             self.skip_runs_at_random(entrant.profile.boot);
         }
-        self.join(entrant.profile, entrant.kernel, entrant.free_disk_bytes, unix_ms);
+        self.join(entrant.profile, entrant.kernel, entrant.zone, entrant.free_disk_bytes, unix_ms);
         Ok(())
     }
 

@@ -158,6 +158,8 @@ impl From<Member> for super::Member {
             covered: old.covered,
             replaced: old.replaced,
             kernel: old.kernel,
+            zone: None,
+            domain: old.machine.clone(),
             machine: old.machine,
         }
     }

@@ -209,7 +209,7 @@ impl Prober<'_> {
             | Err(NetError::Refused(_) | NetError::Parted(_)) => Reply::Gone,
             Ok(Err(Unfit::CannotCall)) | Err(_) => {
                 if member.alive {
-                    self.suspicion.lock().note_miss(&member.machine, Instant::now());
+                    self.suspicion.lock().note_miss(member, Instant::now());
                 }
                 Reply::Silent
             }
@@ -316,7 +316,7 @@ impl Prober<'_> {
             let is_spare = || {
                 // One that is draining counts, since it keeps its copies for as long as this is listed.
                 let catalogue = self.node.replica.get();
-                let up = catalogue.members.values().filter(|it| it.alive).map(|it| &it.machine);
+                let up = catalogue.members.values().filter(|it| it.alive).map(|it| &it.domain);
                 BTreeSet::from_iter(up).len() >= ripplecast_store::COPIES
             };
             if down_for < FORGET_AFTER || !member.covered || !is_spare() {

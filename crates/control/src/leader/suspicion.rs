@@ -8,28 +8,40 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use crate::Member;
+
 const TRUSTED_MACHINES: usize = 2;
 const DELAY_PER_MACHINE: Duration = Duration::from_secs(1);
 /// Jobs wait for a verdict, so one comes in the end, however many machines are silent.
 const MAX_DELAY: Duration = Duration::from_secs(30);
 
-/// When each machine last missed a probe.
+/// When each machine last missed a probe, by its domain.
 #[derive(Default)]
-pub(super) struct Suspicion(BTreeMap<String, Instant>);
+pub(super) struct Suspicion(BTreeMap<String, BTreeMap<String, Instant>>);
 
 impl Suspicion {
-    pub fn note_miss(&mut self, machine: &str, now: Instant) {
-        self.0.insert(machine.to_owned(), now);
+    pub fn note_miss(&mut self, member: &Member, now: Instant) {
+        self.0.entry(member.domain.clone()).or_default().insert(member.machine.clone(), now);
     }
 
     /// Whether so few of `machines` are silent that the leader's own core and link must be well.
     pub fn is_minor(&mut self, now: Instant, machines: usize) -> bool {
-        self.delay(now).is_zero() || self.0.len() <= machines / 4
+        self.failures(now) <= TRUSTED_MACHINES.max(machines / 4)
     }
 
     /// How much longer than usual a server must stay silent to be marked down.
     pub fn delay(&mut self, now: Instant) -> Duration {
-        self.0.retain(|_, missed| now - *missed < MAX_DELAY);
-        MAX_DELAY.min(DELAY_PER_MACHINE * self.0.len().saturating_sub(TRUSTED_MACHINES) as u32)
+        MAX_DELAY
+            .min(DELAY_PER_MACHINE * self.failures(now).saturating_sub(TRUSTED_MACHINES) as u32)
+    }
+
+    /// The machines that have lately been silent. Those of one zone may count as one.
+    fn failures(&mut self, now: Instant) -> usize {
+        self.0.retain(|_, machines| {
+            machines.retain(|_, missed| now - *missed < MAX_DELAY);
+            !machines.is_empty()
+        });
+        let counts = self.0.values().map(BTreeMap::len);
+        counts.clone().sum::<usize>() - counts.max().map_or(0, |most| most - 1)
     }
 }

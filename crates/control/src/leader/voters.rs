@@ -1,4 +1,5 @@
 //! Keeps the Raft log on up to five live machines, one voter on each, and on at least two servers.
+//! No zone has half of the votes.
 //!
 //! A server gets a vote only after it has the log. A dead voter loses its vote to a live one, or if
 //! the others could not restart without it. Otherwise it stays, since it may come back and be the one
@@ -14,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::control::Node;
 use crate::raft::Raft;
-use crate::{Catalogue, MAX_VOTERS};
+use crate::{Catalogue, spread_voters};
 
 /// A voter that only restarts is back within this time.
 const GRACE: Duration = Duration::from_secs(4);
@@ -122,9 +123,7 @@ pub(crate) fn choose(
     ranked.sort_by_key(|m| {
         (overdue(m.id), m.id != leader, !current.contains(&m.id), failures.get(&m.id))
     });
-    let mut machines = BTreeSet::new();
-    let spread = ranked.iter().filter(|m| machines.insert(&m.machine)).take(MAX_VOTERS);
-    let mut voters = Vec::from_iter(spread.map(|m| m.id));
+    let mut voters = spread_voters(ranked.iter().copied(), &overdue);
     // An only voter has nobody to check its disk against.
     if let [only] = voters[..] {
         voters.extend(ranked.iter().map(|m| m.id).find(|&id| id != only));

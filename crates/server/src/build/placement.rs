@@ -62,7 +62,7 @@ impl Placement {
     pub(super) fn new(recipe: &Recipe, servers: &[Arc<Member>], count: usize) -> Self {
         let windows = recipe.windows();
         let starts: Vec<_> = (1..windows).filter(|&window| recipe.likely_cut(window - 1)).collect();
-        let machines = Vec::from_iter(servers.iter().map(|it| (it.id, &*it.machine)));
+        let machines = Vec::from_iter(servers.iter().map(|it| (it.id, &*it.domain)));
         let shards = 0..recipe.shard_bounds(1)[1];
         Self::of_whole_windows((windows, &starts), shards, &machines, count)
             .unwrap_or_else(|| Self::of_crews(recipe, &starts, servers, count))
@@ -121,7 +121,7 @@ impl Placement {
         bounds.push(windows);
         bounds.dedup();
 
-        let is_apart = |a: usize, b: usize| servers[a].machine != servers[b].machine;
+        let is_apart = |a: usize, b: usize| servers[a].domain != servers[b].domain;
         let copy = |index: usize| {
             let others = (0..servers.len()).map(|step| index + count.div_ceil(2) + step);
             others.map(|other| other % servers.len()).find(|&other| is_apart(index, other))

@@ -48,7 +48,7 @@ impl Placement {
         cell: &Cell,
     ) -> Vec<ServerId> {
         let machine = |id: ServerId| {
-            catalogue.members.get(&id).filter(|member| member.alive).map(|member| &member.machine)
+            catalogue.members.get(&id).filter(|member| member.alive).map(|member| &member.domain)
         };
         let mut sources = cell.holders.clone();
         let (before, after) =
@@ -239,6 +239,8 @@ mod tests {
                 covered,
                 replaced,
                 kernel,
+                zone: None,
+                domain: String::clone(&machine),
                 machine,
             };
             catalogue.members.insert(id, member.into());

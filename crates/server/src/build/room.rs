@@ -51,7 +51,7 @@ pub(super) fn with_disk(catalogue: &Catalogue, disk_bytes: u64, attempt: u32) ->
         choices.clone().max_by_key(|&(count, bytes)| count.saturating_mul(bytes - reserve_bytes));
     let least_bytes = choices.filter(fits).last().or(most).map_or(0, |(_, bytes)| bytes);
     let roomy = catalogue.bulk_workers().filter(|it| it.free_disk_bytes >= least_bytes);
-    match BTreeSet::from_iter(roomy.clone().map(|it| &it.machine)).len() {
+    match BTreeSet::from_iter(roomy.clone().map(|it| &it.domain)).len() {
         0 | 1 => catalogue.bulk_workers().cloned().collect(),
         _ => roomy.cloned().collect(),
     }

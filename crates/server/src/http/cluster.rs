@@ -147,7 +147,7 @@ async fn status(
     let needed = Vec::from_iter(catalogue.needed().map(|it| it.id.to_string()));
     let missing_copies = stored.under_replicated;
     let missing_voters = catalogue.missing_log_copies() as u64;
-    let machines = catalogue.machines_up();
+    let machines = catalogue.domains_up();
     let down = catalogue.members.values().filter(|member| !member.alive).count();
     let problems = [
         unready.map(|error| error.to_string()),
@@ -210,6 +210,7 @@ async fn status(
         problems,
         leader: server.control.leader().filter(|_| confirmed).map(|(leader, _)| leader),
         copies: machines.clamp(1, COPIES) as u32,
+        zones: catalogue.zones() as u32,
         under_replicated: (missing_copies + missing_voters + COPIES as u64 * chunks + open_traces)
             .max(u64::from(!confirmed)),
         unreachable_chunks: chunks,
@@ -253,6 +254,7 @@ fn server_info(catalogue: &Catalogue, member: &Member) -> ServerInfo {
         name: member.home.clone(),
         address: member.address.clone(),
         machine: member.machine.clone(),
+        zone: member.zone.clone(),
         cores: member.cores,
         memory_bytes: member.memory_bytes,
         alive: member.alive,

@@ -42,7 +42,7 @@ async fn reserve(server: &Arc<Server>, bytes: u64) -> Result<Reservation, ApiErr
 }
 
 pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finished, ApiError> {
-    if server.control.catalogue().machines_up() < 2 {
+    if server.control.catalogue().domains_up() < 2 {
         resume::until_saving_works(&server, &attempt).await;
     }
     let since = Instant::now();

@@ -39,7 +39,7 @@ pub(super) async fn saved(server: &Server, attempt: &Attempt) -> Result<Vec<Fini
 
 /// Waits until a majority answers and two machines are up, since work that cannot be saved is wasted.
 pub(super) async fn until_saving_works(server: &Server, attempt: &Attempt) {
-    let has_two = |catalogue: &Arc<Catalogue>| catalogue.machines_up() >= 2;
+    let has_two = |catalogue: &Arc<Catalogue>| catalogue.domains_up() >= 2;
     while !server.config.embedded && !server.control.read().await.is_ok_and(|it| has_two(&it)) {
         let doing = "waiting for servers on 2 machines, which saving its results needs".into();
         attempt.report(Progress { doing, done: 0, total: 0 });
