@@ -24,8 +24,9 @@ pub struct Holding {
     pub name: String,
     /// For each page of its records, a mark that stays the same while the page does, if there is one.
     pub pages: Vec<Option<[u8; 16]>>,
-    /// For an as-recorded run, the owner that is its trace, which is of no use without it.
-    pub recording_of: Option<String>,
+    /// If this goes while that owner stays, the catalogue must be read again. For an as-recorded run it
+    /// is the trace, and for a trace the summary that outlives its events.
+    pub part_of: Option<String>,
     /// False for the chunks of a deleted trace, which a derived one still reads.
     pub is_listed: bool,
 }

@@ -9,6 +9,7 @@ mod cluster;
 mod compare;
 mod founding;
 pub mod queries;
+mod retention;
 mod runs;
 mod tokens;
 mod traces;
@@ -22,6 +23,7 @@ pub use compare::{
     Tolerance, ToleranceRequest,
 };
 pub use founding::{Adoption, Founded, FoundingRequest, ServerState};
+pub use retention::{RetentionInfo, RetentionRequest, UserUsage};
 pub use ripplecast_common::{
     ApiError, ErrorKind, Label, Labels, Progress, Provenance, Refusal, RunId, RunState, Timestamp,
     TraceId, TraceState, check_trace_name, parse_lifetime,

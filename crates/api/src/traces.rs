@@ -68,6 +68,9 @@ pub struct TraceInfo {
     pub ranks: u32,
     /// One copy of the chunks, once the trace is sealed.
     pub stored_bytes: u64,
+    pub pinned: bool,
+    /// When its events and runs are due to expire.
+    pub expires_at: Option<Timestamp>,
     /// The as-recorded run, once it has been queued.
     pub run: Option<RunId>,
     pub progress: Option<Progress>,

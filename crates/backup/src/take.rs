@@ -77,7 +77,7 @@ fn previous(
     Ok(None)
 }
 
-/// None if a trace has lost an as-recorded run meanwhile, so that the catalogue must be read again.
+/// None if a trace has lost its events or an as-recorded run meanwhile, so the catalogue must be read again.
 fn try_to_take(
     client: &Client,
     repository: &Repository,
@@ -113,7 +113,7 @@ fn try_to_take(
     let left = BTreeMap::from_iter(last.holdings.iter().map(|it| (&it.owner, it.is_listed)));
     let is_listed = |owner: &String| left.get(owner) == Some(&true);
     let deleted = first.holdings.iter().filter(|it| it.is_listed && !is_listed(&it.owner));
-    if deleted.clone().any(|it| it.recording_of.as_ref().is_some_and(is_listed)) {
+    if deleted.clone().any(|it| it.part_of.as_ref().is_some_and(is_listed)) {
         return repository.remove(mark).map(|()| None);
     }
     let mut summary = Summary {

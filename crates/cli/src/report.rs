@@ -50,10 +50,15 @@ pub fn trace(text: &mut Text, trace: &TraceInfo) {
         text.line(format!("  labels  {}", labels(trace)));
     }
     text.line(format!("  steps   {}{numbers}. {}", count(summary.steps), summary.steps_from));
-    text.line(format!(
-        "  stored  {}, {per_event:.1} bytes an event",
-        units::bytes(trace.stored_bytes)
-    ));
+    let stored = format!("{}, {per_event:.1} bytes an event", units::bytes(trace.stored_bytes));
+    text.line(match trace.expires_at {
+        _ if trace.state == TraceState::Expired => {
+            "  stored  only its summary, since its events have expired".into()
+        }
+        _ if trace.pinned => format!("  stored  {stored}, pinned"),
+        Some(end) => format!("  stored  {stored}, until {}", end.date()),
+        None => format!("  stored  {stored}"),
+    });
     text.gap();
     let health = &summary.health;
     if !health.costs.is_empty() {

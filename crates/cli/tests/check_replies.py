@@ -110,7 +110,11 @@ def traces() -> None:
 def cluster() -> None:
     for path in ["/healthz", "/readyz", "/fitz", "/metrics", "/v1/cluster"]:
         call("get", path)
-    call("post", "/v1/tokens", {"user": "ana"})
+    call("post", "/v1/retention", {"events": "90d", "quota": "2TB"})
+    call("get", "/v1/retention")
+    call("post", "/v1/traces/sea/pin")
+    call("delete", "/v1/traces/sea/pin")
+    call("post", "/v1/tokens", {"user": "ana", "groups": ["sea"], "expires": "90d"})
     call("delete", "/v1/tokens/ana")
     call("get", "/v1/owner/nobody", status=401)
     start = call("get", "/v1/server")["start"]

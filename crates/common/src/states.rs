@@ -14,6 +14,8 @@ pub enum TraceState {
     Ready,
     /// Cannot be run. See the error.
     Failed,
+    /// Its events and runs are gone, and only its summary is left.
+    Expired,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

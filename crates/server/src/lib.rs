@@ -13,6 +13,7 @@ pub mod collect;
 mod config;
 mod context;
 mod dispatch;
+mod expiry;
 mod folder;
 mod hot;
 pub mod http;
@@ -46,6 +47,7 @@ fn register(server: &Arc<Server>) {
     query::register(server);
     http::accept_questions(server);
     across::register(server);
+    expiry::register(server);
     upgrade::register(server);
     watch::register(server);
     http::arrival::register(server);

@@ -166,6 +166,26 @@ impl Store {
         });
     }
 
+    /// Whether a blob can be read, and is on as many machines as this cluster keeps copies on.
+    pub async fn has_all_copies(&self, blob: &crate::BlobRef) -> Result<bool, StoreError> {
+        self.get(blob).await?;
+        let layout = self.layout();
+        for id in self.records_of(blob).await? {
+            let group = Group { owner: blob.owner, number: id.group() };
+            let (list, mut copies) = (List { group, only: Some(id.key) }, 0);
+            for holder in layout.holders(group) {
+                let reply = self.call(holder, &list, ASK_TIMEOUT).await;
+                copies += usize::from(reply.is_ok_and(|(_, held)| {
+                    held.iter().any(|(entry, is_sound)| entry.id == id && *is_sound)
+                }));
+            }
+            if copies < layout.wanted_copies.max(1) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     pub(crate) fn trust(&self, owner: Owner) -> Trust {
         if self.is_blind_to(owner) {
             Trust::Blind { was_thin: self.was_thin_at_start(owner) }

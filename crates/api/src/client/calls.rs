@@ -98,7 +98,9 @@ impl Client {
             let trace: TraceInfo = self.get(&format!("/v1/traces/{}", segment(name)), &POLL)?;
             match (&trace.error, trace.state) {
                 (Some(error), _) => return Err(error.clone()),
-                (None, TraceState::Ready) if trace.progress.is_none() => return Ok(trace),
+                (None, TraceState::Ready | TraceState::Expired) if trace.progress.is_none() => {
+                    return Ok(trace);
+                }
                 _ => report(&trace),
             }
         }

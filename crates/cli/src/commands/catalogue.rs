@@ -45,6 +45,7 @@ impl Traces {
                     TraceState::Uploading => "uploading",
                     TraceState::Building => "building",
                     TraceState::Failed => "failed",
+                    TraceState::Expired => "expired",
                     TraceState::Ready if summary.is_some_and(|it| it.partial.is_some()) => {
                         "partial"
                     }

@@ -17,6 +17,7 @@ mod rebuild;
 pub mod record;
 mod report;
 mod restep;
+mod retention;
 mod run;
 mod scenario;
 mod serve;
@@ -90,6 +91,9 @@ pub enum Command {
     Wait(run::Wait),
     Cancel(catalogue::Cancel),
     Delete(catalogue::Delete),
+    Pin(retention::Pin),
+    Unpin(retention::Unpin),
+    Retention(retention::Retention),
     Serve(serve::Serve),
     Cluster(cluster::Cluster),
     Backup(backup::Backup),
@@ -136,6 +140,9 @@ impl Command {
             Self::Wait(command) => command.execute(output),
             Self::Cancel(command) => command.execute(output),
             Self::Delete(command) => command.execute(output),
+            Self::Pin(command) => command.execute(output),
+            Self::Unpin(command) => command.execute(output),
+            Self::Retention(command) => command.execute(output),
             Self::Serve(command) => command.execute(output),
             Self::Access(command) => command.execute(output),
             Self::Cluster(command) => command.execute(output),

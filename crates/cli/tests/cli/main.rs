@@ -30,6 +30,7 @@ mod real_traces;
 mod record;
 mod relay;
 mod restores;
+mod retention;
 mod runs;
 mod snapshots;
 mod steps;

@@ -218,6 +218,10 @@ impl Catalogue {
             Command::KeepSummary { trace, generation, summary } => {
                 self.keep_summary(trace, generation, summary)?
             }
+            Command::SetRetention { by, rules } => self.set_retention(&by, rules)?,
+            Command::PinTrace { by, trace, pinned } => self.pin_trace(&by, trace, pinned)?,
+            Command::ExpireEvents { trace, summary } => self.expire_events(trace, summary, now),
+            Command::ExpireWhatIfs => self.expire_what_ifs(now),
             Command::Strike { server } => self.note_lapse(Lapse::Struck, server),
             Command::NoteThin { server } => self.note_lapse(Lapse::Thin, server),
             Command::WithdrawThin { members_version } => self.withdraw_thin(members_version),
@@ -297,6 +301,7 @@ impl Catalogue {
                 return Err(name_is_taken(&name).cure("pick another name"));
             }
             by.may_upload(trace)?;
+            trace.check_has_events()?;
             // A recording that was killed is finished by an import that allows a partial trace.
             if trace.header != (TraceHeader { partial: trace.header.partial, ..header.clone() }) {
                 return Err(name_is_taken(&name));
@@ -335,6 +340,7 @@ impl Catalogue {
             groups: by.groups,
             provenance: Default::default(),
             summary: None,
+            pinned: false,
             snapshot: None,
             snapshot_counts: Default::default(),
         };

@@ -6,12 +6,13 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use ripplecast_common::{ApiError, Provenance, RunId, TraceId};
+use ripplecast_store::BlobRef;
 use ripplecast_trace::{ChunkHash, ServerId, StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 
 use super::{
     Caller, Derivation, Entrant, Fence, Grant, JobId, KeptSummary, Kernel, LastMemory, Maker,
-    Needs, Opening, Profile, RestoreStep, SnapshotOrder, TokenHash,
+    Needs, Opening, Profile, RestoreStep, RetentionRule, SnapshotOrder, TokenHash,
 };
 
 /// A run as it was asked for.
@@ -269,6 +270,22 @@ pub enum Command {
         hash: TokenHash,
         grant: Grant,
     },
+    SetRetention {
+        by: Caller,
+        rules: Vec<RetentionRule>,
+    },
+    PinTrace {
+        by: Caller,
+        trace: TraceId,
+        pinned: bool,
+    },
+    /// Drops a trace's events and runs, now that `summary` has all its copies. Ignored unless they are due.
+    ExpireEvents {
+        trace: TraceId,
+        summary: BlobRef,
+    },
+    /// Deletes the what-ifs that are due.
+    ExpireWhatIfs,
 }
 
 impl Command {
@@ -319,6 +336,8 @@ impl Command {
             | Self::DeriveTrace { by, .. }
             | Self::BeginSnapshot { by, .. }
             | Self::IssueToken { by, .. }
+            | Self::SetRetention { by, .. }
+            | Self::PinTrace { by, .. }
             | Self::AddToken { by, .. }
             | Self::Restore { by, .. }
             | Self::RevokeTokens { by, .. } => Some(by),
@@ -335,6 +354,8 @@ impl Command {
             | Self::Forget { .. }
             | Self::SetVoters(_)
             | Self::KeepSummary { .. }
+            | Self::ExpireEvents { .. }
+            | Self::ExpireWhatIfs
             | Self::Rebuild { .. }
             | Self::Crashed { .. }
             | Self::Cover { .. }

@@ -34,6 +34,8 @@ enum Event<'a> {
     ServerChanged(ServerId),
     ServerDeclaredLost(ServerId),
     TraceLabelled(TraceId),
+    TracePinned(TraceId),
+    RetentionSet,
     /// One of the trace's snapshots was deleted by a user.
     SnapshotDeleted(TraceId),
 }
@@ -82,6 +84,10 @@ impl Catalogue {
                 .filter(|it| it.steps.as_ref() != Some(steps))
                 .map(|it| &it.name),
             Command::LabelTrace { trace, .. } => self.traces.get(trace).map(|it| &it.name),
+            Command::PinTrace { .. } | Command::SetRetention { .. } => {
+                let undated = |_| ApiError::undated("undo a later change of what is kept", None);
+                return self.check_timely(command, 0).map_err(undated);
+            }
             Command::Submit { by, submission, .. } => {
                 let is_new = |key: &String| self.run_of_key(&by.user, key).is_none();
                 let key = submission.key_hash(&by.user);
@@ -156,6 +162,8 @@ impl Catalogue {
                 Some(name) => [Some(Event::TraceDeleted(name)), deleted(&order.source)],
                 None => [Some(Event::SnapshotDeleted(order.source)), deleted(&order.source)],
             },
+            Command::PinTrace { trace, .. } => [deleted(trace), Some(Event::TracePinned(*trace))],
+            Command::SetRetention { .. } => [Some(Event::RetentionSet), None],
             Command::DeleteTrace { trace, .. } => [name(trace).map(Event::TraceMade), None],
             // A key already ties a repeat to its run, until keys begin to be forgotten.
             Command::Submit { trace, submission, .. } => {
@@ -187,6 +195,8 @@ impl Catalogue {
             | Command::Restate { .. }
             | Command::End { .. }
             | Command::KeepSummary { .. }
+            | Command::ExpireEvents { .. }
+            | Command::ExpireWhatIfs
             | Command::Rebuild { .. }
             | Command::Crashed { .. }
             | Command::SetAlive { .. }
@@ -221,6 +231,8 @@ impl Catalogue {
                 Event::TraceDeleted(&self.traces.get(trace)?.name)
             }
             Command::ChooseSteps { trace, .. } => Event::StepsChosen(*trace),
+            Command::PinTrace { trace, .. } => Event::TracePinned(*trace),
+            Command::SetRetention { .. } => Event::RetentionSet,
             Command::LabelTrace { trace, .. } => Event::TraceLabelled(*trace),
             Command::CancelRun { run, .. }
             | Command::DeleteRun { run, .. }

@@ -19,6 +19,7 @@ mod origin;
 mod own;
 mod queue;
 mod restore;
+mod retention;
 mod snapshots;
 mod steps;
 mod stored;
@@ -54,6 +55,7 @@ pub use queue::{
     LEADER_BYTES_PER_RANK, MAX_QUEUED_RUNS, MAX_QUEUED_RUNS_PER_USER, Reason, Waiting,
 };
 pub use restore::{Restore, RestoreStep};
+pub use retention::{Retention, RetentionRule};
 pub use snapshots::{Snapshot, SnapshotCounts, SnapshotOrder};
 pub use steps::Derivation;
 pub use summaries::KeptSummary;
@@ -146,6 +148,8 @@ pub struct Trace {
     pub groups: Groups,
     pub provenance: Provenance,
     pub summary: Option<KeptSummary>,
+    /// Neither its events nor its what-ifs expire.
+    pub pinned: bool,
     pub snapshot: Option<Snapshot>,
     pub snapshot_counts: SnapshotCounts,
 }
@@ -283,6 +287,7 @@ pub struct Catalogue {
     pub runs: BTreeMap<RunId, Arc<Run>>,
     pub jobs: BTreeMap<JobId, Arc<Job>>,
     pub tokens: BTreeMap<TokenHash, Arc<Grant>>,
+    pub retention: Arc<Retention>,
     /// Drained servers, each with the start of it that is to stop.
     pub retired: BTreeMap<ServerId, u64>,
     last_trace: TraceId,

@@ -38,6 +38,9 @@ impl Catalogue {
         unix_ms: u64,
     ) -> Result<TraceId, ApiError> {
         let is_alone = self.trace_named(&name).is_none_or(|trace| trace.maker == maker);
+        if self.trace_named(&name).is_none() {
+            self.check_quota(&by.user)?;
+        }
         let id = self.create_trace(by, name, header, unix_ms)?;
         let trace = self.trace_mut(id);
         trace.maker = maker.filter(|_| is_alone);

@@ -64,6 +64,9 @@ impl Trace {
 
     /// The refusal of a question or a run, while it has no graph.
     pub fn not_ready(&self) -> ApiError {
+        if let Err(expired) = self.check_has_events() {
+            return expired;
+        }
         let name = &self.name;
         if !self.is_open() {
             return ApiError::conflict(format!("the trace {name:?} is not ready yet"))
@@ -122,6 +125,10 @@ impl Catalogue {
         }
         let SnapshotOrder { source, name, temporary, key } = order;
         let source = self.trace(source)?.clone();
+        source.check_has_events()?;
+        if !temporary {
+            self.check_quota(&by.user)?;
+        }
         if let Some(Snapshot { of, .. }) = &source.snapshot {
             return Err(ApiError::conflict(format!("{:?} is itself a snapshot", source.name))
                 .cure(format!("take a newer one with `ripplecast snapshot {of}`")));

@@ -32,8 +32,13 @@ impl Catalogue {
     /// True only if nothing that is stored under this trace will be read again, however far this copy
     /// of the catalogue lags: a trace can only be derived from one that keeps the same chunks.
     pub fn trace_data_is_unused(&self, id: TraceId) -> bool {
-        self.trace_is_deleted(id)
-            && self.traces.values().all(|trace| !trace.stored_under().contains(&id))
+        let mut readers = self.traces.values().filter(|trace| trace.has_events());
+        self.trace_is_deleted_or_expired(id)
+            && readers.all(|trace| !trace.stored_under().contains(&id))
+    }
+
+    pub fn trace_is_deleted_or_expired(&self, id: TraceId) -> bool {
+        self.trace_is_deleted(id) || self.traces.get(&id).is_some_and(|trace| !trace.has_events())
     }
 
     pub(super) fn choose_steps(
@@ -65,6 +70,7 @@ impl Catalogue {
         by.may_read()?;
         steps.check().map_err(ApiError::invalid)?;
         let source = self.trace(from)?.clone();
+        source.check_has_events()?;
         if source.state == TraceState::Uploading {
             let cause = format!("the trace {:?} is not sealed", source.name);
             return Err(ApiError::conflict(cause).cure("finish its upload"));
@@ -75,6 +81,7 @@ impl Catalogue {
                 == (source.listed_under(), &steps, &header, &by.user);
             return if is_same { Ok(known.id) } else { Err(super::apply::name_is_taken(&name)) };
         }
+        self.check_quota(&by.user)?;
         let id = self.create_trace(by, name, header, unix_ms)?;
         let trace = self.trace_mut(id);
         (trace.seal, trace.stored_bytes) = (source.seal.clone(), source.stored_bytes);

@@ -27,7 +27,9 @@ impl Catalogue {
         if summary.blob.owner != Owner::Summary(id.0) {
             return Err(ApiError::internal("a summary is stored where it would not last"));
         }
-        if self.trace(id)?.generation() == generation {
+        let trace = self.trace(id)?;
+        // That of an expired trace is the one whose copies were counted.
+        if trace.generation() == generation && trace.has_events() {
             self.trace_mut(id).summary = Some(summary);
         }
         Ok(())

@@ -188,6 +188,7 @@ impl From<Trace> for super::Trace {
             groups: Default::default(),
             provenance: Default::default(),
             summary: None,
+            pinned: false,
             snapshot: None,
             snapshot_counts: Default::default(),
         }

@@ -38,9 +38,15 @@ async fn trace_name(server: &Server, by: &Caller, name: &str) -> Result<String, 
 async fn side(server: &Arc<Server>, by: &Caller, name: &str) -> Result<Side, ApiError> {
     let name = trace_name(server, by, name).await?;
     let catalogue = upgrade::catalogue_for(server, by, &name).await?;
-    let partial = build::summary(catalogue.find_trace(by, &name)?).and_then(|it| it.partial);
-    let run = find_run(&catalogue, by, &name)?;
-    let (run, bytes) = (Some(run), ask(server, run, Summarise).await?.bytes()?);
+    let trace = catalogue.find_trace(by, &name)?;
+    let partial = build::summary(trace).and_then(|it| it.partial);
+    let (run, bytes) = match trace.summary.as_ref().filter(|_| !trace.has_events()) {
+        Some(kept) => (None, server.store.get(&kept.blob).await?),
+        None => {
+            let run = find_run(&catalogue, by, &name)?;
+            (Some(run), ask(server, run, Summarise).await?.bytes()?)
+        }
+    };
     let summary = server.compute(move || TraceSummary::decode(&bytes)).await;
     let summary = summary.map_err(|error| ApiError::conflict(format!("{name}: {error}")))?;
     let source = Source { trace: name, run: run.map(|run| run.to_string()), partial };

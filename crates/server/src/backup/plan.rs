@@ -24,7 +24,8 @@ fn mark(bytes: &[u8]) -> Option<[u8; 16]> {
 /// By seal, the traces that have their chunks or their manifests under `owner`.
 fn readers(catalogue: &Catalogue, owner: Owner) -> BTreeMap<&[u8], &Trace> {
     let reads = |trace: &&Trace| {
-        [trace.chunks_of, trace.listed_under()].iter().any(|id| Owner::Trace(id.0) == owner)
+        trace.has_events()
+            && [trace.chunks_of, trace.listed_under()].iter().any(|id| Owner::Trace(id.0) == owner)
     };
     let traces =
         catalogue.traces.values().map(|trace| &**trace).filter(|trace| !trace.is_temporary());
@@ -45,7 +46,7 @@ fn trace_holding(catalogue: &Catalogue, trace: &Trace, id: TraceId) -> Holding {
         owner: owner_name(Owner::Trace(id.0)),
         name: format!("the trace {:?}", trace.name),
         pages: marks.collect(),
-        recording_of: None,
+        part_of: Some(owner_name(Owner::Summary(id.0))),
         is_listed: id == trace.id,
     }
 }
@@ -57,7 +58,7 @@ fn run_holding(catalogue: &Catalogue, run: &Run) -> Holding {
         name: run.id.to_string(),
         // A run that is not published starts over after a restore.
         pages: Vec::from_iter(mark(&run.result).map(Some)),
-        recording_of: is_recording.then(|| owner_name(Owner::Trace(run.trace.0))),
+        part_of: is_recording.then(|| owner_name(Owner::Trace(run.trace.0))),
         is_listed: true,
     }
 }
@@ -68,14 +69,14 @@ fn summary_holding(trace: &Trace) -> Option<Holding> {
         owner: owner_name(blob.owner),
         name: format!("the summary of the trace {:?}", trace.name),
         pages: vec![Some(blob.hash.0)],
-        recording_of: None,
+        part_of: None,
         is_listed: true,
     })
 }
 
 pub(super) fn plan(catalogue: &Catalogue) -> BackupPlan {
     let (catalogue, mut traces) = (&catalogue.without_temporary_snapshots(), BTreeMap::new());
-    for trace in catalogue.traces.values() {
+    for trace in catalogue.traces.values().filter(|trace| trace.has_events()) {
         traces.insert(trace.id, trace_holding(catalogue, trace, trace.id));
         for id in trace.stored_under() {
             traces.entry(id).or_insert_with(|| trace_holding(catalogue, trace, id));
@@ -106,7 +107,7 @@ pub(super) async fn expected(
     let (mut expected, mut runs) = (Expected::default(), Vec::new());
     match (owner, catalogue.traces.get(&TraceId(owner.id()))) {
         (Owner::Run(_), _) => runs.push(RunId(owner.number())),
-        (Owner::Trace(_), Some(trace)) if page == 0 => {
+        (Owner::Trace(_), Some(trace)) if page == 0 && trace.has_events() => {
             expected.blobs = build::blobs(server, trace).await?;
             runs.extend(recordings(trace));
         }

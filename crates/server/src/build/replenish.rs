@@ -161,7 +161,10 @@ fn held_traces(server: &Server, catalogue: &Catalogue) -> BTreeSet<(TraceId, u32
         Owner::Run(_) | Owner::Summary(_) => None,
     });
     let is_ready = |it: &&Arc<Trace>| {
-        !it.graph.is_empty() && !super::is_outdated(it) && catalogue.pending_job(it).is_none()
+        it.has_events()
+            && !it.graph.is_empty()
+            && !super::is_outdated(it)
+            && catalogue.pending_job(it).is_none()
     };
     traces.filter(is_ready).map(|trace| (trace.id, trace.generation())).collect()
 }

@@ -42,7 +42,7 @@ pub(crate) fn register(server: &Arc<Server>) {
     server.store.free_when(move |owner| catalogue.borrow().may_free(owner));
     let catalogue = server.control.watch();
     server.store.evict_when(move |owner| {
- matches!(owner, Owner::Trace(id) if catalogue.borrow().trace_is_deleted(TraceId(id)))
+ matches!(owner, Owner::Trace(id) if catalogue.borrow().trace_is_deleted_or_expired(TraceId(id)))
 });
     let catalogue = server.control.watch();
     server.store.foreign_when(move |owner| !catalogue.borrow().has_issued(owner));
@@ -59,6 +59,7 @@ pub(crate) fn register(server: &Arc<Server>) {
 
 /// What sealing fixed, or an error if the trace is still being uploaded.
 pub fn seal_of(trace: &Trace) -> Result<Seal, ApiError> {
+    trace.check_has_events()?;
     postcard::from_bytes(&trace.seal).map_err(|_| trace.not_ready())
 }
 

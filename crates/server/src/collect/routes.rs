@@ -67,6 +67,7 @@ async fn create_upload(
     // All ranks of a job ask at once, and only the first needs an entry in the log.
     let changes_nothing = |trace: &Arc<Trace>| {
         trace.header == header
+            && trace.has_events()
             && trace.maker.is_none_or(|it| Some(it) == maker)
             && !(forgets_steps && trace.steps.is_some())
     };
@@ -307,6 +308,7 @@ fn refuse_snapshot(trace: &Trace) -> Result<(), ApiError> {
 async fn uploadable(server: &Server, by: &Caller, id: u64) -> Result<Arc<Trace>, ApiError> {
     let trace = find(server, by, id).await?;
     by.may_upload(&trace)?;
+    trace.check_has_events()?;
     Ok(trace)
 }
 

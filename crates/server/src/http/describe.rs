@@ -59,6 +59,8 @@ pub(super) async fn trace(server: &Server, catalogue: &Catalogue, trace: &Trace)
         labels: trace.provenance.labels.clone(),
         ranks: trace.header.ranks,
         stored_bytes: trace.stored_bytes,
+        pinned: trace.pinned,
+        expires_at: catalogue.events_expire_at(trace),
         run: upgrade::recorded_run(catalogue, trace),
         progress,
         error: trace.error.clone().filter(|_| !is_stranded).or_else(|| recorded?.error.clone()),

@@ -12,6 +12,7 @@ mod failure;
 mod founding;
 mod metrics;
 mod questions;
+mod retention;
 mod runs;
 mod tokens;
 mod tolerance;
@@ -49,6 +50,7 @@ fn routes() -> Routes {
         .merge(crate::web::routes())
         .merge(metrics::routes())
         .merge(questions::routes())
+        .merge(retention::routes())
         .merge(runs::routes())
         .merge(tokens::routes())
         .merge(traces::routes())

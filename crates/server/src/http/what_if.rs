@@ -36,6 +36,7 @@ async fn submit_run(
     caller.may_read()?;
     let catalogue = upgrade::catalogue_for(&server, &caller, &request.trace).await?;
     let trace = catalogue.find_trace(&caller, &request.trace)?;
+    trace.check_has_events()?;
     add_flags(&mut request)?;
     let stalls = std::mem::take(&mut request.remove_stalls);
     if stalls.len() > MAX_REMOVED_STALLS {

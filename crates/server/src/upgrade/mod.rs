@@ -86,7 +86,7 @@ pub(crate) fn recorded_run(catalogue: &Catalogue, trace: &Trace) -> Option<RunId
 /// Whether its graph, its as-recorded run or its refusal is of an earlier release.
 pub(crate) fn is_outdated(catalogue: &Catalogue, trace: &Trace) -> bool {
     let recorded = trace.recorded_run.and_then(|run| catalogue.runs.get(&run));
-    build::is_outdated(trace)
+    trace.has_events() && build::is_outdated(trace)
         || is_stranded(trace)
         || recorded.is_some_and(|it| it.state == RunState::Published && run::is_outdated(it))
 }

@@ -77,6 +77,7 @@ async fn watch(
     caller.may_read()?;
     let catalogue = server.control.read().await?;
     let trace = catalogue.find_trace(&caller, &name)?;
+    trace.check_has_events()?;
     if let Some(snapshot) = &trace.snapshot {
         let refusal = ApiError::invalid(format!("{name:?} is a snapshot, which never changes"));
         return Err(refusal.cure(format!("watch its job, {}", snapshot.of)).into());

@@ -16,6 +16,7 @@ ripplecast generate split --name wave --ranks 1024 --steps 30 --seed 1 --stall r
 function traceState({ state, progress, error }, chunks) {
   if (state === 'uploading' && chunks) return [badge(state, 'faint'), ' ', faint(counted(chunks, 'chunk').replace(' ', '\u00a0'))];
   if (error) return badge('failed', 'alarm');
+  if (state === 'expired') return badge(state, 'faint');
   if (state === 'ready' && !progress) return badge(state, 'good');
   return [badge(state === 'ready' ? 'first run' : state, 'faint'), progressBar(progress)];
 }

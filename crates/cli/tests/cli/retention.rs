@@ -1,0 +1,116 @@
+//! Expiry, pins and quotas.
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::private::{GENERATE, User};
+use crate::support::{Site, eventually};
+
+fn await_expiry(site: &Site, name: &str) {
+    eventually("the events have expired", || {
+        site.json(&format!("traces {name}"))["state"] == "expired"
+    });
+}
+
+/// How many of three servers have a pack whose name begins so.
+fn holders(site: &Site, prefix: &str) -> usize {
+    let holds = |server: &usize| {
+        let mut packs = std::fs::read_dir(site.data(*server).join("store/packs")).unwrap();
+        packs.any(|pack| pack.unwrap().file_name().to_str().unwrap().starts_with(prefix))
+    };
+    (0..3).filter(holds).count()
+}
+
+fn across_traces(site: &Site) -> Value {
+    json!([site.json("diff old new")["mean_step_change_ns"], site.json("nodes")["nodes"]])
+}
+
+#[test]
+fn an_expired_trace_frees_its_events_and_keeps_its_summary_also_in_a_backup() {
+    let site = Site::cluster(3);
+    site.text(&format!("{GENERATE} --name old"));
+    site.text(&format!("{GENERATE} --name new --stall rank=1,step=6,for=300ms"));
+    site.text("restep new --name copy --step-count 12");
+    site.text("pin copy");
+    let (before, rows) = (across_traces(&site), site.json("why copy --step 7"));
+    assert!(site.json("traces old")["expires_at"].is_null());
+
+    site.text("retention --events 1s");
+    ["old", "new"].into_iter().for_each(|name| await_expiry(&site, name));
+    eventually("the events' space is free", || holders(&site, "trace-1-") == 0);
+    assert_eq!(["summary-1-", "summary-2-", "trace-2-"].map(|it| holders(&site, it)), [3; 3]);
+    let import_again = format!("{GENERATE} --name old");
+    for line in [
+        "diagnose old",
+        "steps old",
+        "run old --slow-compute by=5%",
+        "tolerance old",
+        "export old --format csv --output x",
+        "restep old --name x --step-count 12",
+        "snapshot old",
+        "watch old --once",
+        "pin old",
+        &import_again,
+    ] {
+        let error = site.error(line);
+        assert!(error.contains("expired"), "{line}: {error}");
+    }
+
+    site.text("backup saved");
+    let home = Site::embedded();
+    home.text(&format!("cluster init --from {}", site.path("saved").display()));
+    for place in [&site, &home] {
+        assert_eq!(across_traces(place), before);
+        assert_eq!(place.json("why copy --step 7"), rows);
+    }
+    site.text("unpin copy");
+    site.text("delete old");
+    eventually("all is free", || holders(&site, "trace-") + holders(&site, "summary-1-") == 0);
+}
+
+#[test]
+fn events_wait_for_the_third_copy_of_their_summary_and_what_ifs_do_not() {
+    let mut site = Site::cluster(3);
+    site.signal(2, Signal::KILL);
+    for name in ["t", "pinned"] {
+        site.text(&format!("{GENERATE} --name {name}"));
+    }
+    site.text("pin pinned");
+    site.text("run pinned --slow-compute by=5%");
+    site.text("retention --events 1ms --what-ifs 1s");
+    // By the second time, a whole round of expiry has passed.
+    for _ in 0..2 {
+        site.text("run t --slow-compute by=5% --detach");
+        eventually("the what-if has expired", || site.client().runs(None).unwrap().runs.len() <= 3);
+    }
+    assert_eq!(site.json("traces t")["state"], "ready");
+    site.up(3);
+    await_expiry(&site, "t");
+    assert_eq!(holders(&site, "summary-1-"), 3);
+    assert_eq!(site.client().runs(Some("pinned")).unwrap().runs.len(), 2);
+}
+
+#[test]
+fn a_user_at_their_quota_gets_no_new_trace_until_they_delete_one() {
+    let site = Site::cluster(2);
+    let [ana, bo] = ["ana", "bo"].map(|user| User::new(&site, &format!("--user {user}")));
+    assert_eq!(ana.refusal("retention --quota none"), "forbidden");
+    for flags in
+        ["--events 6m", "--events 0d", "--quota much", "--user ana --quota 1GB --events 1d"]
+    {
+        site.error(&format!("retention {flags}"));
+    }
+    site.text("retention --quota 100B");
+    site.text("retention --quota 1GB --user bo");
+    let first = ana.json(&format!("{GENERATE} --name a"));
+    let usage = json!([{ "user": "ana", "used_bytes": first["stored_bytes"], "quota_bytes": 100 }]);
+    for name in ["b", "c"] {
+        bo.json(&format!("{GENERATE} --name {name}"));
+    }
+    assert_eq!(ana.json("retention")["users"], usage);
+    assert_eq!(ana.refusal(&format!("{GENERATE} --name d")), "full");
+    assert_eq!(ana.refusal("restep b --name d --step-count 12"), "full");
+    assert_eq!(bo.refusal("pin a"), "forbidden");
+    ana.json("delete a");
+    ana.json(&format!("{GENERATE} --name d"));
+}

@@ -1,0 +1,167 @@
+//! When events and what-ifs expire, and how much each user may store. By default there is no limit.
+//!
+//! An expiry is checked again where it commits, so a pin or a change of the policy that came first holds.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ripplecast_common::{ApiError, Timestamp, TraceId, TraceState};
+use ripplecast_store::BlobRef;
+use serde::{Deserialize, Serialize};
+
+use super::apply::check_room;
+use super::{Caller, Catalogue, Run, Trace};
+
+/// Expiries are gathered to one moment a day, since each makes a running backup start over.
+const LONGEST_PERIOD: Duration = Duration::from_secs(24 * 3600);
+const PERIODS_PER_LIFETIME: u32 = 8;
+const MAX_QUOTAS: u64 = 20_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    pub events: Option<Duration>,
+    pub what_ifs: Option<Duration>,
+    /// For each user who has none of their own.
+    pub quota_bytes: Option<u64>,
+    pub user_quota_bytes: BTreeMap<String, u64>,
+}
+
+/// One part of a [`Retention`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RetentionRule {
+    Events(Option<Duration>),
+    WhatIfs(Option<Duration>),
+    Quota { user: Option<String>, bytes: Option<u64> },
+}
+
+impl Retention {
+    pub fn quota_bytes_of(&self, user: &str) -> Option<u64> {
+        self.user_quota_bytes.get(user).copied().or(self.quota_bytes)
+    }
+}
+
+fn end_of(since_unix_ms: u64, lifetime: Duration) -> Timestamp {
+    let period_ms = (lifetime / PERIODS_PER_LIFETIME).min(LONGEST_PERIOD).as_millis() as u64;
+    let end = Timestamp::from_unix_ms(since_unix_ms).after(lifetime);
+    Timestamp::from_unix_ms(end.unix_ms().next_multiple_of(period_ms.max(1)))
+}
+
+impl Trace {
+    pub fn has_events(&self) -> bool {
+        self.state != TraceState::Expired
+    }
+
+    pub fn check_has_events(&self) -> Result<(), ApiError> {
+        if self.has_events() {
+            return Ok(());
+        }
+        Err(ApiError::conflict(format!("the events of the trace {:?} have expired", self.name))
+            .cure(
+                "`diff` and `nodes` still read its summary; for more, import it under a new name",
+            ))
+    }
+}
+
+impl Catalogue {
+    /// A trace that has no published recording has no summary, so it is kept.
+    pub fn events_expire_at(&self, trace: &Trace) -> Option<Timestamp> {
+        let may_expire = !trace.pinned && !trace.is_temporary() && self.answers(trace);
+        Some(end_of(trace.created_unix_ms, self.retention.events.filter(|_| may_expire)?))
+    }
+
+    pub fn events_are_due(&self, trace: &Trace, now: Timestamp) -> bool {
+        self.events_expire_at(trace).is_some_and(|end| end <= now)
+            && self.jobs.values().all(|job| job.trace != trace.id)
+    }
+
+    pub fn what_if_is_due(&self, run: &Run, now: Timestamp) -> bool {
+        let is_old = |lifetime| end_of(run.submitted_unix_ms, lifetime) <= now;
+        if !self.retention.what_ifs.is_some_and(is_old) || !run.state.is_final() {
+            return false;
+        }
+        let trace = &self.traces[&run.trace];
+        let mut recordings =
+            trace.former.iter().map(|it| it.recorded_run).chain([trace.recorded_run]);
+        !trace.pinned && !recordings.any(|it| it == Some(run.id))
+    }
+
+    /// One copy of the events of a user's sealed traces. Those that share them count once.
+    pub fn used_bytes(&self, user: &str) -> u64 {
+        let mut sizes = BTreeMap::<_, u64>::new();
+        for trace in self.traces.values().filter(|trace| trace.owner == user) {
+            let size_bytes = sizes.entry(trace.chunks_of).or_default();
+            *size_bytes = trace.stored_bytes.max(*size_bytes);
+        }
+        sizes.values().sum()
+    }
+
+    /// Only a new trace is refused. One that has begun may be a job's only record, so it may finish.
+    pub(super) fn check_quota(&self, user: &str) -> Result<(), ApiError> {
+        let Some(quota_bytes) = self.retention.quota_bytes_of(user) else { return Ok(()) };
+        check_room("bytes of your quota", self.used_bytes(user), quota_bytes, 1)
+            .map_err(|error| error.cure("delete some of your traces, or ask an admin for more"))
+    }
+
+    pub(super) fn set_retention(
+        &mut self,
+        by: &Caller,
+        rules: Vec<RetentionRule>,
+    ) -> Result<(), ApiError> {
+        by.may_administer()?;
+        let mut new = Retention::clone(&self.retention);
+        for rule in rules {
+            match rule {
+                RetentionRule::Events(lifetime) => new.events = lifetime,
+                RetentionRule::WhatIfs(lifetime) => new.what_ifs = lifetime,
+                RetentionRule::Quota { user: None, bytes } => new.quota_bytes = bytes,
+                RetentionRule::Quota { user: Some(user), bytes } => {
+                    new.user_quota_bytes.remove(&user);
+                    new.user_quota_bytes.extend(bytes.map(|bytes| (user, bytes)));
+                }
+            }
+        }
+        check_room("users' quotas", 0, MAX_QUOTAS, new.user_quota_bytes.len() as u64)?;
+        self.retention = Arc::new(new);
+        Ok(())
+    }
+
+    pub(super) fn pin_trace(
+        &mut self,
+        by: &Caller,
+        id: TraceId,
+        pinned: bool,
+    ) -> Result<(), ApiError> {
+        let trace = self.trace(id)?;
+        by.may_remove(&trace.owner, &format!("the trace {:?}", trace.name))?;
+        trace.check_has_events()?;
+        if trace.is_temporary() {
+            return Err(ApiError::conflict(format!("{:?} is a temporary snapshot", trace.name))
+                .cure("`ripplecast snapshot` takes one that stays"));
+        }
+        self.trace_mut(id).pinned = pinned;
+        Ok(())
+    }
+
+    pub(super) fn expire_events(&mut self, id: TraceId, summary: BlobRef, now: Timestamp) {
+        let is_due = |trace: &Arc<Trace>| {
+            self.events_are_due(trace, now)
+                && trace.summary.as_ref().is_some_and(|it| it.blob == summary)
+        };
+        if !self.traces.get(&id).is_some_and(is_due) {
+            return;
+        }
+        self.remove_runs(|run| run.trace == id);
+        // Of its graph, only the health report is read from now on.
+        let trace = self.trace_mut(id);
+        (trace.state, trace.seal, trace.stored_bytes) = (TraceState::Expired, Bytes::new(), 0);
+        (trace.recorded_run, trace.former, trace.maker) = (None, Vec::new(), None);
+    }
+
+    pub(super) fn expire_what_ifs(&mut self, now: Timestamp) {
+        let due = self.runs.values().filter(|run| self.what_if_is_due(run, now));
+        let due = Vec::from_iter(due.map(|run| run.id));
+        self.remove_runs(|run| due.binary_search(&run.id).is_ok());
+    }
+}

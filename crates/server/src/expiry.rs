@@ -1,0 +1,62 @@
+//! The Raft leader expires what is due. Events go only once their summary has all its copies.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ripplecast_api::{ApiError, Timestamp, TraceId};
+use ripplecast_control::Command;
+use ripplecast_schedule::Backoff;
+use tokio::time::{Instant, sleep};
+
+use crate::{Server, across};
+
+const PERIOD: Duration = Duration::from_secs(1);
+/// So that looking through a large catalogue takes a small part of one core.
+const PERIOD_PER_ENTRY: Duration = Duration::from_micros(50);
+const RETRIES: Backoff = Backoff::from_millis(1_000, 3_600_000);
+
+pub(crate) fn register(server: &Arc<Server>) {
+    server.spawn(keep_expiring(server.clone()));
+}
+
+async fn keep_expiring(server: Arc<Server>) {
+    server.ready().await;
+    // How often each trace has failed since the members last changed, and when it is tried next.
+    let (mut failures, mut members_version) = (BTreeMap::<TraceId, (u32, Instant)>::new(), 0);
+    loop {
+        let entries = server.control.catalogue().runs.len() as u32;
+        sleep(PERIOD + PERIOD_PER_ENTRY * entries).await;
+        let (catalogue, now) = (server.control.catalogue(), Timestamp::now());
+        let leads = server.control.leader().is_some_and(|(leader, _)| leader == server.id);
+        if !leads || catalogue.retention.events.or(catalogue.retention.what_ifs).is_none() {
+            continue;
+        }
+        if catalogue.runs.values().any(|run| catalogue.what_if_is_due(run, now))
+            && let Err(error) = server.control.propose(Command::ExpireWhatIfs).await
+        {
+            tracing::debug!(%error, "what-ifs could not be expired yet");
+        }
+        if std::mem::replace(&mut members_version, catalogue.members_version) != members_version {
+            failures.clear();
+        }
+        for trace in catalogue.traces.values().filter(|it| catalogue.events_are_due(it, now)) {
+            if failures.get(&trace.id).is_some_and(|&(_, next)| Instant::now() < next) {
+                continue;
+            }
+            let count = failures.remove(&trace.id).map_or(0, |(count, _)| count);
+            if let Err(error) = expire_events(&server, trace.id).await {
+                tracing::warn!(trace = trace.name, %error, "events that are due are kept for now");
+                failures.insert(trace.id, (count + 1, Instant::now() + RETRIES.after(count)));
+            }
+        }
+    }
+}
+
+async fn expire_events(server: &Arc<Server>, trace: TraceId) -> Result<(), ApiError> {
+    let summary = across::summary::ensure(server, trace).await?.blob;
+    if !server.store.has_all_copies(&summary).await? {
+        return Err(ApiError::unavailable("the trace's summary lacks a copy"));
+    }
+    server.control.propose(Command::ExpireEvents { trace, summary }).await.map(drop)
+}
