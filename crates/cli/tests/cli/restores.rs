@@ -84,10 +84,8 @@ fn a_home_with_an_older_catalogue_answers_nothing_from_the_lost_ones_cache() {
     waiting(&site, "kept --jitter share=30%");
     import(&site, "lost", 1);
     copy(&site.path("older/."), &site.path("home/data/control"));
-    let refusal = site.error("traces");
-    for pack in refusal.rsplit_once(": ").unwrap().1.split_whitespace() {
-        std::fs::remove_file(site.path("home/data/store/packs").join(pack)).unwrap();
-    }
+    assert!(site.error("traces").contains("older than its data"));
+    site.json("cluster recover");
 
     import(&fresh, "kept", 2);
     let scenario = "kept --jitter share=1%";
