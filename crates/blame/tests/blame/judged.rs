@@ -20,7 +20,7 @@ const DIAGNOSED: &str = "\
     40468,40507,40519,40540,40587,50086,9100430,9100804,9100988,20020031,42002290,42002564,\
     42002921,42002973,43000087,43000117,43000574,43001086,43001524,43002378,43002425,44000587,\
     44000966,45000019,45000495,45000887,45001177,46000249,47000211,47000453,47000698,47000805,\
-    48000387,48000836";
+    45000521,48000387,48000836";
 const BLOCKS: [&str; 2] = ["0..39", "1000000..1000059"];
 const ONCE_MISSED: &str = "\
     765,1224,2786,4077,5217,5493,10203,13828,14871,14885,15152,26773,28631,29429,29493,30720,\
@@ -135,6 +135,17 @@ fn a_fault_on_an_innocent_rank_and_a_range_that_misses_are_failures() {
     findings.push(innocent);
     let marks = job.score(&answers, &checker, &diagnosis).unwrap().into_iter().map(|it| it.mark);
     assert_eq!(Vec::from_iter(marks.filter(|it| it.is_miss())), [Mark::Invented, Mark::OutOfRange]);
+}
+
+/// Two of the three workers are 15% slower and one 50%, so the rows have no healthy pace.
+#[test]
+fn in_a_farm_whose_workers_are_all_slow_the_slowest_is_measured_against_the_others() {
+    let (diagnosis, _, false_claims) = diagnosed(&Mixed::draw(43007744));
+    assert!(false_claims.is_empty(), "{false_claims:?}");
+    let [slow] = &diagnosis["findings"].as_array().unwrap()[..] else { panic!("{diagnosis}") };
+    let figure = |field: &str| slow["evidence"][0][field].as_f64().unwrap();
+    assert_eq!(slow["ranks"], json!([1]));
+    assert!((figure("spent_ns") / figure("reference_ns") - 1.5 / 1.15).abs() < 0.02, "{slow}");
 }
 
 /// Takes seeds such as `0..99,512` side by side.
