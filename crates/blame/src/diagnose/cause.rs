@@ -11,6 +11,8 @@ use crate::{Result, Run};
 
 /// So many of a finding's delays are looked up, evenly spaced by their size.
 const MOST_DELAYS: usize = 5;
+/// A finding has a cause only if that holds over this share of those delays.
+const ONE_CAUSE: f64 = 0.75;
 
 impl Run {
     fn cause_of(&self, delay: &Delay) -> Result<Option<OffCpuCause>> {
@@ -33,13 +35,13 @@ impl Run {
         }
     }
 
-    /// The cause that most of some delays have, by their excess.
+    /// The cause that nearly all of some delays have, by their excess.
     pub(super) fn cause_among(&self, mut all: Vec<&Delay>) -> Result<Option<OffCpuCause>> {
         all.retain(|delay| delay.column.kind == TimeKind::OffCpu || self.chunks.is_some());
         all.sort_by_key(|delay| -delay.excess_ns);
         let some = all.iter().step_by(all.len().div_ceil(MOST_DELAYS).max(1));
         let causes: Vec<_> =
             some.map(|delay| self.cause_of(delay).map(|it| (it, delay.excess_ns))).try_collect()?;
-        Ok(most(causes.into_iter(), 0.5).flatten())
+        Ok(most(causes.into_iter(), ONE_CAUSE).flatten())
     }
 }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use ripplecast_sim::loss::{Stage, TimeKind};
+use ripplecast_sim::loss::{Column, Stage, TimeKind};
 use ripplecast_sim::{Clause, MAX_BALANCED, Scenario};
 use ripplecast_tile::RegionId;
 use ripplecast_trace::{Nanos, RankId};
@@ -56,9 +56,14 @@ impl Case<'_> {
         })
     }
 
-    /// Each region's compute, with the ranks that have a share of it.
+    /// Each region's compute apart from delays, with the ranks that have a share of it.
     fn regions(&self) -> impl Iterator<Item = Work> {
-        let by_region = self.totals(TimeKind::Compute).into_group_map_by(|total| total.1);
+        let ordinary = self.totals(TimeKind::Compute).map(|(rank, region, ns)| {
+            let column = Column { region, kind: TimeKind::Compute };
+            let delays = self.table.delays_of(rank).iter().filter(|delay| delay.column == column);
+            (rank, region, ns - delays.map(|delay| delay.excess_ns).sum::<i64>())
+        });
+        let by_region = ordinary.into_group_map_by(|total| total.1);
         by_region.into_iter().sorted_by_key(|it| it.0).map(|(region, mut totals)| {
             let most_ns = totals.iter().map(|total| total.2).max().unwrap_or(0);
             totals.retain(|total| SHARE_PARTS * total.2 >= most_ns);

@@ -3,7 +3,7 @@
 use std::f64::consts::TAU;
 
 use ripplecast_blame::answer::{Diagnosis, FindingKind, Interval, TimeSpent};
-use ripplecast_trace::{Op, Step, TraceBuilder};
+use ripplecast_trace::{OffCpu, Op, Step, TraceBuilder};
 
 use crate::books::scatter_ns;
 use crate::diagnosed::diagnosis;
@@ -386,4 +386,31 @@ fn slower_work_that_has_no_reference_and_its_twin_of_more_work_are_one_bottlenec
     assert_eq!(found, job(2.5, 1.));
     assert_eq!(kinds(&found), [FindingKind::Bottleneck]);
     assert!(found.findings[0].ranks.iter().map(|rank| rank.0).eq([0]));
+}
+
+#[test]
+fn a_long_stall_is_no_ordinary_work_of_its_rank() {
+    let found = diagnosis(&lockstep([4, 20], |rank, step| {
+        let stall_ms = if (rank, step) == (1, 5) { 1_000. } else { 0. };
+        vec![("pack", 1. + stall_ms), ("work", if rank == 1 { 11. } else { 10. })]
+    }));
+    assert_eq!(kinds(&found), [FindingKind::Stall, FindingKind::Slow]);
+}
+
+#[test]
+fn two_stalls_with_different_causes_are_given_neither() {
+    let cause = |reasons: [OffCpu; 2]| {
+        let found = diagnosis(&Built::new(&Job::run(4, 20, |job| {
+            job.work("work", &[]);
+            if let Some(at) = [5, 10].iter().position(|&step| step == job.step) {
+                let end_ns = job.now(1) + (100 + at as i64) * MS;
+                job.rank(1).call(Op::OffCpu(reasons[at]), &[], end_ns);
+            }
+            job.allreduce();
+        })));
+        assert_eq!(found.findings[0].steps, [[5, 5], [10, 10]]);
+        found.findings[0].cause
+    };
+    assert!(cause([OffCpu::Stopped; 2]).is_some());
+    assert_eq!(cause([OffCpu::Stopped, OffCpu::Preempted]), None);
 }
