@@ -35,6 +35,7 @@ Each seed's table entries were printed beside its planted fault. The first guess
   "healthy" was lowered, to an eighth of a step, so such a step gets its causes.
 - **No catching up after the first step.** A real stall there is caught up, and a coupled job's usual step fell from 96 ms to 23. It takes eight fast steps now.
 - **A new verdict for an absorbed delay.** Programs that test for `healthy` would break, and the step did lose nothing. It is a field and a sentence.
+- **Counting slow transfers in nearby steps as a sign of the network,** for the first step of a slower network, which is often undecided. It changed none of six such seeds.
 - **Following both paths until they meet,** which needs no table. In a job with only halos they need never meet. Not built.
 
 ## Fresh seeds
