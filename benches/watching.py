@@ -17,7 +17,8 @@ from math import inf
 from cluster import Cluster, arguments, cluster
 
 STEP_S = 0.4218
-# An `ocean` rank is early by up to 2 ms, and so much of a delay costs nothing.
+# Rank 0 is among the busiest, and early by up to 2 ms. Others have up to 17 ms to spare.
+RANK = 0
 SLOWER_S = 0.05 * STEP_S + 0.002
 SLOW_STEPS = 150
 
@@ -33,7 +34,7 @@ class Seen:
 def follow(site: Cluster, name: str, ranks: int, seed: int) -> Seen:
     draw = random.Random(seed)
     time.sleep(draw.uniform(0, 10))
-    rank, slow = draw.randrange(ranks), draw.randrange(60, 150)
+    rank, slow = RANK, draw.randrange(60, 150)
     hang = slow + SLOW_STEPS
     stalls = [(step, SLOWER_S) for step in range(slow, hang)] + [(hang, 45)]
     job = f"generate ocean --pace --name {name} --ranks {ranks} --steps {hang + 20} --seed {seed}"
@@ -41,7 +42,13 @@ def follow(site: Cluster, name: str, ranks: int, seed: int) -> Seen:
 
     def start(line: str) -> subprocess.Popen[str]:
         words = [str(site.binary), "--json", *line.split()]
-        return subprocess.Popen(words, env=site.environment, stdout=subprocess.PIPE, text=True)
+        return subprocess.Popen(
+            words,
+            env=site.environment,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.DEVNULL,
+            text=True,
+        )
 
     generator, seen = start(job), Seen()
     slow_at = time.monotonic() + slow * STEP_S

@@ -51,7 +51,11 @@ fn killed(site: Site, mpi: &str, how: &str, kill: Kill) -> Option<Value> {
     match kill {
         Kill::Terminate => signal(&record.id().to_string(), Signal::TERM),
         Kill::Launcher => signal(&read("launcher"), Signal::KILL),
-        Kill::Ranks => ranks().iter().for_each(|id| signal(id, Signal::KILL)),
+        // Once a rank has died, Open MPI continues the others, and rank 2 may be a stopped one.
+        Kill::Ranks => [2, 0, 1, 3]
+            .map(|rank| ranks()[rank].clone())
+            .iter()
+            .for_each(|id| signal(id, Signal::KILL)),
         Kill::RanksAndAgents => {
             let agents = [0, 1, 2, 3].map(|rank| agent_of(&site, rank));
             agents.iter().chain(&ranks()).for_each(|id| signal(id, Signal::KILL));
