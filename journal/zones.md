@@ -21,3 +21,11 @@ zones, machines stay in force, since two zones could hold only two copies, and o
 `ripplecast-seeded zones` destroys, cuts off, kills or pauses a zone under load, and demands an import, two runs and two
 questions while it is away. Its first form failed on seed 0 by its own mistake: the load fills the user's queue on purpose, and it
 took that refusal for a failure. It now asks again, within the same limit of time.
+
+## Measured
+
+Seeds 0 to 5, 100 to 129 and 201, with 4 to 27 servers, broke no promise. In virtual time, with servers slowed a hundredfold,
+that work took 4 to 14 s beside the load alone, and up to 20 s beside a zone's failure. So nothing stops, but no bound of 2 s is shown.
+
+Nine real servers on one host lost two racks of three in turn, each with its disks. Right after each kill, an import, a `restep`
+and a run took 0.9 and 1.3 s together, and an export gave the same bytes.
