@@ -230,6 +230,25 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "it only prints a time"]
+    fn the_time_for_200_000_jobs() {
+        let names = (0..2_048).map(|number| format!("nid{number:05}")).collect_vec();
+        // Each job has 64 hosts in 16 places, and one in five is hurt.
+        let encode = |job: usize| {
+            let host = |at: usize| &*names[(job * 31 + at / 4 * (job % 97 + 5) + at % 4) % 2_048];
+            let place = Place { rank: job as u32 % 64, region: "ice" };
+            let hurt = Hurt { host: host(3), lost_ns: 9, is_sick: false, place };
+            let hurt = Vec::from_iter(job.is_multiple_of(5).then_some(hurt));
+            JobHosts { seen: lists((0..64).map(host)), hurt }.encode()
+        };
+        let jobs = (0..200_000).map(encode).collect_vec();
+        let (mut tally, began) = (HostTally::default(), std::time::Instant::now());
+        jobs.iter().for_each(|job| tally.add("t", JobHosts::decode(job).unwrap()));
+        assert!(tally.finish().exclude.is_empty());
+        println!("{:?}, with {} bytes a job", began.elapsed(), jobs.concat().len() / jobs.len());
+    }
+
+    #[test]
     fn a_host_is_excluded_if_the_fault_follows_it() {
         assert_eq!(excluded([Some((9, 36, false)), Some((9, 40, false))]), ["n9"]);
         assert_eq!(excluded([Some((9, 36, true)), None, Some((9, 36, true))]), ["n9"]);
