@@ -46,6 +46,12 @@ impl Comparison {
         Self { runs, factors, affected }
     }
 
+    /// About the most memory that it and the making of its plan take.
+    pub fn bytes(runs: &[TraceSummary; 2]) -> u64 {
+        let times = runs.iter().flat_map(|run| &run.series).map(|series| series.ranks.len());
+        (times.sum::<usize>() * (size_of::<Pair>() + size_of::<RankTime>())) as u64
+    }
+
     /// Whether the [`Partners`] in either run could tell whose links changed.
     pub fn needs_partners(&self) -> bool {
         !self.affected.iter().all(Affected::is_empty)
@@ -178,7 +184,7 @@ impl Comparison {
         for pair in &factors.pairs {
             add(shared.into(), part(pair, pair.shared, false));
             let slower = usize::from(own_ns(pair) > 0.);
-            if stands_out(pair) && NAMED_PARTS * own_ns(pair).abs() >= most_ns[slower] {
+            if stands_out(pair) && NAMED_PARTS * own_ns(pair).abs() > most_ns[slower] {
                 add(nodes(slower, pair.is_brief), part(pair, pair.own + pair.dealt, true));
                 continue;
             }
@@ -208,9 +214,13 @@ fn have_like_steps(runs: &[TraceSummary; 2]) -> bool {
     runs.iter().all(|run| run.steps == Steps::Marked || run.steps == Steps::Found && !is_other_loop)
 }
 
-/// Which calls have an edge depends on the costs that were fitted, so every call counts as one transfer,
-/// of at least a nanosecond.
+/// Which calls have an edge depends on the costs that were fitted, and so does whether any time is left
+/// to the call itself. So every call counts as one transfer, and both take at least a nanosecond.
 fn count_transfers_by_calls(run: &mut TraceSummary) {
+    let calls = run.series.iter_mut().filter(|series| series.kind == Kind::Calls);
+    for time in calls.flat_map(|series| &mut series.ranks) {
+        time.steady_ns = time.steady_ns.max(time.pieces as i64);
+    }
     let of_calls = |calls: &Series| {
         let known = run.series(&(calls.region.clone(), Kind::Transfers));
         let ranks = calls.ranks.iter().map(|&RankTime { rank, pieces, .. }| {

@@ -39,7 +39,7 @@ fn by_rank(plan: &GraphPlan, table: &LossTable) -> BTreeMap<Column, Vec<RankTime
         let delays = delays.filter(|it| !has_steps || Stage::of(plan, it.phase) == Stage::Steps);
         let delays = delays.into_group_map_by(|delay| delay.column);
         let sums = table.totals[rank.index()].iter().zip(&table.in_steps[rank.index()]);
-        for ((column, _), sum) in sums.filter(|(_, sum)| sum.amount.ns > 0) {
+        for ((column, _), sum) in sums.filter(|(_, sum)| sum.amount.pieces > 0) {
             let delays = || delays.get(column).into_iter().flatten();
             let delay_ns = delays().map(|delay| delay.excess_ns).sum::<i64>();
             let squares = delays().map(|it| it.excess_ns as f64 * it.step_ns() as f64).sum::<f64>();

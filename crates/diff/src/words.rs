@@ -60,12 +60,17 @@ fn within(region: &str) -> String {
     format!("{} {region}", if region.starts_with("before ") { "" } else { " in" })
 }
 
+fn has_namesake(run: &TraceSummary, name: &str, path: &str) -> bool {
+    run.series.iter().any(|it| it.region != path && it.region.rsplit('/').next() == Some(name))
+}
+
 pub fn finding(plan: &Plan, change: &Change, finding: &DiffFinding) -> String {
     let slower = usize::from(finding.step_ns.0 > 0);
     let (run, is_slower) = (&plan.runs[slower], slower == NEW);
     let who = who(run, finding);
     let regions = change.sizes_ns.keys().map(|key| &key.0).dedup().count();
     let place = match (&finding.region, change.region()) {
+        (Some(name), Some(path)) if has_namesake(run, name, path) => within(path),
         (Some(name), _) => within(name),
         (None, None) => format!(" in {regions} regions"),
         (None, Some(_)) => String::new(),

@@ -261,7 +261,8 @@ impl<'a> Network<'a> {
             Pattern::WriteAll => {
                 let extra_ns: i64 = self.faults.iter().map(|it| it.extra_write_ns(own.step)).sum();
                 // A file system has a network of its own, which no fault slows.
-                let link = self.machine.link([members[0], members[count - 1]], None, &[]);
+                let machine = Machine { slow_node: None, ..self.machine.clone() };
+                let link = machine.link([members[0], members[count - 1]], None, &[]);
                 let hop_ns = 2 * self.machine.call_ns + link.latency_ns + link.bytes_ns(bytes);
                 Some(latest(0..count)? + rounds * hop_ns + WRITE_NS + extra_ns)
             }

@@ -13,7 +13,7 @@ use super::questions::{FindPartners, Price, Summarise, ask};
 use crate::auth::{Auth, Caller};
 use crate::http::Answer;
 use crate::http::describe::find_run;
-use crate::{Server, build, upgrade};
+use crate::{Server, build, query, upgrade};
 
 /// One of the two traces.
 struct Side {
@@ -69,13 +69,16 @@ pub(crate) async fn diff(
     }
     let (old, new) = try_join!(side(&server, &caller, &old), side(&server, &caller, &new))?;
     let (runs, sources) = ([old.run, new.run], [old.source, new.source]);
-    let comparison = server.compute(move || Comparison::new([old.summary, new.summary])).await;
+    let summaries = [old.summary, new.summary];
+    let memory = query::reserve(&server, Comparison::bytes(&summaries)).await?;
+    let comparison = server.compute(move || Comparison::new(summaries)).await;
     let partners = match new.run.or(old.run).filter(|_| comparison.needs_partners()) {
         Some(run) => ask(&server, run, FindPartners).await?.partners,
         None => Partners::new(),
     };
     let plan =
         server.compute(move || comparison.plan(&partners, runs.map(|it| it.is_some()))).await;
+    drop(memory);
     let [faster, slower] = plan.replays().map(|replays| gains_ns(&server, runs, replays));
     let gains_ns = try_join!(faster, slower)?.into();
     Ok(Json(server.compute(move || plan.answer(&gains_ns, &sources, max_slowdown_percent)).await))

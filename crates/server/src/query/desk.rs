@@ -20,7 +20,7 @@ use super::opened::Opened;
 use super::queue::{Queue, RETRY_AFTER_MS, Ticket};
 use super::spread::Holders;
 use crate::Server;
-use crate::memory::{self, User};
+use crate::memory::{self, Reservation, User};
 use crate::run::stopping;
 
 const MIB: u64 = 1 << 20;
@@ -129,6 +129,31 @@ impl Desk {
     }
 }
 
+async fn reserve_within(
+    server: &Arc<Server>,
+    bytes: u64,
+    wait: Duration,
+) -> Result<Reservation, ApiError> {
+    timeout(wait, memory::reserve(server, User::Other, bytes)).await.map_err(|_| {
+        ApiError::full(Refusal {
+            resource: "bytes of this server's memory".into(),
+            usage: memory::held_bytes(server),
+            limit: memory::room_bytes(server.config.memory_bytes),
+            request: bytes,
+            retry_after_ms: Some(RETRY_AFTER_MS),
+        })
+    })
+}
+
+/// Memory for work on several runs' answers.
+pub(crate) async fn reserve(server: &Arc<Server>, bytes: u64) -> Result<Reservation, ApiError> {
+    let room_bytes = memory::room_bytes(server.config.memory_bytes);
+    if bytes > room_bytes {
+        return Err(memory::refusal("this question", bytes, room_bytes));
+    }
+    reserve_within(server, bytes, MEMORY_WAIT).await
+}
+
 /// Tells the work to stop when whoever waits for it leaves.
 pub(super) struct Leaving(Arc<AtomicBool>);
 
@@ -213,16 +238,7 @@ impl Opened {
             return Ok(ticket);
         }
         let wait = if matches!(work, Work::Task { .. }) { TASK_MEMORY_WAIT } else { MEMORY_WAIT };
-        let reserved = timeout(wait, memory::reserve(&self.server, User::Other, bytes));
-        ticket.memory = Some(reserved.await.map_err(|_| {
-            ApiError::full(Refusal {
-                resource: "bytes of this server's memory".into(),
-                usage: memory::held_bytes(&self.server),
-                limit: room_bytes,
-                request: bytes,
-                retry_after_ms: Some(RETRY_AFTER_MS),
-            })
-        })?);
+        ticket.memory = Some(reserve_within(&self.server, bytes, wait).await?);
         Ok(ticket)
     }
 

@@ -35,7 +35,7 @@ use ripplecast_api::queries::Reply;
 use ripplecast_api::{ApiError, RunId};
 use ripplecast_sim::LatencySearch;
 
-pub(crate) use self::desk::{Work, drop_cache};
+pub(crate) use self::desk::{Work, drop_cache, reserve};
 pub use self::export::export;
 pub use self::lengths::export_length;
 pub use self::opened::Opened;
