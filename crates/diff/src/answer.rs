@@ -12,7 +12,7 @@ use crate::links::NODE_PARTS;
 use crate::plan::Price;
 use crate::stats::median;
 use crate::summary::{RankTime, SeriesKey, TraceSummary};
-use crate::thresholds::{ERRORS, LISTED_PART_SHARE, LISTED_SHARE};
+use crate::thresholds::{ERRORS, LISTED_PART_SHARE, LISTED_SHARE, MAIN_SHARE};
 use crate::{NEW, OLD, Plan, SIDES, cut, scatter, words};
 
 /// A change of the step that is listed has its causes listed down to one part in so many of it.
@@ -128,12 +128,29 @@ impl Plan {
         SIDES.map(|side| if is_alike || side == slower { ranks } else { &[] })
     }
 
-    /// If most of a change lies in delays: where the largest one in a run began.
+    /// If most of a change lies in some steps of a run: where its largest delay began, or else the first step
+    /// in which the median rank took longer than in any of the other run.
     fn first_step(&self, change: &Change, side: usize, ranks: &[RankId]) -> Option<Step> {
-        let series = change.sizes_ns.keys().filter_map(|key| self.runs[side].series(key));
-        let times = series.flat_map(|series| ranks.iter().filter_map(|rank| series.of(rank.0)));
-        let is_delayed = change.label.cause == DiffCause::Nodes && change.is_mostly_delays();
-        times.filter(|_| is_delayed).max_by_key(|time| time.delay_ns)?.delay_step.map(Step)
+        let key = change.sizes_ns.iter().max_by(|a, b| a.1.total_cmp(b.1))?.0;
+        let series = self.runs[side].series(key)?;
+        match change.label.cause {
+            DiffCause::Nodes if change.is_mostly_delays() => {
+                let times = ranks.iter().filter_map(|rank| series.of(rank.0));
+                times.max_by_key(|time| time.delay_ns)?.delay_step.map(Step)
+            }
+            DiffCause::Compute => {
+                let usual_ns =
+                    self.runs[1 - side].series(key)?.steps.iter().map(|it| it.ns).max()?;
+                let least_ns = usual_ns + change.size_ns() as i64;
+                let mut slow = series.steps.iter().filter(|step| step.ns > least_ns);
+                let excess_ns = slow.clone().map(|step| step.ns - usual_ns).sum::<i64>() as f64;
+                let is_most =
+                    excess_ns > MAIN_SHARE * change.size_ns() * self.runs[side].step_count();
+                let are_few = slow.clone().count() as f64 <= MAIN_SHARE * series.steps.len() as f64;
+                slow.next().filter(|_| is_most && are_few).map(|step| Step(step.step))
+            }
+            _ => None,
+        }
     }
 
     /// A finding with its price and place, and nothing else yet.
@@ -205,7 +222,7 @@ impl Plan {
 fn kind(change: &Change, slower: usize) -> FindingKind {
     // So many equal delays on each rank would have the same sum and variance.
     let ranks = change.ranks[slower].len() as f64;
-    let delays = change.delays_ns.powi(2) * ranks / change.delay_variances[slower];
+    let delays = change.delay_sums_ns[slower].powi(2) / ranks / change.delay_variances[slower];
     match change.label.cause {
         DiffCause::Compute | DiffCause::Iterations => FindingKind::Slowdown,
         DiffCause::Nodes if !change.label.is_brief => FindingKind::Slow,

@@ -57,6 +57,8 @@ pub struct Change {
     pub paces: [f64; 2],
     /// For each run, the variance of the delays in its mean step.
     pub delay_variances: [f64; 2],
+    /// And their sum over its ranks.
+    pub delay_sums_ns: [f64; 2],
 }
 
 impl Change {
@@ -98,6 +100,8 @@ impl Change {
             ranks,
             sizes_ns: [(series.clone(), parts.iter().map(Part::ns).fold(0., join))].into(),
             delays_ns: delayed.clone().map(Pair::delay_ns).fold(0., join),
+            delay_sums_ns: SIDES
+                .map(|side| delayed.clone().map(|it| it.times[side].delay_ns).sum()),
             delay_variances: [variance(OLD), variance(NEW)],
         }
     }
@@ -108,6 +112,7 @@ impl Change {
             for (&rank, ns) in &other.ranks[side] {
                 *self.ranks[side].entry(rank).or_default() += ns;
             }
+            self.delay_sums_ns[side] += other.delay_sums_ns[side];
             self.delay_variances[side] += other.delay_variances[side];
         }
         for (series, ns) in other.sizes_ns {

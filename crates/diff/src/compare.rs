@@ -10,9 +10,9 @@ use crate::factors::{Factors, Pair};
 use crate::links::{Affected, Links, Partners};
 use crate::scatter::Scatter;
 use crate::stats::{common, spread};
-use crate::summary::{Kind, RankTime, Series, Steps, TraceSummary};
+use crate::summary::{Kind, RankTime, Steps, TraceSummary};
 use crate::thresholds::{LISTED_PART_SHARE, NAMED_PARTS, RANK_ERRORS};
-use crate::{NEW, OLD, Plan, SIDES};
+use crate::{NEW, OLD, Plan, SIDES, calls};
 
 const LIKE_RATIO: f64 = 1.1;
 const UNLIKE_RATIO: f64 = 1.5;
@@ -35,7 +35,7 @@ impl Comparison {
                 run.series.iter_mut().for_each(|series| series.steps.clear());
             }
         }
-        runs.iter_mut().for_each(count_transfers_by_calls);
+        calls::align(&mut runs);
         let all = runs.iter().flat_map(|run| &run.series);
         let keys = BTreeSet::from_iter(all.map(|series| (series.region.clone(), series.kind)));
         let factors = keys.into_iter().map(|key| Factors::new(runs.each_ref(), key)).collect_vec();
@@ -212,29 +212,6 @@ fn have_like_steps(runs: &[TraceSummary; 2]) -> bool {
     let is_other_loop = ratio(calls) < LIKE_RATIO
         && ratio(runs.each_ref().map(TraceSummary::step_count)) > UNLIKE_RATIO;
     runs.iter().all(|run| run.steps == Steps::Marked || run.steps == Steps::Found && !is_other_loop)
-}
-
-/// Which calls have an edge depends on the costs that were fitted, and so does whether any time is left
-/// to the call itself. So every call counts as one transfer, and both take at least a nanosecond.
-fn count_transfers_by_calls(run: &mut TraceSummary) {
-    let calls = run.series.iter_mut().filter(|series| series.kind == Kind::Calls);
-    for time in calls.flat_map(|series| &mut series.ranks) {
-        time.steady_ns = time.steady_ns.max(time.pieces as i64);
-    }
-    let of_calls = |calls: &Series| {
-        let known = run.series(&(calls.region.clone(), Kind::Transfers));
-        let ranks = calls.ranks.iter().map(|&RankTime { rank, pieces, .. }| {
-            let own = known.and_then(|series| series.of(rank)).copied().unwrap_or_default();
-            RankTime { rank, pieces, steady_ns: own.steady_ns.max(pieces as i64), ..own }
-        });
-        let (region, steps) = (calls.region.clone(), calls.steps.clone());
-        Series { region, kind: Kind::Transfers, ranks: ranks.collect(), steps }
-    };
-    let transfers =
-        run.series.iter().filter(|it| it.kind == Kind::Calls).map(of_calls).collect_vec();
-    run.series.retain(|series| series.kind != Kind::Transfers);
-    run.series.extend(transfers);
-    run.sort();
 }
 
 fn is_computing(kind: Kind) -> bool {

@@ -33,6 +33,10 @@ pub struct PerStep {
 }
 
 impl PerStep {
+    fn without_delays(self) -> Self {
+        Self { delay_ns: 0., delay_error_ns: 0., stretch_ns: 0., ..self }
+    }
+
     fn new(time: &RankTime, steps: f64) -> Self {
         Self {
             pieces: time.pieces as f64 / steps,
@@ -204,8 +208,7 @@ fn one_sided(times: &Times, other: impl Fn(usize, usize) -> PerStep) -> Vec<Pair
     let mut pairs = Vec::new();
     for side in SIDES {
         for (at, &(rank, time)) in times[side].iter().enumerate() {
-            let other =
-                PerStep { delay_ns: 0., delay_error_ns: 0., stretch_ns: 0., ..other(side, at) };
+            let other = other(side, at).without_delays();
             let mut pair = Pair { times: [other; 2], ..Pair::default() };
             (pair.ranks[side], pair.times[side]) = (Some(rank), time);
             pairs.push(pair);
@@ -247,11 +250,32 @@ impl Factors {
         };
         let is_farm = pairs.iter().all(is_worker);
         let mut factors = Self { key, pairs, is_farm, has_moved: false, chance_ns: 0. };
+        factors.drop_like_delays(runs.map(TraceSummary::step_count));
         factors.split_off_counts(&both);
         let shared = factors.split_paces(&both);
         factors.pool_nodes(runs, shared);
         factors.settle_counts(&both);
         factors
+    }
+
+    /// A stall that recurs in both runs may fit once more into a run of another length.
+    fn drop_like_delays(&mut self, steps: [f64; 2]) {
+        let mut most_ns = 0f64;
+        for pair in self.pairs.iter_mut().filter(|it| it.times.iter().all(|it| it.delay_ns > 0.)) {
+            // So many equal delays would have the same sum and variance.
+            let counts = pair.times.map(|time| (time.delay_ns / time.delay_error_ns).powi(2));
+            let lengths_ns = SIDES.map(|it| pair.times[it].delay_ns * steps[it] / counts[it]);
+            let more = (counts[NEW] / steps[NEW] - counts[OLD] / steps[OLD]).abs();
+            if steps[OLD] != steps[NEW]
+                && factor(lengths_ns).abs() < ALIKE_SHARE
+                && more * steps[OLD].min(steps[NEW]) < 1.
+            {
+                most_ns =
+                    std::cmp::max_by(most_ns, pair.delay_ns(), |a, b| a.abs().total_cmp(&b.abs()));
+                pair.times = pair.times.map(PerStep::without_delays);
+            }
+        }
+        self.chance_ns += most_ns;
     }
 
     fn split_off_counts(&mut self, both: &Both) {

@@ -12,6 +12,7 @@
 //! `nodes` adds up one [`JobHosts`] for each job.
 
 mod answer;
+mod calls;
 mod change;
 mod compare;
 mod cut;

@@ -100,8 +100,11 @@ pub fn finding(plan: &Plan, change: &Change, finding: &DiffFinding) -> String {
         (DiffCause::Nodes, FindingKind::Recurring) => {
             format!("{who} lost {more} to recurring stalls{place}: {times}")
         }
-        (DiffCause::Nodes, _) if change.is_mostly_delays() => {
-            let whose = if is_slower { "" } else { " of the old run" };
+        (DiffCause::Compute | DiffCause::Nodes, _)
+            if finding.first_step.is_some() || change.is_mostly_delays() =>
+        {
+            let whose =
+                if is_slower || finding.first_step.is_none() { "" } else { " of the old run" };
             format!("{who} computed {longer}{place}{}{whose}: {times}", step(", mainly from"))
         }
         (DiffCause::Compute | DiffCause::Nodes, _)
@@ -213,8 +216,8 @@ pub fn notes(plan: &Plan, diff: &Diff, sources: &[Source; 2]) -> Vec<String> {
     }
     if plan.chance_ns.abs() >= LISTED_SHARE * old.mean_step_ns.0 as f64 {
         notes.push(format!(
-            "About {} a step is unexplained because the numbers of iterations differ, by no more than \
-             they vary within each run.",
+            "About {} a step is unexplained because some work comes more or less often, by no more than \
+             chance or the runs' lengths allow.",
             size(Nanos(plan.chance_ns as i64))
         ));
     }

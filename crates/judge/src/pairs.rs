@@ -17,6 +17,8 @@ use crate::{Execution, Fault, Machine, Product, Program, Scale, Shape, execute, 
 
 /// Changes are drawn again until together they move the step by this share.
 const LEAST_SHARE: f64 = 0.04;
+/// A program that so many draws do not move gets no change.
+const MOST_DRAWS: usize = 50;
 const ITERATION: &str = "solve/multiply";
 
 #[derive(Clone, Debug)]
@@ -247,8 +249,9 @@ impl Pair {
         }
         let [old, new] = steps.map(|steps| Job::new(seed, steps, rng.u64(..)));
         let span = (steps[0].min(steps[1]), new.mean_step_ns(&new.run([].iter())) as i64);
-        let count = pick(rng, &[0, 1, 1, 2, 2, 3]);
+        let mut counts = std::iter::repeat_n(pick(rng, &[0, 1, 1, 2, 2, 3]), MOST_DRAWS);
         loop {
+            let count = counts.next().unwrap_or(0);
             // A wider spread is tried alone, since no finding could tell it from the others.
             let mut kinds = Vec::from_iter(0..if count == 1 { 6 } else { 5 });
             rng.shuffle(&mut kinds);

@@ -80,7 +80,7 @@ pub struct DiffFinding {
     /// The innermost region, and all the regions around it. Null unless the change lies in one.
     pub region: Option<String>,
     pub region_path: Option<String>,
-    /// If particular ranks were slower only in some steps: where the largest such delay began, in their run.
+    /// If compute was slower only in some steps: where that began, in the slower run.
     pub first_step: Option<Step>,
     /// Its part of NEW's extra time, over all of NEW's steps. Below 0 for what got faster.
     pub gain_ns: Nanos,

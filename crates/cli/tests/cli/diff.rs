@@ -118,5 +118,7 @@ fn the_judges_pairs_get_their_causes() {
     assert!(shares.iter().sum::<f64>() >= 0.9 * shares.len() as f64, "{shares:?}");
     let mut clean = scores.iter().filter(|score| score.right_share.is_none()).peekable();
     assert!(clean.peek().is_some() && clean.all(|score| score.holds()));
+    // The fit leaves its collectives no time of their own.
+    assert!(Pair::draw(5_000_188).score(&product, 0).unwrap().holds());
     assert!(scores.iter().any(|score| score.names_links == Some(true)));
 }
