@@ -5,15 +5,16 @@
 mod common;
 
 use std::error::Error;
+use std::ops::Range;
 use std::sync::Arc;
 
+use ripplecast_sim::{Checkpoint, Source, Unpacker, partition, run_alone};
 use ripplecast_sim::{InstructionSet, Keeps, MemoryGraph, Model, Protocol, Scenario, Task};
-use ripplecast_sim::{Source, Unpacker, partition, run_alone};
 use ripplecast_tile::program::Code;
 use ripplecast_tile::{Decoder, ShardId, WindowId};
 
 const REPEATS: usize = 3;
-const SLAB_WINDOWS: usize = 10;
+const SLAB_WINDOWS: u32 = 10;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
@@ -84,31 +85,40 @@ fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-/// Times the sweep of the longest segment's first slab, whole and then in strips.
+/// Times the sweep of a slab of the longest segment, plainly and then in strips or pruned.
 fn sweep(model: &Arc<Model>, graph: &MemoryGraph) -> Result<(), Box<dyn Error>> {
     let segment = model.segments().max_by_key(|windows| windows.len()).unwrap_or_default();
-    if segment.len() < 2 || !Unpacker::suits(model) {
+    if segment.len() < 3 || !Unpacker::suits(model) {
         return Ok(());
     }
     let scratch = Arc::default();
-    for in_strips in [[false; REPEATS], [true; REPEATS]].concat() {
-        let (mut unpacker, mut events) =
-            (Unpacker::new((model, Arc::clone(&scratch)), WindowId(segment.start), None)?, 0.);
-        let began = cpu_time::ThreadTime::now();
-        for window in (segment.start..segment.end - 1).take(SLAB_WINDOWS).map(WindowId) {
+    let unpack = |windows: Range<u32>| {
+        let mut own = Unpacker::new((model, Arc::clone(&scratch)), WindowId(windows.start), None)?;
+        for window in windows.map(WindowId) {
             let reads = Unpacker::reads(model, window);
             let tiles = reads.iter().map(|read| graph.read(read)).collect::<Result<Vec<_>, _>>()?;
-            unpacker.add(&tiles.concat())?;
-            events += graph.plan.windows[window.index()].events as f64;
+            own.add(&tiles.concat())?;
         }
-        let (mut slab, unpacked) = (unpacker.finish(in_strips), began.elapsed());
-        let (bytes, lag) = (slab.bytes(), slab.lag());
+        Ok::<_, Box<dyn Error>>(own)
+    };
+    let windows = segment.start + 1..(segment.end - 1).min(segment.start + 1 + SLAB_WINDOWS);
+    let start: Checkpoint =
+        unpack(segment.start..windows.start)?.finish(false).poll_part()?.ok_or("no start")?;
+    let events: f64 = windows.clone().map(|at| graph.plan.windows[at as usize].events as f64).sum();
+    for is_urgent in [[false; REPEATS], [true; REPEATS]].concat() {
+        let began = cpu_time::ThreadTime::now();
+        let (unpacker, unpacked) = (unpack(windows.clone())?, began.elapsed());
+        let mut slab = unpacker.finish(is_urgent);
+        slab.handle_start(start.clone());
+        let (bytes, lag, pruned) = (slab.bytes() as f64 / events, slab.lag(), began.elapsed());
         while slab.poll_part()?.is_some() {}
-        let [unpack_ns, sweep_ns] =
-            [unpacked, began.elapsed() - unpacked].map(|took| took.as_nanos() as f64 / events);
+        let [unpack_ns, prune_ns, sweep_ns] =
+            [unpacked, pruned - unpacked, began.elapsed() - pruned]
+                .map(|took| took.as_nanos() as f64 / events);
         println!(
-            "    an event takes {unpack_ns:.2} ns to unpack, {:.2} bytes, and {sweep_ns:.3} ns to sweep, with a lag of {lag:.2}",
-            bytes as f64 / events
+            "    an event takes {bytes:.2} bytes, and {unpack_ns:.2} ns to unpack, {prune_ns:.2} to prepare \
+             and {sweep_ns:.4} to sweep, with a lag of {lag:.2} and {} cuts passed over",
+            slab.cuts_passed_over()
         );
         slab.recycle(&scratch, u64::MAX);
     }

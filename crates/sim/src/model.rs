@@ -185,6 +185,16 @@ impl Rules {
         })
     }
 
+    /// About how often a detour begins, on any rank.
+    pub fn detours_a_ns(&self, plan: &GraphPlan) -> f64 {
+        let of_rule = |rule: &Rule| {
+            let Change::Jitter { pattern, sharing } = &rule.change else { return 0. };
+            let (detour_ns, share) = pattern.longest();
+            sharing.owners(plan, &rule.selection) as f64 * share / detour_ns as f64
+        };
+        self.rules.iter().map(of_rule).sum()
+    }
+
     /// What one source's draws share in the segment that was recorded from `segment` on.
     pub fn source_key(&self, source: usize, segment: Nanos) -> i64 {
         let key = draw(draw(0, self.seed as i64), source as i64);
@@ -462,18 +472,13 @@ impl Model {
             && !self.variants.iter().flat_map(|own| &own.rules).any(|rule| rule.floods(&self.plan))
     }
 
-    /// Whether it has noise, and most windows end at a cut and meet no detour. A [sweep](crate::Slab)
-    /// then passes over most of the run.
-    pub fn is_mostly_quiet(&self) -> bool {
-        let detours_a_ns = |rule: &Rule| {
-            let Change::Jitter { pattern, sharing } = &rule.change else { return 0. };
-            let (detour_ns, share) = pattern.longest();
-            sharing.owners(&self.plan, &rule.selection) as f64 * share / detour_ns as f64
-        };
+    /// Whether it has noise, and most windows end at a cut and either meet no detour or can be
+    /// pruned. A [sweep](crate::Slab) then passes over most of the run.
+    pub fn is_mostly_passed_over(&self) -> bool {
         let (cuts, window_ns) = cuts_and_window_ns(&self.plan);
         let is_quiet = |own: &Rules| {
-            let detours = own.rules.iter().map(detours_a_ns).sum::<f64>() * window_ns as f64;
-            detours > 0. && detours < 0.5
+            let detours = own.detours_a_ns(&self.plan) * window_ns as f64;
+            detours > 0. && detours < 0.5 || Pattern::only_cycle(&own.patterns).is_some()
         };
         2 * cuts > self.plan.windows.len() && self.variants.iter().all(is_quiet)
     }

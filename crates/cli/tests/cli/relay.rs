@@ -76,3 +76,27 @@ fn sweeps_that_overlap_give_the_same_digest_through_faults() {
         site.signal(3, Signal::CONT);
     }
 }
+
+#[test]
+fn pruned_sweeps_give_the_same_digest_through_faults() {
+    let mut site = Site::embedded();
+    // Only with so many cores does a run wait for its sweeps.
+    let mut up = site.command("--json cluster up --servers 5 --threads 4 --dir cluster");
+    let up = up.env("RIPPLECAST_TEST_DELAY_US", "2000").output().unwrap();
+    site.cluster = Some(serde_json::from_slice(&up.stdout).unwrap());
+    site.json("generate ocean --name t --ranks 4096 --steps 60 --seed 8");
+    let wait = |run: Value| site.json(&format!("wait {}", run["run"].as_str().unwrap()));
+    for (ranks, server, signal) in [("node=17,", 3, Signal::STOP), ("", 4, Signal::KILL)] {
+        let run = format!("run t --jitter {ranks}share=2%,pattern=periodic");
+        let (relayed, alone) = (site.json(&run), site.json(&format!("{run} --partitions 1")));
+        assert!(
+            int(&relayed["partitions"]) <= 4 && int(&relayed["effort"]["frames"]) > 1,
+            "{relayed}"
+        );
+        assert_eq!(relayed["digest"], alone["digest"]);
+        let again = site.json(&format!("{run} --fresh --detach"));
+        site.signal(server, signal);
+        assert_eq!(wait(again)["digest"], alone["digest"], "{signal:?}");
+        site.signal(3, Signal::CONT);
+    }
+}

@@ -23,6 +23,14 @@ pub(crate) struct Cycle {
     pub(super) stacks: bool,
 }
 
+/// Work meets no more detours than `first_ns`, and `each_ns` more for every whole `every_ns` of it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Charges {
+    pub first_ns: i64,
+    pub each_ns: i64,
+    pub every_ns: i64,
+}
+
 impl Cycle {
     pub(super) fn new(detours: &[(i64, i64)], period_ns: i64) -> Result<Self, ScenarioError> {
         let end_ns = detours.last().map_or(0, |(at, ns)| at + ns);
@@ -72,6 +80,48 @@ impl Cycle {
     #[inline(always)]
     pub(super) fn offset_ns(&self, phase: u32) -> i64 {
         ((i128::from(phase) * i128::from(self.period_ns)) >> 32) as i64
+    }
+
+    /// What [`finish`](super::finish) gives for one rank and no other source, from time zero on.
+    #[inline]
+    pub fn finish_ns(&self, phase: u32, now_ns: i64, work_ns: i64) -> i64 {
+        let into_ns = (now_ns + self.offset_ns(phase)) % self.period_ns;
+        let next = self.ends_ns.partition_point(|&end_ns| end_ns <= into_ns);
+        let free_ns = match self.starts_ns.get(next) {
+            Some(&at_ns) if at_ns < into_ns && work_ns == 0 => {
+                return now_ns + self.ends_ns[next] - into_ns;
+            }
+            _ if work_ns == 0 => return now_ns,
+            Some(&at_ns) => self.frees_ns[next] - (at_ns - into_ns).max(0),
+            None => into_ns - self.busy_ns,
+        };
+        let (last_ns, lap_ns) = (free_ns + work_ns - 1, self.period_ns - self.busy_ns);
+        let (laps, last_ns) = (last_ns / lap_ns, last_ns % lap_ns);
+        let passed = self.frees_ns.partition_point(|&ns| ns <= last_ns).checked_sub(1);
+        let busy_ns = passed.map_or(0, |last| self.ends_ns[last] - self.frees_ns[last]);
+        now_ns - into_ns + laps * self.period_ns + last_ns + busy_ns + 1
+    }
+
+    /// The least that some work takes, wherever it begins.
+    pub fn least_ns(&self, work_ns: i64) -> i64 {
+        work_ns + (work_ns - 1).max(0) / (self.period_ns - self.busy_ns) * self.busy_ns
+    }
+
+    pub fn charges(&self) -> Charges {
+        let (lap_ns, count) = (self.period_ns - self.busy_ns, self.lengths_ns.len());
+        let every_ns = (lap_ns / count as i64).max(1);
+        let each_ns = (self.busy_ns as u128 * every_ns as u128).div_ceil(lap_ns as u128) as i64;
+        // The most by which any run of detours is ahead of that rate. A whole lap is not.
+        let (mut ahead_ns, mut most_ns) = (0, 0);
+        for (&ns, &stride_ns) in
+            self.lengths_ns.iter().zip(&self.strides_ns).cycle().take(2 * count)
+        {
+            most_ns = most_ns.max(ahead_ns + ns);
+            let due_ns = i128::from(stride_ns - ns) * i128::from(each_ns) / i128::from(every_ns);
+            ahead_ns = (ahead_ns + ns - due_ns as i64).max(0);
+        }
+        // Only even gaps need no charge for a part of `every_ns`.
+        Charges { first_ns: most_ns + if count == 1 { 0 } else { each_ns }, each_ns, every_ns }
     }
 
     /// Takes all the detours that are due but the last, from the one at `place` on. Gives the last's place.

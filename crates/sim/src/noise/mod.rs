@@ -19,7 +19,7 @@ use std::sync::Arc;
 use ripplecast_tile::program::{Mask, lanes_of};
 use serde::Serialize;
 
-use self::cycle::Cycle;
+pub(crate) use self::cycle::{Charges, Cycle};
 use self::leap::{Lane, OWN_BITS, Reel};
 pub(crate) use self::stack::stack;
 use crate::digest::mix;
@@ -98,6 +98,11 @@ impl Pattern {
         Ok(Self::Cycle(Arc::new(Cycle::new(&detours, period_ns)?)))
     }
 
+    /// The detours of a scenario's one source, if they repeat.
+    pub fn only_cycle(all: &[Self]) -> Option<&Cycle> {
+        if let [Self::Cycle(cycle)] = all { Some(cycle) } else { None }
+    }
+
     /// With its reel filled.
     pub fn size_bytes(&self) -> usize {
         match self {
@@ -153,6 +158,16 @@ impl<W: Word> Detours<W> {
         cursor.take(pattern, work, until_ns, mask);
         cursor.start_ns.store_all(&mut self.start_ns, mask);
         cursor.place.store_all(&mut self.place, mask);
+    }
+
+    /// The lanes that have any.
+    pub fn noisy(&self) -> Mask {
+        self.start_ns.0.iter().rfold(0, |all, &ns| all << 1 | Mask::from(ns.into() != Self::NEVER))
+    }
+
+    /// That of a lane, under a cycle.
+    pub fn phase(&self, lane: usize) -> u32 {
+        self.key.get(lane) as u32
     }
 
     pub fn forget_places(&mut self) {

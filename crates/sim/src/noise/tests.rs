@@ -55,6 +55,32 @@ fn a_fresh_cursor_sees_the_detours_that_an_old_one_does() {
     }
 }
 
+#[test]
+fn a_cycles_closed_form_is_the_cursors_time_and_lies_within_its_bounds() {
+    for seed in 0..2_000 {
+        let rng = &mut fastrand::Rng::with_seed(seed);
+        let (mut detours, mut at_ns) = (Vec::new(), 0);
+        for _ in 0..rng.usize(1..5) {
+            let (start_ns, ns) = (at_ns + rng.i64(0..4) * rng.i64(0..200), rng.i64(1..300));
+            detours.push((start_ns, ns));
+            at_ns = start_ns + ns;
+        }
+        let Ok(pattern) = Pattern::cycle(detours, at_ns.max(rng.i64(1_000..1_500))) else {
+            continue;
+        };
+        let cycle = Pattern::only_cycle(std::slice::from_ref(&pattern)).unwrap();
+        let Charges { first_ns, each_ns, every_ns } = cycle.charges();
+        for _ in 0..500 {
+            let mut cursor = Detours::new(Lanes::splat(rng.i64(..)), 1);
+            let (now_ns, work_ns) = (rng.i64(0..5_000), rng.i64(0..4) * rng.i64(0..1_500));
+            let took_ns = cycle.finish_ns(cursor.phase(0), now_ns, work_ns) - now_ns;
+            assert_eq!(now_ns + took_ns, end_ns(&pattern, &mut cursor, now_ns, work_ns), "{seed}");
+            let most_ns = work_ns + first_ns + work_ns / every_ns * each_ns;
+            assert!((cycle.least_ns(work_ns)..=most_ns).contains(&took_ns), "{seed}");
+        }
+    }
+}
+
 /// When work ends, from the sources' detours taken one by one.
 fn stepped_ns(patterns: &[Pattern], key: i64, mut now_ns: i64, mut work_ns: i64) -> i64 {
     let mut all =

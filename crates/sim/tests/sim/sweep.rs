@@ -36,6 +36,8 @@ struct Counts {
     slabs: usize,
     overlapped: usize,
     passed: usize,
+    /// How many more were passed over with pruning than without.
+    pruned: isize,
     /// All slabs of one graph share it, whatever their scenario.
     scratch: Arc<Scratch>,
 }
@@ -87,6 +89,7 @@ fn swept(
             windows.start += 1;
         }
         if !unpacker.windows().is_empty() {
+            unpacker.most_hops = [|_| usize::MAX / 4, |_| 12, |_| 60, |_| 300][counts.slabs % 4];
             state = Some(sweep(unpacker.finish(in_strips), state, counts));
         }
     }
@@ -110,7 +113,10 @@ fn relay(
             if let Some(end) = output.end.take() {
                 let swept = [false, true].map(|in_strips| {
                     let own = (windows.clone(), in_strips);
+                    let before = counts.passed;
                     let swept = swept((model, graph), own, start.cloned(), counts);
+                    counts.pruned +=
+                        (counts.passed - before) as isize * if in_strips { 1 } else { -1 };
                     let [own, engines] = [&swept, &end].map(|it| postcard::to_stdvec(it).unwrap());
                     assert!(own == engines, "{place}, windows {windows:?}, {in_strips}");
                     swept
@@ -197,6 +203,35 @@ fn sections_that_meet_no_detour_are_passed_over() {
         let counts = matches_the_oracle(&graph, &[case.clone(), case.clone()], "solver");
         assert!(counts.passed > 100, "{case:?}: {}", counts.passed);
     }
+}
+
+#[test]
+fn pruned_sections_match_the_oracle() {
+    let mut passed = 0;
+    for seed in 0..seeds(16) {
+        let rng = &mut fastrand::Rng::with_seed(seed);
+        let spec =
+            |pattern, steps| Spec { ranks_per_node: 8, ..Spec::new(pattern, 48, steps, seed) };
+        let (trace, window_events, most_us) = match seed % 4 {
+            0 => (spec(Pattern::Ocean, 12).in_memory(), 4_000, 3_000),
+            1 => (spec(Pattern::Solver, 1).in_memory(), 6_000, 30),
+            2 => (spec(Pattern::Hotspot, 8).in_memory(), 9_000, 900),
+            _ => (random_program(seed), 400, 200),
+        };
+        let graph = laid_out(&trace, Some(window_events), rng.usize(1..9));
+        let selections = ["", "", "rank=1,", "node=0,"];
+        let case = |(selection, pattern): (&&str, &str)| {
+            let jitter_in = (seed % 4 != 3 && rng.u8(..3) == 0).then_some("halo");
+            let (share, detour) = (rng.u32(1..30), rng.u32(most_us / 30..most_us));
+            let jitter = format!("{selection}share={share}%,detour={detour}us,pattern={pattern}");
+            let slow_compute = rng.bool().then_some((1, 13));
+            Case { jitter: vec![jitter.leak()], jitter_in, slow_compute, ..Case::default() }
+        };
+        let cases = selections.iter().flat_map(|it| [(it, "periodic"), (it, "coscheduled")]);
+        let cases = Vec::from_iter(cases.map(case));
+        passed += matches_the_oracle(&graph, &cases, &format!("seed {seed}")).pruned;
+    }
+    assert!(passed > 1_000, "{passed}");
 }
 
 /// Ranks in a line swap messages with those near them, with no collective. Some `are_open` over a step.

@@ -156,7 +156,7 @@ pub(in crate::run) fn beats_a_difference(
     let cores: u64 = members.map(|member| u64::from(member.cores)).sum();
     Ok(shape.may_be_relayed()
         && cores >= DIFFERENCE_CORES * shape.parallel_segments.max(1) as u64
-        && model.is_mostly_quiet())
+        && model.is_mostly_passed_over())
 }
 
 /// `None` if the `groups` are as fast.

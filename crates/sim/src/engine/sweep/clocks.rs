@@ -11,6 +11,7 @@ use ripplecast_trace::Nanos;
 use super::boundary::{Boundary, lanes};
 use super::kernel::{self, Bundle, Noise, Operations, Ring};
 use super::route::{Column, Mark};
+use super::skeleton::skim;
 use super::unpack::{Course, Window};
 use crate::engine::state::ShardState;
 use crate::noise::{self, Detours, Pattern};
@@ -24,7 +25,8 @@ const AHEAD_OPERATIONS: usize = 96;
 
 /// Does all that needs no start.
 pub(super) fn prepare(model: &Model, course: &mut Course) {
-    if course.windows.iter().map(|window| window.cuts.len()).sum::<usize>() > 1 {
+    let is_pruned = course.skeletons.iter().skip(1).flatten().count() + 1 == course.cuts();
+    if course.cuts() > 1 && !is_pruned {
         let rehearsal = Sweep { patterns: &[], course, is_rehearsal: true };
         course.quiet_cuts_ns = model.instructions.run(rehearsal).cuts_ns;
     }
@@ -36,7 +38,7 @@ pub(super) fn prepare(model: &Model, course: &mut Course) {
 /// Each shard's state after the slab. The course has those before it.
 pub(super) fn sweep(model: &Model, patterns: &[Pattern], course: &mut Course) -> Vec<ShardState> {
     let swept = model.instructions.run(Sweep { patterns, course, is_rehearsal: false });
-    course.passed = course.quiet_cuts_ns.len().saturating_sub(swept.cuts_ns.len());
+    course.passed += swept.passed;
     swept.ends
 }
 
@@ -158,6 +160,7 @@ struct Swept {
     ends: Vec<ShardState>,
     /// Of the cuts that it did not pass over, on the segment's clock.
     cuts_ns: Vec<i64>,
+    passed: usize,
 }
 
 impl Vectorised for Sweep<'_> {
@@ -194,7 +197,7 @@ impl Sweep<'_> {
     /// `None` if a time outgrows the lanes.
     #[inline(always)]
     fn all<V: Vector>(&mut self, memory: &mut Memory<V::Word>, zero_ns: i64) -> Option<Swept> {
-        let (course, mut swept, mut noted) = (&*self.course, Swept::default(), Vec::new());
+        let (course, mut swept, mut noted) = (&mut *self.course, Swept::default(), Vec::new());
         let shards = 0..if self.is_rehearsal { 0 } else { course.states.len() };
         memory.zero_ns = zero_ns;
         memory.move_zero::<V>(0);
@@ -202,6 +205,9 @@ impl Sweep<'_> {
         shards.clone().for_each(|shard| memory.take_start(&course.boundary, shard));
         // The next cut, counted through all windows, and its time if it is to go on from there.
         let (mut next, mut leap, mut first) = (0, self.is_rehearsal.then_some(0), 0);
+        if let Some((cut, time_ns)) = course.skimmed {
+            (next, leap) = (cut, Some(time_ns));
+        }
         for window @ Window { route, cuts, .. } in &course.windows {
             stop::check();
             if leap.is_none() && V::Word::BITS < 64 {
@@ -238,13 +244,16 @@ impl Sweep<'_> {
                     carried.extend(route.carry.iter().map(|&place| ring.get(place)));
                     break;
                 };
-                let mut time_ns = time(&cut.places[0]);
+                let (reached, mut time_ns) = (next, time(&cut.places[0]));
                 if let Some([now_ns, later @ ..]) = course.quiet_cuts_ns.get(next..) {
                     let quiet_ns = memory.quiet_ns::<V>().saturating_sub(time_ns);
                     next += later.iter().take_while(|&ns| ns - now_ns <= quiet_ns).count();
                     time_ns += course.quiet_cuts_ns[next] - now_ns;
                 }
-                leap = Some(time_ns);
+                let later = course.skeletons.get_mut(next + 1..).unwrap_or_default();
+                let (count, time_ns) = skim(later, self.patterns, time_ns);
+                (next, leap) = (next + count, Some(time_ns));
+                swept.passed += next - reached;
             }
             if leap.is_some() {
                 // Nothing that is handed on comes from before a cut.

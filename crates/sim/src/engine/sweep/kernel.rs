@@ -73,7 +73,7 @@ impl<'a, W: Word> Ring<'a, W> {
     }
 
     #[inline(always)]
-    fn causes<V: Vector<Word = W>>(&mut self, edge: &Edge, places: &[Lanes<i32>]) -> V {
+    pub fn causes<V: Vector<Word = W>>(&mut self, edge: &Edge, places: &[Lanes<i32>]) -> V {
         let Edge { mask, second, starts, .. } = *edge;
         if starts[1] < Edge::ANY {
             let first = V::load(&Lanes(*self.at(starts[0])), mask);

@@ -141,6 +141,17 @@ fn write<V: Vector, const WIDTH: usize>(to: &mut [u8; REACH], ns: &Lanes<V::Word
     }
 }
 
+#[inline(always)]
+fn offset<const WIDTH: usize>(all: &[u8], lane: usize) -> i64 {
+    match WIDTH {
+        0 => 0,
+        1 => (all[lane] as i8).into(),
+        2 => i16::from_le_bytes(all.as_chunks().0[lane]).into(),
+        4 => i32::from_le_bytes(all.as_chunks().0[lane]).into(),
+        _ => i64::from_le_bytes(all.as_chunks().0[lane]),
+    }
+}
+
 /// Where and how a column's lengths are stored.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Layout {
@@ -170,19 +181,20 @@ impl Strided<'_> {
         prefetch(self.bytes, ahead * 32, operations * self.stride);
     }
 
+    /// One lane of its first operation.
+    pub fn first_of(&self, lane: usize) -> i64 {
+        let (base, own) = self.bytes.split_first_chunk().expect("it has a base");
+        let offset = by_width!(self.width, WIDTH => offset::<WIDTH>(own, lane));
+        offset.wrapping_add(i32::from_le_bytes(*base).into())
+    }
+
     /// They are anything outside their mask.
     #[inline(always)]
     pub fn get<V: Vector, const WIDTH: usize>(&self, at: usize) -> V {
         let place = at * self.stride;
         let own: &[u8; REACH] = self.bytes[place..place + REACH].as_array().expect("it is whole");
         let (base, own) = own.split_first_chunk().expect("it has a base");
-        let offset = |lane: usize| match WIDTH {
-            0 => 0,
-            1 => (own[lane] as i8).into(),
-            2 => i16::from_le_bytes(own.as_chunks().0[lane]).into(),
-            4 => i32::from_le_bytes(own.as_chunks().0[lane]).into(),
-            _ => i64::from_le_bytes(own.as_chunks().0[lane]),
-        };
+        let offset = |lane: usize| offset::<WIDTH>(own, lane);
         V::load(&Lanes::of(offset), Mask::MAX) + V::splat(i32::from_le_bytes(*base).into())
     }
 }

@@ -6,15 +6,18 @@
 //! parts, so the sweeps of neighbouring slabs can overlap.
 
 mod boundary;
+mod ceilings;
 mod clocks;
 mod kernel;
 mod lengths;
 mod origins;
 mod pricing;
+mod prune;
 mod rounding;
 mod route;
 mod router;
 mod scratch;
+mod skeleton;
 mod strips;
 mod unpack;
 mod wavefront;
@@ -43,6 +46,8 @@ pub struct Unpacker {
     scratch: Arc<Scratch>,
     tools: Tools,
     variants: Vec<Unpacking>,
+    /// How much pruning keeps of a section with so many operations. It never changes a result.
+    pub most_hops: fn(usize) -> usize,
 }
 
 /// Windows within one segment, ready to be swept.
@@ -98,7 +103,8 @@ impl Unpacker {
         };
         let variants = (0..model.variants()).map(variant).collect::<Result<_, SimError>>()?;
         let (model, windows) = (model.clone(), first.0..first.0);
-        Ok(Self { tools: scratch.take_tools(&model), model, windows, scratch, variants })
+        let (tools, most_hops) = (scratch.take_tools(&model), prune::usual_hops);
+        Ok(Self { tools, model, windows, scratch, variants, most_hops })
     }
 
     /// The tiles that it needs of a window.
@@ -135,16 +141,16 @@ impl Unpacker {
         self.variants.iter().map(Unpacking::bytes).sum()
     }
 
-    /// If the next slab could be swept at the same time, it may go `in_strips`.
-    pub fn finish(self, in_strips: bool) -> Slab {
-        let Self { model, windows, scratch, tools, variants } = self;
-        scratch.keep_tools(tools);
+    /// If others will wait for its sweep, it `is_urgent`. It then works more now, so that the sweep
+    /// goes in strips or has only the paths that can be the longest.
+    pub fn finish(self, is_urgent: bool) -> Slab {
+        let Self { model, windows, scratch, mut tools, variants, most_hops } = self;
         let mut variants = Vec::from_iter(variants.into_iter().map(Unpacking::finish));
         let (mut strips, mut wavefronts) = (Vec::new(), Vec::new());
         let is_local = |own: &Course| {
             !own.origins.has_joins() && own.windows.iter().all(|window| window.cuts.is_empty())
         };
-        if in_strips
+        if is_urgent
             && !windows.is_empty()
             && model.fresh_start(WindowId(windows.end)).0 != windows.end
             && is_local(&variants[0])
@@ -156,8 +162,14 @@ impl Unpacker {
         strips.truncate(wavefronts.iter().map(Wavefront::phases).max().unwrap_or(0));
         if wavefronts.is_empty() {
             strips = vec![Vec::from_iter(0..model.plan().shards.len())];
-            variants.iter_mut().for_each(|course| clocks::prepare(&model, course));
+            for (course, rules) in variants.iter_mut().zip(&model.variants) {
+                if is_urgent {
+                    tools.pruner.prune((&model, rules), course, most_hops);
+                }
+                clocks::prepare(&model, course);
+            }
         }
+        scratch.keep_tools(tools);
         Slab { model, windows, variants, strips, done: 0, wavefronts, start: None }
     }
 }
@@ -195,6 +207,10 @@ impl Slab {
     /// If it has no window.
     pub fn poll_part(&mut self) -> Result<Option<Checkpoint>, SimError> {
         assert!(!self.windows.is_empty(), "a slab has windows");
+        if let Some(end) = self.skim() {
+            self.done = self.strips.len();
+            return Ok(Some(end));
+        }
         let Self { model, windows, variants, strips, done, wavefronts, start } = self;
         let (first, shards) = (WindowId(windows.start), model.plan().shards.len());
         while let Some(strip) = strips.get(*done) {
@@ -245,6 +261,22 @@ impl Slab {
             }
         }
         Ok(None)
+    }
+
+    /// Follows the skeletons from a start after a cut. If they lead to its end, no rank is ever looked at.
+    fn skim(&mut self) -> Option<Checkpoint> {
+        let (Some(Checkpoint::AfterCut(starts)), 0) = (&self.start, self.done) else { return None };
+        let (end, mut ends) = (WindowId(self.windows.end), Vec::new());
+        for ((course, rules), start) in
+            self.variants.iter_mut().zip(&self.model.variants).zip(starts)
+        {
+            let (count, time_ns) = skeleton::skim(&mut course.skeletons, &rules.patterns, start.0);
+            (course.skimmed, course.passed) =
+                (count.checked_sub(1).map(|cut| (cut, time_ns)), count);
+            ends.extend((count > 0 && count == course.skeletons.len()).then_some(Nanos(time_ns)));
+        }
+        let is_whole = ends.len() == self.variants.len() && self.model.fresh_start(end) == end;
+        is_whole.then_some(Checkpoint::AfterCut(ends))
     }
 
     /// How many cuts it has reached without running the events before them, in all variants.

@@ -49,6 +49,15 @@ impl Edge {
     /// The same: the first is an index into the route's `places`.
     pub const ANY: u32 = u32::MAX - 1;
 
+    /// That of one lane's cause.
+    pub fn place(&self, places: &[Lanes<i32>], lane: usize) -> u32 {
+        match self.starts {
+            [place, Self::ONE] => place,
+            [at, Self::ANY] => places[at as usize].0[lane] as u32,
+            starts => starts[usize::from(self.second >> lane & 1)] + lane as u32,
+        }
+    }
+
     /// Names each row of values that it reads, some of them more than once.
     #[inline(always)]
     pub fn each_row(&self, places: &[Lanes<i32>], mut each: impl FnMut(usize)) {
@@ -106,7 +115,8 @@ pub(super) struct Route {
     pub places: Vec<Lanes<i32>>,
     pub works: Vec<Work>,
     pub cuts: Vec<Cut>,
-    /// The end of its places.
+    /// How many values it begins with, in whole rows for each shard, and the end of its places.
+    pub entering: usize,
     pub values: u32,
     pub reach: u32,
     /// The places of the values that the next window begins with, in whole rows for each shard.

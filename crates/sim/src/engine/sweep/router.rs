@@ -196,7 +196,7 @@ impl Vectorised for Make<'_> {
         if writer.route.cuts.iter().any(|cut| cut.places.is_empty()) {
             return Err(SimError::Inconsistent("no rank waits for a cut"));
         }
-        Ok(Route { values: writer.head, carry, noted, origins, ..writer.route })
+        Ok(Route { entering, values: writer.head, carry, noted, origins, ..writer.route })
     }
 }
 

@@ -8,6 +8,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use ripplecast_tile::Decoder;
 
 use super::pricing::Priced;
+use super::prune::Pruner;
 use super::router::Router;
 use crate::Model;
 use crate::engine::memory::Spares;
@@ -18,6 +19,7 @@ pub(super) struct Tools {
     pub spares: Spares,
     pub priced: Priced,
     pub router: Router,
+    pub pruner: Pruner,
 }
 
 #[derive(Default)]
@@ -39,8 +41,8 @@ impl Scratch {
     pub(super) fn take_tools(&self, model: &Model) -> Tools {
         let kept = self.lock().tools.pop();
         kept.unwrap_or_else(|| {
-            let (decoder, spares, priced) = Default::default();
-            Tools { decoder, spares, priced, router: Router::new(model) }
+            let (decoder, spares, priced, pruner) = Default::default();
+            Tools { decoder, spares, priced, pruner, router: Router::new(model) }
         })
     }
 

@@ -17,6 +17,7 @@ use super::rounding::Unrounded;
 use super::route::Route;
 use super::router::{KNOWN_ROUTES, Wired};
 use super::scratch::{Scratch, Tools};
+use super::skeleton::Skeleton;
 use crate::effects::Effects;
 use crate::engine::SimError;
 use crate::engine::dense::Turn;
@@ -33,6 +34,8 @@ pub(super) struct Window {
     pub lengths: Lengths,
     /// Where the lengths go on after each of the route's cuts.
     pub cuts: Vec<usize>,
+    /// Whether the one before it ended at a cut.
+    pub follows_cut: bool,
 }
 
 /// One variant of a slab. Bundles are counted through all shards.
@@ -47,7 +50,11 @@ pub(super) struct Course {
     pub detours: Vec<Detours>,
     /// For each cut, its time after the first one's if no rank meets a detour.
     pub quiet_cuts_ns: Vec<i64>,
-    /// How many of them its sweep has passed over.
+    /// For each cut, that of the section before it, until it is used. It is empty unless the slab is pruned.
+    pub skeletons: Vec<Option<Skeleton>>,
+    /// The last cut that they lead to from the slab's start, and its time.
+    pub skimmed: Option<(usize, i64)>,
+    /// How many cuts its sweep has passed over.
     pub passed: usize,
     /// For a sweep in narrow lanes, which should not have to wait for the system to find it.
     pub memory: Clocks<i32>,
@@ -66,11 +73,16 @@ pub(super) struct Course {
 }
 
 impl Course {
+    pub fn cuts(&self) -> usize {
+        self.windows.iter().map(|window| window.cuts.len()).sum()
+    }
+
     pub fn bytes(&self) -> u64 {
         let states = self.states.iter().map(|own| 40 * own.clocks.len() + 48 * own.carried.len());
         let windows = self.windows.iter().map(|own| own.lengths.used + 16 * own.cuts.len());
         let rest = self.pieces.iter().map(|own| size_of_val(&**own)).sum::<usize>()
             + 2 * size_of_val(&*self.detours)
+            + self.skeletons.iter().flatten().map(|own| size_of_val(&*own.hops)).sum::<usize>()
             + self.route_bytes;
         (states.chain(windows).sum::<usize>() + rest) as u64
     }
@@ -128,7 +140,7 @@ impl Unpacking {
     fn price(
         &mut self,
         model: &Model,
-        (Tools { decoder, spares, priced, router }, tile): (&mut Tools, &Bytes),
+        (Tools { decoder, spares, priced, router, .. }, tile): (&mut Tools, &Bytes),
         at: usize,
     ) -> Result<Wired, SimError> {
         let Self { turn, course } = self;
@@ -190,6 +202,9 @@ impl Unpacking {
         }
         course.origins.pass(&route.origins);
         if ends_at_cut {
+            if route.cuts.is_empty() {
+                return Err(SimError::Inconsistent("a window lacks the cut that ends it"));
+            }
             course.origins.pass_cut(route.carry.len(), after_cut(Nanos::ZERO));
             course.unrounded.fill(0);
         }
@@ -203,7 +218,8 @@ impl Unpacking {
         {
             course.route_bytes += route.bytes();
         }
-        course.windows.push(Window { route, lengths, cuts });
+        let follows_cut = turn.window.0 > 0 && model.fresh_start(turn.window) == turn.window;
+        course.windows.push(Window { route, lengths, cuts, follows_cut });
         let plan = model.plan();
         course.recorded_ns +=
             (plan.windows[turn.window.index()].end - plan.window_start(turn.window)).0;
