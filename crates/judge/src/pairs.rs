@@ -288,7 +288,11 @@ impl Pair {
     pub fn score(&self, product: &Product, seed: u64) -> Result<PairScore> {
         let names = ["old", "new"].map(|name| format!("{name}-{seed}"));
         for (run, name) in self.runs.iter().zip(&names) {
-            product.import(&run.table, name)?;
+            let file = product.folder().join(format!("{name}.csv"));
+            run.table.save(&file)?;
+            // A very slow network can look like a wrong clock.
+            product.ask(&["import", &file.to_string_lossy(), "--name", name, "--keep-clocks"])?;
+            std::fs::remove_file(file)?;
         }
         let diff = product.ask(&["diff", &names[0], &names[1]])?;
         names.iter().try_for_each(|name| product.ask(&["delete", name]).map(drop))?;

@@ -68,6 +68,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         }
         let mut model = Model::new(graph.plan.clone(), &scenario)?;
         model.instructions = instructions;
+        model.measure(&|read| graph.read(read))?;
         let task = Task {
             protocol,
             keeps: Keeps::Tallies,

@@ -180,6 +180,7 @@ impl Rules {
                 && rule.reaches(plan, window)
         }) || self.cuts.iter().filter_map(|cuts| cuts.get()).any(|cuts| {
             cuts.need_events(plan, (window, shard))
+                || cuts.reach_transfers(plan, (window, shard)) && self.changes_network(plan)
                 || cuts.reach(plan, (window, shard))
                     && self.changes_work_before_cuts(plan, window, shard)
         })

@@ -1,9 +1,10 @@
-//! Shortens pieces of work in a program's times, just before it runs.
+//! Shortens pieces of work and transfers in a program's times, just before it runs.
 //!
 //! Only the packs that a change may touch are read, and the others are copied as they are.
 
+use ripplecast_tile::edges::EdgeReader;
 use ripplecast_tile::packed::{self, Pack, SHORT_BITS};
-use ripplecast_tile::program::{Class, Code, LANES, Mask, Preamble, lanes_of};
+use ripplecast_tile::program::{Code, LANES, Mask, Preamble, lanes_of};
 use ripplecast_tile::{Phase, Program, RegionId, WorkKind};
 use ripplecast_trace::{RankId, with_newer_instructions};
 
@@ -12,6 +13,8 @@ use crate::scenario::select::Selection;
 
 /// Regions share so many marks, by their numbers.
 const REGION_MARKS: usize = 128;
+/// Edges count as one more kind of work, with this number.
+const EDGES: usize = 15;
 
 /// Some kinds of work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,8 +39,7 @@ impl Kinds {
         match kind {
             TimeKind::Compute | TimeKind::Polling => Self::of(WorkKind::Compute),
             TimeKind::Calls => Self::CALLS_BUT_FILES,
-            // They lie in edges, and in no piece of work.
-            TimeKind::Transfers => Self(0),
+            TimeKind::Transfers => Self(1 << EDGES),
             TimeKind::Files => Self::of(WorkKind::File),
             TimeKind::OffCpu => Self::of(WorkKind::OffCpu),
             TimeKind::Tracer => Self::of(WorkKind::Tracer),
@@ -85,8 +87,8 @@ impl<'a> Edit<'a> {
     }
 
     #[inline(always)]
-    fn covers(&self, Class { region, kind }: Class) -> bool {
-        self.kinds.has(kind)
+    fn covers(&self, (region, kind): Place) -> bool {
+        self.kinds.0 >> kind & 1 == 1
             && match self.regions {
                 Regions::All => true,
                 Regions::One(own) => own == region,
@@ -94,6 +96,9 @@ impl<'a> Edit<'a> {
             }
     }
 }
+
+/// A region, and the number of a kind.
+type Place = (RegionId, usize);
 
 /// The edits of a bundle's lanes in the phases that they are in.
 struct Active<'a> {
@@ -133,17 +138,16 @@ impl Active<'_> {
 
     /// At least the lanes that have an edit for a class.
     #[inline(always)]
-    fn lanes(&self, Class { region, kind }: Class) -> Mask {
-        self.kinds[1][kind as usize]
-            | self.kinds[0][kind as usize] & self.regions[region.index() % REGION_MARKS]
+    fn lanes(&self, (region, kind): Place) -> Mask {
+        self.kinds[1][kind] | self.kinds[0][kind] & self.regions[region.index() % REGION_MARKS]
     }
 
     #[inline(always)]
-    fn left_ns(&self, lane: usize, class: Class, ns: i64) -> i64 {
+    fn left_ns(&self, lane: usize, place: Place, ns: i64) -> i64 {
         if ns <= self.over_ns[lane] {
             return ns;
         }
-        let edits = self.edits[lane].iter().filter(|edit| edit.covers(class));
+        let edits = self.edits[lane].iter().filter(|edit| edit.covers(place));
         edits.fold(ns, |ns, edit| edit.left_ns(ns)).min(ns)
     }
 }
@@ -167,7 +171,7 @@ fn edited_times<'a>(
     (ranks, program): (&[RankId], &Program),
     edits_of: impl Fn(RankId, Phase, &mut Vec<Edit<'a>>),
 ) -> Vec<u8> {
-    let (wiring, Preamble { mut rest, .. }) = (&*program.wiring, program.preamble());
+    let (wiring, Preamble { mut rest, link_cost_ns, .. }) = (&*program.wiring, program.preamble());
     let mut bundles = Vec::from_iter(ranks.chunks(LANES).map(|bundle| {
         Pack::take(&mut rest, bundle.len() as u32);
         let (edits, over_ns, kinds) = Default::default();
@@ -175,6 +179,7 @@ fn edited_times<'a>(
     }));
     let place = |rest: &[u8]| program.times.len() - rest.len();
     let (mut times, mut copied, mut bundle) = (Vec::new(), 0, 0);
+    let (mut edges, mut wait) = (EdgeReader { stream: &wiring.edge_stream, lowest: 0 }, 0);
     for instruction in &wiring.instructions {
         let (code, mask) = (instruction.code, instruction.mask);
         if !code.has_pack() {
@@ -192,17 +197,34 @@ fn edited_times<'a>(
                 active.mark(lane);
             }
         }
-        if code != Code::Work {
-            continue;
-        }
-        let class = wiring.classes[instruction.operand as usize];
+        let links = matches!(code, Code::Edge | Code::Cut).then(|| edges.take(mask).1);
         let (mut values, mut changed) = ([0; LANES], 0 as Mask);
-        for lane in lanes_of(active.lanes(class) & mask) {
-            let at = (mask & !(Mask::MAX << lane)).count_ones();
-            let ns = pack.get(at);
-            let left_ns = active.left_ns(lane, class, ns);
-            values[at as usize % LANES] = left_ns;
-            changed |= Mask::from(left_ns != ns) << at;
+        let place_of = |lane: usize| (mask & !(Mask::MAX << lane)).count_ones();
+        match (code, links) {
+            (Code::Wait, _) => wait = instruction.operand as usize,
+            (Code::Work, _) => {
+                let class = wiring.classes[instruction.operand as usize];
+                let place = (class.region, class.kind as usize);
+                for lane in lanes_of(active.lanes(place) & mask) {
+                    let (at, ns) = (place_of(lane), pack.get(place_of(lane)));
+                    let left_ns = active.left_ns(lane, place, ns);
+                    values[at as usize % LANES] = left_ns;
+                    changed |= Mask::from(left_ns != ns) << at;
+                }
+            }
+            // An edge's value is what it costs less than the dearest of its link.
+            (Code::Edge, Some(links)) => {
+                let place = (wiring.classes[wait].region, EDGES);
+                for lane in lanes_of(active.lanes(place) & mask) {
+                    let (at, below_ns) = (place_of(lane), pack.get(place_of(lane)));
+                    let link_ns = link_cost_ns.get(links.of_lane(mask, lane as u32) as usize);
+                    let ns = link_ns.map_or(0, |link_ns| link_ns - below_ns);
+                    let cut_ns = ns - active.left_ns(lane, place, ns);
+                    values[at as usize % LANES] = below_ns + cut_ns;
+                    changed |= Mask::from(cut_ns != 0) << at;
+                }
+            }
+            _ => {}
         }
         if changed != 0 {
             let count = mask.count_ones() as usize;

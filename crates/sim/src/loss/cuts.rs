@@ -152,8 +152,8 @@ pub struct Cuts {
     ranks: Vec<(RankId, List)>,
     /// Each with its ranks, ascending.
     shared: Vec<(Vec<RankId>, List)>,
-    /// By shard: the phases that have any cut, and those with one that needs single events.
-    reach: Vec<[Phases; 2]>,
+    /// By shard: the phases that have any cut, those with one that needs single events, and those with one of transfers.
+    reach: Vec<[Phases; 3]>,
     paused: Paused,
 }
 
@@ -169,14 +169,16 @@ impl Cuts {
             all.map(|(whose, cuts)| (whose, List::new(cuts))).collect()
         }
         let (ranks, shared, places) = (listed(ranks), listed(shared), plan.rank_places());
-        let mut reach = vec![[Phases::new(), Phases::new()]; plan.shards.len()];
+        let mut reach = vec![<[Phases; 3]>::default(); plan.shards.len()];
         let each = ranks.iter().map(|(rank, list)| (std::slice::from_ref(rank), list));
         for (ranks, list) in each.chain(shared.iter().map(|(ranks, list)| (&ranks[..], list))) {
             let mut shards = Vec::from_iter(ranks.iter().map(|rank| places[rank.index()].0));
             shards.sort_unstable();
             shards.dedup();
-            for (at, only_events) in [false, true].into_iter().enumerate() {
-                let cuts = list.all().filter(|cut| cut.needs_events || !only_events);
+            for at in 0..3 {
+                let counts =
+                    |cut: &&Cut| [true, cut.needs_events, cut.kind == TimeKind::Transfers][at];
+                let cuts = list.all().filter(counts);
                 let phases = disjoint(cuts.map(|cut| cut.phases.clone()).collect());
                 shards.iter().for_each(|shard| reach[shard.index()][at].extend(phases.clone()));
             }
@@ -232,6 +234,10 @@ impl Cuts {
 
     pub(crate) fn need_events(&self, plan: &GraphPlan, tile: (WindowId, ShardId)) -> bool {
         self.meets(plan, tile, 1)
+    }
+
+    pub(crate) fn reach_transfers(&self, plan: &GraphPlan, tile: (WindowId, ShardId)) -> bool {
+        self.meets(plan, tile, 2)
     }
 
     /// Whether they may change anything in these windows.

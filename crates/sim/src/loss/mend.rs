@@ -187,8 +187,7 @@ impl LossTable {
             region: Some(column.region),
             kind: column.kind,
             by,
-            needs_events: column.kind == TimeKind::Transfers
-                || column.kind.is_compute() && polled.contains(&column.region),
+            needs_events: column.kind.is_compute() && polled.contains(&column.region),
         };
         let mut ranks = BTreeMap::<RankId, Vec<Cut>>::new();
         for (level, phases) in &selected.levels {
@@ -253,8 +252,7 @@ impl Mend<'_> {
         let cuts =
             cuts.filter(|&(_, region, &kind)| kind != TimeKind::Polling || has_polls(region));
         let cuts = cuts.map(|(phases, region, &kind)| {
-            let needs_events =
-                kind == TimeKind::Transfers || kind.is_compute() && has_polls(region);
+            let needs_events = kind.is_compute() && has_polls(region);
             Cut {
                 layer: Layer::Share,
                 phases,

@@ -386,3 +386,23 @@ fn a_delay_goes_before_a_call_in_a_step_whose_blocks_all_lie_in_other_regions() 
         }
     }
 }
+
+#[test]
+fn transfers_are_mended_alike_in_programs_and_in_single_events() {
+    let mends =
+        "--mend by=37%,time=transfers,step=2.. --mend by=11%,time=calls,transfers,rank=1..2";
+    for trace in (0..crate::engine::seeds(24)).map(crate::engine::random_program) {
+        let graph = crate::support::laid_out(&trace, Some(150), 3);
+        if graph.plan.main_group().steps.len() < 3 {
+            continue;
+        }
+        for network in ["", "--network latency=+9us"] {
+            // After any other change, a mend goes by single events.
+            let [quick, slow] = ["", "--slow-compute by=0%"].map(|change| {
+                let flags = format!("{mends} {network} {change}");
+                graph.run(&scenario(&flags), 1, Protocol::Ahead).unwrap().outlines
+            });
+            assert!(quick == slow);
+        }
+    }
+}
