@@ -142,21 +142,24 @@ impl Both<'_> {
         let travels = |side: usize| {
             2. * median(times[side].iter().map(|time| time.1.pieces)) < visit_pieces[side]
         };
-        if SIDES.into_iter().any(travels)
-            && times.iter().all(|all| !all.is_empty())
-            && !visit_pieces.contains(&0.)
-        {
-            return by_visit(&times, visit_pieces);
-        } else if self.runs[OLD].ranks.len() != self.runs[NEW].ranks.len() {
-            return by_place(times);
+        let may_travel = times.iter().all(|all| !all.is_empty()) && !visit_pieces.contains(&0.);
+        if self.runs[OLD].ranks.len() != self.runs[NEW].ranks.len() {
+            return match may_travel && SIDES.into_iter().all(travels) {
+                true => by_visit(&times, visit_pieces),
+                false => by_place(times),
+            };
         }
-        let [old, new] = times;
-        let pair = |both: EitherOrBoth<(u32, PerStep)>| {
-            let ranks = [Some(both.as_ref().into_left().0); 2];
-            let (old, new) = both.or_default();
-            Pair { ranks, times: [old.1, new.1], ..Pair::default() }
+        let pairs = by_rank(&times);
+        let sum = |of: fn([f64; 2]) -> f64| {
+            pairs.iter().map(|pair| of(pair.times.map(|time| time.pieces))).sum::<f64>()
         };
-        old.into_iter().merge_join_by(new, |old, new| old.0.cmp(&new.0)).map(pair).collect()
+        let moved =
+            sum(|[old, new]| (new - old).max(0.)).min(sum(|[old, new]| (old - new).max(0.)));
+        let has_moved = moved > ALIKE_SHARE * sum(|[old, new]| old.max(new));
+        match may_travel && has_moved && SIDES.into_iter().any(travels) {
+            true => by_visit(&times, visit_pieces),
+            false => pairs,
+        }
     }
 
     fn steps(&self, side: usize) -> &[StepTime] {
@@ -202,6 +205,19 @@ impl Both<'_> {
 }
 
 type Times = [Vec<(u32, PerStep)>; 2];
+
+fn by_rank([old, new]: &Times) -> Vec<Pair> {
+    let pair = |both: EitherOrBoth<(u32, PerStep)>| {
+        let ranks = [Some(both.as_ref().into_left().0); 2];
+        let (old, new) = both.or_default();
+        Pair { ranks, times: [old.1, new.1], ..Pair::default() }
+    };
+    old.iter()
+        .copied()
+        .merge_join_by(new.iter().copied(), |old, new| old.0.cmp(&new.0))
+        .map(pair)
+        .collect()
+}
 
 /// Each rank of either run, beside what `other` gives for its run and place.
 fn one_sided(times: &Times, other: impl Fn(usize, usize) -> PerStep) -> Vec<Pair> {

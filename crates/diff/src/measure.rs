@@ -60,13 +60,13 @@ fn by_rank(plan: &GraphPlan, table: &LossTable) -> BTreeMap<Column, Vec<RankTime
 }
 
 fn by_step(plan: &GraphPlan, table: &LossTable) -> BTreeMap<Column, Vec<StepTime>> {
-    let mut all = BTreeMap::<(Column, u32), (i128, Vec<StepTime>)>::new();
+    let mut all = BTreeMap::<(Column, u32), (u64, Vec<StepTime>)>::new();
     for phase in (0..plan.phases() as u32).map(Phase) {
         let Some(step) = plan.step_of(phase) else { continue };
         for reference in table.references_in(plan, phase).filter(|it| it.median.pieces > 0) {
             let (weight, steps) = all.entry((reference.column, reference.peers)).or_default();
             let (ns, pieces) = (reference.median.ns, reference.median.pieces);
-            *weight += i128::from(ns) * i128::from(reference.ranks);
+            *weight += u64::from(reference.ranks);
             steps.push(StepTime { step: step.0, ns, pieces, longest_ns: reference.longest_ns });
         }
     }

@@ -61,7 +61,7 @@ pub(crate) struct Series {
     pub kind: Kind,
     /// Those that have any, ascending.
     pub ranks: Vec<RankTime>,
-    /// The median rank in each step that has any, among the peers that have most of this time.
+    /// The median rank in each step that has any, among the peers that have it most often.
     pub steps: Vec<StepTime>,
 }
 

@@ -118,7 +118,9 @@ fn the_judges_pairs_get_their_causes() {
     assert!(shares.iter().sum::<f64>() >= 0.9 * shares.len() as f64, "{shares:?}");
     let mut clean = scores.iter().filter(|score| score.right_share.is_none()).peekable();
     assert!(clean.peek().is_some() && clean.all(|score| score.holds()));
-    // The fit leaves its collectives no time of their own.
-    assert!(Pair::draw(5_000_188).score(&product, 0).unwrap().holds());
+    // In the first, the fit leaves collectives no time of their own. In the second, two models share a region.
+    for seed in [5_000_188, 7_000_053] {
+        assert!(Pair::draw(seed).score(&product, seed).unwrap().holds(), "{seed}");
+    }
     assert!(scores.iter().any(|score| score.names_links == Some(true)));
 }
