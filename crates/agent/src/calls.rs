@@ -232,6 +232,7 @@ impl Calls {
     }
 
     /// Adds what `raw` starts to the call's `posts`, or returns None if a trace cannot describe it.
+    #[inline(always)]
     fn post(
         &self,
         writer: &mut RankWriter,

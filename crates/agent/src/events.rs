@@ -136,7 +136,7 @@ impl<'a> Events<'a> {
 }
 
 impl Output for Events<'_> {
-    #[inline]
+    #[inline(always)]
     fn write(&mut self, event: Event<'_>) -> Result<(), WriteError> {
         self.listing.note(&event, &mut self.writer);
         if event.end - event.start >= Sampler::SHORTEST_BLOCK

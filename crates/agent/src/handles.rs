@@ -71,6 +71,7 @@ impl Handles {
     }
 
     /// Posts `parts` under a handle that was `made` at that time. It may have a `claimed` message too.
+    #[inline(always)]
     pub fn begin(
         &mut self,
         line: &mut Line,
@@ -99,6 +100,7 @@ impl Handles {
 
     /// Completes or frees the oldest request with this handle. An inactive one has none.
     /// Returns the family of its call, if a trace cannot describe that.
+    #[inline(always)]
     pub fn end(&mut self, line: &mut Line, raw: RawPart, how: Use) -> Option<Unmodelled> {
         let queue = self.open.get_mut(&raw.handle)?;
         // Between a wait's return and its record, another thread may use the handle from start to end.
@@ -126,6 +128,7 @@ impl Handles {
 }
 
 impl Open {
+    #[inline(always)]
     fn end(self, line: &mut Line, raw: RawPart, is_concurrent: bool) -> Option<Unmodelled> {
         let Self { others, last, purpose, is_wildcard, cancelling, .. } = self;
         let Some(last) = last else { return purpose.unmodelled };

@@ -33,7 +33,7 @@ impl Listing {
     }
 
     /// To be called just before `writer` is given the event.
-    #[inline]
+    #[inline(always)]
     pub fn note(&mut self, event: &Event, writer: &mut RankWriter) {
         let place = Some((writer.chunks(), event.op, event.region));
         let is_known = |listed: &Listed| listed.last[usize::from(event.op != Op::Compute)] == place;

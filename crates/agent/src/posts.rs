@@ -7,7 +7,6 @@ use std::cmp::Reverse;
 
 use ripplecast_trace::{CommId, Counter, Entered, Nanos, Need, RankId};
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 
 use crate::communicators::{Comm, Communicators};
 use crate::rank::{Call, Hello, RawPart};
@@ -16,7 +15,7 @@ use crate::wire::{mode, part};
 /// A report has at most so many counters of messages, and as many of collectives.
 const MOST_REPORTED: usize = 256;
 
-type Needs = SmallVec<[Need; 1]>;
+type Needs = Vec<Need>;
 
 #[derive(Clone, Default)]
 struct Count {
@@ -39,6 +38,7 @@ struct Collectives {
     neighbours: Vec<RankId>,
 }
 
+#[derive(Default)]
 struct Request {
     /// When the call that made it returned.
     made: Nanos,
@@ -59,8 +59,11 @@ pub struct Posts {
     messages: FxHashMap<Counter, Count>,
     /// These three are by handle.
     collectives: FxHashMap<u64, Collectives>,
-    requests: FxHashMap<u64, Request>,
+    requests: FxHashMap<u64, usize>,
     persistent: FxHashMap<u64, Persistent>,
+    /// Requests stay in their places, which are used again, since moving one costs more than counting it.
+    places: Vec<Request>,
+    unused: Vec<usize>,
 }
 
 /// What a call that has not ended is waiting for, and has posted.
@@ -77,9 +80,9 @@ fn is_collective(kind: u8) -> bool {
 
 impl Posts {
     pub fn new(hello: &Hello) -> Self {
-        let (messages, requests, persistent) = Default::default();
+        let (messages, requests, persistent, places, unused) = Default::default();
         let collectives = FxHashMap::from_iter([(hello.world, Collectives::default())]);
-        Self { rank: hello.rank, messages, collectives, requests, persistent }
+        Self { rank: hello.rank, messages, collectives, requests, persistent, places, unused }
     }
 
     pub fn create_comm(&mut self, handle: u64, now: Nanos) {
@@ -104,7 +107,7 @@ impl Posts {
         let Some(first) = parts().next() else {
             // The handle may have been that of an earlier request.
             if call.mode == mode::IMMEDIATE {
-                self.requests.remove(&call.handle);
+                self.unused.extend(self.requests.remove(&call.handle));
             }
             return;
         };
@@ -137,7 +140,9 @@ impl Posts {
         match raw.kind {
             part::DONE | part::DONE_CANCELLED | part::FREE => self.close(raw, call, comms),
             part::CANCEL => {
-                self.requests.entry(raw.handle).and_modify(|open| open.is_cancelling = true);
+                if let Some(&place) = self.requests.get(&raw.handle) {
+                    self.places[place].is_cancelling = true;
+                }
             }
             part::REPLACED => {
                 let old = self.persistent.remove(&raw.bytes);
@@ -156,6 +161,7 @@ impl Posts {
     }
 
     /// Counts a send or a receive, and returns what it needs.
+    #[inline(always)]
     fn post(&mut self, raw: RawPart, now: Nanos, comms: &Communicators) -> Option<Need> {
         let (own, need) = self.message(raw, comms.get(raw.handle)?)?;
         let count = own.map_or(need.count, |own| self.messages.entry(own).or_default().add(now));
@@ -163,6 +169,7 @@ impl Posts {
     }
 
     /// This rank's counter for a message, unless it is a wildcard, and the need without its count.
+    #[inline(always)]
     fn message(&self, raw: RawPart, comm: &Comm) -> Option<(Option<Counter>, Need)> {
         let (rank, lane) = (comm.world_rank(raw.peer), Counter::lane(comm.id, raw.tag));
         let tag = (raw.tag >= 0).then_some(raw.tag);
@@ -209,6 +216,7 @@ impl Posts {
         }
     }
 
+    #[inline(always)]
     fn open(
         &mut self,
         handle: u64,
@@ -217,29 +225,49 @@ impl Posts {
         made: Nanos,
         comms: &Communicators,
     ) {
-        let (mut needs, mut wildcard_comm) = (Needs::new(), None);
+        let place = self.unused.pop().unwrap_or(self.places.len());
+        if place == self.places.len() {
+            self.places.push(Request::default());
+        }
+        self.places[place].needs.clear();
+        let mut wildcard_comm = None;
         for raw in parts {
-            if let Some((number, comm)) = collective.zip(comms.get(raw.handle)) {
+            if let Some((number, comm)) =
+                collective.and_then(|it| Some((it, comms.get(raw.handle)?)))
+            {
+                let mut needs = std::mem::take(&mut self.places[place].needs);
                 self.collective(raw, comm, number, &mut needs);
+                self.places[place].needs = needs;
             } else if let Some(need) = self.post(raw, made, comms) {
                 wildcard_comm =
                     wildcard_comm.or((need.count == Need::WILDCARD).then_some(raw.handle));
-                needs.extend(Some(need).filter(|_| raw.kind != part::BUFFERED_SEND));
+                if raw.kind != part::BUFFERED_SEND {
+                    self.places[place].needs.push(need);
+                }
             }
         }
-        self.requests.insert(handle, Request { made, needs, wildcard_comm, is_cancelling: false });
+        let request = &mut self.places[place];
+        (request.made, request.wildcard_comm, request.is_cancelling) = (made, wildcard_comm, false);
+        if let Some(earlier) = self.requests.insert(handle, place) {
+            self.unused.push(earlier);
+        }
     }
 
+    #[inline(always)]
     fn close(&mut self, raw: RawPart, call: &Call, comms: &Communicators) {
         if raw.kind == part::FREE {
             self.persistent.remove(&raw.handle);
         }
-        let Some(open) = self.requests.remove(&raw.handle) else { return };
+        let Some(place) = self.requests.remove(&raw.handle) else { return };
+        let open = &self.places[place];
         if open.made > call.start {
             // Another thread has been given the handle already.
-            self.requests.insert(raw.handle, open);
-        } else if open.is_cancelling && raw.kind == part::DONE_CANCELLED {
-            for need in open.needs {
+            self.requests.insert(raw.handle, place);
+            return;
+        }
+        self.unused.push(place);
+        if open.is_cancelling && raw.kind == part::DONE_CANCELLED {
+            for need in &open.needs {
                 if let (Some(from), Counter::Sends(_, lane)) = (need.rank, need.counter) {
                     let own = self.messages.entry(Counter::Receives(from, lane)).or_default();
                     own.count = own.count.saturating_sub(1);
@@ -256,7 +284,11 @@ impl Posts {
         for &raw in parts {
             if raw.kind == part::DONE {
                 needs.extend(
-                    self.requests.get(&raw.handle).iter().flat_map(|it| &it.needs).copied(),
+                    self.requests
+                        .get(&raw.handle)
+                        .iter()
+                        .flat_map(|&&it| &self.places[it].needs)
+                        .copied(),
                 );
                 continue;
             }
@@ -280,12 +312,16 @@ impl Posts {
             }
         }
         if has_more {
-            let mut open = Vec::from_iter(self.requests.values());
+            let mut open = Vec::from_iter(self.open_requests());
             open.sort_by_key(|open| Reverse(open.made));
             let others = open.iter().flat_map(|open| &open.needs);
             needs.extend(others.map(|&need| Need { is_certain: false, ..need }));
         }
-        Pending { needs: needs.into_vec(), ..pending }
+        Pending { needs, ..pending }
+    }
+
+    fn open_requests(&self) -> impl Iterator<Item = &Request> {
+        self.requests.values().map(|&place| &self.places[place])
     }
 
     pub fn omits_counts(&self) -> bool {
@@ -293,7 +329,7 @@ impl Posts {
     }
 
     pub fn has_wildcards(&self) -> bool {
-        self.requests.values().any(|open| open.wildcard_comm.is_some())
+        self.open_requests().any(|open| open.wildcard_comm.is_some())
     }
 
     /// The counters for a report, with what calls that have not ended have `posted`. Without that,

@@ -13,6 +13,7 @@ use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use ripplecast_api::check_trace_name;
+use ripplecast_trace::setup::BORROWED_TIME;
 use ripplecast_trace::{Measure, Nanos, RankId, RankReport};
 
 use crate::clock::Clock;
@@ -33,9 +34,6 @@ const YOUNG: (Duration, Nanos) = (Duration::from_secs(10), Nanos(1_000_000_000))
 const COUNT_THREADS_EVERY: Duration = Duration::from_secs(30);
 /// Events this young are not saved, since another call may yet change them.
 const UNSETTLED: Nanos = Nanos(1_000_000_000);
-
-const BORROWED_TIME: &str =
-    "microseconds for which the recorder's agents ran on their ranks' cores";
 
 /// Where warnings go once there is a rank to print them.
 static RANK: Mutex<Option<&Ring>> = Mutex::new(None);
@@ -222,6 +220,7 @@ fn serve(
         }
         if source.is_drained() && woken >= next_save {
             clock.report(rank.timeline.writer(), false);
+            rank.count_calls();
             let (report, at) =
                 (whereabouts.report(&mut rank, slots, woken, false), woken + clock.offset());
             let period = if began.elapsed() < YOUNG.0 { YOUNG.1 } else { RankReport::EVERY };
@@ -260,6 +259,7 @@ fn serve(
         let report = whereabouts.report(&mut rank, slots, ended, true);
         rank.timeline.writer().report(RankReport { at: ended + clock.offset(), ..report });
     }
+    rank.count_calls();
     rank.count_untraced_threads();
     // A rank that was cut off stays undeclared, so that only `--partial` can seal its trace.
     match rank.ended {

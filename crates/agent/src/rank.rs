@@ -2,7 +2,7 @@
 //!
 //! The ring lies in the job's memory, where a stray write can reach it, so no word is trusted.
 
-use ripplecast_trace::setup::{KEPT_RANKS, REORDERED_WORLD};
+use ripplecast_trace::setup::{KEPT_RANKS, RECORDED_CALLS, REORDERED_WORLD, TRACER_TIME};
 use ripplecast_trace::{MAX_RANKS, Measure, Nanos, OffCpu, Op, RankId, SinkError, WriteError};
 use rustc_hash::FxHashSet;
 
@@ -16,7 +16,6 @@ use crate::watch::Watch;
 use crate::wire::{LONG_STRETCH_NS, Usage, VERSION, mark, record, verb};
 
 const UNSEEN_WORK: &str = "not modelled: threads that do a rank's work and never call MPI";
-const TRACER_TIME: &str = "microseconds for which ranks waited for the recorder's agents";
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -138,6 +137,7 @@ pub struct Rank<'a> {
     main_thread: u32,
     /// How long the threads that the rank's line follows have slept.
     asleep_ns: u64,
+    uncounted_calls: u64,
     pub watch: Watch,
     /// Whether the rank has reached `MPI_Finalize`.
     pub ended: bool,
@@ -155,6 +155,7 @@ impl<'a> Rank<'a> {
             stacks: Vec::new(),
             main_thread: hello.main_thread,
             asleep_ns: 0,
+            uncounted_calls: 0,
             watch: Watch::new(hello.process, hello.main_thread),
             ended: false,
         }
@@ -180,11 +181,17 @@ impl<'a> Rank<'a> {
         }
     }
 
+    pub fn count_calls(&mut self) {
+        self.timeline.writer().count(RECORDED_CALLS, std::mem::take(&mut self.uncounted_calls));
+    }
+
     fn stack(&self, number: u16) -> Option<u32> {
         self.stacks.get(usize::from(number).checked_sub(1)?).copied()
     }
 
     fn call(&mut self, thread: u32, (site, stack): (u32, u16), call: Call) -> Result<(), Error> {
+        // Recording a poll only takes the place of waiting.
+        self.uncounted_calls += u64::from(!call.is_empty_poll());
         let stack = self.stack(stack);
         let (line, site) = (&mut self.timeline.line, self.sites.get(site).ok_or(Error::Damaged)?);
         let Call { start, end, .. } = call;

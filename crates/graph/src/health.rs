@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use ripplecast_tile::{Evidence, GraphPlan, RegionId};
+use ripplecast_trace::setup::{BORROWED_TIME, RECORDED_CALLS, TRACER_TIME};
 use ripplecast_trace::{Nanos, Op, words};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,8 @@ use crate::{BuildError, Survey, defects};
 /// A shift or a share of unexplained time below these changes no answer that anyone would notice.
 const HARMLESS_SHIFT_NS: i64 = 100_000;
 const HARMLESS_PERCENT: u128 = 5;
+/// What the recorder's library adds to a call (journal/recorder-overhead.md).
+const RECORDED_CALL_NS: u128 = 50;
 
 /// Waiting that the graph cannot link, or that it may link too weakly.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -125,6 +128,8 @@ pub(crate) struct Findings {
     /// Whether nothing follows the last marked step on any rank.
     pub ends_within_a_step: bool,
     vain_probing: Waits,
+    /// Of all ranks.
+    recording_ns: u128,
     polled_work: Waits,
     /// Whether an earlier release has built these events.
     pub was_accepted: bool,
@@ -265,7 +270,10 @@ impl Findings {
 
     /// Takes what the ranks noted about themselves.
     pub fn read(&mut self, survey: &Survey) {
-        for (name, &count) in &survey.counters {
+        let counted = |name| u128::from(survey.counters.get(name).copied().unwrap_or(0));
+        let agents_ns = 1000 * counted(TRACER_TIME).max(counted(BORROWED_TIME));
+        self.recording_ns = agents_ns + RECORDED_CALL_NS * counted(RECORDED_CALLS);
+        for (name, &count) in survey.counters.iter().filter(|it| it.0 != RECORDED_CALLS) {
             let (what, matters) = match name.split_once(": ") {
                 Some(("not modelled", what)) if what.contains("taken") => {
                     (format!("Not modelled: {what}"), true)
@@ -323,6 +331,13 @@ impl Findings {
                     it may be waiting.";
         self.add_waits("polled_work", self.polled_work, run_ns, ("loop", rest));
         let total_ns = run_ns * u128::from(plan.ranks());
+        let percent = 100. * self.recording_ns as f64 / total_ns.max(1) as f64;
+        let text = format!(
+            "Recording cost about {} a rank, or {percent:.1}% of the run: its agents' time on the ranks' \
+             cores, and an estimated {RECORDED_CALL_NS} ns a call.",
+            duration(self.recording_ns / u128::from(plan.ranks().max(1)))
+        );
+        self.add("recording_cost", u64::from(percent > 2.), false, text);
         let unexplained_ns = tally.unexplained_ns.values().sum::<u128>();
         let permille = unexplained_ns * 1000 / total_ns.max(1);
         let places = tally.unexplained_places(plan, unexplained_ns);

@@ -145,6 +145,8 @@ pub struct Scratch {
     /// Known from the first reading of the meter.
     thread: u32,
     pub slot: Option<&'static Slot>,
+    /// The callers, entries and numbers of the sites that it has used last, by a hash of the caller.
+    sites: Vec<(Word, Word, u32)>,
     stacks: Stacks,
     /// When its last call ended.
     left_ns: u64,
@@ -154,6 +156,20 @@ pub struct Scratch {
 }
 
 impl Scratch {
+    #[inline(always)]
+    fn site(&mut self, entry: &'static Entry, caller: Word) -> u32 {
+        const RECENT: usize = 256;
+        let (place, function) =
+            (((caller >> 3) ^ (caller >> 11)) % RECENT, std::ptr::from_ref(entry) as Word);
+        if let Some(known) = self.sites.get(place).filter(|it| (it.0, it.1) == (caller, function)) {
+            return known.2;
+        }
+        let site = session::site(entry, caller);
+        self.sites.resize(RECENT, (0, 0, 0));
+        self.sites[place] = (caller, function, site);
+        site
+    }
+
     /// The time at which a call starts, or a mark is made. A reading counts as the compute before.
     #[inline(always)]
     fn start_ns(&mut self) -> u64 {
@@ -188,6 +204,7 @@ thread_local! {
             meter: Meter::new(),
             thread: 0,
             slot: None,
+            sites: Vec::new(),
             stacks: Stacks::new(),
             left_ns: 0,
             record: Vec::new(),
@@ -367,7 +384,7 @@ impl Call<'_> {
     /// Makes the call. If it fails, its arguments may be anything, and must not be looked at.
     #[inline(always)]
     pub unsafe fn run(&mut self) -> bool {
-        self.site = session::site(self.entry, self.caller);
+        self.site = self.scratch.site(self.entry, self.caller);
         let mut start_ns = self.scratch.start_ns();
         if handover::is_due(start_ns) {
             start_ns = self.hand_over(Side::Before, start_ns);
@@ -404,7 +421,7 @@ impl Call<'_> {
 
     /// Records a call that waits for nothing as an instant, and then makes it.
     pub unsafe fn emit_then_run(&mut self, verb: u8) {
-        self.site = session::site(self.entry, self.caller);
+        self.site = self.scratch.site(self.entry, self.caller);
         let now_ns = self.scratch.start_ns();
         self.scratch.record[2..4].fill(now_ns);
         self.leave(now_ns);

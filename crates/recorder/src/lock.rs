@@ -61,6 +61,7 @@ impl<T> BiasedLock<T> {
         result
     }
 
+    #[inline(never)]
     fn contend(&self) -> impl Drop {
         let guard = self.mutex.lock().unwrap_or_else(PoisonError::into_inner);
         if self.owner.load(Relaxed) != 0 {

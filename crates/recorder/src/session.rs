@@ -82,7 +82,7 @@ pub fn recording() -> Option<&'static Mpi> {
 }
 
 /// Runs `write`, and ends the recording if that fails.
-#[inline]
+#[inline(always)]
 fn with(write: impl FnOnce(&mut Session) -> bool) {
     // In a forked child it is off, and the lock may be held by a thread that is not there.
     if !RECORDING.load(Relaxed) {
@@ -150,7 +150,7 @@ impl Session {
 }
 
 /// The number of a call's site. The agent learns of a new one before the call, which may never end.
-#[inline]
+#[cold]
 pub fn site(entry: &'static Entry, caller: usize) -> u32 {
     let (key, mut known) = ((caller, std::ptr::from_ref(entry) as usize), None);
     with(|session| {

@@ -72,7 +72,7 @@ impl<O: Output> Timeline<O> {
     }
 
     /// Whether all is known that would be written with the oldest call.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn is_front_settled(&self) -> bool {
         let is_pending = |early: &Early| match early.posts {
             Posts::OfCall(call) => self.requests.is_pending(self.held[self.index_of(call)].slots()),
@@ -307,21 +307,25 @@ impl<O: Output> Timeline<O> {
     }
 
     /// Writes all that is left of a call or a mark.
-    #[inline]
+    #[inline(always)]
     fn write_whole(&mut self, held: &Held) -> Result<(), WriteError> {
         if held.call.op == Op::Compute {
             self.output.locate(held.call.site.stack);
             return self.compute_until(held.call.start, held.region, held.step);
         }
         self.parts.clear();
-        self.parts.extend(held.slots().filter_map(|slot| self.requests.write(slot, false)));
+        for slot in held.slots() {
+            if let Some(part) = self.requests.write(slot, false) {
+                self.parts.push(part);
+            }
+        }
         let keeps_name = !held.is_split || held.call.op.is_file_call();
         let op = if keeps_name { held.call.op } else { op_of_parts(&self.parts) };
         self.write_call(held, op, held.call.end)
     }
 
     /// Writes the compute before a call, and the call with `parts`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn write_call(&mut self, held: &Held, op: Op, end: Nanos) -> Result<(), WriteError> {
         let Held { call, region, step, .. } = *held;
         self.output.locate(call.site.stack);
@@ -340,7 +344,7 @@ impl<O: Output> Timeline<O> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn compute_until(
         &mut self,
         end: Nanos,

@@ -291,18 +291,24 @@ impl<O: Output> Timeline<O> {
     }
 
     /// Adds a call with the parts that have been given since the last one.
-    #[inline]
+    #[inline(always)]
     pub fn call(&mut self, call: Call) -> Result<(), WriteError> {
         let end = call.end.max(self.last_end);
-        let mut held = self.describe(Call { start: call.start.min(end), end, ..call });
+        let held = self.describe(Call { start: call.start.min(end), end, ..call });
         let is_alone = call.thread == self.threads.main && call.start >= self.last_end;
-        if is_alone && !self.receives.is_tracking() {
-            self.threads.note_main_call(&held);
-            self.requests.note_posts(&held, held.posted().into());
-            held.has_posts = held.slots > 0;
-        } else if !self.add_beside_threads(&mut held, call.start)? {
-            return Ok(());
+        if !is_alone || self.receives.is_tracking() {
+            // A copy, so that the usual case can keep its own in registers.
+            let mut held = held;
+            let is_held = self.add_beside_threads(&mut held, call.start)?;
+            return if is_held { self.finish_call(held, end) } else { Ok(()) };
         }
+        self.threads.note_main_call(&held);
+        self.requests.note_posts(&held, held.posted().into());
+        self.finish_call(Held { has_posts: held.slots > 0, ..held }, end)
+    }
+
+    #[inline(always)]
+    fn finish_call(&mut self, held: Held, end: Nanos) -> Result<(), WriteError> {
         self.requests.finish_call();
         if !held.is_empty_poll() {
             (self.last_call_end, self.last_end) = (end, end);

@@ -117,7 +117,7 @@ impl<O: Output> Timeline<O> {
     }
 
     /// Adds a part that opens a request.
-    #[inline]
+    #[inline(always)]
     pub fn post(&mut self, part: Part) -> Request {
         self.requests.post(Some(part), false)
     }
@@ -157,7 +157,7 @@ impl<O: Output> Timeline<O> {
 
     /// Ends a request in the next call. Returns false if it is lost, since its post had to be
     /// written before anything was known of it.
-    #[inline]
+    #[inline(always)]
     pub fn end(&mut self, Request(index): Request, ending: Ending) -> bool {
         let open = &mut self.requests.open[index];
         let is_lost = open.is_written && open.part.is_none();
@@ -246,7 +246,7 @@ impl Requests {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, open: Open) -> usize {
         let index = self.unused.pop().unwrap_or(self.open.len());
         match self.open.get_mut(index) {
@@ -269,7 +269,7 @@ impl Requests {
     }
 
     /// Notes who made the posts of the call that is being put together, and their place.
-    #[inline]
+    #[inline(always)]
     pub fn note_posts(&mut self, held: &Held, posted: Place) {
         for slot in held.slots() {
             let (index, place) = match self.get(slot) {
@@ -291,7 +291,7 @@ impl Requests {
 
     /// The part that a slot has in the trace. Slots come in the order in which they are written,
     /// but for a post that `is_past`.
-    #[inline]
+    #[inline(always)]
     pub fn write(&mut self, slot: u64, is_past: bool) -> Option<Part> {
         match self.get(slot) {
             Entry::Empty | Entry::Unknown => None,
@@ -314,7 +314,7 @@ impl Requests {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn write_post(&mut self, index: usize, is_past: bool) -> Option<Part> {
         self.note_written(index);
         self.numbered(index, self.open[index].part, is_past)
@@ -329,7 +329,7 @@ impl Requests {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn numbered(&mut self, index: usize, part: Option<Part>, is_past: bool) -> Option<Part> {
         let open = &mut self.open[index];
         let part = part.filter(|_| !open.is_void)?;

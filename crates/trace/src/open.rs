@@ -77,7 +77,7 @@ impl OpenChunk {
     }
 
     /// Appends an event whose times the caller has checked, up to `MAX_CHUNK_EVENTS` of them.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, event: &Event<'_>) {
         let index = self.events();
         if index == 0 {
@@ -104,7 +104,7 @@ impl OpenChunk {
         ShapeRef { op, region, parts: &self.parts[parts.start as usize..parts.end as usize] }
     }
 
-    #[inline]
+    #[inline(always)]
     fn is_shape_of(&self, index: u16, event: &Event<'_>) -> bool {
         let ShapeRef { op, region, parts } = self.shape(index.into());
         op == event.op && region == event.region && parts == event.parts

@@ -10,6 +10,11 @@ pub const OVERLAPPING_CALLS: &str = "not modelled: calls that overlapped on seve
 /// In these two, a thread was in MPI while its rank's line shows none.
 pub const BACKGROUND_CALLS: &str = "not modelled: waits of background threads";
 pub const DROPPED_POLLS: &str = "empty polls of helper threads, left out";
+/// What recording cost. The first two overlap, since a rank lends its core while it waits.
+pub const TRACER_TIME: &str = "microseconds for which ranks waited for the recorder's agents";
+pub const BORROWED_TIME: &str =
+    "microseconds for which the recorder's agents ran on their ranks' cores";
+pub const RECORDED_CALLS: &str = "calls that the recorder took";
 /// Their hosts are not known.
 pub const NO_NODE: &str = "ranks with no node, put on node 0";
 /// The user's word that all ranks read one clock, so that none is estimated.

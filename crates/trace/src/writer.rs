@@ -149,7 +149,7 @@ impl RankWriter {
     }
 
     /// Appends an event, and hands `sink` the chunk if that fills it.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, event: Event<'_>, sink: &dyn ChunkSink) -> Result<(), WriteError> {
         if event.start < self.last_end || event.end < event.start || MAX_TIME < event.end {
             return Err(self.refusal(event.start, event.end));

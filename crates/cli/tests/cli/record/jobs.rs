@@ -66,6 +66,8 @@ fn more_calls_than_the_ring_holds_are_all_kept() {
         let trace = site.json("record --name t -- mpirun.mpich -n 2 ./steps 9 flood");
         assert_whole(&trace, 9);
         assert!(int(&trace["events"]) > 300_000);
+        let findings = trace["health"]["findings"].as_array().unwrap();
+        assert!(findings.iter().any(|it| it["name"] == "recording_cost"), "{trace}");
     }
 }
 
