@@ -1,5 +1,7 @@
 //! Chooses the events whose [call paths](CallPath) a chunk lists.
 
+use std::mem::{Discriminant, discriminant};
+
 use ripplecast_trace::{CallPath, Event, Op, RankWriter, RegionKey};
 use rustc_hash::FxHashSet;
 
@@ -10,7 +12,7 @@ struct Listed {
     /// The event that has its frames.
     spelt_at: Option<u64>,
     /// The chunk, op and region of its last compute block, and of its last call.
-    last: [Option<(u32, Op, RegionKey)>; 2],
+    last: [Option<(u32, Discriminant<Op>, RegionKey)>; 2],
 }
 
 pub struct Listing {
@@ -23,7 +25,7 @@ pub struct Listing {
     /// By stack.
     listed: Vec<Listed>,
     /// The open chunk, and the places that it lists.
-    places: (u32, FxHashSet<(u32, Op, RegionKey)>),
+    places: (u32, FxHashSet<(u32, Discriminant<Op>, RegionKey)>),
 }
 
 impl Listing {
@@ -35,8 +37,9 @@ impl Listing {
     /// To be called just before `writer` is given the event.
     #[inline(always)]
     pub fn note(&mut self, event: &Event, writer: &mut RankWriter) {
-        let place = Some((writer.chunks(), event.op, event.region));
-        let is_known = |listed: &Listed| listed.last[usize::from(event.op != Op::Compute)] == place;
+        let place = Some((writer.chunks(), discriminant(&event.op), event.region));
+        let is_known =
+            |listed: &Listed| listed.last[usize::from(!matches!(event.op, Op::Compute))] == place;
         let is_long = event.end - event.start >= CallPath::LONG;
         let is_plain = !is_long && self.listed.get(self.stack as usize).is_some_and(is_known);
         if !is_plain {
@@ -55,11 +58,11 @@ impl Listing {
         let (stack, chunk, open) = (self.stack, writer.chunks(), writer.open_events());
         self.listed.resize(self.listed.len().max(stack as usize + 1), Listed::default());
         self.listed[stack as usize].last[usize::from(op != Op::Compute)] =
-            Some((chunk, op, region));
+            Some((chunk, discriminant(&op), region));
         if std::mem::replace(&mut self.places.0, chunk) != chunk {
             self.places.1.clear();
         }
-        let is_listed = self.places.1.insert((stack, op, region)) || is_long;
+        let is_listed = self.places.1.insert((stack, discriminant(&op), region)) || is_long;
         if is_long && op == Op::Compute {
             self.list_last(writer);
         }

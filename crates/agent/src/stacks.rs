@@ -17,8 +17,6 @@ const MOST_SAMPLED: usize = 1 << 14;
 const MOST_NAME_BYTES: usize = 400;
 /// How long a rank's events wait for their stacks, in all. Later ones go without until those are known.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// Debug information is let go of after so long without a new stack.
-const KEEP_LINES: Duration = Duration::from_secs(20);
 
 /// The files and functions of libraries that make MPI calls for the program, and of its step marks.
 const LIBRARIES: [&str; 19] = [
@@ -129,14 +127,8 @@ fn resolve(lines: &mut Lines, raw: Vec<RawFrame>) -> Vec<CallSite> {
 }
 
 fn keep_resolving(asked: &Receiver<Vec<RawFrame>>, answer: &Sender<Vec<CallSite>>) {
-    while let Ok(first) = asked.recv() {
-        let mut lines = Lines::default();
-        for raw in
-            std::iter::once(first).chain(std::iter::from_fn(|| asked.recv_timeout(KEEP_LINES).ok()))
-        {
-            let _ = answer.send(resolve(&mut lines, raw));
-        }
-    }
+    let mut lines = Lines::default();
+    let _ = asked.iter().try_for_each(|raw| answer.send(resolve(&mut lines, raw)));
 }
 
 /// Stack 0 is the unknown one.

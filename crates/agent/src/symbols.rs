@@ -1,25 +1,43 @@
 //! Turns addresses in a program's files into functions, files and lines.
+//!
+//! An agent's memory counts as its job's. So files are mapped, which a host's agents share, and debug
+//! information is parsed for one source file at a time.
+#![allow(unsafe_code, reason = "mapped files")]
 
+use std::borrow::Cow;
+use std::collections::VecDeque;
 use std::fs::File;
+use std::ops::Range;
 use std::path::Path;
 
-use addr2line::Loader;
+use addr2line::Context;
+use addr2line::gimli::{self, Dwarf, EndianSlice, LittleEndian, Section};
 use object::read::elf::ElfFile64;
-use object::{Endianness, Object, ObjectSection, ObjectSymbol, ReadCache, SymbolKind};
+use object::{Endianness, Object, ObjectSection, ObjectSymbol, SymbolKind};
 use ripplecast_trace::CallSite;
 use rustc_hash::FxHashMap;
 
-/// Debug information is mapped, and so shared by a host's agents, unless each has to unpack it.
-const MOST_UNPACKED_BYTES: u64 = 32 << 20;
+/// Each agent would have to unpack a compressed section for itself.
+const MOST_UNPACKED_BYTES: u64 = 4 << 20;
+const PARSED_UNITS: usize = 4;
+
+type Elf = ElfFile64<'static, Endianness>;
+type Reader = EndianSlice<'static, LittleEndian>;
+
+/// A file that the rank has loaded. It stays mapped until the agent ends.
+pub fn map(path: &str) -> Option<&'static [u8]> {
+    // SAFETY: the rank runs this file's code, so changing it in place would break the job too.
+    let mapping = unsafe { memmap2::Mmap::map(&File::open(path).ok()?) }.ok()?;
+    Some(Box::leak(Box::new(mapping)))
+}
 
 /// The symbol tables of the files that have been asked about.
 #[derive(Default)]
-pub struct Symbols(FxHashMap<String, Option<ReadCache<File>>>);
+pub struct Symbols(FxHashMap<String, Option<Elf>>);
 
 impl Symbols {
-    fn elf(&mut self, path: &str) -> Option<ElfFile64<'_, Endianness, &ReadCache<File>>> {
-        let open = || File::open(path).ok().map(ReadCache::new);
-        ElfFile64::parse(self.0.entry(path.to_owned()).or_insert_with(open).as_ref()?).ok()
+    fn elf(&mut self, path: &str) -> Option<&Elf> {
+        self.0.entry(path.to_owned()).or_insert_with(|| Elf::parse(map(path)?).ok()).as_ref()
     }
 
     /// The function that a call returns to at `address`, or else the file and that address.
@@ -36,52 +54,107 @@ impl Symbols {
         let file_name = Path::new(path).file_name().unwrap_or_default().to_string_lossy();
         named.unwrap_or_else(|| format!("{file_name}+{address:#x}"))
     }
+}
 
-    fn unpacked_bytes(&mut self, path: &str) -> Option<u64> {
-        let elf = self.elf(path)?;
-        let ranges = elf.sections().filter_map(|section| section.compressed_file_range().ok());
-        Some(
-            ranges
-                .filter(|it| it.compressed_size != it.uncompressed_size)
-                .map(|it| it.uncompressed_size)
-                .sum(),
-        )
+/// One source file's debug information.
+#[derive(Clone, PartialEq)]
+struct Unit {
+    bytes: Range<usize>,
+    /// False if it names its functions through other units, as after link-time optimisation.
+    stands_alone: bool,
+}
+
+struct DebugInfo {
+    elf_sections: gimli::DwarfSections<&'static [u8]>,
+    /// With the addresses of their code.
+    units: Vec<(Range<u64>, Unit)>,
+    parsed: VecDeque<(Unit, Context<Reader>)>,
+}
+
+impl DebugInfo {
+    fn of(elf: &Elf) -> Option<Self> {
+        let section = |id: gimli::SectionId| {
+            let Some(section) = elf.section_by_name(id.name()) else { return Some(&[][..]) };
+            let sizes = section.compressed_file_range().ok()?;
+            (sizes.uncompressed_size <= sizes.compressed_size.max(MOST_UNPACKED_BYTES))
+                .then_some(())?;
+            Some(match section.uncompressed_data().ok()? {
+                Cow::Borrowed(bytes) => bytes,
+                Cow::Owned(bytes) => &*bytes.leak(),
+            })
+        };
+        let elf_sections = gimli::DwarfSections::load(|id| section(id).ok_or(())).ok()?;
+        let mut info = Self { elf_sections, units: Vec::new(), parsed: VecDeque::new() };
+        let dwarf = info.dwarf();
+        let mut headers = dwarf.units();
+        while let Ok(Some(header)) = headers.next() {
+            let (start, unit) =
+                (header.offset().as_debug_info_offset()?.0, dwarf.unit(header).ok()?);
+            let kinds = (1..).map_while(|code| unit.abbreviations.get(code));
+            let stands_alone =
+                kinds.flat_map(|it| it.attributes()).all(|it| it.form() != gimli::DW_FORM_ref_addr);
+            let own = Unit { bytes: start..start + header.length_including_self(), stands_alone };
+            let mut ranges = dwarf.unit_ranges(&unit).ok()?;
+            while let Ok(Some(range)) = ranges.next() {
+                // The linker leaves code that it has dropped at address 0.
+                info.units.extend((range.begin > 0).then(|| (range.begin..range.end, own.clone())));
+            }
+        }
+        Some(info)
+    }
+
+    fn dwarf(&self) -> Dwarf<Reader> {
+        self.elf_sections.borrow(|&bytes| EndianSlice::new(bytes, LittleEndian))
+    }
+
+    /// Innermost first. A function that it does not know has no name.
+    fn frames(&mut self, address: u64) -> Option<Vec<CallSite>> {
+        let (_, unit) = self.units.iter().find(|(code, _)| code.contains(&address))?;
+        if !self.parsed.iter().any(|it| it.0 == *unit) {
+            let mut dwarf = self.dwarf();
+            dwarf.debug_info = dwarf.debug_info.reader().range(unit.bytes.clone()).into();
+            self.parsed.truncate(PARSED_UNITS - 1);
+            self.parsed.push_front((unit.clone(), Context::from_dwarf(dwarf).ok()?));
+        }
+        let (_, context) = self.parsed.iter().find(|it| it.0 == *unit)?;
+        let site = |function: Option<String>, location: Option<addr2line::Location>| {
+            let (file, line) = location.and_then(|it| Some((it.file?.to_owned(), it.line))).unzip();
+            CallSite { function: function.unwrap_or_default(), file, line: line.flatten() }
+        };
+        if !unit.stands_alone {
+            return Some(vec![site(None, context.find_location(address).ok()?)]);
+        }
+        let (mut found, mut frames) =
+            (context.find_frames(address).skip_all_loads().ok()?, Vec::new());
+        while let Some(frame) = found.next().ok()? {
+            let function = frame.function.and_then(|name| Some(plain(&name.raw_name().ok()?)));
+            frames.push(site(function, frame.location));
+        }
+        Some(frames).filter(|frames| !frames.is_empty())
     }
 }
 
-/// The same with their debug information.
+/// The debug information of the files that have been asked about.
 #[derive(Default)]
 pub struct Lines {
     symbols: Symbols,
-    files: FxHashMap<String, Option<Loader>>,
+    files: FxHashMap<String, Option<DebugInfo>>,
 }
 
 impl Lines {
     /// The call that returns to `address`, and then the calls that were inlined around it.
     pub fn frames(&mut self, path: &str, address: u64) -> Vec<CallSite> {
         let Self { symbols, files } = self;
-        let file = files.entry(path.to_owned()).or_insert_with(|| {
-            symbols.unpacked_bytes(path).filter(|&bytes| bytes <= MOST_UNPACKED_BYTES)?;
-            Loader::new(path).ok()
-        });
-        let mut found =
-            file.as_ref().and_then(|file| file.find_frames(address.wrapping_sub(1)).ok());
-        let mut frames = Vec::new();
-        while let Some(frame) = found.as_mut().and_then(|found| found.next().ok()?) {
-            let function = frame.function.and_then(|name| Some(plain(&name.raw_name().ok()?)));
-            let (source, line) = frame.location.map_or((None, None), |it| (it.file, it.line));
-            frames.push(CallSite {
-                function: function.unwrap_or_else(|| symbols.function(path, address)),
-                file: Some(source.unwrap_or(path).into()),
-                line: line.filter(|_| source.is_some()),
-            });
-        }
-        if frames.is_empty() {
-            frames.push(CallSite {
-                function: symbols.function(path, address),
-                file: Some(path.into()),
-                line: None,
-            });
+        let info =
+            files.entry(path.to_owned()).or_insert_with(|| DebugInfo::of(symbols.elf(path)?));
+        let frames = info.as_mut().and_then(|info| info.frames(address.wrapping_sub(1)));
+        let mut frames =
+            frames.unwrap_or(vec![CallSite { function: String::new(), file: None, line: None }]);
+        for site in &mut frames {
+            site.file.get_or_insert_with(|| path.into());
+            if site.function.is_empty() {
+                site.function = symbols.function(path, address);
+            }
         }
         frames
     }

@@ -30,13 +30,14 @@ fn location(report: &RankReport) -> String {
         Doing::Polling => format!("polling with {call}"),
         Doing::InCall | Doing::Finalized => format!("in {call}"),
     };
-    if !report.caller.is_empty() && report.caller != report.call {
+    let (site, is_outside) = (report.call_path.first(), report.doing == Doing::OutsideMpi);
+    if let Some(site) = site.filter(|_| !is_outside) {
+        text += &format!(" from {site}");
+    } else if !report.caller.is_empty() && report.caller != report.call {
         text += &format!(" from {}", report.caller);
     }
-    if let Some(site) =
-        report.call_path.first().filter(|it| it.line.is_some() || it.function != report.caller)
-    {
-        text += &format!(", at {site}");
+    if let Some(site) = site.filter(|_| is_outside) {
+        text += &format!(", mostly in {site}");
     }
     if !report.region.is_empty() {
         text += &format!(", in region {}", report.region);

@@ -71,8 +71,10 @@ impl ChunkBody {
         if let Some(own) = self.listed_path(index) {
             return vec![own];
         }
-        let place =
-            |at: usize| (at < self.len()).then(|| (self.event(at).op, self.event(at).region));
+        let place = |at: usize| {
+            (at < self.len())
+                .then(|| (std::mem::discriminant(&self.event(at).op), self.event(at).region))
+        };
         let mut all = Vec::new();
         for (at, path) in &self.notes.paths {
             if place(*at as usize) == place(index) && !all.contains(&path) {

@@ -1,8 +1,8 @@
 //! Walks another process's stack by the call frame information in its files.
-#![allow(unsafe_code, reason = "mapped files")]
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::ops::{Deref, Range};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
@@ -31,7 +31,7 @@ pub struct Frame {
 struct Module {
     range: Range<u64>,
     path: Arc<str>,
-    bytes: Box<dyn Deref<Target = [u8]>>,
+    bytes: &'static [u8],
     /// What the process's addresses lie above the file's.
     bias: u64,
     /// The address and the bytes of `.eh_frame_hdr` and `.eh_frame`.
@@ -48,6 +48,7 @@ struct Registers {
 pub struct Unwinder {
     process: u32,
     modules: Vec<Module>,
+    unreadable_pages: BTreeSet<u64>,
 }
 
 /// The addresses, the offset and the file of the first mapping that `is_it`.
@@ -72,17 +73,16 @@ impl Module {
     fn at(process: u32, address: u64) -> Option<Self> {
         let (range, offset, path) =
             mapping(&process.to_string(), |range, _| range.contains(&address))?;
-        let bytes: Box<dyn Deref<Target = [u8]>> = if path == VDSO {
+        let bytes = if path == VDSO {
             // Every process has the same one.
             let (own, ..) = mapping("self", |_, path| path == VDSO)?;
             let mut bytes = vec![0; (own.end - own.start) as usize];
             File::open("/proc/self/mem").ok()?.read_exact_at(&mut bytes, own.start).ok()?;
-            Box::new(bytes)
+            &*bytes.leak()
         } else {
-            // SAFETY: the rank runs this file's code, so changing it in place would break the job too.
-            Box::new(unsafe { memmap2::Mmap::map(&File::open(&path).ok()?) }.ok()?)
+            crate::symbols::map(&path)?
         };
-        let elf = ElfFile64::<Endianness>::parse(&bytes[..]).ok()?;
+        let elf = ElfFile64::<Endianness>::parse(bytes).ok()?;
         let in_file = address - range.start + offset;
         let own_address = elf.segments().find_map(|segment| {
             let (start, length) = segment.file_range();
@@ -163,12 +163,18 @@ impl Module {
 
 impl Unwinder {
     pub fn new(process: u32) -> Self {
-        Self { process, modules: Vec::new() }
+        Self { process, modules: Vec::new(), unreadable_pages: BTreeSet::new() }
     }
 
     fn module(&mut self, address: u64) -> Option<&Module> {
         if !self.modules.iter().any(|module| module.range.contains(&address)) {
-            self.modules.push(Module::at(self.process, address)?);
+            if self.unreadable_pages.contains(&(address >> 12)) {
+                return None;
+            }
+            match Module::at(self.process, address) {
+                Some(module) => self.modules.push(module),
+                None => _ = self.unreadable_pages.insert(address >> 12),
+            }
         }
         self.modules.iter().find(|module| module.range.contains(&address))
     }
