@@ -36,3 +36,20 @@ the best of 200 rounds of `Irecv`, `Isend`, `Waitall` and `Allreduce` on one ran
 The agent took 167 to 210 ns of processor time for each of those calls, built without link-time optimisation, and 0.4.0's release 93 to 114 (four alternating runs of 8 million calls).
 Leaving out the counts for reports gave 144 to 162 for 176 to 198, so they cost about 37 ns. A small cache in front of the table of longest stays took back about 12.
 The rest came with the shared timeline or the build's settings, which were not measured apart.
+
+### Rank and agent on one core
+
+The aim was a third of 0.4.0's cost, and it is missed: this release costs about half as much again. The figures are the time added to a call of `Irecv`, `Isend` and
+`Waitall` under Open MPI, in the best window of 450,000 calls in 5 to 20 alternating runs. The machine was overloaded, and the worst runs took twice as long.
+
+| Build | Added, ns a call |
+|---|---|
+| 0.4.0 | 135 |
+| With reports, the shared timeline and call paths | 242 |
+| The same, with requests counted in place and the path to the chunk inlined | 214 |
+| The same, with the timeline's usual case in registers and a thread's own cache of sites | 207 |
+
+The hottest instructions were wide loads of structures that had just been stored field by field, so the guess was that those stalls were most of the cost. Removing them gave only 14%.
+The profile is now flat: about 50 ns in the library and 160 in the agent, which follows each request three times, by handle, in the timeline and for reports.
+A third needs another design, which has not been built: recognise that a run of records repeats the last turn of a loop, and append only its times.
+The solver and EZTrace were not measured, for want of an idle machine.

@@ -28,3 +28,9 @@ Python's frames need the interpreter's lock. Taking it before the call could dea
 A signal ends a `usleep` early, and `ptrace` stops the thread and keeps debuggers out. Neither is used. A blocked thread's place is in `/proc`. For a running one, a software
 timer of `perf_event_open` is fired once for each sample, and only in blocks that have lasted 40 ms. The agent unwinds the copy, and keeps the frames on which most of the time agrees.
 `/proc` does not give `rbp`, so a blocked stack is cut short at a frame that needs it unless a callee has saved it.
+
+## Memory
+
+`addr2line`'s loader parses every unit's headers at once. For a C++ program of 1,200 files and 112 MB, each agent then held 90 MB: 11 GB on a node of 128 ranks, all of it
+charged to the job. Now the agent notes only each unit's addresses, and gives `addr2line` the one unit that it needs. An agent holds 11 MB in all, and has used 0.1 s.
+A unit that refers to others, as after link-time optimisation, cannot be read alone, so it gives lines and the symbol table gives functions.

@@ -49,3 +49,6 @@ On a development build, on a shared machine with two to five times as many runna
 - `ocean`, 1,024 ranks, two stalls of 20 s on one rank: the first was a pause after 13 s and stuck after 18 s. The second was a usual pause throughout.
 - LAMMPS on 3 ranks with no marks, a minimisation and then dynamics: new answers were 1 to 8 s old. Around the change of phase, successive snapshots found 1,088, 11, 15 and 2,998 steps.
   Printing the whole table whenever a finding came or went flooded the terminal, so now only a fault that is new for five minutes does.
+- `benches/watching.py --jobs 200 --ranks 1500 --threads 2`: four servers, one killed after 60 s, jobs of 8 to 255 ranks and under three minutes, each snapshot built from the start. In one run,
+  the slow rank was named after 33 s (95%: 43, worst 45), and the hang after 14 s (18, 20). New answers were 17 s old (27, 32), which misses the aim of 20. No look named another rank.
+  A first run slowed a random rank by 5% of a step, and gave 42 s (114, 116). But most of `ocean`'s ranks have up to 17 ms to spare, so those faults cost as little as 1.4%.
