@@ -189,7 +189,7 @@ impl Stacks {
 }
 
 #[test]
-fn a_path_runs_from_outside_libraries_to_the_programs_start() {
+fn a_path_starts_outside_libraries_and_has_no_frame_of_a_runtime() {
     let native = |file: &str| RawFrame::Native { file: format!("/nowhere/{file}"), address: 16 };
     let linked_in = RawFrame::parse("7\tH5Dwrite\tH5D.c").unwrap();
     let raw = vec![
@@ -200,5 +200,5 @@ fn a_path_runs_from_outside_libraries_to_the_programs_start() {
         native("ocean"),
     ];
     let path = resolve(&mut Lines::default(), raw);
-    assert_eq!(Vec::from_iter(path.iter().map(|site| &site.function)), ["ocean+0x10"]);
+    assert_eq!(Vec::from_iter(path.iter().map(|site| &site.function)), ["ocean+0x10"; 2]);
 }
