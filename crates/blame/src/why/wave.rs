@@ -5,6 +5,8 @@
 
 use std::cmp::Reverse;
 
+use itertools::Itertools;
+use rayon::prelude::*;
 use ripplecast_sim::{Alone, Model, Passage, SimError};
 use ripplecast_tile::{Phase, ShardId, WindowId};
 use ripplecast_trace::{Nanos, RankId};
@@ -15,6 +17,7 @@ use super::target::Target;
 use super::trial::Trial;
 use super::words;
 use crate::answer::Reach;
+use crate::mended::runs;
 use crate::path::Piece;
 use crate::view::{Call, View};
 use crate::{Removal, Result, Run};
@@ -58,8 +61,9 @@ pub(super) struct Wave<'a> {
     latest_ns: Vec<i64>,
     /// The first of each rank.
     hits: Vec<Hit>,
-    /// By shard, whether it is compared event by event.
-    is_changed: Vec<bool>,
+    /// By shard, whether the removal shortens its work, and whether it has noise.
+    is_mended: Vec<bool>,
+    is_noisy: Vec<bool>,
     stalled: usize,
     victim: Option<(Rating, Hit)>,
     /// The last of the group's phases in which any rank was late, and the slowest rank's.
@@ -80,7 +84,8 @@ impl<'a> Wave<'a> {
             least_ns: (origin.excess_ns / 10).min(origin.gain_ns / 2).max(1),
             latest_ns: vec![0; summary.plan.ranks() as usize],
             hits: Vec::new(),
-            is_changed: changed_shards(run, origin)?,
+            is_mended: mended_shards(run, origin)?,
+            is_noisy: noisy_shards(run),
             stalled: 1 + origin.companions.len(),
             victim: None,
             late_phase: own_phase,
@@ -95,7 +100,9 @@ impl<'a> Wave<'a> {
             None => summary.windows_of(&(target.phase..=target.phase)).end - 1,
         };
         let (mut trial, mut events) = (Trial::new(run, origin)?, 0);
-        let mut tiles = [(); 2].map(|()| Alone::new(&summary.plan));
+        let pair = |_| [(); 2].map(|()| Alone::new(&summary.plan));
+        let together = (2 * rayon::current_num_threads()).min(summary.plan.shards.len());
+        let mut tiles = Vec::from_iter((0..together).map(pair));
         for (window, planned) in (0..).zip(&summary.plan.windows).skip(trial.first.index()) {
             // A chain needs the wait that was asked about, or else any victim.
             let needed = window <= last && (target.wait.is_some() || wave.victim.is_none());
@@ -106,6 +113,7 @@ impl<'a> Wave<'a> {
             wave.compare(
                 [&*run.view(WindowId(window))?, &*trial.view(WindowId(window))?],
                 &mut tiles,
+                window == trial.first.0,
             )?;
             if window + 1 >= origin.windows.end && (wave.died || planned.cut) {
                 break;
@@ -166,27 +174,42 @@ impl<'a> Wave<'a> {
         self.hits.len() + self.stalled >= self.latest_ns.len()
     }
 
-    fn compare(&mut self, views: [&View; 2], tiles: &mut [Alone; 2]) -> Result<()> {
+    /// Runs as many shards side by side as `pairs` has room for. Both runs start alike if `is_first`.
+    fn compare(
+        &mut self,
+        views: [&View; 2],
+        pairs: &mut [[Alone; 2]],
+        is_first: bool,
+    ) -> Result<()> {
         let (summary, mut slowest) = (&*self.run.summary, None);
         let (count, group) = (summary.plan.shards.len(), summary.group().phases());
-        let is_kept = self.is_changed.iter().filter(|&&own| own).count() <= KEPT_SHARDS;
-        let together = 2 * rayon::current_num_threads();
+        let (ends_at_cut, mut expanded) = (summary.ends_at_cut(views[0].window().0), 0);
         self.died = true;
-        for first in (0..count).step_by(together) {
+        for first in (0..count).step_by(pairs.len()) {
             self.run.go_on()?;
-            let shards = first..count.min(first + together);
-            let fresh = (!is_kept).then(|| views.map(View::afresh));
-            let in_detail = fresh.as_ref().map_or(views, |own| own.each_ref());
-            for view in
-                in_detail.iter().filter(|_| self.is_changed[shards.clone()].iter().all(|&own| own))
-            {
-                view.detail.expand(shards.start as u32..shards.end as u32)?;
-            }
-            for shard in shards.map(|at| ShardId(at as u32)) {
+            let shards = first..count.min(first + pairs.len());
+            let pass = |(at, tiles): (usize, &mut [Alone; 2])| {
                 for (view, tile) in views.iter().zip(&mut *tiles) {
-                    view.detail.pass(shard, tile)?;
+                    view.detail.pass(ShardId(at as u32), tile)?;
                 }
-                let ([with, without], least_ns) = (&*tiles, self.least_ns);
+                Ok(self.is_mended[at]
+                    || self.is_noisy[at] && !(is_first && is_untouched(tiles, ends_at_cut)))
+            };
+            let by_events: Vec<bool> =
+                shards.clone().into_par_iter().zip(&mut *pairs).map(pass).collect::<Result<_>>()?;
+            let wanted = Vec::from_iter(
+                shards.clone().filter(|at| by_events[at - first]).map(|at| at as u32),
+            );
+            expanded += wanted.len();
+            let fresh =
+                (expanded > KEPT_SHARDS && !wanted.is_empty()).then(|| views.map(View::afresh));
+            let in_detail = fresh.as_ref().map_or(views, |own| own.each_ref());
+            let reads = Vec::from_iter(runs(wanted).into_iter().cartesian_product(in_detail));
+            reads.into_par_iter().try_for_each(|(shards, view)| {
+                view.detail.expand(*shards.start()..shards.end() + 1)
+            })?;
+            for (shard, tiles) in shards.map(|at| ShardId(at as u32)).zip(&*pairs) {
+                let ([with, without], least_ns) = (tiles, self.least_ns);
                 // A message that is still on its way keeps the delay alive.
                 self.died &=
                     with.carry().zip(without.carry()).all(|(a, b)| (a.time - b.time).0 < least_ns);
@@ -206,7 +229,7 @@ impl<'a> Wave<'a> {
                 // Only single events tell in which phase a rank is late between two waits.
                 let is_further =
                     |own: &Passage| own.phase > self.late_phase && group.contains(&own.phase);
-                let is_plain = !self.is_changed[shard.index()]
+                let is_plain = !by_events[shard.index() - first]
                     && latest <= Some(self.late_phase)
                     && !lateness(tiles).any(|(own, start_late_ns, late_ns)| {
                         is_further(own) && start_late_ns.max(late_ns) >= least_ns
@@ -346,14 +369,28 @@ fn lateness([with, without]: &[Alone; 2]) -> impl Iterator<Item = (&Passage, i64
     pairs.map(move |(a, b)| (a, by_ns + a.start_ns - b.start_ns, by_ns + a.ready_ns - b.ready_ns))
 }
 
-/// By shard, whether its ranks can become more or less late outside their waits.
-fn changed_shards(run: &Run, origin: &Finding) -> Result<Vec<bool>> {
-    let (plan, has_noise) = (&run.summary.plan, !run.replayer.scenario().jitter.is_empty());
-    let mends =
-        Model::new(plan.clone(), &Removal::scenario(&origin.removal)).map_err(SimError::from)?;
-    let noisy = run.replayer.model().selected_shards().filter(|_| has_noise);
+/// Whether the delay reaches a tile only by the cut that ends it, if at all. Its noise then falls alike
+/// in both runs. A cut within the window is joined to its call, whose passage is not `is_cut`.
+fn is_untouched([with, without]: &[Alone; 2], ends_at_cut: bool) -> bool {
+    with.passages().iter().zip(without.passages()).all(|(a, b)| {
+        a.start_ns == b.start_ns && (a.ready_ns == b.ready_ns || ends_at_cut && a.is_cut)
+    })
+}
+
+fn marked(run: &Run, shards: impl Iterator<Item = ShardId>) -> Vec<bool> {
+    let mut all = vec![false; run.summary.plan.shards.len()];
+    shards.for_each(|shard| all[shard.index()] = true);
+    all
+}
+
+fn mended_shards(run: &Run, origin: &Finding) -> Result<Vec<bool>> {
+    let scenario = Removal::scenario(&origin.removal);
+    let mends = Model::new(run.summary.plan.clone(), &scenario).map_err(SimError::from)?;
     let held = origin.held.iter().map(|own| run.summary.place_of(own.rank()).0);
-    let mut all = vec![false; plan.shards.len()];
-    mends.selected_shards().chain(noisy).chain(held).for_each(|shard| all[shard.index()] = true);
-    Ok(all)
+    Ok(marked(run, mends.selected_shards().chain(held)))
+}
+
+fn noisy_shards(run: &Run) -> Vec<bool> {
+    let has_noise = !run.replayer.scenario().jitter.is_empty();
+    marked(run, run.replayer.model().selected_shards().filter(|_| has_noise))
 }

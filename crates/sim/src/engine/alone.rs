@@ -33,7 +33,7 @@ pub struct Passage {
     pub ready_ns: i64,
     /// The slot that set that time, unless its own start did.
     pub(super) binding: u32,
-    pub(super) is_cut: bool,
+    pub is_cut: bool,
 }
 
 /// Runs tiles one after another, and shows the last.
