@@ -53,12 +53,19 @@ enum Part {
 
 type Kept = Arc<dyn Any + Send + Sync>;
 
+/// Many what-ifs share their recording's table, and so one decoded copy of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum TableOf {
+    Trace((u64, usize)),
+    Run(u64),
+}
+
 /// Recently used windows and tiles, of any number of runs.
 pub struct Cache {
     /// By run and window. Views and sheets share their room, since a question needs mostly one kind.
     parts: Memo<(u64, WindowId, Part), Kept>,
 
-    losses: Memo<u64, LossTable>,
+    losses: Memo<TableOf, LossTable>,
 }
 
 impl Cache {
@@ -70,12 +77,17 @@ impl Cache {
     pub fn retain(&self, keys: &[u64]) {
         self.parts.retain(|(key, ..)| keys.contains(key));
 
-        self.losses.retain(|key| keys.contains(key));
+        self.losses.retain(|of| match of {
+            TableOf::Trace(_) => !keys.is_empty(),
+            TableOf::Run(key) => keys.contains(key),
+        });
     }
 }
 
 /// Where loss tables are kept between questions: the recording's, and the run's own. Calls may block.
 pub trait Tables: Send + Sync {
+    /// The trace's number, and how often its graph was built anew.
+    fn trace_key(&self) -> (u64, usize);
     fn load(&self, of_recording: bool) -> Option<LossTable>;
     fn save(&self, of_recording: bool, table: &LossTable);
 }
@@ -241,9 +253,11 @@ impl Run {
 
     /// The run's loss table. Every question reads it, so no two answers name different ranks for one loss.
     pub fn losses(&self) -> Result<Arc<LossTable>> {
-        self.cache.losses.get(&self.key, || {
-            let (tables, of_recording) =
-                (self.tables.as_ref(), self.replayer.model().has_recorded_table());
+        let (tables, of_recording) =
+            (self.tables.as_ref(), self.replayer.model().has_recorded_table());
+        let trace =
+            tables.filter(|_| of_recording).map(|tables| TableOf::Trace(tables.trace_key()));
+        self.cache.losses.get(&trace.unwrap_or(TableOf::Run(self.key)), || {
             let table = match tables.and_then(|tables| tables.load(of_recording)) {
                 Some(table) => table,
                 None => {
@@ -255,6 +269,14 @@ impl Run {
             let bytes = table.bytes();
             Ok((table, bytes))
         })
+    }
+
+    /// The recording's table, if it has been made. It never waits for one that is being made, whose
+    /// shares may be what asks.
+    pub fn recorded_table(&self) -> Option<Arc<LossTable>> {
+        let tables = self.tables.as_ref()?;
+        let known = self.cache.losses.peek(&TableOf::Trace(tables.trace_key()));
+        known.or_else(|| tables.load(true).map(Arc::new))
     }
 
     /// By phase: how much shorter it is in a replay without the table's delays and slowdowns.

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, Refusal};
-use ripplecast_blame::{BlameError, Cache, DETAIL_BYTES_PER_EVENT, Memo, Run, Summary, Tables};
+use ripplecast_blame::{BlameError, Cache, DETAIL_BYTES_PER_EVENT, Memo, Run, Summary};
 use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
@@ -271,7 +271,7 @@ impl Opened {
                 let _runtime = self.runtime.enter();
                 if let Some(model) = run.as_ref().map(|run| run.replayer().model())
                     && model.needs_recorded_table()
-                    && let Some(table) = self.load(true)
+                    && let Some(table) = run.as_ref().and_then(Run::recorded_table)
                 {
                     model.take_recorded_table(&table);
                 }

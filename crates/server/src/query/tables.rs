@@ -25,6 +25,10 @@ impl Opened {
 }
 
 impl Tables for Opened {
+    fn trace_key(&self) -> (u64, usize) {
+        (self.trace.id.0, self.trace.former.len())
+    }
+
     fn load(&self, of_recording: bool) -> Option<LossTable> {
         stopping::wait(&self.runtime, self.keepers(of_recording).load())
     }
