@@ -89,7 +89,7 @@ pub trait Tables: Send + Sync {
     /// The trace's number, and how often its graph was built anew.
     fn trace_key(&self) -> (u64, usize);
     fn load(&self, of_recording: bool) -> Option<LossTable>;
-    fn save(&self, of_recording: bool, table: &LossTable);
+    fn save(&self, of_recording: bool, table: Arc<LossTable>);
 }
 
 /// Its methods block, and simulate on rayon's current pool.
@@ -253,22 +253,27 @@ impl Run {
 
     /// The run's loss table. Every question reads it, so no two answers name different ranks for one loss.
     pub fn losses(&self) -> Result<Arc<LossTable>> {
-        let (tables, of_recording) =
-            (self.tables.as_ref(), self.replayer.model().has_recorded_table());
-        let trace =
+        self.table(self.replayer.model().has_recorded_table(), || self.make_losses())
+    }
+
+    /// Its own table or the recording's, which is made only if nobody has it.
+    pub(crate) fn table(
+        &self,
+        of_recording: bool,
+        make: impl FnOnce() -> Result<LossTable>,
+    ) -> Result<Arc<LossTable>> {
+        let (tables, mut is_new) = (self.tables.as_ref(), false);
+        let shared =
             tables.filter(|_| of_recording).map(|tables| TableOf::Trace(tables.trace_key()));
-        self.cache.losses.get(&trace.unwrap_or(TableOf::Run(self.key)), || {
-            let table = match tables.and_then(|tables| tables.load(of_recording)) {
-                Some(table) => table,
-                None => {
-                    let table = self.make_losses()?;
-                    tables.inspect(|tables| tables.save(of_recording, &table));
-                    table
-                }
-            };
+        let table = self.cache.losses.get(&shared.unwrap_or(TableOf::Run(self.key)), || {
+            let stored = tables.and_then(|tables| tables.load(of_recording));
+            is_new = stored.is_none();
+            let table = stored.map_or_else(make, Ok)?;
             let bytes = table.bytes();
-            Ok((table, bytes))
-        })
+            Ok::<_, BlameError>((table, bytes))
+        })?;
+        tables.filter(|_| is_new).inspect(|tables| tables.save(of_recording, table.clone()));
+        Ok(table)
     }
 
     /// The recording's table, if it has been made. It never waits for one that is being made, whose

@@ -212,12 +212,18 @@ impl Run {
         Ok(outcome)
     }
 
-    /// Reads the whole run for its loss table.
+    /// Reads the run for its loss table, or only what it changes in the recording's.
     pub fn make_losses(&self) -> Result<LossTable> {
-        LossTable::make(&self.summary.plan, |pass, parts| {
-            let windows = parts.iter().map(|part| part.windows.clone()).collect();
+        let plan = &*self.summary.plan;
+        let read = &|pass: &Pass, parts: Vec<loss::Part>| {
+            let windows = parts.iter().map(|part| part.home.clone()).collect();
             Ok(self.gather(Job::Losses(pass.clone(), parts), windows)?.losses)
-        })
+        };
+        let Some(columns) = self.replayer.model().changed_calls() else {
+            return LossTable::make(plan, read);
+        };
+        let recorded = self.table(true, || LossTable::of_recording(plan, read))?;
+        recorded.with_calls(plan, columns, read)
     }
 
     /// Lets `take` read the run's work, until the question is abandoned.
@@ -240,6 +246,11 @@ impl Run {
             all.merge(later);
             Ok(all)
         };
+        if pass.has_wide_parts(parts) {
+            return parts
+                .chunks(1)
+                .try_fold(loss::Reading::default(), |all, part| merge(all, read(part)?));
+        }
         let each = parts.par_chunk_by(|left, right| left.windows == right.windows).map(read);
         each.try_reduce(loss::Reading::default, merge)
     }

@@ -27,7 +27,18 @@ impl Rule {
 }
 
 impl Rules {
-    /// A tile's recorded program, with those trims.
+    /// A tile's recorded program, with those trims and then the cuts.
+    pub(crate) fn shorten(
+        &self,
+        plan: &GraphPlan,
+        tile: (WindowId, ShardId),
+        program: Program,
+    ) -> Program {
+        let cuts = self.cuts().filter(|cuts| cuts.reach(plan, tile));
+        let ranks = &plan.shards[tile.1.index()].ranks;
+        cuts.fold(self.trim(plan, tile, program), |program, cuts| cuts.in_program(ranks, program))
+    }
+
     pub(crate) fn trim(
         &self,
         plan: &GraphPlan,

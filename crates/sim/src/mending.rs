@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use crate::loss::{LossTable, Mend};
+use ripplecast_tile::RegionId;
+
+use crate::loss::{Column, LossTable, Mend, TimeKind};
 use crate::model::{Rule, Rules};
 use crate::scenario::changes::Change;
 use crate::{Costs, Model, ReadTiles, SimError, WorkSource};
@@ -24,6 +26,31 @@ impl Model {
     /// Whether the first variant's loss table is the recording's.
     pub fn has_recorded_table(&self) -> bool {
         self.has_recorded_work(&self.variants[0]) && self.variants[0].cuts.is_empty()
+    }
+
+    /// The columns that some rules change, if those are all of calls.
+    pub(crate) fn calls_changed_by(&self, rules: &Rules) -> Option<Vec<Column>> {
+        let mut columns = BTreeSet::new();
+        for rule in rules.rules.iter().filter(|rule| rule.changes_lengths()) {
+            let kinds = match rule.change {
+                Change::SlowComm { .. } => &[TimeKind::Calls, TimeKind::Transfers][..],
+                Change::SlowIo { .. } => &[TimeKind::Files],
+                _ => return None,
+            };
+            let regions = (0..self.plan().regions.len() as u32).map(RegionId);
+            for region in regions.filter(|&region| rule.selection.has_region(region)) {
+                columns.extend(kinds.iter().map(|&kind| Column { region, kind }));
+            }
+        }
+        let is_all = self.costs() == Costs::Anchored
+            && rules.cuts.is_empty()
+            && !rules.changes_network(self.plan());
+        (is_all && !columns.is_empty()).then(|| columns.into_iter().collect())
+    }
+
+    /// The same for the first variant. Its table then [follows](LossTable::with_calls) from the recording's.
+    pub fn changed_calls(&self) -> Option<Vec<Column>> {
+        self.calls_changed_by(&self.variants[0])
     }
 
     fn lacking_recorded_table(&self) -> impl Iterator<Item = &Rules> {

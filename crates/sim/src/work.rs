@@ -1,5 +1,6 @@
 //! What each rank does between its waits, read from programs without simulating them.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -10,11 +11,12 @@ use ripplecast_tile::program::{Class, Code, Instruction, LANES, Mask, Preamble, 
 use ripplecast_tile::{
     Action, Decoder, GraphPlan, Part, Phase, Program, ShardId, Tile, WindowId, Wiring, WorkKind,
 };
+use ripplecast_trace::RankId;
 
-use crate::effects::HALF;
+use crate::effects::{Effect, Effects, HALF, ONE};
 use crate::model::Rules;
 use crate::priced::Pricing;
-use crate::vector::{Vector, Vectorised, unpack};
+use crate::vector::{Lanes, Vector, Vectorised, prefetch, unpack};
 use crate::{Costs, InstructionSet, Model, Read, Replayer, SimError};
 
 /// Neighbouring work of one class, with no post or wait inside it.
@@ -112,6 +114,7 @@ pub(crate) fn recorded(
         reader.read(
             window,
             &decoder.program(shard, &tile(read, window, shard, Part::Program)?)?,
+            None,
             &mut take,
         )?;
     }
@@ -123,13 +126,7 @@ pub(crate) fn recorded(
 /// a window divides none.
 #[derive(Default)]
 struct Reader {
-    /// By track.
-    held: Vec<Option<Piece>>,
-    /// By bundle: the lanes that hold one, and the phases that they are in.
-    bundles: Vec<(Mask, [Phase; LANES])>,
-    /// By bundle: the lanes that have had edges since their last work, and the dearest of those. Empty if
-    /// they are not wanted.
-    transfers: Vec<(Mask, [i64; LANES])>,
+    bundles: Vec<Bundle>,
     with_transfers: bool,
     pieces: Pieces,
     /// The last wiring, and its instructions that are some lanes' last work, from the last to the first.
@@ -156,11 +153,116 @@ fn last_work(wiring: &Wiring) -> Vec<(usize, Mask)> {
     found
 }
 
+/// What a [`Reader`] keeps of one bundle.
+#[derive(Clone, Default)]
+struct Bundle {
+    phases: [Phase; LANES],
+    held: Held,
+    /// The lanes that have had edges since their last work, and the dearest of those.
+    has_edges: Mask,
+    dearest_ns: Lanes,
+    /// Under a slow-down: the fractions of a nanosecond that scaling left, and each lane's profile.
+    fractions: Lanes<i32>,
+    profiles: [usize; LANES],
+}
+
+/// Some lanes' last pieces, which the next window may continue.
+#[derive(Clone, Default)]
+struct Held {
+    mask: Mask,
+    /// Those lanes, by class and window.
+    sets: Vec<(Class, WindowId, Mask)>,
+    ns: [i64; LANES],
+    phases: [Phase; LANES],
+}
+
+impl Held {
+    #[inline(always)]
+    fn forget(&mut self, lanes: Mask) {
+        self.mask &= !lanes;
+        self.sets.retain_mut(|set| {
+            set.2 &= !lanes;
+            set.2 != 0
+        });
+    }
+
+    #[inline(always)]
+    fn release(&mut self, bundle: usize, lanes: Mask, take: &mut impl FnMut(Work<'_>)) {
+        for &(class, window, mask) in &self.sets {
+            let (mask, ns, phases) = (mask & lanes, &self.ns, &self.phases);
+            if mask != 0 {
+                take(Work { bundle, mask, class, window, ns, phases, is_transfer: false });
+            }
+        }
+        self.forget(lanes);
+    }
+
+    /// The lanes in which some work continues the piece that is held.
+    #[inline(always)]
+    fn continued(&self, work: Work<'_>) -> Mask {
+        let of_class = self.sets.iter().filter(|set| set.0 == work.class);
+        let in_phase = lanes_where(|lane| self.phases[lane] == work.phases[lane]);
+        of_class.fold(0, |lanes, set| lanes | set.2) & in_phase & work.mask
+    }
+
+    /// Joins work to the pieces that its lanes hold. A piece lies in the window of its longer part.
+    #[inline(always)]
+    fn hold(&mut self, work: Work<'_>) {
+        let stay = self.mask & lanes_where(|lane| work.ns[lane] <= self.ns[lane]);
+        for lane in 0..LANES {
+            let (had, has) = (self.mask >> lane & 1 == 1, work.mask >> lane & 1 == 1);
+            self.ns[lane] =
+                if had { self.ns[lane] } else { 0 } + if has { work.ns[lane] } else { 0 };
+            self.phases[lane] = if has { work.phases[lane] } else { self.phases[lane] };
+        }
+        self.forget(work.mask & !stay);
+        self.sets.push((work.class, work.window, work.mask & !stay));
+        self.mask |= work.mask;
+    }
+}
+
+/// The slow-downs of a tile whose program has the recorded times.
+struct Scaling<'a> {
+    effects: Effects,
+    rules: &'a Rules,
+    ranks: &'a [RankId],
+}
+
+impl Scaling<'_> {
+    /// Takes the lanes that share the first one's effect on a class off `left`, and gives them with it.
+    #[inline(always)]
+    fn next(&self, bundle: &Bundle, class: u32, left: &mut Mask) -> Option<(Mask, Effect)> {
+        let profile = bundle.profiles[lanes_of(*left).next()?];
+        if !self.effects.varies {
+            return Some((std::mem::take(left), self.effects.of(0, class)));
+        }
+        let same = *left & lanes_where(|lane| bundle.profiles[lane] == profile);
+        *left &= !same;
+        Some((same, self.effects.of(profile, class)))
+    }
+
+    #[inline(never)]
+    fn choose_profiles(
+        &mut self,
+        classes: &[Class],
+        (at, bundle): (usize, &mut Bundle),
+        lanes: Mask,
+    ) {
+        for lane in lanes_of(lanes) {
+            if let Some(&rank) = self.ranks.get(at * LANES + lane) {
+                bundle.profiles[lane] =
+                    self.effects.profile(self.rules, rank, bundle.phases[lane], classes);
+            }
+        }
+    }
+}
+
 /// One program on its way through a [`Reader`]. It gives whether its times were whole.
 struct Reading<'a, T> {
     reader: &'a mut Reader,
     window: WindowId,
     program: &'a Program,
+    scaling: Option<Scaling<'a>>,
     take: &'a mut T,
 }
 
@@ -169,65 +271,114 @@ impl<T: FnMut(Work<'_>)> Vectorised for Reading<'_, T> {
 
     #[inline(always)]
     fn run<V: Vector<Word = i64>>(self) -> bool {
-        let Self { reader: Reader { held, bundles, transfers, lasts, .. }, window, program, take } =
-            self;
-        let (wiring, Preamble { link_cost_ns, rest: mut times, .. }) =
+        let Self { reader, window, program, mut scaling, take } = self;
+        let (wiring, Preamble { mut link_cost_ns, rest: mut times, .. }) =
             (&*program.wiring, program.preamble());
+        // A table with room to spare is the fastest to look up.
+        link_cost_ns.resize(link_cost_ns.len() + 2 * LANES, 0);
         let mut edges = EdgeReader { stream: &wiring.edge_stream, lowest: 0 };
-        for first in (0..held.len()).step_by(LANES) {
-            Pack::take(&mut times, LANES.min(held.len() - first) as u32);
+        for (first, bundle) in (0..wiring.tracks).step_by(LANES).zip(&mut reader.bundles) {
+            Pack::take(&mut times, (wiring.tracks - first).min(LANES as u32));
+            bundle.fractions = Lanes::splat(HALF);
         }
-        let (mut lasts, mut bundle) = (&lasts.1[..], 0);
+        let (mut lasts, mut index, mut waiting) = (&reader.lasts.1[..], 0, 0);
         for (at, &Instruction { code, mask, operand, .. }) in wiring.instructions.iter().enumerate()
         {
             if code == Code::Row || code == Code::Join {
-                bundle = if code == Code::Row { operand as usize } else { bundle };
+                index = if code == Code::Row { operand as usize } else { index };
+                prefetch(times, 512, 256);
                 continue;
             }
-            let (holding, phases) = &mut bundles[bundle];
+            let bundle = &mut reader.bundles[index];
             if code != Code::Work {
-                if *holding & mask != 0 && matches!(code, Code::Post | Code::Wait) {
-                    release((held, bundle), *holding & mask, take);
-                    *holding &= !mask;
+                if bundle.held.mask & mask != 0 && matches!(code, Code::Post | Code::Wait) {
+                    V::apart(
+                        #[inline(always)]
+                        || bundle.held.release(index, mask, take),
+                    );
                 }
                 if code == Code::Enter {
-                    let new = unpack::<V>(&mut times, mask).lanes().0;
-                    lanes_of(mask).for_each(|lane| phases[lane] = Phase(new[lane] as u32));
-                } else if code == Code::Edge
-                    && let Some((lanes, dearest_ns)) = transfers.get_mut(bundle)
-                {
-                    let (links, below_ns) =
-                        (edges.take(mask).1, unpack::<V>(&mut times, mask).lanes().0);
-                    for lane in lanes_of(mask) {
-                        let link_ns = link_cost_ns.get(links.of_lane(mask, lane as u32) as usize);
-                        dearest_ns[lane] =
-                            dearest_ns[lane].max(link_ns.map_or(0, |ns| ns - below_ns[lane]));
+                    let new = unpack::<V::Narrow>(&mut times, mask).lanes().0;
+                    for (lane, phase) in bundle.phases.iter_mut().enumerate() {
+                        *phase =
+                            if mask >> lane & 1 == 1 { Phase(new[lane] as u32) } else { *phase };
                     }
-                    *lanes |= mask;
+                    if let Some(scaling) = scaling.as_mut().filter(|it| it.effects.varies) {
+                        scaling.choose_profiles(&wiring.classes, (index, bundle), mask);
+                    }
+                } else if code == Code::Edge && reader.with_transfers {
+                    let links = edges.take(mask).1;
+                    let link_ns = match links.width {
+                        0 => V::splat(link_cost_ns.get(links.base as usize).copied().unwrap_or(0)),
+                        _ => V::look_up_near(
+                            &link_cost_ns,
+                            (links, V::Narrow::unpack(links, mask)),
+                            mask,
+                        ),
+                    };
+                    let mut ns = (link_ns - unpack::<V>(&mut times, mask)).max(V::splat(0));
+                    let mut left = mask;
+                    while let Some(scaling) = &scaling
+                        && let Some((same, effect)) = scaling.next(bundle, waiting, &mut left)
+                    {
+                        let factor = effect.edge[operand as usize % 2];
+                        if factor != ONE {
+                            ns = ns.with(ns.mul_fixed(factor, V::Narrow::splat(HALF)).0, same);
+                        }
+                    }
+                    let known_ns = V::load(&bundle.dearest_ns, Mask::MAX).only(bundle.has_edges);
+                    bundle.dearest_ns = known_ns.max(ns.only(mask)).lanes();
+                    bundle.has_edges |= mask;
                 } else if code != Code::Post {
-                    if code == Code::Cut && !transfers.is_empty() {
+                    if code == Code::Cut && reader.with_transfers {
                         edges.take(mask);
+                    }
+                    if scaling.is_some() {
+                        waiting = operand;
+                        V::Narrow::splat(HALF).store(&mut bundle.fractions, mask);
                     }
                     Pack::take(&mut times, mask.count_ones());
                 }
                 continue;
             }
-            let ns = &unpack::<V>(&mut times, mask).lanes().0;
-            let class = wiring.classes[operand as usize];
+            let (mut ns, mut left) = (unpack::<V>(&mut times, mask), mask);
+            while let Some(scaling) = &scaling
+                && let Some((same, effect)) = scaling.next(bundle, operand, &mut left)
+            {
+                if effect.work != ONE {
+                    let (scaled_ns, rest) =
+                        ns.mul_fixed(effect.work, V::Narrow::load(&bundle.fractions, same));
+                    rest.store(&mut bundle.fractions, same);
+                    ns = ns.with(scaled_ns, same);
+                }
+            }
+            let Bundle { phases, held, has_edges, dearest_ns, .. } = bundle;
+            let (ns, class) = (&ns.lanes().0, wiring.classes[operand as usize]);
             let (mut work, mut last) =
-                (Work { bundle, mask, class, window, ns, phases, is_transfer: false }, 0);
-            if let Some((lanes, ns)) = transfers.get_mut(bundle).filter(|own| own.0 & mask != 0) {
-                take(Work { mask: *lanes & mask, ns, is_transfer: true, ..work });
-                lanes_of(*lanes & mask).for_each(|lane| ns[lane] = 0);
-                *lanes &= !mask;
+                (Work { bundle: index, mask, class, window, ns, phases, is_transfer: false }, 0);
+            if *has_edges & mask != 0 {
+                take(Work {
+                    mask: *has_edges & mask,
+                    ns: &dearest_ns.0,
+                    is_transfer: true,
+                    ..work
+                });
+                *has_edges &= !mask;
             }
             if let Some((&(_, lanes), rest)) = lasts.split_last().filter(|own| own.0.0 == at) {
                 (last, lasts) = (lanes, rest);
             }
-            let rare = (*holding | last) & mask;
-            if rare != 0 {
-                hold(held, Work { mask: rare, ..work }, last, take);
-                (*holding, work.mask) = (*holding & !mask | last, mask & !rare);
+            let rare = Work { mask: (held.mask | last) & mask, ..work };
+            if rare.mask != 0 {
+                V::apart(
+                    #[inline(always)]
+                    || {
+                        held.release(index, rare.mask & !held.continued(rare), take);
+                        held.hold(rare);
+                        held.release(index, rare.mask & !last, take);
+                    },
+                );
+                work.mask &= !rare.mask;
             }
             if work.mask != 0 {
                 take(work);
@@ -237,61 +388,12 @@ impl<T: FnMut(Work<'_>)> Vectorised for Reading<'_, T> {
     }
 }
 
-#[inline(never)]
-fn release(of: (&mut [Option<Piece>], usize), mask: Mask, take: &mut impl FnMut(Work<'_>)) {
-    let pieces = lanes_of(mask).filter_map(|lane| of.0.get_mut(of.1 * LANES + lane)?.take());
-    hand_over(pieces, take);
-}
-
-/// Hands over pieces of different lanes of one bundle, together where they can be.
-#[inline(never)]
-fn hand_over(pieces: impl Iterator<Item = Piece>, take: &mut impl FnMut(Work<'_>)) {
-    let (mut pieces, mut mask) = (pieces.peekable(), 0);
-    let (mut ns, mut phases) = ([0; LANES], [Phase(0); LANES]);
-    while let Some(Piece { track, window, phase, class, ns: own_ns }) = pieces.next() {
-        let (bundle, lane) = (track / LANES, track % LANES);
-        (ns[lane], phases[lane], mask) = (own_ns, phase, mask | 1 << lane);
-        if pieces.peek().is_none_or(|next| (next.class, next.window) != (class, window)) {
-            let mask = std::mem::take(&mut mask);
-            take(Work {
-                bundle,
-                mask,
-                class,
-                window,
-                ns: &ns,
-                phases: &phases,
-                is_transfer: false,
-            });
-        }
-    }
-}
-
-/// Joins work to the held pieces that it continues, and holds that of the `last` lanes in turn.
-#[inline(never)]
-fn hold(held: &mut [Option<Piece>], work: Work<'_>, last: Mask, take: &mut impl FnMut(Work<'_>)) {
-    let mut ended = 0;
-    for new in work.each() {
-        let is_other = |own: Piece| (own.class, own.phase) != (new.class, new.phase);
-        ended |= Mask::from(held.get(new.track).is_some_and(|own| own.is_some_and(is_other)))
-            << (new.track % LANES);
-    }
-    release((held, work.bundle), ended, take);
-    for mut new in work.each() {
-        let Some(place) = held.get_mut(new.track) else { continue };
-        if let Some(own) = *place {
-            new.window = if new.ns > own.ns { new.window } else { own.window };
-            new.ns += own.ns;
-        }
-        *place = Some(new);
-    }
-    release((held, work.bundle), work.mask & !last, take);
-}
-
 impl Reader {
     fn read(
         &mut self,
         window: WindowId,
         program: &Program,
+        scaling: Option<Scaling<'_>>,
         take: &mut impl FnMut(Work<'_>),
     ) -> Result<(), SimError> {
         let wiring = &program.wiring;
@@ -300,19 +402,15 @@ impl Reader {
         {
             self.lasts = (Some(wiring.clone()), last_work(wiring));
         }
-        self.held.resize(wiring.tracks as usize, None);
-        self.bundles.resize(wiring.bundles(), Default::default());
-        if self.with_transfers {
-            self.transfers.resize(wiring.bundles(), Default::default());
-        }
-        let is_whole =
-            InstructionSet::default().run(Reading { reader: self, window, program, take });
+        self.bundles.resize(wiring.bundles(), Bundle::default());
+        let reading = Reading { reader: self, window, program, scaling, take };
+        let is_whole = InstructionSet::default().run(reading);
         is_whole.then_some(()).ok_or(SimError::Inconsistent("a tile's times are damaged"))
     }
 
     fn finish(mut self, mut take: impl FnMut(Work<'_>)) {
-        for (bundle, own) in self.bundles.iter().enumerate() {
-            release((&mut self.held, bundle), own.0, &mut take);
+        for (index, bundle) in self.bundles.iter_mut().enumerate() {
+            bundle.held.release(index, Mask::MAX, &mut take);
         }
     }
 }
@@ -336,6 +434,10 @@ pub(crate) fn in_tile(
     }
 }
 
+thread_local! {
+    static DECODER: Cell<Decoder> = Cell::default();
+}
+
 /// A run's work, before noise.
 #[derive(Clone, Copy)]
 pub struct WorkSource<'a> {
@@ -357,22 +459,32 @@ impl WorkSource<'_> {
         pieces: Pieces,
         mut take: impl FnMut(Work<'_>),
     ) -> Result<(), SimError> {
-        let (Self { model, rules, read }, mut decoder) = (*self, Decoder::default());
+        let (Self { model, rules, read }, plan) = (*self, self.plan());
+        let ranks = &plan.shards[shard.index()].ranks;
         let mut reader = Reader { with_transfers: true, pieces, ..Reader::default() };
+        // Under one shard's name it keeps a single wiring, which the thread's next shard may well repeat.
+        let (mut decoder, any) = (DECODER.take(), ShardId(0));
         for window in windows.map(WindowId) {
-            let program = if model.costs() == Costs::Model
-                || rules.changes_work(model.plan(), window, shard)
-            {
-                let detail = decoder.detail(shard, &tile(read, window, shard, Part::Detail)?)?;
+            let is_changed = rules.changes_work(plan, window, shard);
+            let needs_events = model.costs() == Costs::Model
+                || is_changed
+                    && (rules.changes_an_event(plan, window, shard) || rules.changes_network(plan));
+            let (program, scaling) = if needs_events {
+                let detail = decoder.detail(any, &tile(read, window, shard, Part::Detail)?)?;
                 let fractions = &mut vec![HALF; detail.tile.tracks.len()];
-                detail.retimed(
-                    &Pricing::new(model, rules, (window, shard), &detail.tile, fractions).lengths,
-                )
+                let pricing = Pricing::new(model, rules, (window, shard), &detail.tile, fractions);
+                (detail.retimed(&pricing.lengths), None)
             } else {
-                decoder.program(shard, &tile(read, window, shard, Part::Program)?)?
+                let program = decoder.program(any, &tile(read, window, shard, Part::Program)?)?;
+                let effects =
+                    is_changed.then(|| Effects::new(rules, shard, &program.wiring.classes));
+                let scaling =
+                    effects.filter(|it| it.scales).map(|effects| Scaling { effects, rules, ranks });
+                (rules.shorten(plan, (window, shard), program), scaling)
             };
-            reader.read(window, &program, &mut take)?;
+            reader.read(window, &program, scaling, &mut take)?;
         }
+        DECODER.set(decoder);
         reader.finish(take);
         Ok(())
     }

@@ -33,9 +33,18 @@ impl Tables for Opened {
         stopping::wait(&self.runtime, self.keepers(of_recording).load())
     }
 
-    fn save(&self, of_recording: bool, table: &LossTable) {
-        let encoded = postcard::to_stdvec(table).expect("a table is plain data");
-        stopping::wait(&self.runtime, self.keepers(of_recording).save(encoded.into()));
+    fn save(&self, of_recording: bool, table: Arc<LossTable>) {
+        let keepers = self.keepers(of_recording);
+        let encode = move || postcard::to_stdvec(&*table).expect("a table is plain data");
+        if of_recording {
+            return stopping::wait(&self.runtime, keepers.save(encode().into()));
+        }
+        // A user waits for the question that made a what-if's table.
+        self.server.spawn(async move {
+            if let Ok(encoded) = tokio::task::spawn_blocking(encode).await {
+                keepers.save(encoded.into()).await;
+            }
+        });
     }
 }
 

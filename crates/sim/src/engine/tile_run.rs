@@ -152,12 +152,7 @@ impl TileRun {
         check_fit(setting, &program, &state)?;
         let Setting { model, rules, window, shard, counts_waiting } = setting;
         let program = if fractions.is_none() {
-            let (plan, tile) = (model.plan(), (window, shard));
-            let cuts = rules.cuts().filter(|cuts| cuts.reach(plan, tile));
-            let ranks = &plan.shards[shard.index()].ranks;
-            cuts.fold(rules.trim(plan, tile, program), |program, cuts| {
-                cuts.in_program(ranks, program)
-            })
+            rules.shorten(model.plan(), (window, shard), program)
         } else {
             program
         };

@@ -1,14 +1,16 @@
 //! Reads a shard's work into cells, a bundle of ranks at a time.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use ripplecast_tile::program::{LANES, Mask, lanes_of};
-use ripplecast_tile::{GraphPlan, Phase, ShardId, WindowId, WorkKind};
+use ripplecast_tile::{ShardId, WindowId};
 use ripplecast_trace::RankId;
 
 use super::column::{Amount, Column, TimeKind};
-use super::thresholds::PAUSE_NS;
+use super::sinks::{ByColumn, Sink, read_into};
 use crate::SimError;
+use crate::vector::prefetch;
 use crate::work::{Piece, Pieces, Work, WorkSource, lanes_where};
 
 /// One rank's time in one column and phase.
@@ -22,224 +24,195 @@ pub(super) struct Cell {
     pub window: WindowId,
 }
 
-/// One rank's cells: by column, and then by row.
-pub(super) struct Track {
-    pub rank: RankId,
-    pub columns: Vec<(Column, Vec<Cell>)>,
-    /// The windows that begin in a pause between its polls.
-    pub paused: Vec<Range<u32>>,
-}
-
-/// Takes work with the kind of time that it is. Compute of no length is left out.
-pub(super) trait Sink {
-    fn add(&mut self, kind: TimeKind, work: Work<'_>);
-
-    /// Takes a pause that it was given, with the windows that begin between its two polls.
-    fn add_divided(&mut self, _pause: Piece, _windows: Range<u32>) {}
-}
-
-/// What a bundle's lanes did last.
+/// A bundle's cells in one column and row. A lane without pieces has none.
 #[derive(Clone, Default)]
-struct Polls {
-    /// The lanes whose last piece was a poll, and those that have had short compute since.
-    polled: Mask,
-    paused: Mask,
-    pauses: [Option<Piece>; LANES],
-    /// Of each lane's last poll.
+#[repr(align(64))]
+pub(super) struct Row {
+    pub ns: [i64; LANES],
+    pub longest_ns: [i64; LANES],
+    pub pieces: [u32; LANES],
     windows: [WindowId; LANES],
 }
 
-impl Polls {
-    /// Hands over the pauses that some lanes hold.
+impl Row {
+    #[inline(always)]
+    pub fn mask(&self) -> Mask {
+        lanes_where(|lane| self.pieces[lane] > 0)
+    }
+
+    #[inline(always)]
+    pub fn cell(&self, row: u32, lane: usize) -> Cell {
+        let amount = Amount { ns: self.ns[lane], pieces: self.pieces[lane].into() };
+        Cell { row, amount, longest_ns: self.longest_ns[lane], window: self.windows[lane] }
+    }
+
+    #[inline(always)]
+    fn add(&mut self, mask: Mask, ns: [i64; LANES], window: WindowId) {
+        let mut sum = self.clone();
+        for (lane, ns) in ns.into_iter().enumerate() {
+            let has = mask & 1 << lane != 0;
+            let is_longest = has & (ns >= sum.longest_ns[lane]);
+            sum.ns[lane] += select_unpredictable(has, ns, 0);
+            sum.pieces[lane] += u32::from(has);
+            sum.longest_ns[lane] = select_unpredictable(is_longest, ns, sum.longest_ns[lane]);
+            sum.windows[lane] = select_unpredictable(is_longest, window, sum.windows[lane]);
+        }
+        *self = sum;
+    }
+}
+
+/// A bundle's cells in one column, from the first row that has any to the last.
+#[derive(Default)]
+pub(super) struct Block {
+    first: u32,
+    rows: Vec<Row>,
+}
+
+impl Block {
+    #[inline(always)]
+    pub fn rows(&self) -> impl Iterator<Item = (u32, &Row)> {
+        (self.first..).zip(&self.rows)
+    }
+
+    #[inline(always)]
+    pub fn row(&self, row: u32) -> Option<&Row> {
+        self.rows.get(row.wrapping_sub(self.first) as usize)
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, row: u32) {
+        prefetch(&self.rows, row.wrapping_sub(self.first) as usize, size_of::<Row>());
+    }
+
+    pub fn cells(&self, lane: usize) -> Vec<Cell> {
+        let mut cells = Vec::with_capacity(self.rows.len());
+        let own = self.rows().filter(|(_, cells)| cells.pieces[lane] > 0);
+        cells.extend(own.map(|(row, cells)| cells.cell(row, lane)));
+        cells
+    }
+
+    /// No row comes after `end`.
     #[inline(never)]
-    fn release(&mut self, lanes: Mask, kind: TimeKind, sink: &mut impl Sink) {
-        for piece in lanes_of(self.paused & lanes).filter_map(|lane| self.pauses[lane]) {
-            piece.as_work(|work| sink.add(kind, work));
+    fn widen(&mut self, row: u32, end: u32) {
+        if self.rows.is_empty() {
+            self.first = row;
+        } else if self.rows.len() == 1 {
+            self.rows.reserve_exact(end.saturating_sub(row).min(256) as usize);
         }
-        self.paused &= !lanes;
-    }
-
-    #[inline(always)]
-    fn take(&mut self, mut work: Work<'_>, sink: &mut impl Sink) {
-        let (kind, is_poll) = (TimeKind::of(work.class.kind), work.class.kind == WorkKind::Poll);
-        if kind == TimeKind::Compute || kind.is_away() {
-            work.mask &= lanes_where(|lane| work.ns[lane] > 0);
+        if row < self.first {
+            self.rows.splice(..0, vec![Row::default(); (self.first - row) as usize]);
+            self.first = row;
+        } else {
+            self.rows.resize((row - self.first) as usize + 1, Row::default());
         }
-        if self.paused & work.mask != 0 {
-            let kind = if is_poll { TimeKind::Polling } else { TimeKind::Compute };
-            for lane in lanes_of(self.paused & work.mask).filter(|_| is_poll) {
-                if let Some(pause) = self.pauses[lane].filter(|_| self.windows[lane] != work.window)
-                {
-                    sink.add_divided(pause, self.windows[lane].0 + 1..work.window.0 + 1);
-                }
-            }
-            self.release(work.mask, kind, sink);
-        }
-        if is_poll {
-            lanes_of(work.mask).for_each(|lane| self.windows[lane] = work.window);
-        }
-        let polled = self.polled & work.mask;
-        self.polled = if is_poll { self.polled | work.mask } else { self.polled & !work.mask };
-        if polled != 0 && kind == TimeKind::Compute {
-            for piece in (Work { mask: polled, ..work }).each().filter(|it| it.ns <= PAUSE_NS) {
-                let lane = piece.track % LANES;
-                self.pauses[lane] = Some(piece);
-                self.paused |= 1 << lane;
-                work.mask &= !(1 << lane);
-            }
-        }
-        if work.mask != 0 {
-            sink.add(kind, work);
-        }
+        self.prefetch(row + 1);
     }
 }
 
-/// Hands a shard's work in some windows to a sink.
-pub(super) fn read_into<S: Sink>(
-    source: &WorkSource<'_>,
-    (shard, windows): (ShardId, Range<u32>),
-    pieces: Pieces,
-    mut sink: S,
-) -> Result<S, SimError> {
-    let ranks = source.plan().shards[shard.index()].ranks.len();
-    let mut bundles = vec![Polls::default(); ranks.div_ceil(LANES)];
-    source.work(
-        (shard, windows),
-        pieces,
-        #[inline(always)]
-        |work| match work.is_transfer {
-            true => sink.add(TimeKind::Transfers, work),
-            false => bundles[work.bundle].take(work, &mut sink),
-        },
-    )?;
-    bundles.iter_mut().for_each(|polls| polls.release(Mask::MAX, TimeKind::Compute, &mut sink));
-    Ok(sink)
+/// Some ranks of a shard, with their cells.
+pub(super) struct Bundle<'a> {
+    /// The first one's place in the shard.
+    pub first: usize,
+    pub ranks: &'a [RankId],
+    /// The lanes that were read, by the index of their peers.
+    pub peers: Vec<(u32, Mask)>,
+    /// By column.
+    pub blocks: Vec<(Column, Block)>,
 }
 
-/// A sink that looks at single pieces.
-pub(super) struct EachPiece<F>(pub F);
-
-impl<F: FnMut(Column, Piece)> Sink for EachPiece<F> {
-    fn add(&mut self, kind: TimeKind, work: Work<'_>) {
-        work.each().for_each(|piece| self.0(Column { region: work.class.region, kind }, piece));
-    }
+pub(super) struct Cells<'a> {
+    pub shard: ShardId,
+    pub bundles: Vec<Bundle<'a>>,
+    /// Those that were read.
+    pub windows: Range<u32>,
+    /// The windows that begin in a pause between a rank's polls.
+    pub paused: Vec<(RankId, Range<u32>)>,
 }
 
-/// A sink beside the pauses that the starts of windows divide.
-pub(super) struct WithDivided<S>(pub S, pub Vec<(Piece, Range<u32>)>);
-
-impl<S: Sink> Sink for WithDivided<S> {
-    #[inline(always)]
-    fn add(&mut self, kind: TimeKind, work: Work<'_>) {
-        self.0.add(kind, work);
-    }
-
-    fn add_divided(&mut self, pause: Piece, windows: Range<u32>) {
-        self.1.push((pause, windows));
-    }
+struct Summing<'a> {
+    rows: Range<u32>,
+    /// By bundle: the lanes that are wanted, and the first phase of each one's group.
+    lanes: &'a [(Mask, [u32; LANES])],
+    blocks: ByColumn<Block>,
+    divided: Vec<(usize, Range<u32>)>,
 }
 
-/// A bundle's cells in one column. The latest of each lane is still being summed.
-struct Sums {
-    bundle: usize,
-    column: Column,
-    phases: [Phase; LANES],
-    ns: [i64; LANES],
-    pieces: [u32; LANES],
-    longest_ns: [i64; LANES],
-    windows: [WindowId; LANES],
-    closed: [Vec<Cell>; LANES],
-}
+impl Sink for Summing<'_> {
+    const IS_OPEN: bool = true;
 
-impl Sums {
-    /// The cell's row is its phase for now.
-    #[inline]
-    fn close(&mut self, lane: usize) {
-        if self.pieces[lane] > 0 {
-            let amount = Amount { ns: self.ns[lane], pieces: self.pieces[lane].into() };
-            let (longest_ns, window) = (self.longest_ns[lane], self.windows[lane]);
-            self.closed[lane].push(Cell { row: self.phases[lane].0, amount, longest_ns, window });
-        }
-        (self.ns[lane], self.pieces[lane], self.longest_ns[lane]) = (0, 0, 0);
-    }
-}
-
-struct Cells {
-    regions: usize,
-    /// By bundle, region and kind: a place in `sums`, counted from 1.
-    places: Vec<u32>,
-    sums: Vec<Sums>,
-}
-
-impl Cells {
-    #[cold]
-    fn open(&mut self, bundle: usize, column: Column) -> u32 {
-        let (phases, ns, pieces, longest_ns, windows, closed) = Default::default();
-        self.sums.push(Sums { bundle, column, phases, ns, pieces, longest_ns, windows, closed });
-        self.sums.len() as u32
-    }
-}
-
-impl Sink for Cells {
     #[inline(always)]
     fn add(&mut self, kind: TimeKind, work: Work<'_>) {
         let Work { bundle, mask, class, window, ns, phases, .. } = work;
-        let at =
-            (bundle * self.regions + class.region.index()) * TimeKind::ALL.len() + kind as usize;
-        if self.places[at] == 0 {
-            self.places[at] = self.open(bundle, Column { region: class.region, kind });
+        let Some(block) = self.blocks.get(bundle, Column { region: class.region, kind }) else {
+            return;
+        };
+        let (mut left, start_ups) = (mask & self.lanes[bundle].0, &self.lanes[bundle].1);
+        while let Some(first) = lanes_of(left).next() {
+            let same = left & lanes_where(|lane| phases[lane] == phases[first]);
+            let row = phases[first].0.wrapping_sub(start_ups[first]);
+            left &= !same;
+            if row.wrapping_sub(block.first) as usize >= block.rows.len() {
+                if !self.rows.contains(&row) {
+                    continue;
+                }
+                block.widen(row, self.rows.end);
+            }
+            block.rows[(row - block.first) as usize].add(same, *ns, window);
         }
-        let sums = &mut self.sums[self.places[at] as usize - 1];
-        for lane in lanes_of(mask & lanes_where(|lane| sums.phases[lane] != phases[lane])) {
-            sums.close(lane);
-            sums.phases[lane] = phases[lane];
-        }
-        for (lane, &ns) in ns.iter().enumerate() {
-            let has = mask >> lane & 1 == 1;
-            let is_longest = has & (ns >= sums.longest_ns[lane]);
-            sums.ns[lane] += if has { ns } else { 0 };
-            sums.pieces[lane] += u32::from(has);
-            sums.longest_ns[lane] = if is_longest { ns } else { sums.longest_ns[lane] };
-            sums.windows[lane] = if is_longest { window } else { sums.windows[lane] };
+    }
+
+    fn add_divided(&mut self, Piece { track, phase, .. }: Piece, windows: Range<u32>) {
+        let ((wanted, start_ups), lane) = (self.lanes[track / LANES], track % LANES);
+        if wanted >> lane & 1 == 1 && self.rows.contains(&phase.0.wrapping_sub(start_ups[lane])) {
+            self.divided.push((track, windows));
         }
     }
 }
 
-/// The cells in some rows of all of a shard's ranks. The windows must hold all work in those rows.
-pub(super) fn read(
-    source: &WorkSource<'_>,
-    (shard, windows): (ShardId, Range<u32>),
-    rows: &Range<u32>,
-) -> Result<Vec<Track>, SimError> {
-    let plan: &GraphPlan = source.plan();
-    let (ranks, regions) = (&plan.shards[shard.index()].ranks, plan.regions.len());
-    let places = vec![0; ranks.len().div_ceil(LANES) * regions * TimeKind::ALL.len()];
-    let sink = WithDivided(Cells { regions, places, sums: Vec::new() }, Vec::new());
-    let WithDivided(mut all, divided) = read_into(source, (shard, windows), Pieces::Whole, sink)?;
-    all.sums.sort_by_key(|sums| sums.column);
-    let mut tracks = Vec::from_iter(ranks.iter().map(|&rank| Track {
-        rank,
-        columns: Vec::new(),
-        paused: Vec::new(),
-    }));
-    for (pause, windows) in divided {
-        let track = &mut tracks[pause.track];
-        let row = pause.phase.0.wrapping_sub(plan.group_of(track.rank).start_up.0);
-        track.paused.extend(rows.contains(&row).then_some(windows));
-    }
-    for mut sums in all.sums {
-        for (lane, track) in tracks[sums.bundle * LANES..].iter_mut().take(LANES).enumerate() {
-            sums.close(lane);
-            let (mut cells, first) =
-                (std::mem::take(&mut sums.closed[lane]), plan.group_of(track.rank));
-            cells.retain_mut(|cell| {
-                cell.row = cell.row.wrapping_sub(first.start_up.0);
-                rows.contains(&cell.row)
-            });
-            if !cells.is_empty() {
-                track.columns.push((sums.column, cells));
+/// A shard's cells in some rows and columns, for the ranks to which `peers_of` gives an index. The windows
+/// must hold all work in those rows. The cells are the same whatever other rows are read with them.
+pub(super) fn read<'a>(
+    source: &'a WorkSource<'_>,
+    (shard, mut windows): (ShardId, Range<u32>),
+    (rows, columns): (&Range<u32>, Option<&[Column]>),
+    peers_of: &dyn Fn(RankId) -> Option<u32>,
+) -> Result<Cells<'a>, SimError> {
+    let plan = source.plan();
+    let (ranks, last) = (&plan.shards[shard.index()].ranks, plan.windows.len() as u32);
+    let (mut bundles, mut lanes) = (Vec::new(), Vec::new());
+    for (first, ranks) in (0..).step_by(LANES).zip(ranks.chunks(LANES)) {
+        let (mut peers, mut start_ups) = (Vec::<(u32, Mask)>::new(), [0; LANES]);
+        for (lane, &rank) in ranks.iter().enumerate() {
+            let Some(index) = peers_of(rank) else { continue };
+            start_ups[lane] = plan.group_of(rank).start_up.0;
+            match peers.iter_mut().find(|set| set.0 == index) {
+                Some(set) => set.1 |= 1 << lane,
+                None => peers.push((index, 1 << lane)),
             }
         }
+        lanes.push((peers.iter().fold(0, |all, set| all | set.1), start_ups));
+        bundles.push(Bundle { first, ranks, peers, blocks: Vec::new() });
     }
-    Ok(tracks)
+    let mut more = 1;
+    loop {
+        let blocks = ByColumn::new(ranks.len(), plan.regions.len(), columns);
+        let sink = Summing { rows: rows.clone(), lanes: &lanes, blocks, divided: Vec::new() };
+        let Summing { mut blocks, divided, .. } =
+            read_into(source, (shard, windows.clone()), Pieces::Whole, sink)?;
+        // Only further windows tell whether compute at either end is a pause.
+        let [before, after] =
+            [0, u32::MAX].map(|sign| more * u32::from(divided.iter().any(|it| it.1.start == sign)));
+        let wider = windows.start.saturating_sub(before)..last.min(windows.end + after);
+        if wider != windows {
+            (windows, more) = (wider, 2 * more);
+            continue;
+        }
+        blocks.all.sort_by_key(|block| block.1);
+        for (bundle, column, block) in blocks.all.into_iter().filter(|it| !it.2.rows.is_empty()) {
+            bundles[bundle].blocks.push((column, block));
+        }
+        let paused =
+            divided.into_iter().filter(|it| !it.1.is_empty()).map(|it| (ranks[it.0], it.1));
+        return Ok(Cells { shard, bundles, windows, paused: paused.collect() });
+    }
 }

@@ -8,11 +8,12 @@ use ripplecast_trace::RankId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::cells::{Cell, EachPiece, read_into};
+use super::cells::Cell;
 use super::column::{Amount, Column, TimeKind};
 use super::entries::{Delay, InSteps, StretchCell, Trim};
 use super::levels::Paired;
 use super::peers::PeerGroup;
+use super::sinks::{EachPiece, read_into};
 use super::stats::{bar, median, stand_out};
 use super::thresholds::{DEVIATIONS, FEWEST, LONG_PIECE, MOST_SCATTER, RUN_PARTS, SPIKE};
 use crate::SimError;
@@ -41,6 +42,20 @@ pub(super) struct Sums {
 }
 
 impl Sums {
+    /// Takes those of the cells that lie apart out of those of all.
+    pub fn without(self, apart: &Self) -> Self {
+        Self {
+            spent: self.spent - apart.spent,
+            reference: self.reference - apart.reference,
+            expected_ns: self.expected_ns - apart.expected_ns,
+            cells: self.cells - apart.cells,
+            squares: self.squares - apart.squares,
+            over_level_ns: apart.over_level_ns,
+            over_peers_ns: apart.over_peers_ns,
+            ..self
+        }
+    }
+
     pub fn in_steps(&self) -> InSteps {
         let Self { all, outside, .. } = self;
         let excess_ns = (self.spent.ns - self.expected_ns) as f64;
@@ -58,7 +73,10 @@ pub(super) struct Found {
     pub delays: Vec<Delay>,
     pub lulls: Vec<Delay>,
     pub paused: Vec<(RankId, Range<u32>)>,
+    /// For ranks without steps.
     pub sums: BTreeMap<(RankId, Column), Sums>,
+    /// For the others: the sums of the delays and lulls in steps, and what passes the bound.
+    pub apart: BTreeMap<(RankId, Column), Sums>,
 }
 
 impl Found {
@@ -66,14 +84,13 @@ impl Found {
         self.delays.extend(other.delays);
         self.lulls.extend(other.lulls);
         self.paused.extend(other.paused);
-        for (key, later) in other.sums {
-            let sums = self.sums.entry(key).or_default();
-            sums.all += later.all;
+        self.sums.extend(other.sums);
+        for (key, later) in other.apart {
+            let sums = self.apart.entry(key).or_default();
             sums.spent += later.spent;
             sums.reference += later.reference;
             sums.expected_ns += later.expected_ns;
             sums.cells += later.cells;
-            sums.outside += later.outside;
             sums.squares += later.squares;
             sums.over_level_ns = sums.over_level_ns.max(later.over_level_ns);
             sums.over_peers_ns = sums.over_peers_ns.max(later.over_peers_ns);
@@ -261,7 +278,7 @@ impl Judge<'_> {
                 self.measure_what_is_left(series, stretch, &mut sums);
                 found.delays.push(self.delay(series.column, stretch));
             }
-            found.sums.insert((self.rank, series.column), sums);
+            found.apart.insert((self.rank, series.column), sums);
         }
         unresolved
     }
@@ -282,13 +299,11 @@ impl Judge<'_> {
 
     fn sums(&self, series: &Series, is_apart: impl Fn(u32) -> bool) -> Sums {
         let mut sums = Sums::default();
-        series.cells.iter().for_each(|cell| sums.all += cell.amount);
-        let outside = series.cells.iter().filter(|cell| !self.is_step(cell.row));
-        outside.for_each(|cell| sums.outside += cell.amount);
         for Paired { cell, median, expected_ns } in &series.paired {
             if self.is_step(cell.row) && !is_apart(cell.row) {
                 let over_ns = over_ns(cell, 1., median.amount, self.bar * series.level);
                 sums.over_level_ns = sums.over_level_ns.max(over_ns);
+            } else if self.is_step(cell.row) {
                 sums.spent += cell.amount;
                 sums.reference += median.amount;
                 sums.expected_ns += *expected_ns as i64;

@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 
 use itertools::Itertools;
 use rayon::prelude::*;
+use ripplecast_tile::program::LANES;
 use ripplecast_tile::{GraphPlan, Phase, RegionId};
 use ripplecast_trace::RankId;
 
@@ -16,8 +17,8 @@ use super::cells;
 use super::column::{Amount, Column, TimeKind};
 use super::cuts::{Cut, Cuts, Layer, Shortening};
 use super::entries::{Delay, Level, Trim};
+use super::layout::Layout;
 use super::levels::Paired;
-use super::passes::Layout;
 use super::select::{Mend, Mended, Phases, Selected, with_mends};
 use super::table::LossTable;
 use crate::scenario::select::overlaps;
@@ -127,14 +128,15 @@ impl LossTable {
                 if !levels.iter().any(|(_, phases)| overlaps(phases, &epoch)) {
                     continue;
                 }
-                let tracks = cells::read(source, (shard, windows), &rows)?;
+                let all = cells::read(source, (shard, windows), (&rows, None), &|_| Some(0))?;
                 for (&(&Level { rank, column, .. }, ref phases), sums) in
                     levels.iter().zip(&mut sums)
                 {
-                    let own = tracks.iter().filter(|it| it.rank == rank).flat_map(|it| &it.columns);
-                    let cells = own.filter(|it| it.0 == column).flat_map(|(_, cells)| {
-                        Paired::all(column.kind, cells, self.medians_of(rank, column))
-                    });
+                    let track = places[rank.index()].1 as usize;
+                    let block = all.bundles[track / LANES].blocks.iter().find(|it| it.0 == column);
+                    let own = block.map_or(Vec::new(), |(_, block)| block.cells(track % LANES));
+                    let cells =
+                        Paired::all(column.kind, &own, self.medians_of(rank, column)).into_iter();
                     for pair in cells
                         .filter(|it| overlaps(phases, &(phase(it.cell.row)..=phase(it.cell.row))))
                     {

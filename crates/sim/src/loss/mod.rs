@@ -16,23 +16,30 @@ mod column;
 mod cuts;
 mod delays;
 mod entries;
+mod layout;
 mod levels;
+mod making;
 mod mend;
 mod outliers;
 mod passes;
 mod peers;
 mod references;
+mod screen;
 mod select;
+mod select_nth;
+mod sinks;
 mod stats;
 mod table;
 pub mod thresholds;
+mod totals;
 mod unstepped;
 mod usual;
 
 pub use column::{Amount, Column, TimeKind};
 pub use cuts::Cuts;
 pub use entries::{Bound, Delay, InSteps, Level, Pace, Slowdown};
-pub use passes::{Part, Pass, Reading};
+pub use layout::Part;
+pub use passes::{Pass, Reading};
 pub use peers::PeerGroup;
 pub(crate) use select::{Mend, Mended, Scope};
 pub use select::{Selected, Stage};
@@ -40,4 +47,4 @@ pub use stats::{quiet_scatter, stand_out, usual_level};
 pub use table::{LossTable, StepReference};
 
 /// Goes up whenever the same work would give another table, or the table gets another layout.
-pub const TABLE_VERSION: u32 = 2;
+pub const TABLE_VERSION: u32 = 3;

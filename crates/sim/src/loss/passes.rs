@@ -1,102 +1,92 @@
 //! The passes over a run's work that make its table, in parts that any server can do.
 //!
 //! 1. A census of the first epoch says who is whose peer.
-//! 2. The peers' cells give the medians.
-//! 3. Each rank's ratios to those give its level, and each column's scatter.
+//! 2. The peers' cells give the medians, and each rank's sums against those.
+//! 3. Each rank's ratios to the medians give its level, and each column's scatter.
 //! 4. What lies above is a delay.
 //!
-//! An epoch is a fixed number of steps, which does not depend on how long the run is. A part is some
-//! shards in one epoch. Parts follow from the plan alone and merge in order, but in any grouping.
+//! The last two leave out the columns of calls in which no cell lies far enough above its peers to count.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use ripplecast_tile::{GraphPlan, ShardId};
+use ripplecast_tile::ShardId;
+use ripplecast_tile::program::{LANES, Mask, lanes_of};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
-use super::cells::{self, Track};
-use super::census::Census;
-use super::delays::{Found, Judge, Series, find_long_pieces};
-use super::levels::{Levels, Paired, Survey};
-use super::peers::{self, PeerGroup};
-use super::references::{Medians, Tallies, count_absent_peers};
-use super::stats::median;
-use super::table::LossTable;
-use super::thresholds::{FEWEST, LEAST_NS, STEP_PARTS};
-use super::unstepped::{self, Bars};
+use super::cells::{self, Bundle, Cells};
+use super::census::{Census, Outline};
+use super::column::{Column, TimeKind};
+use super::delays::{Found, Judge, Series, Sums, find_long_pieces};
+use super::layout::Part;
+use super::levels::{Levels, Paired, ShardSurvey, Survey};
+use super::peers::PeerGroup;
+use super::references::{self, Median, Medians, SeriesKey};
+use super::screen::Screen;
+use super::totals::Totals;
+use super::unstepped::Bars;
 use crate::SimError;
+use crate::model::Rules;
+use crate::vector::in_lanes;
 use crate::work::WorkSource;
 
-/// One shard has about so many ranks times regions times steps in an epoch.
-const EPOCH_CELLS: usize = 1 << 18;
-const EPOCH_ROWS: [usize; 2] = [64, 2_048];
-/// A part has about so many events, unless one shard has more in an epoch.
-const PART_EVENTS: u64 = 16_000_000;
-
-/// Some shards in some windows.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Part {
-    pub windows: Range<u32>,
-    /// About how many it reads.
-    pub events: u64,
-    shards: Range<u32>,
-    /// The phases of its epoch, counted from each group's start-up. Empty if it has no epoch.
-    rows: Range<u32>,
-    /// How many shards the epoch has in all.
-    epoch_shards: u32,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Sought {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Sought {
+    #[default]
+    Outline,
     Census,
+    /// With the totals.
     Medians,
+    /// Against medians that are known.
+    Totals,
     Levels,
     Delays,
     LongPieces,
 }
 
 /// One pass, with what the earlier ones found.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Pass {
-    sought: Sought,
-    peers: Arc<Vec<PeerGroup>>,
-    rank_peers: Arc<Vec<u32>>,
-    medians: Arc<Medians>,
-    levels: Arc<Levels>,
-    bars: Arc<Bars>,
+    pub(super) sought: Sought,
+    /// Whether it reads the recording's work in place of the run's.
+    pub(super) is_of_recording: bool,
+    /// Ascending. `None` is all.
+    pub(super) columns: Option<Vec<Column>>,
+    pub(super) peers: Arc<Vec<PeerGroup>>,
+    pub(super) rank_peers: Arc<Vec<u32>>,
+    pub(super) medians: Arc<Medians>,
+    pub(super) levels: Arc<Levels>,
+    pub(super) bars: Arc<Bars>,
 }
 
 /// The outcome of some parts of a pass, which fills only its own fields.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Reading {
-    census: Census,
-    /// By first row, for the epochs that lack shards: how many they have and need, and their cells.
-    open: BTreeMap<u32, ([u32; 2], Tallies)>,
-    /// By first row.
-    medians: BTreeMap<u32, Medians>,
-    survey: Survey,
-    found: Found,
+    pub(super) outline: Outline,
+    /// In any order of their rows.
+    pub(super) medians: Medians,
+    pub(super) totals: Totals,
+    pub(super) survey: Survey,
+    pub(super) found: Found,
 }
 
 impl Reading {
     /// Takes in that of the parts that follow.
     pub fn merge(&mut self, later: Self) {
-        self.census.merge(later.census);
-        self.medians.extend(later.medians);
-        for (first, ([shards, needed], tallies)) in later.open {
-            let ([known, _], mut all) = self.open.remove(&first).unwrap_or_default();
-            all.merge(tallies);
-            if known + shards == needed {
-                self.medians.insert(first, all.medians());
-            } else {
-                self.open.insert(first, ([known + shards, needed], all));
-            }
+        self.outline.merge(later.outline);
+        for (key, series) in later.medians {
+            self.medians.entry(key).or_default().extend(series);
         }
+        self.totals.merge(later.totals);
         self.survey.merge(later.survey);
         self.found.merge(later.found);
+    }
+
+    fn merged(mut self, later: Self) -> Result<Self, SimError> {
+        self.merge(later);
+        Ok(self)
     }
 }
 
@@ -113,19 +103,68 @@ impl Pass {
         Self { medians: Arc::new(medians.collect()), ..self.clone() }
     }
 
+    /// Whether each part holds the cells of all shards at once, and so keeps all threads busy by itself.
+    pub fn has_wide_parts(&self, parts: &[Part]) -> bool {
+        matches!(self.sought, Sought::Medians | Sought::Totals)
+            && parts.iter().any(|part| part.shards.len() >= rayon::current_num_threads())
+    }
+
     /// Does some of its parts on rayon's current pool.
     pub fn read(&self, source: &WorkSource<'_>, parts: &[Part]) -> Result<Reading, SimError> {
-        let each =
-            parts.iter().flat_map(|part| part.shards.clone().map(move |at| (part, ShardId(at))));
-        let merge = |mut all: Reading, later| {
-            all.merge(later);
-            Ok(all)
+        let recorded = self.is_of_recording.then(|| Rules::none(source.plan()));
+        let source = &WorkSource { rules: recorded.as_ref().unwrap_or(source.rules), ..*source };
+        let all = if self.has_wide_parts(parts) {
+            parts
+                .iter()
+                .map(|part| self.read_steps(source, part))
+                .reduce(|all, later| all?.merged(later?))
+        } else if matches!(self.sought, Sought::Medians | Sought::Totals) {
+            parts
+                .par_iter()
+                .map(|part| self.read_steps(source, part))
+                .try_reduce_with(Reading::merged)
+        } else {
+            let each = parts
+                .iter()
+                .flat_map(|part| part.shards.clone().map(move |at| (part, ShardId(at))));
+            let read = |(part, shard)| self.read_shard(source, part, shard);
+            Vec::from_iter(each).into_par_iter().map(read).try_reduce_with(Reading::merged)
         };
-        let read = |(part, shard)| self.read_shard(source, part, shard);
-        let read = Vec::from_iter(each).into_par_iter().map(read);
-        let mut all = Reading::default();
-        all.merge(read.try_reduce_with(merge).transpose()?.unwrap_or_default());
-        Ok(all)
+        Ok(all.transpose()?.unwrap_or_default())
+    }
+
+    fn cells<'a>(
+        &self,
+        source: &'a WorkSource<'_>,
+        part: &Part,
+        shard: ShardId,
+    ) -> Result<Cells<'a>, SimError> {
+        let peers_of = |rank: RankId| {
+            let is_wanted =
+                part.steps.is_none_or(|steps| steps == source.plan().group_of(rank).steps.len());
+            (is_wanted && self.peers_of(rank).has_steps).then(|| self.rank_peers[rank.index()])
+        };
+        let has_any =
+            source.plan().shards[shard.index()].ranks.iter().any(|&rank| peers_of(rank).is_some());
+        let windows = if has_any { part.windows.clone() } else { Range::default() };
+        cells::read(source, (shard, windows), (&part.rows, self.columns.as_deref()), &peers_of)
+    }
+
+    fn read_steps(&self, source: &WorkSource<'_>, part: &Part) -> Result<Reading, SimError> {
+        let shards =
+            part.shards.clone().into_par_iter().map(|at| self.cells(source, part, ShardId(at)));
+        let (shards, mut reading) = (shards.collect::<Result<Vec<_>, _>>()?, Reading::default());
+        let mut medians = &*self.medians;
+        if self.sought == Sought::Medians {
+            reading.medians =
+                references::medians(shards.iter().flat_map(|cells| &cells.bundles), &part.rows);
+            medians = &reading.medians;
+        }
+        let totals = shards.into_par_iter().map(|cells| Totals::of(source.plan(), &cells, medians));
+        for totals in totals.collect::<Vec<_>>() {
+            reading.totals.merge(totals);
+        }
+        Ok(reading)
     }
 
     fn read_shard(
@@ -134,279 +173,123 @@ impl Pass {
         part: &Part,
         shard: ShardId,
     ) -> Result<Reading, SimError> {
-        let (place, mut reading) = (|| (shard, part.windows.clone()), Reading::default());
-        let tracks = || {
-            let mut tracks = cells::read(source, place(), &part.rows)?;
-            tracks.retain(|track| self.peers_of(track.rank).has_steps);
-            Ok::<_, SimError>(tracks)
-        };
-        let bar = self.levels.widest_bar();
-        let judge = |rank| Judge { plan: source.plan(), rank, peers: self.peers_of(rank), bar };
+        let (place, mut reading) = ((shard, part.windows.clone()), Reading::default());
         match self.sought {
-            Sought::Census => reading.census = Census::read(source, place())?,
-            Sought::LongPieces => reading.found = self.bars.read(source, place())?,
-            Sought::Medians => {
-                let tracks = tracks()?;
-                let each = tracks.iter().map(|track| (self.rank_peers[track.rank.index()], track));
-                let tallies = Tallies::of(each, &part.rows);
-                reading.open.insert(part.rows.start, ([1, part.epoch_shards], tallies));
-                if part.epoch_shards == 1 {
-                    let open = std::mem::take(&mut reading);
-                    reading.merge(open);
-                }
-            }
+            Sought::Outline => reading.outline = Outline::read(source, place)?,
+            Sought::Census => reading.outline.census = Census::read(source, place)?,
+            Sought::LongPieces => reading.found = self.bars.read(source, place)?,
             Sought::Levels => {
-                for track in tracks()? {
-                    let (rank, judge) = (track.rank, judge(track.rank));
-                    for mut series in self.series(&track) {
-                        series.paired.retain(|pair| judge.is_step(pair.cell.row));
-                        let key = (self.rank_peers[rank.index()], series.column);
-                        reading.survey.add((rank, key), judge.peers, &series.paired);
-                    }
-                }
-                reading.survey = reading.survey.close();
+                reading.survey = self.survey(source, &self.cells(source, part, shard)?)
             }
             Sought::Delays => {
-                let mut unresolved = Vec::new();
-                for track in tracks()? {
-                    reading
-                        .found
-                        .paused
-                        .extend(track.paused.iter().map(|it| (track.rank, it.clone())));
-                    unresolved
-                        .extend(judge(track.rank).judge(&self.series(&track), &mut reading.found));
-                }
+                let Cells { bundles, windows, paused, .. } = self.cells(source, part, shard)?;
+                let found = &mut reading.found;
+                let unresolved = Vec::from_iter(
+                    bundles.iter().flat_map(|it| self.find_delays(source, it, found)),
+                );
+                found.paused = paused;
                 if !unresolved.is_empty() {
-                    find_long_pieces(source, place(), &mut reading.found.delays, &unresolved)?;
+                    find_long_pieces(source, (shard, windows), &mut found.delays, &unresolved)?;
                 }
             }
+            Sought::Medians | Sought::Totals => unreachable!("those read all shards at once"),
         }
         Ok(reading)
     }
 
-    fn peers_of(&self, rank: RankId) -> &PeerGroup {
+    pub(super) fn peers_of(&self, rank: RankId) -> &PeerGroup {
         &self.peers[self.rank_peers[rank.index()] as usize]
     }
 
-    fn series<'a>(&'a self, track: &'a Track) -> Vec<Series<'a>> {
-        let series = track.columns.iter().map(|(column, cells)| {
-            let key = (self.rank_peers[track.rank.index()], *column);
-            let medians = self.medians.get(&key).map_or(&[][..], Vec::as_slice);
-            Series {
-                column: *column,
-                cells,
-                paired: Paired::all(column.kind, cells, medians),
-                level: self.levels.of(track.rank, *column),
-                scatter: self.levels.scatter(key),
-            }
-        });
-        series.collect()
+    fn medians_of(&self, key: SeriesKey) -> &[Median] {
+        self.medians.get(&key).map_or(&[], Vec::as_slice)
     }
-}
 
-/// Divides a run into epochs and parts.
-pub(super) struct Layout<'a> {
-    plan: &'a GraphPlan,
-    epoch_rows: u32,
-    /// By step group and epoch: the windows that may hold its work.
-    windows: Vec<Vec<Option<Range<u32>>>>,
-    /// The events before each window, and in all.
-    events: Vec<u64>,
-}
+    fn survey(&self, source: &WorkSource<'_>, cells: &Cells) -> Survey {
+        let (plan, mut survey) = (source.plan(), ShardSurvey::default());
+        for bundle in &cells.bundles {
+            for ((column, block), &(index, lanes)) in
+                itertools::iproduct!(&bundle.blocks, &bundle.peers)
+            {
+                let (key, peers) = ((index, *column), &self.peers[index as usize]);
+                let (medians, steps) = (self.medians_of(key), plan.groups[peers.group].steps.len());
+                let medians = &medians[references::in_steps(medians, steps)];
+                for lane in lanes_of(lanes) {
+                    let cells = block.cells(lane);
+                    survey.add(
+                        (bundle.first + lane, key),
+                        peers,
+                        &Paired::all(column.kind, &cells, medians),
+                    );
+                }
+            }
+        }
+        survey.close(cells.shard, plan.shards[cells.shard.index()].ranks.len())
+    }
 
-fn hull(left: Range<u32>, right: Range<u32>) -> Range<u32> {
-    left.start.min(right.start)..left.end.max(right.end)
-}
-
-impl<'a> Layout<'a> {
-    pub fn new(plan: &'a GraphPlan) -> Self {
-        let tracks = plan.shards.iter().map(|shard| shard.ranks.len()).max().unwrap_or(1);
-        let rows = EPOCH_CELLS / (tracks * plan.regions.len()).max(1);
-        let epoch_rows = rows.next_power_of_two().clamp(EPOCH_ROWS[0], EPOCH_ROWS[1]) as u32;
-        let epochs = |steps: usize| vec![None; (steps + 2).div_ceil(epoch_rows as usize)];
-        let mut windows = Vec::from_iter(plan.groups.iter().map(|group| epochs(group.steps.len())));
-        let mut events = vec![0];
-        for (at, window) in (0..).zip(&plan.windows) {
-            events.push(events[at as usize] + window.events);
-            for phases in &window.phases {
-                let groups = plan.group_at(*phases.start())..=plan.group_at(*phases.end());
-                for (group, epochs) in plan.groups[groups.clone()].iter().zip(&mut windows[groups])
-                {
-                    let all = group.phases();
-                    let [first, last] =
-                        [*phases.start().max(all.start()), *phases.end().min(all.end())]
-                            .map(|phase| ((phase.0 - all.start().0) / epoch_rows) as usize);
-                    for held in &mut epochs[first..=last] {
-                        *held =
-                            Some(held.take().map_or(at..at + 1, |known| hull(known, at..at + 1)));
+    /// Gives what [`Judge::judge`] does.
+    fn find_delays(
+        &self,
+        source: &WorkSource<'_>,
+        bundle: &Bundle,
+        found: &mut Found,
+    ) -> Vec<(usize, f64)> {
+        let (plan, bar, mut unresolved) = (source.plan(), self.levels.widest_bar(), Vec::new());
+        for &(index, lanes) in &bundle.peers {
+            let peers = &self.peers[index as usize];
+            let suspects =
+                Vec::<Mask>::from_iter(bundle.blocks.iter().map(|&(column, ref block)| {
+                    let mut levels = [1.; LANES];
+                    lanes_of(lanes)
+                        .for_each(|lane| levels[lane] = self.levels.of(bundle.ranks[lane], column));
+                    let screen = Screen {
+                        kind: column.kind,
+                        medians: self.medians_of((index, column)),
+                        steps: plan.groups[peers.group].steps.len() as u32,
+                        least_ns: peers.least_ns,
+                        scatter: self.levels.scatter((index, column)),
+                        levels,
+                        bound: bar,
+                    };
+                    let (suspects, over_ns) = in_lanes(
+                        #[inline(always)]
+                        || screen.suspects(block, lanes),
+                    );
+                    for lane in
+                        lanes_of(lanes & !suspects).filter(|_| column.kind == TimeKind::Compute)
+                    {
+                        let over_level_ns = over_ns[lane] as i64 + 1;
+                        if over_level_ns >= peers.least_ns {
+                            found.apart.insert(
+                                (bundle.ranks[lane], column),
+                                Sums { over_level_ns, ..Sums::default() },
+                            );
+                        }
                     }
-                }
-            }
-        }
-        Self { plan, epoch_rows, windows, events }
-    }
-
-    /// The rows of each of a step group's epochs, with the windows that hold their work.
-    pub fn epochs(&self, group: usize) -> impl Iterator<Item = (Range<u32>, Range<u32>)> {
-        let firsts = (0..).step_by(self.epoch_rows as usize).zip(&self.windows[group]);
-        firsts
-            .filter_map(|(first, windows)| Some((first..first + self.epoch_rows, windows.clone()?)))
-    }
-
-    fn all_windows(&self) -> Range<u32> {
-        0..self.plan.windows.len() as u32
-    }
-
-    /// About how many events a shard has in some windows.
-    fn events_in(&self, shard: u32, windows: &Range<u32>) -> u64 {
-        let all = self.events[windows.end as usize] - self.events[windows.start as usize];
-        let share = self.plan.shards[shard as usize].events as f64
-            / self.events[self.events.len() - 1].max(1) as f64;
-        (all as f64 * share) as u64
-    }
-
-    /// Joins neighbouring shards that are read in the same windows.
-    fn parts(&self, shards: &[(u32, Range<u32>)], rows: &Range<u32>) -> Vec<Part> {
-        let mut parts = Vec::<Part>::new();
-        for (shard, windows) in shards.iter().cloned() {
-            let events = self.events_in(shard, &windows);
-            match parts.last_mut() {
-                Some(last)
-                    if (last.shards.end, &last.windows) == (shard, &windows)
-                        && last.events < PART_EVENTS =>
-                {
-                    last.shards.end += 1;
-                    last.events += events;
-                }
-                _ => {
-                    let (rows, epoch_shards) = (rows.clone(), shards.len() as u32);
-                    parts.push(Part {
-                        windows,
-                        events,
-                        shards: shard..shard + 1,
-                        rows,
-                        epoch_shards,
-                    });
-                }
-            }
-        }
-        parts
-    }
-
-    /// The parts that read some windows piece by piece, in the shards that have any wanted rank.
-    fn by_pieces(&self, windows: Range<u32>, is_wanted: impl Fn(RankId) -> bool) -> Vec<Part> {
-        let has_any =
-            |&at: &u32| self.plan.shards[at as usize].ranks.iter().any(|&rank| is_wanted(rank));
-        let shards = Vec::from_iter((0..self.plan.shards.len() as u32).filter(has_any));
-        let most = shards.iter().map(|&shard| self.events_in(shard, &windows)).max().unwrap_or(0);
-        let length = windows.len().div_ceil(1 + (most / PART_EVENTS) as usize).max(1);
-        let slice = |first: u32| {
-            let slice = first..windows.end.min(first + length as u32);
-            self.parts(&Vec::from_iter(shards.iter().map(|&shard| (shard, slice.clone()))), &(0..0))
-        };
-        windows.clone().step_by(length).flat_map(slice).collect()
-    }
-
-    /// The parts of all epochs of the ranks that have steps.
-    fn by_epochs(&self, has_steps: impl Fn(RankId) -> bool) -> Vec<Part> {
-        let groups = Vec::from_iter(self.plan.shards.iter().map(|shard| {
-            let ranks = shard.ranks.iter().filter(|&&rank| has_steps(rank));
-            BTreeSet::from_iter(ranks.map(|rank| usize::from(self.plan.rank_group[rank.index()])))
-        }));
-        let epoch = |epoch: usize| {
-            let windows = |groups: &BTreeSet<usize>| {
-                groups
+                    suspects
+                }));
+            for lane in lanes_of(suspects.iter().fold(0, |all, lanes| all | lanes)) {
+                let rank = bundle.ranks[lane];
+                let blocks = bundle
+                    .blocks
                     .iter()
-                    .filter_map(|&group| self.windows[group].get(epoch)?.clone())
-                    .reduce(hull)
-            };
-            let shards = (0..).zip(&groups).filter_map(|(at, groups)| Some((at, windows(groups)?)));
-            let first = epoch as u32 * self.epoch_rows;
-            self.parts(&Vec::from_iter(shards), &(first..first + self.epoch_rows))
-        };
-        (0..self.windows.iter().map(Vec::len).max().unwrap_or(0)).flat_map(epoch).collect()
-    }
-}
-
-impl LossTable {
-    /// Makes the table of a run. `read` does what [`Pass::read`] does, anywhere.
-    pub fn make<E>(
-        plan: &GraphPlan,
-        read: impl Fn(&Pass, Vec<Part>) -> Result<Reading, E>,
-    ) -> Result<Self, E> {
-        let layout = Layout::new(plan);
-        let (peers, rank_peers, medians, levels, bars) = Default::default();
-        let mut pass = Pass { sought: Sought::Census, peers, rank_peers, medians, levels, bars };
-        let read = |pass: &Pass, sought, parts: Vec<Part>| match parts.is_empty() {
-            true => Ok(Reading::default()),
-            false => read(&Pass { sought, ..pass.clone() }, parts),
-        };
-
-        let first_epoch = 0..layout.windows[0][0].as_ref().map_or(0, |windows| windows.end);
-        let mut census =
-            read(&pass, Sought::Census, layout.by_pieces(first_epoch.clone(), |_| true))?.census;
-        (0..plan.ranks()).for_each(|rank| _ = census.0.entry(RankId(rank)).or_default());
-        let has_master = peers::master(&census).is_some();
-        let needs_all = |rank| has_master || plan.group_of(rank).steps.len() < FEWEST;
-        let rest = layout.by_pieces(first_epoch.end..layout.all_windows().end, needs_all);
-        let mut whole = read(&pass, Sought::Census, rest)?.census;
-        whole.0.retain(|&rank, _| needs_all(rank));
-        whole.merge(census.clone());
-        let mut groups = peers::sort(plan, &census, has_master.then_some(&whole));
-        let mut rank_peers = vec![0; plan.ranks() as usize];
-        for (index, peers) in (0..).zip(&groups) {
-            peers.ranks.iter().for_each(|rank| rank_peers[rank.index()] = index);
-        }
-        (pass.peers, pass.rank_peers) = (Arc::new(groups.clone()), Arc::new(rank_peers));
-
-        let epochs = layout.by_epochs(|rank| pass.peers_of(rank).has_steps);
-        let reading = read(&pass, Sought::Medians, epochs.clone())?;
-        assert!(reading.open.is_empty(), "every epoch has all its shards");
-        let mut medians = Medians::new();
-        for (key, later) in reading.medians.into_values().flatten() {
-            medians.entry(key).or_default().extend(later);
-        }
-        measure_steps(plan, &mut groups, &medians);
-        count_absent_peers(plan, &groups, &mut medians);
-        (pass.peers, pass.medians) = (Arc::new(groups), Arc::new(medians));
-        pass.levels =
-            Arc::new(read(&pass, Sought::Levels, epochs.clone())?.survey.levels(&pass.rank_peers));
-        let mut found = read(&pass, Sought::Delays, epochs)?.found;
-
-        pass.bars = Arc::new(Bars::new(plan, &pass.peers, &whole));
-        let parts = layout.by_pieces(layout.all_windows(), |rank| pass.bars.has_rank(rank));
-        found.merge(unstepped::finish(
-            &pass.peers,
-            (&whole, &pass.bars),
-            read(&pass, Sought::LongPieces, parts)?.found,
-        ));
-        let peers = (Arc::unwrap_or_clone(pass.peers), Arc::unwrap_or_clone(pass.rank_peers));
-        let mut table =
-            Self::new(plan, peers, Arc::unwrap_or_clone(pass.medians), &pass.levels, found);
-        table.polled = whole.polled();
-        Ok(table)
-    }
-
-    /// The same on rayon's current pool.
-    pub fn read(source: &WorkSource<'_>) -> Result<Self, SimError> {
-        Self::make(source.plan(), |pass, parts| pass.read(source, &parts))
-    }
-}
-
-/// Gives each group of peers the work in its median step, and the least delay that follows from that.
-fn measure_steps(plan: &GraphPlan, groups: &mut [PeerGroup], medians: &Medians) {
-    let mut work =
-        Vec::from_iter(groups.iter().map(|peers| vec![0; plan.groups[peers.group].steps.len()]));
-    for (&(peers, _), series) in medians {
-        let (steps, count) = (&mut work[peers as usize], groups[peers as usize].ranks.len());
-        for median in series.iter().filter(|median| 2 * median.ranks as usize >= count) {
-            if let Some(ns) = steps.get_mut((median.row as usize).wrapping_sub(1)) {
-                *ns += median.amount.ns;
+                    .zip(&suspects)
+                    .filter(|(_, lanes)| *lanes >> lane & 1 == 1);
+                let cells =
+                    Vec::from_iter(blocks.map(|((column, block), _)| (*column, block.cells(lane))));
+                let series = cells.iter().filter(|(_, cells)| !cells.is_empty()).map(
+                    |&(column, ref cells)| Series {
+                        column,
+                        cells,
+                        paired: Paired::all(column.kind, cells, self.medians_of((index, column))),
+                        level: self.levels.of(rank, column),
+                        scatter: self.levels.scatter((index, column)),
+                    },
+                );
+                unresolved
+                    .extend(Judge { plan, rank, peers, bar }.judge(&Vec::from_iter(series), found));
             }
         }
-    }
-    for (peers, steps) in groups.iter_mut().zip(work) {
-        peers.step_ns = median(steps.into_iter().map(|ns| ns as f64)) as i64;
-        peers.least_ns = (peers.step_ns / STEP_PARTS).max(LEAST_NS);
+        unresolved
     }
 }

@@ -28,6 +28,13 @@ pub struct PeerGroup {
     pub least_ns: i64,
 }
 
+impl PeerGroup {
+    /// The share by which their median may move if each of them scatters by so much.
+    pub(super) fn scatter_of_median(&self, scatter: f64) -> f64 {
+        if self.ranks.len() < FEWEST { 0. } else { 2. * scatter / (self.ranks.len() as f64).sqrt() }
+    }
+}
+
 /// Ranks that do alike work, with the profile of the first kind that joined.
 struct Role<'a> {
     peers: PeerGroup,

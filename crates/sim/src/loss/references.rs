@@ -1,16 +1,20 @@
 //! The first reference: the median peer's cell, in each column and row.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use ripplecast_tile::{GraphPlan, StepGroup};
+use rayon::prelude::*;
+use ripplecast_tile::program::{LANES, Mask, lanes_of};
+use ripplecast_tile::{GraphPlan, RegionId, StepGroup};
 use serde::{Deserialize, Serialize};
 
-use super::cells::{Cell, Track};
+use super::cells::{Block, Bundle, Cell, Row};
 use super::column::{Amount, Column, TimeKind};
 use super::peers::PeerGroup;
-use super::stats::Histogram;
+use super::stats::{Histogram, bucket};
 use super::thresholds::{FEWEST, RARE_STEPS};
+use crate::vector::in_lanes;
+use crate::work::lanes_where;
 
 /// A group of peers by its index, and one of its columns.
 pub(super) type SeriesKey = (u32, Column);
@@ -44,6 +48,17 @@ impl Median {
         let at_pace_ns = own.ns as f64 * self.piece_ns as f64 / cell.longest_ns.max(1) as f64;
         at_pace_ns.min(peers.piece_ns() * own.pieces as f64).max(peers.ns as f64)
     }
+
+    /// The same for the lanes of a mask. The others hold anything.
+    #[inline(always)]
+    pub fn expected_in(&self, kind: TimeKind, cells: &Row, mask: Mask) -> [f64; LANES] {
+        let mut all_ns = [self.amount.ns as f64; LANES];
+        let pieces = if kind == TimeKind::Polling { 0 } else { self.amount.pieces as u32 };
+        for lane in lanes_of(mask & lanes_where(|lane| cells.pieces[lane] > pieces)) {
+            all_ns[lane] = self.expected_ns(kind, &cells.cell(self.row, lane));
+        }
+        all_ns
+    }
 }
 
 /// By row, ascending.
@@ -62,9 +77,17 @@ pub(super) fn is_rare(plan: &GraphPlan, group: &StepGroup, steps: &[Median]) -> 
     steps.len() < FEWEST && !(plan.steps_are_found && steps.iter().any(is_at_an_end))
 }
 
-/// Compute that a few peers do only once or twice is compared with the others, who have none.
-pub(super) fn count_absent_peers(plan: &GraphPlan, groups: &[PeerGroup], medians: &mut Medians) {
-    for (&(peers, _), series) in medians.iter_mut().filter(|it| it.0.1.kind == TimeKind::Compute) {
+/// Compute that a few peers do only once or twice is compared with the others, who have none. It gives
+/// those columns, ascending.
+pub(super) fn count_absent_peers(
+    plan: &GraphPlan,
+    groups: &[PeerGroup],
+    medians: &mut Medians,
+) -> Vec<Column> {
+    let mut columns = BTreeSet::new();
+    for (&(peers, column), series) in
+        medians.iter_mut().filter(|it| it.0.1.kind == TimeKind::Compute)
+    {
         let peers = &groups[peers as usize];
         let steps = in_steps(series, plan.groups[peers.group].steps.len());
         let group = &plan.groups[peers.group];
@@ -76,8 +99,10 @@ pub(super) fn count_absent_peers(plan: &GraphPlan, groups: &[PeerGroup], medians
         }) {
             *median =
                 Median { row: median.row, ranks: peers.ranks.len() as u32, ..Median::default() };
+            columns.insert(column);
         }
     }
+    columns.into_iter().collect()
 }
 
 /// The median in a row.
@@ -88,103 +113,93 @@ pub(super) fn median_in(series: &[Median], row: u32) -> Option<&Median> {
     found.or_else(|| Some(&series[series.binary_search_by_key(&row, |median| median.row).ok()?]))
 }
 
-/// The cells of some ranks in some rows. Those of other ranks merge into it.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Tallies {
-    /// Of time, pieces and the telling piece.
-    cells: BTreeMap<(SeriesKey, u32), [Histogram; 3]>,
-    /// How many ranks had any time in a region. It is kept under the region's compute.
-    visitors: BTreeMap<(SeriesKey, u32), u32>,
+/// Some lanes of a bundle, with its blocks in one region.
+type Visitors<'a> = (Mask, &'a [(Column, Block)]);
+
+/// The medians in some rows, given the cells of all peers.
+pub(super) fn medians<'a>(
+    bundles: impl Iterator<Item = &'a Bundle<'a>>,
+    rows: &Range<u32>,
+) -> Medians {
+    let mut regions = BTreeMap::<(u32, RegionId), Vec<Visitors>>::new();
+    for bundle in bundles {
+        for blocks in bundle.blocks.chunk_by(|left, right| left.0.region == right.0.region) {
+            for &(peers, lanes) in &bundle.peers {
+                regions.entry((peers, blocks[0].0.region)).or_default().push((lanes, blocks));
+            }
+        }
+    }
+    let each = Vec::from_iter(
+        regions.iter().flat_map(|region| rows.clone().map(move |row| (region, row))),
+    );
+    let found = each.into_par_iter().flat_map_iter(|((&(peers, region), visitors), row)| {
+        in_row(visitors, row)
+            .into_iter()
+            .map(move |(kind, median)| ((peers, Column { region, kind }), median))
+    });
+    let mut all = Medians::new();
+    for (key, median) in found.collect::<Vec<_>>() {
+        all.entry(key).or_default().push(median);
+    }
+    all
 }
 
-fn of_region((peers, column): SeriesKey) -> SeriesKey {
-    (peers, Column { kind: TimeKind::Compute, ..column })
+/// Adds the buckets of some cells' time, pieces and telling piece.
+#[inline(always)]
+fn add_buckets(all: &mut [Vec<u32>; 3], kind: TimeKind, cells: &Row, mask: Mask) {
+    let mut buckets = [[0; LANES]; 3];
+    let [ns, pieces, telling] = &mut buckets;
+    for lane in 0..LANES {
+        ns[lane] = bucket(cells.ns[lane]);
+        pieces[lane] = bucket(cells.pieces[lane].into());
+        telling[lane] = bucket(cells.longest_ns[lane]);
+    }
+    for lane in lanes_of(if kind == TimeKind::Polling { mask } else { 0 }) {
+        telling[lane] = bucket(cells.cell(0, lane).amount.piece_ns() as i64);
+    }
+    for (all, buckets) in all.iter_mut().zip(&buckets) {
+        match mask {
+            Mask::MAX => all.extend_from_slice(buckets),
+            _ => all.extend(lanes_of(mask).map(|lane| buckets[lane])),
+        }
+    }
 }
 
-impl Tallies {
-    /// Takes tracks with the indices of their peers.
-    pub fn of<'a>(tracks: impl Iterator<Item = (u32, &'a Track)>, rows: &Range<u32>) -> Self {
-        let mut all = BTreeMap::<SeriesKey, Vec<&Cell>>::new();
-        let mut visits = BTreeMap::<SeriesKey, Vec<u32>>::new();
-        let mut visited = Vec::new();
-        for (peers, track) in tracks {
-            for columns in track.columns.chunk_by(|left, right| left.0.region == right.0.region) {
-                visited.clear();
-                for (column, cells) in columns {
-                    visited.extend(cells.iter().map(|cell| cell.row));
-                    if !column.kind.is_away() {
-                        all.entry((peers, *column)).or_default().extend(cells);
-                    }
+fn in_row(visitors: &[Visitors], row: u32) -> Vec<(TimeKind, Median)> {
+    let (mut buckets, mut visits) = (<[[Vec<u32>; 3]; TimeKind::ALL.len()]>::default(), 0);
+    in_lanes(
+        #[inline(always)]
+        || {
+            for (at, &(lanes, blocks)) in visitors.iter().enumerate() {
+                // Each bundle's row lies elsewhere, which no processor can foresee.
+                if let Some((_, later)) = visitors.get(at + 6) {
+                    later.iter().for_each(|(_, block)| block.prefetch(row));
                 }
-                visited.sort();
-                visited.dedup();
-                let counts = visits.entry(of_region((peers, columns[0].0))).or_default();
-                counts.resize(rows.len(), 0);
-                visited.iter().for_each(|row| counts[(row - rows.start) as usize] += 1);
+                let mut visited = 0;
+                for (Column { kind, .. }, block) in blocks {
+                    let Some(cells) = block.row(row) else { continue };
+                    let (mask, all) = (cells.mask() & lanes, &mut buckets[*kind as usize]);
+                    if all[0].capacity() == 0 {
+                        all.iter_mut().for_each(|it| it.reserve(visitors.len() * LANES));
+                    }
+                    visited |= mask;
+                    add_buckets(all, *kind, cells, mask);
+                }
+                visits += visited.count_ones();
             }
-        }
-        let mut tallies = Self::default();
-        let mut by_row = vec![Vec::<&Cell>::new(); rows.len()];
-        for (key, cells) in all {
-            cells.into_iter().for_each(|cell| by_row[(cell.row - rows.start) as usize].push(cell));
-            let piece_ns = |cell: &&Cell| match key.1.kind {
-                TimeKind::Polling => cell.amount.piece_ns() as u64,
-                _ => cell.longest_ns as u64,
-            };
-            for (row, cells) in rows.clone().zip(&mut by_row).filter(|own| !own.1.is_empty()) {
-                let histograms = [
-                    Histogram::of(cells.iter().map(|cell| cell.amount.ns as u64)),
-                    Histogram::of(cells.iter().map(|cell| cell.amount.pieces)),
-                    Histogram::of(cells.iter().map(piece_ns)),
-                ];
-                tallies.cells.insert((key, row), histograms);
-                cells.clear();
-            }
-        }
-        for (key, counts) in visits {
-            let counted = rows.clone().zip(counts).filter(|(_, count)| *count > 0);
-            tallies.visitors.extend(counted.map(|(row, count)| ((key, row), count)));
-        }
-        tallies
-    }
-
-    pub fn merge(&mut self, other: Self) {
-        if self.visitors.is_empty() {
-            *self = other;
-            return;
-        }
-        for (place, later) in other.cells {
-            let histograms = self.cells.entry(place).or_default();
-            histograms.iter_mut().zip(&later).for_each(|(known, later)| known.merge(later));
-        }
-        for (place, count) in other.visitors {
-            *self.visitors.entry(place).or_default() += count;
-        }
-    }
-
-    /// Once it has all ranks.
-    pub fn medians(self) -> Medians {
-        let mut all = Medians::new();
-        for ((key, row), histograms) in self.cells {
-            let count = histograms[0].count();
-            // A peer that was in the region without computing has a cell of zero.
-            let ranks = match key.1.kind {
-                TimeKind::Compute => self.visitors[&(key, row)],
-                _ => count,
-            };
-            let low_ns = histograms[0].quantile(4, ranks - count) as i64;
-            let mean_ns = (histograms[0].sum() / u128::from(ranks)) as i64;
-            let [ns, pieces, piece_ns] = histograms.map(|values| values.median(ranks - count));
-            let (amount, piece_ns) = (Amount { ns: ns as i64, pieces }, piece_ns as i64);
-            all.entry(key).or_default().push(Median {
-                row,
-                ranks,
-                amount,
-                piece_ns,
-                mean_ns,
-                low_ns,
-            });
-        }
-        all
-    }
+        },
+    );
+    let kinds = TimeKind::ALL.into_iter().zip(buckets);
+    let median = |(kind, buckets): (TimeKind, [Vec<u32>; 3])| {
+        let histograms = buckets.map(Histogram::of);
+        let count = histograms[0].count();
+        // A peer that was in the region without computing has a cell of zero.
+        let ranks = if kind == TimeKind::Compute { visits } else { count };
+        let low_ns = histograms[0].quantile(4, ranks - count) as i64;
+        let mean_ns = (histograms[0].sum() / u128::from(ranks)) as i64;
+        let [ns, pieces, piece_ns] = histograms.map(|values| values.median(ranks - count));
+        let (amount, piece_ns) = (Amount { ns: ns as i64, pieces }, piece_ns as i64);
+        (kind, Median { row, ranks, amount, piece_ns, mean_ns, low_ns })
+    };
+    kinds.filter(|(kind, buckets)| !kind.is_away() && !buckets[0].is_empty()).map(median).collect()
 }

@@ -3,23 +3,56 @@
 use itertools::{EitherOrBoth, Itertools};
 use serde::{Deserialize, Serialize};
 
+use super::select_nth::nth;
 use super::thresholds::{DEVIATIONS, ERRORS, FEWEST, SPIKE, USUAL_PARTS};
+use crate::vector::in_lanes;
 
 /// A histogram keeps so many leading bits of a value, so a median is at most 0.05% too low.
 const SIGNIFICANT_BITS: u32 = 12;
+const DROPPED_BITS: u32 = f64::MANTISSA_DIGITS - SIGNIFICANT_BITS;
 
 /// Counts of values, ascending. Histograms of any ranges of ranks merge into that of all.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Histogram(Vec<(u64, u32)>);
 
+/// A value's leading bits, as a number that ascends with it.
+#[inline(always)]
+pub(super) fn bucket(value: i64) -> u32 {
+    ((value as f64).to_bits() >> DROPPED_BITS) as u32
+}
+
 impl Histogram {
-    pub fn of(values: impl Iterator<Item = u64>) -> Self {
-        let rounded = |value: u64| {
-            let dropped = (u64::BITS - value.leading_zeros()).saturating_sub(SIGNIFICANT_BITS);
-            value >> dropped << dropped
-        };
-        let counted = values.map(rounded).sorted_unstable().dedup_with_count();
-        Self(counted.map(|(count, value)| (value, count as u32)).collect())
+    /// Takes the [`bucket`] of each value.
+    pub fn of(mut buckets: Vec<u32>) -> Self {
+        let value = |bucket: u32| f64::from_bits(u64::from(bucket) << DROPPED_BITS) as u64;
+        // Zero lies far below all others.
+        let (below, most) = in_lanes(
+            #[inline(always)]
+            || {
+                let (mut below, mut most) = (u32::MAX, 0);
+                for &bucket in &buckets {
+                    (below, most) = (below.min(bucket.wrapping_sub(1)), most.max(bucket));
+                }
+                (below, most)
+            },
+        );
+        let reach = most.saturating_sub(below) as usize;
+        if reach == 1 && !buckets.contains(&0) {
+            return Self(vec![(value(most), buckets.len() as u32)]);
+        }
+        if reach > 16 * buckets.len() {
+            buckets.sort_unstable();
+            let counted = buckets.into_iter().dedup_with_count();
+            return Self(counted.map(|(count, bucket)| (value(bucket), count as u32)).collect());
+        }
+        let mut counts = vec![0; reach + 1];
+        buckets.iter().for_each(|bucket| counts[bucket.saturating_sub(below) as usize] += 1);
+        let counted = (0..).zip(counts).filter(|&(_, count)| count > 0);
+        Self(
+            counted
+                .map(|(at, count)| (if at == 0 { 0 } else { value(below + at) }, count))
+                .collect(),
+        )
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -60,38 +93,51 @@ impl Histogram {
 
 /// The lower median, or zero.
 pub(super) fn median(values: impl Iterator<Item = f64>) -> f64 {
-    let mut values = Vec::from_iter(values);
-    match values.len() {
-        0 => 0.,
-        count => *values.select_nth_unstable_by((count - 1) / 2, f64::total_cmp).1,
-    }
+    lowest(&Vec::from_iter(values), 2)
+}
+
+/// The value that has one part in so many below it, or zero.
+fn lowest(values: &[f64], parts: usize) -> f64 {
+    values.len().checked_sub(1).map_or(0., |last| nth(values, last / parts))
+}
+
+/// The changes between values that lie so far apart, as shares of the lower.
+fn changes(values: &[f64], apart: usize) -> Vec<f64> {
+    let mut all = values[apart.min(values.len())..].to_vec();
+    in_lanes(
+        #[inline(always)]
+        || {
+            for (other, &one) in all.iter_mut().zip(values) {
+                *other = (*other - one) / one.min(*other);
+            }
+        },
+    );
+    all
 }
 
 /// A series' standard deviation as a share, from the changes between neighbours. Whatever lasts does not
 /// add to it, and neither do a few spikes.
 pub(super) fn scatter(values: &[f64]) -> f64 {
-    let changes = values.windows(2).map(|pair| (pair[0] - pair[1]).abs() / pair[0].min(pair[1]));
+    let mut sizes = changes(values, 1);
+    sizes.iter_mut().for_each(|change| *change = change.abs());
+    sizes.retain(|size| size.is_finite());
     // For a normal distribution the median change is 0.954 standard deviations.
-    median(changes.filter(|change| change.is_finite())) / 0.954
+    lowest(&sizes, 2) / 0.954
 }
 
 /// The same from the smaller changes between nearby values, less their trend. Neither a drift nor stalls
 /// in most steps add to it, but a short series gives it less exactly.
 pub fn quiet_scatter(values: &[f64]) -> f64 {
-    let change = |(one, other): (&f64, &f64)| (other - one) / one.min(*other);
-    let changes = |apart: usize| values.iter().zip(&values[apart.min(values.len())..]).map(change);
-    let lowest = |mut all: Vec<f64>, parts: usize| match all.len() {
-        0 => 0.,
-        count => *all.select_nth_unstable_by((count - 1) / parts, f64::total_cmp).1,
-    };
-    let sizes = |trend: f64| {
-        let each = (1..=FEWEST)
-            .flat_map(|apart| changes(apart).map(move |it| (it - trend * apart as f64).abs()));
+    let mut all = Vec::from_iter((1..=FEWEST).map(|apart| changes(values, apart)));
+    let trend = lowest(&all[0], 2);
+    let against = all[0].iter().filter(|&change| change * trend <= 0.).count();
+    let mut sizes = |trend: f64| {
+        for (apart, changes) in (1..).zip(&mut all) {
+            changes.iter_mut().for_each(|it| *it = (*it - trend * f64::from(apart)).abs());
+        }
         // For a normal distribution a quarter of the changes are under 0.45 deviations.
-        lowest(each.collect(), 4) / 0.45
+        lowest(&all.concat(), 4) / 0.45
     };
-    let trend = lowest(changes(1).collect(), 2);
-    let against = changes(1).filter(|change| change * trend <= 0.).count();
     if against == 0 || values.len() > USUAL_PARTS && 4 * against < values.len() {
         sizes(trend)
     } else {
@@ -103,27 +149,48 @@ pub fn quiet_scatter(values: &[f64]) -> f64 {
 /// Values that lie up to `reach`, a share, above the lowest eighth belong to that level. A level that
 /// eight values keep is enough, if it is [`SPIKE`] times as low.
 pub fn usual_level(values: &[f64], reach: f64) -> f64 {
-    let lowest = (values.len() / USUAL_PARTS).max(usize::from(values.len() > FEWEST + 1));
-    let usual = level_from(values, lowest, reach);
-    if values.len() <= USUAL_PARTS {
-        return usual;
-    }
-    let quick = level_from(values, USUAL_PARTS - 1, reach);
-    if SPIKE * quick <= usual { quick } else { usual }
+    let up_to = |most: f64| values.iter().filter(|&&value| value <= most).count();
+    usual_level_of(values.len(), |place| nth(values, place), up_to, reach)
 }
 
-/// The same from the value that has `lowest` others below it.
-fn level_from(values: &[f64], lowest: usize, reach: f64) -> f64 {
-    if values.is_empty() {
+/// The same for so many values, given the one at each place in their order, and how many are up to some value.
+pub(super) fn usual_level_of(
+    count: usize,
+    at: impl Fn(usize) -> f64,
+    up_to: impl Fn(f64) -> usize,
+    reach: f64,
+) -> f64 {
+    if count == 0 {
         return 0.;
     }
-    let low = *values.to_vec().select_nth_unstable_by(lowest, f64::total_cmp).1;
-    median(values.iter().copied().filter(|&value| value <= low * (1. + reach)))
+    let level_from =
+        |lowest| up_to(at(lowest) * (1. + reach)).checked_sub(1).map_or(0., |last| at(last / 2));
+    let usual = level_from((count / USUAL_PARTS).max(usize::from(count > FEWEST + 1)));
+    if count <= USUAL_PARTS || up_to(usual / (SPIKE - 1.)) == 0 {
+        return usual;
+    }
+    let quick = level_from(USUAL_PARTS - 1);
+    if SPIKE * quick <= usual { quick } else { usual }
 }
 
 /// The ratio over which one value stands out.
 pub(super) fn bar(scatter: f64, least: f64) -> f64 {
     libm::pow(1. + scatter, DEVIATIONS).max(1. + least)
+}
+
+/// A stretch is sought above 1 and this share.
+pub(super) fn margin(scatter: f64, least: f64) -> f64 {
+    scatter.max(least) / 2.
+}
+
+/// No stretch of up to so many values stands out with a lower sum above the margin.
+pub(super) fn least_stretch_sum(scatter: f64, least: f64, most: usize) -> f64 {
+    let sum =
+        |count: f64| count * (least.max(ERRORS * scatter / count.sqrt()) - margin(scatter, least));
+    // It is concave up to the count at which the least share takes over, and then straight.
+    let [fewest, most] = [FEWEST, most.max(FEWEST)].map(|count| count as f64);
+    let turn = ERRORS * scatter / least;
+    sum(fewest).min(sum((turn * turn).clamp(fewest, most))).min(sum(most))
 }
 
 /// Marks the values of a series that stand out above 1: alone, or as part of a stretch that does. They
@@ -133,7 +200,7 @@ pub fn stand_out(ratios: &[f64], scatter: f64, least: f64) -> Vec<bool> {
     let mut marks = Vec::from_iter(ratios.iter().map(|&ratio| ratio > bar));
     // A stretch is a run with the greatest sum above a margin, among the values that are left.
     let left = Vec::from_iter((0..ratios.len()).filter(|&at| !marks[at]));
-    let (margin, mut first) = (scatter.max(least) / 2., 0);
+    let (margin, mut first) = (margin(scatter, least), 0);
     while first < left.len() {
         let (mut sum, mut best, mut end) = (0., (0., first), first);
         while end < left.len() && sum >= 0. {
@@ -159,15 +226,17 @@ mod tests {
     fn histograms_of_any_ranges_give_one_median() {
         let mut rng = fastrand::Rng::with_seed(1);
         let mut values = Vec::from_iter((0..1_001).map(|_| rng.u64(1..20_000_000)));
+        let of =
+            |values: &[u64]| Histogram::of(values.iter().map(|&it| bucket(it as i64)).collect());
         for cut in [0, 1, 400] {
-            let mut all = Histogram::of(values[..cut].iter().copied());
-            all.merge(&Histogram::of(values[cut..].iter().copied()));
-            assert_eq!(all.median(0), Histogram::of(values.iter().copied()).median(0));
+            let mut all = of(&values[..cut]);
+            all.merge(&of(&values[cut..]));
+            assert_eq!(all.median(0), of(&values).median(0));
         }
-        let median = Histogram::of(values.iter().copied()).median(0);
+        let median = of(&values).median(0);
         values.sort_unstable();
         assert!((values[500] - values[500] / 2_000..=values[500]).contains(&median));
-        assert_eq!(Histogram::of(values.into_iter()).median(1_001), 0);
+        assert_eq!(of(&values).median(1_001), 0);
     }
 
     #[test]

@@ -17,7 +17,8 @@ use super::mend::kept;
 use super::outliers::slow_ranks;
 use super::peers::PeerGroup;
 use super::references::{Median, Medians, SeriesKey, in_steps, is_rare, median_in};
-use super::thresholds::{DEVIATIONS, FEWEST, LEAST_SHARE, RARE_STEPS, SPIKE, USUAL_PARTS};
+use super::thresholds::{DEVIATIONS, LEAST_SHARE, RARE_STEPS, SPIKE, USUAL_PARTS};
+use super::totals::Totals;
 use super::usual;
 use crate::scenario::select::disjoint;
 
@@ -25,7 +26,7 @@ use crate::scenario::select::disjoint;
 pub struct LossTable {
     /// By their first ranks.
     pub peers: Vec<PeerGroup>,
-    rank_peers: Vec<u32>,
+    pub(super) rank_peers: Vec<u32>,
     /// By rank and column.
     pub levels: Vec<Level>,
     /// By rank, first phase and column.
@@ -44,7 +45,12 @@ pub struct LossTable {
     pub polled: Vec<RegionId>,
     slow: Vec<RankId>,
     pub(super) paused: Paused,
-    medians: Medians,
+    /// Whether the first epoch has any test or probe.
+    pub(super) has_polls: bool,
+    /// Ascending: the columns of calls in which no cell can be part of a delay.
+    pub(super) slight: Vec<Column>,
+    scatters: Levels,
+    pub(super) medians: Medians,
     /// Like `medians`, for steps alone: the rows of the usual step of its like, and of all.
     usual_rows: BTreeMap<SeriesKey, Vec<[u32; 2]>>,
     /// The places of the delays by first phase, each with the last phase of any up to it.
@@ -66,13 +72,17 @@ pub struct StepReference {
     pub base: Amount,
 }
 
+fn is_long_in_calls(column: Column, sums: &Sums) -> bool {
+    column.kind == TimeKind::Calls && sums.spent.ns > 2 * sums.expected_ns
+}
+
 impl LossTable {
     pub(super) fn new(
         plan: &GraphPlan,
         (peers, rank_peers): (Vec<PeerGroup>, Vec<u32>),
         medians: Medians,
         levels: &Levels,
-        found: Found,
+        (totals, found): (&Totals, Found),
     ) -> Self {
         let ranks = rank_peers.len();
         let mut table = Self {
@@ -84,11 +94,19 @@ impl LossTable {
             totals: vec![Vec::new(); ranks],
             in_steps: vec![Vec::new(); ranks],
             medians,
+            scatters: levels.scatters(),
             ..Self::default()
         };
         let (mut in_calls, mut slight) = (Vec::new(), Vec::new());
         let mut lulls = found.lulls.into_iter().into_group_map_by(|lull| (lull.rank, lull.column));
-        for (&(rank, column), sums) in &found.sums {
+        let (mut apart, mut over_ns) = (found.apart.iter().peekable(), Vec::new());
+        let stepped = totals.by_rank(plan).map(|(key, sums)| {
+            (key, apart.next_if(|own| *own.0 == key).map_or(sums, |own| sums.without(own.1)))
+        });
+        for ((rank, column), sums) in stepped.merge_by(found.sums, |one, other| one.0 <= other.0) {
+            if column.kind == TimeKind::Compute {
+                over_ns.push((rank, column, [sums.over_level_ns, sums.over_peers_ns]));
+            }
             let (spent, reference, excess_ns) =
                 (sums.spent, sums.reference, sums.spent.ns - sums.expected_ns);
             let mut level = || {
@@ -97,7 +115,7 @@ impl LossTable {
             };
             table.totals[rank.index()].push((column, sums.all));
             table.in_steps[rank.index()].push(sums.in_steps());
-            if column.kind == TimeKind::Calls && sums.spent.ns > 2 * sums.expected_ns {
+            if is_long_in_calls(column, &sums) {
                 in_calls.push(level());
             }
             if !column.kind.is_compute() {
@@ -131,30 +149,69 @@ impl LossTable {
         let levelled = BTreeSet::from_iter(table.levels.iter().map(|level| level.rank));
         let slow = table.slow.iter().copied().filter(|rank| levelled.contains(rank));
         table.slow = table.without_crests(slow.collect());
-        // Ranks differ in their calls by design. One that shares its core loses time there too.
-        in_calls.retain(|level| {
-            let pace = table.paces[level.rank.index()];
-            table.slow.binary_search(&level.rank).is_ok()
-                && USUAL_PARTS as i64 * level.excess_ns >= pace.spent_ns - pace.expected_ns
-        });
-        table.levels.extend(in_calls);
-        table.levels.sort_by_key(|level| (level.rank, level.column));
-        table.bound = table.measure_bound(levels, &found.sums);
+        table.add_levels_in_calls(in_calls);
+        table.bound = table.measure_bound(levels, over_ns);
         table.index_delays();
-        table.find_slowdowns(plan, levels);
+        table.find_slowdowns(plan);
         table
     }
 
-    fn measure_bound(&self, levels: &Levels, sums: &BTreeMap<(RankId, Column), Sums>) -> Bound {
+    /// With other sums and medians in some columns, which were slight and still are.
+    pub(super) fn with_slight_columns(
+        mut self,
+        plan: &GraphPlan,
+        (peers, medians): (Vec<PeerGroup>, Medians),
+        totals: &Totals,
+    ) -> Self {
+        (self.peers, self.medians) = (peers, medians);
+        self.levels.retain(|level| !totals.most_over_ns.contains_key(&level.column));
+        let mut in_calls = Vec::new();
+        for ((rank, column), sums) in totals.by_rank(plan) {
+            let own = &mut self.totals[rank.index()];
+            let at = own
+                .binary_search_by_key(&column, |total| total.0)
+                .expect("a slow-down adds no call");
+            (own[at].1, self.in_steps[rank.index()][at]) = (sums.all, sums.in_steps());
+            if is_long_in_calls(column, &sums) {
+                let (Sums { spent, reference, .. }, excess_ns) =
+                    (sums, sums.spent.ns - sums.expected_ns);
+                in_calls.push(Level {
+                    rank,
+                    column,
+                    spent,
+                    reference,
+                    excess_ns,
+                    lulls: Vec::new(),
+                });
+            }
+        }
+        self.add_levels_in_calls(in_calls);
+        self.find_slowdowns(plan);
+        self
+    }
+
+    /// Ranks differ in their calls by design. One that shares its core loses time there too.
+    fn add_levels_in_calls(&mut self, mut in_calls: Vec<Level>) {
+        in_calls.retain(|level| {
+            let pace = self.paces[level.rank.index()];
+            self.slow.binary_search(&level.rank).is_ok()
+                && USUAL_PARTS as i64 * level.excess_ns >= pace.spent_ns - pace.expected_ns
+        });
+        self.levels.extend(in_calls);
+        self.levels.sort_by_key(|level| (level.rank, level.column));
+    }
+
+    /// Takes what passes the bar in each rank's columns of compute, above its level and above its peers.
+    fn measure_bound(&self, levels: &Levels, over_ns: Vec<(RankId, Column, [i64; 2])>) -> Bound {
         let (mut highest, mut least_ns) = (1f64, 0);
-        for (&(rank, column), sums) in sums.iter().filter(|it| it.0.1.kind == TimeKind::Compute) {
+        for (rank, column, [over_level_ns, over_peers_ns]) in over_ns {
             let level = self.level_of(rank, column);
             let kept = level.map_or(1., |level| kept(level.spent.ns, level.excess_ns));
             highest = highest.max(kept * levels.of(rank, column));
             least_ns = least_ns
                 .max(self.peers_of(rank).least_ns)
-                .max((kept * sums.over_level_ns as f64) as i64 + 1)
-                .max(level.map_or(0, |_| sums.over_peers_ns + 1));
+                .max((kept * over_level_ns as f64) as i64 + 1)
+                .max(level.map_or(0, |_| over_peers_ns + 1));
         }
         Bound { share: highest * levels.widest_bar() - 1., least_ns }
     }
@@ -214,18 +271,14 @@ impl LossTable {
         self.by_phase = places.into_iter().map(with_last).collect();
     }
 
-    fn find_slowdowns(&mut self, plan: &GraphPlan, levels: &Levels) {
+    fn find_slowdowns(&mut self, plan: &GraphPlan) {
         let (mut slowdowns, mut lost_ns) = (Vec::new(), BTreeMap::<(u32, Phase), i64>::new());
         for (&(peers, column), series) in &self.medians {
             let PeerGroup { group, least_ns, step_ns, .. } = self.peers[peers as usize];
             let steps = &series[in_steps(series, plan.groups[group].steps.len())];
             let phase = |step: &Median| Phase(plan.groups[group].start_up.0 + step.row);
-            let ranks = self.peers[peers as usize].ranks.len() as f64;
-            let of_median = if ranks < FEWEST as f64 {
-                0.
-            } else {
-                2. * levels.scatter((peers, column)) / ranks.sqrt()
-            };
+            let of_median = self.peers[peers as usize]
+                .scatter_of_median(self.scatters.scatter((peers, column)));
             let compared = usual::compare(column.kind, steps, (least_ns, of_median));
             for (step, found) in steps.iter().zip(&compared) {
                 let slowdown = Slowdown {

@@ -10,12 +10,12 @@ use ripplecast_tile::{GraphPlan, Phase, ShardId};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
-use super::cells::{EachPiece, read_into};
 use super::census::{Census, Pieces};
 use super::column::{Amount, Column, TimeKind};
 use super::delays::{Found, Sums, least_outside_ns};
 use super::entries::{Delay, Trim};
 use super::peers::PeerGroup;
+use super::sinks::{EachPiece, read_into};
 use super::stats::median;
 use super::thresholds::{
     DEVIATIONS, FEWEST, LEAST_NS, LEAST_SHARE, LONG_PIECE, RUN_PARTS, SPIKE, USUAL_PARTS,

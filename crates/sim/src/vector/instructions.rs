@@ -72,3 +72,20 @@ impl Default for InstructionSet {
 fn with_baseline<W: Vectorised>(work: W) -> W::Output {
     work.run::<Portable<i64>>()
 }
+
+/// Does work on plain arrays with the fastest set. The closure must be `#[inline(always)]`.
+#[inline(always)]
+pub(crate) fn in_lanes<T>(work: impl FnOnce() -> T) -> T {
+    struct Plain<F>(F);
+
+    impl<T, F: FnOnce() -> T> Vectorised for Plain<F> {
+        type Output = T;
+
+        #[inline(always)]
+        fn run<V: Vector<Word = i64>>(self) -> T {
+            self.0()
+        }
+    }
+
+    InstructionSet::default().run(Plain(work))
+}

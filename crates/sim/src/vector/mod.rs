@@ -17,7 +17,7 @@ use ripplecast_tile::packed::{Pack, Short};
 use ripplecast_tile::program::{LANES, Mask};
 
 pub use instructions::InstructionSet;
-pub(crate) use instructions::Vectorised;
+pub(crate) use instructions::{Vectorised, in_lanes};
 pub(crate) use plain::{Portable, Single};
 
 /// What a lane holds.
