@@ -13,8 +13,9 @@ use ripplecast_tile::{GraphPlan, Part, WindowId};
 use rustc_hash::FxHashMap;
 
 /// A block has at most so many windows, and so many events of one shard, which one thread reads.
-const MOST_WINDOWS: u64 = 64;
-const SHARD_EVENTS: u64 = 1_000_000;
+/// An epoch of the loss table should fit, or each of its tiles is fetched by itself.
+const MOST_WINDOWS: u64 = 160;
+const SHARD_EVENTS: u64 = 4_000_000;
 const BLOCK_EVENTS: u64 = 8_000_000;
 
 pub(crate) struct ReadAhead {

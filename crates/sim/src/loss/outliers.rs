@@ -22,6 +22,10 @@ fn outliers<T>(mut all: Vec<(f64, T)>, error: f64) -> impl Iterator<Item = T> {
     let stands_out = |&first: &usize| {
         let at = |percent: usize| all[(first * percent / 100).min(first - 1)].0;
         let (pace, middle, next) = (all[first].0, at(50), at(100));
+        // No smaller gap is clear, and few are as wide, so the rest is seldom worked out.
+        if pace - next < LEAST_SHARE / 2. {
+            return false;
+        }
         // A few ranks may well lie closer together than their loads scatter.
         let deviation = (at(84) - at(16)) / 2. * (1. + 2. / first as f64);
         // One light rank among a few widens only the lower half.
