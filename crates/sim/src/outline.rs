@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::ops::{AddAssign, Index, IndexMut, Sub};
+use std::ops::{AddAssign, Index, IndexMut, Range, Sub};
 
 use ripplecast_tile::{Phase, StepGroup, WaitKind, WindowId};
 use ripplecast_trace::{Nanos, RankId};
@@ -133,7 +133,7 @@ impl Tally {
     }
 
     /// Leaves out all other windows.
-    pub fn retain(&mut self, windows: &std::ops::Range<u32>) {
+    pub fn retain(&mut self, windows: &Range<u32>) {
         self.retain_where(|window| windows.contains(&window.0));
     }
 
@@ -175,22 +175,42 @@ pub struct Outline {
 impl Outline {
     /// The tally must have every window. A run that is too long for its sums is refused.
     pub fn join(model: &Model, tally: &Tally) -> Result<Self, SimError> {
+        Self::join_parts(model, [(0..model.plan().windows.len() as u32, tally)])
+    }
+
+    /// The same from several tallies, each with the windows to take from it, in order.
+    pub fn join_parts<'a>(
+        model: &Model,
+        parts: impl IntoIterator<Item = (Range<u32>, &'a Tally)>,
+    ) -> Result<Self, SimError> {
         const MISFIT: SimError = SimError::Inconsistent("a run ended with a window missing");
-        let mut outline = Self::default();
-        outline.phases.resize(model.plan().phases(), PhaseOutline::default());
-        for segment in model.segments() {
-            let base = outline.window_start(WindowId(segment.start));
-            for window in segment.map(WindowId) {
-                let own = tally.windows.get(&window).ok_or(MISFIT)?;
-                limits::check_end(model.plan(), base.0.saturating_add(own.end.0))?;
+        let plan = model.plan();
+        let mut outline = Self {
+            windows: Vec::with_capacity(plan.windows.len()),
+            phases: vec![PhaseOutline::default(); plan.phases()],
+        };
+        let (mut segments, mut base) = (model.segments().peekable(), Nanos::ZERO);
+        for (windows, tally) in parts {
+            let [first, end] = [windows.start, windows.end].map(WindowId);
+            let mut phases = tally.phases.range((first, Phase(0))..(end, Phase(0))).peekable();
+            for (&window, own) in tally.windows.range(first..end) {
+                if window.index() != outline.windows.len() {
+                    return Err(MISFIT);
+                }
+                if segments.next_if(|next| next.start == window.0).is_some() {
+                    base = outline.window_start(window);
+                }
+                limits::check_end(plan, base.0.saturating_add(own.end.0))?;
                 let end = (base + own.end).max(outline.window_start(window));
                 outline.windows.push(WindowOutline { end, ..*own });
-                let phases = tally.phases.range((window, Phase(0))..=(window, Phase(u32::MAX)));
-                for ((_, phase), part) in phases {
+                while let Some(((_, phase), part)) = phases.next_if(|(at, _)| at.0 == window) {
                     let part = PhaseOutline { end: base + part.end, ..*part };
                     outline.phases.get_mut(phase.index()).ok_or(MISFIT)?.merge(&part);
                 }
             }
+        }
+        if outline.windows.len() != plan.windows.len() {
+            return Err(MISFIT);
         }
         for group in &model.plan().groups {
             for phase in group.start_up.index() + 1..=group.shut_down().index() {

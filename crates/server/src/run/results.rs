@@ -1,6 +1,8 @@
 //! Gathers the stretches of a run, and makes the durable result that its commit publishes.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -81,9 +83,8 @@ impl Results {
         let count = spec.scenario.variant_count();
         let joined = tokio::task::spawn_blocking(move || (Joined::of(&own, &models, count), own));
         let joined = joined.await.map_err(ApiError::internal)?;
-        self.finished =
-            Vec::from_iter(joined.1.into_iter().map(|(stretch, _)| (stretch, Vec::new())));
-        let Joined { first: (tally, outline), figures, steps, unqueued_sends } = joined.0?;
+        self.finished = joined.1;
+        let Joined { outline, figures, steps, unqueued_sends } = joined.0?;
         let mut summary = self.summary(spec, &passes[0], &figures);
         let own = notes_of_values(spec, passes, &summary, base);
         summary.notes.splice(..0, notes::of_values(spec.scenario.sweep.as_ref(), &own));
@@ -96,11 +97,15 @@ impl Results {
             1 => None,
             _ => Some(server.store.put(owner, steps.into()).await?),
         };
+        let stretches = self.stretches().filter(|own| own.pass == 0).cloned().collect();
+        let finished = self.finished;
         let tally = match owner {
-            Owner::Trace(_) => Some(server.store.put(owner, record::encode(&tally)).await?),
+            Owner::Trace(_) => {
+                let whole = server.compute(move || whole_tally(&finished)).await?;
+                Some(server.store.put(owner, whole).await?)
+            }
             _ => None,
         };
-        let stretches = self.stretches().filter(|own| own.pass == 0).cloned().collect();
         let manifest = Manifest { outline, stretches, variant_steps, tally, recorded: Vec::new() };
         let manifest = server.store.put(owner, record::encode(&manifest)).await?;
         summary.elapsed_ns = Nanos(since.elapsed().as_nanos() as i64);
@@ -171,7 +176,8 @@ struct Figures {
 /// What a run keeps of its variants, which are joined one at a time.
 #[derive(Default)]
 struct Joined {
-    first: (Tally, Outline),
+    /// Of the first variant.
+    outline: Outline,
     /// Of every variant, and then of the ends of their ranges.
     figures: Vec<Figures>,
     /// An encoded `Vec<Vec<Nanos>>` with the variants' step durations.
@@ -183,24 +189,24 @@ struct Joined {
 impl Joined {
     fn of(finished: &[Finished], passes: &[Arc<Model>], count: usize) -> Result<Self, ApiError> {
         let mut all = Self { steps: record::encode(&count).into(), ..Self::default() };
-        let tally_of = |(pass, variant): (u32, usize)| {
-            let own = finished.iter().filter(|(stretch, _)| stretch.pass == pass);
-            let mut tally = Tally::default();
-            own.filter_map(|own| own.1.get(variant)).try_for_each(|it| it.add_to(&mut tally))?;
-            Ok::<_, ApiError>(tally)
-        };
         let mut places = Vec::new();
         for (pass, model) in (0..).zip(passes) {
             let skipped = resume::as_likeliest(model);
             for variant in 0..model.variants() {
                 places.push((pass, variant));
-                let mut tally = tally_of((pass, variant))?;
-                if !skipped.is_empty() {
-                    let mut likeliest = tally_of(places[all.figures.len() % count])?;
-                    likeliest.retain_where(|at| skipped.iter().any(|own| own.contains(&at.0)));
-                    tally.merge(&likeliest);
+                let own = tallies(finished, (pass, variant))?;
+                let likeliest = match skipped.is_empty() {
+                    true => Vec::new(),
+                    false => tallies(finished, places[all.figures.len() % count])?,
+                };
+                let mut parts = Vec::from_iter(own.iter().map(|it| (it.0.clone(), &*it.1)));
+                for gap in &skipped {
+                    let within = |own: &Range<u32>| own.start.max(gap.start)..own.end.min(gap.end);
+                    let each = likeliest.iter().map(|it| (within(&it.0), &*it.1));
+                    parts.extend(each.filter(|it| !it.0.is_empty()));
                 }
-                let outline = Outline::join(model, &tally).map_err(failure)?;
+                parts.sort_by_key(|it| it.0.start);
+                let outline = Outline::join_parts(model, parts).map_err(failure)?;
                 let steps = Vec::from_iter(outline.step_durations(model.plan().main_group()));
                 if all.figures.len() < count {
                     all.steps =
@@ -213,14 +219,39 @@ impl Joined {
                     step_times: StepTimes::of(steps),
                     total_ns: outline.total(),
                 });
-                all.unqueued_sends = all.unqueued_sends.max(tally.unqueued_sends);
+                let unqueued_sends = own.iter().map(|it| it.1.unqueued_sends).sum();
+                all.unqueued_sends = all.unqueued_sends.max(unqueued_sends);
                 if all.figures.len() == 1 {
-                    all.first = (tally, outline);
+                    all.outline = outline;
                 }
             }
         }
         Ok(all)
     }
+}
+
+type Part<'a> = (Range<u32>, Cow<'a, Tally>);
+
+/// One variant's tally for each stretch that was simulated, with the stretch's windows.
+fn tallies(
+    finished: &[Finished],
+    (pass, variant): (u32, usize),
+) -> Result<Vec<Part<'_>>, ApiError> {
+    let own = finished.iter().filter(|(stretch, _)| stretch.pass == pass);
+    let own = own.filter_map(|(stretch, all)| Some((stretch.windows.clone(), all.get(variant)?)));
+    own.map(|(windows, packed)| {
+        let tally = packed.unpacked()?;
+        assert_eq!(tally.windows.len(), windows.len(), "a stretch tallies its own windows alone");
+        Ok((windows, tally))
+    })
+    .collect()
+}
+
+/// That of the first variant, encoded.
+fn whole_tally(finished: &[Finished]) -> Result<Bytes, ApiError> {
+    let mut whole = Tally::default();
+    tallies(finished, (0, 0))?.iter().for_each(|(_, tally)| whole.merge(tally));
+    Ok(record::encode(&whole))
 }
 
 /// Those of each sweep value's first seed.

@@ -3,6 +3,8 @@
 //! Only a run's first variant has its waiting counted. The others keep a few bytes for each step,
 //! since there may be hundreds of them.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use ripplecast_api::ApiError;
 use ripplecast_sim::{PhaseOutline, Tally};
@@ -49,9 +51,9 @@ impl Packed {
         Self::Ends(record::encode(&(tally, advances)))
     }
 
-    pub fn add_to(&self, sum: &mut Tally) -> Result<(), ApiError> {
+    pub fn unpacked(&self) -> Result<Cow<'_, Tally>, ApiError> {
         match self {
-            Self::Whole(tally) => sum.merge(tally),
+            Self::Whole(tally) => Ok(Cow::Borrowed(tally)),
             Self::Ends(bytes) => {
                 let ((mut tally, advances), mut own): ((Tally, Vec<Advance>), Advance) =
                     (record::decode(bytes)?, [0; 3]);
@@ -60,10 +62,9 @@ impl Packed {
                     let outline = PhaseOutline { end: Nanos(own[2]), ..PhaseOutline::default() };
                     ((WindowId(own[0] as u32), Phase(own[1] as u32)), outline)
                 }));
-                sum.merge(&tally);
+                Ok(Cow::Owned(tally))
             }
         }
-        Ok(())
     }
 }
 
