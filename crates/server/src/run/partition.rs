@@ -16,7 +16,7 @@ use ripplecast_api::{ApiError, Effort};
 use ripplecast_sim::{
     Baseline, Checkpoint, Frame, Output, Partition, Poll, RARITY, Read, SimError, Tally,
 };
-use ripplecast_tile::WindowId;
+use ripplecast_tile::{Part, WindowId};
 use ripplecast_trace::Nanos;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -25,12 +25,17 @@ use tokio_util::task::AbortOnDropHandle;
 use super::manners::Manners;
 use super::member::{Post, Shared};
 use super::messages::Failure;
+use super::planner::PACE_STEP;
 use super::{failure, kept, record, stopping};
 
 /// A thread lets others have its turn this often, so that runs share the cores.
 const TURN: Duration = Duration::from_millis(50);
 /// No partition waits for one that is alone, and two such that alternate both end late.
 const LONE_TURN: Duration = Duration::from_millis(250);
+/// A round trip outlasts many small windows, so tiles of so many are asked for ahead, as long as
+/// they have no more events than this between them, or fewer with detail. The next always is.
+const AHEAD_WINDOWS: usize = 32;
+const AHEAD_EVENTS: u64 = 4_000_000;
 
 pub(super) enum Mail {
     Frame(Frame),
@@ -181,11 +186,11 @@ impl Driver<'_> {
         Some(reads.iter().map(local).collect::<Option<Vec<_>>>()?.concat())
     }
 
-    /// Gets tiles from other servers. If it knows which it needs of the next window, it asks for
+    /// Gets tiles from other servers. If it knows which it needs of the next windows, it asks for
     /// those meanwhile.
     fn fetch(&self, reads: Vec<Read>, ahead: &mut Ahead) -> Tiles {
         let Shared { server, graph, task, model, assignment, .. } = self.shared;
-        let (window, next) = (reads[0].window, WindowId(reads[0].window.0 + 1));
+        let window = reads[0].window;
         let ask = |reads: Vec<Read>| {
             let (server, graph) = (Arc::clone(server), Arc::clone(graph));
             let all = async move {
@@ -194,8 +199,17 @@ impl Driver<'_> {
             AbortOnDropHandle::new(self.runtime.spawn(all.map_ok(|parts| parts.concat())))
         };
         let tiles = ahead.remove(&window).unwrap_or_else(|| ask(reads));
-        if task.windows.contains(&next.0) && assignment.recorded.is_empty() {
-            ahead.entry(next).or_insert_with(|| ask(task.reads(model, next, self.index)));
+        let (most, mut events) =
+            (if assignment.recorded.is_empty() { AHEAD_WINDOWS } else { 0 }, 0);
+        for next in (window.0 + 1..task.windows.end).take(most).map(WindowId) {
+            let reads = task.reads(model, next, self.index);
+            let weight =
+                if reads.iter().all(|it| it.part == Part::Program) { 1 } else { PACE_STEP };
+            events += weight * graph.plan.windows[next.index()].events;
+            if events > AHEAD_EVENTS && next.0 > window.0 + 1 {
+                break;
+            }
+            ahead.entry(next).or_insert_with(|| ask(reads));
         }
         stopping::wait(&self.runtime, tiles).map_err(ApiError::unavailable)?
     }
