@@ -1,20 +1,21 @@
-//! The scheduler under many runs at once, on 288 one-core servers in virtual time.
+//! The scheduler under many runs at once, on teams of 24 one-core servers in virtual time.
 //!
-//!     cargo run --release -p ripplecast-schedule --example crowd -- LARGE_SLOTS
+//!     cargo run --release -p ripplecast-schedule --example crowd -- LARGE_SLOTS [TEAMS]
 //!
 //! The schedulers are real and all else is a model, with the costs that journal/crowds.md measured.
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 use ripplecast_schedule::{Action, Scheduler, Sizes, Spread, Window, WorkerGroup};
 use ripplecast_trace::ServerId;
 
-const TEAMS: usize = 12;
+static TEAMS: LazyLock<usize> = LazyLock::new(|| argument(2).unwrap_or(12));
 const TEAM: usize = 24;
-const HOME_WINDOWS: usize = 30;
+static HOME_WINDOWS: LazyLock<usize> = LazyLock::new(|| 8500usize.div_ceil(*TEAMS * TEAM));
 const WINDOW_EVENTS: u64 = 4_500_000;
 /// By kind of run, small and large: a window's work, and the least events in a task.
 const WINDOW_MS: [f64; 2] = [0.6, 13.];
@@ -52,8 +53,8 @@ struct Run {
 }
 
 fn third(server: usize, third: usize) -> Range<u32> {
-    let start = server * HOME_WINDOWS + third * HOME_WINDOWS / 3;
-    start as u32..(start + HOME_WINDOWS / 3) as u32
+    let start = server * *HOME_WINDOWS + third * *HOME_WINDOWS / 3;
+    start as u32..(start + *HOME_WINDOWS / 3) as u32
 }
 
 fn group(server: usize) -> WorkerGroup {
@@ -66,7 +67,8 @@ fn group(server: usize) -> WorkerGroup {
 }
 
 fn scheduler(kind: usize) -> Scheduler {
-    let windows = [Window { events: WINDOW_EVENTS, starts_segment: true }; TEAM * HOME_WINDOWS];
+    let windows =
+        vec![Window { events: WINDOW_EVENTS, starts_segment: true }; TEAM * *HOME_WINDOWS];
     let sizes = Sizes { least: LEAST_EVENTS[kind], most: 400_000_000, longest_segment: u64::MAX };
     Scheduler::new(&windows, &[], sizes, (0..TEAM).map(group).collect())
 }
@@ -78,7 +80,7 @@ fn simulate(seed: u64, (users, large): (usize, f64), large_slots: usize) -> [Vec
         let speed = if rng.u8(..20) == 0 { 0.25 + 0.2 * rng.f64() } else { 0.7 + 0.6 * rng.f64() };
         Server { speed, queues: Default::default(), sending_ms: 0. }
     };
-    let mut servers = Vec::from_iter((0..TEAMS * TEAM).map(&mut server));
+    let mut servers = Vec::from_iter((0..*TEAMS * TEAM).map(&mut server));
     let (mut runs, mut going, mut times) = (Vec::<Run>::new(), Vec::new(), [vec![], vec![]]);
     let mut replies = VecDeque::<(u64, (usize, usize, u32))>::new();
     for ms in 0..20_000 {
@@ -92,12 +94,12 @@ fn simulate(seed: u64, (users, large): (usize, f64), large_slots: usize) -> [Vec
             runs[run].teams[team].handle_success(now, id);
         }
         let mut admitted = [0, 0];
-        going.iter().for_each(|&at| admitted[runs[at].kind] += runs[at].teams.len() / TEAMS);
+        going.iter().for_each(|&at| admitted[runs[at].kind] += runs[at].teams.len() / *TEAMS);
         for &at in &going {
             let Run { kind, asked_ms, teams } = &mut runs[at];
             let has_slot = admitted[*kind] < [SMALL_SLOTS, large_slots][*kind];
             if teams.is_empty() && has_slot && ms >= *asked_ms + AROUND_MS {
-                teams.extend((0..TEAMS).map(|_| scheduler(*kind)));
+                teams.extend((0..*TEAMS).map(|_| scheduler(*kind)));
                 admitted[*kind] += 1;
             }
             for (team, (scheduler, own)) in
@@ -132,7 +134,7 @@ fn act(action: Action, (run, team, kind): (usize, usize, usize), ms: u64, own: &
             let WorkerGroup { home, copies, .. } = group(at);
             let is_far = |window: &u32| !copies.iter().chain([&home]).any(|it| it.contains(window));
             let far = task.windows.clone().filter(is_far);
-            let senders = Vec::from_iter(far.map(|window| window as usize / HOME_WINDOWS));
+            let senders = Vec::from_iter(far.map(|window| window as usize / *HOME_WINDOWS));
             let left_ms = TASK_MS
                 + task.windows.len() as f64 * WINDOW_MS[kind]
                 + senders.len() as f64 * SENDING_MS[kind];
@@ -166,8 +168,12 @@ fn work(
     }
 }
 
+fn argument(at: usize) -> Option<usize> {
+    std::env::args().nth(at)?.parse().ok()
+}
+
 fn main() {
-    let slots = std::env::args().nth(1).and_then(|it| it.parse().ok()).expect("give LARGE_SLOTS");
+    let slots = argument(1).expect("give LARGE_SLOTS");
     let loads = [
         ("one large", (1, 1.)),
         ("one small", (1, 0.)),

@@ -3,6 +3,7 @@
 //! Every window is accepted from exactly one task, and is in at most two at once.
 
 mod backups;
+mod shares;
 mod taking;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -11,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use ripplecast_trace::ServerId;
 
+use self::shares::{Part, Record};
 use crate::queue::WorkQueue;
 use crate::{Backoff, Limits, Sizes, Window};
 
@@ -74,9 +76,9 @@ pub enum Action {
 /// What a group holds, in pieces.
 struct Held {
     home: Range<usize>,
-    /// The home, divided by who has its copies. Empty if nobody has any.
-    parts: Vec<Range<usize>>,
     copies: Vec<Range<usize>>,
+    /// Its indices in [`Scheduler::parts`], each with its place among the holders.
+    parts: Vec<(usize, usize)>,
 }
 
 struct Running {
@@ -100,12 +102,13 @@ pub struct Scheduler {
     groups: Vec<WorkerGroup>,
     /// By group.
     held: Vec<Held>,
+    parts: Vec<Part>,
     /// The pieces that are in no home and no copy, and those in a home that has no copies.
     unshared: Vec<Range<usize>>,
     /// By head: since when a group has had no task.
     idle: BTreeMap<ServerId, Instant>,
-    /// By head: the events of its finished tasks.
-    finished: BTreeMap<ServerId, u64>,
+    /// By head.
+    records: BTreeMap<ServerId, Record>,
     is_one_server: bool,
     crowded_until: Option<Instant>,
     recent_failures: VecDeque<Instant>,
@@ -151,9 +154,10 @@ impl Scheduler {
             patience: 1,
             groups: Vec::new(),
             held: Vec::new(),
+            parts: Vec::new(),
             unshared: Vec::new(),
             idle: BTreeMap::new(),
-            finished: BTreeMap::new(),
+            records: BTreeMap::new(),
             is_one_server: false,
             crowded_until: None,
             recent_failures: VecDeque::new(),
@@ -176,28 +180,13 @@ impl Scheduler {
         assert!(!self.actions.iter().any(is_named), "a start still names one of the old groups");
         let first = groups[0].servers[0];
         self.is_one_server = groups.iter().flat_map(|group| &group.servers).all(|&it| it == first);
-        let copies = |group: &WorkerGroup| -> Vec<_> {
-            let copies = group.copies.iter().map(|own| self.queue.within(own));
-            copies.filter(|own| !own.is_empty()).collect()
-        };
-        let mut shared = Vec::from_iter(groups.iter().flat_map(copies));
-        let edges = BTreeSet::from_iter(shared.iter().flat_map(|own| [own.start, own.end]));
         let held = |group: &WorkerGroup| {
-            let home = self.queue.within(&group.home);
-            let mut bounds = Vec::from_iter(edges.range(home.start..=home.end).copied());
-            if !bounds.is_empty() {
-                bounds = [&[home.start], &bounds[..], &[home.end]].concat();
-                bounds.dedup();
-            }
-            let parts = bounds.windows(2).map(|pair| pair[0]..pair[1]).collect();
-            Held { home, parts, copies: copies(group) }
+            let copies = group.copies.iter().map(|own| self.queue.within(own));
+            let copies = copies.filter(|own| !own.is_empty()).collect();
+            Held { home: self.queue.within(&group.home), copies, parts: Vec::new() }
         };
         self.held = groups.iter().map(held).collect();
-        let (plain, copied): (Vec<_>, Vec<_>) =
-            self.held.iter().partition(|it| it.parts.is_empty());
-        self.unshared = plain.iter().map(|own| own.home.clone()).collect();
-        shared.extend(plain.iter().chain(&copied).map(|own| own.home.clone()));
-        self.unshared.extend(gaps(shared, 0..self.queue.pieces.len()));
+        self.find_parts();
         (self.groups, self.has_news) = (groups, true);
     }
 
@@ -219,23 +208,23 @@ impl Scheduler {
 
     /// Says whether the result counts. That of a task that was cancelled does not.
     pub fn handle_success(&mut self, now: Instant, id: u32) -> bool {
-        let Some(task) = self.remove(id) else { return false };
+        let Some(task) = self.remove(now, id) else { return false };
         // A straggler is cancelled by one of its backups. The others go on, and cover what is left.
         for &twin in &task.twins {
-            let twin_task = self.remove(twin).expect("twins are running");
+            let twin_task = self.remove(now, twin).expect("twins are running");
             self.actions.push_back(Action::Cancel(twin));
             let left = self.uncovered(&twin_task, Some(&task.pieces));
             left.into_iter().for_each(|pieces| self.queue.put_back(pieces));
         }
         let pace = (now - task.since).as_secs_f64() / task.events.max(1) as f64;
         self.paces.insert(self.paces.partition_point(|&other| other < pace), pace);
-        *self.finished.entry(task.head).or_default() += task.events;
+        self.records.entry(task.head).or_default().events += task.events;
         self.queue.finish(task.pieces);
         true
     }
 
     pub fn handle_failure(&mut self, now: Instant, id: u32) {
-        let Some(task) = self.remove(id) else { return };
+        let Some(task) = self.remove(now, id) else { return };
         self.actions.push_back(Action::Cancel(id));
         while self.recent_failures.pop_front_if(|at| now - *at > FAILURES_COUNT_FOR).is_some() {}
         self.recent_failures.push_back(now);
@@ -334,14 +323,17 @@ impl Scheduler {
         let head = self.groups[group].servers[0];
         self.by_head.entry(head).or_default().push(id);
         self.idle.remove(&head);
+        self.records.entry(head).or_default().handle_start(now);
         let twins = Vec::from_iter(twin);
         self.change_twins(&twins, |own| own.push(id));
         self.running.insert(id, Running { pieces, events, head, servers, since: now, twins });
     }
 
-    fn remove(&mut self, id: u32) -> Option<Running> {
+    fn remove(&mut self, now: Instant, id: u32) -> Option<Running> {
         let task = self.running.remove(&id)?;
-        self.by_head.entry(task.head).or_default().retain(|&other| other != id);
+        let others = self.by_head.entry(task.head).or_default();
+        others.retain(|&other| other != id);
+        self.records.entry(task.head).or_default().handle_end(now, !others.is_empty());
         self.change_twins(&task.twins, |own| own.retain(|&other| other != id));
         self.has_news = true;
         Some(task)

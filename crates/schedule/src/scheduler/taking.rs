@@ -1,19 +1,18 @@
 //! Which windows a group with a free slot takes.
 //!
-//! Its own come first, unless it has copies of a home that will end much later. Then come those that
-//! it has copies of, and last any others.
+//! First comes its [share](super::shares) of those that it holds. With little to do, it then takes
+//! any that it has copies of, and last any others.
 
 use std::cmp::Reverse;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use super::shares::{OWNER, Share};
 use super::{Held, LEAST_STRAGGLE, Scheduler, WorkerGroup};
 
 /// Sending data costs its holder much of what the task would. So windows that have two holders go
 /// to a third group only if theirs have this much left to do, or once it has long been idle.
 const LEAST_BACKLOG: Duration = Duration::from_millis(500);
-/// A group turns from its own home to one that will take this many times as long.
-const RELIEF_FACTOR: f64 = 1.4;
 
 /// Where a group looks for its next task.
 #[derive(Clone, Copy)]
@@ -34,6 +33,7 @@ impl Scheduler {
         let most_slots = free.iter().map(|&group| self.groups[group].slots).max().unwrap_or(0);
         // What no group may take from afar is the same for all of them.
         let mut is_any_left = [true; 2];
+        let shares = &mut self.plan_shares(now);
         for source in [Source::Home, Source::Copies, Source::Afar] {
             for (slot, &group) in
                 (0..most_slots).flat_map(|slot| free.iter().map(move |it| (slot, it)))
@@ -43,8 +43,10 @@ impl Scheduler {
                 }
                 let events = self.portion(slots);
                 let pieces = match source {
-                    Source::Home => self.relieve(group).or_else(|| self.take_own(group, events)),
-                    Source::Copies => self.take_copied(group, events),
+                    Source::Home => self
+                        .take_home(group, events)
+                        .or_else(|| self.take_share(group, source, shares)),
+                    Source::Copies => self.take_share(group, source, shares),
                     Source::Afar => {
                         let is_bored = self.has_long_been_idle(now, group);
                         let is_any_left = &mut is_any_left[usize::from(is_bored)];
@@ -67,65 +69,59 @@ impl Scheduler {
         ready.max_by_key(|&(events, part)| (events, Reverse(part.start))).map(|it| it.1.clone())
     }
 
-    /// Where others have copies, each is left something to take until the end.
-    fn take_own(&mut self, group: usize, events: u64) -> Option<Range<usize>> {
+    /// From a home that has no parts, or none that are worth a task each.
+    fn take_home(&mut self, group: usize, events: u64) -> Option<Range<usize>> {
         let Held { home, parts, .. } = &self.held[group];
-        if parts.is_empty() {
+        let parts = parts.iter().filter(|it| it.1 == OWNER).map(|it| &self.parts[it.0].pieces);
+        if parts.clone().next().is_none() {
             let mut parts = self.idle_parts(group).into_iter().chain([home.clone()]);
             return parts.find_map(|part| self.queue.take_first(part, events));
         }
         let share = self.queue.ready_events(home) / (self.groups[group].slots as u64 + 1);
-        let part = self.fullest(parts)?;
-        if 2 * self.queue.events(&part) <= self.least_events {
-            let events = share.max(self.least_events).min(self.most_events);
-            return self.queue.take_first(home.clone(), events);
-        }
-        let most = if self.paces.is_empty() { self.least_events } else { self.most_events };
-        let share = share.min(self.queue.ready_events(&part) * 2 / 3);
-        self.queue.take_first(part, share.min(most))
+        let events = share.max(self.least_events).min(self.most_events);
+        (2 * self.queue.events(&self.fullest(parts)?) <= self.least_events)
+            .then(|| self.queue.take_first(home.clone(), events))?
     }
 
-    /// How long a group will take over its tasks and its home, in units of the time so far. Its oldest
-    /// task counts as done, so that a long one does not make it look slow.
-    fn backlog(&self, group: usize) -> f64 {
-        let mut taken = self.tasks_of(group).iter().map(|id| self.running[id].events);
-        let finished = self.finished.get(&self.groups[group].servers[0]).copied().unwrap_or(0);
-        let done = finished + taken.next().unwrap_or(0);
-        let left = self.queue.ready_events(&self.held[group].home) + taken.sum::<u64>();
-        left as f64 / done.max(1) as f64
-    }
-
-    /// Of a group's copies that are ready, that of the home with the longest backlog, and that.
-    fn furthest_behind(&self, group: usize) -> Option<(f64, Range<usize>)> {
-        let backlog = |copy: &Range<usize>| {
-            let owner = self.held.iter().position(|own| own.home.contains(&copy.start));
-            (owner.map_or(f64::MAX, |owner| self.backlog(owner)), copy.clone())
+    /// From the part that is most plainly its own to do, so that the plan can still change for the rest.
+    fn take_share(
+        &mut self,
+        group: usize,
+        source: Source,
+        shares: &mut [Share],
+    ) -> Option<Range<usize>> {
+        let (tasks, slots) = (self.tasks_of(group).len(), self.groups[group].slots);
+        let wants = |&(at, place): &(usize, usize)| {
+            let (pieces, owner) = (&self.parts[at].pieces, self.parts[at].holders[OWNER]);
+            let is_planned = || {
+                let piece = self.queue.events(pieces) as f64 / pieces.len() as f64;
+                shares[at][place] >= shares[at][1 - place].min(piece / 2.)
+            };
+            let owner_is_full = self.tasks_of(owner).len() >= self.groups[owner].slots;
+            self.queue.has_ready_in(pieces)
+                && match (place, source) {
+                    // Only in its last slot would a task wait for its others.
+                    (OWNER, _) => tasks == 0 || tasks + 1 < slots || is_planned(),
+                    (_, Source::Home) => (owner_is_full || owner == group) && is_planned(),
+                    _ => 2 * tasks < slots || is_planned(),
+                }
         };
-        let copies = self.held[group].copies.iter().filter(|copy| self.queue.has_ready_in(copy));
-        copies.map(backlog).max_by(|a, b| a.0.total_cmp(&b.0))
-    }
-
-    /// Helps a slower group while others can still take this one's own windows.
-    fn relieve(&mut self, group: usize) -> Option<Range<usize>> {
-        let Held { home, parts, .. } = &self.held[group];
-        let has_pace = self.finished.contains_key(&self.groups[group].servers[0]);
-        if parts.is_empty() || !has_pace || !self.queue.has_ready_in(home) {
-            return None;
-        }
-        let (backlog, part) = self.furthest_behind(group)?;
-        let events = (self.queue.ready_events(&part) / 3).min(self.most_events);
-        (backlog > RELIEF_FACTOR * self.backlog(group))
-            .then(|| self.queue.take_last(part, events))?
-    }
-
-    /// It takes from the home that is furthest behind, and only what it can start on soon.
-    fn take_copied(&mut self, group: usize, events: u64) -> Option<Range<usize>> {
-        if 2 * self.tasks_of(group).len() >= self.groups[group].slots {
-            return None;
-        }
-        let (_, part) = self.furthest_behind(group)?;
-        let events = events.max(self.queue.ready_events(&part) / 3).min(self.most_events);
-        self.queue.take_last(part, events)
+        let lead = |&(at, place): &(usize, usize)| shares[at][place] - shares[at][1 - place];
+        let parts = self.held[group].parts.iter().copied();
+        let all: f64 = parts.clone().map(|(at, place)| shares[at][place]).sum();
+        let (at, place) = parts.filter(wants).min_by(|a, b| lead(b).total_cmp(&lead(a)))?;
+        let (part, [own, other]) =
+            (self.parts[at].pieces.clone(), [place, 1 - place].map(|it| shares[at][it]));
+        // The first tasks are small, to learn who is slow.
+        let most = if self.paces.is_empty() { self.least_events } else { self.most_events };
+        let events = (own.min(all / (slots + 1) as f64) as u64).min(most);
+        let pieces = match place {
+            OWNER => self.queue.take_first(part, events),
+            _ => self.queue.take_last(part, events),
+        }?;
+        let left = (own + other - self.queue.events(&pieces) as f64).max(0.);
+        (shares[at][place], shares[at][1 - place]) = (left - other.min(left), other.min(left));
+        Some(pieces)
     }
 
     fn take_afar(&mut self, is_bored: bool, events: u64) -> Option<Range<usize>> {
