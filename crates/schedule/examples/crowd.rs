@@ -19,7 +19,7 @@ static HOME_WINDOWS: LazyLock<usize> = LazyLock::new(|| 8500usize.div_ceil(*TEAM
 const WINDOW_EVENTS: u64 = 4_500_000;
 /// By kind of run, small and large: a window's work, and the least events in a task.
 const WINDOW_MS: [f64; 2] = [0.6, 13.];
-const LEAST_EVENTS: [u64; 2] = [180_000_000, 9_000_000];
+const LEAST_EVENTS: [u64; 2] = [180_000_000, 4_500_000];
 /// What sending a window costs its holder, and receiving it the other.
 const SENDING_MS: [f64; 2] = [0.8, 7.];
 const TASK_MS: f64 = 3.;

@@ -9,7 +9,7 @@ use std::ops::Range;
 use ripplecast_api::ApiError;
 use ripplecast_control::{Catalogue, Member};
 use ripplecast_schedule::{Sizes, Window, WorkerGroup};
-use ripplecast_sim::{Costs, Model, Protocol, Task, split_shards};
+use ripplecast_sim::{Costs, Model, Protocol, Task, Variants, split_shards};
 use ripplecast_tile::GraphPlan;
 use ripplecast_trace::ServerId;
 
@@ -107,6 +107,7 @@ pub(super) struct Shape {
     by_timestamp: bool,
     variants: u64,
     is_difference: bool,
+    is_as_recorded: bool,
     /// Whether a window hands on more values than any has events. A relay's slabs and routes keep
     /// those for each window, and their memory is reckoned by events.
     mostly_carries: bool,
@@ -143,6 +144,7 @@ impl Shape {
             by_timestamp,
             variants: model.variants() as u64,
             is_difference,
+            is_as_recorded: spec.scenario.is_as_recorded(),
             mostly_carries: plan.windows.iter().map(|it| it.carried).max()
                 > plan.windows.iter().map(|it| it.events).max(),
             is_relayed: false,
@@ -187,8 +189,11 @@ impl Shape {
         if !is_one_server && (self.partitions.is_some() || self.least_servers > 1) {
             most = (most / self.variants).min(self.events / PACED_TASKS / 2).max(1);
         }
+        // A cluster waits for its slowest server's last task. Only the recording's pay for totals.
+        let least =
+            if is_one_server || self.is_as_recorded { CORE_EVENTS } else { CORE_EVENTS / 2 };
         Sizes {
-            least: (CORE_EVENTS * least_cores / pace / self.variants).min(most),
+            least: (least * least_cores / pace / self.variants).min(most),
             most,
             longest_segment: 2 * most,
         }
