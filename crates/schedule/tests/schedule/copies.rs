@@ -1,5 +1,6 @@
 //! Four servers with homes whose thirds have copies on the three others.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -84,4 +85,33 @@ fn a_slow_servers_windows_are_taken_before_the_others_have_ended_their_own() {
     }
     let first_copy = order.iter().position(|window| (0..10).contains(window)).unwrap();
     assert!(first_copy < 10, "{order:?}");
+}
+
+/// The tick at which all is done, if each server works through its tasks in order.
+fn last_tick(home: u32, window_ticks: [u64; 4]) -> u64 {
+    let (mut scheduler, begun) = (scheduler(home, 1), Instant::now());
+    let (mut ends, mut free_at, mut tick) = (BTreeSet::new(), [0; 4], 0);
+    while !scheduler.is_finished() {
+        for (id, group, windows) in actions(&mut scheduler, begun + Duration::from_micros(tick)).0 {
+            free_at[group] = free_at[group].max(tick) + window_ticks[group] * windows.len() as u64;
+            ends.insert((free_at[group], id));
+        }
+        let (end, id) = ends.pop_first().expect("windows are left that nobody takes");
+        tick = end;
+        assert!(scheduler.handle_success(begun + Duration::from_micros(tick), id));
+    }
+    tick
+}
+
+#[test]
+fn servers_of_unlike_speed_end_within_a_slow_window_of_the_best() {
+    for window_ticks in [[10, 10, 10, 10], [30, 10, 10, 10], [30, 30, 10, 10], [10, 25, 14, 35]] {
+        for home in [9, 30, 90] {
+            let speed: f64 = window_ticks.iter().map(|&ticks| 1. / ticks as f64).sum();
+            let best = (f64::from(4 * home) / speed).ceil() as u64;
+            let (took, slowest) =
+                (last_tick(home, window_ticks), window_ticks.iter().max().unwrap());
+            assert!(took <= best + slowest, "{window_ticks:?} and {home}: {took} against {best}");
+        }
+    }
 }
