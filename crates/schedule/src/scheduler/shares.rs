@@ -54,8 +54,13 @@ pub(super) struct Part {
 /// The events of a part that each holder should take.
 pub(super) type Share = [f64; 2];
 
+/// Never zero, though a coarse clock may not have moved.
+fn seconds(time: Duration) -> f64 {
+    time.as_secs_f64().max(1e-6)
+}
+
 fn speed(events: f64, time: Duration) -> f64 {
-    events.max(1.) / time.as_secs_f64().max(1e-6)
+    events.max(1.) / seconds(time)
 }
 
 impl Scheduler {
@@ -108,7 +113,7 @@ impl Scheduler {
             let (Some(since), Some(oldest), 1..) = (own.since, taken.clone().next(), events) else {
                 return Outlook { speed: shown, events: taken.sum() };
             };
-            let (due, most) = (shown * (now - since).as_secs_f64(), MOST_DONE * oldest);
+            let (due, most) = (shown * seconds(now - since), MOST_DONE * oldest);
             let speed = if due > most {
                 speed(own.events as f64 + most, own.busy + (now - since))
             } else {

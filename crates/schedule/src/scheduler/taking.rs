@@ -97,12 +97,12 @@ impl Scheduler {
                 let piece = self.queue.events(pieces) as f64 / pieces.len() as f64;
                 shares[at][place] >= shares[at][1 - place].min(piece / 2.)
             };
-            let owner_is_full = self.tasks_of(owner).len() >= self.groups[owner].slots;
+            let owner_is_full = || self.tasks_of(owner).len() >= self.groups[owner].slots;
             self.queue.has_ready_in(pieces)
                 && match (place, source) {
                     // Only in its last slot would a task wait for its others.
                     (OWNER, _) => tasks == 0 || tasks + 1 < slots || is_planned(),
-                    (_, Source::Home) => (owner_is_full || owner == group) && is_planned(),
+                    (_, Source::Home) => (owner_is_full() || owner == group) && is_planned(),
                     _ => 2 * tasks < slots || is_planned(),
                 }
         };
