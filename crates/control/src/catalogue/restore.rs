@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ripplecast_common::{ApiError, RunState};
+use ripplecast_common::{ApiError, RunState, TraceId};
 use ripplecast_store::Owner;
 use ripplecast_trace::ChunkHash;
 use serde::{Deserialize, Serialize};
@@ -135,13 +135,8 @@ impl Catalogue {
         assert!(self.traces.is_empty() && self.jobs.is_empty(), "a restore adds to nothing");
         for owner in deleted {
             match *owner {
-                Owner::Summary(id) => saved.remove_trace(ripplecast_common::TraceId(id)),
-                Owner::Trace(id) => {
-                    let traces = saved.traces.clone().into_values();
-                    let readers =
-                        traces.filter(|it| it.stored_under().iter().any(|own| own.0 == id));
-                    readers.for_each(|trace| saved.remove_trace(trace.id));
-                }
+                // Its chunks are still in the backup if another trace shares them.
+                Owner::Trace(id) | Owner::Summary(id) => saved.remove_trace(TraceId(id)),
                 Owner::Run(_) => saved.remove_runs(|run| run.id.0 == owner.number()),
             }
         }

@@ -338,3 +338,25 @@ fn a_bucket_whose_server_does_not_listen_is_refused_with_the_cause() {
     home.error("backup s3:/bucket");
     assert!(!home.path("s3:").exists());
 }
+
+#[test]
+fn a_trace_that_is_deleted_during_a_backup_takes_none_that_shares_its_chunks() {
+    let (site, home) = (Site::cluster(2), Site::embedded());
+    site.json("generate ocean --name job --ranks 64 --steps 12");
+    site.json("restep job --name copy --step-count 12");
+    let mut backup =
+        site.command("backup saved").stdout(std::process::Stdio::null()).spawn().unwrap();
+    let signal = |signal| {
+        rustix::process::kill_process(rustix::process::Pid::from_child(&backup), signal).unwrap()
+    };
+    // Its mark is written once it has read the catalogue.
+    while !site.path("saved/backups").read_dir().is_ok_and(|mut marks| marks.next().is_some()) {
+        std::thread::yield_now();
+    }
+    signal(rustix::process::Signal::STOP);
+    site.json("delete job");
+    signal(rustix::process::Signal::CONT);
+    assert!(backup.wait().unwrap().success());
+    restore(&home, &site.path("saved"));
+    assert_eq!(home.json("why copy --step 7"), site.json("why copy --step 7"));
+}
