@@ -114,3 +114,14 @@ fn a_user_at_their_quota_gets_no_new_trace_until_they_delete_one() {
     ana.json("delete a");
     ana.json(&format!("{GENERATE} --name d"));
 }
+
+#[test]
+fn a_traces_age_counts_from_its_jobs_end() {
+    let site = Site::cluster(2);
+    site.text("retention --events 16s");
+    let before_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let job = site.json("generate ocean --name long --ranks 8 --steps 12 --pace");
+    let end: ripplecast_api::Timestamp = serde_json::from_value(job["expires_at"].clone()).unwrap();
+    // The job takes 5 s, and expiries are rounded up to 2 s.
+    assert!(end.unix_ms() >= before_ms + 20_000, "{job}");
+}

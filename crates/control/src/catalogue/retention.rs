@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ripplecast_common::{ApiError, Timestamp, TraceId, TraceState};
+use ripplecast_common::{ApiError, RunId, Timestamp, TraceId, TraceState};
 use ripplecast_store::BlobRef;
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +49,11 @@ fn end_of(since_unix_ms: u64, lifetime: Duration) -> Timestamp {
 }
 
 impl Trace {
+    /// The as-recorded runs of all its graphs, oldest first. Their outputs are stored with the trace.
+    pub fn recordings(&self) -> impl Iterator<Item = RunId> {
+        self.former.iter().filter_map(|former| former.recorded_run).chain(self.recorded_run)
+    }
+
     pub fn has_events(&self) -> bool {
         self.state != TraceState::Expired
     }
@@ -65,10 +70,13 @@ impl Trace {
 }
 
 impl Catalogue {
+    /// Its age counts from its first build, since a job may run for longer than events are kept.
     /// A trace that has no published recording has no summary, so it is kept.
     pub fn events_expire_at(&self, trace: &Trace) -> Option<Timestamp> {
         let may_expire = !trace.pinned && !trace.is_temporary() && self.answers(trace);
-        Some(end_of(trace.created_unix_ms, self.retention.events.filter(|_| may_expire)?))
+        let lifetime = self.retention.events.filter(|_| may_expire)?;
+        let first = trace.recordings().find_map(|id| self.runs.get(&id))?;
+        Some(end_of(first.submitted_unix_ms, lifetime))
     }
 
     pub fn events_are_due(&self, trace: &Trace, now: Timestamp) -> bool {
@@ -82,9 +90,7 @@ impl Catalogue {
             return false;
         }
         let trace = &self.traces[&run.trace];
-        let mut recordings =
-            trace.former.iter().map(|it| it.recorded_run).chain([trace.recorded_run]);
-        !trace.pinned && !recordings.any(|it| it == Some(run.id))
+        !trace.pinned && !trace.recordings().any(|id| id == run.id)
     }
 
     /// One copy of the events of a user's sealed traces. Those that share them count once.

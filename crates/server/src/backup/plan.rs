@@ -12,11 +12,6 @@ use ripplecast_trace::ChunkHash;
 use super::{encode, owner_name};
 use crate::{Server, build, run};
 
-/// The as-recorded runs of all its graphs. Their outputs are stored with the trace.
-fn recordings(trace: &Trace) -> impl Iterator<Item = RunId> {
-    trace.former.iter().filter_map(|former| former.recorded_run).chain(trace.recorded_run)
-}
-
 fn mark(bytes: &[u8]) -> Option<[u8; 16]> {
     (!bytes.is_empty()).then(|| ChunkHash::of(bytes).0)
 }
@@ -39,7 +34,7 @@ fn trace_holding(catalogue: &Catalogue, trace: &Trace, id: TraceId) -> Holding {
     let sealed = mark(&seals.concat()).filter(|_| seals.iter().all(|seal| !seal.is_empty()));
     // The first page has its blobs too, and any that matters is reached from these.
     let results =
-        Vec::from_iter(recordings(trace).map(|id| Some(&catalogue.runs.get(&id)?.result)));
+        Vec::from_iter(trace.recordings().map(|id| Some(&catalogue.runs.get(&id)?.result)));
     let first = mark(&encode(&(trace, results, sealed))).filter(|_| sealed.is_some() || ranks == 0);
     let marks = (0..pages(ranks)).map(|page| if page == 0 { first } else { sealed });
     Holding {
@@ -52,7 +47,7 @@ fn trace_holding(catalogue: &Catalogue, trace: &Trace, id: TraceId) -> Holding {
 }
 
 fn run_holding(catalogue: &Catalogue, run: &Run) -> Holding {
-    let is_recording = recordings(&catalogue.traces[&run.trace]).any(|id| id == run.id);
+    let is_recording = catalogue.traces[&run.trace].recordings().any(|id| id == run.id);
     Holding {
         owner: owner_name(catalogue.run_owner(run.id)),
         name: run.id.to_string(),
@@ -109,7 +104,7 @@ pub(super) async fn expected(
         (Owner::Run(_), _) => runs.push(RunId(owner.number())),
         (Owner::Trace(_), Some(trace)) if page == 0 && trace.has_events() => {
             expected.blobs = build::blobs(server, trace).await?;
-            runs.extend(recordings(trace));
+            runs.extend(trace.recordings());
         }
         (Owner::Trace(_), _) => {}
         (Owner::Summary(_), trace) => {
