@@ -19,7 +19,10 @@ We logged every call and phase of single runs on local one-thread servers, with 
 | The manifest | 5 to 7 | A round trip and a sync, and on 72 servers new connections |
 | The commit | 5 to 7 | |
 
-So the guess was wrong: the floor is about 70 ms, and the model hardly counts. The rest is the wait for the slowest server.
+So the guess was wrong: the floor is about 70 ms, and the model hardly counts. We take the rest to be the wait for the slowest server, which only many machines can confirm.
+
+The join now walks the stretches' tallies where they lie. The merge that it no longer does took 5.9 to 7.8 ms by itself for 8,500 windows, as medians of three rounds.
+That was too little to show in whole commands here.
 
 ## The tail
 
@@ -38,10 +41,11 @@ Now each event makes a plan. It reckons each server's speed, and evens out the e
 | **The plan, and tasks of one window** | 582, 605 | 281, 321 |
 | Those, with 20 sweeps | 581, 605 | 281, 321 |
 | Those, and a backup whenever the plan says that it would end sooner | 581, 611 | 281, 310 |
+| Those, in teams of 144; with 40 sweeps | 582, 633; 569, 621 | 281, 321 |
 | All work spread evenly, with free tasks | 473 | 191 |
 
 A server gets 11.7 tasks where it had 13.1. With 20 users the model's rates stayed within 2%. Early backups were left out: they gain little, and builds share the scheduler and
-would pay in memory. Smaller tasks for a difference gained 5 of 146 ms, or 23 with early backups, and were left out too.
+would pay in memory. Smaller tasks for a difference gained 5 of 146 ms, or 23 with early backups, and were left out too. Teams of 144 show that sharing work between teams would gain 2% at most.
 
 On real servers the smaller tasks cost no CPU time that we could measure: 550 to 693 ms before and 549 to 637 after for jitter on 200 million events, as medians of three alternating
 rounds, with equal digests. The machine was too busy to compare wall times. **The gains in the table are the model's alone.**
