@@ -156,7 +156,7 @@ impl Active<'_> {
 /// to a list, in the order in which they apply.
 pub(crate) fn rewrite<'a>(
     (ranks, program): (&[RankId], Program),
-    edits_of: impl Fn(RankId, Phase, &mut Vec<Edit<'a>>),
+    edits_of: impl FnMut(RankId, Phase, &mut Vec<Edit<'a>>),
 ) -> Program {
     let times = with_newer_instructions(
         #[inline(always)]
@@ -169,7 +169,7 @@ pub(crate) fn rewrite<'a>(
 #[inline(always)]
 fn edited_times<'a>(
     (ranks, program): (&[RankId], &Program),
-    edits_of: impl Fn(RankId, Phase, &mut Vec<Edit<'a>>),
+    mut edits_of: impl FnMut(RankId, Phase, &mut Vec<Edit<'a>>),
 ) -> Vec<u8> {
     let (wiring, Preamble { mut rest, link_cost_ns, .. }) = (&*program.wiring, program.preamble());
     let mut bundles = Vec::from_iter(ranks.chunks(LANES).map(|bundle| {

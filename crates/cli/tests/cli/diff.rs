@@ -6,7 +6,7 @@ use ripplecast_judge::{Pair, Product};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::support::{Site, int};
+use crate::support::{Site, eventually, int};
 
 const JOB: &str = "generate ocean --ranks 64 --ranks-per-node 8";
 
@@ -76,6 +76,22 @@ fn a_node_that_is_slow_in_both_is_no_cause_and_a_dead_server_changes_no_answer()
     let nodes = site.json("nodes");
     site.signal(0, Signal::KILL);
     assert_eq!((site.json("diff old new"), site.json("nodes")), (diff, nodes));
+}
+
+#[test]
+fn a_trace_that_has_expired_gives_the_same_causes() {
+    let site = Site::cluster(3);
+    site.text(&format!("{JOB} --name old --steps 12 --seed 1"));
+    record(&site, "new", &format!("{JOB} --steps 10"), SLOW_NODE);
+    let [slower, faster] = ["diff old new", "diff new old"].map(|line| site.json(line));
+    site.text("pin new");
+    site.text("retention --events 1s");
+    eventually("it has expired", || site.json("traces old")["state"] == "expired");
+    let diff = site.json("diff old new");
+    assert_eq!((&diff["old"]["run"], &diff["findings"]), (&Value::Null, &slower["findings"]));
+    let finding = &site.json("diff new old")["findings"][0];
+    assert_eq!((&finding["nodes"], &finding["replayed"]), (&json!([5]), &json!(true)));
+    assert_near(&finding["gain_ns"], &faster["findings"][0]["gain_ns"]);
 }
 
 #[test]

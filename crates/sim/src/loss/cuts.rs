@@ -248,8 +248,28 @@ impl Cuts {
 
     /// The program of a tile with these ranks, in which no cut needs single events.
     pub(crate) fn in_program(&self, ranks: &[RankId], program: Program) -> Program {
+        let (first, last) = (ranks[0], ranks[ranks.len() - 1]);
+        let near = self.shared.iter().map(|(all, _)| {
+            &all[all.partition_point(|&rank| rank < first)
+                ..all.partition_point(|&rank| rank <= last)]
+        });
+        // Only sets with some of the ranks tell them apart. Neighbours in the same sets have the same cuts.
+        let sets = near.filter(|set| (1..=last.index() - first.index()).contains(&set.len()));
+        let mut sets = Vec::from_iter(sets.map(|set| (set, false)));
+        let (mut known_phase, mut known) = (None, Vec::new());
         let edits = |rank, phase, edits: &mut Vec<_>| {
-            edits.extend(self.of(rank, phase).into_iter().map(Cut::edit));
+            let is_plain = self.ranks.binary_search_by_key(&rank, |own| own.0).is_err();
+            let mut is_known = is_plain && known_phase == Some(phase);
+            for (set, had) in &mut sets {
+                let has = set.binary_search(&rank).is_ok();
+                is_known &= std::mem::replace(had, has) == has;
+            }
+            if !is_known {
+                known.clear();
+                known.extend(self.of(rank, phase).into_iter().map(Cut::edit));
+            }
+            known_phase = is_plain.then_some(phase);
+            edits.extend_from_slice(&known);
         };
         rewrite((ranks, program), edits)
     }
