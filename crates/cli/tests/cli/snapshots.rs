@@ -88,6 +88,22 @@ fn a_snapshot_ends_before_a_gap_and_outlives_its_trace_also_in_a_backup() {
 }
 
 #[test]
+fn nodes_counts_the_latest_snapshot_also_when_it_has_expired() {
+    let site = Site::cluster(3);
+    let job = Job::start(&site);
+    job.send(|_, number| number < 4);
+    assert!(int(&site.json("snapshot job --name early")["last_step"]) < 8);
+    job.send(|_, number| number < 20);
+    site.json("snapshot job --name late");
+    let before = site.json("nodes");
+    assert_eq!(before["nodes"][0]["jobs_hurt"], 1);
+    site.text("pin early");
+    site.text("retention --events 1s");
+    eventually("it has expired", || site.json("traces late")["state"] == "expired");
+    assert_eq!(site.json("nodes"), before);
+}
+
+#[test]
 fn watchers_share_a_temporary_snapshot_which_goes_with_its_trace() {
     let site = Site::cluster(2);
     let (job, client) = (Job::start(&site), site.client());

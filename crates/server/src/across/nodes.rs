@@ -29,7 +29,10 @@ fn jobs(catalogue: &Catalogue, by: &Caller, since_unix_ms: u64) -> Vec<Arc<Trace
             && (trace.summary.is_some() || run().is_some_and(|it| it.state == RunState::Published))
     };
     let mut traces = Vec::from_iter(catalogue.traces_for(by).filter(counts).cloned());
-    traces.sort_by_key(|it| (it.chunks_of, it.id == it.chunks_of, it.stored_bytes, it.id));
+    traces.sort_by_key(|trace| {
+        let (job, sealed) = (trace.chunks_of, trace.listed_under());
+        (job, sealed == job, sealed, trace.id == sealed, trace.id)
+    });
     traces.reverse();
     traces.dedup_by_key(|trace| trace.chunks_of);
     traces
