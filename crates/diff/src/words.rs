@@ -134,7 +134,7 @@ pub fn finding(plan: &Plan, change: &Change, finding: &DiffFinding) -> String {
             format!("compute{place} was spread {how} over the ranks: {who} took {times}")
         }
         (DiffCause::Noise | DiffCause::Scatter, _) => {
-            format!("scattered delays{place} cost {more}, above all on {who}")
+            format!("scattered delays{place} on {who} cost {more}")
         }
         (DiffCause::Transfers, _) if !finding.ranks.is_empty() => {
             format!("calls and transfers{place} took {longer} on {who}: {times}")
