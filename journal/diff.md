@@ -1,0 +1,68 @@
+# Why one run is slower than another
+
+[Comparing jobs](../docs/diff.md) says how `diff` works now. It must price each cause by replay, in few replays,
+and without reading all events again.
+
+## What was chosen, and against what
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| A cause's price | Replays | Subtracting profiles: it charges work that has slack, and the ranks that wait |
+| What is replayed | The runs meet in the middle. What got slower is cut in the new run, and what got faster in the old one, by `--mend` | Mixing `--slow-compute` with `--mend`: the loss table is then made again for each replay |
+| The form of a change | For each rank and region: a count, times a shared factor, times the rank's own | A factor for each step too, or `--balance`: both read all events |
+| Causes that hide each other | The mean of two chains: all changes forward, and the five largest in reverse. Beyond ten, the rest share one replay | The Shapley value, which takes 2^n replays. Single replays, whose prices do not add up |
+| Scatter between steps | What the replays leave, up to a bound, marked `~` | A replay of its own, which needs every step's factor |
+| A run whose events have expired | The other run is lengthened. In `diff/tests/expired.rs` that is within 0.2% of the two-sided price | Measured times alone, which remain for two expired runs |
+| One node's links | The kernel decides by where a message comes from | Storing each edge's peer in the graph, which every run would pay for |
+
+## Wrong guesses
+
+- **The node with the slowest transfers has slow links.** That named the root of a tree. Other links must have stayed as they were.
+- **The median rank is a fixed point.** Work that LAMMPS moved between ranks moved it too.
+- **A load can be compared rank by rank.** Not if it travels. Coupled models then looked as if theirs did.
+- **Residuals show a slower network.** The fit can leave a collective none (seeds 5000161 and 5000188).
+- **More pieces are more iterations.** Larger messages, and the start-up of ranks without steps, also make more.
+- **Found steps are the same loop in both runs.** Where they are not, whole runs are compared.
+
+## The judge
+
+`ripplecast-judge pairs BINARY 8000000..8000399` draws pairs of random programs with other noise, hosts and numbers of steps.
+A change's true cost is its Shapley value in the judge's own simulator. `transfers` counts as right for a change of links.
+
+| Version | Fresh seeds | Pairs with 90% on the right causes | Mean share | Clean pairs with no finding |
+|---|---|---:|---:|---:|
+| First | 120 from 100 | 70 of 92 | 91.9% | 27 of 28 |
+| Last but one | 400 from 7000000 | 289 of 331 | 95.3% | 68 of 69 |
+| Last | 400 from 8000000 | 299 of 331 | 96.4% | 68 of 69 |
+
+By kind of change, the last mean runs from 94.0% (a node) to 99.0% (files). The clean pair that fails, 8000125, is a
+task farm with a finding of 1.2%. A node's links are named in only 18 of 48 pairs. Where only one run of a farm
+has steps, a region's change goes to `imbalance` (8000352).
+
+`--network node=` is within 10% of the judge in 26 of 33 programs. The misses have subcommunicators or probes, or came from a flaw in the judge (two).
+
+## Real runs
+
+`benches/diffs.py` records a C model on three ranks, on a machine that others were using.
+
+| Runs | Result |
+|---|---|
+| First recording, before any tuning on it: 16 pairs with changes, both MPIs | 93% to 100% on the right causes |
+| The same: 4 pairs with no change, or one within slack | No finding |
+| The same: LAMMPS | A longer cutoff: 113 of 121 points on `compute`. The clean pair had two small findings. Another split showed the flaw of the median |
+| Second recording, last version: MPICH | 98% to 99%, and no finding for clean pairs |
+| The same: Open MPI and LAMMPS | 13% to 86%, and 4 to 13 findings for clean pairs. A build ran beside them and slowed the old runs by 35% to 50%, so the truth is not known |
+| MITgcm on 12 ranks, with a stall | Rank 7, 300.0 ms: 24.94 of the 25.19 ms a step |
+
+## Speed
+
+Two traces of 65,536 ranks and 5 or 6 steps took 3.4 s on one busy machine, in a development build. It was not timed on 300 machines.
+A replay that mends all ranks costs 2 to 6 times an ordinary one, because each tile's program is rewritten lane by lane.
+From the example `run_speed`, on `ocean` with 4,096 ranks and 40 steps:
+
+| Replay | Million events a CPU second |
+|---|---:|
+| `--slow-comm` | 460 |
+| One region mended | 240 |
+| Transfers mended | 148, and 10 when that was done event by event |
+| Three clauses | 76 |
