@@ -52,6 +52,8 @@ has steps, a region's change goes to `imbalance` (8000352).
 | The same: LAMMPS | A longer cutoff: 113 of 121 points on `compute`. The clean pair had two small findings. Another split showed the flaw of the median |
 | Second recording, last version: MPICH | 98% to 99%, and no finding for clean pairs |
 | The same: Open MPI and LAMMPS | 13% to 86%, and 4 to 13 findings for clean pairs. A build ran beside them and slowed the old runs by 35% to 50%, so the truth is not known |
+| Third recording, with others' load at 67 to 110: Open MPI | 94% to 100%, and no finding for clean pairs |
+| The same: LAMMPS, whose speed follows that load | The cutoff 75%, and the split 93%. The clean pair differed by 4.1%, and had four findings of up to 11.9% |
 | MITgcm on 12 ranks, with a stall | Rank 7, 300.0 ms: 24.94 of the 25.19 ms a step |
 
 ## Speed
