@@ -8,7 +8,7 @@ use std::error::Error;
 use std::ops::Range;
 use std::sync::Arc;
 
-use ripplecast_sim::{Checkpoint, Source, Unpacker, partition, run_alone};
+use ripplecast_sim::{Checkpoint, Pruning, Source, Unpacker, partition, run_alone};
 use ripplecast_sim::{InstructionSet, Keeps, MemoryGraph, Model, Protocol, Scenario, Task};
 use ripplecast_tile::program::Code;
 use ripplecast_tile::{Decoder, ShardId, WindowId};
@@ -104,12 +104,12 @@ fn sweep(model: &Arc<Model>, graph: &MemoryGraph) -> Result<(), Box<dyn Error>> 
     };
     let windows = segment.start + 1..(segment.end - 1).min(segment.start + 1 + SLAB_WINDOWS);
     let start: Checkpoint =
-        unpack(segment.start..windows.start)?.finish(false).poll_part()?.ok_or("no start")?;
+        unpack(segment.start..windows.start)?.finish(None).poll_part()?.ok_or("no start")?;
     let events: f64 = windows.clone().map(|at| graph.plan.windows[at as usize].events as f64).sum();
-    for is_urgent in [[false; REPEATS], [true; REPEATS]].concat() {
+    for urgent in [[None; REPEATS], [Some(Pruning::Cores(300)); REPEATS]].concat() {
         let began = cpu_time::ThreadTime::now();
         let (unpacker, unpacked) = (unpack(windows.clone())?, began.elapsed());
-        let mut slab = unpacker.finish(is_urgent);
+        let mut slab = unpacker.finish(urgent);
         slab.handle_start(start.clone());
         let (bytes, lag, pruned) = (slab.bytes() as f64 / events, slab.lag(), began.elapsed());
         while slab.poll_part()?.is_some() {}

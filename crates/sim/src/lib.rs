@@ -39,8 +39,8 @@ pub use calibration::Calibration;
 pub use detail::{DETAIL_BYTES_PER_EVENT, ShardDetail, WindowDetail};
 pub use digest::Digest;
 pub use engine::{
-    Alone, Baseline, Checkpoint, Frame, Keeps, Output, Partition, Passage, Poll, Protocol, RARITY,
-    Read, Scratch, Shift, SimError, Slab, Task, Traffic, Unpacker, Workspace, difference,
+    Alone, Baseline, Checkpoint, Frame, Keeps, Output, Partition, Passage, Poll, Protocol, Pruning,
+    RARITY, Read, Scratch, Shift, SimError, Slab, Task, Traffic, Unpacker, Workspace, difference,
     partition, split_shards,
 };
 pub use local::{LocalRun, MemoryGraph, run_alone, run_task};

@@ -35,14 +35,20 @@ impl Scheduler {
         let mut is_any_left = [true; 2];
         let shares = &mut self.plan_shares(now);
         for source in [Source::Home, Source::Copies, Source::Afar] {
+            // A group that finds nothing for one slot would find nothing for the next.
+            let mut has_found_none = vec![false; self.groups.len()];
             for (slot, &group) in
                 (0..most_slots).flat_map(|slot| free.iter().map(move |it| (slot, it)))
             {
-                if self.tasks_of(group).len() > slot || slot >= self.groups[group].slots {
+                if has_found_none[group]
+                    || self.tasks_of(group).len() > slot
+                    || slot >= self.groups[group].slots
+                {
                     continue;
                 }
                 let events = self.portion(slots);
                 let pieces = match source {
+                    Source::Home | Source::Copies if !self.queue.has_ready() => break,
                     Source::Home => self
                         .take_home(group, events)
                         .or_else(|| self.take_share(group, source, shares)),
@@ -56,8 +62,9 @@ impl Scheduler {
                         pieces
                     }
                 };
-                if let Some(pieces) = pieces {
-                    self.start(now, group, pieces, None);
+                match pieces {
+                    Some(pieces) => self.start(now, group, pieces, None),
+                    None => has_found_none[group] = true,
                 }
             }
         }

@@ -39,7 +39,7 @@ pub use difference::{Shift, difference};
 pub use memory::Workspace;
 use slots::Batch;
 pub use state::Checkpoint;
-pub use sweep::{Scratch, Slab, Unpacker};
+pub use sweep::{Pruning, Scratch, Slab, Unpacker};
 pub(crate) use tile_run::{Events, Setting};
 
 use crate::{Costs, Model, ScenarioError, Tally, Totals};

@@ -78,7 +78,7 @@ impl Cycle {
     }
 
     #[inline(always)]
-    pub(super) fn offset_ns(&self, phase: u32) -> i64 {
+    pub fn offset_ns(&self, phase: u32) -> i64 {
         ((i128::from(phase) * i128::from(self.period_ns)) >> 32) as i64
     }
 

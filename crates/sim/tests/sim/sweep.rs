@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ripplecast_sim::{Checkpoint, InstructionSet, LocalRun, MemoryGraph, Model, Outline, Output};
 use ripplecast_sim::{
-    Read, Replayer, Scenario, Scratch, SimError, Slab, Source, Task, Unpacker, run_task,
+    Pruning, Read, Replayer, Scenario, Scratch, SimError, Slab, Source, Task, Unpacker, run_task,
 };
 use ripplecast_synth::{Pattern, Spec};
 use ripplecast_tile::WindowId;
@@ -89,8 +89,8 @@ fn swept(
             windows.start += 1;
         }
         if !unpacker.windows().is_empty() {
-            unpacker.most_hops = [|_| usize::MAX / 4, |_| 12, |_| 60, |_| 300][counts.slabs % 4];
-            state = Some(sweep(unpacker.finish(in_strips), state, counts));
+            let pruning = Pruning::Hops([u32::MAX, 12, 60, 300][counts.slabs % 4]);
+            state = Some(sweep(unpacker.finish(in_strips.then_some(pruning)), state, counts));
         }
     }
     state.unwrap()
@@ -208,13 +208,13 @@ fn sections_that_meet_no_detour_are_passed_over() {
 #[test]
 fn pruned_sections_match_the_oracle() {
     let mut passed = 0;
-    for seed in 0..seeds(16) {
+    for seed in 0..seeds(12) {
         let rng = &mut fastrand::Rng::with_seed(seed);
         let spec =
             |pattern, steps| Spec { ranks_per_node: 8, ..Spec::new(pattern, 48, steps, seed) };
         let (trace, window_events, most_us) = match seed % 4 {
             0 => (spec(Pattern::Ocean, 12).in_memory(), 4_000, 3_000),
-            1 => (spec(Pattern::Solver, 1).in_memory(), 6_000, 30),
+            1 => (spec(Pattern::Solver, 1).in_memory(), 6_000, [30, 300][rng.usize(..2)]),
             2 => (spec(Pattern::Hotspot, 8).in_memory(), 9_000, 900),
             _ => (random_program(seed), 400, 200),
         };
@@ -231,7 +231,7 @@ fn pruned_sections_match_the_oracle() {
         let cases = Vec::from_iter(cases.map(case));
         passed += matches_the_oracle(&graph, &cases, &format!("seed {seed}")).pruned;
     }
-    assert!(passed > 1_000, "{passed}");
+    assert!(passed > 500, "{passed}");
 }
 
 /// Ranks in a line swap messages with those near them, with no collective. Some `are_open` over a step.

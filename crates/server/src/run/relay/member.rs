@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use futures::stream::{self, StreamExt};
 use ripplecast_api::{ApiError, Effort};
 use ripplecast_net::{Payload, Request};
-use ripplecast_sim::{Checkpoint, Model, Slab, Unpacker, stop};
+use ripplecast_sim::{Checkpoint, Model, Pruning, Slab, Unpacker, stop};
 use ripplecast_store::BlobRef;
 use ripplecast_tile::WindowId;
 use ripplecast_trace::Nanos;
@@ -38,8 +38,8 @@ pub(super) struct SweepSlab {
     pub source: Source,
     /// A slab that turns out larger is swept in parts.
     pub most_bytes: u64,
-    /// Whether batons may come and go a few shards at a time.
-    pub in_strips: bool,
+    /// The cores that wait for each sweep, if the run does. Batons may then come and go a few shards at a time.
+    pub waiting_cores: Option<u32>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,6 +47,8 @@ pub(super) struct Swept {
     pub end: BlobRef,
     /// Apart from waiting for the baton.
     pub took: Duration,
+    /// The part of that which the next slab waited for.
+    pub sweeping_ns: Nanos,
     /// See [`Slab::lag`].
     pub lag: f64,
     pub effort: Effort,
@@ -105,7 +107,8 @@ type Parts = mpsc::UnboundedReceiver<Bytes>;
 impl Sweeper<'_> {
     async fn run(&self) -> Result<Swept, ApiError> {
         let ((sender, parts), begun) = (mpsc::unbounded_channel(), CancellationToken::new());
-        let SweepSlab { first, ref source, in_strips, .. } = *self.request;
+        let SweepSlab { first, ref source, waiting_cores, .. } = *self.request;
+        let in_strips = waiting_cores.is_some();
         let receive = async {
             if self.model.segment_of(WindowId(first.window)).start == first.window {
                 begun.cancel();
@@ -178,6 +181,7 @@ impl Sweeper<'_> {
         let (began, mut effort, mut waited) = (Instant::now(), Effort::default(), Duration::ZERO);
         let (mut held, mut slab) = self.unpack_ahead(begun, (&mut effort, &mut waited)).await?;
         let (baton, lag) = (self.batons.at(Place { window: end, ..first }), slab.lag());
+        let mut sweeping_ns = Nanos::ZERO;
         let state = loop {
             let next = slab.windows().end;
             let state = if slab.windows().is_empty() {
@@ -186,6 +190,7 @@ impl Sweeper<'_> {
                 let (state, own) =
                     self.sweep(slab, parts, (next == end).then(|| baton.clone())).await?;
                 waited += Duration::from_nanos(own.waiting_ns.0 as u64);
+                sweeping_ns += own.work_ns;
                 (effort.work_ns, effort.frames) = (effort.work_ns + own.work_ns, own.frames);
                 state
             };
@@ -206,7 +211,7 @@ impl Sweeper<'_> {
         effort.frame_bytes = state.len() as u64;
         let end = self.server.store.put(terms.owner, state).await?;
         baton.send_replace(vec![Baton::Saved(end)]);
-        Ok(Swept { end, took: began.elapsed().saturating_sub(waited), lag, effort })
+        Ok(Swept { end, took: began.elapsed().saturating_sub(waited), sweeping_ns, lag, effort })
     }
 
     /// All of the start, encoded.
@@ -261,8 +266,8 @@ impl Sweeper<'_> {
             (unpacker, took) = server.compute(add).await.map_err(failure)?;
             effort.work_ns += took;
         }
-        let (began, in_strips) = (Instant::now(), request.in_strips);
-        let slab = server.compute(move || unpacker.finish(in_strips)).await;
+        let (began, urgent) = (Instant::now(), request.waiting_cores.map(Pruning::Cores));
+        let slab = server.compute(move || unpacker.finish(urgent)).await;
         effort.work_ns += since(began);
         Ok(slab)
     }

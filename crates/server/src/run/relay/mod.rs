@@ -138,8 +138,8 @@ impl<'a> Sweeps<'a> {
             };
             self.sent.remove(&id);
             match outcome {
-                Ok(Swept { end, took, lag, effort }) => {
-                    tracing::debug!(?windows, %server, ?took, lag, ?effort, "a slab was swept");
+                Ok(Swept { end, took, sweeping_ns, lag, effort }) => {
+                    tracing::debug!(?windows, %server, ?took, sweeping_ns = sweeping_ns.0, lag, ?effort, "a slab was swept");
                     self.relay.handle_success(id, took);
                     self.leader.shared.lock().results.add_effort(server, effort);
                     return self.handle_start(windows.end, end).map(|()| windows.end);
@@ -168,7 +168,7 @@ impl<'a> Sweeps<'a> {
                 saved: self.start_of(sweep.windows.start),
                 after: sweep.after.clone(),
             },
-            in_strips: self.plan.in_strips,
+            waiting_cores: self.plan.waiting_cores,
             most_bytes: self.plan.most_bytes(member.as_deref()),
         };
         let (server, (abort, registration)) = (self.leader.server.clone(), AbortHandle::new_pair());

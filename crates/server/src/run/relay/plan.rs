@@ -57,8 +57,8 @@ const SAMPLE_TIMEOUT: Duration = Duration::from_millis(250);
 #[derive(Debug)]
 pub(in crate::run) struct RelayPlan {
     pub(super) slabs: Vec<Slab>,
-    /// Whether the run waits for the sweeps, so that they should overlap.
-    pub(super) in_strips: bool,
+    /// The cores for each sweep, if the run waits for those, so that they should overlap or be pruned.
+    pub(super) waiting_cores: Option<u32>,
     /// What each is expected to hold, if no more runs begin.
     slab_bytes: u64,
     /// Among how many passes a server's memory is shared now.
@@ -202,9 +202,13 @@ pub(in crate::run) async fn plan(
     let slabs = setting.slabs();
     let largest = slabs.iter().map(|slab| slab.events).max().unwrap_or(0);
     let slab_bytes = (largest as f64 * sample.instructions * UNPACKED_BYTES * 1.25) as u64;
-    let in_strips = setting.waits_for_sweeps();
-    let plan =
-        RelayPlan { slabs, in_strips, slab_bytes: slab_bytes.min(setting.budget_bytes), sharing };
+    let waiting_cores = setting.waits_for_sweeps().then_some((cores * most / all) as u32);
+    let plan = RelayPlan {
+        slabs,
+        waiting_cores,
+        slab_bytes: slab_bytes.min(setting.budget_bytes),
+        sharing,
+    };
     let slots = members.iter().map(|member| plan.slots(member).min(member.cores as usize)).sum();
     let (relay_ns, groups_ns) = (setting.relay_ns(&plan.slabs, slots), setting.groups_ns(groups));
     tracing::debug!(?sample, ?round_trip, relay_ns, groups_ns, slabs = plan.slabs.len(), "planned");

@@ -26,6 +26,9 @@ const AHEAD_OPERATIONS: usize = 96;
 /// Does all that needs no start.
 pub(super) fn prepare(model: &Model, course: &mut Course) {
     let is_pruned = course.skeletons.iter().skip(1).flatten().count() + 1 == course.cuts();
+    if is_pruned && matches!(course.skeletons[..], [Some(_), ..]) {
+        return;
+    }
     if course.cuts() > 1 && !is_pruned {
         let rehearsal = Sweep { patterns: &[], course, is_rehearsal: true };
         course.quiet_cuts_ns = model.instructions.run(rehearsal).cuts_ns;
@@ -177,6 +180,8 @@ impl Vectorised for Sweep<'_> {
         if self.course.is_narrow && span::holds::<i32>(last_ns.wrapping_sub(zero_ns)) {
             if self.is_rehearsal {
                 narrow.begin(sizes(self.course), &[]);
+            } else if narrow.bundles.is_empty() {
+                narrow.begin(sizes(self.course), &self.course.detours);
             }
             swept = self.all::<V::Narrow>(&mut narrow, zero_ns);
         }

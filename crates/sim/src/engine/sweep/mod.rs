@@ -11,6 +11,7 @@ mod clocks;
 mod kernel;
 mod lengths;
 mod origins;
+mod pairs;
 mod pricing;
 mod prune;
 mod rounding;
@@ -30,6 +31,7 @@ use bytes::Bytes;
 use ripplecast_tile::{ShardId, WindowId};
 use ripplecast_trace::Nanos;
 
+pub use self::prune::Pruning;
 pub use self::scratch::Scratch;
 use self::scratch::Tools;
 use self::unpack::{Course, Unpacking};
@@ -46,8 +48,6 @@ pub struct Unpacker {
     scratch: Arc<Scratch>,
     tools: Tools,
     variants: Vec<Unpacking>,
-    /// How much pruning keeps of a section with so many operations. It never changes a result.
-    pub most_hops: fn(usize) -> usize,
 }
 
 /// Windows within one segment, ready to be swept.
@@ -103,8 +103,7 @@ impl Unpacker {
         };
         let variants = (0..model.variants()).map(variant).collect::<Result<_, SimError>>()?;
         let (model, windows) = (model.clone(), first.0..first.0);
-        let (tools, most_hops) = (scratch.take_tools(&model), prune::usual_hops);
-        Ok(Self { tools, model, windows, scratch, variants, most_hops })
+        Ok(Self { tools: scratch.take_tools(&model), model, windows, scratch, variants })
     }
 
     /// The tiles that it needs of a window.
@@ -141,16 +140,16 @@ impl Unpacker {
         self.variants.iter().map(Unpacking::bytes).sum()
     }
 
-    /// If others will wait for its sweep, it `is_urgent`. It then works more now, so that the sweep
-    /// goes in strips or has only the paths that can be the longest.
-    pub fn finish(self, is_urgent: bool) -> Slab {
-        let Self { model, windows, scratch, mut tools, variants, most_hops } = self;
+    /// If others will wait for its sweep, it is `urgent`. It then works more now, so that the sweep
+    /// goes in strips or is pruned to the paths that can be the longest.
+    pub fn finish(self, urgent: Option<Pruning>) -> Slab {
+        let Self { model, windows, scratch, mut tools, variants } = self;
         let mut variants = Vec::from_iter(variants.into_iter().map(Unpacking::finish));
         let (mut strips, mut wavefronts) = (Vec::new(), Vec::new());
         let is_local = |own: &Course| {
             !own.origins.has_joins() && own.windows.iter().all(|window| window.cuts.is_empty())
         };
-        if is_urgent
+        if urgent.is_some()
             && !windows.is_empty()
             && model.fresh_start(WindowId(windows.end)).0 != windows.end
             && is_local(&variants[0])
@@ -163,8 +162,8 @@ impl Unpacker {
         if wavefronts.is_empty() {
             strips = vec![Vec::from_iter(0..model.plan().shards.len())];
             for (course, rules) in variants.iter_mut().zip(&model.variants) {
-                if is_urgent {
-                    tools.pruner.prune((&model, rules), course, most_hops);
+                if let Some(pruning) = urgent {
+                    tools.pruner.prune((&model, rules), course, pruning);
                 }
                 clocks::prepare(&model, course);
             }

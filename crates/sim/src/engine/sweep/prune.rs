@@ -10,21 +10,43 @@ use std::collections::BinaryHeap;
 use ripplecast_tile::program::{LANES, Mask, lanes_of};
 
 use super::ceilings::{Ceilings, Section, Source, is_narrow};
+use super::pairs::Pairs;
 use super::skeleton::{Hop, NONE, Skeleton};
 use super::unpack::Course;
 use crate::model::Rules;
 use crate::noise::{Cycle, Detours, Pattern};
-use crate::vector::{Vector, Vectorised, Word};
+use crate::vector::{Lanes, Single, Vector, Vectorised, Word};
 use crate::{Model, stop};
 
 /// A smaller section is swept in about the time that its skeleton takes to find.
 const LEAST_OPERATIONS: usize = 1_000;
 /// A slab is left as it is if its first so many skeletons fail for a made-up start.
 const TRIALS: usize = 3;
+/// Legs are charged in pairs only if a period holds so many sections.
+const SHORT: i64 = 4;
 
-/// Small jobs have a larger share of their ranks on paths that are nearly the longest.
-pub(super) fn usual_hops(operations: usize) -> usize {
-    if operations < LEAST_OPERATIONS { 0 } else { 40 * operations.isqrt() }
+/// For the root of its operations. With these, 79 of 80 steps of `ocean` need no sweep.
+const HOPS_A_ROOT: usize = 40;
+/// A hop costs as much to find as 80 operations do to sweep, and pruning may take 40% of what it saves.
+const OPERATIONS_A_HOP: usize = 200;
+
+/// How much of each section is kept. It never changes a result.
+#[derive(Clone, Copy, Debug)]
+pub enum Pruning {
+    /// What pays if so many cores prune for each that sweeps.
+    Cores(u32),
+    Hops(u32),
+}
+
+impl Pruning {
+    fn most_hops(self, operations: usize) -> usize {
+        match self {
+            Self::Hops(hops) => hops as usize,
+            Self::Cores(_) if operations < LEAST_OPERATIONS => 0,
+            Self::Cores(cores) => (HOPS_A_ROOT * operations.isqrt())
+                .min(operations * cores as usize / OPERATIONS_A_HOP),
+        }
+    }
 }
 
 /// Memory that one section leaves to the next.
@@ -36,12 +58,11 @@ pub(super) struct Pruner {
 }
 
 impl Pruner {
-    /// Keeps up to `most_hops` for a section with so many operations.
     pub fn prune(
         &mut self,
         (model, rules): (&Model, &Rules),
         course: &mut Course,
-        most_hops: fn(usize) -> usize,
+        pruning: Pruning,
     ) {
         let Some(cycle) = Pattern::only_cycle(&rules.patterns) else { return };
         // Sections that meet no detour are passed over for less.
@@ -56,18 +77,25 @@ impl Pruner {
         };
         let is_shared = noisy == *lanes && detours.iter().zip(lanes).all(shares);
         let charges = (!is_shared).then(|| cycle.charges());
+        let is_short = course.recorded_ns / course.cuts().max(1) as i64 <= cycle.period_ns / SHORT;
+        let has_pairs = is_short && !is_shared && noisy == *lanes && cycle.lengths_ns.len() == 1;
+        let offsets = |own: &Detours| Lanes::of(|lane| cycle.offset_ns(own.phase(lane)));
+        let offsets_ns = has_pairs.then(|| Vec::from_iter(detours.iter().map(offsets)));
         let (mut skeletons, mut failures, mut has_worked) = (Vec::new(), 0, false);
         for window in windows {
             stop::check();
             for cut in 0..window.cuts.len() {
-                let section = Section { window, cut, noisy: &noisy, charges };
+                let section = Section { window, cut, noisy: &noisy, charges, pairs: None };
                 let (first, end) = (section.start().0, window.route.cuts[cut].mark);
-                let most_hops = most_hops(end.edges + end.works - first.edges - first.works);
+                let most_hops =
+                    pruning.most_hops(end.edges + end.works - first.edges - first.works);
                 let is_whole = cut > 0 || window.follows_cut;
                 skeletons.push((is_whole && most_hops > 0 && failures < TRIALS).then(|| {
                     let is_narrow = course.is_narrow && charges.is_none_or(is_narrow);
                     let goal = Goal { section, cycle, detours, most_hops };
-                    let own = model.instructions.run(Prune { pruner: self, goal, is_narrow });
+                    let offsets_ns = offsets_ns.as_deref();
+                    let own =
+                        model.instructions.run(Prune { pruner: self, goal, offsets_ns, is_narrow });
                     has_worked = has_worked || own.clone().end_ns(cycle, 0).is_some();
                     failures += usize::from(!has_worked);
                     own
@@ -90,6 +118,8 @@ struct Goal<'a> {
 struct Prune<'a> {
     pruner: &'a mut Pruner,
     goal: Goal<'a>,
+    /// If legs may be charged in [`Pairs`].
+    offsets_ns: Option<&'a [Lanes]>,
     is_narrow: bool,
 }
 
@@ -98,12 +128,30 @@ impl Vectorised for Prune<'_> {
 
     #[inline(always)]
     fn run<V: Vector<Word = i64>>(self) -> Skeleton {
-        let Self { pruner: Pruner { narrow, wide, search }, goal, is_narrow } = self;
-        if is_narrow && narrow.find::<V::Narrow>(&goal.section).is_some() {
+        let Self { pruner: Pruner { narrow, wide, search }, goal, offsets_ns, is_narrow } = self;
+        if is_narrow && let Some(goal) = goal.with_ceilings::<V::Narrow>(narrow, offsets_ns) {
             return search.skeleton(goal, narrow);
         }
-        wide.find::<V>(&goal.section).expect("any time fits 64 bits");
+        let goal = goal.with_ceilings::<V>(wide, offsets_ns).expect("any time fits 64 bits");
         search.skeleton(goal, wide)
+    }
+}
+
+impl<'a> Goal<'a> {
+    /// Finds them, and says how it has charged. `None` if a time outgrows the lanes.
+    #[inline(always)]
+    fn with_ceilings<V: Vector>(
+        mut self,
+        ceilings: &mut Ceilings<V::Word>,
+        offsets_ns: Option<&'a [Lanes]>,
+    ) -> Option<Self> {
+        if let Some(offsets_ns) = offsets_ns {
+            let quiet_ns = ceilings.find::<V>(&Section { charges: None, ..self.section })?;
+            let (period_ns, detour_ns) = (self.cycle.period_ns, self.cycle.lengths_ns[0]);
+            let pairs = Pairs { offsets_ns, period_ns, detour_ns, quiet_ns };
+            self.section.pairs = (quiet_ns + detour_ns < period_ns).then_some(pairs);
+        }
+        ceilings.find::<V>(&self.section).and(Some(self))
     }
 }
 
@@ -125,8 +173,8 @@ struct Kept {
     ceiling_ns: i64,
     /// The section goes on for at least so long after it.
     floor_ns: i64,
-    /// The first and the last of the hops from it.
-    hops: [u32; 2],
+    /// How many hops leave it.
+    hops: u32,
 }
 
 const FIRST_CUT: u32 = 0;
@@ -138,7 +186,8 @@ struct Search {
     kept: Vec<Kept>,
     /// For each lane of each wait, and then for each join: its place among those, or [`NONE`].
     places: Vec<u32>,
-    hops: Vec<Hop>,
+    /// Each with the place that it leaves. They lead to places too.
+    hops: Vec<(u32, Hop)>,
     ways: Vec<Candidate>,
 }
 
@@ -146,12 +195,12 @@ impl Search {
     fn skeleton<W: Word>(&mut self, goal: Goal<'_>, ceilings: &Ceilings<W>) -> Skeleton {
         let Self { open, kept, places, hops, ways } = self;
         let (section, waits) = (&goal.section, ceilings.waits.len() * LANES);
-        *kept = vec![Kept { ceiling_ns: 0, floor_ns: 0, hops: [NONE; 2] }; 2];
+        *kept = vec![Kept { ceiling_ns: 0, floor_ns: 0, hops: 0 }; 2];
         places.clear();
         places.resize(waits + ceilings.joins.len(), NONE);
         hops.clear();
         open.clear();
-        open.push(ceilings.way(section.window.route.cuts[section.cut].places[0], 0, LAST_CUT));
+        open.push(ceilings.way(section.end_place(), 0, LAST_CUT));
         let (mut floor_ns, mut dropped_ns) = (-1, -1);
         while hops.len() < goal.most_hops
             && let Some(way) = open.pop().filter(|way| way.ceiling_ns > floor_ns)
@@ -163,28 +212,34 @@ impl Search {
                 Source::Cut | Source::Work(_) => &mut { FIRST_CUT },
             };
             if *place == NONE {
+                ceilings.ways_into(section, (source, way.lane), kept.len() as u32, ways);
+                if ways.iter().all(|own| (own.source, own.cost_ns) == (Source::Cut, 0)) {
+                    *place = FIRST_CUT;
+                    ways.clear();
+                }
+            }
+            if *place == NONE {
                 *place = kept.len() as u32;
-                ceilings.ways_into(section, (source, way.lane), *place, ways);
                 let ceiling_ns = ways.iter().map(|own| own.ceiling_ns).max().unwrap_or(0);
-                kept.push(Kept { ceiling_ns, floor_ns: 0, hops: [NONE; 2] });
+                // In pairs a leg is charged on the way in, but a search that is there has yet to pay.
+                let pairs = section.pairs.filter(|_| matches!(source, Source::Wait(_)));
+                let unpaid_ns = pairs.map_or(0, |pairs| pairs.detour_ns);
+                kept.push(Kept { ceiling_ns: ceiling_ns - unpaid_ns, floor_ns: 0, hops: 0 });
                 ways.iter_mut().for_each(|own| own.ceiling_ns += way.ceiling_ns - ceiling_ns);
                 let least_ns = dropped_ns.max(floor_ns + 1);
                 ways.drain(..)
                     .filter(|own| own.ceiling_ns >= least_ns)
                     .for_each(|own| open.push(own));
             }
-            let (to, own) = (kept[way.to as usize], hops.len() as u32);
+            let to = kept[way.to as usize];
             let from = &mut kept[*place as usize];
             let least_ns = match section.charges {
-                Some(_) => goal.cycle.least_ns(hop.work_ns) + hop.fixed_ns,
+                Some(_) => goal.cycle.least_ns(hop.work_ns) + hop.fixed_ns[0] + hop.fixed_ns[1],
                 None => hop.work_ns,
             };
             from.floor_ns = from.floor_ns.max(least_ns + to.floor_ns);
-            match hops.get_mut(std::mem::replace(&mut from.hops[1], own) as usize) {
-                Some(last) => last.next = own,
-                None => from.hops[0] = own,
-            }
-            hops.push(Hop { ceiling_ns: way.ceiling_ns - from.ceiling_ns, to: to.hops[0], ..hop });
+            from.hops += 1;
+            hops.push((*place, Hop { ceiling_ns: way.ceiling_ns - from.ceiling_ns, ..hop }));
             if *place == FIRST_CUT {
                 floor_ns = from.floor_ns;
             }
@@ -199,12 +254,28 @@ impl Search {
             }
         }
         Skeleton {
-            hops: hops.clone(),
-            first: kept[FIRST_CUT as usize].hops[0],
+            hops: in_lists(kept, hops),
+            first: if kept[FIRST_CUT as usize].hops == 0 { NONE } else { 0 },
             bar_ns: open.peek().map_or(0, |next| next.ceiling_ns).max(floor_ns).max(dropped_ns),
             shared_phase: section.charges.is_none().then(|| goal.detours[0].phase(0)),
         }
     }
+}
+
+/// Puts those that leave one place side by side, in the order that they have.
+fn in_lists(kept: &[Kept], hops: &[(u32, Hop)]) -> Vec<Hop> {
+    let first = |end: &mut u32, own: &Kept| {
+        *end += own.hops;
+        Some(if own.hops == 0 { NONE } else { *end - own.hops })
+    };
+    let firsts = Vec::from_iter(kept.iter().scan(0, first));
+    let (mut all, mut next) = (Vec::from_iter(hops.iter().map(|own| own.1)), firsts.clone());
+    for (from, hop) in hops.iter().map(|&(from, hop)| (from as usize, hop)) {
+        let ends_list = next[from] + 1 == firsts[from] + kept[from].hops;
+        all[next[from] as usize] = Hop { to: firsts[hop.to as usize], ends_list, ..hop };
+        next[from] += 1;
+    }
+    all
 }
 
 impl<W: Word> Ceilings<W> {
@@ -237,7 +308,14 @@ impl<W: Word> Ceilings<W> {
                 let (edge, (_, costs)) = (&edges[own as usize], self.edges[own as usize]);
                 if edge.mask >> lane & 1 == 1 {
                     let cost_ns = window.lengths.at(costs).first_of(at);
-                    ways.push(self.way(edge.place(places, at), cost_ns, to));
+                    let place = edge.place(places, at);
+                    let mut way = self.way(place, cost_ns, to);
+                    if let Some(pairs) = &section.pairs {
+                        let mark: Single<i64> = Single(self.marks[place as usize].into());
+                        let offset = Single(pairs.offsets_ns[edge.bundle as usize].get(at));
+                        way.ceiling_ns += pairs.charge_ns(mark, offset).0;
+                    }
+                    ways.push(way);
                 }
             }
         }
@@ -247,7 +325,8 @@ impl<W: Word> Ceilings<W> {
     fn leg(&self, goal: &Goal<'_>, way: &Candidate) -> (Source, Hop) {
         let (section, lane) = (&goal.section, usize::from(way.lane));
         let works = &section.window.route.works[section.start().0.works..];
-        let (mut source, mut work_ns, mut fixed_ns, mut phase) = (way.source, 0, way.cost_ns, None);
+        let (mut source, mut work_ns, mut fixed_ns, mut phase) =
+            (way.source, 0, [0, way.cost_ns], None);
         let has = |mask: Mask| mask >> lane & 1 == 1;
         loop {
             source = match source {
@@ -258,7 +337,7 @@ impl<W: Word> Ceilings<W> {
                         work_ns += ns;
                         phase = Some(goal.detours[work.bundle as usize].phase(lane));
                     } else if has(work.mask) {
-                        fixed_ns += ns;
+                        fixed_ns[usize::from(phase.is_none())] += ns;
                     }
                     before
                 }
@@ -268,7 +347,10 @@ impl<W: Word> Ceilings<W> {
                 _ => break,
             };
         }
-        let (to, next) = (NONE, NONE);
-        (source, Hop { ceiling_ns: 0, work_ns, phase, fixed_ns, to, next, reached_ns: i64::MIN })
+        let (to, ends_list) = (way.to, false);
+        (
+            source,
+            Hop { ceiling_ns: 0, work_ns, phase, fixed_ns, to, ends_list, reached_ns: i64::MIN },
+        )
     }
 }

@@ -8,6 +8,7 @@ use crate::vector::prefetch;
 
 /// A search that keeps reaching the same waits later gives up, since a sweep is then faster.
 const STEPS_A_HOP: usize = 8;
+const AHEAD_HOPS: usize = 6;
 /// The end of a list of hops, and so the list of the cut that ends the section.
 pub(super) const NONE: u32 = u32::MAX;
 
@@ -16,20 +17,21 @@ pub(super) const NONE: u32 = u32::MAX;
 pub(super) struct Hop {
     /// From its start to the end of the section, at worst.
     pub ceiling_ns: i64,
-    /// The work that detours interrupt, if any could, with its rank's phase. `fixed_ns` follows it.
+    /// The work that detours interrupt, if any could, with its rank's phase.
     pub work_ns: i64,
     pub phase: Option<u32>,
-    pub fixed_ns: i64,
-    /// The first hop from the wait that it leads to, and the next from its own.
+    /// The rest of its time, before that work and after it.
+    pub fixed_ns: [i64; 2],
+    /// The first hop from the wait that it leads to.
     pub to: u32,
-    pub next: u32,
+    pub ends_list: bool,
     /// In the first of a list, the latest time at which the search has reached that wait.
     pub reached_ns: i64,
 }
 
 #[derive(Clone, Debug)]
 pub(super) struct Skeleton {
-    /// Those on the longest paths come first, so most searches stay in a few pages.
+    /// List by list. Those on the longest paths come first.
     pub hops: Vec<Hop>,
     pub first: u32,
     pub bar_ns: i64,
@@ -44,36 +46,40 @@ pub(super) fn skim(
     mut time_ns: i64,
 ) -> (usize, i64) {
     let count = skeletons.iter_mut().map_while(|own| {
-        time_ns = own.take()?.end_ns(Pattern::only_cycle(patterns)?, time_ns)?;
+        time_ns = own.as_mut()?.end_ns(Pattern::only_cycle(patterns)?, time_ns)?;
         Some(())
     });
     (count.count(), time_ns)
 }
 
 impl Skeleton {
-    /// The time of the cut that ends the section, unless a pruned path could be the longest.
+    /// The time of the cut that ends the section, unless a pruned path could be the longest. It
+    /// answers once.
     ///
     /// It goes depth first, and leaves a path once that cannot end later than one that has ended.
-    pub fn end_ns(mut self, cycle: &Cycle, start_ns: i64) -> Option<i64> {
+    pub fn end_ns(&mut self, cycle: &Cycle, start_ns: i64) -> Option<i64> {
         let at_worst = |now_ns: i64, ns: i64| match self.shared_phase {
             Some(phase) => cycle.finish_ns(phase, now_ns, ns),
             None => now_ns + ns,
         };
+        let first = std::mem::replace(&mut self.first, NONE);
         (start_ns >= 0).then_some(())?;
         let bar_ns = at_worst(start_ns, self.bar_ns);
         let mut end_ns = bar_ns - 1;
-        prefetch(&self.hops, 0, size_of_val(&*self.hops) / 4);
-        let (mut open, mut steps) =
-            (vec![(start_ns, self.first)], 0..STEPS_A_HOP * self.hops.len());
+        let (mut open, mut steps) = (vec![(start_ns, first)], 0..STEPS_A_HOP * self.hops.len());
         while let Some((mut now_ns, mut at)) = open.pop() {
             while let Some(&hop) = self.hops.get(at as usize)
                 && at_worst(now_ns, hop.ceiling_ns) > end_ns
             {
                 steps.next()?;
+                // The hops have long left the cache. It needs them in about their order.
+                let ahead = self.hops.get(at as usize + AHEAD_HOPS).unwrap_or(&hop);
+                [hop.to, ahead.to].iter().for_each(|&to| prefetch(&self.hops, to as usize, 64));
+                let from_ns = now_ns + hop.fixed_ns[0];
                 let done_ns =
-                    hop.phase.map_or(now_ns, |own| cycle.finish_ns(own, now_ns, hop.work_ns));
-                let there_ns = done_ns + hop.fixed_ns;
-                at = hop.next;
+                    hop.phase.map_or(from_ns, |own| cycle.finish_ns(own, from_ns, hop.work_ns));
+                let there_ns = done_ns + hop.fixed_ns[1];
+                at = if hop.ends_list { NONE } else { at + 1 };
                 match self.hops.get_mut(hop.to as usize) {
                     Some(first) if first.reached_ns < there_ns => {
                         first.reached_ns = there_ns;
