@@ -38,6 +38,7 @@
 //! one-way cuts, full disks, joins, drains and one destroyed machine. After every fault, a checker
 //! searches the raw disks, as a power loss would leave them, for all that was acknowledged.
 
+mod arrived;
 mod authority;
 pub mod backup;
 mod blob;
@@ -71,6 +72,7 @@ mod vote;
 mod witness;
 mod write;
 
+pub use arrived::Arrived;
 pub use cache::{Cache, CacheKey};
 pub use copysets::{Copyset, Era};
 pub use error::StoreError;

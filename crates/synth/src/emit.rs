@@ -102,9 +102,10 @@ fn write_part(
     while schedule.step() < spec.steps {
         let first = schedule.step() as usize;
         if let Some(pace) = pace.filter(|_| first == paced_from) {
-            player = Some(Player::start(pace, sink, clocks(&ranks).min().unwrap_or_default())?);
+            let start = clocks(&ranks).min().unwrap_or_default();
+            let epoch = player.insert(Player::start(pace, sink, start)?).epoch;
             for Rank { rank, clock, agent, .. } in &mut ranks {
-                *agent = Some(Box::new(Agent::new(RankId(*rank), Nanos(clock.real_ns))));
+                *agent = Some(Box::new(Agent::new(RankId(*rank), epoch, Nanos(clock.real_ns))));
             }
         }
         let (limit, until_ns) = match player {

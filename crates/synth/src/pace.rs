@@ -1,8 +1,8 @@
 //! Plays a job in real time, and saves its ranks as the recorder's agents would.
 //!
 //! Each rank ends a chunk every [`RankReport::EVERY`] of the job's time, with a report on where it
-//! is. Chunks are made ahead of the clock and held until their time has come, so their bytes do not
-//! depend on how fast this machine is. The events are those of the same job at once.
+//! is. Chunks are made ahead of the clock and held until their time has come.
+//! The events are those of the same job at once.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Mutex;
@@ -14,6 +14,7 @@ use ripplecast_trace::{
 
 /// Real time, and the way to the cluster.
 pub trait JobClock: Sync {
+    fn time_of_day(&self) -> Nanos;
     /// Returns once so much time has passed since its first call.
     fn wait_until(&self, elapsed: Nanos);
     /// Sends all that the sink has been given.
@@ -36,6 +37,8 @@ pub(crate) struct Player<'a> {
     clock: &'a dyn JobClock,
     sink: &'a dyn ChunkSink,
     start: Nanos,
+    /// The time of day at which the job would have begun.
+    pub epoch: Nanos,
     next_save: Nanos,
 }
 
@@ -44,7 +47,13 @@ impl<'a> Player<'a> {
     pub fn start(pace: Pace<'a>, sink: &'a dyn ChunkSink, start: Nanos) -> Result<Self, SinkError> {
         pace.clock.send()?;
         pace.clock.wait_until(Nanos::ZERO);
-        Ok(Self { clock: pace.clock, sink, start, next_save: RankReport::next_after(start) })
+        Ok(Self {
+            clock: pace.clock,
+            sink,
+            start,
+            epoch: pace.clock.time_of_day() - start,
+            next_save: RankReport::next_after(start),
+        })
     }
 
     /// Plays the job up to `time`, which every rank must have reached unless it has ended.
@@ -97,6 +106,8 @@ impl ChunkSink for Held {
 /// Follows one rank's events, to report where it is.
 pub(crate) struct Agent {
     rank: RankId,
+    /// Reports have the time of day, so that their age can be told.
+    epoch: Nanos,
     held: Held,
     next_save: Nanos,
     /// Since the first paced step, which is the same for all ranks.
@@ -120,9 +131,10 @@ fn call_name(op: Op) -> &'static str {
 }
 
 impl Agent {
-    pub fn new(rank: RankId, now: Nanos) -> Self {
+    pub fn new(rank: RankId, epoch: Nanos, now: Nanos) -> Self {
         Self {
             rank,
+            epoch,
             held: Held::default(),
             next_save: RankReport::next_after(now),
             counts: BTreeMap::from([(Counter::Collectives(CommId::WORLD), 0)]),
@@ -178,6 +190,7 @@ impl Agent {
                 longest: self.longest_at.values().copied().max().unwrap_or_default(),
                 needs: if is_settled { needs.clone() } else { Vec::new() },
                 counts: self.counts.clone().into_iter().filter(|it| is_told(&it.0)).collect(),
+                epoch: self.epoch,
                 ..RankReport::new(at)
             });
             writer.flush(&self.held)?;
@@ -201,6 +214,7 @@ impl Agent {
         writer.report(RankReport {
             doing: Doing::Finalized,
             counts,
+            epoch: self.epoch,
             ..RankReport::new(self.held.now)
         });
         writer.flush(&self.held)

@@ -68,6 +68,8 @@ pub struct Entered {
 pub struct RankReport {
     /// On the job's reference clock, unlike the times of events.
     pub at: Nanos,
+    /// The time of day at which that clock read 0. A recording's clock is the time of day.
+    pub epoch: Nanos,
     /// When the next report will have been made. None if the rank's process has ended, or left MPI.
     pub next_by: Option<Nanos>,
     pub step: Step,
@@ -123,6 +125,7 @@ impl RankReport {
     pub fn new(at: Nanos) -> Self {
         Self {
             at,
+            epoch: Nanos::ZERO,
             next_by: None,
             step: Step::NONE,
             doing: Doing::OutsideMpi,

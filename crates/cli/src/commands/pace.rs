@@ -1,7 +1,7 @@
 //! The clock by which `generate --pace` uploads.
 
 use std::sync::OnceLock;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use ripplecast_api::upload::Uploader;
 use ripplecast_synth::JobClock;
@@ -19,6 +19,10 @@ impl<'a> RealTime<'a> {
 }
 
 impl JobClock for RealTime<'_> {
+    fn time_of_day(&self) -> Nanos {
+        Nanos(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as i64)
+    }
+
     fn wait_until(&self, elapsed: Nanos) {
         let elapsed = Duration::from_nanos(elapsed.0.max(0) as u64);
         std::thread::sleep(elapsed.saturating_sub(self.began.get_or_init(Instant::now).elapsed()));

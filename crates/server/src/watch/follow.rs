@@ -107,15 +107,15 @@ impl Follower {
             let pause = if heard.is_ok() { LISTEN_EVERY } else { RETRY_EVERY };
             self.known.send_modify(|known| {
                 known.listening_error = heard.as_ref().err().cloned();
-                let Ok((sighting, is_recording)) = heard else { return };
-                let pulse = known.pulse.get_or_insert_with(|| Pulse::new(began, is_recording));
+                let Ok(sighting) = heard else { return };
+                let pulse = known.pulse.get_or_insert_with(|| Pulse::new(began));
                 pulse.take(sighting, began..time_of_day());
             });
             sleep(pause).await;
         }
     }
 
-    async fn sight(&self) -> Result<(Sighting, bool), ApiError> {
+    async fn sight(&self) -> Result<Sighting, ApiError> {
         let (server, job) = (&self.server, self.job()?);
         let mut reports = Vec::new();
         if job.is_open() {
@@ -123,7 +123,7 @@ impl Follower {
         }
         // Not on the compute pool, where it would wait behind builds.
         let sighting = tokio::task::spawn_blocking(move || Sighting::of(&reports)).await;
-        Ok((sighting.map_err(ApiError::internal)?, job.header.is_recording()))
+        sighting.map_err(ApiError::internal)
     }
 
     async fn analyse(&self) {

@@ -47,7 +47,7 @@ impl Sighting {
 
 /// Reports are clients' data, so this keeps their times where no sum overflows.
 pub(super) fn time_of(report: &RankReport) -> Nanos {
-    report.at.clamp(Nanos::ZERO, Nanos(i64::MAX / 2))
+    Nanos(report.at.0.saturating_add(report.epoch.0)).clamp(Nanos::ZERO, Nanos(i64::MAX / 2))
 }
 
 #[derive(Clone, Debug)]
@@ -58,14 +58,19 @@ pub(super) struct Pulse {
     seen: Nanos,
     changed: Nanos,
     /// The most by which the server's clock can be ahead of the job's.
-    offset: Option<Nanos>,
+    offset: Nanos,
 }
 
 impl Pulse {
-    /// A recording's clock is the time of day.
-    pub fn new(now: Nanos, is_recording: bool) -> Self {
-        let offset = is_recording.then_some(Nanos::ZERO);
-        Self { sighting: Sighting::default(), began: now, seen: now, changed: now, offset }
+    /// A job's clock is the time of day, unless a report is seen to come from the future.
+    pub fn new(now: Nanos) -> Self {
+        Self {
+            sighting: Sighting::default(),
+            began: now,
+            seen: now,
+            changed: now,
+            offset: Nanos::ZERO,
+        }
     }
 
     /// The reports were read at some time within `read`.
@@ -73,13 +78,13 @@ impl Pulse {
         if sighting.newest != self.sighting.newest {
             self.changed = read.start;
         }
-        self.offset = self.offset.into_iter().chain(sighting.newest.map(|at| read.end - at)).min();
+        self.offset = sighting.newest.map_or(self.offset, |at| self.offset.min(read.end - at));
         (self.sighting, self.seen) = (sighting, read.start);
     }
 
     /// How long ago the job's clock read `at`.
     pub fn since(&self, at: Nanos, now: Nanos) -> Nanos {
-        self.offset.map_or(Nanos::ZERO, |offset| now - offset - at)
+        now - self.offset - at
     }
 
     fn apparent_silence(&self) -> Option<Nanos> {
@@ -146,7 +151,7 @@ mod tests {
     }
 
     fn pulse(looks: &[(i64, Sighting)]) -> Pulse {
-        let mut pulse = Pulse::new(Nanos(looks[0].0 * SECOND), true);
+        let mut pulse = Pulse::new(Nanos(looks[0].0 * SECOND));
         looks.iter().for_each(|(now_s, seen)| {
             pulse.take(seen.clone(), Nanos(now_s * SECOND)..Nanos(now_s * SECOND))
         });

@@ -8,12 +8,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use ripplecast_api::{ApiError, TraceId};
 use ripplecast_control::Trace;
 use ripplecast_net::{Lane, Request};
-use ripplecast_store::{GROUP_RANKS, SealedTrace};
+use ripplecast_store::{GROUP_RANKS, Owner, SealedTrace};
 use ripplecast_trace::{RankId, RankReport, ServerId};
 use serde::{Deserialize, Serialize};
 
+use crate::Server;
 use crate::query::route::{is_fit, silence};
-use crate::{Server, snapshot};
 
 /// More than a rank fills between two reports, at ten million events a second.
 const MOST_CHUNKS_BACK: u32 = 8192;
@@ -22,7 +22,7 @@ const MOST_CHUNKS_PROBED: u32 = 256;
 /// If rank 0 has no report, the trace may be an import or of an earlier release, and have none at all.
 const FEW_CHUNKS_BACK: u32 = 3;
 const MOST_CHUNKS_AT_ONCE: u32 = 32;
-const RANKS_AT_ONCE: usize = 16;
+const READS_AT_ONCE: usize = 16;
 const HOLDERS_AT_ONCE: usize = 64;
 const HOLDER_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -32,6 +32,7 @@ pub(crate) type Reports = Vec<Option<RankReport>>;
 struct FindReports {
     trace: TraceId,
     most_chunks: u32,
+    /// Whole groups, in order.
     ranks: Vec<RankId>,
 }
 
@@ -45,16 +46,30 @@ impl Request for FindReports {
 pub(super) fn register(server: &Arc<Server>) {
     server.handle(|server, _, request: FindReports| async move {
         let trace = server.control.catalogue().trace(request.trace)?.clone();
-        request.find(&open(&server, &trace).await?).await
+        request.find(&server, &trace).await
     });
 }
 
-async fn open(server: &Server, trace: &Trace) -> Result<SealedTrace, ApiError> {
-    if trace.is_open() {
-        Ok(snapshot::prefix(server, trace))
-    } else {
-        server.open_trace(trace).await
+/// A rank whose thread is blocked beside another that goes on has a gap in its chunks, and its
+/// reports lie beyond that.
+async fn last_reports_of_open_group(
+    server: &Server,
+    trace: &Trace,
+    ranks: Vec<RankId>,
+    most_chunks: u32,
+) -> Result<Reports, ApiError> {
+    let arrived = server.store.arrived(Owner::Trace(trace.chunks_of.0), ranks[0]).await?;
+    let mut reports = vec![None; ranks.len()];
+    for (rank, report) in ranks.into_iter().zip(&mut reports) {
+        for later in 0..most_chunks as usize {
+            let Some(chunk) = arrived.read_from_end(rank, later).await? else { break };
+            *report = RankReport::in_chunk(&chunk).map_err(ApiError::invalid)?;
+            if report.is_some() {
+                break;
+            }
+        }
     }
+    Ok(reports)
 }
 
 async fn last_report(
@@ -77,10 +92,17 @@ async fn last_report(
 }
 
 impl FindReports {
-    async fn find(&self, trace: &SealedTrace) -> Result<Reports, ApiError> {
+    async fn find(&self, server: &Server, trace: &Trace) -> Result<Reports, ApiError> {
+        if trace.is_open() {
+            let groups = Vec::from_iter(self.ranks.chunks(GROUP_RANKS as usize).map(<[_]>::to_vec));
+            let each = stream::iter(groups)
+                .map(|ranks| last_reports_of_open_group(server, trace, ranks, self.most_chunks));
+            return each.buffered(READS_AT_ONCE).try_concat().await;
+        }
+        let trace = &server.open_trace(trace).await?;
         let each =
             stream::iter(self.ranks.clone()).map(|rank| last_report(trace, rank, self.most_chunks));
-        each.buffered(RANKS_AT_ONCE).try_collect().await
+        each.buffered(READS_AT_ONCE).try_collect().await
     }
 }
 
@@ -88,12 +110,16 @@ impl FindReports {
 pub(crate) async fn latest(server: &Server, trace: &Trace) -> Result<Reports, ApiError> {
     let (id, ranks) = (trace.id, trace.header.ranks);
     let probed = if trace.header.is_recording() { MOST_CHUNKS_BACK } else { MOST_CHUNKS_PROBED };
-    let trace = &open(server, trace).await?;
-    let has_reports = last_report(trace, RankId(0), probed).await?.is_some();
+    let probe = FindReports { trace: id, most_chunks: probed, ranks: vec![RankId(0)] };
+    let has_reports = probe.find(server, trace).await?[0].is_some();
     let most_chunks = if has_reports { MOST_CHUNKS_BACK } else { FEW_CHUNKS_BACK };
     let mut shares = BTreeMap::<ServerId, Vec<RankId>>::new();
     for first in (0..ranks).step_by(GROUP_RANKS as usize) {
-        let holder = trace.holders(RankId(first)).into_iter().find(|&id| is_fit(server, id));
+        let holder = server
+            .store
+            .holders(Owner::Trace(trace.chunks_of.0), RankId(first))
+            .into_iter()
+            .find(|&id| is_fit(server, id));
         let group = (first..ranks).take(GROUP_RANKS as usize).map(RankId);
         shares.entry(holder.unwrap_or(server.id)).or_default().extend(group);
     }
@@ -108,7 +134,7 @@ pub(crate) async fn latest(server: &Server, trace: &Trace) -> Result<Reports, Ap
                 return Ok((request.ranks, reports));
             }
         }
-        request.find(trace).await.map(|reports| (request.ranks, reports))
+        request.find(server, trace).await.map(|reports| (request.ranks, reports))
     };
     let mut found = stream::iter(shares).map(ask).buffer_unordered(HOLDERS_AT_ONCE);
     let mut all = vec![None; ranks as usize];

@@ -7,6 +7,7 @@ use ripplecast_trace::{ChunkBody, MemoryTrace, Nanos, RankId, RankReport, SinkEr
 
 const RANKS: u32 = 24;
 const SECOND: i64 = 1_000_000_000;
+const NOON: Nanos = Nanos(43_200 * SECOND);
 
 /// Jumps to any time, and notes each rank's last report whenever the chunks are sent.
 #[derive(Default)]
@@ -17,6 +18,10 @@ struct Cluster {
 }
 
 impl JobClock for Cluster {
+    fn time_of_day(&self) -> Nanos {
+        NOON
+    }
+
     fn wait_until(&self, elapsed: Nanos) {
         *self.now.lock().unwrap() = elapsed;
     }
@@ -69,7 +74,11 @@ fn a_long_stall_is_a_hang_of_its_rank_while_it_lasts() {
         let ends = generate(&spec, &MemoryTrace::default(), &|_| ()).unwrap().step_ends;
         let mut hangs = 0;
         for (now, reports) in &play(&spec, Pace::WHOLE_JOB).sent.lock().unwrap()[1..] {
-            assert!(reports.iter().all(|report| report.as_ref().is_some_and(|it| it.at == *now)));
+            assert!(reports.iter().all(|report| report.as_ref().is_some_and(|it| (
+                it.epoch, it.at
+            ) == (
+                NOON, *now
+            ))));
             if let Some((hang, is_usual)) = ripplecast_hang::standstill(reports) {
                 assert!((ends[24]..ends[25]).contains(now), "{pattern} at {now}");
                 assert_eq!((hang.ranks, is_usual), (vec![stall.rank], false), "{pattern} at {now}");

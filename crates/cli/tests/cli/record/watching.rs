@@ -2,7 +2,11 @@
 
 use std::fs;
 use std::process::{Child, Stdio};
+use std::time::SystemTime;
 
+use ripplecast_api::upload::Uploader;
+use ripplecast_synth::{JobClock, Pace, Pattern, Spec, generate_paced};
+use ripplecast_trace::{Nanos, SinkError};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -99,4 +103,33 @@ fn a_paced_job_is_followed_to_its_end_and_has_the_digest_of_one_at_once() {
     let [paced, at_once] = ["t", "at-once"]
         .map(|name| site.json(&format!("run {name} --jitter share=2% --seed 1"))["digest"].clone());
     assert!(paced.is_string() && paced == at_once);
+}
+
+#[test]
+fn a_paced_job_that_died_long_ago_is_stuck_at_the_first_look() {
+    /// It began an hour ago, and dies after its first save.
+    struct Past<'a>(&'a Uploader);
+
+    impl JobClock for Past<'_> {
+        fn time_of_day(&self) -> Nanos {
+            Nanos(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos() as i64 - 3600 * SECOND)
+        }
+
+        fn wait_until(&self, _: Nanos) {}
+
+        fn send(&self) -> Result<(), SinkError> {
+            self.0.flush().unwrap();
+            if self.0.acknowledged_bytes() == 0 { Ok(()) } else { Err(SinkError("dead".into())) }
+        }
+    }
+
+    const SECOND: i64 = 1_000_000_000;
+    let site = Site::cluster(2);
+    let uploader = Uploader::new(site.client(), "t");
+    let pace = Pace { last: Pace::WHOLE_JOB, clock: &Past(&uploader) };
+    generate_paced(&Spec::new(Pattern::Ocean, 40, 100, 1), Some(pace), &uploader, &|_| ())
+        .unwrap_err();
+    let look = site.json("watch t --once");
+    assert_eq!(look["state"], "stuck");
+    assert!(int(&look["stuck"]["for_ns"]).min(int(&look["age_ns"])) > 3590 * SECOND, "{look}");
 }

@@ -1,0 +1,43 @@
+//! The chunks that a group of an open trace has so far, also those beyond a gap.
+
+use bytes::Bytes;
+use ripplecast_trace::RankId;
+
+use crate::record::{GROUP_RANKS, Group, Id, Key};
+use crate::{Owner, Store, StoreError};
+
+pub struct Arrived {
+    store: Store,
+    owner: Owner,
+    /// By rank and number, with their sizes.
+    chunks: Vec<(RankId, u32, Id, usize)>,
+}
+
+impl Store {
+    /// Of the group that `rank` is in.
+    pub async fn arrived(&self, owner: Owner, rank: RankId) -> Result<Arrived, StoreError> {
+        let seen = self.list_holders(Group { owner, number: rank.0 / GROUP_RANKS }, None).await?;
+        let mut chunks = Vec::from_iter(seen.0.iter().filter_map(|(&id, sighting)| {
+            let Key::Chunk { rank, number } = id.key else { return None };
+            Some((rank, number, id, sighting.bytes as usize))
+        }));
+        chunks.sort_unstable();
+        Ok(Arrived { store: self.clone(), owner, chunks })
+    }
+}
+
+impl Arrived {
+    /// The chunk that has `later` of its rank's after it.
+    pub async fn read_from_end(
+        &self,
+        rank: RankId,
+        later: usize,
+    ) -> Result<Option<Bytes>, StoreError> {
+        let index = self.chunks.partition_point(|it| it.0 <= rank).checked_sub(later + 1);
+        let Some((.., id, bytes)) = index.map(|at| self.chunks[at]).filter(|it| it.0 == rank)
+        else {
+            return Ok(None);
+        };
+        self.store.read_one(self.owner, id, bytes).await.map(Some)
+    }
+}
