@@ -46,6 +46,5 @@ alarm in 50 clean jobs. It missed 3 of 24 slow networks. [Accuracy](../docs/accu
 
 ## Left
 
-The table takes three readings of the trace and a short census, and the edges are read lane by lane. A what-if that
-changes any work makes all of its table again, although only its shards' cells and the medians can differ.
+[table-in-lanes.md](table-in-lanes.md) has what the table costs, and what is left to gain there.
 Every finding that lasts is simulated twice, for `gain_ns` and `alone_ns`.

@@ -6,7 +6,8 @@
 //! The table says what was measured and nothing about causes. No entry is dropped for lack of room.
 //!
 //! It is a function of the plan and of the work before noise, so runs that change only the noise or
-//! the network share the recording's. [`LossTable::make`] reads the work in passes, whose parts any
+//! the network share the recording's, and that of slower calls [follows](LossTable::with_calls) from it.
+//! [`LossTable::make`] reads the work in passes, whose parts any
 //! server can do and whose outcomes are integer sums that merge in any grouping. [`Cuts`] take entries
 //! back to their references in a replay, for `--mend` and for the prices of findings.
 
