@@ -273,7 +273,7 @@ impl Sweeper<'_> {
     }
 
     /// Gives the encoded end, and how long it worked and waited. It hands each part on to the `baton`,
-    /// and has a thread of its own, which comes before the compute pool's and the engine's.
+    /// and unless the slab can be skimmed it has a thread of its own, which comes before the compute pool's and the engine's.
     async fn sweep(
         &self,
         mut slab: Slab,
@@ -284,6 +284,21 @@ impl Sweeper<'_> {
         let (_until_dropped, batons) = (over.clone().drop_guard(), self.batons.clone());
         let (scratch, most_bytes) =
             (kept::scratch(self.server, self.graph), kept::limit_bytes(self.server));
+        if let Ok(part) = parts.try_recv() {
+            let began = Instant::now();
+            slab.handle_start(record::decode(&part)?);
+            if let Some(end) = slab.skim().as_ref().map(record::encode) {
+                hand_on(baton.as_ref(), 0, Baton::Part(Payload(end.clone())));
+                hand_on(baton.as_ref(), 1, Baton::Ended(1));
+                let effort = Effort { work_ns: since(began), frames: 1, ..Effort::default() };
+                // The baton leaves before this server turns to anything else.
+                tokio::task::yield_now().await;
+                let (server, recycle) =
+                    (self.server.clone(), move || slab.recycle(&scratch, most_bytes));
+                self.server.spawn(async move { server.compute(recycle).await });
+                return Ok((end, effort));
+            }
+        }
         let work = move || {
             stop::watch(move || over.is_cancelled());
             let outcome =
@@ -304,24 +319,25 @@ fn no_baton() -> ApiError {
     ApiError::unavailable("only some of a baton came")
 }
 
+fn hand_on(baton: Option<&Slot>, at: usize, own: Baton) {
+    // An earlier try on this server may have got further.
+    let is_next =
+        |all: &[Baton]| all.len() == at && all.iter().all(|it| matches!(it, Baton::Part(_)));
+    baton.inspect(|it| it.send_modify(|all| all.extend(is_next(all).then_some(own))));
+}
+
 fn run_slab(
     slab: &mut Slab,
     parts: &mut Parts,
     (batons, baton): (&Batons, Option<&Slot>),
 ) -> Result<(Bytes, Effort), ApiError> {
     let (began, mut waiting_ns, mut count, mut end) = (Instant::now(), Nanos::ZERO, 0, None);
-    let hand_on = |at: usize, own: Baton| {
-        // An earlier try on this server may have got further.
-        let is_next =
-            |all: &[Baton]| all.len() == at && all.iter().all(|it| matches!(it, Baton::Part(_)));
-        baton.inspect(|it| it.send_modify(|all| all.extend(is_next(all).then_some(own))));
-    };
     let mut sweeping = Sweeping::new(batons);
     let mut last = Bytes::new();
     while !slab.is_over() {
         if let Some(part) = slab.poll_part().map_err(failure)? {
             last = record::encode(&part);
-            hand_on(count, Baton::Part(Payload(last.clone())));
+            hand_on(baton, count, Baton::Part(Payload(last.clone())));
             Checkpoint::merge_into(&mut end, part);
             count += 1;
             continue;
@@ -339,7 +355,7 @@ fn run_slab(
         };
         slab.handle_start(record::decode(&part)?);
     }
-    hand_on(count, Baton::Ended(count));
+    hand_on(baton, count, Baton::Ended(count));
     let end = end.filter(|_| count > 1).map_or(last, |end| record::encode(&end));
     let (work_ns, frames) = (since(began) - waiting_ns, count as u64);
     Ok((end, Effort { work_ns, waiting_ns, frames, ..Effort::default() }))

@@ -62,6 +62,7 @@ pub struct Slab {
     wavefronts: Vec<Wavefront>,
     /// As much of it as has come.
     start: Option<Checkpoint>,
+    has_skimmed: bool,
 }
 
 /// A shard's state at the start of a window, in one variant.
@@ -169,7 +170,16 @@ impl Unpacker {
             }
         }
         scratch.keep_tools(tools);
-        Slab { model, windows, variants, strips, done: 0, wavefronts, start: None }
+        Slab {
+            model,
+            windows,
+            variants,
+            strips,
+            done: 0,
+            wavefronts,
+            start: None,
+            has_skimmed: false,
+        }
     }
 }
 
@@ -207,10 +217,9 @@ impl Slab {
     pub fn poll_part(&mut self) -> Result<Option<Checkpoint>, SimError> {
         assert!(!self.windows.is_empty(), "a slab has windows");
         if let Some(end) = self.skim() {
-            self.done = self.strips.len();
             return Ok(Some(end));
         }
-        let Self { model, windows, variants, strips, done, wavefronts, start } = self;
+        let Self { model, windows, variants, strips, done, wavefronts, start, .. } = self;
         let (first, shards) = (WindowId(windows.start), model.plan().shards.len());
         while let Some(strip) = strips.get(*done) {
             let has = |&shard: &usize| match &start {
@@ -262,9 +271,13 @@ impl Slab {
         Ok(None)
     }
 
-    /// Follows the skeletons from a start after a cut. If they lead to its end, no rank is ever looked at.
-    fn skim(&mut self) -> Option<Checkpoint> {
-        let (Some(Checkpoint::AfterCut(starts)), 0) = (&self.start, self.done) else { return None };
+    /// Follows the skeletons from a start after a cut. If they lead to its end, it gives all of that and is over.
+    /// It looks at no rank, and so takes a small part of a sweep's time.
+    pub fn skim(&mut self) -> Option<Checkpoint> {
+        let Some(Checkpoint::AfterCut(starts)) = &self.start else { return None };
+        if std::mem::replace(&mut self.has_skimmed, true) {
+            return None;
+        }
         let (end, mut ends) = (WindowId(self.windows.end), Vec::new());
         for ((course, rules), start) in
             self.variants.iter_mut().zip(&self.model.variants).zip(starts)
@@ -275,7 +288,10 @@ impl Slab {
             ends.extend((count > 0 && count == course.skeletons.len()).then_some(Nanos(time_ns)));
         }
         let is_whole = ends.len() == self.variants.len() && self.model.fresh_start(end) == end;
-        is_whole.then_some(Checkpoint::AfterCut(ends))
+        is_whole.then(|| {
+            self.done = self.strips.len();
+            Checkpoint::AfterCut(ends)
+        })
     }
 
     /// How many cuts it has reached without running the events before them, in all variants.

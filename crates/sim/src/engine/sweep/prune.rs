@@ -21,7 +21,7 @@ use crate::{Model, stop};
 /// A smaller section is swept in about the time that its skeleton takes to find.
 const LEAST_OPERATIONS: usize = 1_000;
 /// A slab is left as it is if its first so many skeletons fail for a made-up start.
-const TRIALS: usize = 3;
+const TRIALS: usize = 2;
 /// Legs are charged in pairs only if a period holds so many sections.
 const SHORT: i64 = 4;
 
@@ -102,7 +102,9 @@ impl Pruner {
                 }));
             }
         }
-        course.skeletons = skeletons;
+        if failures < TRIALS {
+            course.skeletons = skeletons;
+        }
     }
 }
 
