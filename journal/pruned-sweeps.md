@@ -44,9 +44,17 @@ Unpacking takes 2 to 3.6 for `ocean` and 4 to 6 for `solver`, as before.
 
 Extrapolated to the hour, the serial sweeps take 0.08 s on one node, 1.3 s on all, and 2 s for `solver`.
 
-On eight servers of four threads with 305 million events of `ocean`, the sweeps of a run took 1 to 3 ms in all on one node, and 46 to 87 ms on all. Digests were those of 0.4.0 and of a run that was not relayed.
-But that machine had four times more threads than cores, and there **the runs were slower than 0.4.0's**: 0.72 to 0.89 s against 0.54 to 0.65 on one node, and 1.13 to 1.17 against 0.69 to 1.11 on all.
-Their CPU time went from 0.3 s to 2.4 to 3.9, and from 1.7 to 2.6 to 4.1 to 4.3. About 1.3 times of that is the build, which had no link-time optimisation. Pruning trades CPU time for serial time, and gains only where cores are free.
+Whole runs of `ocean` on eight servers of four threads, with a round trip of 1 ms, alternating with 0.4.0. All digests were those of 0.4.0 and of a run that was not relayed.
+The new build had no link-time optimisation, and took about 1.3 times the CPU time of 0.4.0 on runs that are not pruned. The first run on the quiet machine is in brackets.
+
+| Machine and events | Noise | 0.4.0, s | Now, s | 0.4.0, CPU s | Now, CPU s | Now, serial ms |
+|---|---|---|---|---|---|---|
+| Nearly quiet, 477 million | Node 417 | 0.65 to 0.87 (0.85) | **0.26 to 0.28** (0.49) | 0.4 to 0.6 | 3.8 to 4.0 (8.9) | 1 to 2 |
+| The same | All ranks | 0.32 to 0.35 (0.39) | 0.36 to 0.38 (0.39) | 2.3 to 2.6 (3.7) | 5.3 to 5.7 | 21 to 27 |
+| Four threads for each core, 305 million | Node 417 | 0.54 to 0.65 | 0.72 to 0.89 | 0.3 | 2.4 to 3.9 | 1 to 3 |
+| The same | All ranks | 0.69 to 1.11 | 1.13 to 1.17 | 1.7 to 2.6 | 4.1 to 4.3 | 46 to 87 |
+
+So pruning trades CPU time for serial time. On all ranks it **gains nothing with 32 cores**, and on a busy machine it loses; `solver` and `hotspot` were 1.2 to 1.7 times slower there too. Its gain on 300 machines is only extrapolated.
 
 | Hops kept of a step of `ocean` | Steps swept in full | Pruning | Sweep |
 |---|---|---|---|
@@ -69,8 +77,11 @@ It first failed all the same, with ceilings of three detours. The allreduce's ow
 
 - Prefetching along the way back did not measurably change the 0.9 us a hop, of which over half is spent reading lengths and edges. It was taken out.
 - Putting each wait's hops side by side gained less than the machine's scatter. It stays, since it needs no link in each hop.
+- Searching where the baton arrives, in place of a thread for each slab, left a run on 64 local servers at 0.32 s, since their CPU time set the pace. It stays for longer chains, where it has not been timed.
 - Skeletons for sections that no detour falls in took 0.21 ns an event where [passing over them](quiet-sections.md) takes 0.04. Slabs with few detours are not pruned.
 - `hotspot` is not pruned at all, even on one node. The likely cause is its hot ranks' 40 short legs in a step, each of which is charged a detour. Nor was `ocean` on 4,096 ranks with detours of 10 ms. A slab tries its first skeletons on a made-up start, and gives up if they fail.
+
+The leader's scheduler asked each idle server for work once for each of its eight slots, after every baton. It now asks once. That was found by reading, and not timed.
 
 ## Not built
 
