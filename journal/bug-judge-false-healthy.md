@@ -2,7 +2,7 @@
 
 **Fixed,** by [naming what was measured](measured-before-replayed.md). The seeds below are right, in
 `judged::delays_that_a_replay_of_the_step_does_not_show_are_named`, or state their loss and name no rank, with the undecided ones.
-2101925 and 8300034 make no false statement: `judged::a_stall_that_is_not_named_lies_within_the_bounds_that_the_answer_states`.
+2101925 makes no false statement: `judged::a_stall_that_is_not_named_lies_within_the_bounds_that_the_answer_states`.
 The rest is how it stood before.
 
 It was more frequent since [the rebuild on the loss table](why-on-the-loss-table.md), which dropped most of the fixes below as rules for one case.

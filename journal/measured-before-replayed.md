@@ -16,7 +16,7 @@ Each seed's table entries were printed beside its planted fault. The first guess
 |---|---|---|
 | The table had the delay, and the replay had slack that the job had not: pauses between polls, estimated clocks, a farm | 2001157, 2013288, 2101249, 9002873, 8200149 | The delay is the origin, with its gain and `gain_doubt`. Slack is said to have absorbed it only where nothing is in doubt |
 | A polling loop ended late, and was blamed | 2002744, 304305, 2200553 | Such time is the cause `polling`, which is no rank's. The origin is the latest stall that the path met before it |
-| A step's length is the difference of two paths, which in a pipeline part long before the step's span | 8300268, 41000006, 41000033 | Both paths are booked through two more steps, and their difference is priced. Delays are claimed only of ranks whose own time grew |
+| A step's length is the difference of two paths, which in a pipeline part long before the step's span | 8300268, 41000006, 41000033, 50001425 | Both paths are booked through two more steps, and their difference is priced. Delays are claimed only of ranks whose own time grew |
 | A wait had no usual length, so any wait without an origin was healthy | 2008747, 2014080 | It is held to its rank's longest in the usual step |
 | The wait lay in a call that had lost its edge | 2006770, 8200338 | That call counts as the rank's longest wait |
 | The table takes a cell's longest piece for the one that grew | 2007575, 8200343 | Any piece of the cell on the path gets its delay priced |
@@ -57,16 +57,16 @@ In three real traces and a generated ocean, 1 of 102 planted faults (seeds 41000
 
 ## What no change mends
 
-Two seeds are still scored as falsely healthy in their disguise, and the statement is true in both.
+Two seeds were still scored as falsely healthy in their disguise, and the statement was true in both.
 
 - In 2101925 the program sums every fourth step, so without marks a step is four of its own. The stall is 0.6% of that, under the stated 1%.
 - In 8300034, repairing drifting clocks takes up to 241 us off compute blocks, as the import warns. The stall of 4% is then within the stated scatter of 6%.
-  The sentence used to leave that bound out.
+  The sentence used to leave that bound out. After later changes to the table, that stall is named.
 
-Five fresh seeds are scored as misses too, though the checker accepts every claim.
+Six fresh seeds are scored as misses too, though the checker accepts every claim.
 
 - In 41003505, a usual step beside a stall is said to wait for the heavier model. So it is without the stall.
 - In 41004565, found steps leave a rank without peers, and its periodic stall is "more work or a stall". `stalls` does not list it.
 - In 41006422, with only calls, a rank of three has no peers. It is 6% slower, within the stated scatter of 10%.
-- In 42002741, the last found step is healthy, and as long as without the fault. The loss falls after it.
+- In 42002741 and 50001773, the last found step is healthy, and as long as without the fault. The loss falls after it.
 - In 41006933, found steps put 7 of a drifting model's 17 ranks with the other model. Those 7 are named, where the judge wants most of the 17.

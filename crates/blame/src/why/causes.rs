@@ -242,8 +242,10 @@ impl<'a> Search<'a> {
         let net =
             Vec::from_iter(self.booked(&self.net, origin).into_iter().map(|(_, cause)| cause));
         let is_unbooked = |cause: &Cause| {
-            matches!(cause.kind, CauseKind::OneAfterAnother | CauseKind::ManySmallDelays)
-                && cause.evidence.is_empty()
+            matches!(
+                cause.kind,
+                CauseKind::OneAfterAnother | CauseKind::ManySmallDelays | CauseKind::Bottleneck
+            ) && cause.evidence.is_empty()
         };
         if causes.iter().any(is_unbooked)
             && 2 * net.iter().map(|cause| cause.excess_ns.0).sum::<i64>() >= wanted_ns
