@@ -58,6 +58,8 @@ type Kept = Arc<dyn Any + Send + Sync>;
 enum TableOf {
     Trace((u64, usize)),
     Run(u64),
+    /// Of a run that has no server to name its trace. The run's own table may be made from this one.
+    RecordingOf(u64),
 }
 
 /// Recently used windows and tiles, of any number of runs.
@@ -79,7 +81,7 @@ impl Cache {
 
         self.losses.retain(|of| match of {
             TableOf::Trace(_) => !keys.is_empty(),
-            TableOf::Run(key) => keys.contains(key),
+            TableOf::Run(key) | TableOf::RecordingOf(key) => keys.contains(key),
         });
     }
 }
@@ -263,9 +265,12 @@ impl Run {
         make: impl FnOnce() -> Result<LossTable>,
     ) -> Result<Arc<LossTable>> {
         let (tables, mut is_new) = (self.tables.as_ref(), false);
-        let shared =
-            tables.filter(|_| of_recording).map(|tables| TableOf::Trace(tables.trace_key()));
-        let table = self.cache.losses.get(&shared.unwrap_or(TableOf::Run(self.key)), || {
+        let key = match (of_recording, tables) {
+            (true, Some(tables)) => TableOf::Trace(tables.trace_key()),
+            (true, None) => TableOf::RecordingOf(self.key),
+            (false, _) => TableOf::Run(self.key),
+        };
+        let table = self.cache.losses.get(&key, || {
             let stored = tables.and_then(|tables| tables.load(of_recording));
             is_new = stored.is_none();
             let table = stored.map_or_else(make, Ok)?;
