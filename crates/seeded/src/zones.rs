@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use fastrand::Rng;
-use ripplecast_api::{ApiError, Client, Deleted};
+use ripplecast_api::{Client, ClientConfig, Deleted, Token};
 use ripplecast_faults::{Call, History, LIMIT, Load, Reply, Size, User};
 use ripplecast_synth::{Pattern, Spec};
 use serde_json::{Value, json};
@@ -44,6 +44,8 @@ pub fn settings(rng: &mut Rng, servers: Option<usize>) -> Settings {
 
 struct Site<'a> {
     cluster: Cluster,
+    /// Another user than the load's, which fills its own places in the queue on purpose.
+    probe: Client,
     history: &'a Arc<History>,
     rng: Rng,
 }
@@ -59,8 +61,10 @@ pub fn run(
     let cluster = Cluster::start(Settings { zones: first_zones, ..settings });
     ensure!(cluster.expect_whole(history), "the cluster did not start");
     let config = client::config(0..settings.servers.min(CONTACTS));
+    let token: Token = cluster.client.post("/v1/tokens", &json!({"user": "probe"}))?;
+    let probe = Client::new(&ClientConfig { token: Some(token.token), ..config.clone() })?;
     let load = Load::start(&config, history.clone(), Size::Tiny, rng.u64(..))?;
-    let mut site = Site { cluster, history, rng };
+    let mut site = Site { cluster, probe, history, rng };
     let (expected, usual) = site.work("first")?;
     if first_zones != settings.zones {
         site.relabel(settings.zones);
@@ -89,13 +93,13 @@ pub fn run(
 impl Site<'_> {
     /// Imports a trace, and asks about it and the first. Gives the answers, and the time taken.
     fn work(&mut self, name: &'static str) -> anyhow::Result<(Value, Duration)> {
-        let client = self.cluster.client.clone();
+        let (client, probe) = (self.cluster.client.clone(), self.probe.clone());
         let mut user = User::new(&client, self.history.clone(), self.rng.fork(), Arc::default());
         let work = std::thread::spawn(move || {
             let begun = Instant::now();
             user.send(name, &Spec::new(Pattern::Ocean, 64, 4, 1), true);
             let id = client.wait_for_trace(name, |_| {})?.id;
-            let answers = json!([answers(&client, "first")?, answers(&client, name)?]);
+            let answers = json!([answers(&probe, "first")?, answers(&probe, name)?]);
             if name != "first" {
                 client.delete::<Deleted>(&format!("/v1/traces/{name}?id={id}"))?;
             }
@@ -152,17 +156,7 @@ impl Site<'_> {
 }
 
 fn answers(client: &Client, trace: &str) -> anyhow::Result<Value> {
-    // The load fills this user's places in the queue on purpose.
-    let is_queue_full =
-        |error: &ApiError| error.refusal.as_ref().is_some_and(|it| it.resource.contains("queue"));
-    let (run, digests) = loop {
-        match simulate(client, trace, &[("jitter", "share=1%")]) {
-            Err(error) if error.downcast_ref().is_some_and(is_queue_full) => {
-                sleep(Duration::from_millis(100))
-            }
-            outcome => break outcome?,
-        }
-    };
+    let (run, digests) = simulate(client, trace, &[("jitter", "share=1%")])?;
     let waits: Value = client.get(&format!("/v1/runs/{run}/waits"), &())?;
     Ok(json!([digests, waits["total"]]))
 }
