@@ -5,7 +5,7 @@ interface Progress { doing: string; done: number; total: number }
 interface HealthFinding { text: string; affects_answers: boolean }
 
 interface Trace {
-  trace: string; id: number; state: 'uploading' | 'building' | 'ready' | 'failed'; owner: string;
+  trace: string; id: number; state: 'uploading' | 'building' | 'ready' | 'failed' | 'expired'; owner: string;
   recorded_at: string; labels: Record<string, string>;
   source: string; ranks: number; stored_bytes: number; run: string | null;
   progress: Progress | null; error: ApiFailure | null;

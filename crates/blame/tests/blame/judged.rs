@@ -261,6 +261,21 @@ fn the_heavier_of_two_models_is_the_bottleneck_of_a_usual_step_with_or_without_a
     }
 }
 
+/// The first job's steps grow by 0.6%, which is too slight for `stalls`. In the second, a clean rank's
+/// scatter really makes a step 1.3% longer.
+#[test]
+fn losses_near_the_least_that_stalls_lists_are_stated_truly() {
+    let [slowed, clean] = [50000111, 50000877].map(|seed| {
+        let case = Case::simulated(seed);
+        assert!(reports(seed, &case).iter().all(|report| report.false_claims.is_empty()));
+        Built::new(&case.disturbed.table.import().unwrap())
+    });
+    let why = slowed.why(8);
+    assert!(why.excess_ns < why.least_gain_ns && why.verdict != Verdict::Healthy, "{why:?}");
+    let why = clean.why(49);
+    assert_eq!(clean.gain_of(&why), why.origin.unwrap().gain_ns.0);
+}
+
 /// These were picked for being hard, so their share of "cannot tell" means little.
 #[test]
 fn seeds_that_are_undecided_name_no_wrong_rank_and_call_no_loss_healthy() {

@@ -129,7 +129,7 @@ fn a_job_counts_once_and_a_host_is_excluded_after_two() {
 fn the_judges_pairs_get_their_causes() {
     let product = Product::start(Path::new(env!("CARGO_BIN_EXE_ripplecast"))).unwrap();
     let scores =
-        Vec::from_iter((6..20).map(|seed| Pair::draw(seed).score(&product, seed).unwrap()));
+        Vec::from_iter((0..20).map(|seed| Pair::draw(seed).score(&product, seed).unwrap()));
     let shares = Vec::from_iter(scores.iter().filter_map(|score| score.right_share));
     assert!(shares.iter().sum::<f64>() >= 0.9 * shares.len() as f64, "{shares:?}");
     let mut clean = scores.iter().filter(|score| score.right_share.is_none()).peekable();
@@ -139,4 +139,12 @@ fn the_judges_pairs_get_their_causes() {
         assert!(Pair::draw(seed).score(&product, seed).unwrap().holds(), "{seed}");
     }
     assert!(scores.iter().any(|score| score.names_links == Some(true)));
+}
+
+/// An expected failure, for the known issue diff-wrong-cause.
+#[test]
+fn a_task_farm_gets_the_wrong_cause() {
+    let product = Product::start(Path::new(env!("CARGO_BIN_EXE_ripplecast"))).unwrap();
+    let score = Pair::draw(5).score(&product, 5).unwrap();
+    assert!(!score.holds(), "fixed: remove it from the known issues");
 }
