@@ -3,3 +3,27 @@
 **The question.** On one machine the first `why` no longer reads the trace again, and its cost there is mostly CPU time that 32 cores share. What is left when the
 hour lies on 300 one-core machines: which parts are serial in 65,536 ranks times 8,500 steps, and does the loss table fit a server of 4 GiB?
 The hour's 40 billion events do not fit one machine's disk, and the targets are for this size, so no smaller cluster answers it.
+
+**The run.** Commit 1c07739a without link-time optimisation, TLS, defaults, `ocean` with seed 7, and the client on a machine of its own. Round trips were at least 2 ms,
+through tunnels that use the servers' cores, and processors differ by up to a factor of two. [The manual](../docs/scale.md#the-main-job) has the seconds.
+Each try had another seed or share, so none was answered from a cache. Every `why` named the planted rank. Digests were not compared with another build's.
+
+| Run | Mean server's work, s | Busiest server's, s |
+|---|---|---|
+| Random jitter on one node | 0.02 | 0.05 to 0.06 |
+| On all | 0.31 to 0.36 | 0.37 to 0.51 |
+| A slower network, with its range | 0.61 | 0.66 to 0.91 |
+| Slower halos | 0.26 | 0.34 to 0.46 |
+| Periodic jitter on one node | 0.59 to 0.78 | 1.7 to 2.6 |
+| On all | 1.3 to 1.6 | 2.7 to 3.7 |
+
+From the seal, reading the ranks took 5 s, numbering 8, matching 33 and the first run 2. The median server peaked at 830 MiB, and the largest at 1,719.
+
+**What it leaves,** worst first:
+
+1. The recording's table. Its first `why` took 30.7 s, where 13 ns an event would give under 2 s on 295 cores. So most of that is not reading. The likely cause, not profiled, is that each part's outcome has a line for every rank, and is merged in a tree.
+2. The table of slower halos takes 3.6 to 4 s, for about 0.5 s of reading. It merges in the same way.
+3. Periodic noise. The busiest server works two to three times as long as the mean one, and 2.5 to 4 s more are hand-overs and scheduling. This build lacks the later change that stops the scheduler asking idle groups again for each slot.
+4. A `why` costs 0.3 to 0.7 s on one server.
+
+`diagnose` took 0.1 s only because the trace's summary had already asked it. Slower compute, other patterns, many users and faults were not timed.

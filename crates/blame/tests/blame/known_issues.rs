@@ -20,3 +20,9 @@ fn exclude_unverified() {
     let (_, _, false_claims) = diagnosed(&Mixed::draw(50001627));
     assert!(false_claims.iter().any(|it| it.claim == Claim::Exclude), "{FIXED}");
 }
+
+#[test]
+fn mend_takes_more() {
+    let (_, _, false_claims) = diagnosed(&Mixed::draw(50002912));
+    assert!(false_claims.iter().any(|it| it.claim == Claim::Mend), "{FIXED}");
+}
