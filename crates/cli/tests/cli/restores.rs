@@ -47,6 +47,10 @@ fn packs(folder: &Path) -> Vec<PathBuf> {
 fn a_restored_cluster_neither_uses_nor_deletes_what_came_after_its_backup() {
     let mut site = Site::cluster(3);
     import(&site, "kept", 2);
+    eventually("its summary is stored, and so is not among what comes later", || {
+        let is_summary = |pack: &PathBuf| pack.to_str().unwrap().contains("/summary-");
+        (0..3).all(|server| packs(&site.data(server)).iter().any(is_summary))
+    });
     site.json("cluster down --dir cluster");
     copy(&site.path("cluster"), &site.path("backup"));
     site.up(3);
@@ -73,7 +77,8 @@ fn a_restored_cluster_neither_uses_nor_deletes_what_came_after_its_backup() {
     eventually("only the lost packs are left", || {
         packs(&site.path("cluster")).iter().all(|pack| later.contains(pack))
     });
-    assert!(!later.is_empty() && later.iter().all(|pack| pack.exists()));
+    let gone = Vec::from_iter(later.iter().filter(|pack| !pack.exists()));
+    assert!(!later.is_empty() && gone.is_empty(), "{gone:?}");
 }
 
 #[test]
