@@ -1,11 +1,11 @@
 # What the full hour showed
 
-[scale.md](../docs/scale.md) has the current figures and the method. This file has them against their targets, and
+[Another entry](scale-of-0.3.0.md) has the figures of 0.3.0 and the method. This file has them against their targets, and
 then those that came before, on the same kind of machine.
 
 ## Release 0.3.0, at 9d9770b
 
-[Scale](../docs/scale.md) has these figures. Against 09e3b9d, slower halos went from 0.9-1.5 s to 0.5-0.9, and 20 users got 323 what-ifs where they had
+[Another entry](scale-of-0.3.0.md) has these figures. Against 09e3b9d, slower halos went from 0.9-1.5 s to 0.5-0.9, and 20 users got 323 what-ifs where they had
 154; [crowds.md](crowds.md) and [lean-runs.md](lean-runs.md) part the gain. `solver` under coscheduled noise went from 49-53 s to 8-9, and
 `diagnose` from 12.8 to 14.0, though it got cheaper on one machine. Three things showed only at this size.
 

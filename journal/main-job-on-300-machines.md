@@ -5,7 +5,7 @@ hour lies on 300 one-core machines: which parts are serial in 65,536 ranks times
 The hour's 40 billion events do not fit one machine's disk, and the targets are for this size, so no smaller cluster answers it.
 
 **The run.** Commit 1c07739a without link-time optimisation, TLS, defaults, `ocean` with seed 7, and the client on a machine of its own. Round trips were at least 2 ms,
-through tunnels that use the servers' cores, and processors differ by up to a factor of two. [The manual](../docs/scale.md#the-main-job) has the seconds.
+through tunnels that use the servers' cores, and processors differ by up to a factor of two. [The manual](../docs/performance.md#the-main-job) has the seconds.
 Each try had another seed or share, so none was answered from a cache. Every `why` named the planted rank. Digests were not compared with another build's.
 
 | Run | Mean server's work, s | Busiest server's, s |

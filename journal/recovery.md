@@ -52,7 +52,7 @@ repair that they set off, but not the overload that followed. That needed real m
 300 servers with one core each, TLS, and the whole hour: 65,536 ranks, 8,400 steps and 80 GB of chunks.
 Servers ran commit `d0438ec`, with the release's engine, at `opt-level` 2 without LTO. Without faults a run
 took 15 to 17 s. Each row was tried once, and all 18 runs gave the same digest.
-[scale.md](../docs/scale.md#faults-on-300-machines) has the current figures.
+[Another entry](scale-of-0.3.0.md#faults-on-300-machines) has later figures.
 
 | Fault | Servers marked down | The run that it hit | Three copies again |
 |---|---|---|---|

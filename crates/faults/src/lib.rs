@@ -1,5 +1,5 @@
 //! The fault harness: clients work on real server processes that fail, and a checker holds what
-//! they saw against the promises of docs/promises.md.
+//! they saw against the promises of PROMISES.md.
 //!
 //! ```text
 //! load + nemesis -> history -> reference -> check

@@ -1,26 +1,8 @@
-# Scale
+# The hour on 300 and 999 machines, with 0.3.0
 
-These figures are for a whole hour of a job on 65,536 ranks, about 40 billion events, on 300 one-core machines with
-default settings and TLS. Times are seconds for a whole command, and a list gives every try, in order.
-Their network is slower than a real one, and their processors differ by up to a factor of two. [Performance](performance.md) has one machine.
-
-## The main job
-
-This is `ocean`, at commit `1c07739a`. Each try had another seed or share, and each `why` named the planted stall. The figures of 0.4.0 are from one try on other such machines.
-
-| What | `run` | Its first `why` | Both, with 0.4.0 |
-|---|---|---|---|
-| Random jitter of 2% on node 417 | 0.64, 0.22, 0.22 | 0.74, 0.40, 0.49 | 24 |
-| Everywhere | 1.09, 0.78, 0.61 | 0.54, 0.68, 0.39 | 26 |
-| 20 us more latency | 1.12, 1.10, 0.94 | 0.44, 0.43, 0.40 | |
-| Halos 20% slower | 0.56, 0.79, 0.48 | 4.39, 4.02, 4.35 | 89 |
-| Periodic jitter on node 417 | 5.40, 5.04, 4.96 | 0.60, 0.28, 0.28 | Over 90 |
-| Everywhere | 7.20, 6.60, 6.53 | 0.35, 0.27, 0.30 | 56 |
-| The recording, from its seal | 48 | 31 | 73 |
-
-A later `why` took 0.2 to 0.4 s, and `stalls` 0.8 s. The largest server used 1,719 MiB.
-
-The rest of this page was timed on 0.3.0 or earlier, whose questions read only a sample of such a run, and whose periodic noise did not keep one clock.
+These figures are for a whole hour of a job on 65,536 ranks, about 40 billion events, on one-core machines with default settings and TLS. Times are seconds for a whole
+command, and a list gives every try, in order. That release's questions read only a sample of such a run, and its periodic noise did not keep one clock.
+[Performance](../docs/performance.md) has the current figures.
 
 ## An hour of `ocean`
 
@@ -107,7 +89,7 @@ same digest, and nobody stepped in but to restart the server that lost power. Ea
 | 30 machines, the Raft leader among them, are cut off for 20 s | One run of 23, which ended when the cut healed | One run of 64, for a cut of 60 s |
 
 A run that needs a tile whose [holders](../crates/graph/README.md#where-tiles-lie) are all cut off waits for one of them, or for the tile to be
-rebuilt. [The journal](../journal/recovery.md#on-separate-machines) has harsher faults, with an earlier engine.
+rebuilt. [The journal](recovery.md#on-separate-machines) has harsher faults, with an earlier engine.
 
 ## Not measured
 
@@ -119,7 +101,7 @@ of the 2,989 MiB that `--memory` allowed, and at 3,059 MiB on `split`.
 
 Each machine was a virtual one with one AMD EPYC core, 4 GiB of memory and 8 GiB of disk. Their speeds
 differ by up to a factor of two, a round trip takes 2 ms or more, and their traffic went through tunnels
-that use the same core. Servers ran a release build, [with TLS](access.md). Machine `I` ran its server, and beside it:
+that use the same core. Servers ran a release build, [with TLS](../docs/access.md). Machine `I` ran its server, and beside it:
 
     ripplecast generate ocean --name o --ranks 65536 --steps 8500 --seed 1 \
         --stall rank=13344,step=8112,for=300ms --part I/300
@@ -137,4 +119,4 @@ memory or in the page cache. Each upload and build was timed once, by asking for
 server's `VmHWM`, and no hard limit was set.
 
 The figures of 0.2.0 come from other clusters of the same kind, with round trips of 2 ms, and not from alternating runs. Some are from
-builds shortly before that release, with `--memory 1GiB`; [the journal](../journal/full-hour.md#release-020) says which.
+builds shortly before that release, with `--memory 1GiB`; [the journal](full-hour.md#release-020) says which.
