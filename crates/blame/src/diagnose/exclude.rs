@@ -36,7 +36,7 @@ impl Case<'_> {
             && (alike.len() > 1 || kept_up)
     }
 
-    fn sick_ranks(&self, Candidate { finding, mend, .. }: &Candidate) -> Result<Vec<RankId>> {
+    fn sick_ranks(&self, Candidate { finding, mend, line, .. }: &Candidate) -> Result<Vec<RankId>> {
         if matches!(finding.cause, Some(OffCpuCause::Preempted | OffCpuCause::PageFaults)) {
             return Ok(finding.ranks.clone());
         }
@@ -47,6 +47,15 @@ impl Case<'_> {
             .delays
             .iter()
             .filter(|(it, _)| it.is_even() && finding.kind == FindingKind::Slow);
+        // A rank that shares only a few of the finding's steps has stalled, and is not slower.
+        let steps = delays.clone().flat_map(|(it, phases)| {
+            phases.iter().flat_map(|it| it.start().0..=it.end().0).map(|phase| (it.rank, phase))
+        });
+        let steps = steps.unique().counts_by(|(rank, _)| rank);
+        let delays = delays.filter(|(it, _)| {
+            !selected.levels.is_empty()
+                || line.as_ref().is_some_and(|line| 2 * steps[&it.rank] > line.steps as usize)
+        });
         let delays = delays.map(|(it, _)| (it.rank, it.column, it.excess_ns, it.spent.ns));
         let mut ranks = BTreeMap::<RankId, BTreeMap<Column, [i64; 2]>>::new();
         for (rank, column, excess_ns, spent_ns) in

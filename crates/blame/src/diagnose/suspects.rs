@@ -288,7 +288,13 @@ impl Case<'_> {
                 let is_node = self.plan.nodes.len() > 1
                     && (is_whole || is_noisy)
                     && lost_ns as f64 >= least_share * like_ns as f64;
-                let mut own = lines.drain(..if is_node { count } else { 1 }).collect_vec();
+                // What one of its ranks loses at other times is that rank's own.
+                let steps = first.line.clone();
+                let is_then = |it: &mut Suspect| {
+                    is_noisy || 2 * it.line.shared_steps(&steps) >= it.line.steps
+                };
+                let mut own =
+                    lines.extract_if(..if is_node { count } else { 1 }, is_then).collect_vec();
                 if is_node {
                     // Its lighter ranks rise less far above their peers.
                     let all = Suspect::joined(own);

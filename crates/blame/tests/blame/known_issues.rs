@@ -1,6 +1,6 @@
 //! Expected failures: seeds that show an open bug. Each test is named as its bug is in the README and the journal.
 
-use ripplecast_judge::{Case, Claim, Mark, Mixed, Outcome};
+use ripplecast_judge::{Case, Mark, Mixed, Outcome};
 
 use crate::judged::{diagnosed, for_each_seed, reports};
 
@@ -13,18 +13,6 @@ fn overlapping_faults() {
         let is_known = |mark| [Mark::Missed, Mark::Mispriced].contains(&mark);
         assert!(marks.iter().any(|it| is_known(it.mark)), "seed {seed} is {FIXED}");
     });
-}
-
-#[test]
-fn exclude_unverified() {
-    let (_, _, false_claims) = diagnosed(&Mixed::draw(50001627));
-    assert!(false_claims.iter().any(|it| it.claim == Claim::Exclude), "{FIXED}");
-}
-
-#[test]
-fn mend_takes_more() {
-    let (_, _, false_claims) = diagnosed(&Mixed::draw(50002912));
-    assert!(false_claims.iter().any(|it| it.claim == Claim::Mend), "{FIXED}");
 }
 
 #[test]

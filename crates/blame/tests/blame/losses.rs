@@ -12,7 +12,7 @@ use ripplecast_synth::{Pattern, Spec};
 use ripplecast_trace::{MemoryTrace, Op, RankId};
 
 use crate::job::Job;
-use crate::judged::for_each_seed;
+use crate::judged::{diagnosed, for_each_seed};
 use crate::support::{Built, MS, assert_near};
 
 /// Rank 2 is 30% slower, and also stalls in step 7. Rank 5 stalls in one of a step's pieces, rank 6 is slow
@@ -84,6 +84,51 @@ fn a_mend_takes_off_its_own_entries_and_no_others() {
             assert_near(run.total_ns() - left, 3_001 * MS, 6 * MS);
         }
     }
+}
+
+#[test]
+fn a_further_clause_lengthens_no_cell_and_changes_none_but_its_own() {
+    for_each_seed("0..3", |seed| {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let built = Built::new(&Job::run(6, 80, |job| {
+            let extra_ns = (3 + 5 * i64::from(job.step >= 40)) * MS + rng.i64(0..MS / 10);
+            job.work("work", &[(2, job.step, extra_ns)]);
+            job.allreduce();
+        }));
+        let steps_ns = |flags: &[(&str, &str)]| {
+            let phases = &built.under(flags).run.summary.outline.phases;
+            Vec::from_iter(phases.windows(2).map(|pair| (pair[1].end - pair[0].end).0))
+        };
+        // Its level stays, so it is the last in every step.
+        let first = ("mend", "of=delays,step=45..75");
+        let before = steps_ns(&[first]);
+        for entries in ["delays", "levels"] {
+            let step = rng.usize(42..76);
+            let further = format!("of={entries},step={step}..{}", step + 2);
+            let after = steps_ns(&[first, ("mend", &further)]);
+            assert_eq!(after, steps_ns(&[("mend", &further), first]));
+            for (at, (before_ns, after_ns)) in before.iter().zip(&after).enumerate() {
+                let is_its = (step..=step + 2).contains(&at);
+                assert!(after_ns == before_ns || is_its && after_ns < before_ns, "{further}: {at}");
+            }
+        }
+    });
+}
+
+/// In one a rank stalled beside its node's slow one. In the other two findings share steps of a stretch.
+#[test]
+fn the_checker_accepts_the_hosts_and_flags_of_overlapping_findings() {
+    for_each_seed("50001627,50002912", |seed| {
+        let (_, _, false_claims) = diagnosed(&Mixed::draw(seed));
+        assert!(false_claims.is_empty(), "{false_claims:?}");
+    });
+}
+
+#[test]
+fn a_rank_that_stalls_as_its_neighbour_turns_slow_is_not_slow_and_their_host_stays() {
+    let built = Built::new(&Mixed::draw(50001627).execution.table.import().unwrap());
+    let found = built.run.diagnose().unwrap();
+    assert_eq!((&found.findings[0].ranks[..], found.exclude.len()), (&[RankId(5)][..], 0));
 }
 
 #[test]

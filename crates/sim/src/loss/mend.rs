@@ -3,6 +3,10 @@
 //! A cell is its reference, its part of the rank's level, and its delay. [`LossTable::mended_parts`] says
 //! what comes off, and both a replay's cuts and an answer's evidence are made from that, so they agree to
 //! within the rounding of each piece. Mending a level or a slowdown leaves a stall as long as it was.
+//!
+//! The steps of a stretch that a clause selects all lose the same share, so they keep their scatter. A step
+//! that several clauses select loses the largest of their shares. So a further clause never lengthens a
+//! cell, and changes none that it does not select.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -35,19 +39,18 @@ struct MendedPart {
     delay: Delay,
     /// Whether the delay itself is selected.
     is_selected: bool,
+    /// The share of its time that comes off, before that is rounded to its excess.
+    share: f64,
 }
 
 impl Selected<'_> {
-    fn phases_of_delay(&self, delay: &Delay) -> &[RangeInclusive<Phase>] {
-        let key = |delay: &Delay| (delay.rank, *delay.phases.start(), delay.column);
-        let found = self.delays.binary_search_by_key(&key(delay), |own| key(own.0));
-        found.map_or(&[], |at| &self.delays[at].1)
+    fn ranges_of_delay(&self, delay: &Delay) -> &[RangeInclusive<Phase>] {
+        let key = (delay.rank, *delay.phases.start(), delay.column);
+        self.delay_ranges.get(&key).map_or(&[], Vec::as_slice)
     }
 
-    fn phases_of_level(&self, delay: &Delay) -> &[RangeInclusive<Phase>] {
-        let key = |(level, _): &(&Level, Phases)| (level.rank, level.column);
-        let found = self.levels.binary_search_by_key(&(delay.rank, delay.column), key);
-        found.map_or(&[], |at| &self.levels[at].1)
+    fn ranges_of_level(&self, delay: &Delay) -> &[RangeInclusive<Phase>] {
+        self.level_ranges.get(&(delay.rank, delay.column)).map_or(&[], Vec::as_slice)
     }
 
     /// The share that a selected slowdown keeps of a stall's cell.
@@ -66,25 +69,37 @@ impl LossTable {
         with_mends(plan, mends, |mends| self.cuts_of(plan, mends))
     }
 
-    /// Divides a delay or a lull wherever its selection or its level's begins or ends.
+    /// Divides a delay or a lull wherever a clause's selection of it or of its level begins or ends.
     fn mended_parts(
         &self,
         plan: &GraphPlan,
         selected: &Selected,
         delay: &Delay,
     ) -> Vec<MendedPart> {
-        let lists = [selected.phases_of_delay(delay), selected.phases_of_level(delay)];
+        let lists = [selected.ranges_of_delay(delay), selected.ranges_of_level(delay)];
         let (first, end) = (delay.phases.start().0, delay.phases.end().0 + 1);
         let ends = lists.into_iter().flatten().flat_map(|it| [it.start().0, it.end().0 + 1]);
         let ends = ends.map(|phase| phase.clamp(first, end)).sorted_unstable().dedup();
+        let shares = |list: &[RangeInclusive<Phase>], taken_ns: fn(&Delay) -> i64| {
+            let within = list.iter().map(|it| {
+                *it.start().max(delay.phases.start())..=*it.end().min(delay.phases.end())
+            });
+            let parts = within.filter(|it| !it.is_empty()).map(|it| self.part(plan, delay, it));
+            Vec::from_iter(
+                parts.map(|it| (taken_ns(&it) as f64 / it.spent.ns.max(1) as f64, it.phases)),
+            )
+        };
+        let shares = [shares(lists[0], |it| it.excess_ns), shares(lists[1], |it| it.level_ns)];
         let part = |(first, end): (u32, u32)| {
-            let phases = Phase(first)..=Phase(end - 1);
-            let [is_selected, has_level] = lists.map(|list| overlaps(list, &phases));
-            let mut delay = (is_selected || has_level).then(|| self.part(plan, delay, phases))?;
-            delay.excess_ns =
-                i64::from(is_selected) * delay.excess_ns + i64::from(has_level) * delay.level_ns;
-            delay.trim = delay.trim.filter(|_| is_selected);
-            Some(MendedPart { delay, is_selected })
+            let [own, of_level] = shares.each_ref().map(|shares| {
+                let around = shares.iter().filter(|(_, phases)| phases.contains(&Phase(first)));
+                around.map(|&(share, _)| share).reduce(f64::max)
+            });
+            let share = own.into_iter().chain(of_level).sum1::<f64>()?;
+            let mut delay = self.part(plan, delay, Phase(first)..=Phase(end - 1));
+            delay.excess_ns = (share * delay.spent.ns as f64).round() as i64;
+            delay.trim = delay.trim.filter(|_| own.is_some());
+            Some(MendedPart { delay, is_selected: own.is_some(), share })
         };
         ends.tuple_windows().filter_map(part).collect()
     }
@@ -203,21 +218,24 @@ impl LossTable {
             let mut parts = self.mended_parts(plan, &selected, whole);
             if parts.is_empty() && slowdown.is_some() {
                 let delay = Delay { excess_ns: 0, trim: None, ..whole.clone() };
-                parts.push(MendedPart { delay, is_selected: false });
+                parts.push(MendedPart { delay, is_selected: false, share: 0. });
             }
             let layer = match slowdown {
                 _ if !has_steps => Layer::Pieces,
                 None => Layer::Cells,
                 Some(_) => Layer::WholeCell,
             };
-            for MendedPart { delay, is_selected } in parts {
+            for MendedPart { delay, is_selected, share } in parts {
                 let Delay { rank, column, phases, spent, excess_ns, trim, .. } = delay;
                 let stays_ns = if is_selected { 0 } else { whole.excess_ns };
                 let shared_ns = (spent.ns - excess_ns - stays_ns) as f64;
                 let taken_ns =
                     excess_ns + slowdown.map_or(0, |kept| (shared_ns * (1. - kept)) as i64);
                 let cut_ns = trim.map_or(0, Trim::cut_ns);
-                let rest = Shortening::scale(kept(spent.ns - cut_ns, taken_ns - cut_ns));
+                let rest = Shortening::scale(match whole.steps() {
+                    1 => kept(spent.ns - cut_ns, taken_ns - cut_ns),
+                    _ => (1. - share).clamp(0., 1.),
+                });
                 let trim = trim.map(|it| Shortening::Trim { over_ns: it.over_ns, to_ns: it.to_ns });
                 let both = trim.into_iter().chain(has_steps.then_some(rest));
                 let cuts = both.map(|by| cut(layer, column, phases.clone(), by));

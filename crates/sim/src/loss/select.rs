@@ -8,6 +8,7 @@ use std::ops::{Range, RangeInclusive};
 use itertools::Itertools;
 use ripplecast_tile::{GraphPlan, Phase};
 use ripplecast_trace::RankId;
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::column::{Column, TimeKind};
@@ -160,6 +161,9 @@ pub struct Selected<'a> {
     pub levels: Vec<(&'a Level, Phases)>,
     /// With the ranks, ascending, for which those are selected.
     pub slowdowns: Vec<(Vec<RankId>, Vec<&'a Slowdown>)>,
+    /// For each delay and level: the ranges of each clause by itself, which may overlap.
+    pub(super) delay_ranges: FxHashMap<(RankId, Phase, Column), Phases>,
+    pub(super) level_ranges: FxHashMap<(RankId, Column), Phases>,
 }
 
 impl LossTable {
@@ -182,8 +186,12 @@ impl LossTable {
             let (delays, group) = (self.delays_of(rank), plan.group_of(rank));
             let mut by_mend = own().map(|mend| mend.of_delays(delays).into_iter()).collect_vec();
             for delay in delays {
-                let phases = union(by_mend.iter_mut().filter_map(Iterator::next).collect());
-                selected.delays.extend((!phases.is_empty()).then_some((delay, phases)));
+                let lists = by_mend.iter_mut().filter_map(Iterator::next).collect_vec();
+                if lists.iter().any(|list| !list.is_empty()) {
+                    let key = (rank, *delay.phases.start(), delay.column);
+                    selected.delay_ranges.insert(key, lists.concat());
+                    selected.delays.push((delay, union(lists)));
+                }
             }
             for level in self.levels_of(rank) {
                 let all = match self.peers_of(rank).has_steps {
@@ -191,8 +199,11 @@ impl LossTable {
                     false => group.phases(),
                 };
                 let wanting = own().filter(|mend| mend.has(Mended::Levels, level.column));
-                let phases = union(wanting.map(|mend| mend.within(all.clone())).collect());
-                selected.levels.extend((!phases.is_empty()).then_some((level, phases)));
+                let lists = wanting.map(|mend| mend.within(all.clone())).collect_vec();
+                if lists.iter().any(|list| !list.is_empty()) {
+                    selected.level_ranges.insert((rank, level.column), lists.concat());
+                    selected.levels.push((level, union(lists)));
+                }
             }
             let has_slowdowns =
                 |at: &usize| matches!(mends[*at].scope.of, Mended::All | Mended::Slowdowns);
