@@ -1,10 +1,19 @@
-# A snapshot's end can leave a call without its partner (open)
+# A snapshot's end could leave a call without its partner (fixed)
 
-A snapshot ends with the last step that all ranks have finished. A large send in that step whose receive is posted in the next one is then unlinked, and so is a collective
-that its members count to different steps. Its waiting stays in its own time, and may read as a slow transfer. The health report has `unmatched` or `incomplete_collectives`.
+A snapshot ends with the last step that all ranks have finished. A large send in that step whose receive was posted in the next one was unlinked, and so was a collective
+that its members count to different steps. Its waiting stayed in its own time, and read as a slow transfer.
 
-Receives are mended: `graph/src/read/owed.rs` keeps the sends that they wait for. The same is needed for posts of receives and for collectives.
+Random loops, which each rank divides into steps at a place of its own, showed three more ways. A receive is posted in time, but the wait that moves it along is in the next step.
+A wildcard that is open at the end has no peer yet. And the partner's call may not have been uploaded, because it is still under way.
 
-Steps that are found, and not marked, also change from one snapshot to the next when a job changes its phase. Twice `diagnose` then led with a stall, which was not verified.
+| Option | Verdict |
+|---|---|
+| End with an earlier step across which nothing is open | There may be none |
+| End all ranks at one instant | No cause can cross an instant. But after a stall in the last step, the ranks that it has not reached would work on beside it, and hide what mending it gains |
+| Let each rank go on to the calls that others closed their halves against | Short, but those calls have partners too: a ring of exchanges takes a survey for each rank |
+| **That for three rounds, and then one instant** | `graph/src/remnant.rs`. A job with nothing open across its steps pays no further survey |
 
-**Expected failure.** None.
+A call that is under way at the end keeps its start and its posts, and has no length. A collective that lacks a late member is no longer void for those that had come.
+If a rank that owes a call has not been heard from for long enough, the snapshot ends with an earlier step.
+
+**Test.** `snapshots::no_call_loses_its_cause_wherever_ranks_mark_their_steps` holds every call's residual against that in the whole trace. 1,500 seeds passed, with three snapshots each.

@@ -34,8 +34,10 @@ pub(crate) struct Channel {
     pub comm: u64,
     pub sends: u32,
     pub receives: u32,
-    /// The receives up to the last that a call waits for. Known once channels are listed.
-    pub awaited: u32,
+    /// The sends, and the receives, up to the last that a call waits for. Known once channels are listed.
+    pub awaited: [u32; 2],
+    /// Whether a running job has a request open on it.
+    pub is_open: bool,
     /// How many of the receives were freed.
     pub freed: u32,
     pub probed: bool,
@@ -97,7 +99,8 @@ impl Counts {
         } else {
             let more = u64::from(side.sends).wrapping_sub(side.receives.into());
             self.sides += 1;
-            let sum = (key | 1).wrapping_mul(more).wrapping_add(side.probed.into());
+            let sum =
+                (key | 1).wrapping_mul(more).wrapping_add((side.probed | side.is_open).into());
             self.sum(key >> (64 - census.finer_bits()), sum);
         }
     }
@@ -121,8 +124,10 @@ impl Counts {
         let (sends, receives) = (channel.sends + side.sends, channel.receives + side.receives);
         let last_post_ns = [0, 1].map(|end| channel.last_post_ns[end].max(side.last_post_ns[end]));
         let (probed, freed) = (channel.probed | side.probed, channel.freed + side.freed);
-        let awaited = channel.awaited.max(side.awaited);
-        *channel = Channel { sends, receives, awaited, freed, probed, last_post_ns, ..side };
+        let awaited = [0, 1].map(|end| channel.awaited[end].max(side.awaited[end]));
+        let is_open = channel.is_open | side.is_open;
+        *channel =
+            Channel { sends, receives, awaited, is_open, freed, probed, last_post_ns, ..side };
     }
 }
 

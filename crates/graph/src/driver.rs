@@ -11,20 +11,18 @@ use crate::clock::{self, Clock, Evidence};
 use crate::fit::{self, Sampling};
 use crate::habits::Library;
 use crate::health::{Findings, Tally};
-use crate::read::{Fates, Reading, add_owed_sends};
+use crate::read::{Fates, Reading};
 use crate::survey::{RankSurvey, sample_below};
 use crate::trim::Trim;
 use crate::{
     BuildError, Partners, Recipe, Report, Seam, StretchReport, StretchSpec, Survey, SurveySpec,
 };
-use crate::{defects, plan, shards, steps, trim, windows};
+use crate::{defects, plan, remnant, shards, steps, trim, windows};
 
 /// About how many events are sampled to notice wrong clocks.
 const SAMPLED_EVENTS: u64 = 1 << 16;
 /// The same to estimate clocks, for each rank and at least.
 const CLOCK_EVENTS: (u64, u64) = (64, 1 << 19);
-/// A rank that goes on to an owed send may wait on its way, for a send that another then owes.
-const OWING_ROUNDS: u32 = 4;
 const MARKS_PER_WINDOW: u64 = 64;
 /// Meetings are noted as if they were at least this many of a rank's calls apart.
 const MEETING_CALLS: u64 = 24;
@@ -227,7 +225,7 @@ async fn settle_reading(
     scale(&mut spec, input.events);
     sample(&mut spec, input.events, false);
     let is_running = input.is_snapshot && !input.undeclared.is_empty();
-    spec.seeks_alignment = is_running;
+    spec.reading.is_running = is_running;
     let mut survey = look(workers, &spec).await?;
     let mut findings = Findings::new(input.accepted != Accepted::Nothing);
     if is_running {
@@ -264,30 +262,17 @@ async fn settle_reading(
         scale(&mut spec, survey.events());
         sample(&mut spec, survey.events().max(messages(&survey)), true);
         let trimmed = trim::to_complete_steps(workers, &mut spec, &survey, input).await;
-        survey = match meeting.filter(|meeting| meeting.is_better_end_than(&trimmed)) {
+        let trimmed = match meeting.filter(|meeting| meeting.is_better_end_than(&trimmed)) {
             Some(meeting) => {
                 spec.reading = meeting.reading;
                 look(workers, &spec).await?
             }
             None => trimmed?,
         };
-        (findings.partial, is_stale) = (Some(trim::label(&survey)), false);
-    }
-    survey = list_uneven_channels(workers, &spec, survey, is_stale).await?;
-    for _ in (0..OWING_ROUNDS).filter(|_| is_running) {
-        let mut longer = spec.clone();
-        if !add_owed_sends(&survey, &mut longer.reading.owed) {
-            break;
-        }
-        let found = look(workers, &longer).await?;
-        let found = list_uneven_channels(workers, &longer, found, false).await?;
-        // A send whose record is lost never comes, and its rank would go on to its end.
-        let end_ns = |survey: &Survey| survey.ranks.iter().map(|rank| rank.end_ns).max();
-        let slack_ns = survey.ranks.iter().filter_map(|rank| rank.pace.median_ns()).max();
-        if end_ns(&found) > end_ns(&survey).map(|end_ns| end_ns + slack_ns.unwrap_or(0) / 2) {
-            break;
-        }
-        (spec, survey) = (longer, found);
+        survey = remnant::add(workers, &mut spec, (&survey, trimmed), input).await?;
+        findings.partial = Some(trim::label(&survey));
+    } else {
+        survey = list_uneven_channels(workers, &spec, survey, is_stale).await?;
     }
     spec.reading.fates = Fates::of(&survey);
     if let Fates { settled: settled @ 1.., guessed, .. } = spec.reading.fates {
@@ -311,7 +296,7 @@ async fn settle_reading(
         survey = look(workers, &spec).await?;
         survey = list_uneven_channels(workers, &spec, survey, false).await?;
     }
-    spec.reading.limits = findings.count_unmatched(&survey)?;
+    spec.reading.limits = findings.count_unmatched(&survey, is_running)?;
 
     let mut stale = !spec.reading.limits.is_empty();
     if clock::needs_repair(&survey, partial || is_running, &mut findings)? {
@@ -372,7 +357,7 @@ async fn settle_steps(
 }
 
 /// Surveys until all uneven channels are listed, and at least once if `survey` is stale.
-async fn list_uneven_channels(
+pub(crate) async fn list_uneven_channels(
     workers: &mut impl Workers,
     spec: &SurveySpec,
     mut survey: Survey,

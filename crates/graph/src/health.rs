@@ -183,7 +183,11 @@ impl Findings {
     }
 
     /// Gives the number of halves that have partners, for each channel where some have none.
-    pub fn count_unmatched(&mut self, survey: &Survey) -> Result<FxHashMap<u64, u32>, BuildError> {
+    pub fn count_unmatched(
+        &mut self,
+        survey: &Survey,
+        is_running: bool,
+    ) -> Result<FxHashMap<u64, u32>, BuildError> {
         let uneven =
             survey.counts.channels.iter().filter(|(_, c)| c.sends != c.receives || c.probed);
         let mut limits: FxHashMap<_, _> =
@@ -235,7 +239,7 @@ impl Findings {
         let mut extra = 0;
         for (comm, (fewest, most)) in defects::collective_counts(survey) {
             limits.extend((fewest < most).then(|| (collective_channel(comm), fewest)));
-            extra += u64::from(most - fewest);
+            extra += if is_running { 0 } else { u64::from(most - fewest) };
         }
         let text = format!(
             "Not every member reached {}. Waiting there counts as a fixed cost.",

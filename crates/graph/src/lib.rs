@@ -22,6 +22,7 @@ mod memory;
 mod plan;
 mod read;
 mod recipe;
+mod remnant;
 mod shards;
 mod slice;
 mod steps;

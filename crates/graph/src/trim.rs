@@ -97,6 +97,22 @@ pub(crate) async fn to_complete_steps(
     look(workers, spec).await
 }
 
+/// `all` as it would be if no rank had been heard from after `time_ns`.
+pub(crate) async fn until(
+    workers: &mut impl Workers,
+    spec: &mut SurveySpec,
+    all: &Survey,
+    time_ns: i64,
+) -> Result<Survey, BuildError> {
+    spec.reading.trims = vec![Trim::Time(time_ns); all.ranks.len()];
+    let mut early = look(workers, spec).await?;
+    for (own, whole) in early.ranks.iter_mut().zip(&all.ranks) {
+        own.cut_off = whole.cut_off || own.events < whole.events;
+        own.reported_ns = heard_until_ns(whole).min(Some(time_ns));
+    }
+    Ok(early)
+}
+
 /// Nothing is known of any step until every rank has been heard from.
 pub(crate) fn refuse_silence(survey: &Survey, input: &Input) -> Result<(), BuildError> {
     let is_silent = |rank: &&RankSurvey| !has_ended(rank, input) && heard_until_ns(rank).is_none();
@@ -115,7 +131,7 @@ pub(crate) fn label(trimmed: &Survey) -> String {
     }
 }
 
-fn has_ended(rank: &RankSurvey, input: &Input) -> bool {
+pub(crate) fn has_ended(rank: &RankSurvey, input: &Input) -> bool {
     !rank.cut_off && input.undeclared.binary_search(&RankId(rank.rank)).is_err()
 }
 

@@ -7,33 +7,35 @@
 mod batch;
 mod buffered;
 mod files;
+mod keys;
 mod loose;
-mod owed;
 mod polling;
+mod remnant;
 mod repeats;
 mod requests;
+mod routes;
 mod source;
 
 use std::ops::Range;
 
 use ripplecast_trace::{ChunkBody, Collective, Op, Part, PartKind, RankId, Shape};
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 
 pub(crate) use self::batch::{Batch, Call, Half, Kind};
 use self::files::FileCalls;
+pub(crate) use self::keys::{Keys, collective_channel, key, side_of};
 pub(crate) use self::loose::{Fates, Nameless};
-pub(crate) use self::owed::add_owed_sends;
 pub(crate) use self::polling::Doubt;
 use self::polling::Polling;
 use self::repeats::Repeats;
-use self::requests::{Deed, Lookahead, Requests, Verb};
+use self::requests::{Deed, Lookahead, Open, Requests, Verb};
+pub(crate) use self::routes::{Counter, Role, Route, SPARSE};
+use self::routes::{NAMELESS, VOID};
 pub use self::source::Chunks;
 pub(crate) use self::source::{Reading, Source};
 use crate::BuildError;
 use crate::health::Waits;
 use crate::survey::Series;
-use crate::table::{mix, mix_first, mix_second};
 
 /// A batch is a whole chunk, unless it reaches this many halves.
 const BATCH_HALVES: usize = 1 << 15;
@@ -44,154 +46,6 @@ const FAR_EVENTS: u64 = 1024;
 /// Whether a rank can move messages during such an event.
 pub(crate) fn is_mpi(op: Op) -> bool {
     !matches!(op, Op::Compute | Op::Flush | Op::OffCpu(_))
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) enum Role {
-    /// Cancelled, or without a partner in the trace. It depends on nothing.
-    Void,
-    Send,
-    SyncSend,
-    /// It waits for its receive only if a detach closes it.
-    BufferedSend,
-    Recv,
-    Probe,
-    Collective(Collective),
-    /// A peer that a sparse all-to-all receives from. It has that collective's key.
-    From,
-    /// The same for one that it sends to.
-    To,
-}
-
-/// In place of a root, marks an all-to-all that waits only for its [`Role::From`] and [`Role::To`].
-pub(crate) const SPARSE: u32 = u32::MAX - 1;
-
-impl Role {
-    pub fn sends(self) -> bool {
-        matches!(self, Self::Send | Self::SyncSend | Self::BufferedSend)
-    }
-
-    #[inline]
-    pub fn is_of_collective(self) -> bool {
-        matches!(self, Self::Collective(_) | Self::From | Self::To)
-    }
-
-    /// Whether a member's share of such a collective is what it gives, and not what it gets.
-    #[inline]
-    pub fn collects_shares(self) -> bool {
-        use Collective::{Allgather, Alltoall, Gather};
-        matches!(self, Self::Collective(Gather | Allgather | Alltoall))
-    }
-
-    /// Whether a half with this tag and size has a share of nothing.
-    #[inline]
-    pub fn is_empty(self, tag: i32, bytes: u64) -> bool {
-        let Self::Collective(kind) = self else { return false };
-        Part { tag, bytes, ..Part::new(PartKind::Collective(kind)) }.is_empty()
-    }
-
-    /// What the channels of such halves have in common, whatever their ranks.
-    #[inline]
-    pub fn line(self, tag: i32, comm: u64) -> Line {
-        Line(mix_first(if self.is_of_collective() { comm } else { mix(comm, tag as u64) }))
-    }
-
-    /// Where the channel of such a half of `rank` comes from and goes to.
-    #[inline]
-    pub fn ends(self, rank: u32, peer: u32) -> [u32; 2] {
-        match self {
-            _ if self.is_of_collective() => ALL_MEMBERS,
-            _ if self.sends() => [rank, peer],
-            _ => [peer, rank],
-        }
-    }
-}
-
-/// A communicator and a tag, hashed.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Line(u64);
-
-impl Line {
-    #[inline]
-    pub fn channel(self, [from, to]: [u32; 2]) -> u64 {
-        mix_second(self.0, u64::from(from) << 32 | u64::from(to))
-    }
-}
-
-const ALL_MEMBERS: [u32; 2] = [u32::MAX >> 1, u32::MAX];
-
-pub(crate) fn collective_channel(comm: u64) -> u64 {
-    Line(mix_first(comm)).channel(ALL_MEMBERS)
-}
-
-/// Names one message or collective in the whole trace.
-pub(crate) fn key(channel: u64, number: u32) -> u64 {
-    Keys::of(channel).key(number)
-}
-
-/// The part of [`key`] that depends on the channel alone.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Keys(u64);
-
-impl Keys {
-    #[inline]
-    pub fn of(channel: u64) -> Self {
-        Self(mix_first(channel))
-    }
-
-    #[inline]
-    pub fn key(self, number: u32) -> u64 {
-        mix_second(self.0, number.into())
-    }
-}
-
-/// What halves have in common from loop to loop.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Route {
-    pub role: Role,
-    pub peer: u32,
-    pub tag: i32,
-    pub comm: u64,
-    pub bytes: u64,
-    pub channel: u64,
-    pub has_request: bool,
-    counter: u32,
-    /// For a matched probe or its receive, the rank's number for the message.
-    message: Option<u64>,
-    /// Whether each half simply takes the next place on the channel.
-    takes_turn: bool,
-}
-
-const VOID: Route = Route {
-    role: Role::Void,
-    peer: 0,
-    tag: 0,
-    comm: 0,
-    bytes: 0,
-    channel: 0,
-    has_request: false,
-    counter: 0,
-    message: None,
-    takes_turn: false,
-};
-
-/// The route of a receive with no peer, until its batch is numbered. Route 0 is for other void ones.
-const NAMELESS: u32 = 1;
-
-/// How many halves the rank has posted on one side of one channel.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Counter {
-    pub role: Role,
-    pub peer: u32,
-    pub tag: i32,
-    pub comm: u64,
-    pub channel: u64,
-    pub posted: u32,
-    /// Whether a probe saw a message that has not been received since.
-    pub probed: bool,
-    /// How many receives were freed, whether or not they count as posted.
-    pub freed: u32,
-    limit: u32,
 }
 
 /// What the events of one shape do.
@@ -479,6 +333,9 @@ impl<'a> Reader<'a> {
             let route = ending.as_ref().map_or(Ok(0), |(_, part)| self.route(part))?;
             let verb = ending.as_ref().and_then(|(_, part)| Verb::of(part));
             self.has_loose_receives |= verb == Some(Verb::Free);
+            if ending.is_none() {
+                self.leave_open(request, open)?;
+            }
             open.settle(&mut self.batch, verb.unwrap_or(Verb::Forget), route);
             let is_covered = ending.is_some_and(|(event, _)| {
                 let message = open.message(&self.batch).filter(|_| event >= soonest);
@@ -501,6 +358,20 @@ impl<'a> Reader<'a> {
             if ending.is_none() || is_covered {
                 self.requests.take(request);
             }
+        }
+        Ok(())
+    }
+
+    /// A wildcard that is open at a snapshot's end keeps whom it turns out to match.
+    #[cold]
+    fn leave_open(&mut self, request: u64, open: Open) -> Result<(), BuildError> {
+        if let Some(matched) = self.source.matched_beyond_end(request)? {
+            let route = self.route(&matched)?;
+            open.settle(&mut self.batch, Verb::Match, route);
+        }
+        let route = self.batch.routes[open.route(&self.batch) as usize];
+        if route.role != Role::Void {
+            self.counters[route.counter as usize].unended += 1;
         }
         Ok(())
     }
@@ -583,10 +454,11 @@ impl<'a> Reader<'a> {
         let is_matched = matches!(part.kind, PartKind::MatchedProbe | PartKind::MatchedRecv);
         let message = part.request.filter(|_| is_matched);
         let takes_turn = message.is_none() && !matches!(role, Role::Probe | Role::From | Role::To);
-        let side = if role.sends() { !channel } else { channel };
+        let side = side_of(channel, role.sends());
         let counter = *self.counter_of.entry(side).or_insert_with(|| {
-            let limit = reading.limits.get(&channel).map_or(u32::MAX, |&n| n);
-            let (posted, probed, freed) = Default::default();
+            let may_fill = reading.is_running && role.is_of_collective();
+            let limit = reading.limits.get(&channel).filter(|_| !may_fill).map_or(u32::MAX, |&n| n);
+            let (posted, probed, freed, unended) = Default::default();
             self.counters.push(Counter {
                 role,
                 peer,
@@ -596,6 +468,7 @@ impl<'a> Reader<'a> {
                 posted,
                 probed,
                 freed,
+                unended,
                 limit,
             });
             self.counters.len() as u32 - 1

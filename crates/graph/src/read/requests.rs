@@ -104,6 +104,11 @@ pub(super) struct Open {
 }
 
 impl Open {
+    /// The route of its first half, which is of the batch.
+    pub fn route(self, batch: &Batch) -> u32 {
+        batch.halves[(self.ordinal - batch.first_ordinal) as usize].route
+    }
+
     /// Its route, if it is one plain message of the batch, or is void.
     pub fn message(self, batch: &Batch) -> Option<Route> {
         let half = batch.halves[self.ordinal.checked_sub(batch.first_ordinal)? as usize];

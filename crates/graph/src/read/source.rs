@@ -3,12 +3,13 @@
 //! Times and steps that come out of here never go back.
 
 use bytes::Bytes;
-use ripplecast_trace::{ChunkBody, Collective, Nanos, RankId, Step, with_newer_instructions};
+use ripplecast_trace::{
+    ChunkBody, Collective, Nanos, Part, PartKind, RankId, Step, with_newer_instructions,
+};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::Fates;
-use super::owed::{self, OwedSends};
+use super::{Fates, remnant};
 use crate::BuildError;
 use crate::clock::Clock;
 use crate::habits::Library;
@@ -36,8 +37,10 @@ pub(crate) struct Reading {
     pub rule: Option<Rule>,
     /// By rank, or empty if all is kept.
     pub trims: Vec<Trim>,
-    /// By rank, the sends up to which it goes on beyond its trim.
-    pub owed: FxHashMap<u32, Vec<OwedSends>>,
+    /// By rank, until when it goes on beyond its trim.
+    pub remnants: FxHashMap<u32, i64>,
+    /// Whether the job goes on, so that members which a collective lacks are only late.
+    pub is_running: bool,
     /// For channels whose sides differ in length, how many of their halves have partners.
     pub limits: FxHashMap<u64, u32>,
     pub fates: Fates,
@@ -72,8 +75,11 @@ pub(crate) struct Source<'a> {
     last_step: Option<Step>,
     /// How many of those that its trim counts have been read.
     collectives: u32,
-    /// What it still owes, once it has passed its trim.
-    owed: Option<Vec<OwedSends>>,
+    is_past_trim: bool,
+    /// The chunk and the index of the first event that its trim leaves out, or unfinished.
+    cut_at: Option<(u32, usize)>,
+    /// By request, the first part from there on that names it.
+    beyond: Option<FxHashMap<u64, Part>>,
     ended: bool,
 }
 
@@ -91,7 +97,9 @@ impl<'a> Source<'a> {
             step,
             last_step: None,
             collectives: 0,
-            owed: None,
+            is_past_trim: false,
+            cut_at: None,
+            beyond: None,
             ended: false,
         }
     }
@@ -119,46 +127,74 @@ impl<'a> Source<'a> {
         if let Some(labeller) = &mut self.labeller {
             labeller.label(body);
         }
-        if self.owed.is_some() {
-            self.end_before(0, body);
+        let beyond_steps = if self.is_past_trim { Some(0) } else { self.check_steps(body)? };
+        if let Some(index) = beyond_steps.filter(|_| !self.reading.is_running) {
+            // What a killed job wrote after its last whole step need not be sound.
+            self.end_before(index, body);
             return self.set_clock(body).map(|()| true);
         }
-        self.check_steps(body)?;
         self.set_clock(body)?;
-        if let Some(Trim::Time(until_ns)) = self.trim()
-            && body.end.last().is_some_and(|end| end.0 > until_ns)
-        {
-            self.end_before(body.end.partition_point(|end| end.0 <= until_ns), body);
-        }
-        if let Some(Trim::Collectives { comm, count }) = self.trim() {
-            let comms = trim::collective_comms(body);
-            let is_last = |&shape: &u32| {
-                self.collectives += u32::from(comms[shape as usize] == Some(comm));
-                self.collectives == count
-            };
-            if let Some(last) = body.shape.iter().position(is_last) {
-                self.end_before(last + 1, body);
-            }
+        if let Some(index) = beyond_steps.or_else(|| self.first_beyond_trim(body)) {
+            self.end_before(index, body);
         }
         Ok(true)
+    }
+
+    fn first_beyond_trim(&mut self, body: &ChunkBody) -> Option<usize> {
+        match self.trim()? {
+            Trim::Step(_) => None,
+            Trim::Time(until_ns) => Some(body.end.partition_point(|end| end.0 <= until_ns))
+                .filter(|&at| at < body.len()),
+            Trim::Collectives { comm, count } => {
+                let comms = trim::collective_comms(body);
+                let is_last = |&shape: &u32| {
+                    self.collectives += u32::from(comms[shape as usize] == Some(comm));
+                    self.collectives == count
+                };
+                body.shape.iter().position(is_last).map(|last| last + 1)
+            }
+        }
+    }
+
+    /// The part that says whom a receive matched, if that is open where a snapshot ends.
+    pub fn matched_beyond_end(&mut self, request: u64) -> Result<Option<Part>, BuildError> {
+        let Some((mut number, mut first)) = self.cut_at.filter(|_| self.reading.is_running) else {
+            return Ok(None);
+        };
+        if self.beyond.is_none() {
+            let (beyond, mut body) =
+                (self.beyond.insert(FxHashMap::default()), ChunkBody::default());
+            while let Some(bytes) = self.chunks.chunk(self.rank, number)?
+                && body.decode_from(&bytes).is_ok()
+            {
+                for part in body.events().skip(first).flat_map(|event| event.parts) {
+                    part.request.into_iter().for_each(|it| _ = beyond.entry(it).or_insert(*part));
+                }
+                (number, first) = (number + 1, 0);
+            }
+        }
+        let first = self.beyond.as_ref().and_then(|beyond| beyond.get(&request));
+        Ok(first.copied().filter(|part| part.kind == PartKind::Matched))
     }
 
     fn trim(&self) -> Option<Trim> {
         self.reading.trims.get(self.rank.index()).copied()
     }
 
-    /// Leaves out the event at `index`, and all that follows, but for what is owed.
+    /// Leaves out the event at `index`, and all that follows, but for the remnant.
     fn end_before(&mut self, index: usize, body: &mut ChunkBody) {
-        let all = || self.reading.owed.get(&self.rank.0).cloned().unwrap_or_default();
-        let Some(index) = owed::pay(self.owed.get_or_insert_with(all), body, index) else { return };
-        self.ended = true;
+        self.is_past_trim = true;
+        let until_ns = self.reading.remnants.get(&self.rank.0).copied().unwrap_or(i64::MIN);
+        let Some((whole, index)) = remnant::keep_until(until_ns, body, index) else { return };
+        (self.cut_at, self.ended) = (Some((self.next_chunk - 1, whole)), true);
         body.shape.truncate(index);
         body.step.truncate(index);
         body.start.truncate(index);
         body.end.truncate(index);
     }
 
-    fn check_steps(&mut self, body: &mut ChunkBody) -> Result<(), BuildError> {
+    /// Gives the first event that lies beyond a trim by steps.
+    fn check_steps(&mut self, body: &ChunkBody) -> Result<Option<usize>, BuildError> {
         let mut index = 0;
         loop {
             let is_same =
@@ -174,13 +210,12 @@ impl<'a> Source<'a> {
                 );
             }
             if matches!(self.trim(), Some(Trim::Step(last)) if step > last) {
-                self.end_before(index, body);
-                break;
+                return Ok(Some(index));
             }
             self.step = step;
             self.last_step = if step == Step::NONE { self.last_step } else { Some(step) };
         }
-        Ok(())
+        Ok(None)
     }
 
     fn set_clock(&mut self, body: &mut ChunkBody) -> Result<(), BuildError> {

@@ -4,6 +4,7 @@
 //! trace's length only through a few numbers for each window.
 
 mod blocks;
+mod debts;
 mod holding;
 mod lulls;
 mod partners;
@@ -17,6 +18,8 @@ use ripplecast_tile::Blocks;
 use ripplecast_trace::{ClockSample, Collective, RankId, RegionKey, Step, StepChoice};
 use serde::{Deserialize, Serialize};
 
+use self::debts::Owing;
+pub(crate) use self::debts::{Debt, Debts};
 use self::holding::Holding;
 pub(crate) use self::holding::Series;
 pub(crate) use self::lulls::Lull;
@@ -44,8 +47,7 @@ pub struct SurveySpec {
     pub(crate) sampling: Sampling,
     /// How to look for steps, until they are settled.
     pub(crate) seek_steps: Option<StepChoice>,
-    /// Whether a glance notes where ranks of a running job could be aligned.
-    pub(crate) seeks_alignment: bool,
+    pub(crate) debts: Debts,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -79,11 +81,16 @@ pub(crate) struct RankSurvey {
     pub computed_at_ns: Option<i64>,
     /// When it last reported where it was.
     pub reported_ns: Option<i64>,
+    /// The latest time at which a report shows that it had no call under way.
+    pub outside_mpi_ns: Option<i64>,
+    pub owing: Owing,
     pub nameless: Nameless,
     /// Ranks that it sends to, and how often.
     pub peers: Vec<(u32, u32)>,
     /// Its communicators, and its collectives on each.
     pub comms: Vec<(u64, u32)>,
+    /// Those of them that it has started, and not waited for.
+    pub open_collectives: Vec<(u64, u32)>,
     pub clock: Vec<ClockSample>,
     /// A key of the survey's `blocks`.
     pub blocks: u64,

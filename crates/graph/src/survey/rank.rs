@@ -4,21 +4,24 @@ use std::cmp::Reverse;
 use std::hash::BuildHasher;
 
 use ripplecast_trace::setup::KEPT_RANKS;
-use ripplecast_trace::{ChunkBody, Collective, MAX_TIME, Op, Part, RegionKey, Step};
+use ripplecast_trace::{ChunkBody, Collective, Doing, MAX_TIME, Op, Part, RegionKey, Step};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::blocks::BlockFinder;
+use super::debts::Debtor;
 use super::holding::{Follower, Holding};
 use super::samples::{Ends, Samples, posting_call};
 use super::{Meeting, RankSurvey, Survey, SurveySpec, binds, synchronises};
 use crate::census::{Channel, Counts};
-use crate::read::{Batch, Counter, Keys, Kind, Reader, Role, Route, SPARSE, Source};
+use crate::read::{Batch, Counter, Keys, Kind, Reader, Reading, Role, Route, SPARSE, Source};
 use crate::recipe::member_hash;
 use crate::steps::{PaceMeter, Seeker};
 use crate::{BuildError, clock};
 
 /// Only a rank's busiest peers guide the shards.
 const MAX_PEERS: usize = 32;
+/// A report comes with all the calls that ended this long before it.
+const SAVED_AFTER_NS: i64 = 1_000_000_000;
 const OPEN_REQUEST_WEIGHT: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// What the survey needs of each half on a route.
@@ -83,7 +86,8 @@ pub(super) struct Surveyor<'a> {
     /// For the channels that are listed, by whether the rank sends on them.
     last_posts_ns: FxHashMap<(u64, bool), i64>,
     /// The same for [`Channel::awaited`].
-    awaited: FxHashMap<u64, u32>,
+    awaited: FxHashMap<(u64, bool), u32>,
+    debtor: Option<Debtor>,
     samples: Samples,
     ends: Ends,
     follower: Follower,
@@ -109,6 +113,7 @@ impl<'a> Surveyor<'a> {
             open_requests,
             last_posts_ns: FxHashMap::default(),
             awaited: FxHashMap::default(),
+            debtor: Debtor::new(&spec.debts, rank.rank),
             samples,
             ends: Ends::default(),
             follower: Follower::default(),
@@ -127,7 +132,7 @@ impl<'a> Surveyor<'a> {
                 return Ok(None);
             }
             seeker.read(&body);
-            if self.spec.seeks_alignment {
+            if self.spec.reading.is_running {
                 self.rank.computed_at_ns =
                     crate::steps::computed_at_ns(&body).or(self.rank.computed_at_ns);
                 let comms = crate::trim::collective_comms(&body);
@@ -148,7 +153,13 @@ impl<'a> Surveyor<'a> {
         let notes = std::mem::take(&mut body.notes);
         self.rank.host = self.rank.host.take().or(notes.host);
         self.rank.clock.extend(notes.clock);
-        self.rank.reported_ns = self.rank.reported_ns.max(notes.report.map(|report| report.at.0));
+        if let Some(report) = notes.report {
+            let (at_ns, lasted_ns) = (report.at.0, report.lasted.0);
+            let is_in_call = matches!(report.doing, Doing::InCall | Doing::Polling);
+            let outside_ns = if is_in_call { at_ns.saturating_sub(lasted_ns) } else { at_ns };
+            self.rank.reported_ns = self.rank.reported_ns.max(Some(at_ns));
+            self.rank.outside_mpi_ns = (lasted_ns >= SAVED_AFTER_NS).then_some(outside_ns);
+        }
         self.shared.paths.extend(notes.regions);
         for (name, amount) in notes.counters {
             self.rank.cut_off |= name == "defect: ranks cut off" && amount > 0;
@@ -199,6 +210,7 @@ impl<'a> Surveyor<'a> {
             self.blocks.read(batch, step, own);
         }
         self.read_calls(batch);
+        self.debtor.iter_mut().for_each(|debtor| debtor.read(batch));
         self.rank.calls += calls as u64;
         self.rank.halves += batch.halves.len() as u64;
     }
@@ -266,9 +278,16 @@ impl<'a> Surveyor<'a> {
         let (half, calls_before, call) =
             (batch.halves[index], self.rank.calls + call as u64, batch.call(call));
         let route = &batch.routes[half.route as usize];
+        let Reading { limits, is_running, .. } = &self.spec.reading;
+        let is_unfinished = *is_running && half.detached;
+        let closes = if is_unfinished { call.kind.opens } else { call.kind.closes };
+        let is_whole =
+            || !is_running || limits.get(&route.channel).is_none_or(|&it| half.number < it);
         match route.role {
             Role::Collective(kind)
-                if synchronises(kind) && is_lone_collective(&call.kind, route) =>
+                if synchronises(kind)
+                    && is_lone_collective(&Kind { closes, ..call.kind }, route)
+                    && is_whole() =>
             {
                 // Other members may list one that is sparse or empty here, so it is listed as left early.
                 let is_sparse = route.peer == SPARSE || route.role.is_empty(route.tag, route.bytes);
@@ -279,9 +298,13 @@ impl<'a> Surveyor<'a> {
                     bytes: route.bytes,
                     first_entry_ns: call.start_ns,
                     last_entry_ns: call.start_ns,
-                    first_exit_ns: if is_sparse { -MAX_TIME.0 } else { call.end_ns },
+                    first_exit_ns: if is_sparse || is_unfinished {
+                        -MAX_TIME.0
+                    } else {
+                        call.end_ns
+                    },
                     last_exit_ns: call.end_ns,
-                    binds: binds(kind, route.bytes),
+                    binds: binds(kind, route.bytes) && !is_unfinished,
                     balance: balance.wrapping_add(open),
                     calls_before,
                 });
@@ -299,8 +322,8 @@ impl<'a> Surveyor<'a> {
         }
         if self.spec.census.lists(route.channel) {
             self.last_posts_ns.insert((route.channel, route.role.sends()), call.start_ns);
-            if route.role == Role::Recv && !half.detached {
-                self.awaited.insert(route.channel, half.number + 1);
+            if !half.detached {
+                self.awaited.insert((route.channel, route.role.sends()), half.number + 1);
             }
         }
         if key <= self.spec.sample_below {
@@ -316,13 +339,26 @@ impl<'a> Surveyor<'a> {
         self.found.blocks.insert(self.rank.blocks, blocks);
         let (rank, mut peers) = (self.rank.rank, FxHashMap::<u32, u32>::default());
         let mut unreceived_probes = 0;
-        for route @ &Counter { tag, comm, posted, probed, freed, .. } in &reader.counters {
+        for route @ &Counter { tag, comm, posted, probed, freed, unended, .. } in &reader.counters {
             let last_post_ns =
                 [true, false].map(|sends| self.last_posts_ns.get(&(route.channel, sends)).copied());
-            let side = Channel { tag, comm, freed, probed, last_post_ns, ..Channel::default() };
+            let awaited = [true, false]
+                .map(|sends| self.awaited.get(&(route.channel, sends)).copied().unwrap_or(0));
+            let is_open = self.spec.reading.is_running && unended > 0;
+            let side = Channel {
+                tag,
+                comm,
+                awaited,
+                is_open,
+                freed,
+                probed,
+                last_post_ns,
+                ..Channel::default()
+            };
             let side = match route.role {
                 Role::Collective(_) => {
                     self.rank.comms.extend((posted > 0).then_some((route.comm, posted)));
+                    self.rank.open_collectives.extend(is_open.then_some((route.comm, unended)));
                     continue;
                 }
                 role if role.sends() => {
@@ -330,10 +366,7 @@ impl<'a> Surveyor<'a> {
                     *peers.entry(route.peer).or_default() += posted;
                     Channel { from: rank, to: route.peer, sends: posted, ..side }
                 }
-                _ => {
-                    let awaited = self.awaited.get(&route.channel).copied().unwrap_or(0);
-                    Channel { from: route.peer, to: rank, receives: posted, awaited, ..side }
-                }
+                _ => Channel { from: route.peer, to: rank, receives: posted, ..side },
             };
             unreceived_probes += u64::from(probed);
             self.shared.counts.count(&self.spec.census, route.channel, side);
@@ -344,6 +377,7 @@ impl<'a> Surveyor<'a> {
         self.found.polled_work = reader.polled_work();
         (self.found.vain_probing, self.rank.nameless) = (reader.vain_probing(), reader.nameless);
         self.rank.end_ns = self.end_ns;
+        self.rank.owing = self.debtor.map(Debtor::finish).unwrap_or_default();
         self.rank.peers = peers.into_iter().collect();
         self.rank.peers.sort_unstable_by_key(|&(peer, messages)| (Reverse(messages), peer));
         self.rank.peers.truncate(MAX_PEERS);

@@ -69,6 +69,8 @@ pub(super) fn repair(
         (window.checked_sub(1).and_then(time_ns).unwrap_or(0), time_ns(window));
     let past_ns = match (trust, end_ns) {
         (Trust::WarmUp { .. }, Some(end_ns)) => end_ns - (end_ns - start_ns) / 4,
+        // A member whose record of a collective is lost never comes.
+        (_, None) if recipe.reading.is_running => i64::MAX,
         _ => i64::MIN,
     };
     let places = vec![Place::default(); tracks.len()];

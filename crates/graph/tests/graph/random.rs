@@ -10,16 +10,16 @@ use crate::habits::{MPICH, OPEN_MPI, under};
 use crate::layout::assert_same_in_any_windows;
 use crate::replay::{as_recorded, assert_gives_back, build};
 
-struct Dice(u64);
+pub struct Dice(pub u64);
 
 impl Dice {
-    fn below(&mut self, limit: u64) -> u64 {
+    pub fn below(&mut self, limit: u64) -> u64 {
         self.0 =
             self.0.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
         (self.0 >> 33) % limit
     }
 
-    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+    pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
         choices[self.below(choices.len() as u64) as usize]
     }
 }
@@ -173,6 +173,6 @@ fn a_damaged_program_is_built_or_refused() {
     assert!(built > seeds() / 10 && built < seeds(), "{built}");
 }
 
-fn seeds() -> u64 {
+pub fn seeds() -> u64 {
     std::env::var("RIPPLECAST_TEST_SEEDS").map_or(100, |seeds| seeds.parse().unwrap())
 }

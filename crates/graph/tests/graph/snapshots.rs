@@ -2,10 +2,14 @@
 
 use ripplecast_graph::{MemoryGraph, Tuning, build_snapshot};
 use ripplecast_synth::{Pattern, Spec};
-use ripplecast_trace::{ChunkBody, ChunkSink, MemoryTrace, Nanos, RankId, Step, TraceBuilder};
+use ripplecast_trace::{
+    ChunkBody, ChunkSink, Collective, MemoryTrace, Nanos, Op, Part, PartKind, RankId, Step,
+    TraceBuilder,
+};
 
+use crate::random::Dice;
 use crate::real::shared;
-use crate::replay::{as_recorded, build};
+use crate::replay::{as_recorded, build, end_of, recorded};
 
 const SAVES: i64 = 100;
 
@@ -122,6 +126,89 @@ fn a_wait_in_the_last_step_keeps_a_cause_that_lies_beyond_it() {
             let what = format!("{feeder_has_steps} at {least}%");
             let percent = assert_waits_are_linked(&snapshot.unwrap(), &whole, &what);
             assert!(percent.abs_diff(least as i64) <= 8, "{what}: {percent}%");
+        }
+    }
+}
+
+/// A loop of random calls with true times, which each rank divides into steps at a place of its own.
+fn marked_apart(seed: u64) -> MemoryTrace {
+    use Collective::{Allreduce, Bcast, Reduce};
+    const HOP_NS: i64 = 5000;
+    let dice = &mut Dice(seed);
+    let (ranks, turns) = (2 + dice.below(7) as u32, 2 + dice.below(14));
+    let shifts = Vec::from_iter((0..ranks).map(|_| dice.below(turns + seed % 3 * turns / 2)));
+    let mut job = TraceBuilder::new(ranks);
+    for round in 0..40 * turns {
+        for (rank, shift) in (0..).zip(&shifts) {
+            let work_ns = 100_000 * (1 + dice.below(20) as i64);
+            job.rank(rank).step(((round + shift) / turns) as u32).bytes(8).compute(work_ns);
+        }
+        let turn = &mut Dice(256 * seed + round % turns);
+        let from = turn.below(ranks.into()) as u32;
+        let to = (from + 1 + turn.below(u64::from(ranks) - 1) as u32) % ranks;
+        let entries_ns = Vec::from_iter((0..ranks).map(|rank| job.rank(rank).now_ns()));
+        let (sent_ns, posted_ns) = (entries_ns[from as usize], entries_ns[to as usize]);
+        match turn.below(6) {
+            0 => {
+                job.rank(from).send(to, sent_ns + 500);
+                job.rank(to).recv(from, sent_ns.max(posted_ns) + HOP_NS);
+            }
+            1 | 2 => {
+                job.rank(from).bytes(100_000).send(to, sent_ns.max(posted_ns) + HOP_NS);
+                job.rank(to).bytes(100_000).recv(from, sent_ns.max(posted_ns) + HOP_NS);
+            }
+            // The sender waits for the call that moves the receive along, which may be a wildcard.
+            way @ (3 | 4) => {
+                let (own, moved_ns) = (job.rank(to).bytes(100_000), posted_ns + 1_000_000);
+                let (peer, ending) = match way {
+                    3 => (from, Part::complete(1)),
+                    _ => (RankId::NONE.0, own.part(PartKind::Matched, from, Some(1))),
+                };
+                let next_step = (round + 1 + shifts[to as usize]) / turns;
+                own.irecv(peer, 1, posted_ns + 500).step(next_step as u32).compute_until(moved_ns);
+                own.call(Op::Wait, &[ending], sent_ns.max(moved_ns) + HOP_NS);
+                job.rank(from).bytes(100_000).send(to, sent_ns.max(moved_ns) + HOP_NS);
+            }
+            _ => {
+                let kind = turn.pick(&[Allreduce, Bcast, Reduce]);
+                for (rank, &entry_ns) in (0..).zip(&entries_ns) {
+                    let ready_ns = match kind {
+                        Bcast => entry_ns.max(sent_ns),
+                        Reduce if rank != from => entry_ns,
+                        _ => *entries_ns.iter().max().unwrap(),
+                    };
+                    let root = (kind != Allreduce).then_some(from);
+                    job.rank(rank).collective(kind, root, ready_ns + HOP_NS);
+                }
+            }
+        }
+    }
+    job.finish()
+}
+
+#[test]
+fn no_call_loses_its_cause_wherever_ranks_mark_their_steps() {
+    for seed in 0..crate::random::seeds() / 2 {
+        let (trace, whole) = saved(&marked_apart(seed));
+        for least in [35, 52, 70] {
+            let what = format!("seed {seed} at {least}%");
+            let open = arrived(&trace, |rank| least + rank as usize * (seed as usize % 3));
+            let snapshot = build_snapshot(&open, Tuning::default());
+            let snapshot = snapshot.unwrap_or_else(|error| panic!("{what}: {error}"));
+            let (own, all) = (as_recorded(&snapshot), as_recorded(&whole));
+            let heard_ns = recorded(&open).iter().map(|own| own[own.len() - 1].1).min().unwrap();
+            assert!(heard_ns - end_of(&own) < end_of(&all) / 10, "{what} is four steps behind");
+            for (own, all) in own.iter().zip(all) {
+                for (index, (entry, true_entry)) in own.iter().zip(&all).enumerate() {
+                    let is_unfinished = index + 1 == own.len() && entry.end == entry.start;
+                    assert!(
+                        entry.start == true_entry.start
+                            && (entry.end == true_entry.end || is_unfinished)
+                            && entry.residual < true_entry.residual + 20_000,
+                        "{what}: {entry:?} for {true_entry:?}"
+                    );
+                }
+            }
         }
     }
 }
