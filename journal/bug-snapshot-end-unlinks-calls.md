@@ -17,3 +17,14 @@ A call that is under way at the end keeps its start and its posts, and has no le
 If a rank that owes a call has not been heard from for long enough, the snapshot ends with an earlier step.
 
 **Test.** `snapshots::no_call_loses_its_cause_wherever_ranks_mark_their_steps` holds every call's residual against that in the whole trace. 1,500 seeds passed, with three snapshots each.
+
+## The stall after a change of phase was false
+
+LAMMPS on three ranks, with no marks, minimised and then ran dynamics. In 5 of its 22 snapshots `diagnose` led with "rank 0 took 21.32 s longer than its peers in step 5".
+The steps were the 24 outputs of the minimisation. Rank 0 also had a run of calls that came 24 times by chance, in two bursts. Evenness forgives a mark's longest period,
+since that may hold a stall, so the bursts beat the true loop on a busy host. One step of that rank then lasted for 20 of the others'. A sealed trace could meet the same.
+
+Among marks of one count, those with most of their calls in one period now lose. And a rank does not join the others' steps with such a mark, unless they too had a round about that long,
+as when all wait for one rank's output. Of 158 cuts of that recording, none has two step groups now. Before, 21 of 46 had.
+
+**Test.** `steps::two_bursts_of_calls_that_are_as_many_as_the_steps_are_not_one_ranks_steps`.

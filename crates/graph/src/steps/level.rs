@@ -64,6 +64,7 @@ impl Level {
             count: shapes[0].count,
             op: median(shapes, |it| it.op),
             length: median(shapes, |it| it.length),
+            longest: median(shapes, |it| it.longest),
             calls: median(shapes, |it| it.calls),
             span: median(shapes, |it| it.span),
             evenness: median(shapes, |it| it.evenness),

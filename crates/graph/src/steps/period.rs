@@ -7,7 +7,7 @@ use ripplecast_trace::{Nanos, Op};
 use serde::{Deserialize, Serialize};
 
 use super::marks::{is_collective, may_wait};
-use super::recurrences::{Place, Recurrences};
+use super::recurrences::{Place, Recurrences, is_broken};
 use crate::table::mix;
 
 /// A rank keeps so many periods by each of three measures.
@@ -27,6 +27,7 @@ pub(super) struct Shape {
     /// The call that ends a step.
     pub op: Op,
     pub length: Nanos,
+    pub longest: Nanos,
     /// Its length in hundredths of a call. The count does not tell, as long marks miss early steps.
     pub calls: u64,
     /// The calls in all its steps but one.
@@ -58,6 +59,12 @@ pub(super) struct Shape {
 }
 
 impl Shape {
+    /// Whether many rounds of `other` pass within one of its own, so that they are different loops.
+    pub fn sits_out(&self, other: &Self) -> bool {
+        let is_broken = |it: &Self| is_broken(it.count, it.gaps.1, it.span);
+        is_broken(self) && !is_broken(other) && self.longest.0 / 2 > other.longest.0
+    }
+
     /// Whether it makes the same calls as `other`, however often.
     pub fn is_same_loop(&self, other: &Self) -> bool {
         self.op == other.op && 8 * self.calls.abs_diff(other.calls) <= other.calls
@@ -201,6 +208,12 @@ fn period(
     any: bool,
     halvings: u32,
 ) -> Option<Period> {
+    // Evenness forgives the longest period, and two bursts have as many marks only by chance.
+    let is_unbroken =
+        |it: &&Recurrences| !is_broken(it.count, it.gaps.1, it.last.call - it.first.call);
+    if marks.iter().any(is_unbroken) {
+        marks.retain(is_unbroken);
+    }
     let evenness = marks.iter().map(|it| it.evenness()).fold(0.0, f64::max);
     marks.retain(|it| it.evenness() >= 0.95 * evenness);
     // A loop stops at the end of a step, so the mark that comes last is nearest to it.
@@ -242,6 +255,7 @@ fn period(
         count: count.saturating_add(beyond.is_some().into()),
         op: mark.op,
         length: Nanos((mark.last.end - mark.first.end).0 / gaps as i64),
+        longest: Nanos(mark.slowest_ns as i64),
         calls: length_calls,
         span: mark.last.call - mark.first.call + beyond.map_or(0, |_| length_calls / 100),
         evenness: (evenness * 1000.0) as u16,

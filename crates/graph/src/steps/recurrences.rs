@@ -16,6 +16,11 @@ fn root(ns: f64) -> f64 {
     (ns as f32).sqrt().into()
 }
 
+/// Whether one of many periods has most of their calls. Such a mark comes in two bursts, far apart.
+pub(super) fn is_broken(count: u32, most_calls: u32, all_calls: u64) -> bool {
+    count > 4 && 2 * u64::from(most_calls) > all_calls
+}
+
 /// A place on a rank.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Place {
@@ -34,6 +39,8 @@ pub(super) struct Place {
 pub(super) struct Recurrences {
     pub mark: u64,
     pub count: u32,
+    /// The most time that has passed between two recurrences, other than the first two.
+    pub slowest_ns: f32,
     pub last: Place,
     /// The fewest and the most calls between two recurrences, other than the first two.
     pub gaps: (u32, u32),
@@ -133,6 +140,7 @@ impl Recurrences {
             run,
             is_call,
             count: 1,
+            slowest_ns: 0.0,
             first,
             last,
             earliest_event,
@@ -157,6 +165,8 @@ impl Recurrences {
         let gap = (place.call - self.last.call).try_into().unwrap_or(u32::MAX);
         let (fewest, most) = if self.count > 2 { self.gaps } else { (gap, gap) };
         self.gaps = (fewest.min(gap), most.max(gap));
+        let elapsed_ns = (place.end - self.last.end).0 as f32;
+        self.slowest_ns = if self.count > 2 { self.slowest_ns.max(elapsed_ns) } else { elapsed_ns };
         self.alike_calls += u64::from(gap.min(std::mem::replace(&mut self.last_gap, gap)));
         let period_ns = place.work_ns - self.last.work_ns;
         let (now, before) =

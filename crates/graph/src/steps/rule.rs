@@ -292,6 +292,7 @@ fn way_of(
 ) -> Option<(Way, u32)> {
     let Shape { count, length, .. } = level.shape;
     let fits = |period: &&Period| match ragged {
+        _ if period.shape.sits_out(&level.shape) => false,
         // A stall after one rank's end lengthens only the others' mean step.
         true => {
             4 * (period.shape.length - length).0.abs() <= length.0

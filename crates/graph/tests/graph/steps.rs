@@ -541,3 +541,28 @@ fn two_rounds_are_two_steps_unless_they_hold_like_ones() {
         assert_eq!(job.found(), steps, "{exchanges} exchanges");
     }
 }
+
+#[test]
+fn two_bursts_of_calls_that_are_as_many_as_the_steps_are_not_one_ranks_steps() {
+    let mut job = Job::new(3);
+    for step in 1..=24 {
+        job.step(step);
+        for _ in (0..12).filter(|_| step == 2 || step == 23) {
+            for rank in 0..3 {
+                let region = if rank == 0 { "search" } else { "force" };
+                job.trace.rank(rank).region(region).compute(MS).region("force").compute(MS);
+            }
+        }
+        for _ in 0..4 {
+            job.work("force", (10 + i64::from(step * 7 % 5) * 30) * MS).halo("exchange");
+        }
+        job.sum("energy");
+    }
+    let graph = build_with_steps(&job.trace.finish(), StepChoice::Count(24)).unwrap();
+    let timeline = as_recorded(&graph);
+    let phases_of_sums = |rank: usize| {
+        let sums = timeline[rank].iter().filter(|entry| entry.end - entry.start == 50);
+        Vec::from_iter(sums.map(|entry| entry.phase))
+    };
+    assert_eq!(phases_of_sums(0), phases_of_sums(1));
+}
