@@ -43,8 +43,8 @@ A what-if of calls alone now keeps the recording's least delay while its own is 
 from before. Rounding the least delay would have kept the table a function of the work alone, but would have changed every recording's answers.
 And compute at the end of an epoch is now read with its neighbours, so that it is a pause there as it is anywhere.
 
-`losses::a_table_that_follows_from_the_recordings_is_the_one_made_afresh` and `losses::slow_downs_in_programs_give_the_table_that_single_events_do`
-take other seeds from `RIPPLECAST_TABLES`. Both held on 200 fresh ones.
+`tables::random_jobs_and_scenarios_give_the_plain_table` holds every quick way to a table that prices single events and judges every cell.
+It takes other seeds from `RIPPLECAST_TABLES`, and held on 240 fresh jobs with up to six tables each.
 
 ## Rejected
 

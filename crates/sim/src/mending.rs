@@ -86,7 +86,12 @@ impl Model {
         for rules in &self.variants {
             for place in (0..rules.cuts.len()).filter(|&at| rules.cuts[at].get().is_none()) {
                 let before = Rules { cuts: rules.cuts[..place].to_vec(), ..rules.clone() };
-                let table = LossTable::read(&WorkSource { model: self, rules: &before, read })?;
+                let table = LossTable::read(&WorkSource {
+                    model: self,
+                    rules: &before,
+                    read,
+                    by_events: false,
+                })?;
                 if place == 0 && self.has_recorded_work(rules) {
                     self.take_recorded_table(&table);
                 } else {

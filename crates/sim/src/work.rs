@@ -444,6 +444,8 @@ pub struct WorkSource<'a> {
     pub(crate) model: &'a Model,
     pub(crate) rules: &'a Rules,
     pub(crate) read: ReadTiles<'a>,
+    /// Whether to price single events even where a program would do. Tests compare the two.
+    pub(crate) by_events: bool,
 }
 
 impl WorkSource<'_> {
@@ -459,14 +461,15 @@ impl WorkSource<'_> {
         pieces: Pieces,
         mut take: impl FnMut(Work<'_>),
     ) -> Result<(), SimError> {
-        let (Self { model, rules, read }, plan) = (*self, self.plan());
+        let (Self { model, rules, read, by_events }, plan) = (*self, self.plan());
         let ranks = &plan.shards[shard.index()].ranks;
         let mut reader = Reader { with_transfers: true, pieces, ..Reader::default() };
         // Under one shard's name it keeps a single wiring, which the thread's next shard may well repeat.
         let (mut decoder, any) = (DECODER.take(), ShardId(0));
         for window in windows.map(WindowId) {
             let is_changed = rules.changes_work(plan, window, shard);
-            let needs_events = model.costs() == Costs::Model
+            let needs_events = by_events
+                || model.costs() == Costs::Model
                 || is_changed
                     && (rules.changes_an_event(plan, window, shard) || rules.changes_network(plan));
             let (program, scaling) = if needs_events {
@@ -500,6 +503,6 @@ impl Replayer {
         let (model, read) =
             (self.model(), &|read: &Read| go_on().and_then(|()| self.source.read(read)));
         self.measure(model)?;
-        take(&WorkSource { model, rules: &model.variants[0], read })
+        take(&WorkSource { model, rules: &model.variants[0], read, by_events: false })
     }
 }

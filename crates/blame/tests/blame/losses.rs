@@ -1,14 +1,9 @@
 //! The loss table on jobs whose losses are plain, and `--mend` against real runs with that flag.
 
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
-
 use ripplecast_blame::Mend;
 use ripplecast_blame::answer::{Interval, TimeSpent};
 use ripplecast_judge::Mixed;
-use ripplecast_sim::WorkSource;
-use ripplecast_sim::loss::{LossTable, Part, Pass, TimeKind};
-use ripplecast_synth::{Pattern, Spec};
+use ripplecast_sim::loss::{LossTable, TimeKind};
 use ripplecast_trace::{MemoryTrace, Op, RankId};
 
 use crate::job::Job;
@@ -211,55 +206,4 @@ fn a_findings_flags_take_off_its_cells_what_its_evidence_says() {
 fn total_ns(table: &LossTable, rank: RankId, kind: TimeKind) -> i64 {
     let totals = table.totals[rank.index()].iter();
     totals.filter(|total| total.0.kind == kind).map(|total| total.1.ns).sum()
-}
-
-/// Generated jobs, whose calls are slight, and the judge's random programs.
-fn any_job(seed: u64) -> Built {
-    let mut rng = fastrand::Rng::with_seed(seed);
-    let trace = match seed % 2 {
-        0 => Spec::new(Pattern::Ocean, rng.u32(17..70), rng.u32(5..90), seed).in_memory(),
-        _ => Mixed::draw(seed).execution.table.import().unwrap(),
-    };
-    Built::windowed(&trace, Some(rng.u64(200..20_000)))
-}
-
-#[test]
-fn a_table_that_follows_from_the_recordings_is_the_one_made_afresh() {
-    let derived = AtomicU32::new(0);
-    for_each_seed(&std::env::var("RIPPLECAST_TABLES").unwrap_or("0..11".into()), |seed| {
-        let (built, mut rng) = (any_job(seed), fastrand::Rng::with_seed(seed));
-        let selector = ["", ",rank=1..2", ",kind=collective", ",step=1.."][rng.usize(..4)];
-        let clause = format!("by={}%{selector}", [-60, 20, 170, 90_000][rng.usize(..4)]);
-        let (recorded, slower) =
-            (built.run.losses().unwrap(), built.under(&[("slow-comm", &clause)]));
-        let (replayer, passes) = (slower.run.replayer(), AtomicU32::new(0));
-        let compare = |work: &WorkSource<'_>| {
-            let read = |pass: &Pass, parts: Vec<Part>| {
-                passes.fetch_add(1, Relaxed);
-                pass.read(work, &parts)
-            };
-            let columns = replayer.model().changed_calls().unwrap();
-            let table = recorded.with_calls(work.plan(), columns, &read)?;
-            derived.fetch_add(u32::from(passes.load(Relaxed) == 1), Relaxed);
-            Ok(table == recorded.with_calls_afresh(work.plan(), &read)?)
-        };
-        assert!(replayer.with_work(|| Ok(()), compare).unwrap(), "seed {seed}: {clause}");
-    });
-    assert!(derived.into_inner() > 0, "no table took just one pass");
-}
-
-#[test]
-fn slow_downs_in_programs_give_the_table_that_single_events_do() {
-    for_each_seed(&std::env::var("RIPPLECAST_TABLES").unwrap_or("0..7".into()), |seed| {
-        let (built, mut rng) = (any_job(seed), fastrand::Rng::with_seed(seed));
-        let [compute, calls] = [(); 2].map(|()| {
-            format!("by={}%{}", rng.i32(-90..300), ["", ",rank=1..2", ",step=1.."][rng.usize(..3)])
-        });
-        // The trim changes nothing, but only single events can tell so.
-        let flags =
-            [("slow-compute", &*compute), ("slow-comm", &*calls), ("trim", "over=3000s,to=3000s")];
-        let [in_programs, in_events] =
-            [2, 3].map(|count| built.under(&flags[..count]).run.losses().unwrap());
-        assert!(in_programs == in_events, "seed {seed}: {flags:?}");
-    });
 }

@@ -21,6 +21,7 @@ mod sizes;
 mod statements;
 mod sums;
 mod support;
+mod tables;
 mod together;
 mod unlinked;
 mod waves;

@@ -207,9 +207,14 @@ impl Levels {
             .map_or(1., |levels| (f64::from(levels[rank.index()]) * UNIT).max(1.))
     }
 
-    /// Without the ranks' levels.
-    pub fn scatters(&self) -> Self {
-        Self { levels: BTreeMap::new(), scatters: self.scatters.clone() }
+    /// Only the scatters that are wide enough to have a bearing on slowdowns.
+    pub fn wide_scatters(&self, groups: &[PeerGroup]) -> Self {
+        let mut scatters = self.scatters.clone();
+        scatters.retain(|&key, _| {
+            let of_median = groups[key.0 as usize].scatter_of_median(self.scatter(key));
+            of_median > MOST_SCATTER.max(key.1.kind.least_share())
+        });
+        Self { levels: BTreeMap::new(), scatters }
     }
 
     /// The median rank's standard deviation from step to step, as a share.

@@ -101,8 +101,7 @@ impl LossTable {
         }
     }
 
-    /// The same from all the run's work.
-    pub fn with_calls_afresh<E>(&self, plan: &GraphPlan, read: Read<E>) -> Result<Self, E> {
+    fn with_calls_afresh<E>(&self, plan: &GraphPlan, read: Read<E>) -> Result<Self, E> {
         Self::afresh(plan, Pass::default(), &self.peers, read)
     }
 
@@ -113,6 +112,18 @@ impl LossTable {
             Some(columns) => Self::of_recording(plan, read)?.with_calls(plan, columns, read),
             None => Self::make(plan, read),
         }
+    }
+
+    /// The same table with no shortcut, for tests to compare: it prices single events, and judges every cell.
+    pub fn read_plainly(source: &WorkSource<'_>) -> Result<Self, SimError> {
+        let source = &WorkSource { by_events: true, ..*source };
+        let (plan, read): (_, Read<_>) = (source.plan(), &|pass, parts| pass.read(source, &parts));
+        let pass = |is_of_recording| Pass { is_of_recording, is_plain: true, ..Pass::default() };
+        let recorded = match source.model.calls_changed_by(source.rules) {
+            Some(_) => Self::afresh(plan, pass(true), &[], read)?.peers,
+            None => Vec::new(),
+        };
+        Self::afresh(plan, pass(false), &recorded, read)
     }
 
     fn afresh<E>(
@@ -160,8 +171,10 @@ impl LossTable {
             (Arc::new(groups), Arc::new(medians), Some(rare));
         totals.merge(pass.seek(Sought::Totals, slices, read)?.totals);
 
-        let others =
-            totals.most_over_ns.keys().filter(|column| slight.binary_search(column).is_err());
+        let others = totals
+            .most_over_ns
+            .keys()
+            .filter(|column| pass.is_plain || slight.binary_search(column).is_err());
         pass.columns = Some(others.copied().collect());
         let epochs = layout.by_epochs(|rank| pass.peers_of(rank).has_steps);
         let survey = pass.seek(Sought::Levels, epochs.clone(), read)?.survey;

@@ -52,6 +52,8 @@ pub struct Pass {
     pub(super) sought: Sought,
     /// Whether it reads the recording's work in place of the run's.
     pub(super) is_of_recording: bool,
+    /// Whether it judges every cell, and skips none that it knows to be no entry.
+    pub(super) is_plain: bool,
     /// Ascending. `None` is all.
     pub(super) columns: Option<Vec<Column>>,
     pub(super) peers: Arc<Vec<PeerGroup>>,
@@ -239,6 +241,9 @@ impl Pass {
             let peers = &self.peers[index as usize];
             let suspects =
                 Vec::<Mask>::from_iter(bundle.blocks.iter().map(|&(column, ref block)| {
+                    if self.is_plain {
+                        return lanes;
+                    }
                     let mut levels = [1.; LANES];
                     lanes_of(lanes)
                         .for_each(|lane| levels[lane] = self.levels.of(bundle.ranks[lane], column));

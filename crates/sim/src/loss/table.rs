@@ -86,6 +86,7 @@ impl LossTable {
     ) -> Self {
         let ranks = rank_peers.len();
         let mut table = Self {
+            scatters: levels.wide_scatters(&peers),
             peers,
             rank_peers,
             delays: found.delays,
@@ -94,7 +95,6 @@ impl LossTable {
             totals: vec![Vec::new(); ranks],
             in_steps: vec![Vec::new(); ranks],
             medians,
-            scatters: levels.scatters(),
             ..Self::default()
         };
         let (mut in_calls, mut slight) = (Vec::new(), Vec::new());
