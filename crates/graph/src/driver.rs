@@ -303,6 +303,7 @@ async fn settle_reading(
         let sampled = (CLOCK_EVENTS.0 * u64::from(ranks)).max(CLOCK_EVENTS.1);
         let closer = SurveySpec {
             sample_below: sample_below(sampled, survey.events().max(messages(&survey))),
+            samples_untimed: true,
             ..spec.clone()
         };
         let samples = look(workers, &closer).await?.samples;
@@ -311,16 +312,16 @@ async fn settle_reading(
             let evidence = Evidence::for_repair(&samples);
             (evidence.violations(&[]).0, clock::estimate(&evidence, &hosts))
         };
-        if let (violations, Some(lines)) = workers.compute(estimate).await {
+        if let (violations, Some(estimates)) = workers.compute(estimate).await {
             let scaled =
                 u128::from(violations) * u128::from(u64::MAX) / u128::from(closer.sample_below);
-            findings.clocks_estimated(&lines, scaled as u64, closer.sample_below < u64::MAX);
+            findings.clocks_estimated(&estimates, scaled as u64, closer.sample_below < u64::MAX);
             spec.reading.clocks.resize(ranks as usize, Clock::default());
             spec.reading
                 .clocks
                 .iter_mut()
-                .zip(lines)
-                .for_each(|(clock, line)| clock.estimated = line);
+                .zip(&estimates)
+                .for_each(|(clock, estimate)| clock.add_estimate(estimate));
             stale = true;
         }
     }

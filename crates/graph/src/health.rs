@@ -9,7 +9,7 @@ use ripplecast_trace::{Nanos, Op, words};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::clock::Line;
+use crate::clock::Clock;
 use crate::read::collective_channel;
 use crate::{BuildError, Survey, defects};
 
@@ -249,10 +249,13 @@ impl Findings {
         Ok(limits)
     }
 
-    pub fn clocks_estimated(&mut self, lines: &[Line], violations: u64, sampled: bool) {
-        let moved = lines.iter().filter(|line| !line.is_zero()).count() as u64;
-        let offset_ns = lines.iter().map(|line| line.offset_ns.saturating_abs()).max().unwrap_or(0);
-        let drift_ppm = lines.iter().map(|line| line.drift_ppm().abs()).fold(0.0, f64::max);
+    pub fn clocks_estimated(&mut self, clocks: &[Clock], violations: u64, sampled: bool) {
+        let moved = clocks.iter().filter(|clock| !clock.is_exact()).count() as u64;
+        let offsets_ns = clocks.iter().flat_map(|clock| {
+            clock.samples.iter().map(|sample| sample.offset.0).chain([clock.estimated.offset_ns])
+        });
+        let offset_ns = offsets_ns.map(i64::saturating_abs).max().unwrap_or(0);
+        let drift_ppm = clocks.iter().map(|it| it.steepest().drift_ppm().abs()).fold(0.0, f64::max);
         let about = if sampled { "about " } else { "" };
         let proof = match violations {
             0 => "messages seemed to take far too long".to_owned(),
@@ -306,7 +309,8 @@ impl Findings {
 
     pub fn report(mut self, plan: &GraphPlan, tally: &Tally) -> Report {
         let text = format!(
-            "{} ended before a cause began, and moved later by at most {}.",
+            "{} ended before a cause began, and moved later by at most {}. What follows each \
+             is so much shorter.",
             words::counted(tally.shifted, "call"),
             duration(tally.largest_shift_ns as u128)
         );

@@ -6,23 +6,21 @@
 //! Where ranks meet in collectives, leaving them together says more than the bounds do, and so does
 //! waiting for messages that go one way.
 //! A clock that breaks no bound is left as it is. All of it is integer maths on a sorted sample.
+//! If bounds are still broken then, all clocks are [fitted at once](super::joint).
 
 use std::collections::{BTreeMap, BinaryHeap};
 
 use ripplecast_trace::{ClockSample, Nanos};
 
 use super::evidence::{Evidence, IMPLAUSIBLE_NS, Message};
-use super::{DRIFT_BITS, Line};
+use super::{Clock, Line, MAX_DRIFT, joint};
 use crate::survey::Sample;
 
-/// About 2,000 ppm. Real oscillators are within 100.
-const MAX_DRIFT: i64 = 1 << (DRIFT_BITS - 9);
 /// Fewer bounds than this on either side say nothing about drift.
 const DRIFT_BOUNDS: usize = 8;
 const SWEEPS: usize = 12;
-/// If so many bounds are still broken after those, clocks move together, up to so many ranks in a row.
-const RING_BOUNDS: u64 = 8;
-const RING_PASSES: usize = 256;
+/// Fewer broken bounds than this may be bad timestamps, unless moving one clock at a time helps.
+const BAD_TIMESTAMPS: u64 = 8;
 /// Ranks with one clock leave a meeting within about this of each other.
 const EXIT_SPREAD_NS: i64 = 20_000;
 /// A smaller change of offset over the whole trace may be noise.
@@ -46,8 +44,8 @@ const GUESSES: [Guess; 5] = [
     Guess { flight_ns: 0, always: true },
 ];
 
-/// One line for each rank, or `None` if no offsets and drifts make things better.
-pub(super) fn lines(evidence: &Evidence, ranks: u32) -> Option<Vec<Line>> {
+/// One clock for each rank, or `None` if no offsets and drifts make things better.
+pub(super) fn clocks(evidence: &Evidence, ranks: u32) -> Option<Vec<Clock>> {
     let before = evidence.violations(&[]);
     let mut best = (before, None);
     for guess in GUESSES {
@@ -76,37 +74,11 @@ pub(super) fn lines(evidence: &Evidence, ranks: u32) -> Option<Vec<Line>> {
             break;
         }
     }
-    // A few broken bounds may be bad timestamps, which no clock should be moved for.
-    let closed = best.1.as_ref().filter(|_| best.0.0 >= RING_BOUNDS);
-    let closed = closed.and_then(|lines| close_rings(evidence, lines));
-    closed.or(best.1).filter(|lines| !lines.iter().all(Line::is_zero))
-}
-
-/// Puts clocks forward by the least that leaves no bound broken, if offsets alone can do that.
-///
-/// Where messages go round one way, the last rank to be placed may have no room between its
-/// neighbours, and no single clock can move to make any.
-fn close_rings(evidence: &Evidence, lines: &[Line]) -> Option<Vec<Line>> {
-    let mut lines = lines.to_vec();
-    for _ in 0..RING_PASSES {
-        let old = lines.clone();
-        let mut hold = |rank: u32, end_ns: i64, cause_ns: i64| {
-            let (old, new) = (&old[rank as usize], &mut lines[rank as usize]);
-            let early_ns = cause_ns.saturating_sub(old.apply(end_ns));
-            new.offset_ns = new.offset_ns.max(old.offset_ns.saturating_add(early_ns));
-        };
-        for it in &evidence.messages {
-            hold(it.to, it.received_ns, old[it.from as usize].apply(it.sent_ns));
-        }
-        for members in &evidence.meetings {
-            let last_ns = members.iter().map(|it| old[it.rank as usize].apply(it.posted_ns)).max();
-            members.iter().for_each(|it| hold(it.rank, it.end_ns, last_ns.unwrap_or(i64::MIN)));
-        }
-        if lines == old {
-            return (evidence.violations(&lines).0 == 0).then_some(lines);
-        }
-    }
-    None
+    let ((broken, _), placed) = best;
+    let unmoved = || (broken >= BAD_TIMESTAMPS).then(|| vec![Line::default(); ranks as usize]);
+    let placed = placed.or_else(unmoved)?;
+    let fitted = joint::fit(evidence, placed.into_iter().map(Clock::along).collect());
+    Some(fitted).filter(|clocks| !clocks.iter().all(Clock::is_exact))
 }
 
 /// The two most extreme values with their ranks, so that a rank can leave itself out.

@@ -13,7 +13,7 @@ use crate::read::{Role, SPARSE};
 use crate::survey::{Sample, binds, synchronises};
 
 /// A shorter receive may just have been copying.
-const BLOCKED_NS: i64 = 20_000;
+pub(super) const BLOCKED_NS: i64 = 20_000;
 /// No network takes this long for a small message, or this long for each byte.
 pub(super) const IMPLAUSIBLE_NS: i64 = 1_000_000;
 const IMPLAUSIBLE_NS_PER_BYTE: i64 = 100;
@@ -28,7 +28,9 @@ pub(super) struct Message {
     pub received_ns: i64,
     /// Whether its receive ended as it arrived.
     pub awaited: bool,
-    bytes: u64,
+    pub bytes: u64,
+    /// How many like it may have gone first, itself included: those of one collective.
+    pub transfers: u32,
     /// Of its receive.
     role: Role,
     /// The length of the receiving call, and whether it closed nothing else.
@@ -36,6 +38,14 @@ pub(super) struct Message {
     alone: bool,
     /// When the call that closed its send ended.
     released_ns: i64,
+}
+
+/// A call that ends before its cause starts.
+pub(super) struct EarlyEnd {
+    pub rank: u32,
+    /// On the job's clock.
+    pub end_ns: i64,
+    pub early_ns: i64,
 }
 
 /// The sampled facts.
@@ -93,9 +103,10 @@ fn one_way_messages(members: &[Sample]) -> Vec<Message> {
     // With several sources, the length of a call does not show that it waited for any one of them.
     let has_one_source =
         matches!(kind, Collective::Bcast | Collective::Scatter) || members.len() == 2;
+    let transfers = pairs.len() as u32;
     let message = |(from, to)| match Message::between(from, to) {
-        message if has_one_source => message,
-        message => Message { call_ns: 0, ..message },
+        message if has_one_source => Message { transfers, ..message },
+        message => Message { call_ns: 0, transfers, ..message },
     };
     pairs.into_iter().map(message).collect()
 }
@@ -131,15 +142,17 @@ impl<'a> Evidence<'a> {
             Role::Collective(kind) => synchronises(kind) && member.peer != SPARSE,
             _ => false,
         };
-        let is_source = |half: &Sample| half.role.sends();
         for same in samples.chunk_by(|a, b| a.key == b.key) {
             match same {
-                [a, b] if a.rank != b.rank && is_source(a) != is_source(b) => {
-                    let (send, receive) = if is_source(a) { (a, b) } else { (b, a) };
-                    messages.push(Message::between(send, receive));
+                _ if let Some(send) = same.iter().find(|half| half.role.sends()) => {
+                    let receives = same.iter().filter(|half| half.rank != send.rank);
+                    // A probe sees the message before its receive does.
+                    let first = receives.clone().min_by_key(|half| half.end_ns);
+                    messages.extend(first.map(|first| Message::between(send, first)));
                     // A synchronous send ends after its receive was posted, as if that had replied.
-                    if is_wrong && send.role == Role::SyncSend && receive.role == Role::Recv {
-                        messages.push(Message { call_ns: 0, ..Message::between(receive, send) });
+                    if is_wrong && send.role == Role::SyncSend && send.closes > 0 {
+                        let reply = |half| Message { call_ns: 0, ..Message::between(half, send) };
+                        messages.extend(receives.filter(|half| half.role == Role::Recv).map(reply));
                     }
                 }
                 [_, _, ..] if same.iter().all(meets) => meetings.push(same),
@@ -184,13 +197,27 @@ impl<'a> Evidence<'a> {
 
     /// How many calls end before their cause starts, and by how much in all.
     pub fn violations(&self, lines: &[Line]) -> (u64, i128) {
-        let messages = self.messages.iter().map(|message| -message.flight_ns(lines));
-        let members = self.meetings.iter().flat_map(|members| {
-            let last = members.iter().map(|member| at(lines, member.rank, member.posted_ns)).max();
-            members.iter().map(move |it| last.unwrap_or(0) - at(lines, it.rank, it.end_ns))
+        let early = self.early_ends(|rank, local_ns| at(lines, rank, local_ns));
+        early.fold((0, 0), |(count, sum), end| (count + 1, sum + i128::from(end.early_ns)))
+    }
+
+    /// Those calls, if `on_job` converts a rank's times.
+    pub(super) fn early_ends(
+        &self,
+        on_job: impl Fn(u32, i64) -> i64 + Copy,
+    ) -> impl Iterator<Item = EarlyEnd> {
+        let end = move |rank, local_ns, cause_ns: i64| {
+            let end_ns = on_job(rank, local_ns);
+            EarlyEnd { rank, end_ns, early_ns: cause_ns.saturating_sub(end_ns) }
+        };
+        let messages = self.messages.iter();
+        let receives =
+            messages.map(move |it| end(it.to, it.received_ns, on_job(it.from, it.sent_ns)));
+        let exits = self.meetings.iter().flat_map(move |members| {
+            let last = members.iter().map(|member| on_job(member.rank, member.posted_ns)).max();
+            members.iter().map(move |member| end(member.rank, member.end_ns, last.unwrap_or(0)))
         });
-        let early = messages.chain(members).filter(|&early_ns| early_ns > 0);
-        early.fold((0, 0), |(count, sum), early_ns| (count + 1, sum + i128::from(early_ns)))
+        receives.chain(exits).filter(|end| end.early_ns > 0)
     }
 
     pub fn has_implausible_flights(&self, lines: &[Line]) -> bool {
@@ -243,7 +270,7 @@ impl<'a> Evidence<'a> {
     /// network is. With a wrong clock, that would be a coincidence.
     pub(super) fn groups_with_quick_messages(&self) -> impl Fn(u32) -> u32 + use<> {
         let is_quick = |it: &Message| it.flight_ns(&[]) <= IMPLAUSIBLE_NS;
-        let quick = self.messages.chunk_by(same_pair).filter(|pair| pair.iter().any(is_quick));
+        let quick = self.pairs().filter(|pair| pair.iter().any(is_quick));
         connect(self.met().chain(quick.map(|pair| (pair[0].from, pair[0].to))))
     }
 
@@ -262,7 +289,11 @@ impl<'a> Evidence<'a> {
             && self.pair(from, to).iter().filter(is_due).count() < IMPLAUSIBLE_MESSAGES
     }
 
-    fn met(&self) -> impl Iterator<Item = (u32, u32)> {
+    pub(super) fn pairs(&self) -> impl Iterator<Item = &[Message]> {
+        self.messages.chunk_by(same_pair)
+    }
+
+    pub(super) fn met(&self) -> impl Iterator<Item = (u32, u32)> {
         let neighbours = self.meetings.iter().flat_map(|members| members.windows(2));
         neighbours.map(|two| (two[0].rank, two[1].rank))
     }
@@ -271,7 +302,7 @@ impl<'a> Evidence<'a> {
     /// collectives tie their clocks.
     fn slow_pairs(&self, lines: &[Line]) -> impl Iterator<Item = &[Message]> {
         let group = self.groups();
-        self.messages.chunk_by(same_pair).filter(move |pair| {
+        self.pairs().filter(move |pair| {
             group(pair[0].from) != group(pair[0].to)
                 && pair.len() >= IMPLAUSIBLE_MESSAGES
                 && pair.iter().all(|it| it.is_too_long(it.flight_ns(lines)))
@@ -284,7 +315,7 @@ impl<'a> Evidence<'a> {
         // A message in the other direction bounds the clock from its other side.
         let group = self.groups();
         let way = move |pair: &[Message]| (group(pair[0].from), group(pair[0].to));
-        let ways = BTreeSet::from_iter(self.messages.chunk_by(same_pair).map(&way));
+        let ways = BTreeSet::from_iter(self.pairs().map(&way));
         let is_one_way = move |pair: &&[Message]| {
             let (from, to) = way(pair);
             !ways.contains(&(to, from))
@@ -304,6 +335,7 @@ impl Message {
             received_ns: receive.end_ns,
             awaited: false,
             bytes: send.bytes,
+            transfers: 1,
             role: receive.role,
             call_ns: receive.end_ns - receive.start_ns,
             alone: receive.closes == 1,
@@ -323,7 +355,7 @@ impl Message {
 }
 
 /// For each rank, one that stands for all to which these pairs lead from it.
-fn connect(pairs: impl Iterator<Item = (u32, u32)>) -> Box<dyn Fn(u32) -> u32> {
+pub(super) fn connect(pairs: impl Iterator<Item = (u32, u32)>) -> Box<dyn Fn(u32) -> u32> {
     let mut groups = UnionFind::new_empty();
     for (a, b) in pairs {
         (groups.len()..=a.max(b) as usize).for_each(|_| _ = groups.new_set());

@@ -5,6 +5,8 @@
 mod doubt;
 mod estimate;
 mod evidence;
+mod joint;
+mod least_squares;
 mod nodes;
 
 use ripplecast_trace::{ClockSample, Nanos};
@@ -17,6 +19,8 @@ pub(crate) use self::nodes::estimate;
 const MAX_SAMPLES: usize = 64;
 /// Drift is in units of two to the minus this.
 const DRIFT_BITS: u32 = 48;
+/// About 2,000 ppm. Real oscillators are within 100.
+const MAX_DRIFT: i64 = 1 << (DRIFT_BITS - 9);
 
 /// An offset that changes at a steady rate.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +85,50 @@ pub(crate) struct Clock {
 }
 
 impl Clock {
+    fn along(line: Line) -> Self {
+        Self { samples: Vec::new(), estimated: line }
+    }
+
+    fn through(mut samples: Vec<ClockSample>) -> Self {
+        samples.sort_by_key(|sample| sample.local);
+        samples.dedup_by_key(|sample| sample.local);
+        Self { samples, estimated: Line::default() }
+    }
+
+    /// Puts an estimate on top of recorded comparisons. It was made from times that those had converted.
+    pub fn add_estimate(&mut self, estimate: &Self) {
+        assert!(self.estimated.is_zero(), "a clock is estimated once");
+        if estimate.samples.is_empty() {
+            return self.estimated = estimate.estimated;
+        }
+        let knots = estimate.samples.iter().map(|sample| self.local_at(sample.local.0));
+        let sample = |local_ns: i64| {
+            let offset_ns = estimate.converted(self.converted(local_ns)).saturating_sub(local_ns);
+            ClockSample { local: Nanos(local_ns), offset: Nanos(offset_ns) }
+        };
+        let recorded = self.samples.iter().map(|sample| sample.local.0);
+        *self = Self::through(recorded.chain(knots).map(sample).collect());
+    }
+
+    /// Of an estimate, which has either samples or a line: its mean offset and drift.
+    pub fn trend(&self) -> Line {
+        let ends = self.samples.first().zip(self.samples.last());
+        ends.map_or(self.estimated, |(first, last)| Line::between(first, last))
+    }
+
+    /// Likewise, the part that drifts most.
+    pub fn steepest(&self) -> Line {
+        let parts = self.samples.windows(2).map(|two| Line::between(&two[0], &two[1]));
+        parts.max_by_key(|line| line.drift.unsigned_abs()).unwrap_or(self.estimated)
+    }
+
+    /// What it shows at about that time on the job's clock.
+    fn local_at(&self, job_ns: i64) -> i64 {
+        // Each turn divides the error by at least 512, at any drift that is believed.
+        let closer = |ns: i64, _| ns.saturating_add(job_ns.saturating_sub(self.converted(ns)));
+        (0..8).fold(job_ns, closer)
+    }
+
     pub fn is_exact(&self) -> bool {
         self.estimated.is_zero() && self.samples.iter().all(|sample| sample.offset.0 == 0)
     }
@@ -130,6 +178,24 @@ pub(crate) fn thin(samples: &mut Vec<ClockSample>) {
 mod tests {
     use super::*;
     use crate::table::mix;
+
+    #[test]
+    fn an_estimate_goes_on_top_of_recorded_comparisons() {
+        let through = |samples: [(i64, i64); 3]| {
+            let sample =
+                |(local, offset)| ClockSample { local: Nanos(local), offset: Nanos(offset) };
+            Clock::through(samples.map(sample).into())
+        };
+        let recorded =
+            through([(0, 5_000_000), (400_000_000, 5_030_000), (900_000_000, 4_990_000)]);
+        let estimate = through([(5_000_000, -700), (600_000_000, 90_000), (904_990_000, 20_000)]);
+        let mut both = recorded.clone();
+        both.add_estimate(&estimate);
+        for local_ns in (0..900_000_000).step_by(7_000_001) {
+            let in_turn_ns = estimate.converted(recorded.converted(local_ns));
+            assert!((both.converted(local_ns) - in_turn_ns).abs() <= 2, "{local_ns}");
+        }
+    }
 
     #[test]
     fn a_run_of_times_is_converted_as_each_would_be() {

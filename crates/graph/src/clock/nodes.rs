@@ -5,27 +5,28 @@
 
 use std::collections::BTreeMap;
 
-use super::Line;
-use super::estimate::lines;
+use super::Clock;
+use super::estimate::clocks;
 use super::evidence::{Evidence, Message};
 use crate::survey::Sample;
 
-/// One line for each rank, or `None` if no offsets and drifts make things better.
-pub(crate) fn estimate(evidence: &Evidence, hosts: &[Option<String>]) -> Option<Vec<Line>> {
+/// One clock for each rank, or `None` if no offsets and drifts make things better.
+pub(crate) fn estimate(evidence: &Evidence, hosts: &[Option<String>]) -> Option<Vec<Clock>> {
     let mut numbers = BTreeMap::new();
     let number = |host| {
         let next = numbers.len() as u32;
         *numbers.entry(host).or_insert(next)
     };
     let node_of: Vec<u32> = hosts.iter().map(number).collect();
-    let explains = |lines: &Vec<Line>| {
-        evidence.violations(lines).0 == 0 && !evidence.has_implausible_flights(lines)
+    let explains = |clocks: &Vec<Clock>| {
+        evidence.early_ends(|rank, ns| clocks[rank as usize].converted(ns)).next().is_none()
+            && !evidence.has_implausible_flights(&Vec::from_iter(clocks.iter().map(Clock::trend)))
     };
     let shared = (numbers.len() < hosts.len()).then(|| by_node(evidence, &node_of, numbers.len()));
-    shared.flatten().filter(explains).or_else(|| lines(evidence, hosts.len() as u32))
+    shared.flatten().filter(explains).or_else(|| clocks(evidence, hosts.len() as u32))
 }
 
-fn by_node(evidence: &Evidence, node_of: &[u32], nodes: usize) -> Option<Vec<Line>> {
+fn by_node(evidence: &Evidence, node_of: &[u32], nodes: usize) -> Option<Vec<Clock>> {
     let node = |rank: u32| node_of[rank as usize];
     let mut messages: Vec<Message> = evidence.messages.clone();
     messages.iter_mut().for_each(|it| (it.from, it.to) = (node(it.from), node(it.to)));
@@ -44,6 +45,6 @@ fn by_node(evidence: &Evidence, node_of: &[u32], nodes: usize) -> Option<Vec<Lin
     };
     let joined: Vec<Vec<Sample>> = evidence.meetings.iter().map(join).collect();
     let meetings = joined.iter().map(Vec::as_slice).filter(|members| members.len() > 1).collect();
-    let by_node = lines(&Evidence { messages, meetings }, nodes as u32)?;
-    Some(node_of.iter().map(|&node| by_node[node as usize]).collect())
+    let by_node = clocks(&Evidence { messages, meetings }, nodes as u32)?;
+    Some(node_of.iter().map(|&node| by_node[node as usize].clone()).collect())
 }

@@ -128,12 +128,21 @@ impl Samples {
             self.wanted.sort_unstable();
             self.wanted.dedup();
         }
-        let mut call = 0;
+        let (mut call, mut detached) = (0, Vec::new());
         for index in self.wanted.drain(..) {
             call = posting_call(ends, call, index);
-            let Some(mut sample) = posted(batch, index as usize, &batch.call(call), rank) else {
+            let (half, post) = (batch.halves[index as usize], batch.call(call));
+            let Some(mut sample) = posted(batch, index as usize, &post, rank) else { continue };
+            if (half.detached || sample.role == Role::Probe) && !spec.samples_untimed {
                 continue;
-            };
+            }
+            if half.detached {
+                let sample = Sample { start_ns: post.start_ns, end_ns: post.end_ns, ..sample };
+                detached.extend(
+                    (sample.role.sends() && sample.key <= spec.sample_below).then_some(sample),
+                );
+                continue;
+            }
             sample.left_wait_ns = left_wait_ns(call).unwrap_or(i64::MIN);
             progress = if progress > call { progress } else { next_progress(call + 1) };
             sample.moved_ns = sample.moved_ns.min(start_ns(progress));
@@ -142,6 +151,7 @@ impl Samples {
                 at => close(sample, at),
             }
         }
+        found.samples.append(&mut detached);
     }
 }
 
@@ -156,14 +166,14 @@ pub(super) fn posting_call(ends: &[[u32; 2]], mut call: usize, index: u32) -> us
     call
 }
 
-/// A half's sample as far as its post tells, unless no call will wait for it.
+/// A half's sample as far as its post tells, unless it has nothing to tell.
 fn posted(batch: &Batch, index: usize, call: &Call, rank: u32) -> Option<Sample> {
     let half = batch.halves[index];
     let route = &batch.routes[half.route as usize];
     let is_scan = route.role == Role::Collective(Collective::Scan);
     // The length of a file call says nothing of the network.
-    let is_timed = !matches!(route.role, Role::Probe | Role::Void) && !call.kind.op.is_file_call();
-    (!half.detached && is_timed).then(|| Sample {
+    let is_timed = route.role != Role::Void && !call.kind.op.is_file_call();
+    is_timed.then(|| Sample {
         key: key(route.channel, half.number),
         role: route.role,
         rank,

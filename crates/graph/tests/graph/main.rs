@@ -15,4 +15,5 @@ mod shares;
 mod snapshots;
 mod steps;
 mod tables;
+mod true_clocks;
 mod waits;

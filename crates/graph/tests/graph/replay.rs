@@ -229,13 +229,20 @@ pub fn recorded(trace: &MemoryTrace) -> Vec<Vec<(i64, i64)>> {
 
 /// The trace with every time changed.
 pub fn rewritten(trace: &MemoryTrace, time_ns: impl Fn(i64) -> i64) -> MemoryTrace {
+    rewritten_by_rank(trace, |_, own_ns| time_ns(own_ns))
+}
+
+pub fn rewritten_by_rank(trace: &MemoryTrace, time_ns: impl Fn(u32, i64) -> i64) -> MemoryTrace {
     let copy = MemoryTrace::default();
     copy.begin(&trace.header()).unwrap();
     for declaration in trace.declarations() {
         let mut hasher = RankHasher::default();
         for chunk in trace.chunks(declaration.rank) {
             let mut body = ChunkBody::decode(&chunk.bytes).unwrap();
-            body.start.iter_mut().chain(&mut body.end).for_each(|time| time.0 = time_ns(time.0));
+            body.start
+                .iter_mut()
+                .chain(&mut body.end)
+                .for_each(|time| time.0 = time_ns(declaration.rank.0, time.0));
             let bytes = body.encode();
             hasher.push(ChunkHash::of(&bytes));
             copy.chunk(Chunk { bytes, ..chunk }).unwrap();
