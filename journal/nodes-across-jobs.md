@@ -11,4 +11,4 @@ and both it and `diff` must answer after a trace's events have expired.
 | The exclude list | Two jobs, a sign that the host and not the load is at fault, and a binomial test against all hosts | Any two jobs: a host that holds the sea ice twice would be on it, and so in time would every host |
 
 A tally of 200,000 made-up jobs takes 0.42 s in a development build, and each takes 45 bytes.
-That leaves out reading the catalogue. A recording that is imported twice counts as two jobs.
+That leaves out reading the catalogue.

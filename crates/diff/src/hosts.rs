@@ -2,8 +2,9 @@
 //!
 //! These types are a [stored](crate::stored) layout.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
+use std::ops::Range;
 
 use itertools::Itertools;
 use ripplecast_wire::{Diagnosis, Finding, FindingKind};
@@ -53,6 +54,15 @@ pub(crate) struct Place<'a> {
     /// The host's first rank.
     pub rank: u32,
     pub region: &'a str,
+}
+
+impl HostList<'_> {
+    pub fn numbers(&self) -> impl Iterator<Item = Range<u32>> {
+        self.ranges.iter().scan(0, |end, &[skipped, count]| {
+            *end += skipped + count;
+            Some(*end - count..*end)
+        })
+    }
 }
 
 impl<'a> Family<'a> {
@@ -116,6 +126,16 @@ impl<'a> JobHosts<'a> {
         hurt.remove("");
         let seen = lists(run.nodes.iter().map(|node| short(&node.1)));
         Self { seen, hurt: hurt.into_values().collect() }
+    }
+
+    /// Whether this job has every host of `part`.
+    pub fn covers(&self, part: &Self) -> bool {
+        let hosts = BTreeSet::from_iter(self.hosts());
+        part.hosts().all(|host| hosts.contains(&host))
+    }
+
+    fn hosts(&self) -> impl Iterator<Item = (Family<'a>, u32)> {
+        self.seen.iter().flat_map(|list| list.numbers().flatten().map(|it| (list.family, it)))
     }
 
     pub fn encode(&self) -> Vec<u8> {

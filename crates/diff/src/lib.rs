@@ -9,7 +9,7 @@
 //! 2. [`Comparison::plan`] takes the ranks' partners if some ranks' calls changed, and sorts it all into causes.
 //! 3. [`Plan::answer`] takes the gains of the plan's [replays](Plan::replays).
 //!
-//! `nodes` adds up one [`JobHosts`] for each job.
+//! `nodes` sorts traces into [`Jobs`], and adds up one [`JobHosts`] for each.
 
 mod answer;
 mod calls;
@@ -17,11 +17,13 @@ mod change;
 mod compare;
 mod cut;
 mod factors;
+mod fingerprint;
 mod hosts;
 mod links;
 mod measure;
 mod nodes;
 mod plan;
+mod same_job;
 mod scatter;
 mod stats;
 mod stored;
@@ -31,10 +33,12 @@ mod words;
 
 pub use answer::Source;
 pub use compare::Comparison;
+pub use fingerprint::{CallTimes, Fingerprint, StepEnds};
 pub use hosts::JobHosts;
 pub use links::Partners;
 pub use nodes::HostTally;
 pub use plan::{Plan, Replays};
+pub use same_job::Jobs;
 pub use stored::Unreadable;
 pub use summary::TraceSummary;
 

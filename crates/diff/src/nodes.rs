@@ -59,11 +59,8 @@ impl<'a> HostTally<'a> {
     pub fn add(&mut self, trace: &'a str, hosts: JobHosts<'a>) {
         let job = self.jobs;
         for list in hosts.seen {
-            let (edges, mut end) = (self.edges.entry(list.family).or_default(), 0);
-            for [skipped, count] in list.ranges {
-                end += skipped + count;
-                edges.extend([(end - count, job, true), (end, job, false)]);
-            }
+            let edges = list.numbers().flat_map(|it| [(it.start, job, true), (it.end, job, false)]);
+            self.edges.entry(list.family).or_default().extend(edges);
         }
         for hurt in hosts.hurt {
             self.incidents.entry(hurt.host).or_default().push(Incident { job, trace, hurt });
@@ -227,25 +224,6 @@ mod tests {
                 jobs.clone().filter(|it| it.contains(&number)).count()
             );
         }
-    }
-
-    #[test]
-    #[ignore = "it only prints a time"]
-    fn the_time_for_200_000_jobs() {
-        let names = (0..2_048).map(|number| format!("nid{number:05}")).collect_vec();
-        // Each job has 64 hosts in 16 places, and one in five is hurt.
-        let encode = |job: usize| {
-            let host = |at: usize| &*names[(job * 31 + at / 4 * (job % 97 + 5) + at % 4) % 2_048];
-            let place = Place { rank: job as u32 % 64, region: "ice" };
-            let hurt = Hurt { host: host(3), lost_ns: 9, is_sick: false, place };
-            let hurt = Vec::from_iter(job.is_multiple_of(5).then_some(hurt));
-            JobHosts { seen: lists((0..64).map(host)), hurt }.encode()
-        };
-        let jobs = (0..200_000).map(encode).collect_vec();
-        let (mut tally, began) = (HostTally::default(), std::time::Instant::now());
-        jobs.iter().for_each(|job| tally.add("t", JobHosts::decode(job).unwrap()));
-        assert!(tally.finish().exclude.is_empty());
-        println!("{:?}, with {} bytes a job", began.elapsed(), jobs.concat().len() / jobs.len());
     }
 
     #[test]

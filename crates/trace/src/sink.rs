@@ -23,11 +23,18 @@ pub struct TraceHeader {
 impl TraceHeader {
     /// What stands before a recording's identity in `source`, since release 0.4.
     pub const BEFORE_IDENTITY: &str = ", recording ";
+    /// How `source` begins for an event table.
+    pub const TABLE: &str = "event table";
 
     /// Whether the recorder of 0.4 or later made it. Then a compute block with no absence is known
     /// to have run.
     pub fn is_recording(&self) -> bool {
         self.source.starts_with("recorded under ") && self.source.contains(Self::BEFORE_IDENTITY)
+    }
+
+    /// Whether it came from an event table, which may be an export of another trace.
+    pub fn is_table(&self) -> bool {
+        self.source.starts_with(Self::TABLE)
     }
 
     /// What is wrong with it. Work on a trace grows with its ranks, even if none has a chunk.

@@ -41,7 +41,7 @@ pub struct HostHarm {
 pub struct Nodes {
     /// The verdict in a sentence.
     pub answer: String,
-    /// How many were counted. A job's snapshots and `restep` copies count as one with it.
+    /// How many were counted. A job counts once, however many traces hold it.
     pub jobs: u32,
     /// Every host of those jobs, by `lost_ns`, worst first.
     pub nodes: Vec<HostHarm>,

@@ -148,16 +148,3 @@ fn a_task_farm_gets_the_wrong_cause() {
     let score = Pair::draw(5).score(&product, 5).unwrap();
     assert!(!score.holds(), "fixed: remove it from the known issues");
 }
-
-/// An expected failure, for the known issue nodes-counts-twice.
-#[test]
-fn a_recording_that_is_imported_twice_counts_twice() {
-    let site = Site::embedded();
-    site.text("generate ocean --name job --ranks 8 --steps 4");
-    site.text("export job --output job.csv");
-    site.text("delete job");
-    site.text("import job.csv --name first");
-    site.text("import job.csv --name again");
-    let seen = &site.json("nodes")["nodes"][0]["jobs_seen"];
-    assert_eq!(seen, 2, "fixed: remove it from the known issues");
-}

@@ -21,6 +21,7 @@ mod labels;
 mod late_calls;
 mod local_cluster;
 mod manual;
+mod nodes;
 mod own_work;
 mod private;
 mod python;

@@ -14,6 +14,8 @@ pub struct KeptSummary {
     pub blob: BlobRef,
     /// The part about hosts, which is read for all traces at once.
     pub hosts: Bytes,
+    /// Tells which other traces are of the same job.
+    pub fingerprint: Bytes,
 }
 
 impl Catalogue {

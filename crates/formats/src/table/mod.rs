@@ -118,7 +118,7 @@ fn read<'a>(path: &'a Path, job: &Job<'_>) -> Result<Table<'a>, ImportError> {
         refuse!("{} is empty; an event table starts with a header", path.display());
     };
     let header = Header::take_from(&mut first).map_err(|fault| fault.of(path))?;
-    let mut table = Table::new(path, "event table", bytes);
+    let mut table = Table::new(path, ripplecast_trace::TraceHeader::TABLE, bytes);
     table.has_regions = header.has(cells::Column::Region);
     table
         .counters

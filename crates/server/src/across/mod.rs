@@ -4,6 +4,7 @@
 //! it, so it goes to that run's holders, and outlives any of them.
 
 mod diff;
+mod fingerprint;
 mod nodes;
 mod questions;
 pub(crate) mod summary;
@@ -19,6 +20,7 @@ use crate::{Server, query};
 
 pub(crate) fn register(server: &Arc<Server>) {
     query::accept::<questions::Summarise>(server);
+    query::accept::<fingerprint::TakeFingerprint>(server);
     query::accept::<questions::FindPartners>(server);
     query::accept::<questions::Price>(server);
 }

@@ -1,15 +1,16 @@
-//! `nodes` reads the catalogue alone, once every job has its summary.
+//! `nodes` reads the catalogue, once every job has its summary. It opens summaries only to see whether one
+//! trace was cut from another.
 
+use std::collections::{BTreeMap, btree_map};
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Query, State};
-use bytes::Bytes;
 use futures::{StreamExt, stream};
 use ripplecast_api::queries::{Nodes, NodesQuery};
 use ripplecast_api::{ApiError, ErrorKind, RunState, Timestamp};
-use ripplecast_control::{Catalogue, Trace};
-use ripplecast_diff::{HostTally, JobHosts};
+use ripplecast_control::{Catalogue, KeptSummary, Trace};
+use ripplecast_diff::{Fingerprint, HostTally, JobHosts, Jobs, StepEnds, TraceSummary, Unreadable};
 use ripplecast_trace::words::{counted, shorten};
 
 use super::summary;
@@ -20,32 +21,115 @@ use crate::{Server, upgrade};
 /// How many missing summaries are made at a time.
 const MADE_AT_ONCE: usize = 4;
 
-/// One trace for each job since some time: the job's own, or else its latest snapshot or copy.
-fn jobs(catalogue: &Catalogue, by: &Caller, since_unix_ms: u64) -> Vec<Arc<Trace>> {
+/// How many traces a note names.
+const NAMED: usize = 3;
+
+type Summarised = (Arc<Trace>, KeptSummary);
+
+/// For each upload its own trace, or else its latest snapshot, and the `restep` copies of that.
+fn latest_traces(catalogue: &Catalogue, by: &Caller) -> Vec<Arc<Trace>> {
     let counts = |trace: &&Arc<Trace>| {
         let run = || catalogue.runs.get(&trace.recorded_run?);
-        trace.recorded_at().unix_ms() >= since_unix_ms
-            && !trace.is_temporary()
+        !trace.is_temporary()
             && (trace.summary.is_some() || run().is_some_and(|it| it.state == RunState::Published))
     };
     let mut traces = Vec::from_iter(catalogue.traces_for(by).filter(counts).cloned());
-    traces.sort_by_key(|trace| {
-        let (job, sealed) = (trace.chunks_of, trace.listed_under());
-        (job, sealed == job, sealed, trace.id == sealed, trace.id)
-    });
-    traces.reverse();
-    traces.dedup_by_key(|trace| trace.chunks_of);
+    let lateness = |trace: &Trace| (trace.listed_under() == trace.chunks_of, trace.listed_under());
+    let mut latest = BTreeMap::new();
+    for trace in &traces {
+        let known = latest.entry(trace.chunks_of).or_insert(lateness(trace));
+        *known = lateness(trace).max(*known);
+    }
+    traces.retain(|trace| latest[&trace.chunks_of] == lateness(trace));
     traces
 }
 
-fn tally(mut jobs: Vec<(Arc<Trace>, Bytes)>) -> Result<Nodes, ApiError> {
-    jobs.sort_by_cached_key(|(trace, _)| (trace.recorded_at(), trace.id));
-    let mut tally = HostTally::default();
-    for (trace, hosts) in &jobs {
-        let unreadable = |error| ApiError::conflict(format!("{}: {error}", trace.name));
-        tally.add(&trace.name, JobHosts::decode(hosts).map_err(unreadable)?);
+fn unreadable(trace: &Trace) -> impl Fn(Unreadable) -> ApiError {
+    |error| ApiError::conflict(format!("{}: {error}", trace.name))
+}
+
+/// None if the trace has been deleted meanwhile.
+async fn step_ends(
+    server: &Arc<Server>,
+    (trace, kept): &Summarised,
+) -> Result<Option<StepEnds>, ApiError> {
+    let bytes = match server.store.get(&kept.blob).await {
+        Err(_) if server.control.catalogue().trace_is_deleted(trace.id) => return Ok(None),
+        bytes => bytes?,
+    };
+    let fingerprint = kept.fingerprint.clone();
+    let ends = server.compute(move || {
+        Ok(Some(StepEnds::new(&Fingerprint::decode(&fingerprint)?, &TraceSummary::decode(&bytes)?)))
+    });
+    ends.await.map_err(unreadable(trace))
+}
+
+async fn sort_into_jobs(server: &Arc<Server>, traces: Arc<[Summarised]>) -> Result<Jobs, ApiError> {
+    let all = traces.clone();
+    let joined = server.compute(move || {
+        let decode = |(trace, kept): &Summarised| {
+            Fingerprint::decode(&kept.fingerprint).map_err(unreadable(trace))
+        };
+        let uploads = Vec::from_iter(all.iter().map(|(trace, _)| trace.chunks_of.0));
+        let jobs = Jobs::new(Result::from_iter(all.iter().map(decode))?, &uploads);
+        Ok::<_, ApiError>((jobs.possible_parts(), jobs))
+    });
+    let ((parts, mut jobs), mut ends) = (joined.await?, BTreeMap::new());
+    for (part, wholes) in parts {
+        for whole in wholes {
+            for trace in [part, whole] {
+                if let btree_map::Entry::Vacant(unread) = ends.entry(trace) {
+                    unread.insert(step_ends(server, &traces[trace]).await?);
+                }
+            }
+            if let (Some(all), Some(some)) = (&ends[&whole], &ends[&part])
+                && all.contains(some)
+            {
+                jobs.join(part, whole);
+                break;
+            }
+        }
     }
-    Ok(tally.finish())
+    Ok(jobs)
+}
+
+/// A sentence on pairs of traces, if there are any.
+fn note(lead: &str, link: &str, pairs: &[[&Trace; 2]]) -> Option<String> {
+    let named = pairs.iter().take(NAMED).map(|[a, b]| format!("{} {link} {}", a.name, b.name));
+    let more = pairs.len().checked_sub(NAMED + 1).map(|more| format!("and {} more", more + 1));
+    let list = Vec::from_iter(named.chain(more)).join(", ");
+    (!pairs.is_empty()).then(|| format!("{lead}: {list}."))
+}
+
+fn tally(traces: &[Summarised], jobs: &Jobs, since: Timestamp) -> Result<Nodes, ApiError> {
+    let hosts =
+        |at: usize| JobHosts::decode(&traces[at].1.hosts).map_err(unreadable(&traces[at].0));
+    // A job that is imported again is no newer for that.
+    let mut times = BTreeMap::new();
+    for (at, (trace, _)) in traces.iter().enumerate() {
+        let time = times.entry(jobs.job_of(at)).or_insert(trace.recorded_at());
+        *time = trace.recorded_at().min(*time);
+    }
+    times.retain(|_, time| *time >= since);
+    let mut in_order = Vec::from_iter(times.iter().map(|(&at, &time)| (time, at)));
+    in_order.sort_unstable();
+    let (mut tally, mut left_out) = (HostTally::default(), Vec::new());
+    for (_, at) in in_order {
+        let (trace, own) = (&*traces[at].0, hosts(at)?);
+        match jobs.possible_sources(at).find(|&it| hosts(it).is_ok_and(|it| it.covers(&own))) {
+            Some(source) => left_out.push([trace, &*traces[source].0]),
+            None => tally.add(&trace.name, own),
+        }
+    }
+    let pairs = (0..traces.len()).map(|at| [at, jobs.job_of(at)]);
+    let pairs = pairs.filter(|[_, job]| times.contains_key(job));
+    let pairs = pairs.map(|pair| pair.map(|at| &*traces[at].0));
+    let copies = Vec::from_iter(pairs.filter(|[copy, job]| copy.chunks_of != job.chunks_of));
+    let notes = [
+        note("Counted once, since they have the same times on the same hosts", "with", &copies),
+        note("Left out, as tables that lack ranks", "may be a part of", &left_out),
+    ];
+    Ok(Nodes { notes: notes.into_iter().flatten().collect(), ..tally.finish() })
 }
 
 /// Hosts by the harm that they did to the jobs that the caller may read.
@@ -67,12 +151,14 @@ pub(super) async fn nodes(
     });
     let span_ms = span.transpose()?.and_then(|span| u64::try_from(span.as_millis()).ok());
     let since_unix_ms = Timestamp::now().unix_ms().saturating_sub(span_ms.unwrap_or(u64::MAX));
+    let since = Timestamp::from_unix_ms(since_unix_ms);
     let catalogue = server.control.read().await?;
     let (mut known, mut missing, mut outdated) = (Vec::new(), Vec::new(), 0u64);
     let all = catalogue.clone();
-    for trace in server.compute(move || jobs(&all, &caller, since_unix_ms)).await {
-        match trace.summary.as_ref().map(|summary| summary.hosts.clone()) {
-            Some(hosts) => known.push((trace, hosts)),
+    for trace in server.compute(move || latest_traces(&all, &caller)).await {
+        match trace.summary.clone() {
+            Some(summary) => known.push((trace, summary)),
+            None if trace.recorded_at() < since => {}
             None if upgrade::is_outdated(&catalogue, &trace) => outdated += 1,
             None => missing.push(trace),
         }
@@ -88,11 +174,16 @@ pub(super) async fn nodes(
     let mut made = stream::iter(missing).map(make).buffered(MADE_AT_ONCE);
     while let Some((summary, trace)) = made.next().await {
         match summary {
-            Ok(summary) => known.push((trace, summary.hosts)),
+            Ok(summary) => known.push((trace, summary)),
             Err(error) if error.kind == ErrorKind::NotFound => {}
             Err(error) if error.is_transient() => return Err(error.into()),
             Err(error) => notes.push(format!("{} is left out: {error}.", trace.name)),
         }
     }
-    Ok(Json(Nodes { notes, ..server.compute(move || tally(known)).await? }))
+    known.sort_by_key(|(trace, _)| trace.id);
+    let traces = Arc::<[_]>::from(known);
+    let jobs = sort_into_jobs(&server, traces.clone()).await?;
+    let mut nodes = server.compute(move || tally(&traces, &jobs, since)).await?;
+    nodes.notes.extend(notes);
+    Ok(Json(nodes))
 }

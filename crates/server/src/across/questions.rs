@@ -17,7 +17,7 @@ use crate::query::{Opened, Question, Work};
 use crate::{Server, query};
 
 /// Their holder has the loss table at hand.
-const FIRST_WINDOWS: Option<Range<u32>> = Some(0..1);
+pub(super) const FIRST_WINDOWS: Option<Range<u32>> = Some(0..1);
 
 /// Asks wherever the question is best answered.
 pub(crate) async fn ask<Q: Question<Answer: DeserializeOwned>>(

@@ -8,6 +8,7 @@ use ripplecast_control::{Command, KeptSummary};
 use ripplecast_diff::{JobHosts, TraceSummary};
 use ripplecast_store::Owner;
 
+use super::fingerprint::TakeFingerprint;
 use super::questions::{Summarise, ask};
 use crate::Server;
 
@@ -38,14 +39,16 @@ async fn make(server: &Arc<Server>, id: TraceId) -> Result<KeptSummary, ApiError
     let owner = Owner::Summary(id.0);
     let store = async {
         let bytes = ask(server, run, Summarise).await?.bytes()?;
-        Ok((server.store.put(owner, bytes.clone()).await?, bytes))
+        let fingerprint = ask(server, run, TakeFingerprint).await?.encode().into();
+        Ok((server.store.put(owner, bytes.clone()).await?, bytes, fingerprint))
     };
-    let ((blob, bytes), diagnosis) =
+    let ((blob, bytes, fingerprint), diagnosis) =
         tokio::try_join!(store, ask(server, run, DiagnosisQuery::default()))?;
     let hosts = server.compute(move || {
         TraceSummary::decode(&bytes).map(|summary| JobHosts::new(&summary, &diagnosis).encode())
     });
-    let summary = KeptSummary { blob, hosts: hosts.await.map_err(ApiError::internal)?.into() };
+    let hosts = hosts.await.map_err(ApiError::internal)?.into();
+    let summary = KeptSummary { blob, hosts, fingerprint };
     let generation = trace.generation();
     let command = Command::KeepSummary { trace: id, generation, summary: summary.clone() };
     server.control.propose(command).await?;
