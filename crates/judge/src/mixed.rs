@@ -134,10 +134,15 @@ impl Mixed {
         Self { execution: execute(&case.program, &case.machine, &faults), case, faults }
     }
 
+    /// The same program on the same machine, with other faults.
+    pub fn with_faults<'a>(&'a self, faults: impl IntoIterator<Item = &'a Fault>) -> Execution {
+        execute(&self.case.program, &self.case.machine, faults)
+    }
+
     /// What really removing the faults with these bits gives back.
     fn cost_ns(&self, removed: u32) -> i64 {
         let kept = (0..).zip(&self.faults).filter(|(bit, _)| removed >> bit & 1 == 0);
-        let without = execute(&self.case.program, &self.case.machine, kept.map(|own| own.1));
+        let without = self.with_faults(kept.map(|own| own.1));
         self.execution.total_ns() - without.total_ns()
     }
 

@@ -335,11 +335,14 @@ impl Case<'_> {
         Ok(errors_ns)
     }
 
+    /// An echo is mended with it, but is not what its finding says.
+    pub fn mend_of(&self, suspect: &Suspect) -> Scenario {
+        Mend::scenario(self.mends(suspect).iter().chain(&self.echo_mend(suspect)))
+    }
+
     pub fn candidate(&self, suspect: &Suspect) -> Result<Candidate> {
-        let mut mends = self.mends(suspect);
-        // An echo is mended with it, but is not what it says.
+        let mends = self.mends(suspect);
         let own = self.selected(&mends[..mends.len() - suspect.elsewhere.len()])?;
-        mends.extend(self.echo_mend(suspect));
         let mut finding = self.blank(FindingKind::Stall, suspect.ranks.clone());
         let slowdowns = own.slowdowns.iter().flat_map(|set| &set.1).copied();
         let mut each = Vec::from_iter(self.evidence_by_rank(&own)?.into_values());
@@ -375,7 +378,7 @@ impl Case<'_> {
         }
         let farm_errors_ns = self.deal_anew(&mut finding, farm::saving(self.table, &own))?;
         finding.text = words::loss(self, &finding);
-        let (mend, line) = (Mend::scenario(&mends), Some(suspect.line.clone()));
+        let (mend, line) = (self.mend_of(suspect), Some(suspect.line.clone()));
         Ok(Candidate {
             finding,
             mend,

@@ -10,7 +10,7 @@ use ripplecast_sim::loss::thresholds::DEVIATIONS;
 use ripplecast_trace::Nanos;
 
 use super::candidate::Candidate;
-use super::thresholds::{FEWEST, OTHER_KIND};
+use super::thresholds::OTHER_KIND;
 use super::{Case, farm, words};
 use crate::Result;
 use crate::answer::{FindingKind, LeastEvidence};
@@ -21,7 +21,8 @@ const QUICK_PARTS: usize = 8;
 const LEAST_GAP: f64 = 0.04;
 
 impl Case<'_> {
-    /// The quicker ranks must keep one pace, as healthy ranks do and uneven loads do not.
+    /// The quicker ranks must keep one pace, as healthy ranks do and uneven loads do not. One rank has no
+    /// spread, so then the lower half of the others must.
     pub fn slow_majority(&self, peers: &PeerGroup) -> Result<Option<Candidate>> {
         let paces = peers.ranks.iter().map(|&rank| (self.table.paces[rank.index()], rank));
         let paces = paces.filter_map(|(pace, rank)| Some((pace.ratio()?, pace, rank)));
@@ -29,10 +30,14 @@ impl Case<'_> {
         let is_gap = |&first: &usize| {
             let (quick, (slow, pace, _)) = (paces[first - 1].0, paces[first]);
             let error = DEVIATIONS * pace.error_ns as f64 / pace.expected_ns as f64;
-            slow - quick >= (LEAST_GAP * quick).max(error).max(2. * (quick - paces[0].0))
+            let spread =
+                if first > 1 { quick - paces[0].0 } else { paces[paces.len() / 2].0 - slow };
+            slow - quick >= (LEAST_GAP * quick).max(error).max(2. * spread)
                 && slow <= OTHER_KIND * quick
+                // A pace leaves out the steps with delays, so it may be of few steps.
+                && paces[..first].iter().any(|it| 2 * it.1.expected_ns > pace.expected_ns)
         };
-        let fewest = (paces.len() / QUICK_PARTS).max(1 + usize::from(paces.len() > FEWEST));
+        let fewest = (paces.len() / QUICK_PARTS).max(1 + usize::from(paces.len() > QUICK_PARTS));
         let first = (fewest..paces.len().div_ceil(2)).find(is_gap);
         let Some(first) = first.filter(|_| peers.has_steps || peers.master.is_some()) else {
             return Ok(None);

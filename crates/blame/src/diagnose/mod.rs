@@ -170,6 +170,33 @@ impl<'a> Case<'a> {
         Ok((with(&bottlenecks), bottlenecks))
     }
 
+    /// The suspects that may reach their bars, and the others. A replay gives back at most the worst rank's
+    /// excess, unless ranks lose theirs one after another. Then the large suspects leave lost time unexplained.
+    fn worth_pricing(
+        &self,
+        pricer: &mut Pricer,
+        all: Vec<Suspect>,
+        lost_ns: i64,
+    ) -> Result<(Vec<Suspect>, Vec<Suspect>)> {
+        let reaches = |it: &Suspect, add_up: bool| {
+            let most_ns = it.line.lost_ns * if add_up { it.ranks.len() as i64 } else { 1 };
+            3 * most_ns >= 2 * self.least_ns(it)
+        };
+        let large = all.iter().filter(|it| reaches(it, false)).collect_vec();
+        let (first, further) = large.split_at(MOST_PRICED.min(large.len()));
+        let is_left = |gain_ns: i64| {
+            let further_ns = further.iter().map(|it| it.line.lost_ns).sum::<i64>();
+            lost_ns - gain_ns - further_ns >= self.judged_ns / LEAST_PARTS
+        };
+        // Part of an excess may cost nothing. The pricer keeps these replays, which the findings need anyway.
+        let add_up = all.iter().any(|it| reaches(it, true) && !reaches(it, false)) && {
+            let gains_ns =
+                pricer.gains_ns(&first.iter().map(|it| self.mend_of(it)).collect_vec())?;
+            is_left(first.iter().zip(gains_ns).map(|(it, ns)| ns.min(it.line.lost_ns)).sum())
+        };
+        Ok(all.into_iter().partition(|it| reaches(it, add_up)))
+    }
+
     /// The findings that are worth a line, with their prices. What the others lost is in the imbalance.
     fn listed(
         &self,
@@ -178,13 +205,7 @@ impl<'a> Case<'a> {
         lost_ns: i64,
     ) -> Result<Vec<Priced>> {
         let Suspects { apart, folded_ns } = self.suspects();
-        // A replay gives back at most the worst rank's excess, unless ranks lose theirs one after another.
-        let add_up = lost_ns - apart.iter().map(|it| it.line.lost_ns).sum::<i64>()
-            >= self.judged_ns / LEAST_PARTS;
-        let most_ns =
-            |it: &Suspect| it.line.lost_ns * if add_up { it.ranks.len() as i64 } else { 1 };
-        let (mut priced, mut left): (Vec<_>, Vec<_>) =
-            apart.into_iter().partition(|it| 3 * most_ns(it) >= 2 * self.least_ns(it));
+        let (mut priced, mut left) = self.worth_pricing(pricer, apart, lost_ns)?;
         let in_steps = |it: &Suspect| it.entries == Entries::Delays(Some(Stage::Steps));
         let rest =
             priced.extract_if(MOST_PRICED.min(priced.len()).., |it| in_steps(it)).collect_vec();
@@ -226,7 +247,7 @@ impl<'a> Case<'a> {
         if listed.iter().all(|it| it.candidate.mend.mend.is_empty()) {
             listed = pricer.add_listed(listed, self.scatter().into_iter().collect())?;
         }
-        pricer.finish(&mut listed)?;
+        pricer.finish(&mut listed, lost_ns)?;
         Ok(listed)
     }
 

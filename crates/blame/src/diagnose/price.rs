@@ -146,7 +146,7 @@ impl<'a> Pricer<'a> {
         self.price_alone(&mut all, |it| !it.is_listed())?;
         for at in 0..all.len() {
             if !all[at].is_listed() && all[at].excess_ns() >= all[at].candidate.least_ns {
-                all[at].candidate.finding.gain_range_ns = self.range(&all, at)?;
+                all[at].candidate.finding.gain_range_ns = self.range(&all, at, 0)?;
             }
         }
         all.retain(Priced::is_listed);
@@ -155,8 +155,10 @@ impl<'a> Pricer<'a> {
 
     /// Gives those that are listed their last prices. A fault that a costlier one hides is priced with that
     /// one mended.
-    pub fn finish(&mut self, all: &mut [Priced]) -> Result<()> {
+    pub fn finish(&mut self, all: &mut [Priced], lost_ns: i64) -> Result<()> {
         self.price_alone(all, |_| true)?;
+        let mend = together(all.iter().map(|it| &it.candidate.mend));
+        let unexplained_ns = lost_ns - self.gains_ns(&[mend])?[0];
         for at in 1..all.len() {
             let Candidate { finding, line: Some(line), mend, .. } = &all[at].candidate else {
                 continue;
@@ -180,7 +182,7 @@ impl<'a> Pricer<'a> {
             finding.gain_ns = Nanos(gain_ns - finding.behind.map_or(0, |at| gains_ns[at as usize]));
         }
         for at in 0..all.len() {
-            all[at].candidate.finding.gain_range_ns = self.range(all, at)?;
+            all[at].candidate.finding.gain_range_ns = self.range(all, at, unexplained_ns)?;
         }
         Ok(())
     }

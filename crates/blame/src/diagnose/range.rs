@@ -1,8 +1,9 @@
 //! What the real job would gain, where it would not go as the replay does.
 //!
-//! A replay keeps three things that a mend would change: how long each polling loop overslept, which
-//! calls a slower network held up, and who did which task of a farm. The first two are bracketed by
-//! replays without that time, in the finding's steps. journal/ranges-of-gains.md has the margins' scores.
+//! A replay keeps four things that a mend would change: how long each polling loop overslept, which
+//! calls a slower network held up, the waits that no edge shows, and who did which task of a farm. The first
+//! two are bracketed by replays without that time, in the finding's steps.
+//! journal/ranges-of-gains.md has the margins' scores.
 
 use std::ops::RangeInclusive;
 
@@ -74,8 +75,13 @@ impl Pricer<'_> {
         Ok(gains_ns[1] - gains_ns[0])
     }
 
-    /// `None` where the replay's gain is the job's.
-    pub(super) fn range(&mut self, all: &[Priced], at: usize) -> Result<Option<[Nanos; 2]>> {
+    /// `None` where the replay's gain is the job's. `unexplained_ns` is the lost time that no finding has.
+    pub(super) fn range(
+        &mut self,
+        all: &[Priced],
+        at: usize,
+        unexplained_ns: i64,
+    ) -> Result<Option<[Nanos; 2]>> {
         let (case, candidate) = (self.case, &all[at].candidate);
         let (finding, line) = (&candidate.finding, candidate.line.as_ref());
         let (gain_ns, is_network) = (finding.gain_ns.0, finding.kind == FindingKind::Communication);
@@ -107,6 +113,16 @@ impl Pricer<'_> {
         if SURE_PARTS * candidate.wake_ns > gain_ns.max(0) {
             ends_ns.push(gain_ns + candidate.wake_ns);
         }
+        // Lost time in calls may be waits that no edge shows. Those go with the fault that they waited for,
+        // which then leaves as much less to a finding behind it.
+        let unlinked_ns = |it: &Priced| {
+            let is_much = |ns: &i64| ERROR_PARTS * ns > gain_ns.max(0);
+            let most_ns = Some(unexplained_ns.min(it.excess_ns())).filter(is_much)?;
+            Some(most_ns.min(case.worst_in_calls_ns(it.candidate.line.as_ref()?))).filter(is_much)
+        };
+        let ahead_ns = finding.behind.and_then(|it| unlinked_ns(&all[it as usize]));
+        ends_ns.extend(unlinked_ns(&all[at]).map(|ns| gain_ns + ns));
+        ends_ns.extend(ahead_ns.map(|ns| (gain_ns - ns).max(0)));
         let networks = all.iter().map(|it| &it.candidate);
         let networks = networks.filter(|it| it.finding.kind == FindingKind::Communication);
         let met = networks.filter_map(|it| Some(case.lost_during(it.line.as_ref()?, line?)));

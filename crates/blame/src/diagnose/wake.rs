@@ -25,6 +25,8 @@ struct InCalls {
     in_polls_ns: i64,
     /// The part that the median rank shares.
     common_ns: i64,
+    /// The largest delay of each phase, apart from polls.
+    worst_ns: i64,
 }
 
 impl InCalls {
@@ -44,11 +46,14 @@ impl Case<'_> {
     fn in_calls(&self, spans: &[Span]) -> InCalls {
         let mut sums = InCalls::default();
         for phase in spans.iter().flat_map(|span| span.phases.clone()).map(Phase) {
+            let mut worst_ns = 0;
             for delay in self.table.delays_in(phase).filter(|it| it.column.kind.is_call()) {
                 let is_poll = self.may_oversleep(delay.column, delay.longest_ns);
                 sums.all_ns += delay.step_ns();
                 sums.in_polls_ns += if is_poll { delay.step_ns() } else { 0 };
+                worst_ns = worst_ns.max(if is_poll { 0 } else { delay.step_ns() });
             }
+            sums.worst_ns += worst_ns;
             for slowdown in self.table.slowdowns_in(phase).filter(|it| it.column.kind.is_call()) {
                 let is_poll =
                     self.may_oversleep(slowdown.column, slowdown.median.piece_ns() as i64);
@@ -59,6 +64,11 @@ impl Case<'_> {
             }
         }
         sums
+    }
+
+    /// What the worst call of each of a line's steps lost, which may have been a wait for its ranks.
+    pub fn worst_in_calls_ns(&self, line: &Line) -> i64 {
+        self.in_calls(&line.spans).worst_ns
     }
 
     /// Whether most of what was lost in calls then may have been overslept.

@@ -318,7 +318,8 @@ pub(super) fn answer(diagnosis: &Diagnosis, mended: usize, lead: Option<usize>) 
     } else {
         String::new()
     };
-    let (lost, gain) = (time(*lost_ns), share(*gain_ns));
+    let lost = format!("{} against the median rank and the usual step", time(*lost_ns));
+    let gain = share(*gain_ns);
     let sums = match findings.iter().any(|it| it.gain_range_ns.is_some()) {
         true => {
             format!("{took}. By its replay it lost {lost}, and mending {which} gives back {gain}")

@@ -13,6 +13,7 @@ mod known_issues;
 mod layout;
 mod losses;
 mod moving;
+mod overlapping;
 mod real;
 mod regions;
 mod seeded;

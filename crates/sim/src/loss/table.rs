@@ -246,7 +246,9 @@ impl LossTable {
                 let most_ns = delays.clone().map(Delay::step_ns).max()?;
                 delays.find(|it| 2 * it.step_ns() >= most_ns).map(|it| *it.phases.start())
             };
-            let all = delayed.map(|rank| (ratio(&paces, rank), onset(rank)));
+            let all = delayed.map(|rank| (ratio(&paces, rank), onset(rank))).collect_vec();
+            let begun = all.iter().map(|it| it.1).counts();
+            let all = all.iter().map(|&(pace, onset)| (pace, onset, begun[&onset]));
             all.sorted_by(|left, right| left.0.total_cmp(&right.0)).collect_vec()
         }));
         slow.retain(|rank| {
@@ -254,7 +256,7 @@ impl LossTable {
             let [first, end] = [own - LEAST_SHARE, own + LEAST_SHARE]
                 .map(|it| beside.partition_point(|other| other.0 < it));
             end - first < 2
-                || end - first > 2 && beside[first..end].iter().map(|it| it.1).all_equal()
+                || beside[first].2 > 2 && beside[first..end].iter().map(|it| it.1).all_equal()
         });
         slow
     }
@@ -287,8 +289,8 @@ impl LossTable {
                     phase: phase(step),
                     ranks: step.ranks,
                     median: step.amount,
-                    usual: steps[found.usual].amount,
-                    usual_phase: phase(&steps[found.usual]),
+                    usual: steps[found.reference].amount,
+                    usual_phase: phase(&steps[found.reference]),
                     excess_ns: found.excess_ns,
                 };
                 // Ranks with delays move the median up among the others, who need not have changed.

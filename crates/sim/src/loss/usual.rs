@@ -23,6 +23,8 @@ pub(super) struct Compared {
     /// The places in the series of the usual step of its like, and of the usual step of all.
     pub usual: usize,
     pub base: usize,
+    /// The step that its excess is measured from. That is `usual`, unless one with more pieces is quicker.
+    pub reference: usize,
     /// Zero unless it stands out.
     pub excess_ns: i64,
 }
@@ -41,11 +43,28 @@ impl Series<'_> {
         (if self.kind == TimeKind::Polling { step.piece_ns } else { step.amount.ns }) as f64
     }
 
+    /// Values that differ by this share are of one level.
+    fn reach(&self) -> f64 {
+        (DEVIATIONS * self.scatter).max(self.kind.least_share())
+    }
+
     fn usual_among(&self, places: &[usize]) -> usize {
         let values = Vec::from_iter(places.iter().map(|&at| self.value(at)));
-        let reach = (DEVIATIONS * self.scatter).max(self.kind.least_share());
-        let usual = usual_level(&values, reach);
+        let usual = usual_level(&values, self.reach());
         places[values.iter().position(|&value| value == usual).expect("it is one of them")]
+    }
+
+    /// The usual step may be short for having few pieces of compute, and yet be slow. This is then the
+    /// shortest of the longer steps whose pieces take the usual time.
+    fn quicker_than(&self, base: usize) -> Option<usize> {
+        let paces = Vec::from_iter(self.steps.iter().map(|step| step.amount.piece_ns()));
+        let most_ns = usual_level(&paces, self.reach()) * (1. + self.reach());
+        let is_slow = self.kind == TimeKind::Compute && paces[base] > most_ns;
+        let is_quicker =
+            |&at: &usize| is_slow && paces[at] <= most_ns && self.value(at) >= self.value(base);
+        let fewest =
+            (0..paces.len()).filter(is_quicker).min_set_by_key(|&at| self.steps[at].amount.pieces);
+        (!fewest.is_empty()).then(|| self.usual_among(&fewest))
     }
 
     /// More pieces are more work.
@@ -137,7 +156,9 @@ pub(super) fn compare(
 ) -> Vec<Compared> {
     let mut series = Series { kind, steps, least_ns: least_ns as f64, scatter: 0. };
     if steps.len() < FEWEST {
-        return (0..steps.len()).map(|at| Compared { usual: at, base: at, excess_ns: 0 }).collect();
+        return (0..steps.len())
+            .map(|at| Compared { usual: at, base: at, reference: at, excess_ns: 0 })
+            .collect();
     }
     let piece_ns = |step: &Median| match kind {
         TimeKind::Polling => step.piece_ns as f64,
@@ -147,7 +168,9 @@ pub(super) fn compare(
     series.scatter =
         scatter(&without_drift(steps.iter().map(piece_ns).collect())).min(most_scatter);
     let base = series.usual_among(&Vec::from_iter(0..steps.len()));
-    let mut usual = vec![base; steps.len()];
+    let quicker = series.quicker_than(base);
+    let like = |step: &Median| quicker.filter(|&at| steps[at].amount.pieces <= step.amount.pieces);
+    let mut usual = Vec::from_iter(steps.iter().map(|step| like(step).unwrap_or(base)));
     let mut heavy = series.heavy(&usual);
     // Lighter losses may fill most of the steps between a rhythm's, which then shows only in a higher tier.
     for least in TIERS {
@@ -168,14 +191,16 @@ pub(super) fn compare(
     }
     // Work that only moves between ranks moves their median too, but not their mean.
     let means = Vec::from_iter(steps.iter().map(|step| step.mean_ns as f64));
-    let usual_mean_ns = usual_level(&means, (DEVIATIONS * series.scatter).max(kind.least_share()));
+    let usual_mean_ns = usual_level(&means, series.reach());
     let compared = |at: usize| {
         let excess_ns = steps[at].amount.ns - series.expected_ns(at, usual[at]) as i64;
         let has_risen = kind != TimeKind::Compute
             || series.ratio(at, usual[at]) >= SPIKE
             || 3. * (means[at] - usual_mean_ns) >= excess_ns as f64;
         let excess_ns = if heavy[at] && has_risen { excess_ns.max(0) } else { 0 };
-        Compared { usual: usual[at], base, excess_ns }
+        let reference = usual[at];
+        let usual = if Some(reference) == quicker { base } else { reference };
+        Compared { usual, base, reference, excess_ns }
     };
     (0..steps.len()).map(compared).collect()
 }
