@@ -12,7 +12,7 @@ and without reading all events again.
 | The form of a change | For each rank and region: a count, times a shared factor, times the rank's own | A factor for each step too, or `--balance`: both read all events |
 | Causes that hide each other | The mean of two chains: all changes forward, and the five largest in reverse. Beyond ten, the rest share one replay | The Shapley value, which takes 2^n replays. Single replays, whose prices do not add up |
 | Scatter between steps | What the replays leave, up to a bound, marked `~` | A replay of its own, which needs every step's factor |
-| A run whose events have expired | The other run is lengthened. In `diff/tests/expired.rs` that is within 0.2% of the two-sided price | Measured times alone, which remain for two expired runs |
+| A run whose events have expired | The other run is lengthened. In `diff/tests/runs/expired.rs` that is within 0.2% of the two-sided price | Measured times alone, which remain for two expired runs |
 | One node's links | The kernel decides by where a message comes from | Storing each edge's peer in the graph, which every run would pay for |
 
 ## Wrong guesses

@@ -10,7 +10,7 @@ use ripplecast_wire::{Diff, DiffCause, DiffFinding, DiffSide, FindingKind};
 use crate::change::Change;
 use crate::links::NODE_PARTS;
 use crate::plan::Price;
-use crate::stats::median;
+use crate::stats::{median, toward_zero};
 use crate::summary::{RankTime, SeriesKey, TraceSummary};
 use crate::thresholds::{ERRORS, LISTED_PART_SHARE, LISTED_SHARE, MAIN_SHARE};
 use crate::{NEW, OLD, Plan, SIDES, cut, scatter, words};
@@ -58,10 +58,12 @@ impl Plan {
         let [old_ns, new_ns] = self.runs.each_ref().map(TraceSummary::mean_step_ns);
         let priced = self.changes.iter().zip(self.prices(gains_ns)).collect_vec();
         let listed = priced.iter().filter(|it| self.is_listed(it, &priced));
-        let mut findings = listed.map(|(change, price)| self.finding(change, *price)).collect_vec();
-        let left_ns =
-            new_ns - old_ns - self.chance_ns - priced.iter().map(|it| it.1.step_ns).sum::<f64>();
-        findings.extend(scatter::finding(self, left_ns));
+        let mut findings =
+            listed.filter_map(|(change, price)| self.finding(change, *price)).collect_vec();
+        let left_ns = new_ns - old_ns - priced.iter().map(|it| it.1.step_ns).sum::<f64>();
+        // What differs by chance may have cost all its length, or nothing.
+        findings
+            .extend(scatter::finding(self, toward_zero(left_ns - self.chance.step_ns, left_ns)));
         findings.sort_by_key(|finding| Reverse(finding.gain_ns.0.abs()));
         let extra_ns = nanos((new_ns - old_ns) * self.runs[NEW].step_count());
         let change_percent = (old_ns > 0.).then(|| 100. * (new_ns / old_ns - 1.));
@@ -78,7 +80,7 @@ impl Plan {
             over_limit: max_slowdown_percent.map(|most| 100. * (new_ns - old_ns) > most * old_ns),
             notes: Vec::new(),
         };
-        diff.answer = words::answer(&diff);
+        diff.answer = words::answer(self, &diff);
         diff.notes = words::notes(self, &diff, sources);
         diff
     }
@@ -98,8 +100,9 @@ impl Plan {
         };
         let is_stall =
             change.label.is_brief && 2. * own_ns * self.runs[NEW].step_count() >= step_ns;
-        let explains_change = (is_stall || change_ns >= 2. * LISTED_SHARE * step_ns)
-            && price.step_ns / (new_ns - old_ns) * CHANGE_PARTS >= 1.;
+        let priced_ns = all.iter().map(|other| other.1.step_ns).sum::<f64>().abs();
+        let explains_change = (is_stall || change_ns.min(priced_ns) >= 2. * LISTED_SHARE * step_ns)
+            && own_ns >= self.chance.noise.most_ns().max(change_ns / CHANGE_PARTS);
         let most_ns = all.iter().map(|other| other.1.step_ns.abs()).fold(0., f64::max);
         own_ns > chance_ns.max(LISTED_PART_SHARE * step_ns).max(LISTED_SHARE * most_ns)
             && (own_ns.max(cause_ns) >= LISTED_SHARE * step_ns || explains_change)
@@ -178,13 +181,15 @@ impl Plan {
             step_ns: nanos(step_ns),
             old_spent_ns: Nanos::ZERO,
             new_spent_ns: Nanos::ZERO,
+            spent_change_ns: Nanos::ZERO,
             replayed: false,
             scenario: Vec::new(),
             old_scenario: Vec::new(),
         }
     }
 
-    fn finding(&self, change: &Change, price: Price) -> DiffFinding {
+    /// None unless some rank was measured to be slower in the run that the price says.
+    fn finding(&self, change: &Change, price: Price) -> Option<DiffFinding> {
         let (cause, slower) = (change.label.cause, usize::from(price.step_ns > 0.));
         let spent_ns = |ranks: &[RankId]| {
             let spent = |time: &RankTime| (time.steady_ns + time.delay_ns) as f64;
@@ -193,13 +198,26 @@ impl Plan {
                 nanos(change.sizes_ns.keys().map(|key| self.mean(whose, key, spent)).sum())
             })
         };
-        let (all_ns, ranks, run) = (spent_ns(&[]), change.slower_ranks(slower), &self.runs[slower]);
+        let (all_ns, run) = (spent_ns(&[]), &self.runs[slower]);
+        let ranks = Some(change.slower_ranks(slower)).filter(|ranks| !ranks.is_empty())?;
         let nodes = ranks.iter().map(|&rank| run.node_of(rank)).unique().count();
+        let sum_ns = change.ranks[slower].values().sum::<f64>();
         let is_of_all = matches!(cause, DiffCause::Transfers | DiffCause::Tracer)
             && all_ns[slower] > all_ns[1 - slower]
+            && sum_ns * price.step_ns > 0.
             && nodes * NODE_PARTS > run.nodes.len();
+        let spent_change_ns = if is_of_all {
+            let series = change.sizes_ns.keys().filter_map(|key| run.series(key));
+            sum_ns / series.map(|series| series.ranks.len()).max()? as f64
+        } else {
+            ranks.iter().map(|rank| change.ranks[slower][rank]).sum::<f64>() / ranks.len() as f64
+        };
         let ranks = ranks.into_iter().filter(|_| !is_of_all).map(RankId).collect_vec();
         let [old_spent_ns, new_spent_ns] = spent_ns(&ranks);
+        let ranks = match cause {
+            DiffCause::Links => change.culprits.iter().copied().map(RankId).collect(),
+            _ => ranks,
+        };
         let [old_scenario, scenario] = SIDES.map(|side| match self.has_events[side] {
             true => cut::mends(&self.runs[side], &change.cuts[side]).words(),
             false => Vec::new(),
@@ -209,13 +227,14 @@ impl Plan {
             first_step: self.first_step(change, slower, &ranks),
             old_spent_ns,
             new_spent_ns,
+            spent_change_ns: nanos(spent_change_ns),
             replayed: price.measured_ns * MEASURED_PARTS <= price.step_ns.abs(),
             scenario,
             old_scenario,
             ..self.placed((cause, price.step_ns), change.region(), ranks)
         };
         finding.text = words::finding(self, change, &finding);
-        finding
+        Some(finding)
     }
 }
 

@@ -1,6 +1,6 @@
 //! One cause in one region, before it has a price.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ripplecast_wire::DiffCause;
 
@@ -32,8 +32,8 @@ pub struct Part<'a> {
     pub pair: &'a Pair,
     pub factor: f64,
     pub has_delays: bool,
-    /// Whether its rank is one of those that the finding is about.
-    pub is_named: bool,
+    /// In a farm, the factor of the tasks that the rank took over or left. It is cut too, and not told.
+    pub dealt: f64,
 }
 
 impl Part<'_> {
@@ -53,8 +53,8 @@ pub struct Change {
     pub sizes_ns: BTreeMap<SeriesKey, f64>,
     /// The same for its delays alone, in all.
     pub delays_ns: f64,
-    /// The time of its named ranks in OLD: with this change alone, and as it was.
-    pub paces: [f64; 2],
+    /// For links, all the ranks of their nodes.
+    pub culprits: BTreeSet<u32>,
     /// For each run, the variance of the delays in its mean step.
     pub delay_variances: [f64; 2],
     /// And their sum over its ranks.
@@ -65,12 +65,15 @@ impl Change {
     pub fn new(label: Label, series: &SeriesKey, parts: &[Part]) -> Self {
         let delayed = parts.iter().filter(|part| part.has_delays).map(|part| part.pair);
         let cuts = SIDES.map(|side| {
-            let longer =
-                parts.iter().filter(|it| it.factor != 0. && (it.factor > 0.) == (side == NEW));
-            let longer = longer.filter(|part| part.pair.times[side].pieces > 0.);
-            let share = |it: &Part| Some((it.pair.ranks[side]?, -libm::expm1(-it.factor.abs())));
+            let factors = parts.iter().map(|part| (part.pair, part.factor + part.dealt));
+            let longer = factors.filter(|it| it.1 != 0. && (it.1 > 0.) == (side == NEW));
+            let longer = longer.filter(|(pair, _)| pair.times[side].pieces > 0.);
+            let share = |(pair, factor): (&Pair, f64)| {
+                Some((pair.ranks[side]?, -libm::expm1(-factor.abs())))
+            };
             let mut cuts = Cut::of_shares(series, longer.filter_map(share).collect());
-            let delayed = delayed.clone().filter(|pair| pair.times[side].delay_ns > 0.);
+            let delayed =
+                delayed.clone().filter(|it| it.times[side].delay_ns > 0. && !it.ends_with_others);
             let mut ranks = Vec::from_iter(delayed.filter_map(|pair| pair.ranks[side]));
             ranks.sort_unstable();
             let (series, taken) = (series.clone(), Taken::Delays);
@@ -78,7 +81,7 @@ impl Change {
             cuts
         });
         let ranks = SIDES.map(|side| {
-            let named = parts.iter().filter(|part| part.is_named && part.ns() != 0.);
+            let named = parts.iter().filter(|part| part.ns() != 0.);
             named.filter_map(|part| Some((part.pair.ranks[side]?, part.ns()))).collect()
         });
         // Delays of different ranks seldom fall into the same step, so they add up.
@@ -88,14 +91,9 @@ impl Change {
         };
         let variance =
             |side: usize| delayed.clone().map(|pair| pair.times[side].delay_error_ns.powi(2)).sum();
-        let named = parts.iter().filter(|part| part.is_named);
-        let paces = named.fold([0.; 2], |[sum, all_ns], Part { pair, factor, .. }| {
-            let pace = if label.cause == DiffCause::Nodes { pair.own } else { *factor };
-            [sum + libm::exp(pace) * pair.times[OLD].steady_ns, all_ns + pair.times[OLD].steady_ns]
-        });
         Self {
             label,
-            paces,
+            culprits: BTreeSet::new(),
             cuts,
             ranks,
             sizes_ns: [(series.clone(), parts.iter().map(Part::ns).fold(0., join))].into(),
@@ -118,7 +116,7 @@ impl Change {
         for (series, ns) in other.sizes_ns {
             *self.sizes_ns.entry(series).or_default() += ns;
         }
-        self.paces = [0, 1].map(|at| self.paces[at] + other.paces[at]);
+        self.culprits.append(&mut other.culprits);
         self.delays_ns += other.delays_ns;
     }
 
@@ -135,7 +133,6 @@ impl Change {
         let sign = if side == NEW { 1. } else { -1. };
         let most_ns = self.ranks[side].values().fold(0f64, |most, ns| most.max(sign * ns));
         let least_ns = match self.label.cause {
-            _ if most_ns == 0. => f64::MIN,
             DiffCause::Imbalance | DiffCause::Noise | DiffCause::Transfers => most_ns / 2.,
             _ => 0.,
         };

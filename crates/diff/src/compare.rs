@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 use ripplecast_wire::DiffCause;
 
+use crate::chance::{Chance, Noise, Verdict};
 use crate::change::{Change, Label, Part, joined};
 use crate::factors::{Factors, Pair};
 use crate::links::{Affected, Links, Partners};
@@ -23,27 +24,28 @@ pub struct Comparison {
     runs: [TraceSummary; 2],
     factors: Vec<Factors>,
     affected: [Affected; 2],
+    noise: Noise,
 }
 
 type Ranks = [Option<u32>; 2];
 
 impl Comparison {
     pub fn new(mut runs: [TraceSummary; 2]) -> Self {
-        if !have_like_steps(&runs) {
-            for run in &mut runs {
-                (run.steps, run.steps_ns) = (Steps::None, vec![run.total_ns]);
-                run.series.iter_mut().for_each(|series| series.steps.clear());
-            }
+        match have_like_steps(&runs) {
+            true => runs.iter_mut().for_each(TraceSummary::keep_to_steps),
+            false => runs.iter_mut().for_each(TraceSummary::join_steps),
         }
         calls::align(&mut runs);
         let all = runs.iter().flat_map(|run| &run.series);
         let keys = BTreeSet::from_iter(all.map(|series| (series.region.clone(), series.kind)));
-        let factors = keys.into_iter().map(|key| Factors::new(runs.each_ref(), key)).collect_vec();
+        let noise = Noise::of(&runs);
+        let factors =
+            keys.into_iter().map(|key| Factors::new(runs.each_ref(), key, noise)).collect_vec();
         let affected = SIDES.map(|side| match runs[OLD].ranks.len() == runs[NEW].ranks.len() {
             true => Affected::new(&runs[side], side, &factors),
             false => Affected::default(),
         });
-        Self { runs, factors, affected }
+        Self { runs, factors, affected, noise }
     }
 
     /// About the most memory that it and the making of its plan take.
@@ -60,14 +62,24 @@ impl Comparison {
     /// `has_events` says which runs can be replayed.
     pub fn plan(self, partners: &Partners, has_events: [bool; 2]) -> Plan {
         let links = SIDES.map(|side| self.affected[side].links(&self.runs[side], side, partners));
-        let (links, delayed) = (links.into_iter().flatten().collect_vec(), self.delayed_ranks());
-        let mut changes = Vec::new();
+        let links = links.into_iter().flatten().collect_vec();
+        let delayed = self.delayed_ranks();
+        let (mut changes, mut chance_ns) = (Vec::new(), 0.);
         for factors in &self.factors {
             let mut parts = BTreeMap::<Label, BTreeMap<Ranks, Part>>::new();
-            self.sort(factors, (&links, &delayed), |label, part| {
-                if part.factor != 0. || part.has_delays && part.pair.delay_ns() != 0. {
+            chance_ns += factors.chance_ns;
+            self.sort(factors, (&links, &delayed), |verdict, label, part| {
+                let label = match verdict {
+                    Verdict::Chance => return chance_ns += part.ns() / factors.pairs.len() as f64,
+                    Verdict::Noise => DiffCause::Noise.into(),
+                    Verdict::Change => label,
+                };
+                if [part.factor, part.dealt] != [0.; 2]
+                    || part.has_delays && part.pair.delay_ns() != 0.
+                {
                     let known = parts.entry(label).or_default().entry(part.pair.ranks);
-                    let known = known.or_insert(Part { factor: 0., ..part });
+                    let known = known.or_insert(Part { factor: 0., dealt: 0., ..part });
+                    known.dealt += part.dealt;
                     known.factor += part.factor;
                     known.has_delays |= part.has_delays;
                 }
@@ -78,8 +90,7 @@ impl Comparison {
         }
         for change in changes.iter_mut().filter(|it| it.label.cause == DiffCause::Links) {
             let own = links.iter().filter(|links| Some(links.slower) == change.label.slower);
-            change.ranks = SIDES
-                .map(|_| own.clone().flat_map(|it| &it.ranks).map(|&rank| (rank, 0.)).collect());
+            change.culprits.extend(own.flat_map(|links| &links.ranks));
         }
         let region = |change: &Change| {
             change.region().filter(|_| change.label.cause != DiffCause::Noise).map(str::to_owned)
@@ -89,35 +100,44 @@ impl Comparison {
         let changes = joined(changes, |it| {
             (Label { slower: None, ..it.label }, region(it), self.slower_hosts(it))
         });
-        let chance_ns = self.factors.iter().map(|factors| factors.chance_ns).sum();
         let scatters = self.factors.iter().filter_map(Scatter::of).collect();
-        Plan::new(self.runs, (changes, scatters, chance_ns), has_events)
+        Plan::new(
+            self.runs,
+            (changes, scatters),
+            Chance::new(chance_ns, self.noise, &self.factors),
+            has_events,
+        )
     }
 
     /// Its hosts, or else the run in which they are slower if they have no names.
     fn slower_hosts(&self, change: &Change) -> Option<Result<BTreeSet<String>, usize>> {
         let side = change.label.slower?;
         let run = &self.runs[side];
-        let nodes = change.ranks[side].keys().map(|&rank| run.node_of(rank)).dedup();
+        let ranks = match change.label.cause {
+            DiffCause::Links => change.culprits.iter().collect_vec(),
+            _ => change.ranks[side].keys().collect_vec(),
+        };
+        let nodes = ranks.iter().copied().map(|&rank| run.node_of(rank)).dedup();
         let hosts = BTreeSet::from_iter(nodes.map(|node| run.nodes[node as usize].1.clone()));
         let on_them = run.ranks.iter().filter(|it| hosts.contains(&run.nodes[it.node as usize].1));
-        let is_whole = 2 * change.ranks[side].len() > on_them.count();
+        let is_whole = 2 * ranks.len() > on_them.count();
         Some(if is_whole && !hosts.contains("") { Ok(hosts) } else { Err(side) })
     }
 
     /// The ranks whose delays changed far more than the others' did, in either direction.
     fn delayed_ranks(&self) -> BTreeSet<Ranks> {
         let mut longer_ns = BTreeMap::<Ranks, f64>::new();
-        for factors in self.factors.iter().filter(|factors| is_computing(factors.key.1)) {
+        for factors in self.factors.iter().filter(|factors| factors.key.1.is_computing()) {
             for pair in &factors.pairs {
                 *longer_ns.entry(pair.ranks).or_default() += pair.delay_ns();
             }
         }
         let middle_ns = common(longer_ns.values().copied());
         let least_ns = (RANK_ERRORS * spread(longer_ns.values().map(|ns| ns - middle_ns)))
-            .max(LISTED_PART_SHARE * self.runs[OLD].mean_step_ns());
+            .max(LISTED_PART_SHARE * self.runs[OLD].mean_step_ns())
+            .max(self.noise.most_ns());
         // Rare noise leaves most ranks alone. The other run shows how large it is, but for two stalled nodes.
-        let noise_ns = SIDES.map(|side| {
+        let rare_ns = SIDES.map(|side| {
             let mut nodes = BTreeMap::<u32, f64>::new();
             for (ranks, ns) in longer_ns.iter().filter(|it| (*it.1 > 0.) == (side == NEW)) {
                 let Some(rank) = ranks[side] else { continue };
@@ -128,7 +148,7 @@ impl Comparison {
         });
         longer_ns.retain(|_, ns| {
             let ns = *ns - middle_ns;
-            ns.abs() > least_ns.max(RANK_ERRORS * noise_ns[usize::from(ns < 0.)])
+            ns.abs() > least_ns.max(RANK_ERRORS * rare_ns[usize::from(ns < 0.)])
         });
         longer_ns.into_keys().collect()
     }
@@ -137,44 +157,59 @@ impl Comparison {
         &self,
         factors: &'a Factors,
         (links, delayed): (&[Links], &BTreeSet<Ranks>),
-        mut add: impl FnMut(Label, Part<'a>),
+        mut add: impl FnMut(Verdict, Label, Part<'a>),
     ) {
-        let kind = factors.key.1;
-        let part = |pair, factor, has_delays| Part { pair, factor, has_delays, is_named: true };
-        let is_call = matches!(kind, Kind::Calls | Kind::Transfers);
+        let (region, kind) = &factors.key;
+        let of_counts = match kind {
+            Kind::Files => DiffCause::Files,
+            Kind::Tracer => DiffCause::Tracer,
+            Kind::Compute if factors.has_moved => DiffCause::Imbalance,
+            _ => DiffCause::Iterations,
+        };
+        for pair in &factors.pairs {
+            add(Verdict::Change, of_counts.into(), part(pair, pair.count, false));
+        }
+        if kind.is_computing() {
+            return self.sort_compute(factors, delayed, add);
+        }
+        let in_region = &self.factors[self.factors.partition_point(|it| it.key.0 < *region)..];
+        let in_region = in_region.iter().take_while(|it| it.key.0 == *region);
+        let together =
+            in_region.filter(|it| it.key.1 == *kind || it.key.1.is_call() && kind.is_call());
+        let verdict = self.noise.judge_together(together);
         let links = links
             .iter()
-            .filter(|it| is_call && it.explain(&self.runs, &factors.key.0))
+            .filter(|it| kind.is_call() && it.explain(&self.runs, region))
             .collect_vec();
         for pair in &factors.pairs {
-            let pace = part(pair, pair.shared + pair.own + pair.dealt, true);
-            let whole = Part { factor: pace.factor + pair.count, ..pace };
-            match kind {
-                Kind::Files => add(DiffCause::Files.into(), whole),
-                Kind::Tracer => add(DiffCause::Tracer.into(), whole),
-                Kind::Compute if factors.has_moved => {
-                    add(DiffCause::Imbalance.into(), part(pair, pair.count, false))
-                }
-                _ => add(DiffCause::Iterations.into(), part(pair, pair.count, false)),
-            }
-            if is_call {
-                let slower = links.iter().find(|links| links.has(pair.ranks)).map(|it| it.slower);
-                let cause = if slower.is_some() { DiffCause::Links } else { DiffCause::Transfers };
-                add(Label { cause, slower, is_brief: false }, pace);
-            }
+            let slower = links.iter().find(|links| links.has(pair.ranks)).map(|it| it.slower);
+            let cause = match slower {
+                Some(_) => DiffCause::Links,
+                None if kind.is_call() => DiffCause::Transfers,
+                None => of_counts,
+            };
+            add(verdict, Label { cause, slower, is_brief: false }, part(pair, pair.pace(), true));
         }
-        if !is_computing(kind) {
-            return;
-        }
-        let stands_out = |pair: &Pair| pair.stands_out || delayed.contains(&pair.ranks);
-        let own_ns = |pair| part(pair, pair.own, true).ns();
+    }
+
+    fn sort_compute<'a>(
+        &self,
+        factors: &'a Factors,
+        delayed: &BTreeSet<Ranks>,
+        mut add: impl FnMut(Verdict, Label, Part<'a>),
+    ) {
+        let own_ns = |pair: &Pair| part(pair, pair.own, true).ns();
+        let stands_out = |pair: &Pair| {
+            let is_noise = pair.is_brief && own_ns(pair).abs() < self.noise.most_ns();
+            pair.stands_out && !is_noise || delayed.contains(&pair.ranks)
+        };
         let outliers = factors.pairs.iter().filter(|pair| stands_out(pair)).map(own_ns);
         let most_ns = outliers.fold([0f64; 2], |[old, new], ns| [old.max(-ns), new.max(ns)]);
         let nodes =
             |slower, is_brief| Label { cause: DiffCause::Nodes, slower: Some(slower), is_brief };
         let are_brief =
             factors.pairs.iter().filter(|pair| stands_out(pair)).all(|pair| pair.is_brief);
-        let (shared, uneven) = match kind {
+        let (shared, uneven) = match factors.key.1 {
             Kind::OffCpu => (DiffCause::Noise, DiffCause::Noise),
             _ if self.runs[OLD].ranks.len() != self.runs[NEW].ranks.len() => {
                 (DiffCause::Compute, DiffCause::Compute)
@@ -182,23 +217,42 @@ impl Comparison {
             _ => (DiffCause::Compute, DiffCause::Imbalance),
         };
         for pair in &factors.pairs {
-            add(shared.into(), part(pair, pair.shared, false));
+            let judge = |factor, margin| self.noise.judge_factor(factors, pair, factor, margin);
+            add(
+                judge(pair.shared, factors.margins.shared()),
+                shared.into(),
+                part(pair, pair.shared, false),
+            );
+            let own = Part { dealt: pair.dealt, ..part(pair, pair.own, false) };
             let slower = usize::from(own_ns(pair) > 0.);
             if stands_out(pair) && NAMED_PARTS * own_ns(pair).abs() > most_ns[slower] {
-                add(nodes(slower, pair.is_brief), part(pair, pair.own + pair.dealt, true));
+                add(
+                    Verdict::Change,
+                    nodes(slower, pair.is_brief),
+                    Part { has_delays: true, ..own },
+                );
                 continue;
             }
-            add(DiffCause::Noise.into(), part(pair, 0., true));
-            let own = part(pair, pair.own + pair.dealt, false);
-            if factors.is_farm && most_ns != [0.; 2] {
-                // They do the tasks that the slow workers leave.
-                let slower = usize::from(most_ns[NEW] > most_ns[OLD]);
-                add(nodes(slower, are_brief), Part { is_named: false, ..own });
+            add(Verdict::Noise, uneven.into(), part(pair, 0., true));
+            if !factors.is_farm {
+                add(judge(pair.own, factors.margins.wandering), uneven.into(), own);
+            } else if most_ns == [0.; 2] {
+                add(Verdict::Change, uneven.into(), own);
             } else {
-                add(uneven.into(), own);
+                // They do the tasks that the slow workers leave.
+                let label = nodes(usize::from(most_ns[NEW] > most_ns[OLD]), are_brief);
+                add(
+                    Verdict::Change,
+                    label,
+                    Part { factor: 0., dealt: pair.own + pair.dealt, ..own },
+                );
             }
         }
     }
+}
+
+fn part(pair: &Pair, factor: f64, has_delays: bool) -> Part<'_> {
+    Part { pair, factor, has_delays, dealt: 0. }
 }
 
 /// Steps that were found may be rounds of different loops. They are if the runs make about as many calls, and
@@ -212,8 +266,4 @@ fn have_like_steps(runs: &[TraceSummary; 2]) -> bool {
     let is_other_loop = ratio(calls) < LIKE_RATIO
         && ratio(runs.each_ref().map(TraceSummary::step_count)) > UNLIKE_RATIO;
     runs.iter().all(|run| run.steps == Steps::Marked || run.steps == Steps::Found && !is_other_loop)
-}
-
-fn is_computing(kind: Kind) -> bool {
-    matches!(kind, Kind::Compute | Kind::Polling | Kind::OffCpu)
 }

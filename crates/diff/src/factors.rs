@@ -6,13 +6,17 @@
 use itertools::{EitherOrBoth, Itertools};
 use ripplecast_sim::loss::thresholds::FEWEST;
 
-use crate::stats::{common, median, quantile, relative_error, spread, toward_zero};
+use crate::chance::Noise;
+use crate::stats::{
+    common, median, quantile, relative_error, relative_error_with_spikes, spread, toward_zero,
+    wander,
+};
 use crate::summary::{Kind, RankTime, Role, Series, SeriesKey, StepTime, TraceSummary};
 use crate::thresholds::{
     ALIKE_SHARE, ERRORS, LEAST_COUNT_SHARE, LEAST_RANK_SHARE, LEAST_SHARE, LONGEST_SHARE,
-    RANK_ERRORS,
+    RANK_ERRORS, WANDERINGS,
 };
-use crate::{NEW, OLD, SIDES};
+use crate::{NEW, OLD, SIDES, farm};
 
 /// Stands for no time at all, so that every ratio has a logarithm.
 const NOTHING: f64 = 1e-9;
@@ -33,6 +37,10 @@ pub struct PerStep {
 }
 
 impl PerStep {
+    pub fn all_ns(self) -> f64 {
+        self.steady_ns + self.delay_ns
+    }
+
     fn without_delays(self) -> Self {
         Self { delay_ns: 0., delay_error_ns: 0., stretch_ns: 0., ..self }
     }
@@ -60,13 +68,15 @@ pub struct Pair {
     pub own: f64,
     /// In a farm, that of its share of the tasks.
     pub dealt: f64,
+    /// In a farm, whether the others made up for its delays, so that those are part of that factor.
+    pub ends_with_others: bool,
     /// Whether its own factor lies far outside those of the others.
     pub stands_out: bool,
     /// Whether its own change lies mostly in single steps.
     pub is_brief: bool,
 }
 
-fn factor([old, new]: [f64; 2]) -> f64 {
+pub fn factor([old, new]: [f64; 2]) -> f64 {
     libm::log(new.max(NOTHING) / old.max(NOTHING))
 }
 
@@ -79,7 +89,12 @@ impl Pair {
         factor(self.times.map(|time| time.pieces))
     }
 
-    fn is_in_both(&self) -> bool {
+    /// All its factors but that of more work.
+    pub fn pace(&self) -> f64 {
+        self.shared + self.own + self.dealt
+    }
+
+    pub fn is_in_both(&self) -> bool {
         self.times.iter().all(|time| time.steady_ns > 0.)
     }
 
@@ -116,6 +131,26 @@ pub struct Factors {
     pub has_moved: bool,
     /// What other numbers of pieces add to the mean rank's step, if they are within their own scatter.
     pub chance_ns: f64,
+    pub margins: Margins,
+}
+
+/// How large a factor of pace can be by chance, going by the scatter within the two runs.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Margins {
+    /// The shared factor, by how the median rank varies from step to step.
+    pub of_steps: f64,
+    /// The same if single long steps are chance too.
+    pub with_spikes: f64,
+    /// Any factor, where the pace wanders within a run, as on a busy machine.
+    pub wandering: f64,
+    /// The shared factor, by how each rank varies around the median.
+    of_ranks: f64,
+}
+
+impl Margins {
+    pub fn shared(self) -> f64 {
+        self.of_steps.max(self.of_ranks).max(self.wandering)
+    }
 }
 
 struct Both<'a> {
@@ -171,6 +206,21 @@ impl Both<'_> {
         let [old, new] =
             SIDES.map(|side| relative_error(&self.steps(side).iter().map(of).collect_vec()));
         ERRORS * libm::hypot(old, new)
+    }
+
+    fn margins(&self, pairs: &[Pair]) -> Margins {
+        let paces = SIDES.map(|side| {
+            self.steps(side).iter().map(|it| it.ns.max(1) as f64 / it.pieces as f64).collect_vec()
+        });
+        let [old, new] = paces.each_ref().map(|paces| relative_error_with_spikes(paces));
+        let logs = paces.map(|paces| paces.into_iter().map(libm::log).collect_vec());
+        // A trend or a rhythm that both have is the program's.
+        let between = logs[NEW].iter().zip(&logs[OLD]).map(|(new, old)| new - old).collect_vec();
+        let wandering = WANDERINGS * wander(&between);
+        let errors = pairs.iter().filter(|pair| pair.is_in_both()).map(Pair::error);
+        let of_ranks = ERRORS * median(errors.clone()) / (errors.count().max(1) as f64).sqrt();
+        let of_steps = self.chance(|step| step.ns as f64 / step.pieces as f64);
+        Margins { of_steps, of_ranks, with_spikes: ERRORS * libm::hypot(old, new), wandering }
     }
 
     /// A region that runs in only some steps may fit once more into a run of another length.
@@ -257,7 +307,7 @@ fn by_visit(times: &Times, visit_pieces: [f64; 2]) -> Vec<Pair> {
 }
 
 impl Factors {
-    pub fn new(runs: [&TraceSummary; 2], key: SeriesKey) -> Self {
+    pub fn new(runs: [&TraceSummary; 2], key: SeriesKey, noise: Noise) -> Self {
         let both = Both { runs, series: runs.map(|run| run.series(&key)) };
         let pairs = both.pairs();
         let is_worker = |pair: &Pair| {
@@ -265,12 +315,21 @@ impl Factors {
             SIDES.into_iter().any(|side| role(side) == Some(Role::FarmWorker))
         };
         let is_farm = pairs.iter().all(is_worker);
-        let mut factors = Self { key, pairs, is_farm, has_moved: false, chance_ns: 0. };
+        let mut margins = both.margins(&pairs);
+        if is_farm {
+            // However its tasks vary, both runs may have had the same ones.
+            margins.of_ranks = margins.of_ranks.min(ALIKE_SHARE);
+        }
+        let mut factors = Self { key, pairs, is_farm, has_moved: false, chance_ns: 0., margins };
         factors.drop_like_delays(runs.map(TraceSummary::step_count));
+        factors.drop_wandering_delays(noise);
         factors.split_off_counts(&both);
-        let shared = factors.split_paces(&both);
+        let shared = factors.split_paces();
         factors.pool_nodes(runs, shared);
         factors.settle_counts(&both);
+        if is_farm {
+            farm::share_out(&mut factors.pairs);
+        }
         factors
     }
 
@@ -292,6 +351,18 @@ impl Factors {
             }
         }
         self.chance_ns += most_ns;
+    }
+
+    /// Where paces wander, each rank is above its peers now and then. That is part of its pace, but for a stall.
+    fn drop_wandering_delays(&mut self, noise: Noise) {
+        let is_within = |time: &PerStep| {
+            time.delay_ns < self.margins.wandering * time.steady_ns
+                && (time.delay_error_ns <= noise.most_ns() || 2. * time.stretch_ns > time.delay_ns)
+        };
+        for pair in self.pairs.iter_mut().filter(|pair| pair.times.iter().all(is_within)) {
+            pair.times =
+                pair.times.map(|it| PerStep { steady_ns: it.all_ns(), ..it.without_delays() });
+        }
     }
 
     fn split_off_counts(&mut self, both: &Both) {
@@ -316,19 +387,28 @@ impl Factors {
     }
 
     /// Gives the factor that most ranks share.
-    fn split_paces(&mut self, both: &Both) -> f64 {
+    fn split_paces(&mut self) -> f64 {
         let pace = |pair: &Pair| pair.steady() - pair.count;
         let in_both = self.pairs.iter().filter(|pair| pair.is_in_both());
         let middle = common(in_both.clone().map(pace));
         let scatter = spread(in_both.clone().map(|pair| pace(pair) - middle));
-        let chance = both.chance(|step| step.ns as f64 / step.pieces as f64);
         // Work that has moved between ranks moves the median too, but not the mean.
         let old_ns = in_both.clone().map(|pair| pair.times[OLD].steady_ns * libm::exp(pair.count));
         let mean = factor([old_ns.sum(), in_both.clone().map(|it| it.times[NEW].steady_ns).sum()]);
         let is_moved = middle.abs() < ERRORS * scatter || mean.abs() * MOVED_PARTS < middle.abs();
-        let middle = if is_moved { toward_zero(middle, mean) } else { middle };
-        let shared = if middle.abs() > chance.max(LEAST_SHARE) { middle } else { 0. };
+        let among_ranks = ERRORS * scatter / (in_both.clone().count().max(1) as f64).sqrt();
+        let middle = match self.is_farm {
+            // Each worker has other tasks than before, and all together have the same.
+            true if (mean - middle).abs() < among_ranks => mean,
+            true => middle,
+            false => {
+                let middle = if is_moved { toward_zero(middle, mean) } else { middle };
+                if middle.abs() > among_ranks { middle } else { 0. }
+            }
+        };
+        let shared = if middle.abs() > LEAST_SHARE { middle } else { 0. };
         let slower = usize::from(shared > 0.);
+        let least_own = self.margins.wandering.max(LEAST_RANK_SHARE);
         let usual_ns = median(in_both.map(|pair| pair.times[slower].steady_ns));
         for pair in &mut self.pairs {
             let (pace, error) = (pace(pair), pair.error());
@@ -339,14 +419,16 @@ impl Factors {
             let is_usual = factor([usual_ns, pair.times[slower].steady_ns]).abs() < ALIKE_SHARE;
             (pair.shared, pair.own) = if is_within(shared, ERRORS, LEAST_SHARE) {
                 (shared, 0.)
+            } else if self.is_farm {
+                // Its tasks would go to the others, so no replay can leave it out of their change.
+                (shared, pace - shared)
             } else if is_within(0., ERRORS, LEAST_SHARE) {
                 (0., 0.)
             } else {
                 let shared = if is_usual { shared } else { toward_zero(shared, pace) };
                 (shared, pace - shared)
             };
-            pair.stands_out =
-                pair.own.abs() > (RANK_ERRORS * error.max(scatter)).max(LEAST_RANK_SHARE);
+            pair.stands_out = pair.own.abs() > (RANK_ERRORS * error.max(scatter)).max(least_own);
             let [brief_ns, lasting_ns] = pair.brief_and_lasting_ns();
             pair.is_brief = brief_ns.abs() > lasting_ns.abs();
         }
@@ -355,9 +437,7 @@ impl Factors {
 
     /// Lets a node's ranks stand out together, where each alone is within its noise.
     fn pool_nodes(&mut self, runs: [&TraceSummary; 2], shared: f64) {
-        let beyond = |pair: &Pair| {
-            factor(pair.times.map(|time| time.steady_ns + time.delay_ns)) - pair.count - shared
-        };
+        let beyond = |pair: &Pair| factor(pair.times.map(PerStep::all_ns)) - pair.count - shared;
         let all = self.pairs.iter().filter(|pair| pair.is_in_both()).map(beyond);
         let middle = common(all.clone());
         let scatter = spread(all.map(|own| own - middle));
@@ -371,7 +451,8 @@ impl Factors {
             let of_nodes = spread(nodes.iter().map(|pairs| change(pairs, 0.5)));
             for mut pairs in nodes.into_iter().filter(|pairs| pairs.len() > 1) {
                 let error = of_nodes.max(scatter / (pairs.len() as f64).sqrt());
-                let least = (RANK_ERRORS * error).max(LEAST_RANK_SHARE / 2.);
+                let least =
+                    (RANK_ERRORS * error).max(LEAST_RANK_SHARE / 2.).max(self.margins.wandering);
                 if change(&pairs, 0.5).min(3. * change(&pairs, 0.25)) <= least {
                     continue;
                 }

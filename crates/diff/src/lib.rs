@@ -13,10 +13,12 @@
 
 mod answer;
 mod calls;
+mod chance;
 mod change;
 mod compare;
 mod cut;
 mod factors;
+mod farm;
 mod fingerprint;
 mod hosts;
 mod links;

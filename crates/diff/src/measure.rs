@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use ripplecast_sim::Outline;
-use ripplecast_sim::loss::{Column, LossTable, Stage, TimeKind};
+use ripplecast_sim::loss::{Column, Delay, LossTable, Stage, TimeKind};
 use ripplecast_tile::{GraphPlan, Phase};
 use ripplecast_trace::RankId;
 
-use crate::summary::{Kind, Rank, RankTime, Role, Series, StepTime, Steps, TraceSummary};
+use crate::summary::{
+    Kind, OutsideSteps, Rank, RankTime, Role, Series, StepTime, Steps, TraceSummary,
+};
 
 const KINDS: [(TimeKind, Kind); TimeKind::ALL.len()] = [
     (TimeKind::Compute, Kind::Compute),
@@ -35,15 +37,17 @@ fn by_rank(plan: &GraphPlan, table: &LossTable) -> BTreeMap<Column, Vec<RankTime
     let mut columns = BTreeMap::<Column, Vec<RankTime>>::new();
     for rank in (0..plan.ranks()).map(RankId) {
         let has_steps = table.peers_of(rank).has_steps;
-        let delays = table.delays_of(rank).iter();
-        let delays = delays.filter(|it| !has_steps || Stage::of(plan, it.phase) == Stage::Steps);
-        let delays = delays.into_group_map_by(|delay| delay.column);
+        let is_in_steps = |it: &&&Delay| !has_steps || Stage::of(plan, it.phase) == Stage::Steps;
+        let delays = table.delays_of(rank).iter().into_group_map_by(|delay| delay.column);
         let sums = table.totals[rank.index()].iter().zip(&table.in_steps[rank.index()]);
-        for ((column, _), sum) in sums.filter(|(_, sum)| sum.amount.pieces > 0) {
-            let delays = || delays.get(column).into_iter().flatten();
+        for ((column, total), sum) in sums.filter(|((_, total), _)| total.pieces > 0) {
+            let all = delays.get(column).into_iter().flatten();
+            let delays = || all.clone().filter(is_in_steps);
             let delay_ns = delays().map(|delay| delay.excess_ns).sum::<i64>();
             let squares = delays().map(|it| it.excess_ns as f64 * it.step_ns() as f64).sum::<f64>();
             let largest = delays().max_by_key(|delay| delay.excess_ns);
+            let outside = *total - sum.amount;
+            let outside_delay_ns = all.clone().map(|it| it.excess_ns).sum::<i64>() - delay_ns;
             columns.entry(*column).or_default().push(RankTime {
                 rank: rank.0,
                 pieces: sum.amount.pieces,
@@ -53,6 +57,11 @@ fn by_rank(plan: &GraphPlan, table: &LossTable) -> BTreeMap<Column, Vec<RankTime
                 delay_error_ns: squares.sqrt() as i64,
                 stretch_ns: delays().filter(|it| it.steps() > 1).map(|it| it.excess_ns).sum(),
                 delay_step: largest.and_then(|it| Some(plan.step_of(*it.phases.start())?.0)),
+                outside: OutsideSteps {
+                    pieces: outside.pieces,
+                    steady_ns: (outside.ns - outside_delay_ns).max(0),
+                    delay_ns: outside_delay_ns,
+                },
             });
         }
     }

@@ -7,6 +7,7 @@
 use ripplecast_sim::Scenario;
 use ripplecast_wire::DiffCause;
 
+use crate::chance::Chance;
 use crate::change::{Change, joined};
 use crate::scatter::Scatter;
 use crate::summary::TraceSummary;
@@ -28,6 +29,8 @@ struct Pricing {
     /// For each scenario, its changes, ascending.
     sets: Vec<Vec<usize>>,
     orders: [Vec<usize>; 2],
+    /// Where each [`Turn`] but the last ends in the orders.
+    ends: [usize; 3],
     /// By change: what no replay can price.
     measured_ns: Vec<f64>,
 }
@@ -39,8 +42,7 @@ pub struct Plan {
     pub(crate) changes: Vec<Change>,
     pub(crate) scatters: Vec<Scatter>,
     pub(crate) has_events: [bool; 2],
-    /// What numbers of pieces that differ only by chance add to the step.
-    pub(crate) chance_ns: f64,
+    pub(crate) chance: Chance,
     pricings: [Pricing; 2],
 }
 
@@ -58,6 +60,8 @@ enum Turn {
     /// First, or a share that is cut from a region would take its share of a stall there.
     Delays,
     Steady,
+    /// They stay while the steady changes are priced, since they give the other ranks slack in both runs.
+    DelaysOfBoth,
     /// What both runs have, in other places. Other changes would hide it in only one of them.
     Moved,
 }
@@ -68,8 +72,10 @@ impl Turn {
             let each = change.cuts[side].iter().flat_map(|cut| cut.measured_ns(&runs[side]));
             each.map(|(_, ns)| ns).sum::<f64>()
         });
+        let is_in_both = 2. * old_ns.min(new_ns) > old_ns.max(new_ns);
         match change.is_mostly_delays() {
-            _ if 2. * old_ns.min(new_ns) > old_ns.max(new_ns) => Self::Moved,
+            true if is_in_both => Self::DelaysOfBoth,
+            false if is_in_both => Self::Moved,
             true => Self::Delays,
             false => Self::Steady,
         }
@@ -97,11 +103,12 @@ impl Pricing {
         let forward =
             Vec::from_iter((0..changes.len()).filter(|&at| clauses[at] != Scenario::default()));
         let mut reverse = forward.clone();
-        let [first, end] = [Turn::Delays, Turn::Steady]
+        let ends @ [first, end, _] = [Turn::Delays, Turn::Steady, Turn::DelaysOfBoth]
             .map(|turn| forward.partition_point(|&at| Turn::of(&changes[at], runs) <= turn));
         reverse[first..end.min(first + MOST_REORDERED)].reverse();
         let orders = [forward, reverse];
         let mut sets = Vec::from_iter(orders.iter().flat_map(|order| beginnings(order)));
+        sets.extend(Some(all_delays(&orders[0], ends)).filter(|set| !set.is_empty()));
         sets.sort();
         sets.dedup();
         let together = |set: &Vec<usize>| {
@@ -109,8 +116,38 @@ impl Pricing {
         };
         let run = if has_events[side] { side } else { other };
         let replays = Replays { run, scenarios: sets.iter().map(together).collect() };
-        Self { replays, sets, orders, measured_ns }
+        Self { replays, sets, orders, ends, measured_ns }
     }
+
+    /// By change, what taking it back gains the whole run.
+    fn gains_ns(&self, of_sets_ns: &[i64]) -> Vec<f64> {
+        assert_eq!(of_sets_ns.len(), self.sets.len(), "every replay has a gain");
+        let of_set = |set: &[usize]| match self.sets.binary_search_by(|it| it[..].cmp(set)) {
+            _ if set.is_empty() => 0.,
+            at => of_sets_ns[at.expect("it is listed")] as f64,
+        };
+        let mut gains_ns = vec![0.; self.measured_ns.len()];
+        for order in &self.orders {
+            let mut before_ns = 0.;
+            for (&at, set) in order.iter().zip(beginnings(order)) {
+                gains_ns[at] += (of_set(&set) - before_ns) / self.orders.len() as f64;
+                before_ns = of_set(&set);
+            }
+        }
+        // The steady cuts also took their share of the delays that stayed. Without those, they gain no more than this.
+        let ([order, _], [first, end, last]) = (&self.orders, self.ends);
+        let most_ns = of_set(&order[..last]) - of_set(&all_delays(order, self.ends));
+        let steady_ns = of_set(&order[..end]) - of_set(&order[..first]);
+        if (0.0..steady_ns).contains(&most_ns) {
+            order[first..end].iter().for_each(|&at| gains_ns[at] *= most_ns / steady_ns);
+            gains_ns[order[end]] += steady_ns - most_ns;
+        }
+        gains_ns
+    }
+}
+
+fn all_delays(forward: &[usize], [first, end, last]: [usize; 3]) -> Vec<usize> {
+    [&forward[..first], &forward[end..last]].concat()
 }
 
 /// The first change, the first two, and so on.
@@ -125,7 +162,8 @@ fn beginnings(order: &[usize]) -> impl Iterator<Item = Vec<usize>> {
 impl Plan {
     pub(crate) fn new(
         runs: [TraceSummary; 2],
-        (mut changes, scatters, chance_ns): (Vec<Change>, Vec<Scatter>, f64),
+        (mut changes, scatters): (Vec<Change>, Vec<Scatter>),
+        chance: Chance,
         has_events: [bool; 2],
     ) -> Self {
         let step_ns = runs[OLD].mean_step_ns().min(runs[NEW].mean_step_ns());
@@ -141,7 +179,7 @@ impl Plan {
         changes.sort_by(by_size);
         changes.sort_by_cached_key(|change| Turn::of(change, &runs));
         let pricings = SIDES.map(|side| Pricing::new(&runs, &changes, side, has_events));
-        Self { runs, changes, scatters, has_events, chance_ns, pricings }
+        Self { runs, changes, scatters, has_events, chance, pricings }
     }
 
     /// Those for what got faster, and those for what got slower. Either may have no scenario.
@@ -153,17 +191,10 @@ impl Plan {
     pub(crate) fn prices(&self, gains_ns: &[Vec<i64>; 2]) -> Vec<Price> {
         let mut prices = vec![Price::default(); self.changes.len()];
         for (side, (pricing, gains_ns)) in self.pricings.iter().zip(gains_ns).enumerate() {
-            assert_eq!(gains_ns.len(), pricing.sets.len(), "every replay has a gain");
             let sign = |side: usize| if side == NEW { 1. } else { -1. };
             let run = pricing.replays.run;
-            let weight = sign(run) / self.runs[run].step_count() / pricing.orders.len() as f64;
-            for order in &pricing.orders {
-                let mut before_ns = 0;
-                for (&at, set) in order.iter().zip(beginnings(order)) {
-                    let gain_ns = gains_ns[pricing.sets.binary_search(&set).expect("it is listed")];
-                    prices[at].step_ns += weight * (gain_ns - before_ns) as f64;
-                    before_ns = gain_ns;
-                }
+            for (price, gain_ns) in prices.iter_mut().zip(pricing.gains_ns(gains_ns)) {
+                price.step_ns += sign(run) * gain_ns / self.runs[run].step_count();
             }
             for (price, ns) in prices.iter_mut().zip(&pricing.measured_ns) {
                 price.step_ns += sign(side) * ns;

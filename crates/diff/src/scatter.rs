@@ -48,7 +48,8 @@ impl Scatter {
         let least_ns = means_ns[OLD].min(means_ns[NEW]);
         let [old_ns, new_ns] = SIDES.map(|it| deviations_ns[it] * least_ns / means_ns[it].max(1.));
         let pieces = median(pairs.iter().map(|pair| pair.times[NEW].pieces));
-        (old_ns.max(new_ns) > LEAST_RATIO * old_ns.min(new_ns)).then(|| Self {
+        let is_measured = (new_ns > old_ns) == (deviations_ns[NEW] > deviations_ns[OLD]);
+        (is_measured && old_ns.max(new_ns) > LEAST_RATIO * old_ns.min(new_ns)).then(|| Self {
             region: region.to_owned(),
             ranks: pairs.iter().filter_map(|it| it.ranks[usize::from(new_ns > old_ns)]).collect(),
             deviations_ns,
@@ -73,6 +74,7 @@ pub fn finding(plan: &Plan, left_ns: f64) -> Option<DiffFinding> {
         plan.placed((DiffCause::Scatter, step_ns), region.map(|it| &*it.region), ranks);
     [finding.old_spent_ns, finding.new_spent_ns] = SIDES
         .map(|side| nanos(alike.iter().map(|it| it.deviations_ns[side]).fold(0., libm::hypot)));
+    finding.spent_change_ns = finding.new_spent_ns - finding.old_spent_ns;
     finding.text = words::scatter(plan, &finding);
     Some(finding)
 }

@@ -1,5 +1,7 @@
 //! Statistics that hold while some of the values are disturbed.
 
+use std::f64::consts::SQRT_2;
+
 /// The value with this share of the others below it, or zero.
 pub fn quantile(values: impl IntoIterator<Item = f64>, share: f64) -> f64 {
     let mut values = Vec::from_iter(values);
@@ -45,6 +47,34 @@ pub fn relative_error(values: &[f64]) -> f64 {
     let periodic = (2..=LONGEST_PERIOD.min(values.len() / 3)).map(|period| 2. * deviation(period));
     let count = values.len() as f64;
     periodic.fold(neighbours, f64::min) * count.sqrt() / values.iter().sum::<f64>().max(1.)
+}
+
+/// The same with every step counted, so that a few long ones widen it. A slow stretch still does not.
+pub fn relative_error_with_spikes(values: &[f64]) -> f64 {
+    let squares = values.windows(2).map(|pair| (pair[0] - pair[1]).powi(2) / 2.);
+    squares.sum::<f64>().sqrt() / values.iter().sum::<f64>().max(1.)
+}
+
+/// The standard deviation of a series' level, if that wanders: values differ more from distant ones than from
+/// their neighbours, and parts differ more than single values explain. A trend or a jump counts for little.
+pub fn wander(values: &[f64]) -> f64 {
+    const PARTS: usize = 12;
+    /// A median scatters 1.25 times as much as a mean, and twice that is clear.
+    const CLEAR: f64 = 2.5;
+    let length @ 3.. = values.len() / PARTS else { return 0. };
+    let [near, far] = [1, 2 * length].map(|distance| {
+        let changes = values.iter().zip(&values[distance..]).map(|(early, late)| late - early);
+        let trend = median(changes.clone());
+        spread(changes.map(|change| change - trend)) / SQRT_2
+    });
+    let levels = Vec::from_iter(values.chunks_exact(length).map(|it| median(it.iter().copied())));
+    let count = levels.len() as f64;
+    let mean = levels.iter().sum::<f64>() / count;
+    let of_parts = (levels.iter().map(|it| (it - mean).powi(2)).sum::<f64>() / (count - 1.)).sqrt();
+    match of_parts * (length as f64).sqrt() > CLEAR * near {
+        true => of_parts.min((far * far - near * near).max(0.).sqrt()),
+        false => 0.,
+    }
 }
 
 #[test]

@@ -30,13 +30,13 @@ pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Unrea
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::summary::{Kind, RankTime, Role, StepTime, Steps};
+    use crate::summary::{Kind, OutsideSteps, RankTime, Role, StepTime, Steps};
     use crate::{HostTally, JobHosts, TraceSummary};
 
     #[test]
     fn summaries_of_version_1_open_for_ever() {
         let head = b"\x01\x01\x14\x01\x18\x01\x07\x01h\x01\x00\x02";
-        let series = b"\x01\x01r\x04\x01\x00\x01\x04\x06\x08\x0a\x0c\x01\x07\x01\x08\x12\x0a\x16";
+        let series = b"\x01\x01r\x04\x01\x00\x01\x04\x06\x08\x0a\x0c\x01\x07\x0c\x1a\x1c\x01\x08\x12\x0a\x16";
         let summary: TraceSummary = decode(&[&head[..], series].concat()).unwrap();
         assert_eq!(
             (&summary.steps_ns[..], summary.steps, summary.total_ns),
@@ -56,6 +56,7 @@ mod tests {
             delay_error_ns: 5,
             stretch_ns: 6,
             delay_step: Some(7),
+            outside: OutsideSteps { pieces: 12, steady_ns: 13, delay_ns: 14 },
         };
         assert_eq!(series.ranks, [time]);
         assert_eq!(series.steps, [StepTime { step: 8, ns: 9, pieces: 10, longest_ns: 11 }]);

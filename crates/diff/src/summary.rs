@@ -54,6 +54,16 @@ pub(crate) enum Kind {
     Tracer,
 }
 
+impl Kind {
+    pub fn is_computing(self) -> bool {
+        matches!(self, Self::Compute | Self::Polling | Self::OffCpu)
+    }
+
+    pub fn is_call(self) -> bool {
+        matches!(self, Self::Calls | Self::Transfers)
+    }
+}
+
 /// One kind of time in one region, without the regions inside it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Series {
@@ -79,6 +89,15 @@ pub(crate) struct RankTime {
     pub stretch_ns: i64,
     /// The step in which its largest delay began.
     pub delay_step: Option<u32>,
+    pub outside: OutsideSteps,
+}
+
+/// A rank's start-up and shut-down. They count only where whole runs are compared.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct OutsideSteps {
+    pub pieces: u64,
+    pub steady_ns: i64,
+    pub delay_ns: i64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,6 +126,33 @@ impl TraceSummary {
 
     pub(crate) fn mean_step_ns(&self) -> f64 {
         self.steps_ns.iter().sum::<i64>() as f64 / self.step_count()
+    }
+
+    /// Makes it the summary of one step, which is the whole run.
+    pub(crate) fn join_steps(&mut self) {
+        (self.steps, self.steps_ns) = (Steps::None, vec![self.total_ns]);
+        for rank in self.ranks.iter_mut().filter(|rank| rank.role == Role::Stepping) {
+            rank.role = Role::WithoutSteps;
+        }
+        for series in &mut self.series {
+            series.steps.clear();
+            for time in &mut series.ranks {
+                let OutsideSteps { pieces, steady_ns, delay_ns } =
+                    std::mem::take(&mut time.outside);
+                time.pieces += pieces;
+                time.steady_ns += steady_ns;
+                time.delay_ns += delay_ns;
+                time.delay_error_ns =
+                    libm::hypot(time.delay_error_ns as f64, delay_ns as f64) as i64;
+                time.delay_step = None;
+            }
+        }
+    }
+
+    /// Leaves out what ranks do only in their start-up and shut-down.
+    pub(crate) fn keep_to_steps(&mut self) {
+        self.series.iter_mut().for_each(|series| series.ranks.retain(|time| time.pieces > 0));
+        self.series.retain(|series| !series.ranks.is_empty());
     }
 
     pub(crate) fn sort(&mut self) {

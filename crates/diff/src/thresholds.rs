@@ -4,6 +4,8 @@
 /// two million is further off by chance.
 pub const ERRORS: f64 = 3.5;
 pub const RANK_ERRORS: f64 = 5.;
+/// A pace that wanders does not average out, so two runs may differ by so many times as much as their parts.
+pub const WANDERINGS: f64 = 2.5;
 /// Smaller shares of a region's time, or of its pieces, are no change.
 pub const LEAST_SHARE: f64 = 0.003;
 pub const LEAST_COUNT_SHARE: f64 = 0.01;

@@ -13,6 +13,8 @@ use crate::{NEW, Plan, SIDES, Source};
 const NAMED_HOSTS: usize = 3;
 /// A larger factor is hard to read as a percentage.
 const FAR_LONGER: f64 = 11.;
+/// Other causes are mentioned from one part in so many of a finding's own change.
+const OTHER_PARTS: i64 = 10;
 /// What is unexplained is worth a sentence from one part in so many of the change.
 const UNEXPLAINED_PARTS: i64 = 5;
 /// So is a change of start-up and shut-down, from one in so many of the run.
@@ -64,6 +66,26 @@ fn has_namesake(run: &TraceSummary, name: &str, path: &str) -> bool {
     run.series.iter().any(|it| it.region != path && it.region.rsplit('/').next() == Some(name))
 }
 
+/// Such as "20% longer", and the times that show it. Where other causes changed those times too, both are
+/// of this cause's part.
+fn measured(finding: &DiffFinding) -> (String, String) {
+    let (old, new, part) = (finding.old_spent_ns, finding.new_spent_ns, finding.spent_change_ns);
+    let apart = |more| format!("{} {more} a step, apart from other changes there", size(part));
+    let (spent, times) = match finding.step_ns.0 > 0 {
+        _ if (new - old - part).0.abs() * OTHER_PARTS < part.0.abs() => {
+            ([old, new], format!("{} a step against {}", time(new), time(old)))
+        }
+        true => ([new - part, new], apart("more")),
+        false => ([old, old + part], apart("less")),
+    };
+    let longer = match spent.map(|ns| ns.0.max(0) as f64) {
+        [old, new] if new > FAR_LONGER * old => "far longer".to_owned(),
+        [0., _] => "as long".to_owned(),
+        spent => compared(spent, ["less", "longer"]),
+    };
+    (longer, times)
+}
+
 pub fn finding(plan: &Plan, change: &Change, finding: &DiffFinding) -> String {
     let slower = usize::from(finding.step_ns.0 > 0);
     let (run, is_slower) = (&plan.runs[slower], slower == NEW);
@@ -75,15 +97,8 @@ pub fn finding(plan: &Plan, change: &Change, finding: &DiffFinding) -> String {
         (None, None) => format!(" in {regions} regions"),
         (None, Some(_)) => String::new(),
     };
-    let spent = [finding.old_spent_ns, finding.new_spent_ns];
-    let times = format!("{} a step against {}", time(spent[1]), time(spent[0]));
-    let longer = match spent.map(|ns| ns.0 as f64) {
-        [old, new] if new > FAR_LONGER * old => "far longer".to_owned(),
-        [0., _] => "as long".to_owned(),
-        spent => compared(spent, ["less", "longer"]),
-    };
     let more = if is_slower { "more" } else { "less" };
-    let pace = change.paces[0] / change.paces[1].max(1.);
+    let (longer, times) = measured(finding);
     let step =
         |word: &str| finding.first_step.map_or(String::new(), |it| format!("{word} step {it}"));
     match (finding.cause, finding.kind) {
@@ -100,41 +115,33 @@ pub fn finding(plan: &Plan, change: &Change, finding: &DiffFinding) -> String {
         (DiffCause::Nodes, FindingKind::Recurring) => {
             format!("{who} lost {more} to recurring stalls{place}: {times}")
         }
-        (DiffCause::Compute | DiffCause::Nodes, _)
-            if finding.first_step.is_some() || change.is_mostly_delays() =>
-        {
+        (DiffCause::Compute | DiffCause::Nodes, _) => {
             let whose =
                 if is_slower || finding.first_step.is_none() { "" } else { " of the old run" };
             format!("{who} computed {longer}{place}{}{whose}: {times}", step(", mainly from"))
         }
-        (DiffCause::Compute | DiffCause::Nodes, _)
-            if (pace * spent[0].0 as f64 / spent[1].0 as f64 - 1.).abs() > LEAST_RANK_SHARE =>
-        {
-            let longer = compared([1., pace], ["less", "longer"]);
-            format!("{who} computed {longer}{place}, apart from other changes there: {times}")
-        }
-        (DiffCause::Compute | DiffCause::Nodes, _) => {
-            format!("{who} computed {longer}{place}: {times}")
-        }
         (DiffCause::Iterations, _) => {
-            let largest = change.sizes_ns.iter().max_by(|a, b| a.1.total_cmp(b.1));
-            let series = largest.expect("a change has a series").0;
             let ranks = plan.counterparts(&finding.ranks, slower);
-            match SIDES.map(|side| plan.mean((ranks[side], side), series, |it| it.pieces as f64)) {
-                [0., _] => format!("{who} had new work{place}: {times}"),
-                [_, 0.] => format!("{who} no longer had some work{place}: {times}"),
-                pieces => {
+            let largest_first = change.sizes_ns.iter().sorted_by(|a, b| b.1.total_cmp(a.1));
+            let mut pieces = largest_first.map(|(series, _)| {
+                SIDES.map(|side| plan.mean((ranks[side], side), series, |it| it.pieces as f64))
+            });
+            match pieces.find(|pieces| pieces[slower] > pieces[1 - slower]) {
+                Some([0., _]) => format!("{who} had new work{place}: {times}"),
+                Some([_, 0.]) => format!("{who} no longer had some work{place}: {times}"),
+                Some(pieces) => {
                     let more = compared(pieces, ["fewer", "more"]);
                     format!("{who} made {more} calls or iterations{place}: {times}")
                 }
+                None => format!("{who} had {more} work{place}: {times}"),
             }
         }
         (DiffCause::Imbalance, _) => {
-            let how = if is_slower { "worse" } else { "better" };
-            format!("compute{place} was spread {how} over the ranks: {who} took {times}")
+            format!("compute{place} changed unevenly, and took {longer} on {who}: {times}")
         }
         (DiffCause::Noise | DiffCause::Scatter, _) => {
-            format!("scattered delays{place} on {who} cost {more}")
+            let change = size(finding.spent_change_ns);
+            format!("scattered delays{place} took {change} {more} a step on {who}")
         }
         (DiffCause::Transfers, _) if !finding.ranks.is_empty() => {
             format!("calls and transfers{place} took {longer} on {who}: {times}")
@@ -142,7 +149,7 @@ pub fn finding(plan: &Plan, change: &Change, finding: &DiffFinding) -> String {
         (DiffCause::Transfers, _) => format!("calls and transfers{place} took {longer}: {times}"),
         (DiffCause::Links, _) => {
             let how = if is_slower { "slower" } else { "faster" };
-            format!("transfers to and from {} were {how}{place}: {times} there", nodes(finding))
+            format!("transfers to and from {} were {how}{place}: {times}", nodes(finding))
         }
         (DiffCause::Files, _) => format!("file calls{place} took {longer} on {who}: {times}"),
         (DiffCause::Tracer, _) => format!("the tracer took {longer}{place}: {times}"),
@@ -164,7 +171,7 @@ pub fn scatter(plan: &Plan, finding: &DiffFinding) -> String {
     )
 }
 
-pub fn answer(diff: &Diff) -> String {
+pub fn answer(plan: &Plan, diff: &Diff) -> String {
     let Diff { old, new, mean_step_change_ns: change_ns, .. } = diff;
     let subject = if old.steps.max(new.steps) > 1 { "A step of " } else { "The run of " };
     let (new_time, old_time) = (time(new.mean_step_ns), time(old.mean_step_ns));
@@ -182,6 +189,9 @@ pub fn answer(diff: &Diff) -> String {
     let is_slight = (change_ns.0.abs() as f64) < LISTED_SHARE * old.mean_step_ns.0 as f64;
     match diff.findings.iter().find(|it| (it.step_ns.0 > 0) == (change_ns.0 > 0)) {
         None if is_slight => answer += " No cause makes 1% of a difference.",
+        None if 2. * plan.chance.step_ns / change_ns.0 as f64 > 1. => {
+            answer += " No cause of that stands out from the scatter within the runs."
+        }
         None => answer += " No cause of that was found.",
         Some(first) => {
             answer += &format!(" The largest cause, at {}: {}.", size(first.step_ns), first.text);
@@ -214,11 +224,18 @@ pub fn notes(plan: &Plan, diff: &Diff, sources: &[Source; 2]) -> Vec<String> {
             time(old.outside_steps_ns)
         ));
     }
-    if plan.chance_ns.abs() >= LISTED_SHARE * old.mean_step_ns.0 as f64 {
+    if plan.chance.step_ns.abs() >= LISTED_SHARE * old.mean_step_ns.0 as f64 {
         notes.push(format!(
-            "About {} a step is unexplained because some work comes more or less often, by no more than \
-             chance or the runs' lengths allow.",
-            size(Nanos(plan.chance_ns as i64))
+            "The ranks' work differs by about {} a step that is no finding. It is within the scatter of \
+             the runs themselves, or follows from their lengths.",
+            size(Nanos(plan.chance.step_ns as i64))
+        ));
+    }
+    if plan.chance.wandering >= LEAST_RANK_SHARE {
+        notes.push(format!(
+            "The pace of compute wanders within these runs, as on a busy machine, so a change of under \
+             {:.0}% is no finding. A larger one was measured, and may be the job's or the machine's.",
+            100. * libm::expm1(plan.chance.wandering)
         ));
     }
     for (side, Source { trace, partial, .. }) in sources.iter().enumerate() {

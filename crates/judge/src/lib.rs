@@ -45,7 +45,7 @@ pub use fault::Fault;
 pub use generate::{Scale, Shape, generate};
 pub use machine::Machine;
 pub use mixed::{Mark, Marked, Mixed, Price};
-pub use pairs::{Pair, PairScore};
+pub use pairs::{Pair, PairScore, opposes_its_price};
 pub use product::Product;
 pub use program::Program;
 pub use real::{Interpreter, Mpi};

@@ -231,11 +231,14 @@ pub struct PairScore {
     pub findings: Vec<String>,
     /// If a node's links changed, whether it named that node.
     pub names_links: Option<bool>,
+    /// How many findings have words or figures that oppose their price.
+    pub contradictions: usize,
 }
 
 impl PairScore {
     pub fn holds(&self) -> bool {
-        self.right_share.map_or(self.findings.is_empty(), |share| share >= 0.9)
+        self.contradictions == 0
+            && self.right_share.map_or(self.findings.is_empty(), |share| share >= 0.9)
     }
 }
 
@@ -296,10 +299,16 @@ impl Pair {
         }
         let diff = product.ask(&["diff", &names[0], &names[1]])?;
         names.iter().try_for_each(|name| product.ask(&["delete", name]).map(drop))?;
+        self.score_reply(&diff)
+    }
+
+    /// Takes the JSON of a `diff` of its two runs.
+    pub fn score_reply(&self, diff: &Value) -> Result<PairScore> {
         let step_ns = diff["old"]["mean_step_ns"].as_f64().context("a diff with no step")?;
         let (mut told, mut wrong) = (vec![0.; self.changes.len()], 0.);
         let (mut findings, mut names_links) = (Vec::new(), false);
-        for finding in diff["findings"].as_array().context("a diff with no findings")? {
+        let all = diff["findings"].as_array().context("a diff with no findings")?;
+        for finding in all {
             let part = finding["step_ns"].as_f64().context("a finding with no price")? / step_ns;
             findings.push(format!("{:+.1}% {}", 100. * part, finding["text"]));
             match self.changes.iter().position(|change| change.0.is_told_by(finding)) {
@@ -319,10 +328,34 @@ impl Pair {
             right_share: (!told.is_empty())
                 .then(|| right / claimed.max(truths.map(f64::abs).sum())),
             names_links: kinds.contains(&"links").then_some(names_links),
+            contradictions: all.iter().filter(|finding| opposes_its_price(finding)).count(),
             kinds,
             findings,
         })
     }
+}
+
+/// Whether a finding of `diff` says anywhere that the other run is slower than its price does.
+pub fn opposes_its_price(finding: &Value) -> bool {
+    let text = finding["text"].as_str().unwrap_or_default();
+    let words = Vec::from_iter(text.split(' ').map(|word| word.trim_end_matches([',', ':'])));
+    let time_ns = |pair: &[&str]| {
+        let unit = ["ns", "us", "ms", "s"].iter().position(|unit| *unit == pair[1])?;
+        Some(pair[0].parse::<f64>().ok()? * 1e3f64.powi(unit as i32))
+    };
+    let figures = match Vec::from_iter(words.windows(2).filter_map(time_ns))[..] {
+        [new_ns, old_ns] => Some(new_ns - old_ns),
+        _ => None,
+    };
+    let directions = words.iter().filter_map(|&word| match word {
+        "more" if text.starts_with("in the old run") => Some(-1.),
+        "longer" | "more" | "slower" | "worse" if !text.contains("no longer") => Some(1.),
+        "less" | "fewer" | "faster" | "better" => Some(-1.),
+        _ => None,
+    });
+    let [price_ns, change_ns] =
+        ["step_ns", "spent_change_ns"].map(|key| finding[key].as_f64().unwrap_or(0.));
+    directions.chain(figures).chain([change_ns]).any(|said| said * price_ns <= 0.)
 }
 
 /// That of one member, given the value of every set.

@@ -18,7 +18,7 @@ pub struct Program {
     /// The ranks that step together, and how many steps they take. Servers are in no group.
     pub groups: Vec<Group>,
     /// How much a compute block's length varies from visit to visit, as a share.
-    pub(crate) scatter: f64,
+    pub scatter: f64,
     /// The longest pause between two polls.
     pub(crate) longest_pause_ns: i64,
     /// The world comes first.

@@ -87,9 +87,12 @@ pub struct DiffFinding {
     /// The same for one step.
     pub step_ns: Nanos,
     /// What was measured: the time that the mean of its ranks spent on it in a step. For scatter, it is
-    /// the standard deviation of that time.
+    /// the standard deviation of that time. For links, the ranks are those at both ends.
     pub old_spent_ns: Nanos,
     pub new_spent_ns: Nanos,
+    /// This cause's part of the change between those two, which has the sign of its price. Other causes in
+    /// the same region have the rest.
+    pub spent_change_ns: Nanos,
     /// False if no replay of its own could price it. A note then says what did.
     pub replayed: bool,
     /// The arguments that make `ripplecast run NEW` take back what got slower.

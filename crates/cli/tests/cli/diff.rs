@@ -134,17 +134,10 @@ fn the_judges_pairs_get_their_causes() {
     assert!(shares.iter().sum::<f64>() >= 0.9 * shares.len() as f64, "{shares:?}");
     let mut clean = scores.iter().filter(|score| score.right_share.is_none()).peekable();
     assert!(clean.peek().is_some() && clean.all(|score| score.holds()));
+    assert!(scores[5].holds() && scores.iter().all(|score| score.contradictions == 0));
     // In the first, the fit leaves collectives no time of their own. In the second, two models share a region.
     for seed in [5_000_188, 7_000_053] {
         assert!(Pair::draw(seed).score(&product, seed).unwrap().holds(), "{seed}");
     }
     assert!(scores.iter().any(|score| score.names_links == Some(true)));
-}
-
-/// An expected failure, for the known issue diff-wrong-cause.
-#[test]
-fn a_task_farm_gets_the_wrong_cause() {
-    let product = Product::start(Path::new(env!("CARGO_BIN_EXE_ripplecast"))).unwrap();
-    let score = Pair::draw(5).score(&product, 5).unwrap();
-    assert!(!score.holds(), "fixed: remove it from the known issues");
 }

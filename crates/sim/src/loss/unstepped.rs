@@ -256,6 +256,11 @@ pub(super) fn finish(
                     sums.spent = spent;
                     sums.reference = Amount { ns: by_pieces_ns as i64, pieces: spent.pieces };
                     sums.expected_ns = if is_chance { spent.ns } else { expected_ns as i64 };
+                    if peers.master.is_some() {
+                        // Which tasks a worker gets is chance.
+                        let excess_ns = u128::from(spent.ns.abs_diff(sums.expected_ns));
+                        sums.squares = excess_ns.pow(2) + (chance_ns / DEVIATIONS).powi(2) as u128;
+                    }
                 }
                 found.sums.insert((rank, column), sums);
             }
