@@ -2,6 +2,9 @@
 //!
 //! Segments are fixed here, from the trace and the scenario alone, because noise restarts in each.
 
+mod notes;
+mod segments;
+
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
@@ -9,17 +12,17 @@ use bytes::Bytes;
 use itertools::Itertools;
 use ripplecast_tile::program::{LANES, Mask};
 use ripplecast_tile::{
-    End, Evidence, GraphPlan, Network, Parameter, Part, RegionId, Rival, ShardId, TileError,
-    WindowId,
+    End, GraphPlan, Network, Part, RegionId, Rival, ShardId, TileError, WindowId,
 };
 use ripplecast_trace::{Nanos, RankId};
 
+use self::notes::{fit_notes, noise_note};
+use self::segments::{segment_starts, straddled};
 use crate::balance::Balance;
 use crate::digest::{draw, mix};
 use crate::effects::MAX_KERNEL_FACTOR;
 use crate::loss::Cuts;
 use crate::node_links::NodeLinks;
-use crate::noise::restart::{Restart, Span};
 use crate::noise::{self, Pattern, Sharing};
 use crate::rerun::Probe;
 use crate::scenario::changes::{Change, Changes, Times};
@@ -522,84 +525,5 @@ impl Model {
         noise::each_detour(&rules.patterns[source], key)
             .take(if noisy == 0 { 0 } else { usize::MAX })
             .map(|ns| Nanos(ns.start)..Nanos(ns.end))
-    }
-}
-
-/// What is doubtful about the fitted costs that the scenario rests on.
-fn fit_notes(plan: &GraphPlan, changes: &Changes) -> impl Iterator<Item = String> + use<> {
-    let [fitted, blank] = [plan.network, Network::default()].map(|base| changes.node_network(base));
-    let (before, after) = (plan.network.off_node, fitted.off_node);
-    // Added latency comes out the same from any fit too.
-    let adds_latency = after.per_byte_fs == before.per_byte_fs
-        && after.latency_ns - before.latency_ns == blank.off_node.latency_ns;
-    let matters = |&&Evidence { off_node, parameter, .. }: &&Evidence| match changes.costs {
-        // What the scenario sets outright comes out the same from any fit.
-        Costs::Model => {
-            parameter == Parameter::Rounds
-                || fitted.path(off_node).value_of(parameter)
-                    != blank.path(off_node).value_of(parameter)
-        }
-        Costs::Anchored if !off_node || !changes.changes_off_node_path() => false,
-        Costs::Anchored => match parameter {
-            Parameter::Overhead => false,
-            Parameter::PerByte | Parameter::Crowding => !adds_latency,
-            Parameter::Latency | Parameter::EagerLimit | Parameter::Rounds => true,
-        },
-    };
-    let used: Vec<_> = plan.evidence.iter().filter(matters).copied().collect();
-    let plain: Vec<_> =
-        used.iter().filter(|one| one.doubt.is_none() || !one.off_node).copied().collect();
-    let defaults = Evidence::on_defaults(&plain).map(|text| text + " This answer rests on them.");
-    defaults.into_iter().chain(Evidence::on_doubts(&used)).chain(Evidence::on_poor_fit(&used))
-}
-
-/// Noise and NICs start afresh with a segment, so then only cuts that the trace alone fixes may end one.
-fn segment_starts(plan: &GraphPlan, restarts: &[Restart], costs: Costs) -> Vec<u32> {
-    let has_memory = !restarts.is_empty() || costs == Costs::Model;
-    let (mut starts, mut started, mut cuts) = (vec![0], Nanos::ZERO, 0);
-    for (next, window) in (1..plan.windows.len() as u32).zip(&plan.windows) {
-        let may_end = window.cut && (window.fixed || !has_memory);
-        cuts += u32::from(may_end);
-        let span = Span { ns: (window.end - started).0, cuts };
-        if may_end && restarts.iter().all(|restart| restart.may_follow(span)) {
-            starts.push(next);
-            (started, cuts) = (window.end, 0);
-        }
-    }
-    starts
-}
-
-fn straddled(plan: &GraphPlan) -> Vec<bool> {
-    let mut last_shard = vec![0; plan.nodes.len()];
-    let nodes = |shard: usize| plan.shards[shard].ranks.iter().map(|r| plan.rank_node[r.index()]);
-    for shard in 0..plan.shards.len() {
-        nodes(shard).for_each(|node| last_shard[node as usize] = shard);
-    }
-    let mut reach = 0;
-    let beyond = |shard| {
-        reach = nodes(shard).map(|node| last_shard[node as usize]).fold(reach, usize::max);
-        reach > shard
-    };
-    (0..plan.shards.len()).map(beyond).collect()
-}
-
-fn noise_note(pattern: &Pattern) -> String {
-    let ms = |ns: i64| ns as f64 / 1e6;
-    match pattern {
-        Pattern::Random { detour_ns, .. } => format!(
-            "Jitter comes as detours of {} ms at random times. The same share in longer or shorter \
-             detours gives another answer: set it with detour=.",
-            ms(*detour_ns)
-        ),
-        Pattern::Cycle(cycle) => match cycle.lengths_ns[..] {
-            [ns] => {
-                format!("Jitter is a detour of {} ms every {} ms.", ms(ns), ms(cycle.period_ns))
-            }
-            ref all => format!(
-                "Jitter is {} measured detours that repeat every {} ms.",
-                all.len(),
-                ms(cycle.period_ns)
-            ),
-        },
     }
 }

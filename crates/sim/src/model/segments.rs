@@ -1,0 +1,38 @@
+//! Where a run may be divided: in time into segments, and between shards into partitions.
+
+use ripplecast_tile::GraphPlan;
+use ripplecast_trace::Nanos;
+
+use crate::noise::restart::{Restart, Span};
+use crate::scenario::Costs;
+
+/// Noise and NICs start afresh with a segment, so then only cuts that the trace alone fixes may end one.
+pub(super) fn segment_starts(plan: &GraphPlan, restarts: &[Restart], costs: Costs) -> Vec<u32> {
+    let has_memory = !restarts.is_empty() || costs == Costs::Model;
+    let (mut starts, mut started, mut cuts) = (vec![0], Nanos::ZERO, 0);
+    for (next, window) in (1..plan.windows.len() as u32).zip(&plan.windows) {
+        let may_end = window.cut && (window.fixed || !has_memory);
+        cuts += u32::from(may_end);
+        let span = Span { ns: (window.end - started).0, cuts };
+        if may_end && restarts.iter().all(|restart| restart.may_follow(span)) {
+            starts.push(next);
+            (started, cuts) = (window.end, 0);
+        }
+    }
+    starts
+}
+
+/// For each shard, whether a node has ranks on both sides of its end.
+pub(super) fn straddled(plan: &GraphPlan) -> Vec<bool> {
+    let mut last_shard = vec![0; plan.nodes.len()];
+    let nodes = |shard: usize| plan.shards[shard].ranks.iter().map(|r| plan.rank_node[r.index()]);
+    for shard in 0..plan.shards.len() {
+        nodes(shard).for_each(|node| last_shard[node as usize] = shard);
+    }
+    let mut reach = 0;
+    let beyond = |shard| {
+        reach = nodes(shard).map(|node| last_shard[node as usize]).fold(reach, usize::max);
+        reach > shard
+    };
+    (0..plan.shards.len()).map(beyond).collect()
+}
