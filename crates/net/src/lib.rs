@@ -6,8 +6,10 @@
 //! none, even when another has taken over its address.
 
 mod buffer;
+pub mod claim;
 mod coalesce;
 mod connection;
+mod fair_queue;
 mod hedge;
 pub mod memory;
 mod net;
@@ -25,6 +27,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use buffer::Buffer;
 pub use coalesce::Coalescer;
+pub use fair_queue::{FairQueue, Permit};
 pub use hedge::hedge;
 pub use net::{Gate, Net, NetOptions, Outlet, Traffic};
 pub use wire::{MAX_FRAME_BYTES, Payload};

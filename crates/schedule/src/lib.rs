@@ -5,6 +5,7 @@
 
 mod backoff;
 mod budget;
+mod fair;
 mod health;
 mod queue;
 mod relay;
@@ -13,6 +14,7 @@ mod workers;
 
 pub use backoff::Backoff;
 pub use budget::Budget;
+pub use fair::{Capacity, Claim, Cost, Line, Place, Shares};
 pub use health::{Health, Limits, Link, PING_TICK, Ping};
 pub use queue::{Sizes, Window};
 pub use relay::{Relay, RelayAction, Slab, Sweep};

@@ -92,9 +92,15 @@ pub fn run(
 
 impl Site<'_> {
     /// Imports a trace, and asks about it and the first. Gives the answers, and the time taken.
+    ///
+    /// The load's user works too, behind its own backlog. The checker judges its refusals and answers.
     fn work(&mut self, name: &'static str) -> anyhow::Result<(Value, Duration)> {
         let (client, probe) = (self.cluster.client.clone(), self.probe.clone());
         let mut user = User::new(&client, self.history.clone(), self.rng.fork(), Arc::default());
+        // Its dice are its own, so that it changes no seed's faults.
+        let dice = Rng::with_seed(!self.rng.get_seed());
+        let mut behind_own_load = User::new(&client, self.history.clone(), dice, Arc::default());
+        let own_work = std::thread::spawn(move || behind_own_load.work_once());
         let work = std::thread::spawn(move || {
             let begun = Instant::now();
             user.send(name, &Spec::new(Pattern::Ocean, 64, 4, 1), true);
@@ -105,7 +111,9 @@ impl Site<'_> {
             }
             Ok((answers, begun.elapsed()))
         });
-        ensure!(self.history.expect("new work ends", LIMIT, || work.is_finished()), "work stopped");
+        let has_ended = || work.is_finished() && own_work.is_finished();
+        ensure!(self.history.expect("new work ends", LIMIT, has_ended), "work stopped");
+        own_work.join().expect("a client has a bug");
         work.join().expect("a client has a bug")
     }
 

@@ -13,6 +13,8 @@ use axum::http::{HeaderMap, HeaderValue, Uri};
 use futures::future::{FutureExt, OptionFuture};
 use ripplecast_api::{ApiError, Timestamp, hash_token};
 pub use ripplecast_control::{Caller, Role};
+use ripplecast_net::claim;
+use ripplecast_schedule::Claim;
 
 use crate::Server;
 use crate::http::{Failure, addressee, arrival};
@@ -92,7 +94,12 @@ fn bearer<'a>(server: &Server, parts: &'a Parts) -> Result<Option<&'a str>, ApiE
     Ok(bearer.map(|(_, token)| token))
 }
 
+/// From here on, the call's work counts as its user's.
 async fn authenticate(server: &Server, parts: &Parts) -> Result<Caller, ApiError> {
+    identify(server, parts).await.inspect(|caller| claim::set(Claim::of(&caller.user)))
+}
+
+async fn identify(server: &Server, parts: &Parts) -> Result<Caller, ApiError> {
     let (token, readiness) = (bearer(server, parts), server.control.check_ready());
     if !is_look(&parts.uri) {
         readiness.clone()?;

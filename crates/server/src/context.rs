@@ -4,18 +4,19 @@
 //! pool, and the control plane has a thread to itself.
 
 use std::any::{Any, TypeId};
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::panic::resume_unwind;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use ripplecast_api::{Founded, FoundingRequest};
 use ripplecast_control::{Control, Ended};
-use ripplecast_net::{Frame, Lane, Net, Request};
+use ripplecast_net::{Frame, Lane, Net, Request, claim};
 use ripplecast_store::Store;
 use ripplecast_trace::ServerId;
 use rustc_hash::FxHashMap;
 
 use crate::access::Access;
+use crate::pools::Pools;
 use crate::start::Held;
 use crate::{Config, Folder};
 
@@ -30,8 +31,7 @@ pub struct Server {
     pub net: Net,
     pub control: Control,
     pub store: Store,
-    /// Has `config.threads` threads, at a lower priority than the rest.
-    pub compute: rayon::ThreadPool,
+    pub(crate) compute: Pools,
     pub(crate) access: Access,
     /// The last call that founded a cluster here, with its reply. It is locked during a founding.
     pub(crate) last_founding: tokio::sync::Mutex<Option<(FoundingRequest, Founded)>>,
@@ -87,23 +87,14 @@ impl Server {
         state.clone().downcast().expect("states are filed under their own type")
     }
 
-    /// Runs a task until it ends or the server stops.
+    /// Runs a task with the current claim, until it ends or the server stops.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.net.spawn(Lane::Fast, task);
+        self.net.spawn(Lane::Fast, claim::inherit(task));
     }
 
     /// Runs `work` on the compute pool, unless the caller has left by its turn.
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let (sender, result) = tokio::sync::oneshot::channel();
-        self.compute.spawn_fifo(move || {
-            if !sender.is_closed() {
-                sender.send(catch_unwind(AssertUnwindSafe(work))).ok();
-            }
-        });
-        result
-            .await
-            .expect("the pool runs all its work")
-            .unwrap_or_else(|panic| resume_unwind(panic))
+        self.compute.run(work).await.unwrap_or_else(|panic| resume_unwind(panic))
     }
 
     /// Answers peers' requests of type `R`, as [`Net::handle`] does.

@@ -18,6 +18,7 @@ mod folder;
 mod hot;
 pub mod http;
 mod memory;
+mod pools;
 pub mod query;
 pub mod run;
 mod scheduler;

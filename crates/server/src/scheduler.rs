@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, Progress};
 use ripplecast_control::{Attempt, Catalogue, Fence, Finished, JobId, JobKind};
-use ripplecast_net::Request;
+use ripplecast_net::{Request, claim};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
@@ -63,7 +63,8 @@ async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finished, ApiErro
     jobs.stuck.send_if_modified(|stuck| stuck.take_if(|(job, _)| *job == fence.job).is_some());
     let _listed = Listed(jobs.clone(), fence);
     let embedded = server.config.embedded;
-    runner(server, attempt).await.inspect_err(|error| {
+    let claim = server.control.catalogue().claim(&attempt.job);
+    claim::scope(claim, runner(server, attempt)).await.inspect_err(|error| {
         if embedded && error.waits_for_room() && !error.is_transient() {
             jobs.stuck.send_replace(Some((fence.job, error.clone())));
         }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use ripplecast_api::ApiError;
 use ripplecast_control::{Catalogue, Control, Profile, Settings};
 use ripplecast_net::tcp::Tcp;
-use ripplecast_net::{Dialer, Net, NetOptions, Stream};
+use ripplecast_net::{Dialer, Net, NetOptions, Stream, claim};
 use ripplecast_sockets::is_own_user;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
@@ -20,6 +20,7 @@ use tokio::sync::oneshot;
 use crate::access::{Access, random};
 use crate::auth::OwnUser;
 use crate::config::{host_name, kernel};
+use crate::pools::Pools;
 use crate::{Config, Folder, Server};
 
 /// Room for a host name and any path.
@@ -100,7 +101,7 @@ impl Server {
         let own_router = router.clone().layer(axum::Extension(OwnUser));
         move |client, is_own_user| {
             let router = if is_own_user { own_router.clone() } else { router.clone() };
-            net.spawn(ripplecast_net::Lane::Bulk, serve_client(client, router));
+            net.spawn(ripplecast_net::Lane::Bulk, claim::inherit(serve_client(client, router)));
         }
     }
 
@@ -122,7 +123,8 @@ impl Server {
             delay: config.delay,
             control_runtime: Some(control_thread.handle.clone()),
         };
-        let (id, compute) = (identity.id, worker_pool("compute", &config)?);
+        let compute = Pools::new("compute", config.threads, config.threads);
+        let (id, compute) = (identity.id, compute.map_err(cannot("start the compute threads"))?);
         let net = Net::new(id, dialer, options);
         let store =
             crate::collect::open_store(&config, &folder, net.clone()).map_err(unreadable)?;
@@ -261,19 +263,6 @@ pub(crate) fn lower_priority(by: i32) {
     {
         setpriority_process(None, first + by).ok();
     }
-}
-
-pub(crate) fn worker_pool(
-    name: &'static str,
-    config: &Config,
-) -> Result<rayon::ThreadPool, ApiError> {
-    rayon::ThreadPoolBuilder::new()
-        .num_threads(config.threads.max(1))
-        .thread_name(move |index| format!("{name}-{index}"))
-        .start_handler(|_| lower_priority(4))
-        .panic_handler(|_| tracing::error!("work on the compute pool hit a bug"))
-        .build()
-        .map_err(cannot("start the compute threads"))
 }
 
 async fn serve_client(client: Stream, router: axum::Router) {

@@ -74,7 +74,7 @@ pub(crate) struct Shared {
     is_importing: OnceLock<Box<dyn Fn(Owner) -> bool + Send + Sync>>,
     roots: OnceLock<Box<dyn Fn() -> Vec<BlobRef> + Send + Sync>>,
     /// Bytes of uploads from clients.
-    pub uploads: Arc<Semaphore>,
+    pub uploads: ripplecast_net::FairQueue,
     /// Bytes of copies from other servers.
     pub arrivals: Arc<Semaphore>,
     pub gates: Mutex<BTreeMap<ServerId, Arc<Gate>>>,
@@ -118,7 +118,6 @@ impl Store {
         net: Net,
         settings: Settings,
     ) -> io::Result<Self> {
-        let budget = || Arc::new(Semaphore::new(settings.admitted_bytes as usize));
         let store = Self(Arc::new(Shared {
             packs: Packs::open(disk.clone(), roll_disk)?,
             cache: Cache::open(cache_disk)?,
@@ -129,8 +128,8 @@ impl Store {
             thin_at_start: OnceLock::new(),
             is_importing: OnceLock::new(),
             roots: OnceLock::new(),
-            uploads: budget(),
-            arrivals: budget(),
+            uploads: crate::write::fair_budget(settings.admitted_bytes),
+            arrivals: Arc::new(Semaphore::new(settings.admitted_bytes as usize)),
             gates: Mutex::default(),
             promised_bytes: 0.into(),
             repair_wanted: Notify::new(),

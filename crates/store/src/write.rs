@@ -10,10 +10,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use ripplecast_net::{Lane, Request};
+use ripplecast_net::{FairQueue, Lane, Permit, Request, claim};
+use ripplecast_schedule::Capacity;
 use ripplecast_trace::{Chunk, MAX_CHUNK_BYTES, RankDeclaration, RankId, ServerId};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -80,7 +80,7 @@ impl<const SMALL: bool> Request for Write<SMALL> {
 
 /// Memory set aside for one upload, until all its copies have been sent.
 #[derive(Clone, Debug)]
-pub struct Admission(#[expect(dead_code, reason = "held for its drop")] Arc<OwnedSemaphorePermit>);
+pub struct Admission(#[expect(dead_code, reason = "held for its drop")] Arc<Permit>);
 
 /// Part of a trace, as a client sends it.
 #[derive(Clone, Debug, Default)]
@@ -91,7 +91,7 @@ pub struct Upload {
 
 /// What is on its way to one server.
 pub(crate) struct Gate {
-    bytes: Semaphore,
+    bytes: FairQueue,
     /// When a write to it last ended.
     heard: Mutex<Instant>,
 }
@@ -111,6 +111,12 @@ pub(crate) struct Copies {
 struct Tally {
     stored: usize,
     awaited: usize,
+}
+
+/// It is memory, so it stretches only by a little.
+pub(crate) fn fair_budget(bytes: u32) -> FairQueue {
+    let usual = u64::from(bytes);
+    FairQueue::with(Capacity { usual, stretched: usual + usual / 16 })
 }
 
 pub(crate) fn declaration_record(declaration: &RankDeclaration) -> Record {
@@ -141,15 +147,12 @@ impl Upload {
 impl Store {
     /// Sets aside memory for an upload before its body is read, or soon refuses.
     pub async fn admit(&self, bytes: u64) -> Result<Admission, StoreError> {
-        let (budget, limit_bytes) = (&self.0.uploads, u64::from(self.0.settings.admitted_bytes));
-        let turn = budget.clone().acquire_many_owned(bytes.min(limit_bytes) as u32);
-        let permit = tokio::time::timeout(ADMISSION_TIMEOUT, turn).await.ok().and_then(Result::ok);
-        permit.map(Arc::new).map(Admission).ok_or_else(|| self.busy(budget, bytes))
+        let permit = tokio::time::timeout(ADMISSION_TIMEOUT, self.0.uploads.acquire(bytes)).await;
+        permit.map(Arc::new).map(Admission).map_err(|_| self.busy(self.0.uploads.held(), bytes))
     }
 
-    fn busy(&self, budget: &Semaphore, request_bytes: u64) -> StoreError {
+    fn busy(&self, used_bytes: u64, request_bytes: u64) -> StoreError {
         let limit_bytes = u64::from(self.0.settings.admitted_bytes);
-        let used_bytes = limit_bytes - budget.available_permits() as u64;
         StoreError::Busy { used_bytes, limit_bytes, request_bytes }
     }
 
@@ -255,14 +258,14 @@ impl Store {
             let (store, admission, decided) = (self.clone(), admission.clone(), decided.clone());
             let write = Write { owner, records, fence };
             // A task of its own, since the third copy outlives this call.
-            replies.push(tokio::spawn(async move {
+            replies.push(tokio::spawn(claim::inherit(async move {
                 let reply = store.send(holder, write, charge_bytes, decided).await;
                 drop(admission);
                 if reply.is_err() {
                     store.0.repair_wanted.notify_one();
                 }
                 (holder, positions, reply)
-            }));
+            })));
         }
 
         let (mut unsaved, mut failure) = (records.len(), None::<StoreError>);
@@ -311,9 +314,9 @@ impl Store {
                 .call(holder, &Write::<true> { owner, records, fence }, BULK_TIMEOUT)
                 .await?;
         }
-        let limit_bytes = self.0.settings.admitted_bytes as usize / 3;
+        let limit_bytes = self.0.settings.admitted_bytes / 3;
         let new_gate =
-            || Arc::new(Gate { bytes: Semaphore::new(limit_bytes), heard: Instant::now().into() });
+            || Arc::new(Gate { bytes: fair_budget(limit_bytes), heard: Instant::now().into() });
         let gate = self.0.gates.lock().entry(holder).or_insert_with(new_gate).clone();
         let too_late = async {
             tokio::time::timeout(BULK_TIMEOUT, decided.cancelled()).await.ok();
@@ -321,7 +324,7 @@ impl Store {
         };
         let _turn = tokio::select! {
             biased;
-            turn = gate.bytes.acquire_many(charge_bytes.min(limit_bytes) as u32) => turn,
+            turn = gate.bytes.acquire(charge_bytes as u64) => turn,
             () = too_late => {
                 return Err(StoreError::Unavailable(format!("server {holder} is not keeping up")));
             }
@@ -362,7 +365,12 @@ impl Store {
                 // The records are already in memory, so waiting for room would bound nothing.
                 let (budget, limit_bytes) = (&store.0.arrivals, store.0.settings.admitted_bytes);
                 let memory = budget.try_acquire_many(limit_bytes.min(bytes as u32));
-                let _memory = memory.map_err(|_| store.busy(budget, bytes as u64))?;
+                let _memory = memory.map_err(|_| {
+                    store.busy(
+                        u64::from(limit_bytes) - budget.available_permits() as u64,
+                        bytes as u64,
+                    )
+                })?;
                 write.carry_out(&store, from).await
             }
         });

@@ -1,7 +1,8 @@
 //! Admission: which queued jobs start, in what order, and who leads them.
 //!
-//! Users take turns. Small and large jobs have separate slots, so a small one never waits for a
-//! large one to end unless memory or disk is short. Jobs that run together never reserve more than
+//! Users and sizes of job get equal [`Shares`] of the slots. Small and large jobs have separate ones,
+//! and no job waits for a much longer one to end unless memory or disk is short.
+//! Jobs that run together never reserve more than
 //! the live servers have. A job whose data is away is *parked*: it holds nothing, and is passed over.
 
 use std::collections::BTreeMap;
@@ -9,6 +10,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use ripplecast_common::{ApiError, RunState};
+use ripplecast_schedule::{Capacity, Claim, Cost, Shares};
 use ripplecast_trace::ServerId;
 
 use super::apply::check_room;
@@ -29,6 +31,8 @@ const SENIORS: usize = 256;
 /// A job is small up to about a second of one core, or a twentieth of a second of all of them.
 const SMALL_EVENTS: u64 = 32_000_000;
 const SMALL_EVENTS_PER_CORE: u64 = 1_600_000;
+/// All watched jobs together count as one user, under a name that no token can have.
+const WATCHING: &str = "";
 
 /// Why a job has not started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,6 +75,25 @@ pub struct Waiting {
     /// From 1, among the jobs that compete for the same slots.
     pub position: u32,
     pub reason: Reason,
+}
+
+/// The jobs that have been found unable to start, of those that compete for the same slots.
+#[derive(Default)]
+struct Blocked<'a> {
+    /// With its position.
+    last: Option<(JobId, u32)>,
+    /// The first of each size.
+    firsts: BTreeMap<u8, (&'a Job, Reason)>,
+}
+
+/// Numbers the jobs that have the same key, from 1.
+fn rounds<'a: 'b, 'b, K: Ord>(
+    jobs: impl Iterator<Item = &'b &'a Arc<Job>>,
+    key: impl Fn(&'a Job) -> K,
+) -> BTreeMap<JobId, u32> {
+    let mut counts = BTreeMap::new();
+    jobs.map(|job| (job.id, *counts.entry(key(job)).and_modify(|it| *it += 1).or_insert(1)))
+        .collect()
 }
 
 /// The memory and the free disk of some servers, and the work up to which a job is small on them.
@@ -124,6 +147,21 @@ impl Catalogue {
         job.needs.events <= capacity(self.workers()).events
     }
 
+    /// Whose work a job is, and how large.
+    pub fn claim(&self, job: &Job) -> Claim {
+        let user = self.sharer(job);
+        let claim = if user == WATCHING { Claim::BACKGROUND } else { Claim::of(user) };
+        let cost = if matches!(job.id, JobId::Build(_)) { Cost::Build } else { Cost::Run };
+        claim.sized(cost, job.needs.events)
+    }
+
+    /// The user whose turns a job takes.
+    fn sharer<'a>(&self, job: &'a Job) -> &'a str {
+        let temporary = self.traces.get(&job.trace).filter(|trace| trace.is_temporary());
+        let is_watching = temporary.is_some_and(|trace| self.pending_job(trace) == Some(job.id));
+        if is_watching { WATCHING } else { &job.owner }
+    }
+
     /// The jobs that have not started, in the order in which they are considered.
     pub fn queue(&self) -> Vec<Waiting> {
         self.admit().1
@@ -154,24 +192,22 @@ impl Catalogue {
         };
         // Suspects go in the order of their tickets, so that one that is held back can make way.
         let next_suspect = queued.iter().find(|job| {
-            let reason = || obstacle(job, &running, limit, self.small_slots(limit));
+            let reason = || self.obstacle(job, &running, limit, true);
             job.crashes.is_suspect()
                 && awaited(job).is_none()
                 && !reason().is_some_and(|reason| stands_aside(job, reason))
         });
         let next_suspect = next_suspect.map(|job| job.id).filter(|_| self.rules >= Rules::V4);
-        let mut counts: BTreeMap<(&str, bool), u32> = BTreeMap::new();
-        let mut rounds = BTreeMap::new();
-        for job in running.iter().chain(&queued) {
-            let count = counts.entry((&job.owner, is_small(job))).or_default();
-            *count += 1;
-            rounds.insert(job.id, *count);
+        if self.rules >= Rules::V5 {
+            let rounds = rounds(running.iter().chain(&queued), |job| self.claim(job));
+            queued.sort_by_cached_key(|job| rounds[&job.id]);
         }
-        queued.sort_by_key(|job| (rounds[&job.id], self.turns.get(&job.owner)));
+        let rounds = rounds(running.iter().chain(&queued), |job| (self.sharer(job), is_small(job)));
+        queued.sort_by_cached_key(|job| (rounds[&job.id], self.turns.get(self.sharer(job))));
 
         let mut held: Vec<&Arc<Job>> = running;
         let (mut starting, mut waiting) = (Vec::new(), Vec::new());
-        let mut last_blocked: [Option<(JobId, u32)>; 2] = [None; 2];
+        let mut blocked: [Blocked; 2] = Default::default();
         for job in queued {
             let rival = held.iter().find(|it| it.crashes.is_suspect()).map(|it| it.id);
             let rival =
@@ -184,17 +220,21 @@ impl Catalogue {
                 });
                 continue;
             }
-            let small = is_small(job);
-            let last = &mut last_blocked[usize::from(small)];
-            let reason = match *last {
-                Some((ahead, _)) => Some(Reason::Behind(ahead)),
-                None if self.workers().next().is_none() => Some(Reason::NoServer),
-                None => obstacle(job, &held, limit, self.small_slots(limit)),
+            let blocked = &mut blocked[usize::from(is_small(job))];
+            let reason = match blocked.last {
+                _ if self.workers().next().is_none() => {
+                    Some(blocked.last.map_or(Reason::NoServer, |(ahead, _)| Reason::Behind(ahead)))
+                }
+                Some((ahead, _)) if !self.may_pass(job, blocked, &held, limit) => {
+                    Some(Reason::Behind(ahead))
+                }
+                last => self.obstacle(job, &held, limit, last.is_none()),
             };
             if let Some(reason) = reason {
-                let position = last.map_or(1, |(_, position)| position + 1);
+                let position = blocked.last.map_or(1, |(_, position)| position + 1);
                 if !stands_aside(job, reason) {
-                    *last = Some((job.id, position));
+                    blocked.last = Some((job.id, position));
+                    blocked.firsts.entry(self.claim(job).size()).or_insert((job, reason));
                 }
                 waiting.push(Waiting { job: job.clone(), position, reason });
             } else {
@@ -247,7 +287,7 @@ impl Catalogue {
             job.attempt += 1;
             job.leader = Some(leader);
             let attempt = job.attempt;
-            self.turns.insert(job.owner.clone(), self.version);
+            self.turns.insert(self.sharer(&self.jobs[&id]).to_owned(), self.version);
             if let JobId::Run(run) = id {
                 let run = self.run_mut(run);
                 (run.state, run.attempt) = (RunState::Running, attempt);
@@ -306,27 +346,70 @@ impl Catalogue {
         }
         Some(idle[(turn % idle.len() as u64) as usize])
     }
-}
 
-fn obstacle(job: &Job, held: &[&Arc<Job>], limit: Needs, small_slots: usize) -> Option<Reason> {
-    // Nothing would ever free more for it, so a job on its own starts even if servers were lost.
-    if held.is_empty() {
-        return None;
+    /// Only the first of its size passes, and takes no memory or disk that a job ahead waits for.
+    fn may_pass(&self, job: &Job, blocked: &Blocked, held: &[&Arc<Job>], limit: Needs) -> bool {
+        let leaves_room = |&(ahead, reason): &(&Job, Reason)| {
+            let (of, limit): (fn(&Job) -> u64, _) = match reason {
+                Reason::Memory { .. } => (|job| job.needs.memory_bytes, limit.memory_bytes),
+                Reason::Disk { .. } => (|job| job.needs.disk_bytes, limit.disk_bytes),
+                _ => return true,
+            };
+            let (mut shares, ask) = (Shares::default(), |job: &Job| (self.claim(job), of(job)));
+            held.iter().for_each(|other| shares.take(self.claim(other), of(other)));
+            shares.may_pass(ask(job), ask(ahead), limit)
+        };
+        self.rules >= Rules::V5
+            && !blocked.firsts.contains_key(&self.claim(job).size())
+            && blocked.firsts.values().all(leaves_room)
     }
-    let small = job.needs.events <= limit.events;
-    let running = held.iter().filter(|other| (other.needs.events <= limit.events) == small).count();
-    if running >= if small { small_slots } else { LARGE_SLOTS } {
-        return Some(Reason::Slots { small, running });
+
+    fn obstacle(
+        &self,
+        job: &Job,
+        held: &[&Arc<Job>],
+        limit: Needs,
+        is_first: bool,
+    ) -> Option<Reason> {
+        // Nothing would ever free more for it, so a job on its own starts even if servers were lost.
+        if held.is_empty() {
+            return None;
+        }
+        let (small, mut slots) = (job.needs.events <= limit.events, Shares::default());
+        for other in held.iter().filter(|other| (other.needs.events <= limit.events) == small) {
+            slots.take(self.claim(other), 1);
+        }
+        let capacity = match small {
+            true => Capacity::of(self.small_slots(limit) as u64),
+            false => Capacity { usual: LARGE_SLOTS as u64, stretched: LARGE_SLOTS as u64 },
+        };
+        let has_slot = match self.rules >= Rules::V5 {
+            true => slots.admits(self.claim(job), 1, capacity, is_first),
+            false => slots.total() < capacity.usual,
+        };
+        let running = slots.total() as usize;
+        if !has_slot {
+            return Some(Reason::Slots { small, running });
+        }
+        let short = |of: fn(Needs) -> u64| {
+            let reserved =
+                held.iter().fold(0, |sum: u64, other| sum.saturating_add(of(other.needs)));
+            // A second large job leaves an eighth free for small ones, and any second of its size a sixteenth.
+            let is_second = self.rules >= Rules::V5 && slots.held(self.claim(job)).1 > 0;
+            let total = reserved.saturating_add(of(job.needs));
+            let limit = match of(limit) {
+                all if !small && running > 0 => all / 8 * 7,
+                all if is_second && total <= all => all - all / 16,
+                all => all,
+            };
+            (total > limit).then_some((reserved, limit, of(job.needs)))
+        };
+        if let Some((reserved_bytes, limit_bytes, request_bytes)) =
+            short(|needs| needs.memory_bytes)
+        {
+            return Some(Reason::Memory { reserved_bytes, limit_bytes, request_bytes });
+        }
+        let (reserved_bytes, limit_bytes, request_bytes) = short(|needs| needs.disk_bytes)?;
+        Some(Reason::Disk { reserved_bytes, limit_bytes, request_bytes })
     }
-    let short = |of: fn(Needs) -> u64| {
-        let reserved = held.iter().fold(0, |sum: u64, other| sum.saturating_add(of(other.needs)));
-        // A second large job leaves an eighth free for small ones.
-        let limit = if small || running == 0 { of(limit) } else { of(limit) / 8 * 7 };
-        (reserved.saturating_add(of(job.needs)) > limit).then_some((reserved, limit, of(job.needs)))
-    };
-    if let Some((reserved_bytes, limit_bytes, request_bytes)) = short(|needs| needs.memory_bytes) {
-        return Some(Reason::Memory { reserved_bytes, limit_bytes, request_bytes });
-    }
-    let (reserved_bytes, limit_bytes, request_bytes) = short(|needs| needs.disk_bytes)?;
-    Some(Reason::Disk { reserved_bytes, limit_bytes, request_bytes })
 }

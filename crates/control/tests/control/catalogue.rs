@@ -107,6 +107,58 @@ fn users_take_turns_and_a_small_run_does_not_wait() {
     assert_eq!(catalogue.runs[&RunId(6)].state, RunState::Running);
 }
 
+fn import(catalogue: &mut Catalogue, owner: &str, name: String, needs: Needs) {
+    let (by, header, seal) = (user(owner), Default::default(), Default::default());
+    let trace = apply(catalogue, Command::CreateTrace { by, name, header }).unwrap().trace();
+    let by = user(owner);
+    apply(catalogue, Command::SealTrace { by, trace, seal, stored_bytes: 0, needs }).unwrap();
+}
+
+fn starts_at_once(catalogue: &mut Catalogue, name: &str, needs: Needs) -> bool {
+    let run = submit(catalogue, name, fresh(needs)).unwrap();
+    catalogue.runs[&run].state == RunState::Running
+}
+
+#[test]
+fn a_quick_run_starts_beside_the_imports_of_one_user_or_of_many() {
+    for (users, events, memory_bytes) in
+        [(1, 12_000_000, 0), (64, 12_000_000, 0), (64, 12_000_000, 250), (1, 40_000_000_000, 250)]
+    {
+        let (mut catalogue, needs) = (catalogue(), Needs { events, memory_bytes, disk_bytes: 0 });
+        for at in 0..64 {
+            import(&mut catalogue, &format!("user{}", at % users), format!("import{at}"), needs);
+        }
+        let what_if = Needs { memory_bytes: 50, ..needs };
+        assert!(starts_at_once(&mut catalogue, "user0", what_if), "{users} users, {needs:?}");
+    }
+}
+
+#[test]
+fn quick_runs_take_no_memory_that_a_build_waits_for() {
+    let mut catalogue = catalogue();
+    let needs = |events, memory_bytes| Needs { events, memory_bytes, disk_bytes: 0 };
+    import(&mut catalogue, "ana", "first".into(), needs(12_000_000, 400));
+    import(&mut catalogue, "ana", "second".into(), needs(12_000_000, 700));
+    let starts = [(); 2].map(|()| starts_at_once(&mut catalogue, "ana", needs(0, 200)));
+    assert_eq!(starts, [true, false]);
+}
+
+#[test]
+fn the_snapshots_of_all_watched_jobs_take_one_users_turns() {
+    let mut catalogue = catalogue();
+    for at in 0..200 {
+        let (by, name) = (|| user(&format!("user{at}")), format!("job{at}"));
+        let create = Command::CreateTrace { by: by(), name, header: Default::default() };
+        let source = apply(&mut catalogue, create).unwrap().trace();
+        let order = SnapshotOrder { source, name: None, temporary: true, key: None };
+        let snapshot = apply(&mut catalogue, Command::BeginSnapshot { by: by(), order });
+        apply(&mut catalogue, seal(snapshot.unwrap().trace())).unwrap();
+    }
+    let needs = catalogue.queue()[0].job.needs;
+    let starts = [(); 6].map(|()| starts_at_once(&mut catalogue, "user7", needs));
+    assert_eq!(starts, [true, true, true, true, false, false]);
+}
+
 #[test]
 fn a_run_and_a_build_wait_for_disk_space() {
     let mut catalogue = catalogue();
@@ -253,11 +305,10 @@ fn an_import_takes_no_place_from_its_owner_s_runs() {
     let fence = catalogue.jobs[&JobId::Build(other)].fence();
     let ending = Ok(Finished { then: Some(fresh(LARGE)), ..Finished::default() });
     apply(&mut catalogue, Command::End { fence, ending }).unwrap();
-    let trace = apply(&mut catalogue, create("third")).unwrap().trace();
-    let (seal, stored_bytes) = Default::default();
-    let by = Caller::admin();
-    apply(&mut catalogue, Command::SealTrace { by, trace, seal, stored_bytes, needs: LARGE })
-        .unwrap();
+    // The first starts beside the runs, and the second is queued.
+    for name in ["third", "fourth"] {
+        import(&mut catalogue, &owner, name.into(), LARGE);
+    }
 
     assert_eq!(catalogue.queue().len() as u64, MAX_QUEUED_RUNS_PER_USER + 2);
     let refusal = submit(&mut catalogue, &owner, fresh(LARGE)).unwrap_err().refusal.unwrap();

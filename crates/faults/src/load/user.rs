@@ -19,7 +19,7 @@ use serde_json::json;
 
 use super::Team;
 use crate::history::{Call, History, Key, Reply, hash};
-use crate::menu::{Job, Question, Workload};
+use crate::menu::{Job, Question, Size, Workload};
 
 /// Longer than any trial: a call that does not end is found by whoever waits for it.
 const PATIENCE: Duration = Duration::from_secs(24 * 3600);
@@ -241,6 +241,14 @@ impl User {
             Reply::Run { run, .. } => Some(run),
             _ => None,
         }
+    }
+
+    /// Imports a small trace, runs a what-if and asks about it. It waits out a full queue, on the record.
+    pub fn work_once(&mut self) {
+        let Some(trace) = self.import(&Workload::all(Size::Tiny)[1]) else { return };
+        let job = Job::draw(trace.workload.clone(), &mut self.rng);
+        super::runs::run_as_planned(self, &trace, &job);
+        self.delete_trace(&trace.name, trace.id);
     }
 
     pub fn await_run(&mut self, run: RunId) {

@@ -29,7 +29,7 @@ use tokio_util::sync::CancellationToken;
 pub use self::gate::Gate;
 use crate::connection::{BUFFER_BYTES, Connection, Queue};
 use crate::wire::{Kind, Message, Packet, method_of};
-use crate::{Dialer, Frame, Lane, MAX_FRAME_BYTES, NetError, Request, Stream};
+use crate::{Dialer, Frame, Lane, MAX_FRAME_BYTES, NetError, Request, Stream, claim};
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 /// Calls by address only introduce servers to each other, so their connections are not kept.
@@ -63,6 +63,10 @@ pub struct Traffic {
 enum Target {
     Server(ServerId),
     Address(String),
+}
+
+fn claimed(request: &impl Request) -> Result<Message, NetError> {
+    Message::encode(&(claim::current(), request))
 }
 
 /// Logs a slow call, however it ends.
@@ -200,13 +204,14 @@ impl Net {
         }
     }
 
-    /// Answers requests of type `R`. Each runs as its own task.
+    /// Answers requests of type `R`. Each runs as its own task, with its caller's [`claim`].
     pub fn handle<R: Request, F>(&self, handler: impl Fn(ServerId, R) -> F + Send + Sync + 'static)
     where
         F: Future<Output = R::Reply> + Send + 'static,
     {
         let erased: CallHandler = Arc::new(move |from, message| {
-            let reply = message.decode().map(|request| handler(from, request));
+            let handle = |(claim, request)| claim::scope(claim, handler(from, request));
+            let reply = message.decode().map(handle);
             Box::pin(async move { Message::encode(&reply?.await) })
         });
         let earlier = self.0.calls.write().insert(method_of(R::NAME), (erased, R::IS_INTRODUCTION));
@@ -231,7 +236,7 @@ impl Net {
         if to != self.0.id {
             return self.call_target(Target::Server(to), request, time_limit).await;
         }
-        let answer = self.dispatch(Some(to), method_of(R::NAME), Message::encode(request)?);
+        let answer = self.dispatch(Some(to), method_of(R::NAME), claimed(request)?);
         let wanted = self.0.closed.child_token();
         let _leave = R::CANCELLABLE.then(|| wanted.clone().drop_guard());
         let task = self.runtime(R::LANE).spawn(wanted.run_until_cancelled_owned(answer));
@@ -256,7 +261,7 @@ impl Net {
         request: &R,
         time_limit: Duration,
     ) -> Result<R::Reply, NetError> {
-        let message = Message::encode(request)?;
+        let message = claimed(request)?;
         let _timer = Timer(R::NAME, target.clone(), tokio::time::Instant::now());
         let connection = self.connection(target, R::LANE, R::NAME)?;
         let kind = if R::CANCELLABLE { Kind::CancellableRequest } else { Kind::Request };

@@ -16,7 +16,7 @@ use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore, oneshot};
 use super::{build_error, find_trace};
 use crate::Server;
 use crate::memory::room_bytes;
-use crate::start::worker_pool;
+use crate::pools::Pools;
 
 const CHUNKS_AT_ONCE: u32 = 8;
 /// Only a call with very many requests or peers makes a chunk's outline this large.
@@ -60,7 +60,7 @@ fn groups_at_once(server: &Server) -> usize {
 /// The threads that read ranks. They may wait for a chunk, so they cannot be the compute pool's,
 /// and they are few and lasting, since the allocator keeps memory for each thread that has worked.
 #[derive(Default)]
-struct Readers(OnceCell<(rayon::ThreadPool, Semaphore, WideRoom)>);
+struct Readers(OnceCell<(Pools, WideRoom)>);
 
 /// One permit for each MiB that readers of wide calls may take together. They wait only for each other,
 /// since whoever else holds memory may be waiting for what they read.
@@ -97,15 +97,13 @@ pub(super) async fn read<T: Send + 'static>(
 ) -> Result<T, BuildError> {
     let readers = server.state::<Readers>();
     let start = || async {
-        let pool = worker_pool("reader", &server.config).map_err(build_error)?;
-        Ok((
-            pool,
-            Semaphore::new(groups_at_once(server)),
-            WideRoom::new(server.config.memory_bytes),
-        ))
+        let pools = Pools::new("reader", server.config.threads, groups_at_once(server));
+        let pools = pools
+            .map_err(|error| BuildError::Unavailable(format!("cannot start a thread: {error}")))?;
+        Ok((pools, WideRoom::new(server.config.memory_bytes)))
     };
-    let (pool, room, wide_room) = readers.0.get_or_try_init(start).await?;
-    let _room = room.acquire().await.expect("it is never closed");
+    let (pools, wide_room) = readers.0.get_or_try_init(start).await?;
+    let place = pools.place().await;
     let ranks: Vec<_> = ranks.map(RankId).collect();
     let is_here = ranks.first().is_none_or(|&rank| sealed.holders(rank).contains(&server.id));
     let fetched = match is_here {
@@ -124,7 +122,7 @@ pub(super) async fn read<T: Send + 'static>(
         *chunks.ahead.lock() = ahead;
         task(&chunks)
     };
-    pool.spawn_fifo(move || _ = sender.send(work()));
+    pools.spawn_in(place, move || _ = sender.send(work()));
     result.await.map_err(|_| {
         BuildError::Failed("reading the ranks hit a bug; see the server's log".into())
     })?

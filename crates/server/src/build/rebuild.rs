@@ -151,6 +151,7 @@ pub(super) async fn serve(
     let _share = budget.acquire_many(if overdraws { most as u32 } else { 1 }).await;
     let recipe = shelf.basis.recipe(&server).await?;
     let request_bytes = room::stretch_bytes(&server, &recipe);
+    room::check(&server, request_bytes)?;
     let (held_bytes, room_bytes) =
         (memory::held_bytes(&server), memory::room_bytes(server.config.memory_bytes));
     if !overdraws && held_bytes > 0 && held_bytes + request_bytes > room_bytes {
@@ -181,7 +182,7 @@ pub(super) async fn serve(
         async { kept?.await }
     };
     loop {
-        let held = memory::reserve_now(&server, request_bytes);
+        let held = (memory::reserve_now(&server, request_bytes), None);
         let builder =
             Builder::new(&server, &graph.sliced, (graph.plan.network, spec.clone()), held);
         builder.await?.run(&server, &keep).await?;

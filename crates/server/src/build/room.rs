@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use ripplecast_control::{Catalogue, Member};
 use ripplecast_graph::{BUILD_BYTES, BuildError, Input, Recipe};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use ripplecast_net::{FairQueue, Permit};
 
 use super::leader::SERVER_EVENTS;
 use crate::Server;
@@ -80,23 +80,18 @@ pub(super) fn stretch_bytes(server: &Server, recipe: &Recipe) -> u64 {
     recipe.most_window_bytes().min(room_bytes).max(recipe.window_bytes())
 }
 
-/// One permit for each MiB, shared by all builds and rebuilds on a server.
+/// One permit for each MiB, shared by all builds on a server.
 #[derive(Default)]
-struct Pool(OnceLock<Arc<Semaphore>>);
+struct Pool(OnceLock<FairQueue>);
 
 /// Waits until this server has the memory free.
-pub(super) async fn reserve(
-    server: &Server,
-    bytes: u64,
-) -> Result<OwnedSemaphorePermit, BuildError> {
+pub(super) async fn reserve(server: &Server, bytes: u64) -> Result<Permit, BuildError> {
     check(server, bytes)?;
     // Beside the largest window there is room for small builds.
     let room_bytes = room_bytes(server.config.memory_bytes);
     let pool_mib = room_bytes.min(BUILD_BYTES * 3 / 2).max(room_bytes / 2).div_ceil(1 << 20);
-    let new = || Arc::new(Semaphore::new(pool_mib as usize));
-    let pool = server.state::<Pool>().0.get_or_init(new).clone();
-    let mib = bytes.div_ceil(1 << 20).min(pool_mib);
-    Ok(pool.acquire_many_owned(mib as u32).await.expect("it is never closed"))
+    let pool = server.state::<Pool>();
+    Ok(pool.0.get_or_init(|| FairQueue::new(pool_mib)).acquire(bytes.div_ceil(1 << 20)).await)
 }
 
 #[cfg(test)]

@@ -11,9 +11,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use ripplecast_graph::{BuildError, Stretch, StretchReport, StretchSpec, WindowTiles};
+use ripplecast_net::Permit;
 use ripplecast_tile::Network;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 
 use super::gather::{SPAN_WINDOWS, Sliced};
 use super::ranks::abandoned;
@@ -54,7 +55,8 @@ pub(super) async fn run(
         }
         None => {
             let bytes = room::stretch_bytes(server, &*sliced.basis.recipe(server).await?);
-            let held = memory::reserve(server, User::Other, bytes).await;
+            let of_builds = room::reserve(server, bytes).await?;
+            let held = (memory::reserve(server, User::Other, bytes).await, Some(of_builds));
             Builder::new(server, sliced, (network, spec), held).await?
         }
     };
@@ -70,7 +72,7 @@ pub(super) async fn run(
             parked.0.lock().retain(|&other, (at, _)| (other, *at) != (seat, end));
         });
     } else {
-        server.compute.spawn_fifo(|| drop(builder));
+        server.compute.spawn(|| drop(builder));
     }
     Ok(report)
 }
@@ -81,7 +83,7 @@ pub(super) struct Builder {
     slices: Slices,
     /// What is enough for any of its windows.
     most_bytes: u64,
-    _memory: (OwnedSemaphorePermit, Reservation),
+    _memory: (Reservation, Option<Permit>),
 }
 
 impl Builder {
@@ -89,10 +91,9 @@ impl Builder {
         server: &Arc<Server>,
         sliced: &Sliced,
         (network, spec): (Network, StretchSpec),
-        held: Reservation,
+        _memory: (Reservation, Option<Permit>),
     ) -> Result<Self, BuildError> {
         let recipe = sliced.basis.recipe(server).await?;
-        let _memory = (room::reserve(server, room::stretch_bytes(server, &recipe)).await?, held);
         let (sliced, until) = (sliced.clone(), spec.windows.end);
         let slices = Slices { sliced, until, held: Default::default(), next: None };
         let most_bytes = recipe.most_window_bytes();

@@ -17,7 +17,8 @@ use ripplecast_api::upload::{
 };
 use ripplecast_api::{ApiError, Deleted, ErrorKind, Provenance, Timestamp, TraceId, TraceState};
 use ripplecast_control::{Command, Maker, Opening, Trace};
-use ripplecast_net::Buffer;
+use ripplecast_net::{Buffer, claim};
+use ripplecast_schedule::Cost;
 use ripplecast_store::{Admission, GROUP_RANKS, Owner, Upload};
 use ripplecast_trace::{ChunkHash, RankId};
 use serde::Deserialize;
@@ -169,6 +170,7 @@ async fn admit(server: &Server, size_bytes: usize) -> Result<Admission, ApiError
     if size_bytes > MAX_BATCH_BYTES {
         return Err(too_large());
     }
+    claim::set(claim::current().sized(Cost::Upload, size_bytes as u64));
     let items = (size_bytes / ITEM_BODY_BYTES).min(MAX_BATCH_ITEMS);
     Ok(server.store.admit((size_bytes + items * ITEM_MEMORY_BYTES) as u64).await?)
 }

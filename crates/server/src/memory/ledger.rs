@@ -1,4 +1,4 @@
-//! What builds, runs and questions hold of one server's room. Each waits in one line until its part fits.
+//! What builds, runs and questions hold of one server's room. Each waits in one fair line until its part fits.
 //!
 //! Work waits only for work that can end without it, and goes ahead once there is none. What a run does
 //! ahead of need takes only spare room, and gives it up in a shortage.
@@ -6,7 +6,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{Mutex, watch};
+use ripplecast_net::claim;
+use ripplecast_schedule::{Claim, Line, Place, Shares};
+use tokio::sync::watch;
 
 use super::room_bytes;
 use crate::Server;
@@ -15,6 +17,8 @@ use crate::Server;
 const SMALL_BYTES: u64 = 16 << 20;
 /// It comes out of what a server keeps for itself.
 const SLACK_BYTES: u64 = 32 << 20;
+/// Memory cannot stretch. So a size of work that holds some leaves this part of the room to the others.
+const HEADROOM_PART: u64 = 16;
 /// Those who could give memory up look at different times, so that few more do than must.
 const SHORTAGE_LOOK: Duration = Duration::from_millis(50);
 const SPARE_LOOK: Duration = Duration::from_millis(10);
@@ -44,30 +48,89 @@ impl User {
     }
 }
 
-/// By [`User`].
-type Held = [u64; 5];
-
 #[derive(Default)]
-struct Ledger {
-    held_bytes: watch::Sender<Held>,
-    /// Keeps work in order, so that a large piece is not passed for ever.
-    line: Mutex<()>,
+struct Book {
+    /// By [`User`].
+    held_bytes: [u64; 5],
+    /// Of tasks, builds and questions. What a run holds while its tasks wait does not count against them.
+    shares: Shares,
+    line: Line<()>,
     /// Leaders wait for whole runs, whose tasks must not queue behind them.
-    leaders: Mutex<()>,
+    leaders: (Line<()>, Shares),
 }
 
-/// Gives its memory back when it is dropped.
+impl Book {
+    fn total_bytes(&self) -> u64 {
+        self.held_bytes.iter().sum()
+    }
+
+    fn line(&mut self, user: User) -> Option<(&mut Line<()>, &mut Shares)> {
+        match user {
+            User::Sweep => None,
+            User::Leader => Some((&mut self.leaders.0, &mut self.leaders.1)),
+            User::Models | User::Task | User::Other => Some((&mut self.line, &mut self.shares)),
+        }
+    }
+
+    fn shares(&mut self, user: User) -> Option<&mut Shares> {
+        self.line(user).filter(|_| user != User::Models).map(|(_, shares)| shares)
+    }
+
+    fn may_take(&mut self, user: User, place: Option<Place>, bytes: u64, room_bytes: u64) -> bool {
+        let total_bytes = self.total_bytes() + bytes;
+        if bytes == 0 || bytes <= SMALL_BYTES && total_bytes <= room_bytes + SLACK_BYTES {
+            return true;
+        }
+        let is_alone = user.awaited().iter().all(|&other| self.held_bytes[other as usize] == 0);
+        let Some(((line, shares), own)) = self.line(user).zip(place) else {
+            return is_alone || total_bytes <= room_bytes;
+        };
+        let headroom_bytes =
+            if shares.held(own.claim).1 > 0 { room_bytes / HEADROOM_PART } else { 0 };
+        let fits = total_bytes + headroom_bytes <= room_bytes;
+        match line.first(shares).filter(|&first| first != own) {
+            None => fits || is_alone,
+            Some(first) => {
+                fits && shares.may_pass((own.claim, bytes), (first.claim, first.amount), room_bytes)
+            }
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+struct Ledger(watch::Sender<Book>);
+
+/// Gives its memory back when it is dropped, and until it has any, its place in the line.
 pub(crate) struct Reservation {
-    held_bytes: watch::Sender<Held>,
+    ledger: Ledger,
     user: User,
+    claim: Claim,
     bytes: u64,
+    place: Option<Place>,
 }
 
 impl Reservation {
+    fn set(&mut self, book: &mut Book, bytes: u64) {
+        let held_bytes = &mut book.held_bytes[self.user as usize];
+        *held_bytes = *held_bytes - self.bytes + bytes;
+        if let Some(shares) = book.shares(self.user) {
+            shares.give_back(self.claim, self.bytes);
+            shares.take(self.claim, bytes);
+        }
+        if let Some(((line, _), place)) = book.line(self.user).zip(self.place.take()) {
+            line.remove(place);
+        }
+        self.bytes = bytes;
+    }
+
+    /// Holds so much from now on, if the book `allows` it.
+    fn set_if(&mut self, bytes: u64, allows: impl FnOnce(&mut Book) -> bool) -> bool {
+        let Ledger(book) = self.ledger.clone();
+        book.send_if_modified(|book| allows(book).then(|| self.set(book, bytes)).is_some())
+    }
+
     pub fn shrink_to(&mut self, bytes: u64) {
-        let freed = self.bytes.saturating_sub(bytes);
-        self.bytes -= freed;
-        self.held_bytes.send_modify(|held| held[self.user as usize] -= freed);
+        self.set_if(bytes.min(self.bytes), |_| true);
     }
 }
 
@@ -78,59 +141,53 @@ impl Drop for Reservation {
 }
 
 impl Ledger {
+    fn nothing(&self, user: User) -> Reservation {
+        Reservation { ledger: self.clone(), user, claim: claim::current(), bytes: 0, place: None }
+    }
+
     async fn reserve(&self, user: User, bytes: u64, room_bytes: u64) -> Reservation {
-        let is_small = bytes <= SMALL_BYTES;
-        let take = |held: &mut Held, is_first: bool| {
-            let fits =
-                held.iter().sum::<u64>() + bytes <= room_bytes + SLACK_BYTES * u64::from(is_small);
-            let is_alone = || user.awaited().iter().all(|&other| held[other as usize] == 0);
-            let may_go = bytes == 0 || fits && (is_small || is_first) || is_first && is_alone();
-            held[user as usize] += if may_go { bytes } else { 0 };
-            may_go
-        };
-        if !self.held_bytes.send_if_modified(|held| take(held, false)) {
-            let _turn = match user {
-                User::Sweep => None,
-                User::Leader => Some(self.leaders.lock().await),
-                _ => Some(self.line.lock().await),
-            };
-            let mut changes = self.held_bytes.subscribe();
-            while !self.held_bytes.send_if_modified(|held| take(held, true)) {
+        let mut own = self.nothing(user);
+        self.0.send_if_modified(|book| {
+            own.place = book.line(user).map(|(line, _)| line.push(own.claim, bytes, ()));
+            if book.may_take(user, own.place, bytes, room_bytes) {
+                own.set(book, bytes);
+            }
+            true
+        });
+        if own.bytes < bytes {
+            let (mut changes, place) = (self.0.subscribe(), own.place);
+            while !own.set_if(bytes, |book| book.may_take(user, place, bytes, room_bytes)) {
                 changes.changed().await.expect("the ledger has the sender");
             }
         }
-        Reservation { held_bytes: self.held_bytes.clone(), user, bytes }
+        own
     }
 
     /// It does not count as waiting, and takes nothing that a build or a question waits for.
     async fn reserve_spare(&self, bytes: u64, room_bytes: u64) -> Reservation {
-        let (user, bytes) = (User::Sweep, if bytes > SMALL_BYTES { bytes } else { 0 });
-        let take = |held: &mut Held| {
-            let fits =
-                held.iter().sum::<u64>() + bytes <= room_bytes && self.line.try_lock().is_ok();
-            held[user as usize] += if fits { bytes } else { 0 };
-            fits
-        };
-        while bytes > 0 && !self.held_bytes.send_if_modified(take) {
+        let mut own = self.nothing(User::Sweep);
+        let is_spare =
+            |book: &mut Book| book.total_bytes() + bytes <= room_bytes && book.line.is_empty();
+        while bytes > SMALL_BYTES && !own.set_if(bytes, is_spare) {
             tokio::time::sleep(SPARE_LOOK).await;
         }
-        Reservation { held_bytes: self.held_bytes.clone(), user, bytes }
+        own
     }
 
     async fn shortage(&self, room_bytes: u64) {
         loop {
             tokio::time::sleep(SHORTAGE_LOOK).await;
-            let held_bytes: u64 = self.held_bytes.borrow().iter().sum();
-            if held_bytes > room_bytes || self.line.try_lock().is_err() {
+            let book = self.0.borrow();
+            if book.total_bytes() > room_bytes || !book.line.is_empty() {
                 return;
             }
         }
     }
 
     fn overdraw(&self, bytes: u64) -> Reservation {
-        let user = User::Other;
-        self.held_bytes.send_modify(|held| held[user as usize] += bytes);
-        Reservation { held_bytes: self.held_bytes.clone(), user, bytes }
+        let mut own = self.nothing(User::Other);
+        own.set_if(bytes, |_| true);
+        own
     }
 }
 
@@ -158,7 +215,7 @@ fn with_room(server: &Arc<Server>, reservation: Reservation) -> Reservation {
 }
 
 pub(crate) fn held_bytes(server: &Server) -> u64 {
-    server.state::<Ledger>().held_bytes.borrow().iter().sum()
+    server.state::<Ledger>().0.borrow().total_bytes()
 }
 
 pub(crate) fn free_bytes(server: &Server) -> u64 {
@@ -172,7 +229,7 @@ pub(crate) async fn shortage(server: &Server) {
 
 /// Whether any work is waiting for memory.
 pub(crate) fn is_wanted(server: &Server) -> bool {
-    server.state::<Ledger>().held_bytes.receiver_count() > 0
+    server.state::<Ledger>().0.receiver_count() > 0
 }
 
 #[cfg(test)]
@@ -244,7 +301,7 @@ mod tests {
         assert!((&mut next).now_or_never().is_none());
         drop(task);
         drop(next.await);
-        assert_eq!(*ledger.held_bytes.borrow(), [0; 5]);
+        assert_eq!(ledger.0.borrow().held_bytes, [0; 5]);
     }
 
     #[tokio::test]

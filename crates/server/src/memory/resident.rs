@@ -37,7 +37,7 @@ fn shed(limit_bytes: u64, resident_bytes: impl Fn() -> u64, steps: &[&dyn Fn()])
 fn trim(server: &Server) {
     let trim = server.config.trim_heap;
     // A thread's own pages are freed only by that thread.
-    server.compute.spawn_broadcast(move |_| trim());
+    server.compute.trim(trim);
     trim();
 }
 

@@ -12,6 +12,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, Refusal};
 use ripplecast_blame::{BlameError, Cache, DETAIL_BYTES_PER_EVENT, Memo, Run, Summary};
+use ripplecast_net::claim;
+use ripplecast_schedule::Cost;
 use rustc_hash::FxHashMap;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
@@ -42,6 +44,7 @@ const TASK_MEMORY_WAIT: Duration = Duration::from_secs(1);
 /// Large shares run behind questions, and ahead of runs.
 const BACKGROUND_PRIORITY: i32 = 6;
 const ANSWER_BYTES: u64 = 64 * MIB;
+const ANSWERED_RUNS: usize = 1024;
 const SUMMARY_BYTES: u64 = 64 * MIB;
 /// Windows take no more than this part of `--memory`, and answers and summaries each that one.
 const CACHE_PART: u64 = 4;
@@ -78,6 +81,8 @@ pub(super) struct Desk {
     pub summaries: Memo<u64, Summary>,
     cache: Arc<Cache>,
     answers: Memo<Key, Kept>,
+    /// The runs about which a question was answered lately.
+    answered: Memo<u64, ()>,
     asked: Mutex<FxHashMap<Key, Weak<OnceCell<Kept>>>>,
     quick: Queue,
     wide: Queue,
@@ -107,6 +112,7 @@ impl Desk {
                 summaries: Memo::new(within(SUMMARY_BYTES, KEPT_PART)),
                 cache: Arc::new(Cache::new(within(CACHE_BYTES, CACHE_PART))),
                 answers: Memo::new(within(ANSWER_BYTES, KEPT_PART)),
+                answered: Memo::new(ANSWERED_RUNS),
                 asked: Mutex::default(),
                 quick: Queue::new("places for questions", share(8, 256)),
                 wide: Queue::new("places for questions over many steps", share(16, 256)),
@@ -182,10 +188,18 @@ impl Opened {
                 let (made, bytes) = make(opened, run).map_err(opened.failure())?;
                 opened.desk.answers.get(&key, || Ok((Arc::new(made) as Kept, bytes)))
             });
-            Ok::<_, ApiError>(Kept::clone(&*done.await?))
+            let kept = Kept::clone(&*done.await?);
+            if matches!(work, Work::Path { .. } | Work::Sweep { .. }) {
+                self.desk.answered.get(&self.run.key, || Ok::<_, ApiError>(((), 1)))?;
+            }
+            Ok::<_, ApiError>(kept)
         };
         let kept = cell.get_or_try_init(compute).await?.downcast_ref::<T>();
         Ok(kept.expect("a question has one type of answer").clone())
+    }
+
+    fn was_answered(&self) -> bool {
+        self.desk.answered.peek(&self.run.key).is_some()
     }
 
     pub(super) async fn admit(&self, work: Work) -> Result<Ticket, ApiError> {
@@ -226,6 +240,16 @@ impl Opened {
             | Work::Task { bytes: 1.., .. } => bytes.max(working_bytes),
             _ => bytes,
         };
+        let events = match work {
+            Work::Totals | Work::Sample => window_events,
+            Work::Task { events, .. } | Work::Sweep { events } => events,
+            // The first question about a run may read all of it, and later ones find that done.
+            Work::Path { events } | Work::Detail { events } if self.was_answered() => {
+                events.max(window_events)
+            }
+            Work::Path { .. } | Work::Detail { .. } | Work::Stream { .. } => plan.events(),
+        };
+        claim::set(claim::current().sized(Cost::Question, events));
         let mut ticket = queue.admit(bytes, threads).await?;
         ticket.is_background = matches!(work, Work::Task { events, .. } if events > QUICK_EVENTS);
         let (overdraft_bytes, held_bytes) =
@@ -253,7 +277,7 @@ impl Opened {
     ) -> (impl Future<Output = Result<T, ApiError>> + Send + 'static, Leaving) {
         let abandoned = Arc::<AtomicBool>::default();
         let leaving = Leaving(abandoned.clone());
-        let task = tokio::task::spawn_blocking(move || {
+        let task = move || {
             let has_left = abandoned.clone();
             let has_left = move || has_left.load(Ordering::Relaxed);
             let rows = &self.run.graph.placement.rows;
@@ -282,7 +306,8 @@ impl Opened {
             });
             drop(ticket);
             result
-        });
+        };
+        let task = tokio::task::spawn_blocking(claim::inherit_blocking(task));
         (async { task.await.map_err(ApiError::internal)? }, leaving)
     }
 }

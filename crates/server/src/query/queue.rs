@@ -1,14 +1,14 @@
-//! A bounded queue in which questions wait for memory, in the order in which they came.
+//! A bounded queue in which questions wait for their turn.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use ripplecast_api::{ApiError, Refusal};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use ripplecast_net::{FairQueue, Permit};
 
 use crate::memory::Reservation;
 
-/// How many pieces of work may run or wait.
+/// How many pieces of work of one size may wait. A user with none may always add one.
 const LENGTH: usize = 128;
 /// How many may run at once, however little memory they take.
 const MOST_RUNNING: u64 = 8;
@@ -16,16 +16,15 @@ pub(super) const RETRY_AFTER_MS: u64 = 1_000;
 
 pub(super) struct Queue {
     name: &'static str,
-    places: Arc<Semaphore>,
     /// One permit for each MiB.
-    memory: Arc<Semaphore>,
+    memory: FairQueue,
     memory_mib: u64,
     running: Arc<AtomicUsize>,
 }
 
 /// A place in a queue and the memory that goes with it.
 pub(super) struct Ticket {
-    _permits: [OwnedSemaphorePermit; 2],
+    _permit: Permit,
     running: Arc<AtomicUsize>,
     pub threads: usize,
     pub is_background: bool,
@@ -40,20 +39,20 @@ impl Drop for Ticket {
 
 impl Queue {
     pub fn new(name: &'static str, memory_bytes: u64) -> Self {
-        let (places, memory_mib) = (Arc::new(Semaphore::new(LENGTH)), memory_bytes >> 20);
-        let memory = Arc::new(Semaphore::new(memory_mib as usize));
-        Self { name, places, memory, memory_mib, running: Arc::default() }
+        let memory_mib = memory_bytes >> 20;
+        Self { name, memory: FairQueue::new(memory_mib), memory_mib, running: Arc::default() }
     }
 
-    /// Work that needs more than all the queue's memory runs alone.
+    /// Work that needs more than all the queue's memory runs alone among those of its size.
     pub async fn admit(&self, bytes: u64, threads: usize) -> Result<Ticket, ApiError> {
-        let place = self.places.clone().try_acquire_owned().map_err(|_| self.full(LENGTH))?;
-        let mib = bytes.div_ceil(1 << 20).clamp(self.memory_mib / MOST_RUNNING, self.memory_mib);
-        let memory = self.memory.clone().acquire_many_owned(mib as u32).await;
+        if let (1.., waiting @ LENGTH..) = self.memory.waiting() {
+            return Err(self.full(waiting));
+        }
+        let mib = bytes.div_ceil(1 << 20).max(self.memory_mib / MOST_RUNNING);
+        let _permit = self.memory.acquire(mib).await;
         self.running.fetch_add(1, Relaxed);
-        let permits = [place, memory.expect("a queue never closes")];
         Ok(Ticket {
-            _permits: permits,
+            _permit,
             running: self.running.clone(),
             threads,
             is_background: false,
@@ -62,7 +61,7 @@ impl Queue {
     }
 
     pub fn has_waiting(&self) -> bool {
-        LENGTH - self.places.available_permits() > self.running.load(Relaxed)
+        self.memory.has_waiting()
     }
 
     /// The refusal of work that has waited long enough for what is running to end.

@@ -12,7 +12,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use ripplecast_api::{ApiError, ErrorKind, RunId};
 use ripplecast_blame::{Cluster, Outcome, Pending, Task};
-use ripplecast_net::{Lane, Payload, Request};
+use ripplecast_net::{Lane, Payload, Request, claim};
 use ripplecast_schedule::{Scheduler, Sizes, Spread, Window, WorkerGroup};
 use ripplecast_trace::ServerId;
 use serde::de::DeserializeOwned;
@@ -70,12 +70,12 @@ impl Cluster for Holders {
     fn start(&self, task: Task) -> Pending<'static, Outcome> {
         let (runtime, gathering) =
             (self.0.runtime.clone(), Gathering { opened: self.0.clone(), has_memory: true });
-        let outcome = AbortOnDropHandle::new(runtime.spawn(async move {
+        let outcome = AbortOnDropHandle::new(runtime.spawn(claim::inherit(async move {
             let shares = shares::of_holders(&gathering.opened.run.graph, &task);
             let teams = shares::of_teams(&shares);
             let has_teams = teams.is_some();
             gathering.hand_out(&task, teams.unwrap_or(shares), has_teams).await
-        }));
+        })));
         Box::new(move || {
             let outcome = stopping::wait(&runtime, outcome).map_err(ApiError::internal);
             outcome.flatten().map_err(|error| source_failure(error).into())

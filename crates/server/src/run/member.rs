@@ -13,13 +13,13 @@ use futures::future::{select_all, try_join_all};
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, Effort};
 use ripplecast_control::{Fence, JobId};
-use ripplecast_net::{NetError, Outlet, Payload};
+use ripplecast_net::{FairQueue, NetError, Outlet, Payload, claim};
 use ripplecast_schedule::Health;
 use ripplecast_sim::{Baseline, Checkpoint, Frame, Keeps, MODEL_VERSION, Model, Output};
 use ripplecast_sim::{Tally, Task, stop};
 use ripplecast_store::{BlobRef, CacheKey};
 use ripplecast_trace::ServerId;
-use tokio::sync::{OnceCell, Semaphore, oneshot};
+use tokio::sync::{OnceCell, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use super::Spec;
@@ -82,8 +82,7 @@ pub(super) struct Prepared {
 #[derive(Default)]
 struct Attempts {
     open: Mutex<BTreeMap<Fence, Arc<AttemptState>>>,
-    /// For large runs, and for small ones.
-    turns: [OnceLock<Semaphore>; 2],
+    turns: OnceLock<FairQueue>,
 }
 
 pub(super) fn mailboxes(
@@ -446,13 +445,15 @@ async fn run_partitions(
         let drive = move || {
             stop::watch(move || over.is_cancelled());
             let (shared, post, start) = &*common;
-            let turns = attempts.turns[usize::from(shared.assignment.terms.is_small)]
-                .get_or_init(|| Semaphore::new(shared.server.config.threads.max(1)));
+            let turns =
+                attempts.turns.get_or_init(|| FairQueue::new(shared.server.config.threads as u64));
             let driver = Driver { shared, post, index, inbox, runtime, turns };
             let outcome = stop::catch(|| driver.run(start.as_ref(), recorded));
             sender.send(outcome.unwrap_or_else(|| Err(given_up().into()))).ok();
         };
-        let thread = std::thread::Builder::new().name(format!("partition-{index}")).spawn(drive);
+        let thread = std::thread::Builder::new()
+            .name(format!("partition-{index}"))
+            .spawn(claim::inherit_blocking(drive));
         thread.map_err(|error| ApiError::unavailable(format!("cannot start a thread: {error}")))?;
         let bug =
             |_| Err(ApiError::internal("the engine hit a bug; the server's log has more").into());

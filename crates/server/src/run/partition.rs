@@ -1,8 +1,7 @@
 //! The thread that drives one partition: it feeds it tiles and frames, and posts what comes out.
 //!
 //! A server may have more of these than cores. Each holds one of the server's turns while it works
-//! and gives it up while it waits, so no more than `threads` of them run at once for large runs,
-//! and as many for small ones.
+//! and gives it up while it waits, so that users share the cores.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,13 +12,13 @@ use crossbeam_channel::Receiver;
 use futures::TryFutureExt;
 use futures::future::try_join_all;
 use ripplecast_api::{ApiError, Effort};
+use ripplecast_net::{FairQueue, Permit, claim};
 use ripplecast_sim::{
     Baseline, Checkpoint, Frame, Output, Partition, Poll, RARITY, Read, SimError, Tally,
 };
 use ripplecast_tile::{Part, WindowId};
 use ripplecast_trace::Nanos;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::manners::Manners;
@@ -53,7 +52,7 @@ pub(super) struct Driver<'a> {
     pub index: u32,
     pub inbox: Receiver<Mail>,
     pub runtime: Handle,
-    pub turns: &'a Semaphore,
+    pub turns: &'a FairQueue,
 }
 
 /// A stopwatch that books each lap to one kind of time.
@@ -157,12 +156,8 @@ impl Driver<'_> {
         }
     }
 
-    fn take_turn(&self) -> SemaphorePermit<'_> {
-        let turn = self
-            .turns
-            .try_acquire()
-            .or_else(|_| stopping::wait(&self.runtime, self.turns.acquire()));
-        turn.expect("the turns are never closed")
+    fn take_turn(&self) -> Permit {
+        stopping::wait(&self.runtime, self.turns.acquire(1))
     }
 
     fn send(
@@ -196,7 +191,9 @@ impl Driver<'_> {
             let all = async move {
                 try_join_all(reads.iter().map(|read| graph.fetch_or_yield(&server, read))).await
             };
-            AbortOnDropHandle::new(self.runtime.spawn(all.map_ok(|parts| parts.concat())))
+            AbortOnDropHandle::new(
+                self.runtime.spawn(claim::inherit(all).map_ok(|parts| parts.concat())),
+            )
         };
         let tiles = ahead.remove(&window).unwrap_or_else(|| ask(reads));
         let (most, mut events) =

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use ripplecast_api::ApiError;
+use ripplecast_net::claim;
 use ripplecast_sim::stop;
 use tokio::runtime::Handle;
 
@@ -20,7 +21,10 @@ pub(crate) fn on_own_threads<T: Send>(
     is_asked: impl Fn() -> bool + Clone + Send + Sync + 'static,
     work: impl FnOnce() -> Result<T, ApiError> + Send,
 ) -> Result<T, ApiError> {
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| name.into());
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).spawn_handler(|worker| {
+        let thread = std::thread::Builder::new().name(name.into());
+        thread.spawn(claim::inherit_blocking(|| worker.run())).map(drop)
+    });
     let pool = pool.start_handler(move |_| stop::watch(is_asked.clone())).build();
     let pool = pool.map_err(ApiError::unavailable)?;
     stop::catch(|| pool.install(work)).unwrap_or_else(|| Err(given_up()))

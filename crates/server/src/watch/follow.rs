@@ -11,6 +11,8 @@ use parking_lot::Mutex;
 use ripplecast_api::watch::{JobState, JobStatus};
 use ripplecast_api::{ApiError, SnapshotRequest, TraceId};
 use ripplecast_control::{Caller, Trace};
+use ripplecast_net::claim;
+use ripplecast_schedule::Claim;
 use ripplecast_trace::Nanos;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -66,7 +68,8 @@ fn join(server: &Arc<Server>, trace: TraceId) -> watch::Receiver<Known> {
     let mut followers = server.followers.0.lock();
     let (known, asked) = followers.entry(trace).or_insert_with(|| {
         let (known, receiver) = watch::channel(Known::default());
-        server.spawn(Follower { server: server.clone(), trace, known }.run());
+        let follower = Follower { server: server.clone(), trace, known };
+        server.spawn(claim::scope(Claim::BACKGROUND, follower.run()));
         (receiver, Instant::now())
     });
     *asked = Instant::now();

@@ -1,0 +1,148 @@
+//! Threads for pieces of work that cannot be interrupted.
+//!
+//! A lone request has one pool to itself. What starts beside it gets another, so that the system's
+//! scheduler shares the cores. In one pool, a short piece would wait for a long one's thread.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rayon::{ThreadPool, ThreadPoolBuildError};
+use ripplecast_net::{FairQueue, Permit};
+use tokio::sync::oneshot;
+
+use crate::start::lower_priority;
+
+/// Behind the threads that move bytes.
+const PRIORITY: i32 = 4;
+
+struct Pool {
+    threads: ThreadPool,
+    /// Each piece in it holds a clone. The number is their size.
+    pieces: Arc<u8>,
+}
+
+impl Pool {
+    fn pieces(&self) -> usize {
+        Arc::strong_count(&self.pieces) - 1
+    }
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub(crate) struct Pools {
+    name: &'static str,
+    threads: usize,
+    /// For so many pieces at once.
+    places: usize,
+    queue: FairQueue,
+    pools: Arc<Mutex<Vec<Pool>>>,
+}
+
+impl Pools {
+    pub fn new(
+        name: &'static str,
+        threads: usize,
+        places: usize,
+    ) -> Result<Self, ThreadPoolBuildError> {
+        let (threads, places) = (threads.max(1), places.max(1));
+        let queue = FairQueue::new(places as u64);
+        let own = Self { name, threads, places, queue, pools: Arc::default() };
+        let first = own.new_pool()?;
+        own.pools.lock().push(first);
+        Ok(own)
+    }
+
+    fn new_pool(&self) -> Result<Pool, ThreadPoolBuildError> {
+        let name = self.name;
+        let threads = rayon::ThreadPoolBuilder::new()
+            .num_threads(self.threads)
+            .thread_name(move |index| format!("{name}-{index}"))
+            .start_handler(|_| lower_priority(PRIORITY))
+            .panic_handler(move |_| tracing::error!("work on the {name} pool hit a bug"));
+        Ok(Pool { threads: threads.build()?, pieces: Arc::default() })
+    }
+
+    /// Runs `work` in its turn, unless the caller has left by then. The error is its panic.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> std::thread::Result<T> {
+        let (sender, result) = oneshot::channel();
+        self.spawn(move || {
+            if !sender.is_closed() {
+                sender.send(catch_unwind(AssertUnwindSafe(work))).ok();
+            }
+        });
+        result.await.expect("the pools run all their work")
+    }
+
+    pub fn spawn(&self, work: impl FnOnce() + Send + 'static) {
+        let own = self.clone();
+        self.queue.enqueue(1, move |place| own.spawn_in(place, work));
+    }
+
+    /// A place for work that must prepare before it needs a thread.
+    pub async fn place(&self) -> Permit {
+        self.queue.acquire(1).await
+    }
+
+    pub fn spawn_in(&self, place: Permit, work: impl FnOnce() + Send + 'static) {
+        let (mut pools, size) = (self.pools.lock(), place.claim().size());
+        let is_alike =
+            |pool: &Pool| *pool.pieces == size && (1..self.places).contains(&pool.pieces());
+        let free = pools.iter().position(is_alike);
+        let free = free.or_else(|| pools.iter().position(|pool| pool.pieces() == 0));
+        // If the system refuses more threads, the piece waits for those that there are.
+        let at = free.unwrap_or_else(|| {
+            pools.extend(self.new_pool());
+            pools.len() - 1
+        });
+        let pool = &mut pools[at];
+        if let Some(own) = Arc::get_mut(&mut pool.pieces) {
+            *own = size;
+        }
+        // The pool must be seen to have room before the next piece starts.
+        let held = (pool.pieces.clone(), place);
+        pool.threads.spawn_fifo(move || {
+            let _held = held;
+            work();
+        });
+    }
+
+    /// Ends the spare pools that are idle, and has each thread of the others call `free`.
+    pub fn trim(&self, free: fn()) {
+        let mut pools = self.pools.lock();
+        pools.extract_if(1.., |pool| pool.pieces() == 0).for_each(drop);
+        pools.iter().for_each(|pool| pool.threads.spawn_broadcast(move |_| free()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ripplecast_net::claim;
+    use ripplecast_schedule::{Claim, Cost};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn work_that_never_ends_holds_up_neither_another_user_nor_its_own_users_quick_work() {
+        let (pools, (release, held)) =
+            (Pools::new("test", 1, 1).unwrap(), crossbeam_channel::unbounded::<()>());
+        let long = |user| Claim::of(user).sized(Cost::Build, 1 << 30);
+        for held in std::iter::repeat_n(held, 50) {
+            claim::scope(long("ana"), async { pools.spawn(move || _ = held.recv()) }).await;
+        }
+        for other in [long("bo"), Claim::of("ana")] {
+            assert_eq!(claim::scope(other, pools.run(|| 7)).await.unwrap(), 7);
+        }
+        drop(release);
+    }
+
+    #[tokio::test]
+    async fn one_request_uses_one_pool() {
+        let pools = Pools::new("test", 2, 2).unwrap();
+        futures::future::join_all((0..500).map(|_| pools.run(|| ()))).await;
+        assert_eq!(pools.pools.lock().len(), 1);
+    }
+}
