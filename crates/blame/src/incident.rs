@@ -6,7 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use ripplecast_sim::loss::thresholds::{DEVIATIONS, MOST_SCATTER};
+use ripplecast_sim::loss::thresholds::{DEVIATIONS, MOST_SCATTER, PAUSE_NS};
 use ripplecast_sim::loss::{Column, Delay, LossTable, Slowdown, TimeKind};
 use ripplecast_tile::{GraphPlan, Phase};
 use ripplecast_trace::RankId;
@@ -198,6 +198,13 @@ impl<'a> Incident<'a> {
     /// Whether it lies mostly in calls or between polls.
     pub fn may_be_waiting(&self) -> bool {
         self.entries[0].may_be_waiting()
+    }
+
+    /// Whether it may be only the pause in which a polling loop's message came.
+    pub fn may_be_late_poll(&self, table: &LossTable) -> bool {
+        self.is_in_calls()
+            && table.polled.binary_search(&self.entries[0].column().region).is_ok()
+            && self.size_ns() <= PAUSE_NS
     }
 
     pub fn all_entries(&self) -> impl Iterator<Item = Entry<'a>> {

@@ -2,12 +2,13 @@
 
 use std::cmp::Reverse;
 
-use ripplecast_sim::loss::thresholds::{FEWEST, LEAST_SHARE};
+use ripplecast_sim::loss::thresholds::LEAST_SHARE;
 use ripplecast_sim::loss::{LossTable, PeerGroup, TimeKind};
 use ripplecast_tile::RegionId;
 use ripplecast_trace::{Nanos, RankId};
 
 use crate::answer::{Cause, CauseKind};
+use crate::stats::median_ns;
 use crate::{Summary, evidence};
 
 impl Summary {
@@ -77,12 +78,22 @@ impl Summary {
     }
 
     /// A rank whose compute lies in other regions than anybody else's has no peers. If it makes only the
-    /// calls of most ranks, and works longer than they do, it is slow all the same.
+    /// calls of most ranks, and computes longer than they do, it is slow all the same.
     fn lone_bottleneck(&self, table: &LossTable) -> Option<Cause> {
-        let roles = table.peers.iter().filter(|it| it.group == self.group_index && it.has_steps);
-        let most =
-            roles.clone().max_by_key(|it| it.ranks.len()).filter(|it| it.ranks.len() >= FEWEST)?;
-        let lone = roles.max_by_key(|it| it.step_ns).filter(|it| it.ranks.len() == 1)?;
+        let mut roles =
+            table.peers.iter().filter(|it| it.group == self.group_index && it.has_steps);
+        let most = roles.clone().max_by_key(|it| it.ranks.len()).filter(|it| it.ranks.len() > 1)?;
+        // Ranks that wait for it spend longer in their calls and between polls, so only compute counts.
+        let compute_ns = |peers: &PeerGroup| {
+            let of_rank = |rank: &RankId| {
+                let columns = table.totals[rank.index()].iter().zip(&table.in_steps[rank.index()]);
+                let compute = columns.filter(|((column, _), _)| column.kind == TimeKind::Compute);
+                compute.map(|(_, in_steps)| in_steps.amount.ns).sum::<i64>()
+            };
+            median_ns(peers.ranks.iter().map(of_rank)) / self.group().steps.len() as i64
+        };
+        let lone =
+            roles.clone().filter(|it| it.ranks.len() == 1).max_by_key(|it| compute_ns(it))?;
         let totals = |peers: &PeerGroup, kind: TimeKind| {
             table.totals[peers.ranks[0].index()]
                 .iter()
@@ -91,14 +102,12 @@ impl Summary {
         let is_alike = totals(lone, TimeKind::Calls)
             .all(|own| totals(most, TimeKind::Calls).any(|it| it.0 == own.0));
         let (column, _) = totals(lone, TimeKind::Compute).max_by_key(|(_, amount)| amount.ns)?;
-        let excess_ns = lone.step_ns - most.step_ns;
-        let stands_out = excess_ns as f64 >= 2. * LEAST_SHARE * most.step_ns as f64;
+        let [lone_ns, most_ns] = [lone, most].map(compute_ns);
+        let excess_ns = lone_ns - most_ns;
+        let stands_out = excess_ns as f64 >= 2. * LEAST_SHARE * most_ns as f64
+            && roles.all(|it| compute_ns(it) <= lone_ns);
         (is_alike && stands_out).then(|| {
-            self.cause(
-                CauseKind::Bottleneck,
-                (lone.ranks[0], column.region),
-                [lone.step_ns, excess_ns],
-            )
+            self.cause(CauseKind::Bottleneck, (lone.ranks[0], column.region), [lone_ns, excess_ns])
         })
     }
 }

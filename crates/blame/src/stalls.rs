@@ -226,6 +226,19 @@ impl<'a> Listing<'a> {
         self.lost_ns[self.run.summary.group().phase_at(step).index()]
     }
 
+    /// Whether most ranks compute longer in several steps in a row, each of which loses time. Such steps
+    /// may be so many that they set the usual length.
+    fn is_in_slow_stretch(&self, step: usize) -> bool {
+        let (group, least_ns) = (self.run.summary.group(), self.bounds.notable_ns);
+        let is_slowed = |step: &usize| {
+            let slowdowns = self.table.slowdowns_in(group.phase_at(*step));
+            let shared = slowdowns.filter(|it| it.ranks > 1 && it.column.kind == TimeKind::Compute);
+            shared.map(|it| it.excess_ns).sum::<i64>().min(self.lost_in(*step)) >= least_ns
+        };
+        let later = (step..group.steps.len()).take(FEWEST).take_while(is_slowed).count();
+        later > 0 && later + (0..step).rev().take(FEWEST).take_while(is_slowed).count() >= FEWEST
+    }
+
     fn add_step(&mut self, step: usize, routine_ns: i64, usual_wait_ns: i64) {
         let (summary, table) = (&*self.run.summary, self.table);
         let (bounds, phase) = (self.bounds.in_step(summary, step), summary.group().phase_at(step));
@@ -246,10 +259,12 @@ impl<'a> Listing<'a> {
         let adds_up = shared_ns > stall_ns && 2 * replayed_ns >= summary.lengths.value_ns(step);
         // Where ranks seldom meet, a stall also changes which of them is last in other steps.
         let is_its_own = 4 * stall_ns >= replayed_ns
+            && !stall.is_some_and(|it| it.may_be_late_poll(table))
             && bounds.is_beyond(bounds.routine_ns, stall_ns.max(replayed_ns))
             || (4 * shared_ns >= replayed_ns || adds_up)
                 && (replayed_ns >= (2 * bound_ns).min(summary.lengths.usual_ns / LARGE_PARTS)
-                    || (least_wait_ns..=2 * excess_ns).contains(&replayed_ns));
+                    || (least_wait_ns..=2 * excess_ns).contains(&replayed_ns)
+                    || self.is_in_slow_stretch(step));
         let is_lost = bounds.is_beyond(routine_ns, replayed_ns) && (is_long || is_its_own);
         // What only a few ranks do more of holds the others up.
         let is_of_most = |ranks: u32| 2 * ranks as usize >= self.group_ranks;

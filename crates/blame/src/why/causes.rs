@@ -49,9 +49,10 @@ fn spend(all: &mut BTreeMap<Column, Spent>, target: &Target, piece: &Piece) {
     *spent.ranks_ns.entry(piece.rank()).or_default() += ns;
 }
 
-/// Whether time of that kind is lost, and not the program's own work.
+/// Whether time of that kind is lost, and cannot be the program's own work.
 pub(super) fn is_loss(kind: CauseKind) -> bool {
-    !matches!(kind, CauseKind::MoreWork | CauseKind::OneAfterAnother | CauseKind::Bottleneck)
+    use CauseKind::{Bottleneck, MoreWork, OneAfterAnother, WorkOrStall};
+    !matches!(kind, MoreWork | WorkOrStall | OneAfterAnother | Bottleneck)
 }
 
 fn is_origins(heading: Heading, origin: Option<&Finding>) -> bool {
@@ -138,8 +139,12 @@ impl<'a> Search<'a> {
         if let Some(like) = usual_target {
             self.run.follow(&like.legs, |_, piece| spend(&mut usual, like, &piece))?;
         }
-        let (booked, more) =
+        let (mut booked, more) =
             (self.booked(&self.ledger, origin), summary.more_work_ns(self.table, target.step));
+        let rhythms = self.lone_rhythms().into_iter();
+        booked.extend(rhythms.filter(|(column, cause)| {
+            cause.kind == CauseKind::WorkOrStall && more.iter().any(|it| it.0.column == *column)
+        }));
         // More iterations make more calls too.
         let repeats =
             more.iter().map(|(it, ns)| it.median.ns as f64 / (it.median.ns - ns).max(1) as f64);
@@ -225,13 +230,20 @@ impl<'a> Search<'a> {
             });
         }
         // Where losses explain the excess, other ranks' ordinary work has only replaced the usual path's.
-        let lost = causes.iter().filter(|it| is_loss(it.kind)).map(|it| it.excess_ns.0);
+        let lost = causes.iter().filter(|it| is_loss(it.kind) || it.kind == CauseKind::WorkOrStall);
+        let lost = lost.map(|it| it.excess_ns.0);
         let gain_ns = origin.filter(|it| it.gain_to != GainTo::Run).map_or(0, |it| it.gain_ns);
         let others_ns = self.priced.iter().map(|it| it.gain_ns.max(0)).sum();
         if 4 * (gain_ns + lost.sum::<i64>().max(others_ns)) >= 3 * wanted_ns {
             causes.retain(|cause| cause.kind != CauseKind::Bottleneck);
         }
         self.trace_back(&mut causes, origin, wanted_ns);
+        // Only more pieces, or other ranks that take as long, show that longer work is no stall.
+        for cause in causes.iter_mut().filter(|it| it.kind == CauseKind::MoreWork) {
+            if cause.events <= cause.usual_events && cause.ranks == 1 {
+                cause.kind = CauseKind::WorkOrStall;
+            }
+        }
         causes.sort_by_key(|cause| Reverse(cause.excess_ns));
         Ok(causes)
     }
@@ -307,8 +319,9 @@ impl<'a> Search<'a> {
             .then_some(cause)
     }
 
-    /// What a rank without peers adds to the path at a fixed period. That may be work or a stall.
-    pub fn lone_rhythm(&self) -> Option<Cause> {
+    /// What ranks without peers add to the path at a fixed period, largest first. Unless they run more
+    /// pieces then, that may be work or a stall.
+    pub fn lone_rhythms(&self) -> Vec<(Column, Cause)> {
         let (summary, table) = (&self.run.summary, self.table);
         let lone = self
             .path
@@ -321,14 +334,15 @@ impl<'a> Search<'a> {
             let own =
                 references.find(|it| (it.peers, it.column) == (table.peers_index(rank), column))?;
             let times_ns = [own.median.ns, own.usual.ns - own.base.ns];
-            let events = own.median.pieces;
-            Some(Cause {
-                events,
-                usual_events: events,
-                ..summary.cause(CauseKind::MoreWork, (rank, column.region), times_ns)
-            })
+            let (events, usual_events) = (own.usual.pieces, own.base.pieces);
+            let kind =
+                if events > usual_events { CauseKind::MoreWork } else { CauseKind::WorkOrStall };
+            let cause = summary.cause(kind, (rank, column.region), times_ns);
+            Some((column, Cause { events, usual_events, ..cause }))
         });
-        heavy.max_by_key(|it| it.excess_ns).filter(|it| it.excess_ns.0 >= self.bounds.notable_ns)
+        let mut all = Vec::from_iter(heavy.filter(|it| it.1.excess_ns.0 >= self.bounds.notable_ns));
+        all.sort_by_key(|(_, cause)| Reverse(cause.excess_ns));
+        all
     }
 
     /// The largest level on a step's path, and whether all are more of it than an even job's loads differ by.

@@ -358,7 +358,8 @@ impl<'a> Search<'a> {
             slow.extend(causes.into_iter().filter(|_| is_long));
             (Verdict::AlwaysSlow, slow)
         } else if !is_long && !is_slowed && lost_ns < self.bounds.notable_ns {
-            match (self.bottleneck().or_else(|| self.lone_rhythm()), self.uneven_load()) {
+            let rhythm = || self.lone_rhythms().into_iter().next().map(|(_, cause)| cause);
+            match (self.bottleneck().or_else(rhythm), self.uneven_load()) {
                 (Some(cause), _) => (Verdict::NoSingleOrigin, vec![cause]),
                 (_, Some((cause, true))) => (Verdict::Imbalance, vec![cause]),
                 (_, Some((cause, false))) => (Verdict::Healthy, vec![cause]),

@@ -170,7 +170,7 @@ pub(crate) fn always_slow(plan: &GraphPlan, slow: &[Cause]) -> Option<String> {
     let Cause { rank, node, region, excess_ns, ranks: all, .. } = slow.first()?;
     if slow[0].kind == CauseKind::Bottleneck {
         return Some(format!(
-            "rank {rank} on node {node} works {} a step longer than most ranks. Its compute lies in \
+            "rank {rank} on node {node} computes {} a step longer than most ranks. Its compute lies in \
              other regions than theirs, so it may have other work",
             time(*excess_ns)
         ));
@@ -309,7 +309,7 @@ fn cause(cause: &Cause) -> String {
         ranks => format!("on {}, most on rank {}", counted(ranks, "rank"), cause.rank),
     };
     match cause.kind {
-        CauseKind::MoreWork if cause.events <= cause.usual_events && cause.ranks == 1 => {
+        CauseKind::WorkOrStall => {
             format!("{excess} went to more work or a stall{region} {ranks}, at a fixed period")
         }
         CauseKind::MoreWork if cause.events <= cause.usual_events => {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use ripplecast_blame::answer::{CauseKind, Verdict};
+use ripplecast_blame::answer::{CauseKind, Stall};
 use ripplecast_judge::{Answers, Case, Checker, Counts, FalseClaim, Mark, Marked, Mixed, Outcome};
 use ripplecast_judge::{Price, Report, Size, examine, trial};
 use serde_json::{Value, json};
@@ -38,6 +38,8 @@ const MISSED_BY_REPLAY_ALONE: &str = "\
     41000033,41000035,41000066,41001323,41002278,41002312,41002693,41002696,41003087,\
     41003287,41003514,41003641,41004146,41004315,41004470,41004534,41004556,\
     41004607,41005768,41005813,42001799,41006061,42002090,42002742,8300034,50001425";
+/// Losses after the last mark, two models whose calls share a count, and regions of one or two ranks.
+const SLIGHT_OR_LATE: &str = "41004565,41006422,41006933,42002741,50000111,50000877,50001773";
 /// These were once missed too, and now end in "cannot tell".
 const UNDECIDED: &str = "\
     517,25778,2000006,2000583,2002402,2002956,2003898,2006770,2007346,2008747,2012466,2014080,\
@@ -187,63 +189,67 @@ fn delays_that_a_replay_of_the_step_does_not_show_are_named() {
     assert_outcomes(MISSED_BY_REPLAY_ALONE, |all| all.iter().all(|it| it.1 == Outcome::Right));
 }
 
-/// Without marks, the first program's steps are rounds of four, and the stall is 0.6% of one. In the
-/// second, a rank without peers is 6% slower, which is at most so much of a step.
+/// Without marks, the program's steps are rounds of four, and the stall is 0.6% of one.
 #[test]
 fn a_stall_that_is_not_named_lies_within_the_bounds_that_the_answer_states() {
-    for (seed, step, stall_ns) in [(2101925, 12, 160_078), (41006422, 4, 210_000)] {
+    let (seed, case) = (2101925, Case::simulated(2101925));
+    let [plain, disguised] = reports(seed, &case);
+    assert_eq!(plain.outcome, Outcome::Right);
+    assert!(disguised.false_claims.is_empty(), "{disguised:?}");
+    let why = in_disguise(seed, &case).why(12);
+    assert!(why.origin.is_none() && why.excess_ns < why.bound_ns, "{why:?}");
+    assert!(true_loss_ns(&case) < why.least_gain_ns.0, "{why:?}");
+}
+
+fn in_disguise(seed: u64, case: &Case) -> Built {
+    Built::new(&trial::disguised(seed, case, &Report::default()).0.import().unwrap())
+}
+
+/// By the judge's own execution of the program with and without its fault.
+fn true_loss_ns(case: &Case) -> i64 {
+    case.disturbed.total_ns() - case.undisturbed.total_ns()
+}
+
+#[test]
+fn slight_losses_and_those_among_found_steps_are_named() {
+    assert_outcomes(SLIGHT_OR_LATE, |all| all.iter().all(|it| it.1 == Outcome::Right));
+}
+
+/// The last coupling, or the last slow write, comes after the call that ends the other found steps.
+#[test]
+fn the_last_found_step_holds_the_loss_of_the_programs_last_step() {
+    for (seed, last, kind) in [(42002741, 36, CauseKind::AllRanks), (50001773, 40, CauseKind::Io)] {
         let case = Case::simulated(seed);
-        let [plain, disguised] = reports(seed, &case);
-        assert_eq!(plain.outcome, Outcome::Right);
-        assert!(disguised.false_claims.is_empty(), "{disguised:?}");
-        let why = InMemory::new(&trial::disguised(seed, &case, &plain).0).why(step, None).unwrap();
-        let figure = |field: &str| why[field].as_f64().unwrap();
-        let unseen_ns = figure("least_gain_ns").max(figure("scatter_share") * figure("usual_ns"));
-        assert!(why["origin"].is_null(), "{why}");
-        assert!(
-            figure("excess_ns") < figure("bound_ns") && f64::from(stall_ns) < unseen_ns,
-            "{why}"
-        );
+        let built = in_disguise(seed, &case);
+        let ranks = Vec::from_iter(built.run.summary.plan.group_ranks(0).map(|rank| rank.0));
+        let [with_ns, without_ns] = [&case.disturbed, &case.undisturbed]
+            .map(|run| run.steps(&ranks).pop().map(|step| step.end - step.start).unwrap());
+        let (why, lost_ns) = (built.why(last), with_ns - without_ns);
+        assert_near(why.excess_ns.0, lost_ns, lost_ns / 20);
+        assert!(why.causes.iter().any(|cause| cause.kind == kind), "{why:?}");
+        let last_of = |it: &Stall| it.alike.map_or(it.step, |alike| alike.last_step).0;
+        assert_eq!(built.stalls().stalls.iter().map(last_of).max(), Some(last));
     }
 }
 
-/// Without marks, rank 2 gets steps of its own and so has no peers. Its stall in every seventh step and
-/// as much more work in those steps are then the same rows.
+/// With only calls, rank 1's compute lies in other regions than that of ranks 2 and 3, which poll for it.
 #[test]
-fn a_lone_rank_that_takes_longer_at_a_fixed_period_gets_both_readings() {
-    let (seed, case) = (41004565, Case::simulated(41004565));
-    let (table, _) = trial::disguised(seed, &case, &Report::default());
-    let why = Built::new(&table.import().unwrap()).why(4);
-    assert_eq!((why.causes[0].kind, why.causes[0].rank.0), (CauseKind::MoreWork, 2));
-    assert_near(why.causes[0].excess_ns.0, 213_869, 10_000);
-    assert!(why.answer.contains("more work or a stall"), "{why:?}");
+fn a_slow_rank_without_peers_is_measured_by_its_compute_and_its_late_polls_are_no_stalls() {
+    let stalls = in_disguise(41006422, &Case::simulated(41006422)).stalls();
+    let ([slow], []) = (&stalls.slow_ranks[..], &stalls.stalls[..]) else { panic!("{stalls:?}") };
+    assert_eq!(slow.rank.0, 1);
+    // The judge planted 6%, and its ranks differ by up to 1%.
+    assert_near(1_000 * slow.excess_ns.0 / slow.reference_ns.0, 60, 10);
 }
 
-/// Found steps put 7 of a drifting model's 17 ranks with the other model. The judge wants most of the 17.
+/// The first job's steps grow by 2.6% for two thirds of the run. The second writes slowly up to its end.
 #[test]
-fn where_found_steps_split_a_drifting_model_only_its_ranks_are_named() {
-    let (seed, case) = (41006933, Case::simulated(41006933));
-    let [plain, disguised] = reports(seed, &case);
-    assert!(plain.outcome == Outcome::Right && disguised.false_claims.is_empty(), "{disguised:?}");
-    let (table, truth) = trial::disguised(seed, &case, &plain);
-    let origin = Built::new(&table.import().unwrap()).why(19).origin.unwrap();
-    let mut named = origin.companion_ranks.iter().chain([&origin.rank]);
-    assert!(named.all(|rank| truth.culprits.contains(&rank.0)), "{origin:?}");
-}
-
-/// The last coupling, or the last slow write, comes after the last found step, which does not pay for it.
-#[test]
-fn a_healthy_last_found_step_is_as_long_as_without_the_fault() {
-    for (seed, last, hit) in [(42002741, 36, 34), (50001773, 40, 39)] {
+fn stalls_adds_up_to_what_a_lasting_slowdown_really_cost() {
+    for seed in [50000111, 50001773] {
         let case = Case::simulated(seed);
-        let [with, without] = [&case.disturbed, &case.undisturbed].map(|run| {
-            let mut table = run.table.clone();
-            trial::disguise_of(seed).apply(seed, &mut table, &mut case.truth(false));
-            Built::new(&table.import().unwrap())
-        });
-        let why = with.why(last);
-        assert_near(why.duration_ns.0, without.why(last).duration_ns.0, why.least_gain_ns.0);
-        assert_ne!(with.why(hit).verdict, Verdict::Healthy);
+        let [stall] = &in_disguise(seed, &case).stalls().stalls[..] else { panic!("seed {seed}") };
+        let lost_ns = true_loss_ns(&case);
+        assert_near(stall.alike.unwrap().excess_ns.0, lost_ns, lost_ns / 20);
     }
 }
 
@@ -259,21 +265,6 @@ fn the_heavier_of_two_models_is_the_bottleneck_of_a_usual_step_with_or_without_a
             "{why:?}"
         );
     }
-}
-
-/// The first job's steps grow by 0.6%, which is too slight for `stalls`. In the second, a clean rank's
-/// scatter really makes a step 1.3% longer.
-#[test]
-fn losses_near_the_least_that_stalls_lists_are_stated_truly() {
-    let [slowed, clean] = [50000111, 50000877].map(|seed| {
-        let case = Case::simulated(seed);
-        assert!(reports(seed, &case).iter().all(|report| report.false_claims.is_empty()));
-        Built::new(&case.disturbed.table.import().unwrap())
-    });
-    let why = slowed.why(8);
-    assert!(why.excess_ns < why.least_gain_ns && why.verdict != Verdict::Healthy, "{why:?}");
-    let why = clean.why(49);
-    assert_eq!(clean.gain_of(&why), why.origin.unwrap().gain_ns.0);
 }
 
 /// These were picked for being hard, so their share of "cannot tell" means little.

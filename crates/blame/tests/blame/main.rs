@@ -9,7 +9,6 @@ mod frequent;
 mod in_memory;
 mod job;
 mod judged;
-mod known_issues;
 mod layout;
 mod losses;
 mod moving;

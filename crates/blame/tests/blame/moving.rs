@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::f64::consts::TAU;
 
-use ripplecast_blame::answer::FindingKind;
+use ripplecast_blame::answer::{CauseKind, FindingKind};
 
 use crate::books::scatter_ns;
+use crate::job::Job;
 use crate::judged::for_each_seed;
 use crate::sizes::{faults, job};
 use crate::support::{Built, MS, US, assert_near};
@@ -224,4 +225,36 @@ fn other_ranks_stalls_do_not_make_uneven_load_of_a_slow_rank() {
         let found = faults(&loaded([ranks, 40], 30 * US, load).run.diagnose().unwrap());
         assert!(found.iter().any(|own| own.1 == [1] && own.2 == [0, 39]), "{found:?}");
     }
+}
+
+/// Rank 4 is a model of its own. In every seventh step it has more work in one twin, and in the other
+/// something takes its core without a record of that.
+#[test]
+fn twins_of_a_lone_ranks_periodic_work_and_periodic_stall_get_a_kind_that_is_true_of_both() {
+    let twin = |work_ns: fn(u32) -> i64, stall_ns: fn(u32) -> i64| {
+        Built::new(&Job::run(5, 70, |job| {
+            for rank in 0..4 {
+                let ns = 10 * MS + scatter_ns([3, rank, job.step], 20 * US);
+                job.rank(rank).region("ocean").compute(ns).region("couple");
+            }
+            let ns = work_ns(job.step) + stall_ns(job.step);
+            job.rank(4).region("ice").compute(ns).region("couple");
+            job.allreduce();
+        }))
+    };
+    let working = twin(|step| if step % 7 == 5 { 13 * MS } else { 10 * MS }, |_| 0);
+    let stalling = twin(|_| 10 * MS, |step| if step % 7 == 5 { 3 * MS } else { 0 });
+    assert_eq!(working.why(12), stalling.why(12));
+    for built in [working, stalling] {
+        let (why, stalls) = (built.why(12), built.stalls());
+        assert_eq!((why.causes[0].kind, why.causes[0].rank.0), (CauseKind::WorkOrStall, 4));
+        assert_near(why.causes[0].excess_ns.0, 3 * MS, 50 * US);
+        let [stall] = &stalls.stalls[..] else { panic!("{stalls:?}") };
+        assert_eq!(stall.answer, built.why(stall.step.0).answer);
+        assert_near(stall.alike.unwrap().excess_ns.0, 30 * MS, 500 * US);
+    }
+    let once = twin(|_| 10 * MS, |step| if step == 12 { 3 * MS } else { 0 });
+    let origin = once.why(12).origin.unwrap();
+    assert_eq!(origin.rank.0, 4);
+    assert_near(origin.gain_ns.0, 3 * MS, 50 * US);
 }

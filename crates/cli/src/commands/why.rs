@@ -186,6 +186,7 @@ pub fn describe_why(text: &mut Text, reply: &Reply<queries::Why>, shorten: bool)
         for cause in by_node(&why.causes).iter().take(MOST_CAUSES) {
             let kind = match cause.kind {
                 CauseKind::MoreWork => "more work",
+                CauseKind::WorkOrStall => "more work or a stall",
                 CauseKind::ManySmallDelays => "many small delays",
                 CauseKind::SeveralDelays => "several delays",
                 CauseKind::AlwaysSlow => "always slow",

@@ -201,7 +201,8 @@ impl Finder {
         let mut seen: Vec<_> = self.counts.seen.iter().filter(|seen| seen.count > 1).collect();
         seen.sort_by_cached_key(|seen| seen.mark);
         let end = Place { work_ns: self.work_ns as f64, ..last };
-        period::pattern(&seen, end, wanted, self.counts.halvings)
+        let new_calls = self.counts.seen.iter().filter(|it| it.is_call).map(|it| it.first.event);
+        period::pattern(&seen, &new_calls.collect(), end, wanted, self.counts.halvings)
     }
 }
 

@@ -43,6 +43,18 @@ const RICHER: u16 = 3;
 /// Up to this many solves in a row are the stages of one step.
 const STAGES: u64 = 4;
 
+impl Shape {
+    /// Whether its rounds are alike both in their work and in their calls.
+    pub fn is_regular(&self) -> bool {
+        self.has_message && self.evenness >= EVEN && self.steadiness >= STEADY
+    }
+
+    /// Whether they are far from alike in either.
+    pub fn is_irregular(&self) -> bool {
+        self.evenness < ROUGHLY_EVEN && self.steadiness < ROUGHLY_STEADY
+    }
+}
+
 /// One number of steps, and the ranks that can be cut into so many.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Level {

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ripplecast_trace::{Nanos, Op};
 use serde::{Deserialize, Serialize};
 
-use super::marks::{is_collective, may_wait};
+use super::marks::{LONGEST_RUN, is_collective, may_wait};
 use super::recurrences::{Place, Recurrences, is_broken};
 use crate::table::mix;
 
@@ -80,6 +80,8 @@ pub(super) struct Period {
     whole: Option<Cut>,
     /// The cut at the last of the collectives that come once in each step.
     pub at_collective: Option<Cut>,
+    /// The loop's last event, if it goes on after the last mark, as with output in every few steps.
+    pub loop_end: Option<u64>,
 }
 
 /// Where one rank's steps begin, and the mark that ends each.
@@ -116,8 +118,24 @@ pub(super) struct RankPattern {
 }
 
 impl RankPattern {
+    /// For a loop that has not ended. What follows its last mark is part of the next step.
+    pub fn end_at_marks(&mut self) {
+        self.periods.iter_mut().for_each(|period| period.loop_end = None);
+    }
+
+    /// Drops the marks that only come a few times in each round of a regular loop, at unlike distances.
+    /// Their count may be that of another model's steps by chance.
+    pub fn drop_uneven_pieces(&mut self) {
+        let shapes = self.periods.iter().map(|period| period.shape);
+        let rounds = Vec::from_iter(shapes.filter(Shape::is_regular).map(|shape| shape.count));
+        self.periods.retain(|Period { shape, .. }| {
+            !(shape.is_irregular() && rounds.iter().any(|&count| shape.count % count == 0))
+        });
+    }
+
     /// For a rank that may be cut off, where only its mark shows that a step is whole.
     pub fn keep_whole_steps(&mut self) {
+        self.end_at_marks();
         for period in &mut self.periods {
             if let Some(cut) = period.whole.take() {
                 (period.cut, period.shape.count) = (cut, period.shape.count - 1);
@@ -128,9 +146,11 @@ impl RankPattern {
 }
 
 /// `seen` are the marks that recur, on a rank that gets as far as `end`. Of those with long
-/// periods, it may have only the sample that so many `halvings` leave.
+/// periods, it may have only the sample that so many `halvings` leave. `new_calls` are the events at
+/// which it makes some call for the first time.
 pub(super) fn pattern(
     seen: &[&Recurrences],
+    new_calls: &BTreeSet<u64>,
     end: Place,
     wanted: Option<u32>,
     halvings: u32,
@@ -179,9 +199,25 @@ pub(super) fn pattern(
         rest.sort_by_key(|it| Reverse(u64::from(it.shape.marks) * u64::from(it.shape.steadiness)));
     }
     periods.truncate(3 * KEPT);
+    periods.iter_mut().for_each(|period| period.loop_end = loop_end(period.cut, seen, new_calls));
     let regions: BTreeSet<_> = calls.iter().copied().filter(is_main).map(|it| it.region).collect();
     let program = regions.into_iter().fold(0, |hash, region| mix(hash, region.0));
     RankPattern { periods, program, twice: twice(&calls, end) }
+}
+
+/// The last event up to which a rank goes on after its last step as it did after earlier ones.
+fn loop_end(cut: Cut, seen: &[&Recurrences], new_calls: &BTreeSet<u64>) -> Option<u64> {
+    let mark = seen.iter().find(|it| it.mark == cut.mark)?;
+    let shut_down = new_calls.range(cut.last_event + 1..).next().copied().unwrap_or(u64::MAX);
+    let goes_on = |it: &&&Recurrences| {
+        let (calls, run) = (it.last.call.saturating_sub(mark.last.call), u64::from(it.run));
+        (cut.last_event + 1..shut_down).contains(&it.last.event)
+            && it.count > 2
+            && it.first.event <= cut.last_event
+            && (calls < run && it.count < mark.count || run == LONGEST_RUN)
+            && calls < u64::from(mark.gaps.1)
+    };
+    seen.iter().filter(goes_on).map(|it| it.last.event).max()
 }
 
 /// Much comes twice by chance, so two rounds count only if every call in them comes as often in both.
@@ -280,6 +316,7 @@ fn period(
         cut: Cut { last_event: beyond.unwrap_or(cut.last_event), ..cut },
         whole,
         at_collective,
+        loop_end: None,
     })
 }
 

@@ -31,7 +31,7 @@ pub(crate) enum Seeker {
 /// What a [`Seeker`] found.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Clues {
-    pattern: RankPattern,
+    pub(super) pattern: RankPattern,
     /// As in [`Visits::entered`].
     visits: [u32; 2],
 }
@@ -100,6 +100,9 @@ impl Rule {
     ) -> Result<Self, BuildError> {
         if ragged {
             clues.iter_mut().for_each(|clues| clues.pattern.keep_whole_steps());
+        }
+        if matches!(choice, StepChoice::Pattern) {
+            clues.iter_mut().for_each(|clues| clues.pattern.drop_uneven_pieces());
         }
         let patterns: Vec<_> = clues.iter().map(|clues| &clues.pattern).collect();
         let rule = match choice {
@@ -308,7 +311,9 @@ fn way_of(
     let near = pattern.periods.iter().filter(fits).filter(|it| {
         ragged && it.at_collective.is_some() && it.shape.count.abs_diff(best.shape.count) <= 1
     });
-    let Period { shape, cut, at_collective, .. } = *near.max_by_key(merit).unwrap_or(best);
+    let Period { shape, cut, at_collective, loop_end, .. } =
+        *near.max_by_key(merit).unwrap_or(best);
+    let cut = Cut { last_event: loop_end.unwrap_or(cut.last_event), ..cut };
     let cut = at_collective.filter(|_| ragged).unwrap_or(cut);
     Some((Way::Periods { cut, skipped, each }, shape.count.saturating_sub(skipped) / each))
 }
@@ -388,8 +393,9 @@ impl Labeller {
                 }
             }
             Way::Periods { cut, skipped, each } => {
-                let after =
-                    |recurrences: u32| step(recurrences.checked_sub(skipped).map(|it| it / each));
+                // The last step may go on beyond its mark.
+                let index = |periods: u32| (periods / each).min(steps.saturating_sub(1));
+                let after = |recurrences: u32| step(recurrences.checked_sub(skipped).map(index));
                 let ends = with_newer_instructions(
                     #[inline(always)]
                     || self.ends(cut.mark, body),

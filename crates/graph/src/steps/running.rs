@@ -57,6 +57,7 @@ pub(crate) async fn so_far(
         }
     }
     let mut clues = Vec::from_iter(glance.ranks.into_iter().filter_map(|rank| Some(*rank.clues?)));
+    clues.iter_mut().for_each(|clues| clues.pattern.end_at_marks());
     let paths = glance.paths.values().map(String::as_str);
     let rule = Rule::choose(choice, &mut clues, paths, input.header.first_step, meeting.is_none())?;
     spec.reading.rule = Some(rule.clone().continued());

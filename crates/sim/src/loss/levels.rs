@@ -102,7 +102,8 @@ impl ShardSurvey {
         levels.resize(levels.len().max(track + 1), EpochLevel::default());
         levels[track] = ([narrow, wide.unwrap_or(narrow)], steps.len() as u32);
         // Of two peers, the one that tells may be the one that stalls all the time.
-        let own = match (4 * telling.len() >= ratios.len(), peers.ranks.len() < FEWEST) {
+        let are_two = steps.iter().all(|step| (step.median.ranks as usize) < FEWEST);
+        let own = match (4 * telling.len() >= ratios.len(), are_two) {
             (true, true) => {
                 // Its own pieces have twice as many values, but also scatter with the program's load.
                 let pieces = Vec::from_iter(steps.iter().map(|step| step.cell.amount.piece_ns()));
