@@ -28,6 +28,8 @@ The same fit takes up to 64 knots, for clocks whose rate changes. Probes, and se
 300 fresh seeds had no shifted call and no such length. Seed 41000202 is now within 29 us. With each node's rate also changing by up to 200 ppm, 3 of 79 fresh
 programs had shifted calls, and no length was off by 1 us + 0.02%.
 
+Two of the last 7 were 0.5 s off: only collective writes tied their groups, and file calls were not sampled, since they say nothing of the network. They now are, and both are within 1 ms, about the room that their other calls leave.
+
 **Wrong guesses.** The ring looked like the whole cause, and explained about one case in six. In the first fit, the wait for a non-blocking collective counted as leaving it
 together with the others, which pulled clocks to 1,800 ppm. The two lengths that are left are in programs on subcommunicators, and under 34 us beyond that allowance.
 

@@ -40,7 +40,7 @@ pub struct SurveySpec {
     pub(crate) reading: Reading,
     /// Messages and collectives whose key is at most this are sampled, by all their ranks alike.
     pub(crate) sample_below: u64,
-    /// Whether probes, and sends that no call waits for, are sampled too. They only bound clocks.
+    /// Whether probes, file calls and sends that no call waits for are sampled too. They only bound clocks.
     pub(crate) samples_untimed: bool,
     /// One call in this many leaves a mark.
     pub(crate) mark_calls: u64,

@@ -133,7 +133,10 @@ impl Samples {
             call = posting_call(ends, call, index);
             let (half, post) = (batch.halves[index as usize], batch.call(call));
             let Some(mut sample) = posted(batch, index as usize, &post, rank) else { continue };
-            if (half.detached || sample.role == Role::Probe) && !spec.samples_untimed {
+            // The length of a file call says nothing of the network.
+            let is_untimed =
+                half.detached || sample.role == Role::Probe || post.kind.op.is_file_call();
+            if is_untimed && !spec.samples_untimed {
                 continue;
             }
             if half.detached {
@@ -171,9 +174,7 @@ fn posted(batch: &Batch, index: usize, call: &Call, rank: u32) -> Option<Sample>
     let half = batch.halves[index];
     let route = &batch.routes[half.route as usize];
     let is_scan = route.role == Role::Collective(Collective::Scan);
-    // The length of a file call says nothing of the network.
-    let is_timed = route.role != Role::Void && !call.kind.op.is_file_call();
-    is_timed.then(|| Sample {
+    (route.role != Role::Void).then(|| Sample {
         key: key(route.channel, half.number),
         role: route.role,
         rank,

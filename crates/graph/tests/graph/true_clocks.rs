@@ -67,17 +67,27 @@ fn every_event_keeps_its_length_under_clocks_that_change_their_rate() {
     }
 }
 
-/// The scatter takes 9.5 ms, and causality alone would let any message of the ring have that time.
-#[test]
-fn a_pipeline_that_a_slow_scatter_closes_keeps_its_ranks_in_place() {
-    let ends = ends(41000202, drifting);
+fn assert_keeps_places(seed: u64, within_ns: i64) {
+    let ends = ends(seed, drifting);
     // Rank 0's clock stands for the job's.
     let (first, last) = (ends[0][0], ends[0][ends[0].len() - 1]);
     let rate = (last.1 - first.1) as f64 / (last.0 - first.0) as f64;
     for (true_ns, repaired_ns) in ends.into_iter().flatten() {
         let error_ns = repaired_ns - first.1 - ((true_ns - first.0) as f64 * rate) as i64;
-        assert!(error_ns.abs() < 100_000, "{error_ns} ns");
+        assert!(error_ns.abs() < within_ns, "{error_ns} ns");
     }
+}
+
+/// The scatter takes 9.5 ms, and causality alone would let any message of the ring have that time.
+#[test]
+fn a_pipeline_that_a_slow_scatter_closes_keeps_its_ranks_in_place() {
+    assert_keeps_places(41000202, 100_000);
+}
+
+/// Within a group, only requests that are closed half a millisecond later bound the clocks.
+#[test]
+fn collective_writes_tie_the_clocks_of_groups_that_share_nothing_else() {
+    [293, 1470].into_iter().for_each(|seed| assert_keeps_places(seed, 1_000_000));
 }
 
 #[test]
