@@ -31,6 +31,9 @@ pub struct ServerInfo {
     pub draining: bool,
     /// Whether it votes on the catalogue.
     pub voter: bool,
+    /// The release of Ripplecast that it last started with.
+    #[serde(default)]
+    pub release: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -38,6 +41,9 @@ pub struct ClusterStatus {
     /// The cluster's id. Empty from a server that has none.
     #[serde(default)]
     pub cluster: String,
+    /// The release whose servers do the builds, runs and questions.
+    #[serde(default)]
+    pub release: String,
     /// Whether there are no problems.
     pub healthy: bool,
     /// One sentence for each thing that is wrong.

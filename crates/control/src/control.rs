@@ -204,7 +204,7 @@ impl Node {
                 }
             }
         };
-        timeout(LEADER_TIMEOUT, tries).await.unwrap_or_else(|_| Err(no_majority()))
+        timeout(LEADER_TIMEOUT, tries).await.unwrap_or_else(|_| Err(self.no_majority()))
     }
 
     async fn call_leader(&self, leader: ServerId, ask: &Ask) -> Option<Answer> {
@@ -219,11 +219,14 @@ impl Node {
         self.unanswered.lock().leader = reply.is_err().then_some(leader);
         reply.transpose()?.flatten().inspect_err(|refusal| self.note_refusal(refusal)).ok()
     }
-}
 
-fn no_majority() -> ApiError {
-    ApiError::unavailable("this server cannot reach a majority of the cluster's voters")
+    fn no_majority(&self) -> ApiError {
+        if let Some(mismatch) = self.net.mismatch() {
+            return mismatch.into();
+        }
+        ApiError::unavailable("this server cannot reach a majority of the cluster's voters")
         .cure("start the other servers; if most voters are gone for good, run `ripplecast cluster recover`")
+    }
 }
 
 /// One server's handle on the control plane. Cheap to clone.
@@ -296,6 +299,23 @@ impl Control {
         Ok(control)
     }
 
+    /// If this server leads, it has another voter take over, which spares everyone an election.
+    pub async fn step_down(&self) {
+        let (me, catalogue) = (self.id(), self.catalogue());
+        let leads = |lead: &Option<Lead>| lead.as_ref().is_some_and(|lead| lead.contact.id == me);
+        let others =
+            catalogue.keepers().filter(|it| it.id != me && catalogue.voters.contains(&it.id));
+        // The one that restarted last is the least likely to be stopped next.
+        let heir = others.max_by_key(|it| it.starts).filter(|_| leads(&self.0.leader.borrow()));
+        if let Some((raft, heir)) = self.0.raft().zip(heir) {
+            let hand_over = async {
+                raft.trigger().transfer_leader(heir.id).await.ok();
+                until(self.0.leader.subscribe(), |lead| (!leads(lead)).then_some(())).await;
+            };
+            timeout(PROMPT, hand_over).await.ok();
+        }
+    }
+
     /// Closes the network and ends Raft. Nothing is saved here that a crash would lose.
     pub async fn stop(&self) {
         self.0.net.close();
@@ -346,6 +366,7 @@ impl Control {
         if self.is_ready() {
             return Ok(());
         }
+        self.0.net.mismatch().map_or(Ok(()), Err)?;
         let (folder_origin, trouble) = (self.folder_origin(), self.last_trouble());
         let known = self.0.known.lock();
         let address = &self.0.contact.address;
@@ -368,7 +389,7 @@ impl Control {
                 Obstacle::Rival(other).explain(address)
             }
             _ => ApiError::unavailable("this server has not caught up with its cluster yet")
-                .cure(no_majority().cure.unwrap_or_default()),
+                .cure(self.0.no_majority().cure.unwrap_or_default()),
         })
     }
 
@@ -438,7 +459,9 @@ impl Control {
             *self.0.next_read.lock() = Instant::now() + PACE_PER_MEMBER * paced as u32;
             self.0.ask_leader(None).await.map(drop)
         };
-        timeout(LEADER_TIMEOUT, self.0.reads.run(read)).await.map_err(|_| no_majority())??;
+        timeout(LEADER_TIMEOUT, self.0.reads.run(read))
+            .await
+            .map_err(|_| self.0.no_majority())??;
         Ok(self.catalogue())
     }
 

@@ -266,7 +266,7 @@ impl Node {
         let mut view = match self.net.call_address(&to.address, &greeting, limit).await.flatten() {
             Ok(view) => view,
             Err(error) => {
-                if matches!(error, NetError::Denied(_)) {
+                if matches!(error, NetError::Denied(_) | NetError::Mismatch(_)) {
                     tracing::error!(%error, "cannot join");
                 }
                 self.note_refusal(&error);

@@ -32,3 +32,11 @@ pub use founding::{Founded, Plan};
 pub use identity::{ClusterId, FolderOrigin, Identity};
 pub use jobs::Attempt;
 pub use losses::LostChunks;
+
+/// For tests: what a server keeps in its folder, beyond what it also sends.
+#[inline]
+pub fn add_stored_shapes(shapes: &mut ripplecast_net::Shapes) {
+    shapes.add::<Change>("an entry of the log");
+    shapes.add::<raft::Edit>("a record of the log");
+    shapes.add::<Identity>("a folder's identity");
+}

@@ -180,7 +180,8 @@ impl Node {
 
     pub async fn entrant(&self) -> Entrant {
         let crate::Settings { profile, kernel, zone, mount, .. } = self.settings.clone();
-        Entrant { profile, kernel, zone, mount, free_disk_bytes: self.free_disk_bytes().await }
+        let (free_disk_bytes, release) = (self.free_disk_bytes().await, self.net.release());
+        Entrant { profile, kernel, zone, mount, free_disk_bytes, release }
     }
 }
 

@@ -133,6 +133,7 @@ impl Replica {
         if !self.is_current() {
             return;
         }
+        self.net.require_protocol(after.protocol);
         for (id, member) in &after.members {
             if before.get(id).is_none_or(|old| old.starts != member.starts) {
                 self.net.set_address(*id, &member.address);

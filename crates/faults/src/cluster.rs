@@ -24,6 +24,8 @@ pub struct Server {
     machine: String,
     pub listen: SocketAddr,
     pub advertised: String,
+    /// What it runs since its upgrade.
+    new_binary: Option<PathBuf>,
     process: Option<Child>,
 }
 
@@ -73,6 +75,7 @@ impl Cluster {
                 machine: format!("m{index}"),
                 listen,
                 advertised,
+                new_binary: None,
                 process: None,
             });
         }
@@ -96,7 +99,10 @@ impl Cluster {
 
     pub(crate) fn spawn(&mut self, index: usize, extra: &[String]) -> anyhow::Result<()> {
         let server = &mut self.servers[index];
-        let mut command = Command::new(&self.binary);
+        let mut command = Command::new(server.new_binary.as_ref().unwrap_or(&self.binary));
+        if server.new_binary.as_ref() == Some(&self.binary) {
+            command.env("RIPPLECAST_TEST_RELEASES_LATER", "1");
+        }
         command.arg("serve").arg("--data").arg(&server.data).args(extra);
         command.args(["--listen", &server.listen.to_string(), "--advertise", &server.advertised]);
         command.args(["--machine", &server.machine, "--threads", "2", "--memory", "1GiB"]);
@@ -139,6 +145,15 @@ impl Cluster {
         if let Some(mut process) = self.servers[index].process.take() {
             process.wait().expect("a child can be waited for");
         }
+    }
+
+    /// Asks a server to stop, and starts it with this binary. The one that it had passes for the next release.
+    pub fn upgrade(&mut self, index: usize, binary: &Path) -> anyhow::Result<()> {
+        self.signal(index, Signal::TERM);
+        let ended = self.servers[index].process.take().context("it does not run")?.wait()?;
+        ensure!(ended.success(), "server {index} ended with {ended}");
+        self.servers[index].new_binary = Some(binary.to_owned());
+        self.revive(index)
     }
 
     /// Kills all servers, and moves each to the address before its own, as a new allocation may.

@@ -52,6 +52,16 @@ enum Command {
         #[arg(long)]
         full_disks: bool,
     },
+    /// Start a cluster on this machine, and upgrade its servers one by one under load
+    Upgrade {
+        #[command(flatten)]
+        common: Common,
+        /// The next release's `ripplecast`
+        #[arg(long)]
+        to: PathBuf,
+        #[arg(long, default_value_t = 5)]
+        servers: usize,
+    },
     /// Load the cluster at RIPPLECAST_URL while you inject faults. Undo them before the time is up
     Watch(Common),
     /// Line up one fault that random ones seldom reach
@@ -98,6 +108,10 @@ fn main() -> anyhow::Result<ExitCode> {
                     (0..clusters).map(|it| scope.spawn(move || inject(it))).collect();
                 trials.into_iter().try_for_each(|trial| trial.join().expect("a trial has a bug"))
             })?;
+            common.dir
+        }
+        Command::Upgrade { common, to, servers } => {
+            common.trial(0).upgrade([&binary, &to], servers)?;
             common.dir
         }
         Command::Watch(common) => {

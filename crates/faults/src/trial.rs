@@ -58,14 +58,50 @@ impl Trial {
         least_faults: usize,
         own_disks: bool,
     ) -> anyhow::Result<()> {
+        self.under_load(binary, servers, own_disks, |cluster, history| {
+            let rng = Rng::with_seed(!self.seed);
+            Nemesis { cluster, history, rng, limit: LIMIT }.run(self.length, least_faults)
+        })
+    }
+
+    /// Starts servers, and loads them while they are upgraded one by one, as the manual says.
+    pub fn upgrade(&self, [old, new]: [&Path; 2], servers: usize) -> anyhow::Result<()> {
+        self.under_load(old, servers, false, |cluster, history| {
+            let before = cluster.client.status()?.release;
+            for index in 0..servers {
+                std::thread::sleep(self.length / servers as u32);
+                let number =
+                    history.begin(Call::Fault { kind: "Upgrade".into(), servers: vec![index] });
+                cluster.upgrade(index, new)?;
+                let is_ready = || cluster.client_of(index).get::<bool>("/readyz", &()).is_ok();
+                let is_back = history.expect("an upgraded server is ready", LIMIT, is_ready);
+                history.end(number, Reply::Done);
+                if !is_back || !cluster.expect_whole(history, LIMIT) {
+                    return Ok(false);
+                }
+            }
+            anyhow::ensure!(
+                cluster.client.status()?.release != before,
+                "{before} still does the work"
+            );
+            Ok(true)
+        })
+    }
+
+    /// `disturb` says whether the cluster has recovered.
+    fn under_load(
+        &self,
+        binary: &Path,
+        servers: usize,
+        own_disks: bool,
+        disturb: impl FnOnce(&mut Cluster, &History) -> anyhow::Result<bool>,
+    ) -> anyhow::Result<()> {
         let history = Arc::new(History::create(&self.dir)?);
         let mut cluster = Cluster::start(binary, &self.dir, servers, own_disks)?;
         if cluster.expect_whole(&history, LIMIT) {
             let config = ClientConfig::new(cluster.client.servers().join(","), None);
             let load = Load::start(&config, history.clone(), self.size, self.seed)?;
-            let rng = Rng::with_seed(!self.seed);
-            let nemesis = Nemesis { cluster: &mut cluster, history: &history, rng, limit: LIMIT };
-            if nemesis.run(self.length, least_faults)? {
+            if disturb(&mut cluster, &history)? {
                 load.finish(LIMIT);
                 cluster.expect_whole(&history, LIMIT);
                 history.record(Call::Expect { what: "no deleted trace is back".into() }, || {

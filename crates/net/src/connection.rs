@@ -18,31 +18,46 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::wire::{Kind, Message, Packet};
-use crate::{MAX_FRAME_BYTES, NetError, Stream};
+use crate::{MAX_FRAME_BYTES, NetError, Release, Stream};
 
-pub(crate) const PROTOCOL_VERSION: u32 = 5;
 /// Small, because a server in a large cluster has thousands of connections.
 pub(crate) const BUFFER_BYTES: usize = 16 << 10;
 const MAX_QUEUED_BYTES: usize = 2 * MAX_FRAME_BYTES;
 /// All that a stranger can make a server read. A card with a long address and history has 1 KiB.
 const MAX_GREETING_BYTES: usize = 4096;
 
+/// Every release reads it and the [`Welcome`], so both can only grow at their ends.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
-    pub version: u32,
+    /// What releases before 0.5.0 go by.
+    pub protocol: u32,
     pub secret: [u8; 32],
     pub from: ServerId,
     pub to: Option<ServerId>,
     /// None from a caller that only asks who is there.
     pub card: Option<Bytes>,
+    #[serde(deserialize_with = "unless_missing")]
+    pub release: Release,
+    /// Set if it carries a client's HTTP calls, to whether that is the servers' own user.
+    #[serde(deserialize_with = "unless_missing")]
+    pub tunnel: Option<bool>,
+}
+
+fn unless_missing<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 #[derive(Serialize, Deserialize, PartialEq)]
 pub(crate) enum Welcome {
     Accepted(Bytes),
     Replaced,
+    /// Only between a release before 0.5.0 and any other.
     Denied,
     KeptOut(NetError),
+    OtherSecret,
+    Mismatch(Release),
 }
 
 pub(crate) async fn greet(stream: &mut Stream, greeting: &impl Serialize) -> io::Result<()> {

@@ -13,6 +13,8 @@ mod fair_queue;
 mod hedge;
 pub mod memory;
 mod net;
+mod release;
+mod shapes;
 pub mod tcp;
 mod wire;
 
@@ -30,6 +32,8 @@ pub use coalesce::Coalescer;
 pub use fair_queue::{FairQueue, Permit};
 pub use hedge::hedge;
 pub use net::{Gate, Net, NetOptions, Outlet, Traffic};
+pub use release::{Mismatch, PROTOCOL, Release};
+pub use shapes::Shapes;
 pub use wire::{MAX_FRAME_BYTES, Payload};
 
 /// Each lane has its own connection to a peer, so that one never waits behind another.
@@ -74,7 +78,7 @@ pub enum NetError {
     Refused(String),
     #[error("another server now listens at {0}")]
     Replaced(String),
-    #[error("the server at {0} has another cluster secret or another version")]
+    #[error("the server at {0} has another cluster secret")]
     Denied(String),
     #[error("the connection to {address} failed: {cause}")]
     Broken { address: String, cause: String },
@@ -100,6 +104,10 @@ pub enum NetError {
     OtherCluster(String),
     #[error("the server at {0} runs alone, and takes no peers")]
     Alone(String),
+    #[error(transparent)]
+    Mismatch(Mismatch),
+    #[error("the server runs another release, and takes no work from this one")]
+    OtherRelease,
 }
 
 impl NetError {
@@ -115,6 +123,7 @@ impl From<NetError> for ApiError {
     fn from(error: NetError) -> Self {
         match error {
             NetError::TooLarge(_) | NetError::Malformed(_) => Self::internal(error),
+            NetError::Mismatch(mismatch) => mismatch.into(),
             _ => Self::unavailable(error),
         }
     }

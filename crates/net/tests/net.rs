@@ -64,6 +64,45 @@ async fn a_call_reaches_only_the_server_that_it_names() {
     assert_eq!(a.call(ServerId(3), &request, PATIENCE).await, Err(NetError::Replaced(address)));
 }
 
+#[tokio::test]
+async fn the_next_release_is_let_in_but_given_no_work_and_a_later_one_is_told_why_not() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, this) = (listener.local_addr().unwrap().to_string(), Release::this());
+    let old = Net::new(B, Tcp::default(), NetOptions::default());
+    answer(&old);
+    old.handle_own_release(|_, Work| async {});
+    Tcp::default().listen(&old, listener, |_, _| {});
+    let [same, next, later] = [0, 1, 2].map(|releases| {
+        let options = NetOptions { release: this.later(releases), ..NetOptions::default() };
+        let net = Net::new(A, Tcp::default(), options);
+        net.set_address(B, &address);
+        net
+    });
+    let request = Reverse(vec!["stored".into()]);
+    assert_eq!(same.call(B, &Work, PATIENCE).await, Ok(()));
+    assert_eq!(next.call(B, &Work, PATIENCE).await, Err(NetError::OtherRelease));
+    assert_eq!(next.call(B, &request, PATIENCE).await.unwrap(), request.0);
+    let mismatch = Mismatch { address, theirs: this, ours: this.later(2) };
+    assert_eq!(later.call(B, &request, PATIENCE).await, Err(NetError::Mismatch(mismatch.clone())));
+    assert_eq!((next.mismatch(), later.mismatch()), (None, Some(mismatch)));
+}
+
+#[tokio::test]
+async fn a_server_of_0_4_0_is_known_by_its_refusal() {
+    use tokio::io::AsyncWriteExt;
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let net = Net::new(A, Tcp::default(), NetOptions::default());
+    net.set_address(B, &listener.local_addr().unwrap().to_string());
+    let refuse = async {
+        let (mut socket, _) = listener.accept().await.unwrap();
+        let denied = [&[1, 0, 0, 0, 1, 0, 0, 0][..], &[0; 17], &[2]].concat();
+        socket.write_all(&denied).await.unwrap();
+        socket
+    };
+    let (reply, _socket) = tokio::join!(net.call(B, &Work, PATIENCE), refuse);
+    assert!(matches!(reply, Err(NetError::Mismatch(it)) if it.theirs == Release::default()));
+}
+
 #[tokio::test(start_paused = true)]
 async fn frames_arrive_in_order_and_none_after_a_lost_one() {
     let network = MemoryNetwork::new(1);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use ripplecast_api::Client;
 use ripplecast_faults::{History, LIMIT};
-use ripplecast_net::{Dialer, Lane, Stream};
+use ripplecast_net::{Dialer, Lane, Release, Stream};
 use ripplecast_server::{Config, Ended, Folder, Server};
 use ripplecast_store::disk::SimDisk;
 
@@ -24,6 +24,8 @@ pub struct Machine {
     pub disks: Disks,
     /// The machines in its `--join`.
     pub joins: Range<usize>,
+    /// What its server passes for, from its next start on.
+    pub release: Release,
     is_slow: Arc<AtomicBool>,
     process: Option<Running>,
 }
@@ -105,7 +107,7 @@ impl Cluster {
     /// Starts a server on a new machine that has these disks.
     pub fn add(&mut self, disks: Disks, joins: Range<usize>) -> usize {
         let (index, is_slow) = (self.machines.len(), Arc::default());
-        let machine = Machine { disks, joins, is_slow, process: None };
+        let machine = Machine { disks, joins, release: Release::this(), is_slow, process: None };
         self.machines.push(machine);
         self.revive(index);
         index
@@ -132,6 +134,7 @@ impl Cluster {
             server_events: server_events.unwrap_or(defaults.server_events),
             window_rank_calls,
             delay: Duration::ZERO,
+            release: machine.release,
             ..defaults
         };
         let roll = has_rolls.then(|| {
@@ -157,6 +160,19 @@ impl Cluster {
         });
         log::name(process, index);
         machine.process = Some(Running { process, server, ended });
+    }
+
+    /// As `serve` does when it is asked to stop.
+    pub fn stop(&mut self, index: usize) {
+        if let Some(server) = self.server(index) {
+            let ((left, has_left), own) = (std::sync::mpsc::channel(), server.clone());
+            server.spawn(async move {
+                own.leave().await;
+                left.send(()).ok();
+            });
+            has_left.recv().expect("the server runs");
+        }
+        self.kill(index);
     }
 
     /// What was written stays, synced or not.

@@ -21,6 +21,7 @@ mod promises;
 mod restarts;
 mod scale;
 mod snapshots;
+mod upgrades;
 mod zones;
 
 use std::ops::Range;
@@ -92,11 +93,21 @@ enum Check {
     Zones,
     /// Snapshots of a job that uploads through faults never change, and change nothing of its trace
     Snapshots,
+    /// Under load, servers are upgraded one by one, and no call fails
+    Upgrades,
 }
 
 impl Check {
     fn has_load(self) -> bool {
-        matches!(self, Self::Promises | Self::Storage | Self::Rolls | Self::Zeros | Self::Zones)
+        matches!(
+            self,
+            Self::Promises
+                | Self::Storage
+                | Self::Rolls
+                | Self::Zeros
+                | Self::Zones
+                | Self::Upgrades
+        )
     }
 }
 
@@ -228,6 +239,9 @@ impl Cli {
                 snapshots::run(snapshots::settings(&mut rng, servers), &history, rng)?
             }
             Check::Zones => zones::run(zones::settings(&mut rng, servers), &history, seed, rng)?,
+            Check::Upgrades => {
+                upgrades::run(promises::settings(&mut rng, servers), &history, seed, rng)?
+            }
             Check::Outage => scale::outage(scale::settings(servers), &history, rng)?,
         };
         history.close();

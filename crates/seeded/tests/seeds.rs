@@ -84,6 +84,11 @@ fn losing_or_cutting_off_a_zone_loses_nothing_and_stops_nothing() {
 }
 
 #[test]
+fn no_call_fails_while_servers_are_upgraded_one_by_one() {
+    run(&["upgrades", "0..8"]);
+}
+
+#[test]
 fn a_seed_repeats_exactly() {
     let hash = |seed| {
         let (said, complaints) = run(&["promises", seed]);

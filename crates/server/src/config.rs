@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use ripplecast_control::Kernel;
+use ripplecast_net::Release;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -43,6 +44,8 @@ pub struct Config {
     pub window_rank_calls: Option<u64>,
     /// For measurements: added to everything that it sends to a peer.
     pub delay: Duration,
+    /// Tests have it pass for a later one.
+    pub release: Release,
 }
 
 impl Config {
@@ -70,6 +73,8 @@ impl Config {
             server_events: crate::build::SERVER_EVENTS,
             window_rank_calls: None,
             delay: Duration::from_micros(delay_us.unwrap_or(0)),
+            release: Release::this()
+                .later(for_tests("RIPPLECAST_TEST_RELEASES_LATER").unwrap_or(0) as u8),
         }
     }
 

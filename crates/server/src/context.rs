@@ -17,7 +17,7 @@ use rustc_hash::FxHashMap;
 
 use crate::access::Access;
 use crate::pools::Pools;
-use crate::start::Held;
+use crate::start::{Clients, Held};
 use crate::{Config, Folder};
 
 pub struct Server {
@@ -37,6 +37,7 @@ pub struct Server {
     pub(crate) last_founding: tokio::sync::Mutex<Option<(FoundingRequest, Founded)>>,
     pub(crate) followers: crate::watch::Followers,
     pub(crate) states: Mutex<FxHashMap<TypeId, Arc<dyn Any + Send + Sync>>>,
+    pub(crate) clients: Clients,
     pub(crate) held: Mutex<Option<Held>>,
 }
 
@@ -44,6 +45,17 @@ impl Server {
     /// Resolves once this server has joined its cluster and caught up.
     pub async fn ready(&self) {
         self.control.ready().await;
+    }
+
+    /// Whether it leaves builds, runs and questions to the servers of another release.
+    pub fn stands_by(&self) -> bool {
+        self.control.is_ready() && self.control.catalogue().working_release != self.config.release
+    }
+
+    /// Resolves once it is ready, and does not stand by.
+    pub async fn at_work(&self) {
+        self.ready().await;
+        self.control.until(|_| (!self.stands_by()).then_some(())).await;
     }
 
     /// Resolves if this server should stop by itself.
@@ -97,7 +109,7 @@ impl Server {
         self.compute.run(work).await.unwrap_or_else(|panic| resume_unwind(panic))
     }
 
-    /// Answers peers' requests of type `R`, as [`Net::handle`] does.
+    /// Answers peers' requests of type `R`, as [`Net::handle_own_release`] does.
     pub fn handle<R: Request, F>(
         self: &Arc<Self>,
         handler: impl Fn(Arc<Self>, ServerId, R) -> F + Send + Sync + 'static,
@@ -105,7 +117,18 @@ impl Server {
         F: Future<Output = R::Reply> + Send + 'static,
     {
         let server = self.clone();
-        self.net.handle(move |from, request| handler(server.clone(), from, request));
+        self.net.handle_own_release(move |from, request| handler(server.clone(), from, request));
+    }
+
+    /// The same for those that only move stored bytes, and that [any release may send](Net::handle).
+    pub fn handle_any_release<R: Request, F>(
+        self: &Arc<Self>,
+        handler: impl Fn(Arc<Self>, R) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = R::Reply> + Send + 'static,
+    {
+        let server = self.clone();
+        self.net.handle(move |_, request| handler(server.clone(), request));
     }
 
     /// Takes peers' frames of type `F`, as [`Net::on_frame`] does.

@@ -29,7 +29,10 @@ async fn keep_expiring(server: Arc<Server>) {
         sleep(PERIOD + PERIOD_PER_ENTRY * entries).await;
         let (catalogue, now) = (server.control.catalogue(), Timestamp::now());
         let leads = server.control.leader().is_some_and(|(leader, _)| leader == server.id);
-        if !leads || catalogue.retention.events.or(catalogue.retention.what_ifs).is_none() {
+        if !leads
+            || server.stands_by()
+            || catalogue.retention.events.or(catalogue.retention.what_ifs).is_none()
+        {
             continue;
         }
         if catalogue.runs.values().any(|run| catalogue.what_if_is_due(run, now))

@@ -38,8 +38,9 @@ impl Request for Read {
 struct Recent(Mutex<Vec<(BlobRef, Arc<OnceCell<Bytes>>)>>);
 
 pub(crate) fn register(server: &Arc<Server>) {
-    server
-        .handle(|server, _, Read(blob)| async move { read_once(&server, blob).await.map(Payload) });
+    server.handle_any_release(|server, Read(blob)| async move {
+        read_once(&server, blob).await.map(Payload)
+    });
 }
 
 async fn read_once(server: &Server, blob: BlobRef) -> Result<Bytes, ApiError> {

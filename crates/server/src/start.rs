@@ -16,6 +16,8 @@ use ripplecast_net::{Dialer, Net, NetOptions, Stream, claim};
 use ripplecast_sockets::is_own_user;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 use crate::access::{Access, random};
 use crate::auth::OwnUser;
@@ -31,6 +33,15 @@ const SNAPSHOT_EVERY: u64 = 500;
 const BACKLOG: i32 = 4096;
 /// How long a client's connection may sit without a whole request header.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a server that is leaving waits for the calls under way.
+const LAST_CALLS: Duration = Duration::from_secs(5);
+
+/// The connections of a server's clients.
+#[derive(Clone, Default)]
+pub(crate) struct Clients {
+    pub leaving: CancellationToken,
+    open: TaskTracker,
+}
 
 /// What a server gives back when it stops.
 pub(crate) struct Held {
@@ -95,14 +106,19 @@ impl Server {
         Self::assemble(config, access, (folder, None), (address, dialer))
     }
 
-    /// Serves a client's connection, which may be known to come from the server's own user.
+    /// Serves a client's connection, which may be known to come from the server's own user. From now
+    /// on, those that other servers pass on are served too.
     pub fn client_handler(self: &Arc<Self>) -> impl Fn(Stream, bool) + Send + Sync + use<> {
         let (router, net) = (crate::http::router(self.clone()), self.net.clone());
         let own_router = router.clone().layer(axum::Extension(OwnUser));
-        move |client, is_own_user| {
+        let clients = self.clients.clone();
+        let handler = move |client, is_own_user| {
             let router = if is_own_user { own_router.clone() } else { router.clone() };
-            net.spawn(ripplecast_net::Lane::Bulk, claim::inherit(serve_client(client, router)));
-        }
+            let serve = claim::inherit(serve_client(client, router, clients.leaving.clone()));
+            net.spawn(ripplecast_net::Lane::Bulk, clients.open.track_future(serve));
+        };
+        self.net.on_tunnel(handler.clone());
+        handler
     }
 
     /// Only a server on a real machine has a `lock`.
@@ -120,6 +136,7 @@ impl Server {
             ControlThread::start(lock.is_some()).map_err(cannot("start a thread"))?;
         let options = NetOptions {
             secret: access.secret.clone(),
+            release: config.release,
             delay: config.delay,
             control_runtime: Some(control_thread.handle.clone()),
         };
@@ -144,6 +161,7 @@ impl Server {
             last_founding: Default::default(),
             followers: Default::default(),
             states: Mutex::default(),
+            clients: Clients::default(),
             held: Mutex::new(Some(Held { _lock: lock, control_thread })),
         });
 
@@ -163,6 +181,14 @@ impl Server {
             }
         });
         Ok(server)
+    }
+
+    /// Prepares a stop that no client notices: takes no more calls, and finishes those under way.
+    pub async fn leave(&self) {
+        self.clients.leaving.cancel();
+        self.clients.open.close();
+        self.control.step_down().await;
+        tokio::time::timeout(LAST_CALLS, self.clients.open.wait()).await.ok();
     }
 
     /// Ends the server's tasks and frees its port and folder. Its jobs go on elsewhere, or later.
@@ -265,12 +291,19 @@ pub(crate) fn lower_priority(by: i32) {
     }
 }
 
-async fn serve_client(client: Stream, router: axum::Router) {
+async fn serve_client(client: Stream, router: axum::Router, leaving: CancellationToken) {
     let mut http = hyper::server::conn::http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
-    if let Err(error) =
-        http.serve_connection(TokioIo::new(client), TowerToHyperService::new(router)).await
-    {
+    let connection = http.serve_connection(TokioIo::new(client), TowerToHyperService::new(router));
+    let mut connection = std::pin::pin!(connection);
+    let ended = match leaving.run_until_cancelled(connection.as_mut()).await {
+        Some(ended) => ended,
+        None => {
+            connection.as_mut().graceful_shutdown();
+            connection.await
+        }
+    };
+    if let Err(error) = ended {
         tracing::debug!(%error, "a client's connection ended");
     }
 }

@@ -211,13 +211,20 @@ fn describe(text: &mut Text, status: &ClusterStatus, all: bool) {
             "It may not survive the loss of a zone until you give {unzoned} a --zone."
         ));
     }
+    let stands_by = |server: &ripplecast_api::ServerInfo| server.release != status.release;
+    if let others @ 1.. = alive().filter(|server| stands_by(server)).count() {
+        let (release, others) = (&status.release, counted(others as u64, "server"));
+        text.line(format!(
+            "It is being upgraded: release {release} does the work, without {others} of another."
+        ));
+    }
     status.problems.iter().for_each(|problem| text.line(sentence(problem)));
     let mut table =
         Table::new(&[">server", "address", "machine", "state", "role", ">cores", ">memory"]);
     let mut hidden = 0u64;
     for server in &status.servers {
         let ordinary = server.alive && !server.silent && !server.draining && !server.voter;
-        if ordinary && !all && status.servers.len() > SERVERS_LISTED {
+        if ordinary && !stands_by(server) && !all && status.servers.len() > SERVERS_LISTED {
             hidden += 1;
             continue;
         }
@@ -226,6 +233,7 @@ fn describe(text: &mut Text, status: &ClusterStatus, all: bool) {
             (false, _) if server.needed => "down, needed",
             (false, _) => "down",
             (true, true) => "draining",
+            (true, false) if stands_by(server) => &format!("up, {}", server.release),
             (true, false) => "up",
         };
         let role = match server.voter {

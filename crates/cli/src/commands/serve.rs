@@ -124,7 +124,10 @@ impl Serve {
                     Ended::Renewed => return Ok(true),
                     Ended::Failed(error) => return Err(error.into()),
                 },
-                _ = terminate.recv() => tracing::info!("asked to stop"),
+                _ = terminate.recv() => {
+tracing::info!("asked to stop");
+host.server.leave().await;
+}
                 _ = tokio::signal::ctrl_c() => tracing::info!("interrupted"),
                 () = orphaned(self.end_with_parent) => tracing::info!("the parent has ended"),
             }

@@ -23,6 +23,17 @@ fn the_promises_hold_while_servers_fail_under_load() {
     }
 }
 
+#[test]
+fn no_call_fails_while_servers_are_upgraded_one_by_one() {
+    let (binary, dir) = (Path::new(env!("CARGO_BIN_EXE_ripplecast")), tempfile::tempdir().unwrap());
+    let length = Duration::from_secs(5);
+    let trial = Trial { dir: dir.path().join("trial-0"), size: Size::Small, length, seed: 2 };
+    trial.upgrade([binary; 2], 5).unwrap();
+    let verdict = judge(binary, &[trial.dir], &dir.path().join("reference")).unwrap();
+    assert!(verdict.violations.is_empty(), "{verdict}\nin {}", dir.keep().display());
+    assert!(verdict.count("faults: Upgrade") == 5 && verdict.count("answers") > 0, "{verdict}");
+}
+
 fn direct(which: Directed) {
     let dir = tempfile::tempdir().unwrap();
     which.run(Path::new(env!("CARGO_BIN_EXE_ripplecast")), dir.path()).unwrap();

@@ -165,10 +165,10 @@ impl Catalogue {
             }
             Command::End { fence, ending } => self.end(fence, ending, unix_ms)?,
             Command::Join { profile, free_disk_bytes } => {
-                self.join(profile, None, None, free_disk_bytes, unix_ms)
+                self.join(profile, None, Default::default(), free_disk_bytes, unix_ms)
             }
             Command::JoinOn { kernel, profile, free_disk_bytes } => {
-                self.join(profile, Some(kernel), None, free_disk_bytes, unix_ms)
+                self.join(profile, Some(kernel), Default::default(), free_disk_bytes, unix_ms)
             }
             Command::Enter(entrant) => self.enter(entrant, unix_ms)?,
             Command::SetAlive { server, boot, alive } => {

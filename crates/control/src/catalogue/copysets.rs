@@ -20,10 +20,15 @@ const LOOSE_PART: usize = 20;
 const FREE_DISK_PART: u64 = 4;
 
 impl Catalogue {
-    /// The workers that should hold data and simulate. In a large cluster, those without a vote.
+    /// The workers among the [bulk keepers](Self::bulk_keepers).
     pub fn bulk_workers(&self) -> impl Iterator<Item = &Arc<Member>> + Clone {
-        let is_large = self.workers().nth(MIN_SERVERS_TO_SPARE_VOTERS - 1).is_some();
-        self.workers().filter(move |member| !is_large || !self.voters.contains(&member.id))
+        self.bulk_keepers().filter(|member| member.release == self.working_release)
+    }
+
+    /// The members that should hold data. In a large cluster, those without a vote.
+    pub fn bulk_keepers(&self) -> impl Iterator<Item = &Arc<Member>> + Clone {
+        let is_large = self.keepers().nth(MIN_SERVERS_TO_SPARE_VOTERS - 1).is_some();
+        self.keepers().filter(move |member| !is_large || !self.voters.contains(&member.id))
     }
 
     /// Begins an era, if the sets in use no longer suit the members.
@@ -44,7 +49,7 @@ impl Catalogue {
     }
 
     fn choose_copysets(&self, current: &[Copyset]) -> Vec<Copyset> {
-        let mut usable: Vec<_> = self.bulk_workers().collect();
+        let mut usable: Vec<_> = self.bulk_keepers().collect();
         if usable.len() < MIN_SERVERS {
             return Vec::new();
         }

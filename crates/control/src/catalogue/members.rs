@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ripplecast_common::ApiError;
+use ripplecast_net::Release;
 use ripplecast_trace::ServerId;
 
 use super::{Caller, Catalogue, Kernel, Member, Profile};
@@ -33,7 +34,7 @@ impl Catalogue {
         &mut self,
         profile: Profile,
         kernel: Option<Kernel>,
-        zone: Option<String>,
+        (zone, release): (Option<String>, Release),
         free_disk_bytes: u64,
         unix_ms: u64,
     ) {
@@ -62,6 +63,7 @@ impl Catalogue {
             kernel,
             machine: profile.machine.clone(),
             zone,
+            release,
             domain: profile.machine.clone(),
             profile,
             starts,
@@ -121,7 +123,7 @@ impl Catalogue {
         draining: bool,
     ) -> Result<(), ApiError> {
         by.may_administer()?;
-        if draining && self.workers().all(|member| member.id == server) {
+        if draining && self.keepers().all(|member| member.id == server) {
             return Err(ApiError::conflict("no other server could take over").cure("add one first"));
         }
         let machines = |without| self.domains_staying(|it| Some(it.id) != without);
@@ -226,6 +228,10 @@ impl Catalogue {
         let leaders = self.jobs.values().filter_map(|job| job.leader);
         let down: Vec<ServerId> = leaders.filter(|&leader| !self.is_alive(leader)).collect();
         self.unseat(|leader| down.contains(&leader), "went down");
+        self.follow_releases();
+        let leaders = self.jobs.values().filter_map(|job| job.leader);
+        let idle: Vec<ServerId> = leaders.filter(|&leader| !self.is_at_work(leader)).collect();
+        self.unseat(|leader| idle.contains(&leader), "left the work to another release");
     }
 
     fn unseat(&mut self, is_gone: impl Fn(ServerId) -> bool, how: &str) {

@@ -18,6 +18,7 @@ mod members;
 mod origin;
 mod own;
 mod queue;
+mod releases;
 mod restore;
 mod retention;
 mod snapshots;
@@ -39,6 +40,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ripplecast_common::{ApiError, Provenance, RunId, RunState, Timestamp, TraceId, TraceState};
+use ripplecast_net::Release;
 use ripplecast_store::{Era, Owner, Relabelling};
 use ripplecast_trace::{ServerId, StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
@@ -108,6 +110,7 @@ pub struct Member {
     pub zone: Option<String>,
     /// Its zone or its machine. Members with the same name here are taken to fail together.
     pub domain: String,
+    pub release: Release,
 }
 
 impl std::ops::Deref for Member {
@@ -274,6 +277,11 @@ impl Job {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalogue {
+    /// The latest that every member speaks. It never goes down. It comes first, so that a later release
+    /// can choose by it how the rest is encoded.
+    pub protocol: u8,
+    /// Its servers do the builds, runs and questions.
+    pub working_release: Release,
     /// How many commands have been applied.
     pub version: u64,
     pub members: BTreeMap<ServerId, Arc<Member>>,
@@ -336,14 +344,9 @@ impl Catalogue {
         self.rules >= Rules::V2
     }
 
-    /// The members that take new work and data, in the order of their ids.
-    pub fn workers(&self) -> impl Iterator<Item = &Arc<Member>> + Clone {
-        self.members.values().filter(|member| member.alive && !member.draining)
-    }
-
     /// How many machines take new work and data.
     pub fn machines_up(&self) -> usize {
-        self.workers().map(|member| &member.machine).collect::<BTreeSet<_>>().len()
+        self.keepers().map(|member| &member.machine).collect::<BTreeSet<_>>().len()
     }
 
     /// The members that are down, and may hold the only copy of something.

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use ripplecast_common::ApiError;
+use ripplecast_net::Release;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,7 @@ pub struct Entrant {
     /// Where the file system of its folder is mounted.
     pub mount: String,
     pub free_disk_bytes: u64,
+    pub release: Release,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,13 +92,15 @@ impl Catalogue {
     }
 
     pub(super) fn enter(&mut self, entrant: Entrant, unix_ms: u64) -> Result<(), ApiError> {
+        self.check_release(entrant.release)?;
         self.note_mount(&entrant)?;
         if self.origin.named_since.is_none() {
             // Its folders may be a backup, which an earlier release gave no way to tell.
             Arc::make_mut(&mut self.origin).named_since = Some(self.version);
             self.skip_runs_at_random(entrant.profile.boot);
         }
-        self.join(entrant.profile, entrant.kernel, entrant.zone, entrant.free_disk_bytes, unix_ms);
+        let Entrant { profile, kernel, zone, release, free_disk_bytes, .. } = entrant;
+        self.join(profile, kernel, (zone, release), free_disk_bytes, unix_ms);
         Ok(())
     }
 

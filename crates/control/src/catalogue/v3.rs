@@ -159,6 +159,7 @@ impl From<Member> for super::Member {
             replaced: old.replaced,
             kernel: old.kernel,
             zone: None,
+            release: Default::default(),
             domain: old.machine.clone(),
             machine: old.machine,
         }

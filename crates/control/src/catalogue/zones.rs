@@ -40,13 +40,13 @@ impl Catalogue {
 
     /// How many domains take new work and data.
     pub fn domains_up(&self) -> usize {
-        BTreeSet::from_iter(self.workers().map(|member| &member.domain)).len()
+        BTreeSet::from_iter(self.keepers().map(|member| &member.domain)).len()
     }
 
     /// The votes that could be given and have not been, or that one zone has too many.
     pub fn missing_voters(&self) -> usize {
         let (voters, others): (Vec<_>, Vec<_>) =
-            self.workers().partition(|member| self.voters.contains(&member.id));
+            self.keepers().partition(|member| self.voters.contains(&member.id));
         let wanted = spread_voters(voters.iter().chain(&others).copied(), |_| false);
         let surplus = if self.zones() > 0 { voters.len().saturating_sub(wanted.len()) } else { 0 };
         wanted.iter().filter(|id| !self.voters.contains(id)).count().max(surplus)

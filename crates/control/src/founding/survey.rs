@@ -82,7 +82,9 @@ async fn ask(node: &Node, address: String) -> Result<Found, ApiError> {
     };
     match reply.flatten() {
         Ok(report) => Ok(Found { address, report }),
-        Err(error @ (NetError::Alone(_) | NetError::Denied(_))) => Err(ApiError::conflict(error)),
+        Err(error @ (NetError::Alone(_) | NetError::Denied(_) | NetError::Mismatch(_))) => {
+            Err(ApiError::conflict(error))
+        }
         Err(error) => {
             Err(ApiError::unavailable(format!("no server answers at {address}: {error}"))
                 .cure("start it, or leave it out"))

@@ -206,7 +206,9 @@ impl Prober<'_> {
                 Reply::Gone
             }
             Ok(Ok(_) | Err(Unfit::FailedDisk))
-            | Err(NetError::Refused(_) | NetError::Parted(_)) => Reply::Gone,
+            | Err(NetError::Refused(_) | NetError::Parted(_) | NetError::Mismatch(_)) => {
+                Reply::Gone
+            }
             Ok(Err(Unfit::CannotCall)) | Err(_) => {
                 if member.alive {
                     self.suspicion.lock().note_miss(member, Instant::now());

@@ -111,7 +111,7 @@ pub(crate) fn choose(
     may_vote: impl Fn(ServerId) -> bool,
 ) -> BTreeSet<ServerId> {
     // Until the leader has joined, the catalogue says too little.
-    if !catalogue.members.contains_key(&leader) || catalogue.workers().next().is_none() {
+    if !catalogue.members.contains_key(&leader) || catalogue.keepers().next().is_none() {
         return current.clone();
     }
     let eligible = catalogue

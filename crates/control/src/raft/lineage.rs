@@ -17,7 +17,7 @@ const SENT_STRETCHES: usize = 8;
 
 /// The entries of one leader.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Stretch {
+pub(crate) struct Stretch {
     pub last: LogId,
     tag: u32,
     /// Release 0.4.0 stored it.

@@ -34,7 +34,7 @@ const STALL: Duration = Duration::from_secs(5);
 const COMMIT_NOTE_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) enum Edit {
+pub(crate) enum Edit {
     Vote(Vote),
     Append(Entry),
     TruncateAfter(Option<LogId>),

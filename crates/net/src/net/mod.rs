@@ -12,13 +12,13 @@ use std::collections::BTreeMap;
 use std::io;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
-use ripplecast_schedule::Health;
+use ripplecast_schedule::{Claim, Health};
 use ripplecast_trace::ServerId;
 use rustc_hash::FxHashMap;
 use tokio::io::BufReader;
@@ -27,9 +27,11 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 pub use self::gate::Gate;
-use crate::connection::{BUFFER_BYTES, Connection, Queue};
+use crate::connection::{BUFFER_BYTES, Connection, Hello, Queue, Welcome};
 use crate::wire::{Kind, Message, Packet, method_of};
-use crate::{Dialer, Frame, Lane, MAX_FRAME_BYTES, NetError, Request, Stream, claim};
+use crate::{
+    Dialer, Frame, Lane, MAX_FRAME_BYTES, NetError, Release, Request, Shapes, Stream, claim,
+};
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 /// Calls by address only introduce servers to each other, so their connections are not kept.
@@ -42,14 +44,32 @@ type Answer = BoxFuture<'static, Result<Message, NetError>>;
 type CallHandler = Arc<dyn Fn(ServerId, Message) -> Answer + Send + Sync>;
 type FrameHandler = Arc<dyn Fn(ServerId, Message) -> Result<(), NetError> + Send + Sync>;
 
-#[derive(Clone, Default)]
+type TunnelHandler = Box<dyn Fn(Stream, bool) + Send + Sync>;
+
+#[derive(Clone)]
+struct Method {
+    handler: CallHandler,
+    is_introduction: bool,
+    /// Describes it, if servers of other releases may call it.
+    shape: Option<fn(&mut Shapes)>,
+}
+
+#[derive(Clone)]
 pub struct NetOptions {
+    pub release: Release,
     /// Peers must hold the same one. It is sent in the greeting, so it needs TLS underneath.
     pub secret: String,
     /// For measurements: added to everything that this server sends to another.
     pub delay: Duration,
     /// Where the control lane runs, so that a busy server still answers its heartbeats.
     pub control_runtime: Option<Handle>,
+}
+
+impl Default for NetOptions {
+    fn default() -> Self {
+        let (secret, delay, control_runtime) = Default::default();
+        Self { release: Release::this(), secret, delay, control_runtime }
+    }
 }
 
 /// Totals since the server started, over all lanes and peers.
@@ -92,8 +112,11 @@ struct Shared {
     runtime: Handle,
     addresses: RwLock<FxHashMap<ServerId, String>>,
     connections: Mutex<BTreeMap<(Target, Lane), Arc<Connection>>>,
-    /// Each with whether it is an introduction.
-    calls: RwLock<FxHashMap<u64, (CallHandler, bool)>>,
+    calls: RwLock<FxHashMap<u64, Method>>,
+    tunnels: RwLock<Option<TunnelHandler>>,
+    least_protocol: AtomicU8,
+    /// By address, with when each was met.
+    mismatches: Mutex<BTreeMap<String, (crate::Mismatch, tokio::time::Instant)>>,
     frames: RwLock<FxHashMap<u64, FrameHandler>>,
     gate: RwLock<Option<Arc<dyn Gate>>>,
     traffic: Traffic,
@@ -120,6 +143,9 @@ impl Net {
             addresses: RwLock::default(),
             connections: Mutex::default(),
             calls: RwLock::default(),
+            tunnels: RwLock::default(),
+            least_protocol: 0.into(),
+            mismatches: Mutex::default(),
             frames: RwLock::default(),
             gate: RwLock::default(),
             traffic: Traffic::default(),
@@ -155,6 +181,7 @@ impl Net {
         self.0.calls.write().clear();
         self.0.frames.write().clear();
         self.0.gate.write().take();
+        self.0.tunnels.write().take();
     }
 
     /// Runs a task on a lane's runtime until it ends or the network is closed.
@@ -205,8 +232,47 @@ impl Net {
     }
 
     /// Answers requests of type `R`. Each runs as its own task, with its caller's [`claim`].
+    ///
+    /// They may come from another release, so they are part of the [protocol](crate::PROTOCOL).
     pub fn handle<R: Request, F>(&self, handler: impl Fn(ServerId, R) -> F + Send + Sync + 'static)
     where
+        F: Future<Output = R::Reply> + Send + 'static,
+    {
+        self.add_method(
+            handler,
+            Some(|shapes| {
+                // Only tests ask, and the code is large.
+                if cfg!(debug_assertions) {
+                    shapes.add::<(Claim, R, R::Reply)>(R::NAME);
+                }
+            }),
+        );
+    }
+
+    /// The same for requests that only servers of this release may send, and that any release may change.
+    pub fn handle_own_release<R: Request, F>(
+        &self,
+        handler: impl Fn(ServerId, R) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = R::Reply> + Send + 'static,
+    {
+        self.add_method(handler, None);
+    }
+
+    /// Of all that this server takes from other releases, and replies.
+    #[inline]
+    pub fn shapes(&self) -> Shapes {
+        let mut shapes = Shapes::default();
+        shapes.add::<(Hello, Welcome)>("a greeting");
+        self.0.calls.read().values().filter_map(|it| it.shape).for_each(|add| add(&mut shapes));
+        shapes
+    }
+
+    fn add_method<R: Request, F>(
+        &self,
+        handler: impl Fn(ServerId, R) -> F + Send + Sync + 'static,
+        shape: Option<fn(&mut Shapes)>,
+    ) where
         F: Future<Output = R::Reply> + Send + 'static,
     {
         let erased: CallHandler = Arc::new(move |from, message| {
@@ -214,11 +280,12 @@ impl Net {
             let reply = message.decode().map(handle);
             Box::pin(async move { Message::encode(&reply?.await) })
         });
-        let earlier = self.0.calls.write().insert(method_of(R::NAME), (erased, R::IS_INTRODUCTION));
+        let method = Method { handler: erased, is_introduction: R::IS_INTRODUCTION, shape };
+        let earlier = self.0.calls.write().insert(method_of(R::NAME), method);
         assert!(earlier.is_none(), "{} has two handlers", R::NAME);
     }
 
-    /// Takes frames of type `F`, in each outlet's order. The handler must not block.
+    /// Takes frames of type `F` from servers of this release, in each outlet's order. The handler must not block.
     pub fn on_frame<F: Frame>(&self, handler: impl Fn(ServerId, F) + Send + Sync + 'static) {
         let erased: FrameHandler =
             Arc::new(move |from, message| message.decode().map(|frame| handler(from, frame)));
@@ -236,7 +303,7 @@ impl Net {
         if to != self.0.id {
             return self.call_target(Target::Server(to), request, time_limit).await;
         }
-        let answer = self.dispatch(Some(to), method_of(R::NAME), claimed(request)?);
+        let answer = self.dispatch((Some(to), true), method_of(R::NAME), claimed(request)?);
         let wanted = self.0.closed.child_token();
         let _leave = R::CANCELLABLE.then(|| wanted.clone().drop_guard());
         let task = self.runtime(R::LANE).spawn(wanted.run_until_cancelled_owned(answer));
@@ -333,7 +400,7 @@ impl Net {
         address: String,
         lane: Lane,
     ) -> NetError {
-        let (card, stream) = match self.dial(to, &address, lane, Some(self.card())).await {
+        let (card, stream) = match self.dial(self.hello(to), &address, lane).await {
             Ok(opened) => opened,
             Err(error) => return error,
         };
@@ -379,11 +446,20 @@ impl Net {
     }
 
     /// A caller that has passed no gate is nobody.
-    fn dispatch(&self, from: Option<ServerId>, method: u64, message: Message) -> Answer {
-        let handler = self.0.calls.read().get(&method).cloned();
-        let handler = handler.filter(|&(_, is_open)| is_open || from.is_some()).map(|it| it.0);
-        let from = from.unwrap_or_default();
-        let answer = async move { handler.ok_or(NetError::NotReady)?(from, message).await };
+    fn dispatch(
+        &self,
+        (from, is_same_release): (Option<ServerId>, bool),
+        method: u64,
+        message: Message,
+    ) -> Answer {
+        let method = self.0.calls.read().get(&method).cloned();
+        let answer = async move {
+            match method.filter(|method| method.is_introduction || from.is_some()) {
+                None => Err(NetError::NotReady),
+                Some(Method { shape: None, .. }) if !is_same_release => Err(NetError::OtherRelease),
+                Some(Method { handler, .. }) => handler(from.unwrap_or_default(), message).await,
+            }
+        };
         let panicked = |_| Err(NetError::Malformed("its handler panicked".into()));
         Box::pin(
             AssertUnwindSafe(answer).catch_unwind().map(move |end| end.unwrap_or_else(panicked)),

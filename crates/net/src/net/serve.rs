@@ -4,6 +4,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use ripplecast_trace::ServerId;
@@ -13,9 +14,9 @@ use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{GREETING_TIMEOUT, Net};
-use crate::connection::{Connection, Hello, PROTOCOL_VERSION, Welcome, greet, greeting};
+use crate::connection::{Connection, Hello, Welcome, greet, greeting};
 use crate::wire::{Kind, Message, Packet};
-use crate::{Lane, Stream};
+use crate::{Lane, Release, Stream};
 
 /// Beyond this many unanswered calls from one connection, it is not read.
 const MAX_CALLS_IN_FLIGHT: usize = 1024;
@@ -24,6 +25,7 @@ const MAX_CALLS_IN_FLIGHT: usize = 1024;
 struct Caller {
     /// None if it has called by address.
     id: Option<ServerId>,
+    is_same_release: bool,
     lane: Lane,
     connection: Arc<Connection>,
     slots: Arc<Semaphore>,
@@ -37,8 +39,12 @@ impl Net {
         let hello: Hello = timeout(GREETING_TIMEOUT, greeting(&mut stream)).await??;
         // Hashes compare in constant time.
         let trusted = blake3::Hash::from(hello.secret) == self.secret();
-        if !trusted || hello.version != PROTOCOL_VERSION {
+        if hello.release == Release::default() {
             return greet(&mut stream, &Welcome::Denied).await;
+        } else if !trusted {
+            return greet(&mut stream, &Welcome::OtherSecret).await;
+        } else if !self.release().can_meet(hello.release, self.0.least_protocol.load(Relaxed)) {
+            return greet(&mut stream, &Welcome::Mismatch(self.release())).await;
         }
         if hello.to.is_some_and(|to| to != self.0.id) {
             return greet(&mut stream, &Welcome::Replaced).await;
@@ -56,10 +62,15 @@ impl Net {
             timeout(GREETING_TIMEOUT, self.0.opened.cancelled()).await?;
         }
         greet(&mut stream, &Welcome::Accepted(self.card())).await?;
+        if let Some(is_own_user) = hello.to.and(hello.tunnel) {
+            self.end_tunnel(stream, is_own_user);
+            return Ok(());
+        }
 
         let (connection, queue) = Connection::new(lifetime);
         let caller = Arc::new(Caller {
             id: hello.to.and(Some(hello.from)),
+            is_same_release: hello.release == self.release(),
             lane,
             connection: connection.clone(),
             slots: Arc::new(Semaphore::new(MAX_CALLS_IN_FLIGHT)),
@@ -75,7 +86,8 @@ impl Net {
         let Packet { kind, method, call, message } = packet;
         match kind {
             Kind::Frame => {
-                let from = caller.id.ok_or(io::ErrorKind::PermissionDenied)?;
+                let from = caller.id.filter(|_| caller.is_same_release);
+                let from = from.ok_or(io::ErrorKind::PermissionDenied)?;
                 return self.deliver(from, method, message).map_err(io::Error::other);
             }
             Kind::Cancel => {
@@ -85,8 +97,10 @@ impl Net {
             _ => {}
         }
         let slot = caller.slots.clone().acquire_owned().await.map_err(io::Error::other)?;
-        let (answer, wanted) =
-            (self.dispatch(caller.id, method, message), CancellationToken::new());
+        let (answer, wanted) = (
+            self.dispatch((caller.id, caller.is_same_release), method, message),
+            CancellationToken::new(),
+        );
         if kind == Kind::CancellableRequest {
             caller.cancellable.lock().insert(call, wanted.clone().drop_guard());
         }

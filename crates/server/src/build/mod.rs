@@ -113,14 +113,21 @@ pub(crate) fn register(server: &Arc<Server>) {
     server.handle(|server, _, request| gather::gather(server, request));
     server.handle(|server, _, request| slices::serve(server, request));
     server.handle(|server, _, request| finish::finish(server, request));
-    server.handle(|server, _, request| tiles::keep(server, request));
-    server.handle(|server, _, request| tiles::serve(server, request));
+    server.handle_any_release(tiles::keep);
+    server.handle_any_release(tiles::serve);
     server.handle(|server, _, request| rebuild::serve(server, request));
     server.spawn(slices::keep_freeing(server.clone()));
     if !server.config.embedded {
         server.spawn(replenish::keep_replenishing(server.clone()));
     }
     server.lead(JobKind::Build, leader::lead);
+}
+
+#[cfg(all(test, debug_assertions))]
+pub(crate) fn shapes() -> (u8, ripplecast_net::Shapes) {
+    let mut shapes = ripplecast_net::Shapes::default();
+    shapes.add::<(Published, Graph, ripplecast_graph::Recipe)>("a build's records");
+    (FORMAT_VERSION, shapes)
 }
 
 /// What building a trace found out about it, once it is built.

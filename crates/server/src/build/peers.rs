@@ -23,7 +23,7 @@ pub(super) const PATIENT: Limits = Limits { leniency: 1 };
 /// case only the path to it is cut.
 pub(super) fn is_usable(server: &Server, id: ServerId) -> bool {
     id == server.id
-        || (server.control.catalogue().is_alive(id)
+        || (server.control.catalogue().is_at_work(id)
             && !server.net.health(|health, now| health.has_failed(now, id)))
 }
 

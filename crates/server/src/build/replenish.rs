@@ -192,6 +192,7 @@ pub(super) async fn keep_replenishing(server: Arc<Server>) {
     let (mut settled, mut backoff) = (held_traces(&server, &known), RETRIES);
     loop {
         sleep(LOOK_EVERY).await;
+        server.at_work().await;
         let catalogue = server.control.catalogue();
         if catalogue.members_version != known.members_version {
             awaited.extend(gone_between(&known, &catalogue).into_iter().map(until));
@@ -243,6 +244,7 @@ mod tests {
                 replaced,
                 kernel,
                 zone: None,
+                release: Default::default(),
                 domain: String::clone(&machine),
                 machine,
             };

@@ -89,7 +89,7 @@ async fn create_upload(
         server.control.propose(Command::ChooseSteps { by, trace: trace.id, steps }).await?;
     }
     server.store.reach(server.control.catalogue().members_version).await;
-    let mut chosen = fastrand::choose_multiple(catalogue.bulk_workers(), COLLECTORS);
+    let mut chosen = fastrand::choose_multiple(catalogue.bulk_keepers(), COLLECTORS);
     fastrand::shuffle(&mut chosen);
     Ok(Json(UploadInfo {
         id: trace.id,

@@ -91,7 +91,7 @@ async fn ready(
     if pid.is_some_and(|pid| pid != std::process::id()) {
         return Err(ApiError::conflict("another process listens at this address").into());
     }
-    hold(Wait { wait_ms }, server.ready().map(Ok)).await?;
+    hold(&server, Wait { wait_ms }, server.ready().map(Ok)).await?;
     server.control.check_ready()?;
     Ok(Json(true))
 }
@@ -122,7 +122,8 @@ async fn status(
     let confirmed = unready.is_none()
         && matches!(timeout(MAJORITY_TIMEOUT, server.control.read()).await, Ok(Ok(_)));
     if !confirmed && !stale {
-        return Err(ApiError::unavailable(NO_MAJORITY).into());
+        let mismatch = server.net.mismatch().map(ApiError::from);
+        return Err(mismatch.unwrap_or_else(|| ApiError::unavailable(NO_MAJORITY)).into());
     }
     if !confirmed && caller.token.is_some() {
         let cause = format!("{NO_MAJORITY}, so it cannot tell whether the token still holds");
@@ -150,7 +151,7 @@ async fn status(
     let machines = catalogue.domains_up();
     let down = catalogue.members.values().filter(|member| !member.alive).count();
     let problems = [
-        unready.map(|error| error.to_string()),
+        unready.or(server.net.mismatch().map(ApiError::from)).map(|error| error.to_string()),
         (!confirmed)
             .then(|| format!("{NO_MAJORITY}, so nothing can change, and this report may be old")),
         (machines < 2 && !server.config.embedded)
@@ -206,6 +207,7 @@ async fn status(
     servers.sort_by_cached_key(|it| (it.machine.len(), it.machine.clone(), it.address.clone()));
     Ok(Json(ClusterStatus {
         cluster: server.control.cluster().map(|it| it.to_string()).unwrap_or_default(),
+        release: catalogue.working_release.to_string(),
         healthy: problems.is_empty(),
         problems,
         leader: server.control.leader().filter(|_| confirmed).map(|(leader, _)| leader),
@@ -261,6 +263,7 @@ fn server_info(catalogue: &Catalogue, member: &Member) -> ServerInfo {
         silent: false,
         needed: !member.alive && !member.covered,
         draining: member.draining,
+        release: member.release.to_string(),
         voter: catalogue.voters.contains(&member.id),
     }
 }

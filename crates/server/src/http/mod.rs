@@ -9,6 +9,7 @@ mod cluster;
 pub(crate) mod describe;
 mod description;
 mod failure;
+mod forward;
 mod founding;
 mod metrics;
 mod questions;
@@ -70,6 +71,7 @@ pub fn router(server: Arc<Server>) -> Router {
         .layer(middleware::from_fn(failure::word_failures))
         .layer(middleware::from_fn_with_state(server.clone(), arrival::stamp))
         .layer(middleware::from_fn_with_state(server.clone(), addressee::stamp))
+        .layer(middleware::from_fn_with_state(server.clone(), forward::to_working_release))
         .with_state(server)
 }
 
@@ -81,13 +83,15 @@ pub(crate) async fn deleted(server: &Server, name: String) -> axum::Json<Deleted
     axum::Json(Deleted { deleted: name })
 }
 
-/// Holds a reply back until `done`, for as long as the client allows.
+/// Holds a reply back until `done`, for as long as the client allows and this server stays.
 async fn hold(
+    server: &Server,
     wait: Wait,
     done: impl Future<Output = Result<(), ApiError>>,
 ) -> Result<(), ApiError> {
     let Some(wait_ms) = wait.wait_ms else { return Ok(()) };
     let limit = Duration::from_millis(wait_ms.min(MAX_WAIT_MS));
     // Running out of time is no failure: the reply then shows the progress.
-    tokio::time::timeout(limit, done).await.unwrap_or(Ok(()))
+    let done = server.clients.leaving.run_until_cancelled(done);
+    tokio::time::timeout(limit, done).await.ok().flatten().unwrap_or(Ok(()))
 }

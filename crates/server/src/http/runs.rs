@@ -78,7 +78,7 @@ pub(super) async fn ended(server: &Server, run: RunId) -> Result<(), ApiError> {
 }
 
 pub(super) async fn follow(server: &Server, run: RunId, wait: Wait) -> Answer<RunInfo> {
-    hold(wait, ended(server, run)).await?;
+    hold(server, wait, ended(server, run)).await?;
     Ok(Json(describe::run(server, &server.control.catalogue(), run).await?))
 }
 

@@ -78,7 +78,7 @@ async fn get_trace(
         let upload = (trace.state == TraceState::Uploading).then_some(JobId::Build(id));
         upload.or(catalogue.pending_job(trace))
     });
-    hold(wait, settled).await?;
+    hold(&server, wait, settled).await?;
     let catalogue = server.control.catalogue();
     Ok(Json(describe::trace(&server, &catalogue, catalogue.trace(id)?).await))
 }

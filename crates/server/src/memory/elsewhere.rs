@@ -15,7 +15,10 @@ fn larger(server: &Server, error: &ApiError) -> Vec<ServerId> {
     let is_final = error.kind == ErrorKind::Full && !error.is_transient();
     let refusal = error.refusal.as_ref().filter(|it| is_final && it.limit == own_bytes);
     let catalogue = server.control.catalogue();
-    let members = catalogue.members.values().filter(|it| it.id != server.id && !it.draining);
+    let members = catalogue
+        .members
+        .values()
+        .filter(|it| it.id != server.id && !it.draining && it.release == server.config.release);
     let fit =
         members.filter(|it| refusal.is_some_and(|own| own.request <= room_bytes(it.memory_bytes)));
     fit.map(|member| member.id).collect()

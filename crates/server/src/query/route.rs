@@ -156,7 +156,7 @@ fn link(server: &Server, id: ServerId) -> Link {
 }
 
 pub(crate) fn is_fit(server: &Server, id: ServerId) -> bool {
-    id == server.id || server.control.catalogue().is_alive(id) && link(server, id) < Link::Silent
+    id == server.id || server.control.catalogue().is_at_work(id) && link(server, id) < Link::Silent
 }
 
 /// Resolves once another server no longer answers pings.

@@ -44,6 +44,8 @@ use ripplecast_store::Owner;
 pub(crate) use kept::drop_kept;
 pub(crate) use published::is_former;
 pub use published::{PublishedRun, open};
+#[cfg(all(test, debug_assertions))]
+pub(crate) use record::shapes;
 pub use record::{Stretch, summary};
 pub(crate) use record::{
     blobs, has_comparable_digest, has_stored_totals, is_outdated, model_version,

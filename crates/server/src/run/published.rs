@@ -204,7 +204,8 @@ impl ClusterSource {
         (0..).zip(servers).for_each(|(at, &server)| holders.entry(server).or_default().push(at));
         let catalogue = self.server.control.catalogue();
         let link = |holder| self.server.net.health(|health, now| health.link(now, holder));
-        if !holders.keys().all(|&holder| catalogue.is_alive(holder) && link(holder) < Link::Slow) {
+        if !holders.keys().all(|&holder| catalogue.is_at_work(holder) && link(holder) < Link::Slow)
+        {
             return None;
         }
         let ask = |(holder, partitions)| async move {

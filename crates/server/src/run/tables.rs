@@ -90,7 +90,7 @@ impl Keepers {
             u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
         let (catalogue, cell) = (server.control.catalogue(), &graph.placement.rows[0].cells[0]);
         let mut servers = [cell.holders.clone(), graph.spares(server, cell)].concat();
-        servers.retain(|&id| id == server.id || catalogue.is_alive(id));
+        servers.retain(|&id| id == server.id || catalogue.is_at_work(id));
         servers.extend(servers.is_empty().then_some(server.id));
         servers.sort_by_key(|&id| id != server.id);
         let place = Place { owner, graph: graph_id, versions: [TABLE_VERSION, MODEL_VERSION] };

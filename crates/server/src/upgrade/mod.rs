@@ -10,6 +10,8 @@
 
 pub(crate) mod layouts;
 pub(crate) mod scenario;
+#[cfg(all(test, debug_assertions))]
+mod shapes;
 mod steps;
 mod successor;
 
@@ -33,7 +35,7 @@ const REFUSED_HERE: &str =
 pub(crate) fn register(server: &Arc<Server>) {
     let own = server.clone();
     server.spawn(async move {
-        own.ready().await;
+        own.at_work().await;
         let catalogue = own.control.catalogue();
         for trace in catalogue.traces.values().filter(|trace| build::is_outdated(trace)) {
             build::forget_tiles(&own, trace.id).await;
@@ -134,7 +136,8 @@ fn is_hopeless(
 
 /// Queues the trace's rebuild if it needs one, or if the last one found the disk full.
 pub(crate) async fn start(server: &Server, trace: &Trace) -> Result<(), ApiError> {
-    if found_no_room(trace) || is_outdated(&server.control.catalogue(), trace) {
+    let is_due = found_no_room(trace) || is_outdated(&server.control.catalogue(), trace);
+    if is_due && !server.stands_by() {
         let (needs, build_attempts) =
             (collect::build_needs(server, &collect::seal_of(trace)?), trace.build_attempts);
         server.control.propose(Command::Rebuild { trace: trace.id, build_attempts, needs }).await?;

@@ -104,8 +104,11 @@ pub(super) async fn gather(
     for stretch in stretches {
         let row = run.graph.placement.rows_in(&stretch.windows).first();
         let holders = row.into_iter().flat_map(|row| &row.cells[0].holders);
-        let holder =
-            stretch.holder().into_iter().chain(holders.copied()).find(|&id| catalogue.is_alive(id));
+        let holder = stretch
+            .holder()
+            .into_iter()
+            .chain(holders.copied())
+            .find(|&id| catalogue.is_at_work(id));
         shares.entry(holder.unwrap_or(server.id)).or_default().push(stretch);
     }
     let shares = shares.into_iter().collect();

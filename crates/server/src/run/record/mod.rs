@@ -130,6 +130,15 @@ pub(super) struct Publication {
     pub manifest: BlobRef,
 }
 
+#[cfg(all(test, debug_assertions))]
+pub(crate) fn shapes() -> (u8, ripplecast_net::Shapes) {
+    use ripplecast_sim::{Baseline, Checkpoint, Tally};
+    let mut shapes = ripplecast_net::Shapes::default();
+    shapes.add::<(Publication, Manifest, Tally, Baseline)>("a published run's records");
+    shapes.add::<(Saved, Finished, Checkpoint)>("what an attempt leaves for the next");
+    (VERSION, shapes)
+}
+
 pub(super) fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_extend(value, vec![VERSION]).expect("records serialise").into()
 }

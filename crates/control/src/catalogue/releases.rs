@@ -1,0 +1,98 @@
+//! A cluster whose servers are upgraded one by one.
+//!
+//! All of them vote and store. Builds, runs and questions are left to those of the *working release*,
+//! so no result mixes two models, and no release needs another's engine. A newer one takes the work
+//! over once it has more servers. The protocol goes up once every member speaks the new one.
+
+use std::sync::Arc;
+
+use ripplecast_common::ApiError;
+use ripplecast_net::Release;
+use ripplecast_trace::ServerId;
+
+use super::{Catalogue, Member};
+
+impl Catalogue {
+    /// The members that take new data, in the order of their ids.
+    pub fn keepers(&self) -> impl Iterator<Item = &Arc<Member>> + Clone {
+        self.members.values().filter(|member| member.alive && !member.draining)
+    }
+
+    /// Those of them that take new work.
+    pub fn workers(&self) -> impl Iterator<Item = &Arc<Member>> + Clone {
+        self.keepers().filter(|member| member.release == self.working_release)
+    }
+
+    /// Whether a server is up and has the working release. It may be draining.
+    pub fn is_at_work(&self, server: ServerId) -> bool {
+        self.members.get(&server).is_some_and(|it| it.alive && it.release == self.working_release)
+    }
+
+    pub(super) fn check_release(&self, release: Release) -> Result<(), ApiError> {
+        if release.protocol >= self.protocol {
+            return Ok(());
+        }
+        let cause =
+            format!("the cluster has been upgraded, and takes no more servers of {release}");
+        Err(ApiError::conflict(cause).cure(format!("start this one with {}", self.working_release)))
+    }
+
+    pub(super) fn follow_releases(&mut self) {
+        let releases = self.members.values().map(|member| member.release);
+        self.protocol =
+            releases.clone().map(|it| it.protocol).min().unwrap_or(0).max(self.protocol);
+        let (working, Some(newest)) = (self.working_release, releases.max()) else { return };
+        // One that only restarts still counts, so a single new server is never left with all the work.
+        let staying = self.members.values().filter(|it| !it.draining && !it.covered);
+        let count = |release| staying.clone().filter(|it| it.release == release).count();
+        let is_gone = self.workers().next().is_none() || !newest.can_meet(working, 0);
+        // The work goes back only as a last resort, since an older release may not read what a newer made.
+        if newest < working || count(newest) > count(working) || is_gone {
+            self.working_release = newest;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Caller, Change, Command, Entrant, Profile};
+
+    fn apply(catalogue: &mut Catalogue, command: Command) -> Result<(), ApiError> {
+        catalogue.apply(&Change { unix_ms: 0, command }).map(drop)
+    }
+
+    fn start(catalogue: &mut Catalogue, id: u64, release: Release) -> Result<(), ApiError> {
+        let (name, boot) = (|| id.to_string(), catalogue.version);
+        let (id, address, machine) = (ServerId(id), name(), name());
+        let profile = Profile { id, boot, address, machine, ..Profile::default() };
+        apply(catalogue, Command::Enter(Entrant { profile, release, ..Entrant::default() }))
+    }
+
+    #[test]
+    fn the_work_moves_with_the_majority_and_the_protocol_with_the_last_server() {
+        let (mut catalogue, old, new) =
+            (Catalogue::default(), Release::this(), Release::this().later(1));
+        (1..=5).for_each(|id| start(&mut catalogue, id, old).unwrap());
+        let (by, (header, seal, stored_bytes, needs)) = (Caller::admin, Default::default());
+        apply(&mut catalogue, Command::CreateTrace { by: by(), name: "t".into(), header }).unwrap();
+        let trace = catalogue.trace_named("t").unwrap().id;
+        apply(&mut catalogue, Command::SealTrace { by: by(), trace, seal, stored_bytes, needs })
+            .unwrap();
+
+        let steps = [(1, new, old, 4), (1, old, old, 5), (1, new, old, 4), (2, new, old, 3)];
+        let later_steps = [(3, new, new, 3), (3, old, new, 2), (3, new, new, 3), (4, new, new, 4)];
+        for (id, release, working, workers) in steps.into_iter().chain(later_steps) {
+            start(&mut catalogue, id, release).unwrap();
+            assert_eq!(
+                (catalogue.working_release, catalogue.workers().count()),
+                (working, workers)
+            );
+            assert!(catalogue.jobs.values().all(|job| catalogue.is_at_work(job.leader.unwrap())));
+            assert_eq!((catalogue.protocol, catalogue.keepers().count()), (old.protocol, 5));
+        }
+        start(&mut catalogue, 5, new).unwrap();
+        assert_eq!(catalogue.protocol, new.protocol);
+        assert!(start(&mut catalogue, 5, old).is_err());
+    }
+}
