@@ -1,14 +1,17 @@
 //! What a comparison with another trace asks of a run.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use itertools::Itertools;
-use ripplecast_sim::{Scenario, SimError};
-use ripplecast_tile::{Group, LinkKind, WindowId};
-use ripplecast_trace::RankId;
+use ripplecast_sim::{Arrival, Scenario, SimError};
+use ripplecast_tile::{GraphPlan, Group, Link, LinkKind, RegionId, WindowId};
+use ripplecast_trace::{Collective, Nanos, RankId};
+use ripplecast_wire::{Route, RouteClass, RouteKind};
 
 use crate::{Result, Run};
 
-/// A step's first windows show its partners.
-const PARTNER_WINDOWS: usize = 4;
+/// A step's first windows show its routes.
+const ROUTE_WINDOWS: usize = 4;
 
 impl Run {
     /// The time that each scenario takes off the run. Either all have only `--mend` clauses, or none has any.
@@ -21,32 +24,95 @@ impl Run {
         self.gains_of_cuts(cuts.try_collect().map_err(SimError::from)?)
     }
 
-    /// For each rank, those whose messages or receives it waits for in the middle step.
-    pub fn partners(&self) -> Result<Vec<Vec<u32>>> {
-        let (group, mut all) =
-            (self.summary.group(), vec![Vec::new(); self.summary.plan.ranks() as usize]);
+    /// The transfers between nodes around the middle step.
+    pub fn routes(&self) -> Result<Vec<Route>> {
+        let (plan, group) = (&self.summary.plan, self.summary.group());
         let middle = match group.steps.len() {
             0 => group.start_up,
             steps => group.phase_at(steps / 2),
         };
-        for window in self.summary.windows_of(&(middle..=middle)).take(PARTNER_WINDOWS) {
+        let mut routes = BTreeMap::<(RegionId, RouteClass, Vec<u32>), Waits>::new();
+        for window in self.summary.windows_of(&(middle..=middle)).take(ROUTE_WINDOWS) {
             let view = self.view(WindowId(window))?.afresh();
-            view.expand(0..all.len() as u32)?;
-            for (rank, partners) in (0..).zip(&mut all) {
+            view.expand(0..plan.ranks())?;
+            // A collective's members wait for the same entry: the root's, or the last.
+            let mut collectives = BTreeMap::<(RegionId, RouteClass, Arrival, u32), Waits>::new();
+            for (rank, &node) in (0..).zip(&plan.rank_node) {
                 for call in view.calls(RankId(rank))? {
-                    let direct = call.needs().filter(|need| match need.link {
-                        Some(LinkKind::Collective(Group { members, .. })) => members == 2,
-                        Some(LinkKind::Relay(_) | LinkKind::File) | None => false,
-                        Some(_) => true,
-                    });
-                    let known =
-                        direct.map(|need| need.arrival.rank).filter(|&it| it != RankId::NONE);
-                    partners.extend(known.map(|rank| rank.0));
+                    for (link, start) in call.links().filter(|it| it.0.off_node) {
+                        let Some(class) = class_of(link) else { continue };
+                        let region = call.action.region;
+                        let waits = match (link.kind, plan.rank_node.get(start.rank.index())) {
+                            (LinkKind::Collective(group), Some(_))
+                                if shows_members(group, plan) =>
+                            {
+                                collectives.entry((region, class, start, group.nodes)).or_default()
+                            }
+                            (LinkKind::Collective(_), _) | (_, None) => {
+                                routes.entry((region, class, Vec::new())).or_default()
+                            }
+                            (_, Some(&other)) => {
+                                let ends = vec![node.min(other), node.max(other)];
+                                routes.entry((region, class, ends)).or_default()
+                            }
+                        };
+                        let has_crossed =
+                            plan.rank_node.get(start.rank.index()).is_some_and(|&it| it != node);
+                        waits.add([node], has_crossed.then_some(Nanos(call.end_ns) - start.time));
+                    }
                 }
-                partners.sort_unstable();
-                partners.dedup();
+            }
+            for ((region, class, start, count), waits) in collectives {
+                let source = plan.rank_node[start.rank.index()];
+                let nodes = waits.nodes.iter().copied().merge([source]).dedup().collect_vec();
+                let known = if nodes.len() == count as usize { nodes } else { Vec::new() };
+                routes
+                    .entry((region, class, known))
+                    .or_default()
+                    .add(waits.nodes, waits.fastest_ns);
             }
         }
-        Ok(all)
+        let route = |((region, class, nodes), waits): ((RegionId, _, _), Waits)| Route {
+            region_path: plan.regions[region.index()].path.clone(),
+            class,
+            nodes,
+            waiting_nodes: waits.nodes.into_iter().collect(),
+            fastest_ns: waits.fastest_ns,
+        };
+        Ok(routes.into_iter().map(route).collect())
+    }
+}
+
+/// Whether a collective's waits can show that it leaves some nodes out.
+fn shows_members(Group { kind, members, nodes }: Group, plan: &GraphPlan) -> bool {
+    let waits_alone = matches!(kind, Collective::Reduce | Collective::Gather | Collective::Scan);
+    (members == 2 || !waits_alone) && (nodes as usize) < plan.nodes.len()
+}
+
+/// None for an edge that the build has inferred.
+fn class_of(link: &Link) -> Option<RouteClass> {
+    let kind = match link.kind {
+        LinkKind::Message => RouteKind::Message,
+        LinkKind::Probe => RouteKind::Envelope,
+        LinkKind::Rendezvous | LinkKind::Synchronous => RouteKind::Reply,
+        LinkKind::Collective(Group { kind, members, .. }) => RouteKind::Collective {
+            operation: kind as u8,
+            rounds: members.next_power_of_two().ilog2(),
+        },
+        _ => return None,
+    };
+    Some(RouteClass { kind, log_bytes: link.bytes.checked_ilog2() })
+}
+
+#[derive(Default)]
+struct Waits {
+    nodes: BTreeSet<u32>,
+    fastest_ns: Option<Nanos>,
+}
+
+impl Waits {
+    fn add(&mut self, nodes: impl IntoIterator<Item = u32>, ns: Option<Nanos>) {
+        self.nodes.extend(nodes);
+        self.fastest_ns = self.fastest_ns.into_iter().chain(ns).min();
     }
 }

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use ripplecast_sim::{Arrival, ShardDetail, WindowDetail};
-use ripplecast_tile::{Action, LinkKind, Phase, ShardId, Tile, WindowId, WorkKind};
+use ripplecast_tile::{Action, Link, LinkKind, Phase, ShardId, Tile, WindowId, WorkKind};
 use ripplecast_trace::RankId;
 
 use crate::answer::WaitKind;
@@ -120,6 +120,13 @@ impl Call<'_> {
                 need(tile.edge_slot[edge], edge_cost[edge].0, Some(tile.link_of(edge).kind))
             })
             .chain(self.at_cut.then(|| need(tile.carry[0], 0, None)))
+    }
+
+    /// The link of each of its edges, and when and where that began.
+    pub fn links(&self) -> impl Iterator<Item = (&Link, Arrival)> {
+        let ShardDetail { tile, slots, .. } = self.shard;
+        let edges = self.first_edge..self.first_edge + self.action.edges as usize;
+        edges.map(|edge| (tile.link_of(edge), slots[tile.edge_slot[edge] as usize]))
     }
 
     /// The need that set the call's end, if its own start did not.

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use ripplecast_wire::DiffCause;
+use ripplecast_wire::{DiffCause, Route};
 
 use crate::chance::{Chance, Noise, Verdict};
 use crate::change::{Change, Label, Part, joined};
 use crate::factors::{Factors, Pair};
-use crate::links::{Affected, Links, Partners};
+use crate::links::{Affected, Links, slower_run};
 use crate::scatter::Scatter;
 use crate::stats::{common, spread};
 use crate::summary::{Kind, RankTime, Steps, TraceSummary};
@@ -23,7 +23,6 @@ const UNLIKE_RATIO: f64 = 1.5;
 pub struct Comparison {
     runs: [TraceSummary; 2],
     factors: Vec<Factors>,
-    affected: [Affected; 2],
     noise: Noise,
 }
 
@@ -41,11 +40,7 @@ impl Comparison {
         let noise = Noise::of(&runs);
         let factors =
             keys.into_iter().map(|key| Factors::new(runs.each_ref(), key, noise)).collect_vec();
-        let affected = SIDES.map(|side| match runs[OLD].ranks.len() == runs[NEW].ranks.len() {
-            true => Affected::new(&runs[side], side, &factors),
-            false => Affected::default(),
-        });
-        Self { runs, factors, affected, noise }
+        Self { runs, factors, noise }
     }
 
     /// About the most memory that it and the making of its plan take.
@@ -54,15 +49,20 @@ impl Comparison {
         (times.sum::<usize>() * (size_of::<Pair>() + size_of::<RankTime>())) as u64
     }
 
-    /// Whether the [`Partners`] in either run could tell whose links changed.
-    pub fn needs_partners(&self) -> bool {
-        !self.affected.iter().all(Affected::is_empty)
+    fn affected(&self, side: usize) -> Option<Affected<'_>> {
+        let has_same_ranks = self.runs[OLD].ranks.len() == self.runs[NEW].ranks.len();
+        has_same_ranks.then(|| Affected::new(&self.runs[side], side, &self.factors))?
     }
 
-    /// `has_events` says which runs can be replayed.
-    pub fn plan(self, partners: &Partners, has_events: [bool; 2]) -> Plan {
-        let links = SIDES.map(|side| self.affected[side].links(&self.runs[side], side, partners));
-        let links = links.into_iter().flatten().collect_vec();
+    /// Whether the runs' routes could tell whose links changed.
+    pub fn needs_routes(&self) -> bool {
+        SIDES.into_iter().any(|side| self.affected(side).is_some())
+    }
+
+    /// `has_events` says which runs can be replayed. The others have no routes.
+    pub fn plan(self, routes: &[Vec<Route>; 2], has_events: [bool; 2]) -> Plan {
+        let links = SIDES.into_iter().filter_map(|side| self.affected(side)?.links(routes));
+        let links = links.collect_vec();
         let delayed = self.delayed_ranks();
         let (mut changes, mut chance_ns) = (Vec::new(), 0.);
         for factors in &self.factors {
@@ -177,12 +177,8 @@ impl Comparison {
         let together =
             in_region.filter(|it| it.key.1 == *kind || it.key.1.is_call() && kind.is_call());
         let verdict = self.noise.judge_together(together);
-        let links = links
-            .iter()
-            .filter(|it| kind.is_call() && it.explain(&self.runs, region))
-            .collect_vec();
         for pair in &factors.pairs {
-            let slower = links.iter().find(|links| links.has(pair.ranks)).map(|it| it.slower);
+            let slower = slower_run(links, region, pair.ranks).filter(|_| kind.is_call());
             let cause = match slower {
                 Some(_) => DiffCause::Links,
                 None if kind.is_call() => DiffCause::Transfers,

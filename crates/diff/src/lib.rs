@@ -6,7 +6,7 @@
 //! asks the runs:
 //!
 //! 1. [`Comparison::new`] finds what differs, by rank and region.
-//! 2. [`Comparison::plan`] takes the ranks' partners if some ranks' calls changed, and sorts it all into causes.
+//! 2. [`Comparison::plan`] takes the runs' routes if some ranks' calls changed, and sorts it all into causes.
 //! 3. [`Plan::answer`] takes the gains of the plan's [replays](Plan::replays).
 //!
 //! `nodes` sorts traces into [`Jobs`], and adds up one [`JobHosts`] for each.
@@ -37,7 +37,6 @@ pub use answer::Source;
 pub use compare::Comparison;
 pub use fingerprint::{CallTimes, Fingerprint, StepEnds};
 pub use hosts::JobHosts;
-pub use links::Partners;
 pub use nodes::HostTally;
 pub use plan::{Plan, Replays};
 pub use same_job::Jobs;

@@ -1,142 +1,235 @@
 //! Finds the nodes whose links changed.
 //!
-//! A slow link shows in the calls at both of its ends. So the culprit is the node that the ranks with
-//! longer calls have in common: they are on it, or wait for messages from it.
+//! A slow link shows in the calls at both of its ends. So the culprit is the node that the longer calls have
+//! in common. A slower network can look like that where other transfers have slack. But nothing adds more to
+//! a transfer than the fastest one gained, so the culprit's fastest must be slow, and some other node's not.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
+use ripplecast_wire::{Route, RouteClass, RouteKind};
 
 use crate::NEW;
 use crate::factors::Factors;
-use crate::stats::{median, quantile};
-use crate::summary::{Kind, TraceSummary};
-use crate::thresholds::{LEAST_SHARE, LISTED_PART_SHARE, MAIN_SHARE};
+use crate::summary::TraceSummary;
+use crate::thresholds::{LISTED_PART_SHARE, MAIN_SHARE};
 
-/// A rank's calls changed if it has this share of the largest change.
+/// Calls changed if they have this share of the largest change.
 const AFFECTED_SHARE: f64 = 0.2;
 /// Calls that are long in fewer steps may only have been interrupted.
 const FEWEST_DELAYS: f64 = 8.;
 /// More nodes than one in so many, or than a large switch has, are the network as a whole.
 pub(crate) const NODE_PARTS: usize = 4;
 const MOST_NODES: usize = 64;
-/// Other links changed by at most one part in so many of what the culprit's did.
-const WITNESS_PARTS: f64 = 3.;
+/// Links are cleared by a transfer that has under one part in so many of a change.
+const CLEAR_PARTS: i64 = 4;
+/// A node that reaches this share of what another does is as likely the culprit.
+const RIVAL_SHARE: f64 = 0.92;
 
-/// For each rank, those whose messages or receives it waits for.
-pub type Partners = Vec<Vec<u32>>;
+/// The calls in one region and on one node.
+type Cell<'a> = (&'a str, u32);
 
-/// The ranks whose calls take longer in one run, beyond what all share, each with that time in a step.
-#[derive(Debug, Default)]
-pub(crate) struct Affected(BTreeMap<u32, f64>);
-
-#[derive(Debug)]
-pub(crate) struct Links {
-    pub slower: usize,
-    pub affected: BTreeSet<u32>,
-    /// The other ranks that wait for messages between nodes, on links of none of the culprits.
-    witnesses: BTreeSet<u32>,
-    /// All those of the nodes.
-    pub ranks: BTreeSet<u32>,
+/// How much longer a cell's calls take in one run, on the rank where that is most.
+#[derive(Clone, Copy, Debug, Default)]
+struct Longer {
+    step_ns: f64,
+    call_ns: f64,
 }
 
-impl Affected {
-    pub fn new(run: &TraceSummary, slower: usize, all: &[Factors]) -> Self {
-        let mut longer_ns = BTreeMap::<u32, f64>::new();
+/// The calls that take longer in one run.
+#[derive(Debug)]
+pub(crate) struct Affected<'a> {
+    run: &'a TraceSummary,
+    slower: usize,
+    cells: BTreeMap<Cell<'a>, Longer>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Links<'a> {
+    pub slower: usize,
+    /// All those of the nodes.
+    pub ranks: BTreeSet<u32>,
+    run: &'a TraceSummary,
+    /// Each with its change in a step.
+    cells: BTreeMap<Cell<'a>, f64>,
+}
+
+fn cells_of(route: &Route) -> impl Iterator<Item = Cell<'_>> {
+    route.waiting_nodes.iter().map(|&node| (&*route.region_path, node))
+}
+
+/// By class, the time of the fastest transfer.
+type Fastest = BTreeMap<RouteClass, i64>;
+
+fn fastest<'a>(routes: impl IntoIterator<Item = &'a Route>) -> Fastest {
+    let timed = routes.into_iter().filter(|route| !route.nodes.is_empty());
+    let times = timed.filter_map(|route| Some((route.class, route.fastest_ns?.0)));
+    times.into_grouping_map().min().into_iter().collect()
+}
+
+/// A node, by the routes that are known to involve it.
+struct Suspect<'a> {
+    node: u32,
+    routes: Vec<&'a Route>,
+    /// The cells whose change its links can account for.
+    cells: BTreeSet<Cell<'a>>,
+    /// Those of them that the whole network cannot.
+    proven: BTreeSet<Cell<'a>>,
+    /// The most that its links can have added to every transfer.
+    most_added_ns: i64,
+}
+
+impl<'a> Affected<'a> {
+    /// None if no calls take much longer.
+    pub fn new(run: &'a TraceSummary, slower: usize, all: &'a [Factors]) -> Option<Self> {
+        let mut ranks = BTreeMap::<(&str, u32), Longer>::new();
         let sign = if slower == NEW { 1. } else { -1. };
-        for factors in all.iter().filter(|it| matches!(it.key.1, Kind::Calls | Kind::Transfers)) {
+        for factors in all.iter().filter(|it| it.key.1.is_call()) {
             for pair in &factors.pairs {
                 let Some(rank) = pair.ranks[slower] else { continue };
                 let time = pair.times[slower];
                 let is_lasting = time.delay_ns >= FEWEST_DELAYS.sqrt() * time.delay_error_ns;
-                let delay_ns = if is_lasting { pair.delay_ns() } else { 0. };
-                *longer_ns.entry(rank).or_default() +=
-                    sign * (pair.ns(pair.shared + pair.own) + delay_ns);
+                let ns = sign
+                    * (pair.ns(pair.shared + pair.own)
+                        + if is_lasting { pair.delay_ns() } else { 0. });
+                let longer = ranks.entry((&factors.key.0, rank)).or_default();
+                longer.step_ns += ns;
+                longer.call_ns += if time.pieces > 0. { ns / time.pieces } else { 0. };
             }
         }
-        let shared_ns = quantile(longer_ns.values().copied(), 0.25).max(0.);
-        longer_ns.values_mut().for_each(|ns| *ns -= shared_ns);
-        let most_ns = longer_ns.values().copied().fold(0., f64::max);
-        longer_ns.retain(|_, ns| *ns >= AFFECTED_SHARE * most_ns);
-        let nodes = longer_ns.keys().map(|&rank| run.node_of(rank)).unique().count();
-        let is_local = nodes < run.nodes.len() && most_ns > LISTED_PART_SHARE * run.mean_step_ns();
-        if is_local { Self(longer_ns) } else { Self::default() }
+        let mut cells = BTreeMap::<Cell, Longer>::new();
+        for ((region, rank), longer) in ranks {
+            let most = cells.entry((region, run.node_of(rank))).or_default();
+            *most = if longer.step_ns > most.step_ns { longer } else { *most };
+        }
+        let matters = cells.values().any(|it| it.step_ns > LISTED_PART_SHARE * run.mean_step_ns());
+        (matters && run.nodes.len() > 2).then_some(Self { run, slower, cells })
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    fn call_ns(&self, cell: &Cell) -> f64 {
+        self.cells.get(cell).map_or(0., |longer| longer.call_ns)
+    }
+
+    fn suspects(&self, routes: &'a [Vec<Route>; 2]) -> Vec<Suspect<'a>> {
+        let [of_all, before] = [self.slower, 1 - self.slower].map(|side| fastest(&routes[side]));
+        let added_ns = |now: &Fastest, class: &RouteClass| {
+            Some(now.get(class)? - before.get(class).map_or(0, |&ns| ns.min(of_all[class])))
+        };
+        let suspect = |(node, routes): (u32, Vec<&'a Route>)| {
+            let own = fastest(routes.iter().copied());
+            let (mut cells, mut proven) = (BTreeSet::new(), BTreeSet::new());
+            for route in &routes {
+                let [own_ns, all_ns] = [&own, &of_all].map(|it| added_ns(it, &route.class));
+                // Whether links lost latency or bandwidth, it shows in larger messages too.
+                let larger = own.keys().filter(|it| {
+                    it.kind == RouteKind::Message && it.log_bytes >= route.class.log_bytes
+                });
+                let larger_ns = larger.filter_map(|class| added_ns(&own, class)).min();
+                for cell in cells_of(route) {
+                    let change_ns = self.call_ns(&cell) as i64;
+                    if own_ns.is_some_and(|ns| CLEAR_PARTS * ns <= change_ns) {
+                        continue;
+                    }
+                    cells.insert(cell);
+                    let has_witness =
+                        own_ns.and(all_ns).is_some_and(|ns| CLEAR_PARTS * ns < change_ns);
+                    if has_witness && larger_ns.is_none_or(|ns| CLEAR_PARTS * ns > change_ns) {
+                        proven.insert(cell);
+                    }
+                }
+            }
+            let most_added_ns =
+                own.keys().filter_map(|it| added_ns(&own, it)).min().unwrap_or(i64::MAX);
+            Suspect { node, routes, cells, proven, most_added_ns }
+        };
+        let ends =
+            routes[self.slower].iter().flat_map(|it| it.nodes.iter().map(move |&node| (node, it)));
+        ends.into_group_map().into_iter().map(suspect).sorted_by_key(|it| it.node).collect()
     }
 
     /// None unless a few nodes account for most of it.
-    pub fn links(&self, run: &TraceSummary, slower: usize, partners: &Partners) -> Option<Links> {
-        let mut reach = BTreeMap::<u32, BTreeSet<u32>>::new();
-        let other_nodes = |rank: u32| {
-            let nodes =
-                partners.get(rank as usize).into_iter().flatten().map(|&it| run.node_of(it));
-            nodes.filter(move |&node| node != run.node_of(rank))
+    pub fn links(&self, routes: &'a [Vec<Route>; 2]) -> Option<Links<'a>> {
+        let (wide, known): (Vec<_>, Vec<_>) =
+            routes[self.slower].iter().partition(|it| it.nodes.is_empty());
+        // Their collectives can pass any node's change on to any other.
+        let wide_regions = BTreeSet::from_iter(wide.iter().map(|route| &*route.region_path));
+        let known = known.into_iter().flat_map(cells_of);
+        let mut left_ns = BTreeMap::from_iter(
+            known.filter_map(|cell| Some((cell, self.cells.get(&cell)?.step_ns))),
+        );
+        let least_ns = AFFECTED_SHARE * left_ns.values().copied().fold(0., f64::max);
+        let sure_ns = |cells: &BTreeMap<Cell, f64>| {
+            let sure =
+                cells.iter().filter(|(cell, ns)| **ns > least_ns && !wide_regions.contains(cell.0));
+            sure.map(|(_, ns)| ns).sum::<f64>()
         };
-        for &rank in self.0.keys() {
-            for node in other_nodes(rank) {
-                reach.entry(node).or_default().insert(rank);
-                reach.entry(run.node_of(rank)).or_default().insert(rank);
-            }
+        let most_left_ns = (1. - MAIN_SHARE) * sure_ns(&left_ns);
+        let suspects = self.suspects(routes);
+        let culprits = self.cover(&suspects, &mut left_ns);
+        if culprits.is_empty() || sure_ns(&left_ns) > most_left_ns {
+            return None;
         }
-        let (mut nodes, mut affected) = (BTreeSet::new(), BTreeSet::new());
-        let all_ns = self.0.values().sum::<f64>();
-        let mut first_ns = None;
-        while nodes.len() < (run.nodes.len() / NODE_PARTS).clamp(1, MOST_NODES) {
-            let more = reach.iter().map(|(&node, ranks)| {
-                let ns = ranks.difference(&affected).map(|rank| self.0[rank]).sum::<f64>();
-                (ns as i64, Reverse(node))
-            });
-            let (ns, Reverse(node)) = more.max()?;
-            if ns as f64 <= AFFECTED_SHARE * *first_ns.get_or_insert(ns) as f64 {
+        let routes = culprits.iter().flat_map(|culprit| &culprit.routes);
+        let mut cells = BTreeSet::from_iter(routes.flat_map(|route| cells_of(route)));
+        let added_ns = culprits.iter().map(|culprit| culprit.most_added_ns as f64);
+        let hop_ns = cells.iter().map(|cell| self.call_ns(cell)).chain(added_ns).fold(0., f64::max);
+        // Up a tree and down again.
+        let most_ns = 2. * libm::log2(self.run.ranks.len() as f64) * hop_ns;
+        // The fitted costs spread some of it over a region's other transfers too.
+        let proven = culprits.iter().flat_map(|culprit| &culprit.proven).map(|cell| cell.0);
+        let regions = BTreeSet::from_iter(proven.chain(wide_regions.iter().copied()));
+        cells.extend(
+            self.cells.keys().filter(|it| regions.contains(it.0) && self.call_ns(it) <= most_ns),
+        );
+        let cells =
+            cells.into_iter().filter_map(|it| Some((it, self.cells.get(&it)?.step_ns))).collect();
+        let nodes = BTreeSet::from_iter(culprits.iter().map(|culprit| culprit.node));
+        let ranks =
+            (0..self.run.ranks.len() as u32).filter(|&it| nodes.contains(&self.run.node_of(it)));
+        Some(Links { slower: self.slower, ranks: ranks.collect(), run: self.run, cells })
+    }
+
+    /// Picks the nodes that account for most of the cells, and takes those cells out.
+    fn cover<'s>(
+        &self,
+        suspects: &'s [Suspect<'a>],
+        left_ns: &mut BTreeMap<Cell<'a>, f64>,
+    ) -> Vec<&'s Suspect<'a>> {
+        let (mut culprits, mut first_ns) = (Vec::new(), None);
+        let least_ns = LISTED_PART_SHARE * self.run.mean_step_ns();
+        while culprits.len() < (self.run.nodes.len() / NODE_PARTS).clamp(1, MOST_NODES) {
+            let sum_ns =
+                |cells: &BTreeSet<Cell>| cells.iter().filter_map(|it| left_ns.get(it)).sum::<f64>();
+            let most_ns = suspects.iter().map(|it| sum_ns(&it.cells)).fold(0., f64::max);
+            let rivals = suspects.iter().filter(|it| sum_ns(&it.cells) >= RIVAL_SHARE * most_ns);
+            let mut rivals = rivals.sorted_by_key(|suspect| -suspect.most_added_ns);
+            if most_ns < AFFECTED_SHARE * *first_ns.get_or_insert(most_ns) {
                 break;
             }
-            // A single link has two ends, and nothing tells which is at fault.
-            let rival_ns = |ranks: &BTreeSet<u32>| {
-                let common = ranks.intersection(&reach[&node]).filter(|&it| !affected.contains(it));
-                common.map(|rank| self.0[rank]).sum::<f64>()
+            let Some(culprit) = rivals.next().filter(|it| sum_ns(&it.proven) > least_ns) else {
+                break;
             };
-            if reach.iter().any(|(&other, ranks)| other != node && rival_ns(ranks) as i64 >= ns) {
-                return None;
+            // A link has two ends. Only a fast transfer on another link clears one of them.
+            let is_slow = |cell| 2. * culprit.most_added_ns as f64 > self.call_ns(cell);
+            let is_always_slow =
+                culprit.proven.iter().filter(|it| left_ns.get(it) > Some(&least_ns)).any(is_slow);
+            if rivals.any(|rival| {
+                !is_always_slow || rival.most_added_ns >= culprit.most_added_ns / CLEAR_PARTS
+            }) {
+                break;
             }
-            nodes.insert(node);
-            affected.extend(&reach[&node]);
+            culprits.push(culprit);
+            left_ns.retain(|cell, _| !culprit.cells.contains(cell));
         }
-        let ranks = (0..run.ranks.len() as u32).filter(|&rank| nodes.contains(&run.node_of(rank)));
-        let is_most = affected.iter().map(|rank| self.0[rank]).sum::<f64>() >= MAIN_SHARE * all_ns;
-        let is_witness = |&rank: &u32| {
-            other_nodes(rank).next().is_some()
-                && other_nodes(rank).chain([run.node_of(rank)]).all(|node| !nodes.contains(&node))
-        };
-        let witnesses = (0..run.ranks.len() as u32).filter(is_witness).collect();
-        is_most.then(|| Links { slower, ranks: ranks.collect(), affected, witnesses })
+        culprits
     }
 }
 
-impl Links {
-    /// Whether a region's calls changed on its ranks, and far less on others that use the network. Those of a
-    /// collective change on all, and so do all calls if the whole network is slower.
-    pub fn explain(&self, runs: &[TraceSummary; 2], region: &str) -> bool {
-        let series = runs.each_ref().map(|run| {
-            [Kind::Calls, Kind::Transfers].map(|kind| run.series(&(region.to_owned(), kind)))
-        });
-        let factor = |&rank: &u32| {
-            let [slower, faster] = [self.slower, 1 - self.slower].map(|side| {
-                let times = series[side].iter().filter_map(|&series| series?.of(rank));
-                times.map(|it| it.steady_ns + it.delay_ns).sum::<i64>() as f64
-                    / runs[side].step_count()
-            });
-            (slower > 0. && faster > 0.).then(|| libm::log(slower / faster))
-        };
-        let [own, others] = [&self.affected, &self.witnesses]
-            .map(|all| all.iter().filter_map(factor).collect_vec());
-        !others.is_empty() && quantile(own, 0.75) > WITNESS_PARTS * median(others).max(LEAST_SHARE)
-    }
-
-    pub fn has(&self, ranks: [Option<u32>; 2]) -> bool {
-        ranks[self.slower].is_some_and(|rank| self.affected.contains(&rank))
-    }
+/// The run whose slower links account for a rank's calls in a region, if any does.
+pub(crate) fn slower_run(all: &[Links], region: &str, ranks: [Option<u32>; 2]) -> Option<usize> {
+    let change_ns = |links: &Links| {
+        let ns = links.cells.get(&(region, links.run.node_of(ranks[links.slower]?)))?;
+        Some((*ns as i64, links.slower))
+    };
+    all.iter().filter_map(change_ns).max().map(|(_, slower)| slower)
 }

@@ -6,7 +6,7 @@ use ripplecast_trace::words::{count, counted, ranks, time};
 use ripplecast_wire::{Diff, DiffCause, DiffFinding, FindingKind};
 
 use crate::change::Change;
-use crate::summary::{Steps, TraceSummary};
+use crate::summary::{Kind, SeriesKey, Steps, TraceSummary};
 use crate::thresholds::{LEAST_RANK_SHARE, LISTED_SHARE};
 use crate::{NEW, Plan, SIDES, Source};
 
@@ -98,7 +98,11 @@ pub fn finding(plan: &Plan, change: &Change, finding: &DiffFinding) -> String {
         (None, Some(_)) => String::new(),
     };
     let more = if is_slower { "more" } else { "less" };
-    let (longer, times) = measured(finding);
+    let (longer, mut times) = measured(finding);
+    let pauses = |key: &SeriesKey| run.series(&(key.0.clone(), Kind::Polling)).is_some();
+    if finding.cause == DiffCause::Transfers && change.sizes_ns.keys().any(pauses) {
+        times += ", counting the time that messages lay unnoticed between polls";
+    }
     let step =
         |word: &str| finding.first_step.map_or(String::new(), |it| format!("{word} step {it}"));
     match (finding.cause, finding.kind) {

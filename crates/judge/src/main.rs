@@ -124,6 +124,13 @@ fn pairs(product: &Product, seeds: Range<u64>) -> Result<ExitCode> {
     }
     let named = Vec::from_iter(scores.iter().filter_map(|score| score.names_links));
     println!("Links named in {} of {}", named.iter().filter(|&&it| it).count(), named.len());
+    let others = scores.iter().filter(|score| score.names_links.is_none());
+    let blamed = others.filter(|score| score.causes.iter().any(|cause| cause == "links"));
+    println!("Links named where none changed: {}", blamed.count());
+    println!(
+        "Findings that oppose their price: {}",
+        scores.iter().map(|it| it.contradictions).sum::<usize>()
+    );
     Ok(u8::from(10 * scores.iter().filter(|it| it.holds()).count() < 9 * scores.len()).into())
 }
 

@@ -203,9 +203,8 @@ impl Change {
             }
             (Self::Delay(fault), "nodes") => is_among("ranks", fault.culprits()),
             (Self::Gradient { region, .. }, "compute" | "imbalance") => is_in(region),
-            (Self::Links { node, .. }, "links") => is_among("nodes", &[*node]),
-            // A node's links slow a collective for all its members.
-            (Self::Links { .. } | Self::Network(_), "transfers")
+            (Self::Links { node, .. }, "links") => finding["nodes"] == serde_json::json!([node]),
+            (Self::Network(_), "transfers")
             | (Self::Iterations(_), "iterations")
             | (Self::Files(_), "files")
             | (Self::Scatter(_), "scatter" | "noise" | "compute") => true,
@@ -229,6 +228,7 @@ pub struct PairScore {
     pub right_share: Option<f64>,
     pub kinds: Vec<&'static str>,
     pub findings: Vec<String>,
+    pub causes: Vec<String>,
     /// If a node's links changed, whether it named that node.
     pub names_links: Option<bool>,
     /// How many findings have words or figures that oppose their price.
@@ -329,6 +329,7 @@ impl Pair {
                 .then(|| right / claimed.max(truths.map(f64::abs).sum())),
             names_links: kinds.contains(&"links").then_some(names_links),
             contradictions: all.iter().filter(|finding| opposes_its_price(finding)).count(),
+            causes: all.iter().filter_map(|it| Some(it["cause"].as_str()?.to_owned())).collect(),
             kinds,
             findings,
         })

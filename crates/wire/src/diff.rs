@@ -121,3 +121,37 @@ pub struct Diff {
     /// Sentences on how the two runs differ otherwise, and on what was left out.
     pub notes: Vec<String>,
 }
+
+/// Like transfers between some nodes in one region, as a few steps of a run show them. Servers exchange
+/// these for a `diff`. Nodes go by their places in the trace.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    pub region_path: String,
+    pub class: RouteClass,
+    /// Ascending: the two ends, or those of a collective's members. Empty if it may involve any node.
+    pub nodes: Vec<u32>,
+    /// Ascending: those whose calls wait for it.
+    pub waiting_nodes: Vec<u32>,
+    /// The shortest time from a transfer's start to the end of a call on another node that needed it.
+    pub fastest_ns: Option<Nanos>,
+}
+
+/// Transfers of one class take about as long as each other on like links.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RouteClass {
+    pub kind: RouteKind,
+    pub log_bytes: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum RouteKind {
+    Message,
+    /// What a probe waits for.
+    Envelope,
+    /// What a rendezvous or a synchronous send waits for.
+    Reply,
+    Collective {
+        operation: u8,
+        rounds: u32,
+    },
+}

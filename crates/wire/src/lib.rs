@@ -16,7 +16,7 @@ mod why;
 pub use diagnosis::{
     Bound, Diagnosis, DiagnosisQuery, Finding, FindingKind, LeastEvidence, MoreWork,
 };
-pub use diff::{Diff, DiffCause, DiffFinding, DiffQuery, DiffSide};
+pub use diff::{Diff, DiffCause, DiffFinding, DiffQuery, DiffSide, Route, RouteClass, RouteKind};
 pub use evidence::{Evidence, Outside, Reference, TimeSpent};
 pub use hang::{Hang, HangLink, RankPlace, RankState};
 pub use interval::{Interval, Intervals};

@@ -95,6 +95,23 @@ fn a_trace_that_has_expired_gives_the_same_causes() {
 }
 
 #[test]
+fn a_node_that_lost_bandwidth_or_latency_is_named_in_either_run() {
+    let site = Site::embedded();
+    site.text(&format!("{JOB} --name old --steps 12 --seed 1"));
+    for (name, change) in [("narrow", "bandwidth=0.01%"), ("far", "latency=+10ms")] {
+        record(&site, name, &format!("{JOB} --steps 10"), &format!("--network node=5,{change}"));
+        for names in [format!("old {name}"), format!("{name} old")] {
+            let first = &site.json(&format!("diff {names}"))["findings"][0];
+            assert_eq!(
+                (&first["cause"], &first["nodes"]),
+                (&json!("links"), &json!([5])),
+                "{first}"
+            );
+        }
+    }
+}
+
+#[test]
 fn other_numbers_of_ranks_are_compared_by_region() {
     let site = Site::embedded();
     site.text("generate ocean --name old --ranks 36 --steps 30");

@@ -2,12 +2,13 @@
 
 mod expired;
 mod farms;
+mod links;
 mod noise;
 
 use std::sync::LazyLock;
 
 use ripplecast_blame::Run;
-use ripplecast_diff::{Comparison, NEW, Partners, TraceSummary};
+use ripplecast_diff::{Comparison, NEW, OLD, TraceSummary};
 use ripplecast_formats::Clocks;
 use ripplecast_judge::{
     Execution, Fault, Machine, Pair, PairScore, Scale, Shape, execute, generate, opposes_its_price,
@@ -41,9 +42,9 @@ fn diff(runs: [&Run; 2], has_events: [bool; 2]) -> Diff {
             TraceSummary::new(&run.summary.plan, &run.summary.outline, &run.losses().unwrap());
         TraceSummary::decode(&summary.encode()).unwrap()
     });
-    let partners =
-        if has_events[NEW] { runs[NEW].partners().unwrap() } else { Partners::default() };
-    let plan = Comparison::new(summaries).plan(&partners, has_events);
+    let routes =
+        [OLD, NEW].map(|it| if has_events[it] { runs[it].routes().unwrap() } else { Vec::new() });
+    let plan = Comparison::new(summaries).plan(&routes, has_events);
     let gains_ns = plan.replays().map(|replays| {
         assert!(has_events[replays.run] || replays.scenarios.is_empty());
         runs[replays.run].gains_of(&replays.scenarios).unwrap()

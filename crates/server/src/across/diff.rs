@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Query, State};
-use ripplecast_api::queries::{Diff, DiffQuery};
+use ripplecast_api::queries::{Diff, DiffQuery, Route};
 use ripplecast_api::{ApiError, RunId};
-use ripplecast_diff::{Comparison, Partners, Replays, Source, TraceSummary};
+use ripplecast_diff::{Comparison, Replays, Source, TraceSummary};
 use tokio::try_join;
 
-use super::questions::{FindPartners, Price, Summarise, ask};
+use super::questions::{FindRoutes, Price, Summarise, ask};
 use crate::auth::{Auth, Caller};
 use crate::http::Answer;
 use crate::http::describe::find_run;
@@ -71,17 +71,26 @@ pub(crate) async fn diff(
     let (runs, sources) = ([old.run, new.run], [old.source, new.source]);
     let summaries = [old.summary, new.summary];
     let memory = query::reserve(&server, Comparison::bytes(&summaries)).await?;
-    let comparison = server.compute(move || Comparison::new(summaries)).await;
-    let partners = match new.run.or(old.run).filter(|_| comparison.needs_partners()) {
-        Some(run) => ask(&server, run, FindPartners).await?.partners,
-        None => Partners::new(),
+    let has_events = runs.map(|run| run.is_some());
+    let compare = move || {
+        let comparison = Comparison::new(summaries);
+        (comparison.needs_routes(), comparison)
     };
-    let plan =
-        server.compute(move || comparison.plan(&partners, runs.map(|it| it.is_some()))).await;
+    let (needs_routes, comparison) = server.compute(compare).await;
+    let [old, new] = runs.map(|run| routes(&server, run.filter(|_| needs_routes)));
+    let routes = try_join!(old, new)?.into();
+    let plan = server.compute(move || comparison.plan(&routes, has_events)).await;
     drop(memory);
     let [faster, slower] = plan.replays().map(|replays| gains_ns(&server, runs, replays));
     let gains_ns = try_join!(faster, slower)?.into();
     Ok(Json(server.compute(move || plan.answer(&gains_ns, &sources, max_slowdown_percent)).await))
+}
+
+async fn routes(server: &Arc<Server>, run: Option<RunId>) -> Result<Vec<Route>, ApiError> {
+    match run {
+        Some(run) => Ok(ask(server, run, FindRoutes).await?.routes),
+        None => Ok(Vec::new()),
+    }
 }
 
 async fn gains_ns(

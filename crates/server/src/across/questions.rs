@@ -6,10 +6,10 @@ use std::sync::Arc;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
-use ripplecast_api::queries::Reply;
+use ripplecast_api::queries::{Reply, Route};
 use ripplecast_api::{ApiError, RunId, Scenario};
 use ripplecast_blame::Summary;
-use ripplecast_diff::{Partners, TraceSummary};
+use ripplecast_diff::TraceSummary;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -66,24 +66,24 @@ impl Question for Summarise {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct FindPartners;
+pub(super) struct FindRoutes;
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct FoundPartners {
-    pub partners: Partners,
+pub(super) struct FoundRoutes {
+    pub routes: Vec<Route>,
 }
 
-impl Question for FindPartners {
-    const NAME: &'static str = "query.partners";
-    type Answer = FoundPartners;
+impl Question for FindRoutes {
+    const NAME: &'static str = "query.routes";
+    type Answer = FoundRoutes;
 
     fn windows(&self, summary: &Arc<Summary>) -> Option<Range<u32>> {
         Some(0..summary.plan.windows.len() as u32)
     }
 
-    async fn answer(self, opened: Opened) -> Result<FoundPartners, ApiError> {
+    async fn answer(self, opened: Opened) -> Result<FoundRoutes, ApiError> {
         let answer = opened.ask(&self, Work::Detail { events: 0 }, move |_, run| {
-            Ok(FoundPartners { partners: run?.partners()? })
+            Ok(FoundRoutes { routes: run?.routes()? })
         });
         answer.await
     }

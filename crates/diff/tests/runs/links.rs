@@ -1,0 +1,25 @@
+//! One node's links, and what only looks like them.
+
+use crate::judged;
+
+#[test]
+fn a_nodes_links_get_their_messages_and_collectives() {
+    // A tree, a ring beside a sparse all-to-all, and a node whose neighbour has no other partner.
+    for score in [8_000_272, 8_000_007, 8_000_068].map(judged) {
+        assert!(score.holds() && score.names_links == Some(true));
+    }
+}
+
+#[test]
+fn a_slower_network_is_no_nodes_fault() {
+    // In these trees, most transfers have slack.
+    assert!([7_000_248, 7_000_269].into_iter().all(|seed| judged(seed).holds()));
+}
+
+#[test]
+fn no_node_is_named_on_doubtful_evidence() {
+    // A single link between two nodes, and a slow rank whose messages are noticed late.
+    for score in [7_000_126, 7_000_710].map(judged) {
+        assert!(!score.causes.is_empty() && !score.causes.iter().any(|cause| cause == "links"));
+    }
+}
