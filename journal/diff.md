@@ -27,17 +27,19 @@ and without reading all events again.
 ## The judge
 
 `ripplecast-judge pairs BINARY 8000000..8000399` draws pairs of random programs with other noise, hosts and numbers of steps.
-A change's true cost is its Shapley value in the judge's own simulator. `transfers` counts as right for a change of links.
+A change's true cost is its Shapley value in the judge's own simulator. Only the last row is strict: before it, `transfers` counted as right for a change of links.
 
 | Version | Fresh seeds | Pairs with 90% on the right causes | Mean share | Clean pairs with no finding |
 |---|---|---:|---:|---:|
 | First | 120 from 100 | 70 of 92 | 91.9% | 27 of 28 |
-| Last but one | 400 from 7000000 | 289 of 331 | 95.3% | 68 of 69 |
-| Last | 400 from 8000000 | 299 of 331 | 96.4% | 68 of 69 |
+| Later | 400 from 7000000 | 289 of 331 | 95.3% | 68 of 69 |
+| Before [the wrong causes were mended](bug-diff-wrong-cause.md) | 400 from 8000000 | 299 of 331 | 96.4% | 68 of 69 |
+| The same | 400 from 9100000 | 269 of 320 | 94.2% | 79 of 80 |
+| After that, and with [routes](diff-links.md) | 400 from 9100000 | 280 of 320 | 95.0% | 80 of 80 |
 
-By kind of change, the last mean runs from 94.0% (a node) to 99.0% (files). The clean pair that fails, 8000125, is a
-task farm with a finding of 1.2%. A node's links are named in only 18 of 48 pairs. Where only one run of a farm
-has steps, a region's change goes to `imbalance` (8000352).
+That misses the aim of nine pairs in ten. The weakest kind is a node's compute, with 103 of 131.
+Many misses have opposite changes in one region. `diff` prices each where the other is absent, and the judge takes the mean with where it is present.
+If they cancel on the slowest rank, `diff` lists neither (9100093).
 
 `--network node=` is within 10% of the judge in 26 of 33 programs. The misses have subcommunicators or probes, or came from a flaw in the judge (two).
 
@@ -54,6 +56,9 @@ has steps, a region's change goes to `imbalance` (8000352).
 | The same: Open MPI and LAMMPS | 13% to 86%, and 4 to 13 findings for clean pairs. A build ran beside them and slowed the old runs by 35% to 50%, so the truth is not known |
 | Third recording, with others' load at 67 to 110: Open MPI | 94% to 100%, and no finding for clean pairs |
 | The same: LAMMPS, whose speed follows that load | The cutoff 75%, and the split 93%. The clean pair differed by 4.1%, and had four findings of up to 11.9% |
+| Fourth recording, untuned, with others' load at 83 to 148 on 32 cores: MPICH | 89% to 99%. One clean pair had no finding, and the other had `noise` for all of its 5.5% |
+| The same: Open MPI | 5% to 76%. The load took up to three quarters of a step, so the truth is not known. No finding for the clean pair, and 1.3% for the change within slack |
+| The same: LAMMPS | No known change was found, and the clean pair had two findings. Its steps took ten times their usual length |
 | MITgcm on 12 ranks, with a stall | Rank 7, 300.0 ms: 24.94 of the 25.19 ms a step |
 
 ## Speed

@@ -1,0 +1,18 @@
+# Naming the node whose links changed
+
+`diff` named the node in only a third of [the judge's](diff.md#the-judge) pairs with changed links. It knew each rank's time in calls, and its partners.
+A rank whose calls did not change proves nothing, since its messages may have had slack. Collectives always went to `transfers`.
+
+It now asks both runs for their *routes* around the middle step: for each region, class of transfer and set of nodes, the shortest time from a transfer's start to the end of a call that needed it.
+Slack only lengthens that time. So what a node's fastest transfer gained bounds what its links can have added. In most pairs that were looked at, it was the planted latency to the microsecond.
+
+| Proof that a node is at fault | Seeds | Named | Named falsely |
+|---|---|---:|---|
+| Other ranks' calls stayed as they were | Fresh, 400 from 9100000 | 17 of 52 | Not counted |
+| Its fastest transfer takes twice the fastest of its class | Tuning | 124 of 163 | About 20 of 213 slower networks. Slack alone makes a node's transfers look slow |
+| Its fastest gained much of the calls' change, and the class's fastest did not | Tuning, 1,000 from 7000000 | 87 of 114 | No slower network, but a slow rank whose messages were noticed late between polls |
+| The same, and its larger messages gained too (chosen) | Fresh, 400 from 9100000 | 35 of 52 | 3 of the 348 other pairs. In the two that were looked at, that node's links were slow in both runs, and another change uncovered or hid them |
+
+Among the tuning seeds, most misses had a single slow link or subcommunicator, where nothing tells which of its nodes is at fault. Other changes cost too little to be listed.
+
+Routes are not in the summary, since every recording would pay for reading them. So links are not named once the slower run's events have expired.
