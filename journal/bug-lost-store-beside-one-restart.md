@@ -1,4 +1,4 @@
-# A lost `store/` beside one restart never heals (open)
+# A lost `store/` beside one restart never heals
 
 **Found by** a tester of the store (a model) that had not written the code. It is a wider case of [one-lost-store-never-heals](bug-one-lost-store-never-heals.md); 0.3.0 heals.
 
@@ -7,6 +7,4 @@ Reads work, but `under_replicated` stays 1 and status gives no cause. The same f
 
 **Cause,** by reading. `is_dark` in `crates/store/src/health.rs` counts the thin server whose packs are lost and the restarted one as two that may hide data. Nothing records that the other copy went to the third.
 
-**Fix.** None was tried, for lack of time to test one. A looser rule has given 404 for an acknowledged chunk, as the other bug's journal tells.
-
-**Expected failure.** `tests/known_issues/cluster/one-lost-store-never-heals.one-restart.py`.
+**Outcome.** A looser rule has given 404 for an acknowledged chunk, as the other bug's journal tells. So the wait stays, and status names its cause and the cure, `cluster forget --lost-packs`. The test is in the command line's `waits`.
