@@ -115,8 +115,13 @@ impl<'a> Affected<'a> {
         let added_ns = |now: &Fastest, class: &RouteClass| {
             Some(now.get(class)? - before.get(class).map_or(0, |&ns| ns.min(of_all[class])))
         };
+        let [by_node, by_node_before] = [self.slower, 1 - self.slower].map(|side| {
+            let ends = |it: &'a Route| it.nodes.iter().map(move |&node| (node, it));
+            routes[side].iter().flat_map(ends).into_group_map()
+        });
         let suspect = |(node, routes): (u32, Vec<&'a Route>)| {
             let own = fastest(routes.iter().copied());
+            let own_before = fastest(by_node_before.get(&node).into_iter().flatten().copied());
             let (mut cells, mut proven) = (BTreeSet::new(), BTreeSet::new());
             for route in &routes {
                 let [own_ns, all_ns] = [&own, &of_all].map(|it| added_ns(it, &route.class));
@@ -125,6 +130,9 @@ impl<'a> Affected<'a> {
                     it.kind == RouteKind::Message && it.log_bytes >= route.class.log_bytes
                 });
                 let larger_ns = larger.filter_map(|class| added_ns(&own, class)).min();
+                // Links that were always slow hold calls up once the work that hid them is shorter.
+                let grown = own.get(&route.class).zip(own_before.get(&route.class));
+                let grown_ns = grown.map(|(now_ns, before_ns)| now_ns - before_ns);
                 for cell in cells_of(route) {
                     let change_ns = self.call_ns(&cell) as i64;
                     if own_ns.is_some_and(|ns| CLEAR_PARTS * ns <= change_ns) {
@@ -133,7 +141,8 @@ impl<'a> Affected<'a> {
                     cells.insert(cell);
                     let has_witness =
                         own_ns.and(all_ns).is_some_and(|ns| CLEAR_PARTS * ns < change_ns);
-                    if has_witness && larger_ns.is_none_or(|ns| CLEAR_PARTS * ns > change_ns) {
+                    let shows = |ns: Option<i64>| ns.is_none_or(|ns| CLEAR_PARTS * ns > change_ns);
+                    if has_witness && shows(larger_ns) && shows(grown_ns) {
                         proven.insert(cell);
                     }
                 }
@@ -142,9 +151,7 @@ impl<'a> Affected<'a> {
                 own.keys().filter_map(|it| added_ns(&own, it)).min().unwrap_or(i64::MAX);
             Suspect { node, routes, cells, proven, most_added_ns }
         };
-        let ends =
-            routes[self.slower].iter().flat_map(|it| it.nodes.iter().map(move |&node| (node, it)));
-        ends.into_group_map().into_iter().map(suspect).sorted_by_key(|it| it.node).collect()
+        by_node.into_iter().map(suspect).sorted_by_key(|it| it.node).collect()
     }
 
     /// None unless a few nodes account for most of it.

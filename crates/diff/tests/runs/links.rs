@@ -23,3 +23,10 @@ fn no_node_is_named_on_doubtful_evidence() {
         assert!(!score.causes.is_empty() && !score.causes.iter().any(|cause| cause == "links"));
     }
 }
+
+#[test]
+fn links_that_are_slow_in_both_runs_are_not_named_when_another_change_uncovers_them() {
+    for score in [9_100_019, 9_100_300, 9_100_333].map(judged) {
+        assert!(!score.causes.is_empty() && !score.causes.iter().any(|cause| cause == "links"));
+    }
+}
