@@ -5,11 +5,11 @@ use ripplecast_sim::loss::{Delay, LossTable, StepReference, TimeKind};
 use ripplecast_tile::Phase;
 use ripplecast_trace::RankId;
 
-use crate::Summary;
 use crate::answer::GainDoubt;
 use crate::incident::{Entry, Incident, by_rank};
 use crate::rhythm::{least_ns, notable_ns};
 use crate::stats::median_ns;
+use crate::{Run, Summary};
 
 /// A loss is notable at so many times what the median rank loses at worst.
 const HICCUPS: i64 = 3;
@@ -122,17 +122,23 @@ impl Incident<'_> {
 
     /// Whether it is slow calls that no rank stands behind. A rank does not freeze in one call after
     /// another, the first step makes connections, and estimated clocks leave their errors in calls.
-    pub fn is_network(&self, summary: &Summary, table: &LossTable) -> bool {
-        let (plan, size_ns) = (&summary.plan, self.size_ns());
+    pub fn is_network(&self, run: &Run, table: &LossTable) -> bool {
+        let (summary, plan, size_ns) = (&run.summary, &run.summary.plan, self.size_ns());
         let group = &plan.groups[plan.group_at(self.phase)];
         // With such an error, a collective file call's waiting is taken for its work.
         let is_in_calls = |it: &Incident| {
             it.is_in_calls()
                 || plan.clocks_are_estimated && it.entries[0].column().kind == TimeKind::Files
         };
+        let largest_ns = |phase: Phase| {
+            let known_ns = run.in_calls_ns.lock().get(&phase).copied();
+            known_ns.unwrap_or_else(|| {
+                let largest = Incident::all_in(table, phase).into_iter().find(is_in_calls);
+                *run.in_calls_ns.lock().entry(phase).or_insert(largest.map(|it| it.size_ns()))
+            })
+        };
         let has_like = |phase: &Phase| {
-            let is_like = |other: &Incident| is_in_calls(other) && 8 * other.size_ns() >= size_ns;
-            group.phases().contains(phase) && Incident::all_in(table, *phase).iter().any(is_like)
+            group.phases().contains(phase) && largest_ns(*phase).is_some_and(|ns| 8 * ns >= size_ns)
         };
         let near = if self.rank.is_some() { NEAR_STEPS } else { FAR_STEPS };
         let around = (self.phase.0.saturating_sub(near)..=self.phase.0 + near).map(Phase);
@@ -142,7 +148,7 @@ impl Incident<'_> {
         is_in_calls(self)
             && (self.rank.is_none() && is_first
                 || size_ns < least_ns.max(UNTOLD_WAIT_NS)
-                || around.filter(has_like).count() >= FEWEST)
+                || around.filter(has_like).nth(FEWEST - 1).is_some())
     }
 }
 

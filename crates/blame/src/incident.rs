@@ -4,12 +4,12 @@
 //! calls in that step, or else to its own rank if no other has its like, or else to nobody.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
 use ripplecast_sim::loss::thresholds::{DEVIATIONS, MOST_SCATTER, PAUSE_NS};
 use ripplecast_sim::loss::{Column, Delay, LossTable, Slowdown, TimeKind};
 use ripplecast_tile::{GraphPlan, Phase};
 use ripplecast_trace::RankId;
+use rustc_hash::FxHashMap;
 
 use crate::answer::Evidence;
 use crate::evidence;
@@ -129,13 +129,14 @@ pub(crate) struct Incident<'a> {
     pub entries: Vec<Entry<'a>>,
     /// The calls of other ranks that overran beside it.
     pub held: Vec<Entry<'a>>,
+    size_ns: i64,
 }
 
 /// What each rank lost in some entries, and under `None` what most ranks did.
 pub(crate) fn by_rank<'a>(
     entries: impl Iterator<Item = Entry<'a>>,
-) -> BTreeMap<Option<RankId>, i64> {
-    let mut sums_ns = BTreeMap::new();
+) -> FxHashMap<Option<RankId>, i64> {
+    let mut sums_ns = FxHashMap::default();
     entries.for_each(|entry| *sums_ns.entry(entry.rank()).or_default() += entry.excess_ns());
     sums_ns
 }
@@ -145,7 +146,7 @@ impl<'a> Incident<'a> {
     pub fn all_in(table: &'a LossTable, phase: Phase) -> Vec<Self> {
         let mut entries = Vec::from_iter(Entry::all_in(table, phase));
         entries.retain(|entry| !entry.is_shared());
-        entries.sort_by_key(|entry| Reverse(entry.excess_ns()));
+        entries.sort_by_cached_key(|entry| Reverse(entry.excess_ns()));
         let [waited_ns, stalled_ns] = [true, false].map(|wanted| {
             by_rank(entries.iter().copied().filter(|it| it.may_be_waiting() == wanted))
         });
@@ -170,10 +171,10 @@ impl<'a> Incident<'a> {
                 _ => rank,
             }
         };
-        let mut all = BTreeMap::new();
+        let mut all = FxHashMap::default();
         for entry in entries.iter().copied() {
             let rank = owner(&entry);
-            let new = || Self { phase, rank, entries: Vec::new(), held: Vec::new() };
+            let new = || Self { phase, rank, entries: Vec::new(), held: Vec::new(), size_ns: 0 };
             let incident = all.entry(rank).or_insert_with(new);
             match rank.is_none() || rank == entry.rank() {
                 true => incident.entries.push(entry),
@@ -181,13 +182,19 @@ impl<'a> Incident<'a> {
             }
         }
         let mut all = Vec::from_iter(all.into_values());
-        all.sort_by_cached_key(|incident| Reverse(incident.size_ns()));
+        for Self { rank, entries, size_ns, .. } in &mut all {
+            *size_ns = match rank {
+                Some(_) => entries.iter().map(|entry| entry.excess_ns()).sum(),
+                None => by_rank(entries.iter().copied()).into_values().max().unwrap_or(0),
+            };
+        }
+        all.sort_unstable_by_key(|incident| (Reverse(incident.size_ns), incident.rank));
         all
     }
 
     /// The most that one rank lost in it.
     pub fn size_ns(&self) -> i64 {
-        by_rank(self.entries.iter().copied()).into_values().max().unwrap_or(0)
+        self.size_ns
     }
 
     /// Whether it lies mostly in calls.

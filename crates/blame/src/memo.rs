@@ -37,7 +37,11 @@ impl<K: Clone + Eq + Hash, V> Memo<K, V> {
 
     /// The value, if it is there and nobody is computing it.
     pub fn peek(&self, key: &K) -> Option<Arc<V>> {
-        self.shelf.lock().kept.get(key)?.value.try_lock()?.clone()
+        let shelf = &mut *self.shelf.lock();
+        let kept = shelf.kept.get_mut(key)?;
+        shelf.clock += 1;
+        kept.used = shelf.clock;
+        kept.value.try_lock()?.clone()
     }
 
     /// Drops the values whose keys are not wanted. Those that are being computed stay.

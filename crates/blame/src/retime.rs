@@ -91,7 +91,7 @@ impl Retimer<'_> {
                 Some(walk) => walk,
                 None => self.walk.insert(self.run.walk(WindowId(window))?),
             };
-            let (view, _) = self.run.step_in_detail(walk)?;
+            let view = self.run.step_in_detail(walk)?;
             view.expand(self.ranks.iter().copied())?;
             for (own, opened) in batch.iter_mut().zip(&mut self.opened) {
                 let is_wanted = |phase| self.phases.iter().any(|wanted| wanted.contains(&phase));

@@ -4,15 +4,17 @@
 
 use std::any::Any;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use ripplecast_sim::loss::LossTable;
 use ripplecast_sim::{
-    DETAIL_BYTES_PER_EVENT, Priced, Replayer, Rerun, SimError, Totals, Walk, Walked,
+    DETAIL_BYTES_PER_EVENT, Priced, Replayer, Rerun, SimError, Totals, Walk, Walked, Workspaces,
 };
 use ripplecast_tile::{GraphPlan, Phase, ShardId, Tile, WindowId};
+use rustc_hash::FxHashMap;
 
 use crate::read_ahead::ReadAhead;
 use crate::view::View;
@@ -20,7 +22,11 @@ use crate::{BlameError, Chunks, Cluster, Memo, Mend, Removal, Result, Summary};
 
 const SHEET_BYTES_PER_ENTRY: usize = 36;
 /// A path may well pass through all of so few shards.
-const PREFETCHED_SHARDS: usize = 64;
+const FEW_SHARDS: usize = 64;
+/// Expanding so many shards for each thread ahead of a path takes less time than expanding those that it meets.
+const PREFETCHED_SHARES: usize = 2;
+/// What the paths that one question follows side by side may take together.
+const SIDE_BY_SIDE_BYTES: u64 = 128 << 20;
 const PATH_SHARDS: usize = 16;
 const LOG_BYTES_PER_EVENT: u64 = 6;
 
@@ -30,7 +36,7 @@ const PLACES_BYTES: usize = 64 << 20;
 pub fn path_bytes(plan: &GraphPlan, window_events: u64, threads: usize) -> u64 {
     let shards = plan.shards.len();
     // Many threads expand all shards of a window that has few.
-    let expanded = if shards <= PREFETCHED_SHARDS.max(4 * threads) { shards } else { PATH_SHARDS };
+    let expanded = if shards <= FEW_SHARDS.max(4 * threads) { shards } else { PATH_SHARDS };
     let bytes = LOG_BYTES_PER_EVENT + DETAIL_BYTES_PER_EVENT * expanded as u64 / shards as u64;
     window_events * bytes.min(DETAIL_BYTES_PER_EVENT)
 }
@@ -103,6 +109,11 @@ pub struct Run {
     key: u64,
     /// The state before recently passed windows, so that going backwards is not quadratic.
     places: Memo<WindowId, Walk>,
+    workspaces: Workspaces,
+    /// Its loss table, once a question has asked for it.
+    losses: OnceLock<Arc<LossTable>>,
+    /// By phase, the size of its largest incident in calls.
+    pub(crate) in_calls_ns: Mutex<FxHashMap<Phase, Option<i64>>>,
     abandoned: Arc<AtomicBool>,
     pub(crate) cluster: Option<Arc<dyn Cluster>>,
     pub(crate) chunks: Option<Arc<dyn Chunks>>,
@@ -118,6 +129,9 @@ impl Run {
             cache,
             key,
             places,
+            workspaces: Workspaces::default(),
+            losses: OnceLock::new(),
+            in_calls_ns: Mutex::default(),
             abandoned,
             cluster: None,
             chunks: None,
@@ -176,16 +190,36 @@ impl Run {
         Self { abandoned, ..self }
     }
 
-    /// `make` gives it with its size in bytes.
+    /// `make` gives it with its size in bytes. No entry is locked meanwhile, since its thread might take
+    /// up other work that waits for that entry.
     fn kept<T: Send + Sync + 'static>(
         &self,
         window: WindowId,
         part: Part,
         make: impl FnOnce() -> Result<(T, usize)>,
     ) -> Result<Arc<T>> {
-        let make = || make().map(|(own, bytes)| (Arc::new(own) as Kept, bytes));
-        let kept = self.cache.parts.get(&(self.key, window, part), make)?;
+        if let Some(known) = self.known(window, part.clone()) {
+            return Ok(known);
+        }
+        let made = make().map(|(own, bytes)| (Arc::new(own) as Kept, bytes));
+        let kept = self.cache.parts.get(&(self.key, window, part), || made)?;
         Ok(Kept::clone(&kept).downcast().expect("a part has one type"))
+    }
+
+    fn known<T: Send + Sync + 'static>(&self, window: WindowId, part: Part) -> Option<Arc<T>> {
+        let kept = self.cache.parts.peek(&(self.key, window, part))?;
+        Some(Kept::clone(&kept).downcast().expect("a part has one type"))
+    }
+
+    fn known_view(&self, window: u32) -> Option<Arc<View>> {
+        self.known(WindowId(window), Part::View(Vec::new()))
+    }
+
+    /// How many paths one question may follow side by side.
+    pub(crate) fn paths_at_once(&self) -> usize {
+        let (plan, threads) = (&self.summary.plan, rayon::current_num_threads());
+        let weight = plan.windows.iter().map(|window| window.weight()).max().unwrap_or(0);
+        ((SIDE_BY_SIDE_BYTES / (2 * path_bytes(plan, weight, threads)).max(1)) as usize).max(1)
     }
 
     pub(crate) fn view(&self, window: WindowId) -> Result<Arc<View>> {
@@ -195,14 +229,14 @@ impl Run {
     /// A window in a run where some work, none of it before the window, is shorter.
     pub(crate) fn view_without(&self, window: WindowId, removed: &[Removal]) -> Result<Arc<View>> {
         // A view grows as its shards are looked at.
-        self.cache.parts.measure(|kept| Some(kept.downcast_ref::<View>()?.detail.bytes()));
+        self.cache.parts.measure(|kept| Some(kept.downcast_ref::<View>()?.bytes()));
         self.kept(window, Part::View(removed.to_vec()), || {
             let mut walk = self.walk_without(window, removed)?;
-            let view = self.step_in_detail(&mut walk)?.0;
+            let view = self.step_in_detail(&mut walk)?;
             if removed.is_empty() {
                 self.remember(&walk);
             }
-            let bytes = view.detail.bytes();
+            let bytes = view.bytes();
             Ok((view, bytes))
         })
     }
@@ -214,19 +248,14 @@ impl Run {
 
     /// Makes windows ready for [`Self::view`], side by side.
     pub(crate) fn prefetch(&self, windows: &[Range<u32>]) -> Result<()> {
-        let key = |window| (self.key, WindowId(window), Part::View(Vec::new()));
+        let most_shards = (PREFETCHED_SHARES * (rayon::current_num_threads() - 1)).min(FEW_SHARDS);
         let pieces = windows.iter().flat_map(|own| self.replayer.pieces(own.clone(), 0));
-        // No entry is locked meanwhile: its thread might take up work that waits for it.
         Vec::from_iter(pieces).into_par_iter().with_max_len(1).try_for_each(|piece| {
-            for window in piece.filter(|&window| self.cache.parts.peek(&key(window)).is_none()) {
-                let mut walk = self.walk(WindowId(window))?;
-                let view = self.step_in_detail(&mut walk)?.0;
-                self.remember(&walk);
-                if self.summary.plan.shards.len() <= PREFETCHED_SHARDS {
+            for window in piece.filter(|&window| self.known_view(window).is_none()) {
+                let view = self.view(WindowId(window))?;
+                if self.summary.plan.shards.len() <= most_shards {
                     view.detail.shards().map(drop)?;
                 }
-                let bytes = view.detail.bytes();
-                self.kept(WindowId(window), Part::View(Vec::new()), || Ok((view, bytes)))?;
             }
             Ok(())
         })
@@ -239,7 +268,11 @@ impl Run {
 
     pub(crate) fn sheet(&self, window: WindowId, shard: ShardId) -> Result<Arc<Sheet>> {
         self.kept(window, Part::Sheet(shard), || {
-            let sheet = self.read_sheet(window, shard)?;
+            let view = self.known_view(window.0);
+            let sheet = match view.as_ref().and_then(|view| view.detail.expanded(shard)) {
+                Some(known) => self.sheet_of((window, shard), known.tile.clone()),
+                None => self.read_sheet(window, shard)?,
+            };
             let bytes = (sheet.tile.entries() + sheet.tile.tracks.len()) * SHEET_BYTES_PER_ENTRY
                 + size_of_val(&*sheet.tile.carry);
             Ok((sheet, bytes))
@@ -249,13 +282,21 @@ impl Run {
     /// A sheet past the cache, for a sweep that would empty it.
     pub(crate) fn read_sheet(&self, window: WindowId, shard: ShardId) -> Result<Sheet> {
         self.go_on()?;
-        let tile = self.replayer.tile(window, shard)?;
-        Ok(Sheet { priced: Priced::new(self.replayer.model(), (window, shard), &tile), tile })
+        Ok(self.sheet_of((window, shard), self.replayer.tile(window, shard)?))
+    }
+
+    fn sheet_of(&self, place: (WindowId, ShardId), tile: Tile) -> Sheet {
+        Sheet { priced: Priced::new(self.replayer.model(), place, &tile), tile }
     }
 
     /// The run's loss table. Every question reads it, so no two answers name different ranks for one loss.
     pub fn losses(&self) -> Result<Arc<LossTable>> {
-        self.table(self.replayer.model().has_recorded_table(), || self.make_losses())
+        if let Some(table) = self.losses.get() {
+            return Ok(table.clone());
+        }
+        let table =
+            self.table(self.replayer.model().has_recorded_table(), || self.make_losses())?;
+        Ok(self.losses.get_or_init(|| table).clone())
     }
 
     /// Its own table or the recording's, which is made only if nobody has it.
@@ -291,16 +332,13 @@ impl Run {
 
     /// By phase: how much shorter it is in a replay without the table's delays and slowdowns.
     pub(crate) fn lost_by_phase(&self) -> Result<Arc<Vec<i64>>> {
-        // No entry is locked meanwhile: its thread might take up work that waits for it.
-        let known = self.cache.parts.peek(&(self.key, WindowId(0), Part::Lost));
-        if let Some(lost_ns) = known.and_then(|own| Kept::clone(&own).downcast().ok()) {
-            return Ok(lost_ns);
-        }
-        let replay = self.mended(&[Mend::delays(), Mend::slowdowns()], false)?;
-        let phases = (0..self.summary.plan.phases() as u32).map(Phase);
-        let lost_ns = Vec::from_iter(phases.map(|phase| replay.lost_ns(self, phase)));
-        let bytes = size_of_val(&*lost_ns);
-        self.kept(WindowId(0), Part::Lost, || Ok((lost_ns, bytes)))
+        self.kept(WindowId(0), Part::Lost, || {
+            let replay = self.mended(&[Mend::delays(), Mend::slowdowns()], false)?;
+            let phases = (0..self.summary.plan.phases() as u32).map(Phase);
+            let lost_ns = Vec::from_iter(phases.map(|phase| replay.lost_ns(self, phase)));
+            let bytes = size_of_val(&*lost_ns);
+            Ok((lost_ns, bytes))
+        })
     }
 
     /// The run just before `window`, going on without some work.
@@ -322,13 +360,16 @@ impl Run {
 
     /// The run as it was, just before `window`.
     pub(crate) fn walk(&self, window: WindowId) -> Result<Walk> {
-        if let Some(walk) = self.places.peek(&window) {
-            return Ok(Walk::clone(&walk));
+        let known = |at: u32| match self.places.peek(&WindowId(at)) {
+            Some(walk) => Some(Walk::clone(&walk)),
+            None => Some(self.known_view(at.checked_sub(1)?)?.after().clone()),
+        };
+        if let Some(walk) = known(window.0) {
+            return Ok(walk);
         }
         let mut walk = self.replayer.walk_near(window)?;
-        let mut between = (walk.next_window().0..window.0).rev();
-        if let Some(nearer) = between.find_map(|at| self.places.peek(&WindowId(at))) {
-            walk = Walk::clone(&nearer);
+        if let Some(nearer) = (walk.next_window().0..window.0).rev().find_map(known) {
+            walk = nearer;
         }
         self.remember(&walk);
         while walk.next_window() < window {
@@ -340,6 +381,9 @@ impl Run {
 
     /// One window of the run as it was, without detail.
     pub(crate) fn pass(&self, window: WindowId) -> Result<Walked> {
+        if let Some(view) = self.known_view(window.0) {
+            return Ok(view.walked());
+        }
         let mut walk = self.walk(window)?;
         let walked = self.step(&mut walk, false)?;
         self.remember(&walk);
@@ -348,14 +392,14 @@ impl Run {
 
     pub(crate) fn step(&self, walk: &mut Walk, detail: bool) -> Result<Walked> {
         self.go_on()?;
-        Ok(walk.step(detail)?.ok_or(SimError::Inconsistent("no such window"))?)
+        Ok(walk
+            .step_in(&self.workspaces, detail)?
+            .ok_or(SimError::Inconsistent("no such window"))?)
     }
 
-    pub(crate) fn step_in_detail(&self, walk: &mut Walk) -> Result<(View, Walked)> {
-        let mut walked = self.step(walk, true)?;
-        let detail =
-            walked.detail.take().ok_or(SimError::Inconsistent("a window has no detail"))?;
-        Ok((View::new(self.summary.clone(), detail), walked))
+    pub(crate) fn step_in_detail(&self, walk: &mut Walk) -> Result<View> {
+        let walked = self.step(walk, true)?;
+        Ok(View::new(self.summary.clone(), walked, walk.clone()))
     }
 
     fn remember(&self, walk: &Walk) {

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use rayon::prelude::*;
 use ripplecast_sim::loss::thresholds::FEWEST;
 use ripplecast_sim::loss::{LossTable, TimeKind};
 use ripplecast_tile::Phase;
@@ -72,21 +73,32 @@ fn limit(query: &StallsQuery) -> Result<usize> {
     }
 }
 
+/// What `explain` says of each item, of which it takes so many at once.
+fn explained<'a>(
+    items: &[Item<'a>],
+    at_once: usize,
+    explain: impl Fn(&What<'a>) -> Result<Option<Why>> + Sync,
+) -> Result<Vec<Option<Why>>> {
+    let shares = items.par_chunks(items.len().div_ceil(at_once).max(1));
+    shares.flat_map_iter(|share| share.iter().map(|item| explain(&item.what))).collect()
+}
+
 impl Summary {
     /// Gives the page that was asked for with what `explain` says of each item.
     fn list<'a>(
         &self,
         query: &StallsQuery,
         mut items: Vec<Item<'a>>,
-        mut explain: impl FnMut(&What<'a>) -> Result<Option<Why>>,
+        at_once: usize,
+        explain: impl Fn(&What<'a>) -> Result<Option<Why>> + Sync,
     ) -> Result<Stalls> {
         items.sort_by_key(|item| Reverse(item.excess_ns));
+        let items_from = &items[items.len().min(query.offset.unwrap_or(0) as usize)..];
+        let page = &items_from[..items_from.len().min(limit(query)?)];
         let mut stalls = Vec::new();
-        for Item { what, excess_ns } in
-            items.iter().skip(query.offset.unwrap_or(0) as usize).take(limit(query)?)
-        {
+        for (Item { what, excess_ns }, why) in page.iter().zip(explained(page, at_once, explain)?) {
             let Some(Why { step, rank, verdict, origin, candidates, answer, duration_ns, .. }) =
-                explain(what)?
+                why
             else {
                 continue;
             };
@@ -132,7 +144,7 @@ impl Summary {
     pub fn stalls(&self, query: &StallsQuery, reason: &str) -> Result<Stalls> {
         let long = self.step_indices(query.steps)?.filter(|&step| self.lengths.is_long(step));
         let item = |step| Item::step(step, self.lengths.excess_ns(step));
-        self.list(query, long.map(item).collect(), |what| {
+        self.list(query, long.map(item).collect(), 1, |what| {
             let &What::Step(step, _) = what else { return Ok(None) };
             Ok(Some(Why {
                 step: self.group().steps[step],
@@ -166,7 +178,10 @@ impl Run {
         let table = self.losses()?;
         let mut listing = Listing::new(self, &table, steps.clone())?;
         listing.add_others(steps.clone())?;
-        let mut found = summary.list(query, listing.items.clone(), |what| listing.explain(what))?;
+        let mut found =
+            summary.list(query, listing.items.clone(), self.paths_at_once(), |what| {
+                listing.explain(what)
+            })?;
         found.slow_ranks = summary.always_slow(&table);
         let slow = words::always_slow(&summary.plan, &found.slow_ranks)
             .map(|text| format!("Throughout the run, {text}."));
@@ -252,7 +267,7 @@ impl<'a> Listing<'a> {
             return self.add_doubted(phase);
         }
         let incidents = Incident::all_in(table, phase);
-        let stall = incidents.iter().find(|incident| !incident.is_network(summary, table));
+        let stall = incidents.iter().find(|incident| !incident.is_network(self.run, table));
         let stall_ns = stall.map_or(0, Incident::size_ns);
         let shared_ns = Entry::all_in(table, phase).map(Entry::excess_ns).sum::<i64>() - stall_ns;
         // What each rank of a pipeline loses adds up along it.
@@ -429,10 +444,9 @@ impl<'a> Listing<'a> {
             _ => false,
         });
         echoes.sort_by_key(|item| Reverse(item.excess_ns));
-        for item in echoes.iter().take(DEFAULT_STALLS as usize) {
-            let Some(origin) = self.explain(&item.what)?.and_then(|why| why.origin) else {
-                continue;
-            };
+        let worst = &echoes[..echoes.len().min(DEFAULT_STALLS as usize)];
+        let answers = explained(worst, self.run.paths_at_once(), |what| self.explain(what))?;
+        for origin in answers.into_iter().filter_map(|why| why?.origin) {
             let has_more = echoes.len() > DEFAULT_STALLS as usize;
             others.retain(|it| {
                 let is_named = it.rank.is_some_and(|rank| {
@@ -479,7 +493,7 @@ impl<'a> Listing<'a> {
         size_ns >= least_ns
             && (is_away
                 || (is_in_step || group.steps.is_empty() || peers.master.is_some())
-                    && !incident.is_network(&self.run.summary, self.table)
+                    && !incident.is_network(self.run, self.table)
                     && !(incident.is_in_calls() && plan.clocks_are_estimated)
                     && (has_cost
                         || peers.master.is_some()

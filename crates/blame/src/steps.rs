@@ -54,7 +54,7 @@ impl Run {
         let windows = summary.windows_of(&(Phase(before)..=Phase(before + steps.len() as u32)));
         let mut walk = self.walk(WindowId(windows.start))?;
         for window in windows.clone() {
-            let (view, _) = self.step_in_detail(&mut walk)?;
+            let view = self.step_in_detail(&mut walk)?;
             view.expand(ranks.clone())?;
             let each = ranks.clone().map(|rank| view.calls(RankId(rank)));
             let calls = each.collect::<Result<Vec<_>>>()?.into_iter().flatten();

@@ -6,7 +6,9 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use ripplecast_sim::{Arrival, ShardDetail, WindowDetail};
+use ripplecast_sim::{
+    Arrival, PhaseOutline, ShardDetail, Walk, Walked, WindowDetail, WindowOutline,
+};
 use ripplecast_tile::{Action, Link, LinkKind, Phase, ShardId, Tile, WindowId, WorkKind};
 use ripplecast_trace::RankId;
 
@@ -202,24 +204,55 @@ struct Index {
     joins: Vec<u32>,
 }
 
-#[derive(Debug)]
+/// How a window went, and the place after it.
+struct Passed {
+    outline: WindowOutline,
+    phases: Vec<(Phase, PhaseOutline)>,
+    after: Walk,
+    after_bytes: usize,
+}
+
 pub(crate) struct View {
     pub summary: Arc<Summary>,
     pub detail: WindowDetail,
+    passed: Arc<Passed>,
     tracks: Vec<OnceLock<Vec<TrackStart>>>,
     indices: Vec<OnceLock<Index>>,
 }
 
 impl View {
-    pub fn new(summary: Arc<Summary>, detail: WindowDetail) -> Self {
+    /// Takes a step in detail, and the walk that made it.
+    pub fn new(summary: Arc<Summary>, walked: Walked, after: Walk) -> Self {
+        let Walked { outline, phases, detail, .. } = walked;
+        let passed = Arc::new(Passed { outline, phases, after_bytes: after.bytes(), after });
+        Self::of_detail(summary, detail.expect("the step was in detail"), passed)
+    }
+
+    fn of_detail(summary: Arc<Summary>, detail: WindowDetail, passed: Arc<Passed>) -> Self {
         let tracks = summary.plan.shards.iter().map(|_| OnceLock::new()).collect();
         let indices = summary.plan.shards.iter().map(|_| OnceLock::new()).collect();
-        Self { summary, detail, tracks, indices }
+        Self { summary, detail, passed, tracks, indices }
+    }
+
+    /// What a step without detail gives.
+    pub fn walked(&self) -> Walked {
+        let Passed { outline, phases, .. } = &*self.passed;
+        Walked { window: self.window(), outline: *outline, phases: phases.clone(), detail: None }
+    }
+
+    /// Its run, just before the next window.
+    pub fn after(&self) -> &Walk {
+        &self.passed.after
+    }
+
+    /// About what it takes so far.
+    pub fn bytes(&self) -> usize {
+        self.detail.bytes() + self.passed.after_bytes
     }
 
     /// The same with no shard expanded.
     pub fn afresh(&self) -> Self {
-        Self::new(self.summary.clone(), self.detail.afresh())
+        Self::of_detail(self.summary.clone(), self.detail.afresh(), self.passed.clone())
     }
 
     pub fn window(&self) -> WindowId {

@@ -6,12 +6,13 @@ use std::sync::{Arc, Mutex};
 use ripplecast_tile::{GraphPlan, Phase, Program, ShardId, WindowId};
 use ripplecast_trace::Nanos;
 
+use crate::local::{Workspaces, run_task_in};
 use crate::loss::Cuts;
 use crate::model::{Rule, Rules};
 use crate::replay::task;
 use crate::rewrite::{Edit, Regions, rewrite};
 use crate::scenario::changes::{Change, Times};
-use crate::{Model, Probe, Replayer, SimError, Tally, Wait, run_task};
+use crate::{Model, Probe, Replayer, SimError, Tally, Wait};
 
 /// Waits are handed over after about so many events, which bounds the memory that they take.
 const BATCH_EVENTS: u64 = 2_000_000;
@@ -96,6 +97,7 @@ impl Replayer {
         let mut base = self.outline().window_start(WindowId(segment_start(windows.start)));
         let (mut first, mut end) =
             (windows.start, self.outline().window_start(WindowId(windows.start)));
+        let workspaces = Workspaces::default();
         while first < windows.end {
             go_on()?;
             let (mut next, mut events) = (first, 0);
@@ -103,7 +105,8 @@ impl Replayer {
                 (next, events) = (next + 1, events + self.plan().windows[next as usize].events);
             }
             let own = task(&model, first..next, threads);
-            let (mut output, _) = run_task(&model, own, state.as_deref(), &*self.source)?;
+            let (mut output, _) =
+                run_task_in(&workspaces, (&model, own), state.as_deref(), &*self.source)?;
             let (own, began) = (output.tallies.swap_remove(0), end);
             let mut bases = Vec::new();
             for (window, outline) in &own.windows {

@@ -12,8 +12,9 @@ use rayon::prelude::*;
 use ripplecast_tile::{Arrival, Lengths, Part, Phase, ShardId, Tile, WindowId};
 use ripplecast_trace::Nanos;
 
-use crate::engine::{Alone, Events, Log, Setting};
+use crate::engine::{Alone, Events, Log, Setting, Unreached};
 use crate::noise::{self, Detours};
+use crate::priced::Pricing;
 use crate::vector::Single;
 use crate::{Model, Read, SimError, Source};
 
@@ -62,7 +63,7 @@ impl WindowDetail {
         (window, base): (WindowId, Nanos),
         logs: Arc<[Log]>,
     ) -> Self {
-        let bytes = AtomicUsize::new(logs.iter().map(Log::bytes).sum());
+        let bytes = AtomicUsize::new(Log::bytes(&logs));
         let shards = logs.iter().map(|_| OnceLock::new()).collect();
         Self { window, model, source, base, logs, shards, asked: AtomicUsize::new(0), bytes }
     }
@@ -85,6 +86,10 @@ impl WindowDetail {
             self.expand(if is_many { 0..count as u32 } else { shard.0..shard.0 + 1 })?;
         }
         Ok(own.get().expect("it has been expanded"))
+    }
+
+    pub fn expanded(&self, shard: ShardId) -> Option<&ShardDetail> {
+        self.shards[shard.index()].get().map(Box::as_ref)
     }
 
     pub fn shards(&self) -> Result<impl Iterator<Item = &ShardDetail>, SimError> {
@@ -121,6 +126,30 @@ impl WindowDetail {
         alone.run(self.setting(shard), (&self.logs[shard.index()], self.base))
     }
 
+    /// The start and the end of each entry of a shard that `alone` has just passed. It takes the tile from
+    /// any other run's detail.
+    pub fn times(&self, shard: ShardId, tile: &Tile, alone: &Alone) -> Result<Times, SimError> {
+        let (setting, log) = (self.setting(shard), &self.logs[shard.index()]);
+        let fractions = &mut log.began.all_fractions();
+        let pricing =
+            Pricing::new(setting.model, setting.rules, (self.window, shard), tile, fractions);
+        time_entries(setting, (log, tile), &pricing, alone)
+    }
+
+    /// How a shard ends, if nothing but the window's last cut reaches it at another time in the other run.
+    /// Unless the runs change its own work differently, it then goes alike in both.
+    pub fn unreached(&self, other: &Self, shard: ShardId) -> Option<Unreached<'_>> {
+        let log = Some(&self.logs[shard.index()]).filter(|_| self.base == other.base)?;
+        log.unreached(&other.logs[shard.index()], self.base)
+    }
+
+    /// Whether a shard's ranks begin the window at the same times in another run.
+    pub fn begins_alike(&self, other: &Self, shard: ShardId) -> bool {
+        let [own, others] =
+            [self, other].map(|it| (it.base, it.logs[shard.index()].began.clocks()));
+        own == others
+    }
+
     /// When the last entry of a phase ends in a shard.
     pub fn phase_end(&self, shard: ShardId, phase: Phase) -> Option<Nanos> {
         let phases = &self.logs[shard.index()].phases;
@@ -139,30 +168,48 @@ impl WindowDetail {
     }
 }
 
-/// Fills in the events between the waits of the tile that `alone` has just run.
+/// For each entry of a tile, its start and its end.
+pub type Times = [Vec<Nanos>; 2];
+
+/// Decodes and times the events of the tile that `alone` has just run.
 fn expand(
     setting: Setting<'_>,
     (log, tile): (&Log, &Bytes),
-    alone: &mut Alone,
+    alone: &Alone,
 ) -> Result<ShardDetail, SimError> {
-    let (Setting { model, rules, window, shard, .. }, base) = (setting, alone.base());
-    let detail = alone.decoder().detail(shard, tile)?;
+    let detail = log.recorded_program(tile)?.with_detail(tile)?;
     let Events { detail, pricing, .. } = Events::new(setting, detail, &log.began)?;
     let own_slot = |slot| alone.slot(detail.program_slot(slot));
     let slots: Vec<_> = (0..detail.tile.slots()).map(own_slot).collect();
-    let mut readies_ns = vec![Vec::new(); detail.tile.tracks.len()];
-    alone.passages().iter().for_each(|own| readies_ns[own.track as usize].push(own.ready_ns));
-    let (plan, tile, began) = (model.plan(), detail.tile, log.began.clone().into_clocks());
-    let Lengths { gap_ns, residual_ns, mut cost_ns } = pricing.lengths;
+    let (tile, Setting { model, rules, shard, .. }) = (detail.tile, setting);
+    let [start, end] = time_entries(setting, (log, &tile), &pricing, alone)?;
+    let mut cost_ns = pricing.lengths.cost_ns;
     if let Some(links) = &rules.node_links {
-        links.add_in_tile((plan, rules, shard), (&tile, &slots), &mut cost_ns);
+        links.add_in_tile((model.plan(), rules, shard), (&tile, &slots), &mut cost_ns);
     }
+    let edge_cost = cost_ns.into_iter().map(Nanos).collect();
+    let began = log.began.clocks().iter().map(|&clock| alone.base() + clock).collect();
+    Ok(ShardDetail { tile, began, start, end, edge_cost, slots })
+}
+
+/// Fills in the events between the waits of the tile that `alone` has just run.
+fn time_entries(
+    Setting { model, rules, window, shard, .. }: Setting<'_>,
+    (log, tile): (&Log, &Tile),
+    pricing: &Pricing,
+    alone: &Alone,
+) -> Result<Times, SimError> {
+    let (plan, base, began) = (model.plan(), alone.base(), log.began.clocks());
+    let Lengths { gap_ns, residual_ns, .. } = &pricing.lengths;
+    let room = alone.passages().len() / tile.tracks.len().max(1) + 1;
+    let mut readies_ns = Vec::from_iter(tile.tracks.iter().map(|_| Vec::with_capacity(room)));
+    alone.passages().iter().for_each(|own| readies_ns[own.track as usize].push(own.ready_ns));
     let (mut start, mut end) =
         (Vec::with_capacity(tile.entries()), Vec::with_capacity(tile.entries()));
     let (segment, mut detours) = (model.recorded_start(window), Vec::<Detours>::new());
     let key = |source| (source, rules.source_key(source, segment));
     let keys: Vec<_> = (0..rules.patterns.len()).map(key).collect();
-    let tracks = tile.track_spans().zip(&plan.shards[shard.index()].ranks).zip(&began);
+    let tracks = tile.track_spans().zip(&plan.shards[shard.index()].ranks).zip(began);
     for ((((_, entries), &rank), clock), readies) in tracks.zip(readies_ns) {
         detours.clear();
         let keys = keys.iter().map(|&key| rules.noise_keys::<Single<i32>>((plan, &[rank]), key));
@@ -189,10 +236,8 @@ fn expand(
             end.push(base + Nanos(now_ns));
         }
         if plan.windows[window.index()].cut && !entries.is_empty() {
-            end[entries.end - 1] = slots[tile.carry[0] as usize].time;
+            end[entries.end - 1] = alone.carry().next().expect("a cut is carried").time;
         }
     }
-    let edge_cost = cost_ns.into_iter().map(Nanos).collect();
-    let began = began.iter().map(|&clock| base + clock).collect();
-    Ok(ShardDetail { tile, began, start, end, edge_cost, slots })
+    Ok([start, end])
 }

@@ -40,10 +40,10 @@ pub use detail::{DETAIL_BYTES_PER_EVENT, ShardDetail, WindowDetail};
 pub use digest::Digest;
 pub use engine::{
     Alone, Baseline, Checkpoint, Frame, Keeps, Output, Partition, Passage, Poll, Protocol, Pruning,
-    RARITY, Read, Scratch, Shift, SimError, Slab, Task, Traffic, Unpacker, Workspace, difference,
-    partition, split_shards,
+    RARITY, Read, Scratch, Shift, SimError, Slab, Task, Traffic, Unpacker, Unreached, Workspace,
+    difference, partition, split_shards,
 };
-pub use local::{LocalRun, MemoryGraph, run_alone, run_task};
+pub use local::{LocalRun, MemoryGraph, Workspaces, run_alone, run_task};
 pub use model::{MAX_VARIANTS, Model};
 pub use outline::{LongestWait, Outline, PhaseOutline, Tally, Waits, WindowOutline};
 pub use priced::Priced;

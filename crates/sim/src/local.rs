@@ -1,7 +1,7 @@
 //! Drives the partitions of a task within one process, in rounds.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use rayon::prelude::*;
@@ -9,10 +9,20 @@ use ripplecast_tile::{End, GraphPlan, WindowId};
 
 use crate::{
     Calibration, Checkpoint, Frame, Model, Outline, Output, Partition, Poll, Protocol, Read,
-    Replayer, Scenario, SimError, Source, Task, Totals, Traffic, partition,
+    Replayer, Scenario, SimError, Source, Task, Totals, Traffic, Workspace, partition,
 };
 
 type Kept = BTreeMap<WindowId, Checkpoint>;
+
+/// What finished tasks leave to later ones, so that those need not decode or allocate it again.
+#[derive(Debug, Default)]
+pub struct Workspaces(Mutex<Vec<Workspace>>);
+
+impl Workspaces {
+    fn lock(&self) -> MutexGuard<'_, Vec<Workspace>> {
+        self.0.lock().expect("nothing panics with it")
+    }
+}
 
 /// Runs a task to its end on rayon's current pool. Also returns the checkpoints that it made.
 pub fn run_task(
@@ -21,11 +31,23 @@ pub fn run_task(
     start: Option<&Checkpoint>,
     source: &dyn Source,
 ) -> Result<(Output, Kept), SimError> {
+    run_task_in(&Workspaces::default(), (model, task), start, source)
+}
+
+pub(crate) fn run_task_in(
+    workspaces: &Workspaces,
+    (model, task): (&Arc<Model>, Task),
+    start: Option<&Checkpoint>,
+    source: &dyn Source,
+) -> Result<(Output, Kept), SimError> {
     model.measure(&|read| source.read(read))?;
     let task = Arc::new(task);
     let mut members: Vec<(Box<dyn Partition>, Poll)> = (0..task.partitions())
         .map(|index| Ok((partition(model, &task, index, start)?, Poll::Worked)))
         .collect::<Result<_, SimError>>()?;
+    for (member, _) in members.iter_mut().rev() {
+        member.swap_workspace(&mut workspaces.lock().pop().unwrap_or_default());
+    }
     let mut kept = Kept::new();
     while members.iter().any(|(_, poll)| *poll != Poll::Done) {
         let turn = |(member, poll): &mut (Box<dyn Partition>, Poll)| {
@@ -68,6 +90,11 @@ pub fn run_task(
         if members.iter().all(stuck) && members.iter().any(|(_, poll)| *poll == Poll::Idle) {
             return Err(SimError::Inconsistent("the graph has a cycle"));
         }
+    }
+    for (member, _) in &mut members {
+        let mut workspace = Workspace::default();
+        member.swap_workspace(&mut workspace);
+        workspaces.lock().push(workspace);
     }
     let outputs = members.into_par_iter().map(|(member, _)| member.finish()).collect();
     Ok((Output::merge(outputs), kept))

@@ -96,15 +96,24 @@ impl Pricing {
         let modelled: Vec<_> = tile.actions.iter().map(modelled).collect();
         let (scales, keeps_stalls) = (effects.scales, by_model && model.plan().keeps_node_stalls);
         let (ranks, mut edge) = (&model.plan().shards[shard.index()].ranks, 0);
+        let keeps_lengths = !scales
+            && !by_model
+            && prices.iter().all(|&ns| ns == Some(0))
+            && fractions.iter().all(|&it| it == HALF);
         for (track, ((spans, entries), fraction)) in tile.track_spans().zip(fractions).enumerate() {
             let mut own = entries.start..entries.start;
             for span in spans {
                 own = own.end..own.end + span.entries as usize;
                 let profile = effects.profile(rules, ranks[track], span.phase, &classes);
+                if keeps_lengths {
+                    let actions = tile.action[own.clone()].iter();
+                    all.noise
+                        .extend(actions.map(|action| effects.of(profile, 2 * action + 1).noise));
+                    continue;
+                }
                 for entry in own.clone() {
-                    let action = tile.action_of(entry);
-                    let [gap, body] =
-                        [0, 1].map(|part| effects.of(profile, 2 * tile.action[entry] + part));
+                    let (action, class) = (tile.action_of(entry), 2 * tile.action[entry]);
+                    let (gap, body) = (effects.of(profile, class), effects.of(profile, class + 1));
                     let scaled = |ns, factor: i128, fraction: &mut i64| {
                         if factor == ONE.into() {
                             return ns;

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use ripplecast_tile::{GraphPlan, Part, Phase, ShardId, Tile, WindowId};
 use ripplecast_trace::Nanos;
 
+use crate::local::{Workspaces, run_task_in};
 use crate::loss::Cuts;
 use crate::{
     Checkpoint, Keeps, Model, Outline, PhaseOutline, Read, Scenario, SimError, Task, Totals,
@@ -218,15 +219,25 @@ impl Walk {
 
     /// Simulates the next window, if there is one.
     pub fn step(&mut self, detail: bool) -> Result<Option<Walked>, SimError> {
+        self.step_in(&Workspaces::default(), detail)
+    }
+
+    /// The same for one who takes many steps.
+    pub fn step_in(
+        &mut self,
+        workspaces: &Workspaces,
+        detail: bool,
+    ) -> Result<Option<Walked>, SimError> {
         let (window, base) = (WindowId(self.next), self.base);
         let model = self.changed.as_ref().unwrap_or(&self.run.model);
         if window.index() >= model.plan().windows.len() {
             return Ok(None);
         }
-        let keeps = if detail { Keeps::Detail } else { Keeps::Summaries };
+        let keeps = if detail { Keeps::Detail } else { Keeps::Tallies };
         let task =
             Task { keeps, ..task(model, window.0..window.0 + 1, rayon::current_num_threads()) };
-        let (mut output, _) = run_task(model, task, self.state.as_deref(), &*self.run.source)?;
+        let (mut output, _) =
+            run_task_in(workspaces, (model, task), self.state.as_deref(), &*self.run.source)?;
 
         let tally = output.tallies.swap_remove(0);
         let own = tally.windows[&window];

@@ -102,24 +102,7 @@ pub struct Decoder {
 impl Decoder {
     /// Takes a whole tile, or only its program.
     pub fn program(&mut self, shard: ShardId, tile: &Bytes) -> Result<Program, TileError> {
-        let mut rest = &tile[HEAD_BYTES.min(tile.len())..Part::Program.end(tile)?];
-        let size = 8 + frame(&mut { rest })?.0.len();
-        let wiring = self.wiring(shard, take(&mut rest, size)?)?;
-        let count = wiring.inlets.len() + wiring.outlets.len();
-        let peers = take_all(&mut rest, count);
-        let mut shards = peers.iter().map(|&shard| ShardId(shard as u32));
-        let inlet = |(&values, from)| Inlet { from, values };
-        let inlets: Vec<_> = wiring.inlets.iter().zip(&mut shards).map(inlet).collect();
-        let outlet = |(&values, to)| Outlet { to, values };
-        let outlets: Vec<_> = wiring.outlets.iter().zip(shards).map(outlet).collect();
-        let is_whole = peers.len() == count
-            && !rest.is_empty()
-            && inlets.is_sorted_by(|a, b| a.from < b.from)
-            && outlets.is_sorted_by(|a, b| a.to < b.to);
-        if !is_whole {
-            return Err(TileError::Damaged("its peers do not add up"));
-        }
-        Ok(Program { wiring, inlets, outlets, times: tile.slice_ref(rest) })
+        program_with(tile, |stored| self.wiring(shard, stored))
     }
 
     fn wiring(&mut self, shard: ShardId, stored: &[u8]) -> Result<Arc<Wiring>, TileError> {
@@ -146,8 +129,44 @@ impl Decoder {
     }
 
     pub fn detail(&mut self, shard: ShardId, tile: &Bytes) -> Result<Detail, TileError> {
-        Detail::read(self.program(shard, tile)?, Contents::of(tile)?.detail)
+        self.program(shard, tile)?.with_detail(tile)
     }
+}
+
+impl Program {
+    /// That of a tile whose wiring has been decoded before.
+    pub fn rewired(tile: &Bytes, wiring: &Arc<Wiring>) -> Result<Self, TileError> {
+        program_with(tile, |_| Ok(wiring.clone()))
+    }
+
+    /// Takes the whole tile that it was decoded from.
+    pub fn with_detail(self, tile: &Bytes) -> Result<Detail, TileError> {
+        Detail::read(self, Contents::of(tile)?.detail)
+    }
+}
+
+fn program_with(
+    tile: &Bytes,
+    decode_wiring: impl FnOnce(&[u8]) -> Result<Arc<Wiring>, TileError>,
+) -> Result<Program, TileError> {
+    let mut rest = &tile[HEAD_BYTES.min(tile.len())..Part::Program.end(tile)?];
+    let size = 8 + frame(&mut { rest })?.0.len();
+    let wiring = decode_wiring(take(&mut rest, size)?)?;
+    let count = wiring.inlets.len() + wiring.outlets.len();
+    let peers = take_all(&mut rest, count);
+    let mut shards = peers.iter().map(|&shard| ShardId(shard as u32));
+    let inlet = |(&values, from)| Inlet { from, values };
+    let inlets: Vec<_> = wiring.inlets.iter().zip(&mut shards).map(inlet).collect();
+    let outlet = |(&values, to)| Outlet { to, values };
+    let outlets: Vec<_> = wiring.outlets.iter().zip(shards).map(outlet).collect();
+    let is_whole = peers.len() == count
+        && !rest.is_empty()
+        && inlets.is_sorted_by(|a, b| a.from < b.from)
+        && outlets.is_sorted_by(|a, b| a.to < b.to);
+    if !is_whole {
+        return Err(TileError::Damaged("its peers do not add up"));
+    }
+    Ok(Program { wiring, inlets, outlets, times: tile.slice_ref(rest) })
 }
 
 impl Tile {

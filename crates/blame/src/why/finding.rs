@@ -10,6 +10,7 @@ use ripplecast_trace::{Op, RankId};
 use crate::answer::{GainTo, OriginKind, WaitKind};
 use crate::incident::{Entry, Incident, by_rank};
 use crate::path::{Hop, Piece};
+use crate::view::Call;
 use crate::{Mend, Removal, Result, Run};
 
 /// Up to so many entries are taken out event by event, and more by clauses that they share.
@@ -73,6 +74,17 @@ impl<'a> Finding<'a> {
         let hop = Hop { cause: self.rank(), kind: WaitKind::Unlinked };
         let start_ns = self.piece.end_ns.clamp(held.own_start_ns(), held.end_ns);
         Piece { start_ns, hop: Some(hop), ..*held }
+    }
+
+    /// A call as a wait for the finding's rank, if it is one of those that overran with it.
+    pub fn held_call(&self, call: &Call) -> Option<Piece> {
+        self.held.iter().find(|held| held.place == call.place).map(|held| self.hop_to(held))
+    }
+
+    /// The part of a call after its release.
+    pub fn released(&self, call: &Call) -> Piece {
+        let need = call.binding().filter(|need| need.arrival.rank != RankId::NONE);
+        self.held_call(call).unwrap_or_else(|| Piece::of(call, need.as_ref()))
     }
 
     /// Some excess that nothing takes out yet.

@@ -11,6 +11,7 @@
 mod causes;
 mod chain;
 mod finding;
+mod lateness;
 mod ledger;
 mod locate;
 mod notes;

@@ -182,7 +182,7 @@ impl<'a> Search<'a> {
         all.retain(|incident| {
             !incident.is_in_calls()
                 && is_large(incident.size_ns())
-                && !incident.is_network(summary, table)
+                && !incident.is_network(self.run, table)
         });
         all.sort_by_cached_key(|incident| Reverse(incident.size_ns()));
         let mut left = MOST_PRICED;
@@ -270,7 +270,7 @@ impl<'a> Search<'a> {
                         && rank.is_some_and(|rank| other.companions.contains(&rank))
                 };
                 // A rank without steps has its calls in one sum, which does not say when they were slow.
-                let (summary, table) = (&self.run.summary, self.table);
+                let table = self.table;
                 let first = incident.entries[0].rank();
                 let is_sum =
                     incident.is_in_calls() && first.is_some_and(|it| !table.peers_of(it).has_steps);
@@ -278,8 +278,8 @@ impl<'a> Search<'a> {
                 if incident.size_ns() < least_ns
                     || incident.is_in_calls() && share.piece.may_have_overslept()
                     || self.priced.iter().any(has_it)
-                    || incident.is_network(summary, table)
-                    || is_sum && now.any(|it| it.rank.is_none() && it.is_network(summary, table))
+                    || incident.is_network(self.run, table)
+                    || is_sum && now.any(|it| it.rank.is_none() && it.is_network(self.run, table))
                 {
                     return Ok(false);
                 }

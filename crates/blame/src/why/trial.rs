@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use ripplecast_sim::Walk;
+use ripplecast_sim::{Walk, Walked};
 use ripplecast_tile::{Phase, WindowId};
 
 use super::finding::Finding;
@@ -19,33 +19,47 @@ pub(super) struct Trial<'a> {
     run: &'a Run,
     removed: Vec<Removal>,
     pub first: WindowId,
-    walk: Walk,
+    /// Once it has passed the first window.
+    walk: Option<Walk>,
 }
 
 impl<'a> Trial<'a> {
-    pub fn new(run: &'a Run, finding: &Finding) -> Result<Self> {
+    pub fn new(run: &'a Run, finding: &Finding) -> Self {
         let first = WindowId(finding.windows.start);
-        let removed = finding.removal.clone();
-        Ok(Self { run, walk: run.walk_without(first, &removed)?, removed, first })
+        Self { run, removed: finding.removal.clone(), first, walk: None }
     }
 
     /// Windows must be asked for in ascending order.
     pub fn view(&mut self, window: WindowId) -> Result<Arc<View>> {
-        // Most trials need only this one, and questions about a stall's many victims share it.
-        if window == self.first && self.run.summary.ends_at_cut(window.0) {
-            return self.run.view_without(window, &self.removed);
+        if window == self.first {
+            return self.first_view();
         }
-        while self.walk.next_window() < window {
-            self.run.step(&mut self.walk, false)?;
+        while self.walk.as_ref().is_none_or(|walk| walk.next_window() < window) {
+            self.step()?;
         }
-        Ok(Arc::new(self.run.step_in_detail(&mut self.walk)?.0))
+        let walk = self.walk.as_mut().expect("it has passed the first window");
+        Ok(Arc::new(self.run.step_in_detail(walk)?))
+    }
+
+    /// Most trials need only this one. Their gain, their wave and questions about other victims share it.
+    fn first_view(&mut self) -> Result<Arc<View>> {
+        let view = self.run.view_without(self.first, &self.removed)?;
+        self.walk = Some(view.after().clone());
+        Ok(view)
+    }
+
+    fn step(&mut self) -> Result<Walked> {
+        match &mut self.walk {
+            Some(walk) => self.run.step(walk, false),
+            None => Ok(self.first_view()?.walked()),
+        }
     }
 }
 
 pub(super) fn gain_ns(run: &Run, target: &Target, finding: &Finding) -> Result<i64> {
     match finding.gain_to {
         GainTo::Run if !finding.removal.is_empty() => {
-            run_gain_ns(run, Trial::new(run, finding)?.walk, finding.windows.end - 1)
+            run_gain_ns(run, Trial::new(run, finding), finding.windows.end - 1)
         }
         _ => gain_to_target_ns(run, target, finding),
     }
@@ -55,9 +69,9 @@ pub(super) fn gain_to_target_ns(run: &Run, target: &Target, finding: &Finding) -
     if finding.removal.is_empty() {
         return Ok(0);
     }
-    let mut trial = Trial::new(run, finding)?;
+    let mut trial = Trial::new(run, finding);
     match target.wait {
-        None => step_gain_ns(run, target.phase, trial.walk, finding.windows.end - 1),
+        None => step_gain_ns(run, target.phase, trial, finding.windows.end - 1),
         Some(wait) if wait.window < trial.first => Ok(0),
         Some(wait) => {
             let view = trial.view(wait.window)?;
@@ -69,10 +83,10 @@ pub(super) fn gain_to_target_ns(run: &Run, target: &Target, finding: &Finding) -
     }
 }
 
-fn run_gain_ns(run: &Run, mut walk: Walk, last: u32) -> Result<i64> {
+fn run_gain_ns(run: &Run, mut trial: Trial, last: u32) -> Result<i64> {
     let (summary, mut end_ns) = (&*run.summary, 0);
-    for window in walk.next_window().0..summary.plan.windows.len() as u32 {
-        let walked = run.step(&mut walk, false)?;
+    for window in trial.first.0..summary.plan.windows.len() as u32 {
+        let walked = trial.step()?;
         end_ns = walked.outline.end.0.max(end_ns);
         if window >= last && summary.ends_at_cut(window) {
             return Ok(summary.window_end_ns(window) - walked.outline.end.0);
@@ -81,16 +95,16 @@ fn run_gain_ns(run: &Run, mut walk: Walk, last: u32) -> Result<i64> {
     Ok(summary.outline.total().0 - end_ns)
 }
 
-fn step_gain_ns(run: &Run, phase: Phase, mut walk: Walk, last: u32) -> Result<i64> {
+fn step_gain_ns(run: &Run, phase: Phase, mut trial: Trial, last: u32) -> Result<i64> {
     let (summary, start_up) = (&*run.summary, run.summary.group().start_up);
     let span_ns = summary.span_ns(&(phase..=phase));
-    let (first, windows) = (walk.next_window().0, summary.windows_of(&(start_up..=phase)));
+    let (first, windows) = (trial.first.0, summary.windows_of(&(start_up..=phase)));
     // When the last rank leaves the phase before, and this one. A phase ends no earlier than any
     // before it.
     let lasts = [Phase(phase.0 - 1), phase];
     let mut ends_ns = [0; 2];
     for window in first..windows.end {
-        let walked = run.step(&mut walk, false)?;
+        let walked = trial.step()?;
         for (own, part) in walked.phases.iter().filter(|(own, _)| *own >= start_up) {
             let later = lasts.iter().zip(&mut ends_ns).filter(|(last, _)| own <= last);
             later.for_each(|(_, end_ns)| *end_ns = part.end.0.max(*end_ns));

@@ -2,8 +2,9 @@
 
 use ripplecast_graph::Tuning;
 use ripplecast_judge::Case;
+use ripplecast_synth::{Pattern, Spec};
 
-use crate::support::Built;
+use crate::support::{Built, MS};
 
 /// What `stalls` and `why` say, less the reach, which is followed for a number of whole windows.
 fn answers(built: &Built) -> Vec<String> {
@@ -34,4 +35,30 @@ fn windows_and_shards_change_no_answer() {
         }
     }
     assert!(changed.is_empty(), "{}", changed.join("\n"));
+}
+
+/// A trace of one shard is compared event by event, since that shard has the stall. Others take shortcuts.
+#[test]
+fn the_reach_of_a_stall_is_that_of_comparing_every_event() {
+    let scenarios: [&[_]; 4] = [
+        &[],
+        &[("jitter", "share=3%")],
+        &[("jitter", "node=1,share=5%,pattern=periodic")],
+        &[("slow-comm", "by=20%")],
+    ];
+    for pattern in [Pattern::Ocean, Pattern::Coupled, Pattern::Solver] {
+        let spec = Spec { ranks_per_node: 8, ..Spec::new(pattern, 256, 4, 5) };
+        let trace = spec.with_stall(77, 2, 300 * MS).in_memory();
+        for window_events in [5_000, 40_000].map(Some) {
+            let [apart, joined] = [None, Some(256)].map(|joined_shards| {
+                Built::tuned(&trace, Tuning { window_events, joined_shards, ..Tuning::default() })
+            });
+            assert!(apart.graph.plan.shards.len() > 8 && joined.graph.plan.shards.len() == 1);
+            for flags in scenarios {
+                let [one, other] = [&apart, &joined].map(|built| built.under(flags).why(2));
+                assert!(one.reach.is_some(), "{pattern:?}: {}", one.answer);
+                assert_eq!(one, other, "{pattern:?} {window_events:?} {flags:?}");
+            }
+        }
+    }
 }

@@ -2,13 +2,16 @@
 //!
 //! A tile's times follow from its first state and its inlets, so a [`Log`] keeps only those.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use ripplecast_tile::program::LANES;
-use ripplecast_tile::{Arrival, GraphPlan, Phase};
+use itertools::Itertools;
+use ripplecast_tile::program::{Code, LANES};
+use ripplecast_tile::{Arrival, GraphPlan, Phase, Program, Wiring};
 use ripplecast_trace::Nanos;
 
 use super::accounts::Ledger;
-use super::memory::{Workspace, either};
+use super::memory::{Spares, either};
 use super::state::{Checkpoint, ShardState, Wave};
 use super::tile_run::{Setting, TileRun};
 use crate::{PhaseOutline, SimError};
@@ -17,10 +20,43 @@ use crate::{PhaseOutline, SimError};
 #[derive(Clone, Debug, Default)]
 pub struct Log {
     tile: Bytes,
+    /// Once the tile has run.
+    wiring: Option<Arc<Wiring>>,
     pub(crate) began: ShardState,
     /// The slots before the joins that the tile does not fill itself.
     given: Vec<Arrival>,
     pub(crate) phases: Vec<(Phase, PhaseOutline)>,
+    /// Those in which any track ends.
+    end_phases: Vec<Phase>,
+    /// The last entry into the cut that ends the window, and each track's wait for it if they were watched.
+    cut: Option<Arrival>,
+    cut_waits: Vec<Passage>,
+}
+
+/// The waits that a tile has passed.
+#[derive(Debug, Default)]
+pub(super) struct Passages {
+    pub all: Vec<Passage>,
+    only_cuts: bool,
+}
+
+impl Passages {
+    #[inline(always)]
+    pub fn takes(&self, code: Code) -> bool {
+        !self.only_cuts || code == Code::Cut
+    }
+}
+
+/// A tile that takes in the same times in two runs, but for the cut that may end its window.
+#[derive(Clone, Copy, Debug)]
+pub struct Unreached<'a> {
+    /// When its segment started, on the run's clock.
+    pub base: Nanos,
+    pub end_phases: &'a [Phase],
+    /// In the first run, on the run's clock, and how much later that is than in the second.
+    pub cut: Option<(Arrival, Nanos)>,
+    /// In the first run, one for each track.
+    pub cut_waits: &'a [Passage],
 }
 
 /// A call with edges, or the wait for the cut that ends a window.
@@ -38,7 +74,7 @@ pub struct Passage {
 
 /// Runs tiles one after another, and shows the last.
 pub struct Alone {
-    workspace: Workspace,
+    spares: Spares,
     ledger: Ledger,
     run: Option<TileRun>,
     base: Nanos,
@@ -56,27 +92,83 @@ impl Log {
         Self { tile, began: began.for_detail(), ..Self::default() }
     }
 
-    pub(super) fn close(&mut self, setting: Setting<'_>, run: &TileRun) {
-        let wiring = &run.program.wiring;
+    /// Has a tile note its waits for the window's last cut. After an earlier one, no tile is unreached.
+    pub(super) fn watch(run: &mut TileRun) {
+        if run.program.wiring.cuts.is_empty() {
+            run.state.passages = Some(Passages { all: Vec::new(), only_cuts: true });
+        }
+    }
+
+    pub(super) fn close(&mut self, setting: Setting<'_>, run: &mut TileRun) {
+        self.cut_waits = run.state.passages.take().unwrap_or_default().all;
+        let wiring = self.wiring.insert(run.program.wiring.clone());
+        let ends_at_cut = setting.model.plan().windows[setting.window.index()].cut;
+        self.cut = ends_at_cut.then(|| run.memory.get(wiring.carry[0]));
+        let tracks = 0..wiring.tracks as usize;
+        self.end_phases = tracks.filter_map(|track| run.end_phase(track)).dedup().collect();
         // A NIC moves the times that were posted.
         let first =
             if setting.model.books_nics() { wiring.carried } else { wiring.first_inlet_slot() };
         self.given = (first..wiring.first_join_slot()).map(|slot| run.memory.get(slot)).collect();
     }
 
-    pub(crate) fn bytes(&self) -> usize {
-        let ShardState { clocks, carried, .. } = &self.began;
-        self.tile.len()
-            + size_of_val(&**clocks)
-            + size_of_val(&**carried)
-            + size_of_val(&*self.given)
+    fn wiring(&self) -> &Arc<Wiring> {
+        self.wiring.as_ref().expect("the tile has run")
+    }
+
+    /// Takes the tile, as far as any of its parts.
+    pub(crate) fn recorded_program(&self, tile: &Bytes) -> Result<Program, SimError> {
+        Ok(Program::rewired(tile, self.wiring())?)
+    }
+
+    /// Takes the same tile's log in a run whose segment also started at `base`.
+    pub(crate) fn unreached<'a>(&'a self, other: &Self, base: Nanos) -> Option<Unreached<'a>> {
+        let wiring = self.wiring();
+        let cut_slot = self.cut.map(|_| wiring.carry[0]);
+        let slots = wiring.first_join_slot() - self.given.len() as u32..;
+        let mut given = slots.zip(self.given.iter().zip(&other.given));
+        let is_alike = self.began.clocks == other.began.clocks
+            && self.began.fractions == other.began.fractions
+            && self.began.carried == other.began.carried
+            && given.all(|(slot, (own, other))| own == other || Some(slot) == cut_slot);
+        let is_watched = self.cut.is_none() || self.cut_waits.len() == wiring.tracks as usize;
+        (is_alike && is_watched).then(|| Unreached {
+            base,
+            end_phases: &self.end_phases,
+            cut: self
+                .cut
+                .zip(other.cut)
+                .map(|(own, other)| (own.later(base), own.time - other.time)),
+            cut_waits: &self.cut_waits,
+        })
+    }
+
+    /// What some logs take together. Many may share one wiring.
+    pub(crate) fn bytes(all: &[Self]) -> usize {
+        let own = all.iter().map(|log| {
+            log.tile.len()
+                + size_of_val(&*log.began.clocks)
+                + size_of_val(&*log.began.carried)
+                + size_of_val(&*log.given)
+                + size_of_val(&*log.cut_waits)
+        });
+        let wirings = all.iter().map(Self::wiring).unique_by(|wiring| Arc::as_ptr(wiring));
+        own.chain(wirings.map(|it| 2 * size_of_val(&*it.instructions) + it.edge_stream.len())).sum()
+    }
+}
+
+impl TileRun {
+    /// `None` if the track is empty.
+    fn end_phase(&self, track: usize) -> Option<Phase> {
+        let begun = either!(&self.memory, own => own.bundles[track / LANES].in_span);
+        (begun >> (track % LANES) & 1 == 1).then(|| self.place(track).0)
     }
 }
 
 impl Alone {
-    pub fn new(plan: &std::sync::Arc<GraphPlan>) -> Self {
-        let (workspace, run, base) = Default::default();
-        Self { workspace, ledger: Ledger::new(plan), run, base }
+    pub fn new(plan: &Arc<GraphPlan>) -> Self {
+        let (spares, run, base) = Default::default();
+        Self { spares, ledger: Ledger::probed(plan, None, false), run, base }
     }
 
     /// `base` is when the tile's segment started.
@@ -85,28 +177,28 @@ impl Alone {
         setting: Setting<'_>,
         (log, base): (&Log, Nanos),
     ) -> Result<(), SimError> {
-        let (Workspace { decoder, spares, .. }, mut passages) = (&mut self.workspace, Vec::new());
+        let (spares, mut passages) = (&mut self.spares, Passages::default());
         if let Some(mut last) = self.run.take() {
             last.settle(setting.model, &mut self.ledger);
             passages = last.state.passages.unwrap_or_default();
-            passages.clear();
+            passages.all.clear();
             spares.keep(last.memory);
         }
-        let mut run = TileRun::decode(setting, (decoder, &log.tile), (log.began.clone(), spares))?;
+        let program = log.recorded_program(&log.tile)?;
+        let mut run = TileRun::of_tile(setting, (program, &log.tile), (log.began.clone(), spares))?;
         let first = run.program.wiring.first_join_slot() - log.given.len() as u32;
         (first..).zip(&log.given).for_each(|(slot, &value)| run.memory.set(slot, value));
         (run.state.posts_end, run.state.passages) = (first, Some(passages));
         let (mut cursor, until) = (run.start, run.program.wiring.instructions.len() as u32);
         run.execute(setting, &mut self.ledger, &mut cursor, until);
         if !run.program.wiring.cuts.is_empty() {
-            join_cuts(run.state.passages.get_or_insert_default(), run.program.wiring.tracks);
+            join_cuts(
+                &mut run.state.passages.get_or_insert_default().all,
+                run.program.wiring.tracks,
+            );
         }
         (self.run, self.base) = (Some(run), base);
         Ok(())
-    }
-
-    pub(crate) fn decoder(&mut self) -> &mut ripplecast_tile::Decoder {
-        &mut self.workspace.decoder
     }
 
     fn tile(&self) -> &TileRun {
@@ -120,7 +212,7 @@ impl Alone {
 
     /// Each track's come in order, and all in the same order under any scenario.
     pub fn passages(&self) -> &[Passage] {
-        self.tile().state.passages.as_deref().unwrap_or_default()
+        self.tile().state.passages.as_ref().map_or(&[], |passages| &passages.all)
     }
 
     /// One of the program's slots, on the run's clock.

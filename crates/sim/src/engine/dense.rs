@@ -80,10 +80,11 @@ impl Context {
         (place, bytes, state): (usize, &Bytes, ShardState),
         open: impl FnOnce(&mut Self, ShardState) -> Result<TileRun, SimError>,
     ) -> Result<TileRun, SimError> {
-        if let Some(log) = self.detail.get_mut(place) {
-            *log = Log::new(bytes.clone(), &state);
-        }
-        open(self, state)
+        let Some(log) = self.detail.get_mut(place) else { return open(self, state) };
+        *log = Log::new(bytes.clone(), &state);
+        let mut run = open(self, state)?;
+        Log::watch(&mut run);
+        Ok(run)
     }
 
     fn add(&mut self, turn: Turn, booked: &Booked) {
@@ -207,7 +208,7 @@ impl Dense {
                 ledger: Ledger::probed(
                     model.plan(),
                     model.probe.clone(),
-                    task.keeps != Keeps::Tallies,
+                    !matches!(task.keeps, Keeps::Tallies | Keeps::Detail),
                 ),
                 spares: Spares::default(),
                 tallies: vec![Tally::default(); variants],

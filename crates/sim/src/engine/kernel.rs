@@ -10,7 +10,7 @@ use ripplecast_tile::{Phase, Wiring, WorkKind};
 use ripplecast_trace::RankId;
 
 use super::accounts::{Accounts, Ledger, Waiting};
-use super::alone::Passage;
+use super::alone::{Passage, Passages};
 use super::causes::{Causes, bindings, causes};
 use super::memory::{Bundle, ByKind, Memory, Width};
 use super::prices::Prices;
@@ -105,7 +105,7 @@ struct Kernel<'a, W> {
     by_kind: &'a mut ByKind<W>,
     prices: &'a mut Prices,
     accounts: &'a mut Accounts,
-    passages: &'a mut Option<Vec<Passage>>,
+    passages: &'a mut Option<Passages>,
     overflow: &'a mut Option<Overflow>,
     /// Where the slots of posts end, and how many sources of noise each bundle has.
     posts: usize,
@@ -410,7 +410,7 @@ impl<'a, W: Word> Kernel<'a, W> {
         let (bundle, mask) = (&mut *row.bundle, wait.mask);
         let event = V::Narrow::load(&bundle.event, mask) + tape.even_times(mask);
         event.store_all(&mut bundle.event, mask);
-        if let Some(log) = self.passages.as_mut().filter(|_| !PART) {
+        if let Some(log) = self.passages.as_mut().filter(|log| !PART && log.takes(wait.code)) {
             cold_path();
             let (edges, own, index, zero_ns) = (*tape, &*bundle, row.index, self.slots.zero_ns);
             let (tables, start) = (
@@ -421,7 +421,7 @@ impl<'a, W: Word> Kernel<'a, W> {
                 #[inline(always)]
                 move || {
                     let all = bindings::<V, PART>(edges, tables, (own, wait), &start);
-                    log.extend(lanes_of(mask).map(|lane| Passage {
+                    log.all.extend(lanes_of(mask).map(|lane| Passage {
                         track: (index * LANES + lane) as u32,
                         phase: Phase(own.phase.0[lane] as u32),
                         start_ns: zero_ns + start.get(lane),

@@ -32,7 +32,7 @@ use bytes::Bytes;
 use ripplecast_tile::{Part, ShardId, TileError, WindowId};
 use serde::{Deserialize, Serialize};
 
-pub use alone::{Alone, Log, Passage};
+pub use alone::{Alone, Log, Passage, Unreached};
 pub use baseline::Baseline;
 pub use budget::RARITY;
 pub use difference::{Shift, difference};
@@ -93,7 +93,7 @@ pub enum Keeps {
     Summaries,
     /// Also what a [`difference`] needs. Only for the run as recorded, under [`Protocol::Ahead`].
     Baseline,
-    /// Also what every entry's times follow from. Only for a task of one window.
+    /// Tallies, and what every entry's times follow from. Only for a task of one window.
     Detail,
 }
 

@@ -42,8 +42,15 @@ impl ShardState {
         }
     }
 
-    pub(crate) fn into_clocks(self) -> Vec<Nanos> {
-        self.clocks
+    pub(crate) fn clocks(&self) -> &[Nanos] {
+        &self.clocks
+    }
+
+    /// One for each track.
+    pub(crate) fn all_fractions(&self) -> Vec<i64> {
+        let mut fractions = self.fractions.clone();
+        fractions.resize(self.clocks.len(), crate::effects::HALF);
+        fractions
     }
 
     /// The earliest of its times, and the latest.

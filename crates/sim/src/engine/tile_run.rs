@@ -8,7 +8,7 @@ use ripplecast_trace::{Nanos, with_newer_instructions};
 
 use super::SimError;
 use super::accounts::{Accounts, Booked, Ledger};
-use super::alone::Passage;
+use super::alone::Passages;
 use super::kernel::Execute;
 use super::memory::{Bundle, Memory, Spares, Width, either};
 use super::prices::Prices;
@@ -39,8 +39,8 @@ pub(crate) struct Setting<'a> {
 pub(super) struct State {
     pub prices: Prices,
     pub accounts: Accounts,
-    /// Each wait, if the tile runs [alone](super::alone).
-    pub passages: Option<Vec<Passage>>,
+    /// If the tile runs [alone](super::alone), or is logged for that.
+    pub passages: Option<Passages>,
     /// A post may write anything to the slots after its own, up to this one.
     pub posts_end: u32,
 }
@@ -72,8 +72,7 @@ impl Events {
         if detail.tile.spans.iter().any(|span| span.phase.index() >= model.plan().phases()) {
             return Err(MISFIT);
         }
-        let mut fractions = state.fractions.clone();
-        fractions.resize(state.clocks.len(), HALF);
+        let mut fractions = state.all_fractions();
         let pricing =
             Pricing::new(model, rules, (setting.window, shard), &detail.tile, &mut fractions);
         let events = model.plan().windows[setting.window.index()].events;
@@ -110,12 +109,21 @@ impl TileRun {
         (decoder, bytes): (&mut Decoder, &Bytes),
         (state, spares): (ShardState, &mut Spares),
     ) -> Result<Self, SimError> {
+        Self::of_tile(setting, (decoder.program(setting.shard, bytes)?, bytes), (state, spares))
+    }
+
+    /// The same, given its recorded program.
+    pub fn of_tile(
+        setting: Setting<'_>,
+        (program, bytes): (Program, &Bytes),
+        (state, spares): (ShardState, &mut Spares),
+    ) -> Result<Self, SimError> {
         let Setting { model, rules, window, shard, .. } = setting;
         if model.costs() == Costs::Anchored && !rules.changes_an_event(model.plan(), window, shard)
         {
-            return Self::new(setting, decoder.program(shard, bytes)?, (state, spares));
+            return Self::new(setting, program, (state, spares));
         }
-        let events = Events::new(setting, decoder.detail(shard, bytes)?, &state)?;
+        let events = Events::new(setting, program.with_detail(bytes)?, &state)?;
         Self::priced(
             setting,
             events.detail.retimed(&events.pricing.lengths),

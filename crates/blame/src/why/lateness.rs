@@ -1,0 +1,262 @@
+//! Compares one window of a shard with the same in a run without a delay.
+//!
+//! A shard that the delay reaches only at the window's last cut need not run again. Otherwise a rank's
+//! lateness changes only in its waits, so programs are enough, unless it has noise or the removal shortens
+//! its work. Only those shards are compared event by event.
+
+use std::cmp::Reverse;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use ripplecast_sim::{Alone, Arrival, Passage, Unreached};
+use ripplecast_tile::{Phase, ShardId, WindowId};
+use ripplecast_trace::{Nanos, RankId};
+
+use super::finding::Finding;
+use super::target::Target;
+use crate::view::{Place, View};
+use crate::{Result, Run};
+
+/// Of the shards that are compared event by event, only so many keep their detail.
+const KEPT_SHARDS: usize = 16;
+
+/// Which of a rank's calls in a window.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Number {
+    Entry(usize),
+    /// Among those that can wait.
+    Passage(u32),
+    Last,
+}
+
+/// A call that the delay made late.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Hit {
+    pub window: WindowId,
+    pub rank: RankId,
+    pub number: Number,
+    pub phase: Phase,
+    pub start_ns: i64,
+    /// When the last call that it needed began, and on which other rank.
+    pub released_ns: i64,
+    pub cause: Option<RankId>,
+}
+
+/// Orders the waits that the delay made longer: the best victim is in the step and released last.
+pub(super) type Rating = (bool, i64, i64, Reverse<RankId>);
+
+/// What the delay did to one shard in one window. Phases are those of the question's group.
+#[derive(Default)]
+pub(super) struct Lateness {
+    /// The first of each rank that was not late before, by rank.
+    pub hits: Vec<Hit>,
+    pub victim: Option<(Rating, Hit)>,
+    /// By track: the most that it has been late so far.
+    pub latest_ns: Vec<i64>,
+    /// The last phase in which a rank was late, and the first in which one ends the window.
+    pub late_phase: Option<Phase>,
+    pub slowest_phase: Option<Phase>,
+    /// Whether a rank or a message is still late when the window ends.
+    pub is_alive: bool,
+    pub is_by_events: bool,
+}
+
+pub(super) struct Comparison<'a> {
+    run: &'a Run,
+    target: &'a Target,
+    origin: &'a Finding<'a>,
+    /// With the delay, and without.
+    views: [&'a View; 2],
+    /// A rank counts as hit once it is this late.
+    least_ns: i64,
+    expanded: AtomicUsize,
+}
+
+/// Whether a late call is its rank's first to be late, and whether the delay made it longer.
+type News = (bool, bool);
+
+impl<'a> Comparison<'a> {
+    pub fn new(
+        (run, target, origin): (&'a Run, &'a Target, &'a Finding<'a>),
+        views: [&'a View; 2],
+        least_ns: i64,
+    ) -> Self {
+        Self { run, target, origin, views, least_ns, expanded: AtomicUsize::new(0) }
+    }
+
+    /// Room to run a shard in both views.
+    pub fn tiles(&self) -> [Alone; 2] {
+        [(); 2].map(|()| Alone::new(&self.run.summary.plan))
+    }
+
+    /// `latest_ns` is by rank.
+    pub fn of_shard(
+        &self,
+        shard: ShardId,
+        [is_mended, is_noisy]: [bool; 2],
+        latest_ns: &[i64],
+        tiles: &mut [Alone; 2],
+    ) -> Result<Lateness> {
+        self.run.go_on()?;
+        let [with, without] = self.views.map(|view| &view.detail);
+        let latest_ns = self.ranks(shard).iter().map(|rank| latest_ns[rank.index()]).collect();
+        let mut own = Lateness { latest_ns, ..Lateness::default() };
+        if let Some(unreached) = with.unreached(without, shard).filter(|_| !is_mended) {
+            self.compare_cut(&mut own, shard, unreached);
+        } else {
+            with.pass(shard, &mut tiles[0])?;
+            without.pass(shard, &mut tiles[1])?;
+            self.compare_ends(&mut own, tiles);
+            let ends_at_cut = self.run.summary.ends_at_cut(with.window.0);
+            own.is_by_events = is_mended
+                || is_noisy
+                    && !(with.begins_alike(without, shard) && is_untouched(tiles, ends_at_cut));
+            match own.is_by_events {
+                true => self.compare_events(&mut own, shard, &tiles[1])?,
+                false => self.compare_waits(&mut own, shard, tiles),
+            }
+        }
+        own.hits.sort_unstable_by_key(|hit| hit.rank);
+        Ok(own)
+    }
+
+    pub fn by_events(&self, shard: ShardId, latest_ns: &[i64]) -> Result<Lateness> {
+        self.of_shard(shard, [true; 2], latest_ns, &mut self.tiles())
+    }
+
+    fn ranks(&self, shard: ShardId) -> &'a [RankId] {
+        &self.run.summary.plan.shards[shard.index()].ranks
+    }
+
+    fn in_group(&self, phase: Phase) -> Option<Phase> {
+        Some(phase).filter(|phase| self.run.summary.group().phases().contains(phase))
+    }
+
+    /// Takes in how late some track ends, and in which phase.
+    fn add_end(&self, own: &mut Lateness, late_ns: i64, phase: Option<Phase>) {
+        let (is_late, phase) = (late_ns >= self.least_ns, phase.and_then(|it| self.in_group(it)));
+        own.is_alive |= is_late;
+        own.slowest_phase = phase.into_iter().chain(own.slowest_phase).min();
+        own.late_phase = phase.filter(|_| is_late).max(own.late_phase);
+    }
+
+    fn compare_ends(&self, own: &mut Lateness, [with, without]: &[Alone; 2]) {
+        own.is_alive =
+            with.carry().zip(without.carry()).any(|(a, b)| (a.time - b.time).0 >= self.least_ns);
+        for track in 0..own.latest_ns.len() {
+            let (clock, phase) = with.end(track);
+            self.add_end(own, (clock - without.end(track).0).0, phase);
+        }
+    }
+
+    fn compare_cut(&self, own: &mut Lateness, shard: ShardId, tile: Unreached<'_>) {
+        let (cut, late_ns) = tile.cut.map_or((None, 0), |(cut, late)| (Some(cut), late.0));
+        own.is_alive = late_ns >= self.least_ns;
+        tile.end_phases.iter().for_each(|&phase| self.add_end(own, late_ns, Some(phase)));
+        own.hits.reserve(tile.cut_waits.len());
+        for wait in tile.cut_waits {
+            if let Some(news) = self.news(own, wait.track as usize, [0, late_ns]) {
+                let need = cut.filter(|_| wait.ready_ns > wait.start_ns);
+                self.book(own, self.hit_at((shard, Number::Last), (wait, tile.base), need), news);
+            }
+        }
+    }
+
+    fn compare_waits(&self, own: &mut Lateness, shard: ShardId, [with, without]: &[Alone; 2]) {
+        let (by_ns, mut passed) = ((with.base() - without.base()).0, vec![0; own.latest_ns.len()]);
+        for (wait, other) in with.passages().iter().zip(without.passages()) {
+            let late_ns = [wait.start_ns - other.start_ns, wait.ready_ns - other.ready_ns];
+            let (late_ns, track) = (late_ns.map(|ns| by_ns + ns), wait.track as usize);
+            if late_ns[0].max(late_ns[1]) >= self.least_ns && Some(wait.phase) > own.late_phase {
+                own.late_phase = self.in_group(wait.phase).max(own.late_phase);
+            }
+            if let Some(news) = self.news(own, track, late_ns) {
+                let place = (shard, Number::Passage(passed[track]));
+                self.book(own, self.hit_at(place, (wait, with.base()), with.binding(wait)), news);
+            }
+            passed[track] += 1;
+        }
+    }
+
+    /// `without` has just run the shard without the delay.
+    fn compare_events(&self, own: &mut Lateness, shard: ShardId, without: &Alone) -> Result<()> {
+        let is_kept = self.views[0].detail.expanded(shard).is_some()
+            || self.expanded.fetch_add(1, Relaxed) < KEPT_SHARDS;
+        let fresh = (!is_kept).then(|| self.views[0].afresh());
+        let view = fresh.as_ref().unwrap_or(self.views[0]);
+        view.detail.expand(shard.0..shard.0 + 1)?;
+        let (with, window) = (view.detail.shard(shard)?, view.window());
+        let [starts, ends] = self.views[1].detail.times(shard, &with.tile, without)?;
+        own.late_phase = None;
+        for (track, (spans, mut entries)) in with.tile.track_spans().enumerate() {
+            for span in spans {
+                let (rank, phase, mut is_late) = (self.ranks(shard)[track], span.phase, false);
+                for entry in entries.by_ref().take(span.entries as usize) {
+                    let start_ns = with.start[entry].0;
+                    let late_ns = [start_ns - starts[entry].0, (with.end[entry] - ends[entry]).0];
+                    is_late |= late_ns[1] >= self.least_ns;
+                    let Some(news) = self.news(own, track, late_ns) else { continue };
+                    let piece = self.origin.released(&view.call(Place { window, rank, entry })?);
+                    let (released_ns, cause) = (piece.start_ns, piece.hop.map(|hop| hop.cause));
+                    let number = Number::Entry(entry);
+                    let hit = Hit { window, rank, number, phase, start_ns, released_ns, cause };
+                    self.book(own, hit, news);
+                }
+                own.late_phase = self.in_group(phase).filter(|_| is_late).max(own.late_phase);
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn hit_at(
+        &self,
+        (shard, number): (ShardId, Number),
+        (wait, base): (&Passage, Nanos),
+        need: Option<Arrival>,
+    ) -> Hit {
+        let (rank, start_ns) = (self.ranks(shard)[wait.track as usize], base.0 + wait.start_ns);
+        let need = need.filter(|need| need.rank != RankId::NONE);
+        let released_ns = need.map_or(start_ns, |need| need.time.0);
+        let cause = need.map(|need| need.rank).filter(|&cause| cause != rank);
+        let (window, phase) = (self.views[0].window(), wait.phase);
+        Hit { window, rank, number, phase, start_ns, released_ns, cause }
+    }
+
+    /// Takes in how late a call starts and ends. `None` if that does not matter.
+    #[inline]
+    fn news(
+        &self,
+        own: &mut Lateness,
+        track: usize,
+        [start_late_ns, late_ns]: [i64; 2],
+    ) -> Option<News> {
+        if late_ns < self.least_ns {
+            return None;
+        }
+        let latest_ns = &mut own.latest_ns[track];
+        let is_first = std::mem::replace(latest_ns, late_ns.max(*latest_ns)) == 0;
+        let grew = 2 * (late_ns - start_late_ns) >= self.origin.gain_ns;
+        (is_first || grew).then_some((is_first, grew))
+    }
+
+    #[inline]
+    fn book(&self, own: &mut Lateness, hit: Hit, (is_first, grew): News) {
+        let Hit { rank, phase, start_ns, released_ns, .. } = hit;
+        own.hits.extend(is_first.then_some(hit));
+        if grew && released_ns > start_ns && start_ns < self.target.span_ns.end {
+            let within = (self.run.summary.group().start_up..=self.target.phase).contains(&phase);
+            let rating = (within, released_ns, released_ns - start_ns, Reverse(rank));
+            if own.victim.is_none_or(|(best, _)| rating > best) {
+                own.victim = Some((rating, hit));
+            }
+        }
+    }
+}
+
+/// Whether the delay reaches a tile only by the cut that ends it, if at all. Its noise then falls alike
+/// in both runs. A cut within the window is joined to its call, whose passage is not `is_cut`.
+fn is_untouched([with, without]: &[Alone; 2], ends_at_cut: bool) -> bool {
+    with.passages().iter().zip(without.passages()).all(|(a, b)| {
+        a.start_ns == b.start_ns && (a.ready_ns == b.ready_ns || ends_at_cut && a.is_cut)
+    })
+}
