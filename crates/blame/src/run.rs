@@ -334,8 +334,10 @@ impl Run {
     pub(crate) fn lost_by_phase(&self) -> Result<Arc<Vec<i64>>> {
         self.kept(WindowId(0), Part::Lost, || {
             let replay = self.mended(&[Mend::delays(), Mend::slowdowns()], false)?;
-            let phases = (0..self.summary.plan.phases() as u32).map(Phase);
-            let lost_ns = Vec::from_iter(phases.map(|phase| replay.lost_ns(self, phase)));
+            let mut lost_ns = vec![0; self.summary.plan.phases()];
+            for phase in self.summary.plan.all_phases() {
+                lost_ns[phase.index()] = replay.lost_ns(self, phase);
+            }
             let bytes = size_of_val(&*lost_ns);
             Ok((lost_ns, bytes))
         })

@@ -423,7 +423,7 @@ impl<'a> Listing<'a> {
         let is_listed = |phase: &Phase| {
             self.has_steps(summary.group_index) && summary.group().step_index(*phase).is_some()
         };
-        let phases = (0..summary.plan.phases() as u32).map(Phase).filter(|phase| !is_listed(phase));
+        let phases = summary.plan.all_phases().filter(|phase| !is_listed(phase));
         let is_meanwhile = |phase: &Phase| {
             let own_ns = summary.span_ns(&(*phase..=*phase));
             own_ns.start < span_ns.end && own_ns.end >= span_ns.start

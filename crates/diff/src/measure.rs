@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use ripplecast_sim::Outline;
 use ripplecast_sim::loss::{Column, Delay, LossTable, Stage, TimeKind};
-use ripplecast_tile::{GraphPlan, Phase};
+use ripplecast_tile::GraphPlan;
 use ripplecast_trace::RankId;
 
 use crate::summary::{
@@ -70,7 +70,7 @@ fn by_rank(plan: &GraphPlan, table: &LossTable) -> BTreeMap<Column, Vec<RankTime
 
 fn by_step(plan: &GraphPlan, table: &LossTable) -> BTreeMap<Column, Vec<StepTime>> {
     let mut all = BTreeMap::<(Column, u32), (u64, Vec<StepTime>)>::new();
-    for phase in (0..plan.phases() as u32).map(Phase) {
+    for phase in plan.all_phases() {
         let Some(step) = plan.step_of(phase) else { continue };
         for reference in table.references_in(plan, phase).filter(|it| it.median.pieces > 0) {
             let (weight, steps) = all.entry((reference.column, reference.peers)).or_default();

@@ -60,6 +60,14 @@ impl Census {
         self.lists && self.has(channel)
     }
 
+    pub fn is_first(&self) -> bool {
+        self.bits == 0
+    }
+
+    pub fn lists_any(&self) -> bool {
+        self.lists
+    }
+
     fn has(&self, channel: u64) -> bool {
         self.bits == 0 || self.suspects.binary_search(&(channel >> (64 - self.bits))).is_ok()
     }

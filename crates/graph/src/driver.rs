@@ -9,13 +9,15 @@ use ripplecast_trace::{ChunkHash, RankId, StepChoice, TraceHeader};
 use crate::census::Census;
 use crate::clock::{self, Clock, Evidence};
 use crate::fit::{self, Sampling};
+use crate::forward::{self, Progress};
 use crate::habits::Library;
 use crate::health::{Findings, Tally};
 use crate::read::{Fates, Reading};
-use crate::survey::{RankSurvey, sample_below};
+use crate::survey::{RankSurvey, Sample, sample_below};
 use crate::trim::Trim;
 use crate::{
-    BuildError, Partners, Recipe, Report, Seam, StretchReport, StretchSpec, Survey, SurveySpec,
+    BuildError, Chunks, Partners, Recipe, Report, Seam, StretchReport, StretchSpec, Survey,
+    SurveySpec,
 };
 use crate::{defects, plan, remnant, shards, steps, trim, windows};
 
@@ -39,6 +41,11 @@ pub struct Input {
     pub steps: Option<StepChoice>,
     /// Whether the job is still running, so that only its complete steps are wanted.
     pub is_snapshot: bool,
+    /// That of an earlier snapshot of the same job. It saves work. A snapshot also keeps the loop
+    /// that was found there for its steps, and nothing else of a graph depends on it.
+    pub earlier: Option<Arc<Progress>>,
+    /// Names this build's checkpoints.
+    pub id: u64,
     pub accepted: Accepted,
     pub tuning: Tuning,
 }
@@ -54,6 +61,10 @@ pub enum Accepted {
 }
 
 impl Input {
+    pub(crate) fn is_running(&self) -> bool {
+        self.is_snapshot && !self.undeclared.is_empty()
+    }
+
     /// The least memory that the server that leads a build of so many ranks needs.
     pub fn least_bytes(ranks: u32) -> u64 {
         u64::from(ranks) * windows::RANK_BYTES
@@ -84,10 +95,18 @@ pub struct Tuning {
     pub stretch_windows: Option<u32>,
     /// Joins every so many shards into one.
     pub joined_shards: Option<usize>,
+    /// The shortest lead-in, however few events it has.
+    pub lead_in_ns: Option<i64>,
 }
 
 /// Runs tasks, and keeps slices and tiles.
 pub trait Workers {
+    /// Runs work that reads a few chunks of rank 0.
+    fn read_first_rank<T: Send + 'static>(
+        &mut self,
+        work: impl FnOnce(&dyn Chunks) -> Result<T, BuildError> + Send + 'static,
+    ) -> impl Future<Output = Result<T, BuildError>> + Send;
+
     /// Surveys every rank.
     fn survey(
         &mut self,
@@ -126,10 +145,15 @@ pub struct Built {
     pub report: Report,
     /// How many windows needed only their times. It depends on how the work was divided.
     pub repeated: u32,
+    /// If a later build of the job can go on from this one.
+    pub progress: Option<Arc<Progress>>,
 }
 
 /// Builds a trace's graph. The tiles stay with `workers`.
 pub async fn build(workers: &mut impl Workers, input: &Input) -> Result<Built, BuildError> {
+    if let Some(built) = forward::build(workers, input).await? {
+        return Ok(built);
+    }
     let (mut spec, survey, mut findings) = match settle_reading(workers, input).await {
         Err(BuildError::Refused { cause, .. })
             if input.accepted == Accepted::Whole && input.steps.is_some() =>
@@ -141,37 +165,58 @@ pub async fn build(workers: &mut impl Workers, input: &Input) -> Result<Built, B
         }
         settled => settled?,
     };
-    let window_calls = input.tuning.window_events.unwrap_or_else(|| window_calls(&survey)).max(1);
+    let window_calls =
+        input.tuning.window_events.unwrap_or_else(|| window_calls(&survey, 1)).max(1);
     findings.read(&survey);
     spec.reading.library = spec.reading.library.as_set_up(&survey);
-    let plan =
-        move || (plan::recipe(spec, &survey, window_calls), Survey { ranks: Vec::new(), ..survey });
-    let (mut recipe, mut survey) = workers.compute(plan).await;
+    let plan = move || {
+        (
+            plan::recipe(spec, (&survey, &survey), window_calls, None),
+            Survey { ranks: Vec::new(), ..survey },
+        )
+    };
+    let (mut recipe, survey) = workers.compute(plan).await;
     if let Some(count) = input.tuning.joined_shards {
         recipe.plan.shards = recipe.plan.shards.chunks(count).map(shards::joined).collect();
     }
     let recipe = Arc::new(recipe);
     let (stretches, Partners(partners)) = workers.slice(&recipe).await?;
-    let sliced_by = recipe.clone();
+    let plan = priced(workers, &recipe, survey, partners).await;
+    let all = run_stretches(workers, (&recipe, &plan.network), StretchReport::default(), stretches);
+    let all = all.await?.expect("no earlier windows have to fit");
+    Ok(assemble((plan, recipe), all, findings))
+}
+
+/// The recipe's plan, with the costs that the samples of `survey` show.
+pub(crate) async fn priced(
+    workers: &mut impl Workers,
+    recipe: &Arc<Recipe>,
+    mut survey: Survey,
+    partners: Vec<Sample>,
+) -> GraphPlan {
+    let recipe = recipe.clone();
     let priced = move || {
         survey.partners = partners;
         crate::survey::sort(&mut survey.partners);
-        let Recipe { plan, communicators, reading, .. } = &*sliced_by;
+        let Recipe { plan, communicators, reading, .. } = &*recipe;
         let (network, evidence, rivals) =
             fit::network(&survey, &plan.rank_node, communicators, reading.library);
         GraphPlan { network, evidence, rivals, ..plan.clone() }
     };
-    let mut plan = workers.compute(priced).await;
-    let reports = run_stretches(workers, (&recipe, &plan.network), stretches).await?;
-    let (mut seams, mut tally) = (Vec::new(), Tally::default());
-    let (mut hashes, repeated) = (Vec::new(), reports.iter().map(|report| report.repeated).sum());
-    for report in reports {
-        seams.extend(&report.seams[..report.windows.len()]);
-        for (window, counted, hash) in report.windows {
-            hashes.push(hash);
-            plan.windows.push(window);
-            tally.add(&counted);
-        }
+    workers.compute(priced).await
+}
+
+pub(crate) fn assemble(
+    (mut plan, recipe): (GraphPlan, Arc<Recipe>),
+    all: StretchReport,
+    findings: Findings,
+) -> Built {
+    let (seams, repeated) = (all.seams[..all.windows.len()].to_vec(), all.repeated);
+    let (mut hashes, mut tally) = (Vec::new(), Tally::default());
+    for (window, counted, hash) in all.windows {
+        hashes.push(hash);
+        plan.windows.push(window);
+        tally.add(&counted);
     }
     let mut before = plan.windows[0].end;
     for window in &mut plan.windows {
@@ -179,17 +224,13 @@ pub async fn build(workers: &mut impl Workers, input: &Input) -> Result<Built, B
         before = window.end;
     }
     let report = findings.report(&plan, &tally);
-    Ok(Built { plan, recipe, seams, hashes, report, repeated })
+    Built { plan, recipe, seams, hashes, report, repeated, progress: None }
 }
 
-/// About how many there are. Samples go by that if it is more than the events.
-fn messages(survey: &Survey) -> u64 {
-    survey.ranks.iter().map(|rank| rank.halves).sum::<u64>() / 2
-}
-
-fn window_calls(survey: &Survey) -> u64 {
-    let sum = |of: fn(&RankSurvey) -> u64| survey.ranks.iter().map(of).sum();
-    let (calls, halves) = (sum(|rank| rank.calls), sum(|rank| rank.halves));
+/// For a trace that is so many `times` as long as the survey's.
+pub(crate) fn window_calls(survey: &Survey, times: u64) -> u64 {
+    let sum = |of: fn(&RankSurvey) -> u64| survey.ranks.iter().map(of).sum::<u64>();
+    let (calls, halves) = (times * sum(|rank| rank.calls), times * sum(|rank| rank.halves));
     windows::window_calls(
         survey.ranks.len() as u32,
         calls,
@@ -198,74 +239,102 @@ fn window_calls(survey: &Survey) -> u64 {
     )
 }
 
-/// Surveys the trace until its steps, its end, its partners and its clocks are settled. A whole
-/// trace with marked steps and one clock takes one survey.
-async fn settle_reading(
-    workers: &mut impl Workers,
-    input: &Input,
-) -> Result<(SurveySpec, Survey, Findings), BuildError> {
+impl SurveySpec {
+    pub fn resumes(&self) -> bool {
+        self.forward.as_ref().is_some_and(|forward| forward.resume.is_some())
+    }
+
+    pub fn saves_checkpoints(&self) -> bool {
+        self.forward.as_ref().is_some_and(|forward| forward.save.is_some())
+    }
+
+    /// Spaces its marks and meetings for so many events.
+    pub(crate) fn scale(&mut self, events: u64) {
+        let ranks = self.reading.ranks;
+        let fixed_calls = windows::fixed_calls(ranks, events);
+        self.mark_calls = fixed_calls.div_ceil(MARKS_PER_WINDOW);
+        self.max_meetings =
+            (events / u64::from(ranks.max(1)) / MEETING_CALLS).max(4 * events / fixed_calls + 64);
+    }
+
+    pub(crate) fn sample(&mut self, events: u64, is_known: bool) {
+        self.sample_below = sample_below(SAMPLED_EVENTS, events);
+        self.sampling = Sampling::calls(self.reading.ranks, events, is_known);
+    }
+}
+
+pub(crate) fn first_spec(input: &Input) -> SurveySpec {
     let (ranks, partial) = (input.header.ranks, input.header.partial);
     let rule = input.steps.as_ref().map(|_| steps::Rule::default());
-    let (reading, choice) = (
-        Reading { ranks, partial, rule, library: Library::of(&input.header), ..Reading::default() },
-        input.steps.as_ref().unwrap_or(&StepChoice::Pattern),
-    );
-    let mut spec =
-        SurveySpec { reading, seek_steps: Some(choice.clone()), ..SurveySpec::default() };
-    let scale = |spec: &mut SurveySpec, events: u64| {
-        let fixed_calls = windows::fixed_calls(ranks, events);
-        spec.mark_calls = fixed_calls.div_ceil(MARKS_PER_WINDOW);
-        spec.max_meetings =
-            (events / u64::from(ranks.max(1)) / MEETING_CALLS).max(4 * events / fixed_calls + 64);
+    let mut spec = SurveySpec {
+        reading: Reading {
+            ranks,
+            partial,
+            rule,
+            is_running: input.is_running(),
+            library: Library::of(&input.header),
+            ..Reading::default()
+        },
+        seek_steps: Some(input.steps.clone().unwrap_or(StepChoice::Pattern)),
+        ..SurveySpec::default()
     };
-    let sample = |spec: &mut SurveySpec, events: u64, is_known: bool| {
-        spec.sample_below = sample_below(SAMPLED_EVENTS, events);
-        spec.sampling = Sampling::calls(ranks, events, is_known);
-    };
-    scale(&mut spec, input.events);
-    sample(&mut spec, input.events, false);
-    let is_running = input.is_snapshot && !input.undeclared.is_empty();
-    spec.reading.is_running = is_running;
-    let mut survey = look(workers, &spec).await?;
+    spec.scale(input.events);
+    spec.sample(input.events, false);
+    spec
+}
+
+/// Surveys the trace until its steps, its end and its partners are settled. A whole trace with marked
+/// steps and one clock takes one survey. The last one does not yet reflect the reading's `limits`.
+pub(crate) async fn settle_end(
+    workers: &mut impl Looks,
+    mut spec: SurveySpec,
+    input: &Input,
+) -> Result<(SurveySpec, Survey, Findings), BuildError> {
+    let (ranks, is_running) = (input.header.ranks, input.is_running());
+    let choice = input.steps.as_ref().unwrap_or(&StepChoice::Pattern);
+    let mut survey = workers.look(&spec).await?;
     let mut findings = Findings::new(input.accepted != Accepted::Nothing);
     if is_running {
         trim::refuse_silence(&survey, input)?;
     }
     defects::refuse_empty(&survey)?;
 
+    let mut is_stale = false;
     if survey.ranks.iter().any(|rank| !rank.clock.is_empty()) {
         let clock = |rank: &RankSurvey| Clock { samples: rank.clock.clone(), ..Clock::default() };
-        spec.reading.clocks = survey.ranks.iter().map(clock).collect();
+        let clocks = Vec::from_iter(survey.ranks.iter().map(clock));
+        is_stale = clocks != spec.reading.clocks && !clocks.iter().all(Clock::is_exact);
+        spec.reading.clocks = clocks;
     }
     spec.seek_steps = None;
-    let mut is_stale = !spec.reading.clocks.iter().all(Clock::is_exact);
     let mut meeting = None;
     if survey.steps.is_empty() {
         if is_running {
             meeting = steps::so_far(workers, &mut spec, survey, (input, choice)).await?;
-            (survey, is_stale) = (look(workers, &spec).await?, false);
+            (survey, is_stale) = (workers.look(&spec).await?, false);
         } else {
             (survey, is_stale) = settle_steps(workers, &mut spec, survey, (input, choice)).await?;
         }
-        findings.steps_from = spec.reading.rule.as_ref().map(|rule| rule.description.clone());
     } else if survey.is_glance {
-        (survey, is_stale) = (look(workers, &spec).await?, false);
+        (survey, is_stale) = (workers.look(&spec).await?, false);
     }
-    if survey.ranks.iter().any(|rank| spec.sampling.is_too_dense(rank.halves)) {
-        sample(&mut spec, input.events.max(messages(&survey)), true);
+    findings.steps_from = spec.reading.rule.as_ref().map(|rule| rule.description.clone());
+    if !survey.is_forward && survey.ranks.iter().any(|rank| spec.sampling.is_too_dense(rank.halves))
+    {
+        spec.sample(input.events.max(survey.messages()), true);
         is_stale = true;
     }
     if is_running {
         if is_stale {
-            survey = look(workers, &spec).await?;
+            survey = workers.look(&spec).await?;
         }
-        scale(&mut spec, survey.events());
-        sample(&mut spec, survey.events().max(messages(&survey)), true);
+        spec.scale(survey.events());
+        spec.sample(survey.events().max(survey.messages()), true);
         let trimmed = trim::to_complete_steps(workers, &mut spec, &survey, input).await;
         let trimmed = match meeting.filter(|meeting| meeting.is_better_end_than(&trimmed)) {
             Some(meeting) => {
                 spec.reading = meeting.reading;
-                look(workers, &spec).await?
+                workers.look(&spec).await?
             }
             None => trimmed?,
         };
@@ -277,7 +346,7 @@ async fn settle_reading(
     spec.reading.fates = Fates::of(&survey);
     if let Fates { settled: settled @ 1.., guessed, .. } = spec.reading.fates {
         findings.receives_inferred(settled, guessed);
-        survey = look(workers, &spec).await?;
+        survey = workers.look(&spec).await?;
         survey = list_uneven_channels(workers, &spec, survey, false).await?;
     }
 
@@ -291,22 +360,32 @@ async fn settle_reading(
         spec.reading.trims =
             defect.last_step.map_or(Vec::new(), |step| vec![Trim::Step(step); ranks as usize]);
         findings.partial = Some(defect.label);
-        scale(&mut spec, survey.events());
-        sample(&mut spec, survey.events().max(messages(&survey)), true);
-        survey = look(workers, &spec).await?;
+        spec.scale(survey.events());
+        spec.sample(survey.events().max(survey.messages()), true);
+        survey = workers.look(&spec).await?;
         survey = list_uneven_channels(workers, &spec, survey, false).await?;
     }
     spec.reading.limits = findings.count_unmatched(&survey, is_running)?;
+    Ok((spec, survey, findings))
+}
 
+/// Settles the clocks too, and gives the final survey.
+async fn settle_reading(
+    workers: &mut impl Workers,
+    input: &Input,
+) -> Result<(SurveySpec, Survey, Findings), BuildError> {
+    let (mut spec, mut survey, mut findings) =
+        settle_end(workers, first_spec(input), input).await?;
+    let (ranks, partial) = (input.header.ranks, input.header.partial);
     let mut stale = !spec.reading.limits.is_empty();
-    if clock::needs_repair(&survey, partial || is_running, &mut findings)? {
+    if clock::needs_repair(&survey, partial || input.is_running(), &mut findings)? {
         let sampled = (CLOCK_EVENTS.0 * u64::from(ranks)).max(CLOCK_EVENTS.1);
         let closer = SurveySpec {
-            sample_below: sample_below(sampled, survey.events().max(messages(&survey))),
+            sample_below: sample_below(sampled, survey.events().max(survey.messages())),
             samples_untimed: true,
             ..spec.clone()
         };
-        let samples = look(workers, &closer).await?.samples;
+        let samples = workers.look(&closer).await?.samples;
         let hosts: Vec<_> = survey.ranks.iter().map(|rank| rank.host.clone()).collect();
         let estimate = move || {
             let evidence = Evidence::for_repair(&samples);
@@ -326,7 +405,7 @@ async fn settle_reading(
         }
     }
     if stale {
-        survey = look(workers, &spec).await?;
+        survey = workers.look(&spec).await?;
     }
     Ok((spec, survey, findings))
 }
@@ -334,7 +413,7 @@ async fn settle_reading(
 /// Gives `spec` the steps that a glance calls for. Only the survey that follows can tell for sure
 /// whether ranks are cut off, so this also says whether that one is stale.
 async fn settle_steps(
-    workers: &mut impl Workers,
+    workers: &mut impl Looks,
     spec: &mut SurveySpec,
     mut glance: Survey,
     (input, choice): (&Input, &StepChoice),
@@ -349,7 +428,7 @@ async fn settle_steps(
     };
     let guess = choose(seems_ragged);
     spec.reading.rule = Some(guess.as_ref().cloned().unwrap_or_default());
-    let survey = look(workers, spec).await?;
+    let survey = workers.look(spec).await?;
     let ragged = defects::may_be_cut_off(&survey, input);
     let rule = Some(if ragged == seems_ragged { guess } else { choose(ragged) }?);
     let is_stale = spec.reading.rule != rule;
@@ -359,38 +438,49 @@ async fn settle_steps(
 
 /// Surveys until all uneven channels are listed, and at least once if `survey` is stale.
 pub(crate) async fn list_uneven_channels(
-    workers: &mut impl Workers,
+    workers: &mut impl Looks,
     spec: &SurveySpec,
     mut survey: Survey,
     mut is_stale: bool,
 ) -> Result<Survey, BuildError> {
     let mut census = Census::default();
     while let Some(next) = census.next(&survey.counts)? {
-        survey = look(workers, &SurveySpec { census: next.clone(), ..spec.clone() }).await?;
+        survey = workers.look(&SurveySpec { census: next.clone(), ..spec.clone() }).await?;
         (census, is_stale) = (next, false);
     }
-    if is_stale { look(workers, spec).await } else { Ok(survey) }
+    if is_stale { workers.look(spec).await } else { Ok(survey) }
 }
 
-pub(crate) async fn look(
-    workers: &mut impl Workers,
-    spec: &SurveySpec,
-) -> Result<Survey, BuildError> {
-    let survey = workers.survey(spec).await?;
-    Ok(workers.compute(|| survey.sorted()).await)
+/// Gives sorted surveys.
+pub(crate) trait Looks {
+    async fn look(&mut self, spec: &SurveySpec) -> Result<Survey, BuildError>;
 }
 
-/// Runs stretches until each began where the one before it ended.
-async fn run_stretches(
+impl<W: Workers> Looks for W {
+    async fn look(&mut self, spec: &SurveySpec) -> Result<Survey, BuildError> {
+        let survey = self.survey(spec).await?;
+        Ok(self.compute(|| survey.sorted()).await)
+    }
+}
+
+/// Runs stretches until each began where the one before it ended, and adds them to the `known`
+/// windows. None if the first does not begin where those end.
+pub(crate) async fn run_stretches(
     workers: &mut impl Workers,
     (recipe, network): (&Arc<Recipe>, &Network),
+    known: StretchReport,
     stretches: Vec<Range<u32>>,
-) -> Result<Vec<StretchReport>, BuildError> {
+) -> Result<Option<StretchReport>, BuildError> {
     let first: Vec<_> =
         stretches.into_iter().map(|windows| StretchSpec::new(recipe, windows)).collect();
     let done = workers.stretch(recipe, network, first.clone()).await?;
     // Those that went on from each other made one guess, and are tried again as one.
     let (mut specs, mut reports) = (Vec::<StretchSpec>::new(), Vec::<StretchReport>::new());
+    let has_known = !known.windows.is_empty();
+    if has_known {
+        specs.push(StretchSpec::new(recipe, 0..known.windows.len() as u32));
+        reports.push(known);
+    }
     for (spec, report) in first.into_iter().zip(done) {
         match specs.last_mut().zip(reports.last_mut()) {
             Some((joined, before)) if report.continues(before) && spec.warm_up_from > 0 => {
@@ -429,5 +519,14 @@ async fn run_stretches(
         );
         again.iter().zip(redone.await?).for_each(|(&index, report)| reports[index].amend(report));
     }
-    Ok(reports)
+    if has_known && reports[0].seams.last() != reports[1].seams.first() {
+        return Ok(None);
+    }
+    let mut all = StretchReport::default();
+    for report in reports {
+        all.seams.truncate(all.windows.len());
+        all.seams.push(report.seams[0]);
+        all.extend(report);
+    }
+    Ok(Some(all))
 }

@@ -2,17 +2,26 @@
 
 use std::collections::BTreeMap;
 
-use ripplecast_tile::{Blocks, GraphPlan, Network, NodeInfo, OddSteps, RegionId, RegionInfo};
+use ripplecast_tile::{
+    Blocks, GraphPlan, Network, NodeInfo, OddSteps, RegionId, RegionInfo, Shard, StepGroup,
+};
 use ripplecast_trace::setup::REORDERED_WORLD;
 use ripplecast_trace::{CommId, Nanos, NodeId, Part, RegionKey};
 
 use crate::fit::Sampling;
+use crate::forward::Layout;
 use crate::habits::Habits;
 use crate::recipe::{Communicator, member_hash};
 use crate::survey::RankSurvey;
 use crate::{Recipe, Survey, SurveySpec, shards, steps, windows};
 
-pub(crate) fn recipe(mut spec: SurveySpec, survey: &Survey, window_calls: u64) -> Recipe {
+/// `sampled` has the samples.
+pub(crate) fn recipe(
+    mut spec: SurveySpec,
+    (survey, sampled): (&Survey, &Survey),
+    window_calls: u64,
+    layout: Option<&Layout>,
+) -> Recipe {
     let present = survey.ranks.iter().filter(|rank| rank.events > 0);
     let origin_ns = present.map(|rank| rank.start_ns).min().unwrap_or(0);
     let start =
@@ -23,26 +32,40 @@ pub(crate) fn recipe(mut spec: SurveySpec, survey: &Survey, window_calls: u64) -
     let window_bytes = windows::window_bytes(spec.reading.ranks, window_calls, calls, halves)
         + windows::carried_bytes(posted);
     let (nodes, rank_node) = nodes(&survey.ranks);
-    let regions = survey.regions.iter().map(|(key, &has_compute)| RegionInfo {
+    let in_order = survey.regions_in_order();
+    let regions = in_order.iter().map(|(_, key)| RegionInfo {
         path: survey.paths.get(key).cloned().unwrap_or_default(),
-        has_compute,
+        has_compute: survey.regions[key].has_compute,
     });
-    let (meeting_comm, mut boundaries) = windows::boundaries(survey, spec.mark_calls, window_calls);
-    let warm_up_windows = windows::warm_up_windows(&survey.samples, &boundaries);
+    let fixed_calls = windows::fixed_calls(spec.reading.ranks, layout.map_or(calls, |it| it.calls));
+    let (meeting_comm, mut boundaries) =
+        windows::boundaries(survey, spec.mark_calls, (window_calls, fixed_calls));
+    let warm_up_windows = windows::warm_up_windows(&sampled.samples, &boundaries);
     boundaries.iter_mut().for_each(|boundary| boundary.time_ns -= origin_ns);
     let communicators = communicators(survey, &rank_node);
     let paces: Vec<_> = survey.ranks.iter().map(|rank| (&rank.pace, rank.events)).collect();
-    let (groups, rank_group) = steps::groups(&paces, &survey.step_lists);
-    let sampling = Sampling::partners(&survey.fit_samples).unwrap_or_default();
+    let (mut groups, rank_group) = steps::groups(&paces, &survey.step_lists);
+    if layout.is_some() {
+        StepGroup::leave_room(&mut groups);
+    }
+    let sampling = Sampling::partners(&sampled.fit_samples).unwrap_or_default();
     let unmodelled = survey.counters.keys().filter_map(|name| name.strip_prefix("not modelled: "));
     // A tight loop is interrupted now and then too.
     let pauses = (survey.long_pauses > survey.polling_loops / 16)
         .then_some("long pauses between polls, which make a wait end only at the next poll");
     let (holding, caveat) = survey.holding.verdict(&survey.ranks, spec.reading.library);
     spec.reading.holding = holding;
-    let mut habits = Habits::of(spec.reading.library, survey, &rank_node, &communicators);
-    let region_keys: Vec<_> = survey.regions.keys().copied().collect();
-    let (blocks, rank_blocks) = blocks(survey, &region_keys);
+    let mut habits = Habits::of(spec.reading.library, sampled, &rank_node, &communicators);
+    let region_ids = BTreeMap::from_iter(in_order.iter().map(|it| it.1).zip((0..).map(RegionId)));
+    let (blocks, rank_blocks) = blocks(survey, &region_ids);
+    let recount = |shard: &Shard| Shard {
+        ranks: shard.ranks.clone(),
+        events: shard.ranks.iter().map(|rank| survey.ranks[rank.index()].events).sum(),
+    };
+    let shards = match layout {
+        Some(layout) => layout.shards.iter().map(recount).collect(),
+        None => shards::shards(&survey.ranks, &rank_node, nodes.len()),
+    };
     let plan = GraphPlan {
         origin: Nanos(origin_ns),
         rank_start: survey.ranks.iter().map(start).collect(),
@@ -51,7 +74,7 @@ pub(crate) fn recipe(mut spec: SurveySpec, survey: &Survey, window_calls: u64) -
         rank_blocks,
         groups,
         rank_group,
-        shards: shards::shards(&survey.ranks, &rank_node, nodes.len()),
+        shards,
         windows: Vec::new(),
         network: Network::default(),
         evidence: Vec::new(),
@@ -68,7 +91,7 @@ pub(crate) fn recipe(mut spec: SurveySpec, survey: &Survey, window_calls: u64) -
     Recipe {
         reading: spec.reading,
         plan,
-        region_keys,
+        region_ids,
         communicators,
         habits,
         meeting_comm,
@@ -77,12 +100,13 @@ pub(crate) fn recipe(mut spec: SurveySpec, survey: &Survey, window_calls: u64) -
         window_bytes,
         posted_ahead: posted,
         warm_up_windows,
+        reuse: None,
     }
 }
 
 /// Those that ranks have, and for each rank an index into them.
-fn blocks(survey: &Survey, region_keys: &[RegionKey]) -> (Vec<Blocks>, Vec<u32>) {
-    let id = |key| RegionId(region_keys.partition_point(|&known| known < key) as u32);
+fn blocks(survey: &Survey, region_ids: &BTreeMap<RegionKey, RegionId>) -> (Vec<Blocks>, Vec<u32>) {
+    let id = |key| region_ids[&key];
     let ids = |keys: &[RegionKey]| keys.iter().copied().map(id).collect();
     let odd = |own: &OddSteps<_>| OddSteps { regions: ids(&own.regions), steps: own.steps.clone() };
     let of = |own: &Blocks<RegionKey>| Blocks {
@@ -95,7 +119,7 @@ fn blocks(survey: &Survey, region_keys: &[RegionKey]) -> (Vec<Blocks>, Vec<u32>)
 }
 
 /// A host that is a number keeps it. The others take the free numbers, in the order of their lowest ranks.
-fn nodes(ranks: &[RankSurvey]) -> (Vec<NodeInfo>, Vec<u32>) {
+pub(crate) fn nodes(ranks: &[RankSurvey]) -> (Vec<NodeInfo>, Vec<u32>) {
     // A missing rank joins the node of the rank before it.
     let known = |rank: &'_ RankSurvey| rank.events > 0 && rank.host.is_some();
     let mut host = ranks.iter().find(|rank| known(rank)).and_then(|rank| rank.host.as_deref());

@@ -1,16 +1,17 @@
 //! All that slicing and building need to know about the whole trace. It depends on the trace alone.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ripplecast_tile::GraphPlan;
+use ripplecast_tile::{GraphPlan, RegionId};
 use ripplecast_trace::{Part, RankId, RegionKey};
 use serde::{Deserialize, Serialize};
 
-use crate::SurveySpec;
 use crate::habits::Habits;
 use crate::read::Reading;
 use crate::table::mix;
 use crate::windows::Boundary;
+use crate::{CheckpointId, SurveySpec};
 
 /// The store keeps this many consecutive ranks together, so a group of them is read where it lies.
 const MAX_GROUP_RANKS: u32 = 16;
@@ -80,8 +81,7 @@ pub struct Recipe {
     pub(crate) reading: Reading,
     /// Without its costs, which are known after slicing, and its windows, known once they are built.
     pub(crate) plan: GraphPlan,
-    /// For each of the plan's regions, ascending.
-    pub(crate) region_keys: Vec<RegionKey>,
+    pub(crate) region_ids: BTreeMap<RegionKey, RegionId>,
     /// Ascending by id.
     pub(crate) communicators: Vec<Communicator>,
     pub(crate) habits: Habits,
@@ -95,9 +95,38 @@ pub struct Recipe {
     pub(crate) posted_ahead: u64,
     /// How far back a stretch must usually look, unless it follows a cut.
     pub(crate) warm_up_windows: u32,
+    /// For a forward build. It alone depends on earlier builds, and it never bears on the graph.
+    pub reuse: Option<Reuse>,
+}
+
+/// What the builds of one job share.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Reuse {
+    /// So many windows have the earlier snapshot's tiles, and are not built.
+    pub windows: u32,
+    /// So many may serve later builds.
+    pub lasting_windows: u32,
+    /// The checkpoints from which slicing can go on, and the first block after them.
+    pub slices: Option<(CheckpointId, u32)>,
 }
 
 impl Recipe {
+    /// Those that the build has to make.
+    pub fn new_windows(&self) -> Range<u32> {
+        self.reuse.map_or(0, |reuse| reuse.windows)..self.windows()
+    }
+
+    /// The first block of slices that those usually need.
+    pub fn first_new_block(&self) -> u32 {
+        self.reuse.and_then(|reuse| reuse.slices).map_or(0, |(_, block)| block)
+    }
+
+    /// How many windows have ended by a time on the trace's clock.
+    pub(crate) fn windows_before(&self, time_ns: i64) -> u32 {
+        let time_ns = time_ns.saturating_sub(self.plan.origin.0);
+        self.boundaries.partition_point(|boundary| boundary.time_ns <= time_ns) as u32
+    }
+
     pub fn groups(&self) -> Groups {
         Groups::of(self.reading.ranks)
     }

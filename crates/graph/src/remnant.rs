@@ -11,10 +11,10 @@ use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
-use crate::driver::{list_uneven_channels, look};
+use crate::driver::{Looks, list_uneven_channels};
 use crate::read::{collective_channel, side_of};
 use crate::survey::{Debt, Debts, RankSurvey};
-use crate::{BuildError, Input, Survey, SurveySpec, Workers, clock, trim};
+use crate::{BuildError, Input, Survey, SurveySpec, clock, trim};
 
 /// How often remnants grow before all end at one instant. Only wrong clocks need more rounds after that.
 const ROUNDS: u32 = 3;
@@ -22,7 +22,7 @@ const ROUNDS: u32 = 3;
 /// Gives `spec` its remnants, and surveys all that is then kept. `trimmed` is the survey without them,
 /// and `all` that without trims. Where a partner's call has not been uploaded, the steps end earlier.
 pub(crate) async fn add(
-    workers: &mut impl Workers,
+    workers: &mut impl Looks,
     spec: &mut SurveySpec,
     (all, mut trimmed): (&Survey, Survey),
     input: &Input,
@@ -44,7 +44,7 @@ pub(crate) async fn add(
 struct KnownUntil(i64);
 
 async fn grow(
-    workers: &mut impl Workers,
+    workers: &mut impl Looks,
     spec: &mut SurveySpec,
     (all, trimmed): (&Survey, Survey),
     input: &Input,
@@ -62,7 +62,7 @@ async fn grow(
         let mut whole = SurveySpec { debts: Debts { by_rank, limit_ns }, ..spec.clone() };
         whole.reading.trims.clear();
         let mut has_grown = false;
-        for (rank, own) in look(workers, &whole).await?.ranks.iter().zip(&kept.ranks) {
+        for (rank, own) in workers.look(&whole).await?.ranks.iter().zip(&kept.ranks) {
             if let Some(known) = unknown_call(rank).filter(|_| !trim::has_ended(rank, input)) {
                 return Ok(Err(known));
             }
@@ -80,7 +80,7 @@ async fn grow(
             let instant_ns = remnants.values().copied().fold(last_end_ns(&kept), i64::max);
             remnants.extend(kept.ranks.iter().map(|rank| (rank.rank, instant_ns)));
         }
-        let longer = look(workers, spec).await?;
+        let longer = workers.look(spec).await?;
         kept = list_uneven_channels(workers, spec, longer, false).await?;
     }
     Ok(Ok(kept))

@@ -102,6 +102,13 @@ impl StretchReport {
         self.went_on && self.seams.first().is_some_and(|seam| before.seams.last() == Some(seam))
     }
 
+    /// Only so many of its windows.
+    pub(crate) fn first(&self, windows: u32) -> Self {
+        let (seams, windows) =
+            (&self.seams[..=windows as usize], &self.windows[..windows as usize]);
+        Self { seams: seams.to_vec(), windows: windows.to_vec(), ..Self::default() }
+    }
+
     /// Adds a report that [continues](Self::continues) it.
     pub(crate) fn extend(&mut self, later: Self) {
         self.seams.extend(&later.seams[1..]);

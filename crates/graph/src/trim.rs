@@ -8,11 +8,12 @@ use ripplecast_trace::{ChunkBody, Op, RankId, Shape, Step};
 use serde::{Deserialize, Serialize};
 
 use crate::defects::name;
-use crate::driver::look;
+use crate::driver::Looks;
 use crate::survey::RankSurvey;
-use crate::{BuildError, Input, Survey, SurveySpec, Workers, steps};
+use crate::{BuildError, Input, Survey, SurveySpec, steps};
 
 const CURE: &str = "try again once the job has gone further; `ripplecast watch` shows where it is";
+const NEAR_STEPS: i64 = 16;
 
 /// How much of a rank is kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +22,8 @@ pub(crate) enum Trim {
     Step(Step),
     /// The events that have ended by this time.
     Time(i64),
+    /// The events that have ended so long after its first began, whatever its clock reads.
+    Elapsed(i64),
     /// All up to the end of so many blocking collectives on a communicator.
     Collectives { comm: u64, count: u32 },
 }
@@ -36,7 +39,7 @@ pub(crate) fn collective_comms(body: &ChunkBody) -> Vec<Option<u64>> {
 
 /// Gives `spec` a trim for each rank, and surveys what is left. `all` is the survey without trims.
 pub(crate) async fn to_complete_steps(
-    workers: &mut impl Workers,
+    workers: &mut impl Looks,
     spec: &mut SurveySpec,
     all: &Survey,
     input: &Input,
@@ -52,9 +55,21 @@ pub(crate) async fn to_complete_steps(
     if !lagging.is_empty() {
         return Err(too_early(&format!("{} still in the first", name(&lagging))));
     }
-    if all.ranks.iter().all(|rank| rank.last_step.is_some()) {
+    // A model that counts faster than another passed that step long ago, and all since would be read again.
+    let first_ns =
+        all.ranks.iter().filter_map(finished).map(|(_, end_ns)| end_ns).min().unwrap_or(0);
+    let counts_faster = |rank: &RankSurvey| {
+        finished(rank).zip(rank.pace.median_ns()).is_some_and(|((step, end_ns), step_ns)| {
+            i64::from(step.0 - common.0) > 2 * (end_ns - first_ns) / step_ns.max(1) + NEAR_STEPS
+        })
+    };
+    if all
+        .ranks
+        .iter()
+        .all(|rank| rank.last_step.is_some() && !(all.is_forward && counts_faster(rank)))
+    {
         spec.reading.trims = vec![Trim::Step(common); all.ranks.len()];
-        let trimmed = look(workers, spec).await?;
+        let trimmed = workers.look(spec).await?;
         if ends_together(&trimmed) {
             return Ok(trimmed);
         }
@@ -64,7 +79,7 @@ pub(crate) async fn to_complete_steps(
     let going = || all.ranks.iter().filter(|rank| !has_ended(rank));
     let horizon_ns = going().filter_map(heard_until_ns).min().unwrap_or(i64::MAX);
     spec.reading.trims = vec![Trim::Time(horizon_ns); all.ranks.len()];
-    let heard = look(workers, spec).await?;
+    let heard = workers.look(spec).await?;
     let stepping = going().filter(|rank| rank.last_step.is_some());
     let passages = stepping.filter_map(|rank| {
         let own = &heard.ranks[rank.rank as usize];
@@ -78,7 +93,7 @@ pub(crate) async fn to_complete_steps(
     };
     let end_ns = passages.iter().map(|&(_, end_ns)| end_ns).min().unwrap_or(horizon_ns);
     spec.reading.trims.fill(Trim::Time(end_ns));
-    let begun = look(workers, spec).await?;
+    let begun = workers.look(spec).await?;
 
     // Each group goes on to the end of the step that all its ranks had begun by then.
     let paces = Vec::from_iter(begun.ranks.iter().map(|rank| (&rank.pace, rank.events)));
@@ -94,18 +109,18 @@ pub(crate) async fn to_complete_steps(
         step => Trim::Step(step),
     };
     spec.reading.trims = rank_group.iter().map(trim).collect();
-    look(workers, spec).await
+    workers.look(spec).await
 }
 
 /// `all` as it would be if no rank had been heard from after `time_ns`.
 pub(crate) async fn until(
-    workers: &mut impl Workers,
+    workers: &mut impl Looks,
     spec: &mut SurveySpec,
     all: &Survey,
     time_ns: i64,
 ) -> Result<Survey, BuildError> {
     spec.reading.trims = vec![Trim::Time(time_ns); all.ranks.len()];
-    let mut early = look(workers, spec).await?;
+    let mut early = workers.look(spec).await?;
     for (own, whole) in early.ranks.iter_mut().zip(&all.ranks) {
         own.cut_off = whole.cut_off || own.events < whole.events;
         own.reported_ns = heard_until_ns(whole).min(Some(time_ns));
@@ -148,10 +163,16 @@ fn heard_until_ns(rank: &RankSurvey) -> Option<i64> {
     (rank.events > 0).then_some(rank.end_ns).max(rank.reported_ns)
 }
 
-/// Whether all ranks end within two steps of each other.
+/// Whether all ranks end within two steps of each other. A coupler may be a few more ahead, which in an
+/// older job cannot come of counting faster.
 fn ends_together(survey: &Survey) -> bool {
     let ends_ns = || survey.ranks.iter().map(|rank| rank.end_ns);
     let spread_ns = ends_ns().max().zip(ends_ns().min()).map_or(0, |(last, first)| last - first);
-    let step_ns = survey.ranks.iter().map(|rank| rank.pace.median_ns()).min().flatten();
-    step_ns.is_some_and(|step_ns| spread_ns / 2 <= step_ns)
+    let steps_ns = || survey.ranks.iter().map(|rank| rank.pace.median_ns());
+    let Some((Some(shortest_ns), Some(longest_ns))) = steps_ns().min().zip(steps_ns().max()) else {
+        return false;
+    };
+    let steps = survey.steps.iter().map(|run| run.len() as i64).sum::<i64>();
+    spread_ns / 2 <= shortest_ns
+        || spread_ns / longest_ns.max(1) < (steps / NEAR_STEPS).min(NEAR_STEPS / 2)
 }

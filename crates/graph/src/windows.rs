@@ -21,6 +21,8 @@ const MOST_CARRIED_BYTES: u64 = 96 << 20;
 const TILE_CALLS: u64 = 4096;
 const MIN_WINDOWS: u64 = 16;
 const MAX_WARM_UP_WINDOWS: usize = 24;
+/// The last so many windows before a trace's end may end elsewhere once it has grown.
+pub(crate) const UNSETTLED: u32 = 2;
 const MEETINGS_AHEAD: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,9 +75,12 @@ pub(crate) fn fixed_calls(ranks: u32, calls: u64) -> u64 {
 
 /// The first quiet meeting after each multiple of [`fixed_calls`], unless ranks enter it so early
 /// that its window would be too large.
-fn fixed_cuts<'a>(survey: &Survey, mark_calls: u64, meetings: &[&'a Meeting]) -> Vec<&'a Meeting> {
+fn fixed_cuts<'a>(
+    survey: &Survey,
+    (mark_calls, apart): (u64, u64),
+    meetings: &[&'a Meeting],
+) -> Vec<&'a Meeting> {
     let calls: u64 = survey.ranks.iter().map(|rank| rank.calls).sum();
-    let apart = fixed_calls(survey.ranks.len() as u32, calls);
     let calls_until =
         |ns| survey.marks.partition_point(|&mark_ns| mark_ns < ns) as u64 * mark_calls;
     let is_usable = |meeting: &&Meeting| {
@@ -91,7 +96,11 @@ fn fixed_cuts<'a>(survey: &Survey, mark_calls: u64, meetings: &[&'a Meeting]) ->
 }
 
 /// The communicator of the meetings, and the end of every window but the last.
-pub(crate) fn boundaries(survey: &Survey, mark_calls: u64, target: u64) -> (u64, Vec<Boundary>) {
+pub(crate) fn boundaries(
+    survey: &Survey,
+    mark_calls: u64,
+    (target, fixed_calls): (u64, u64),
+) -> (u64, Vec<Boundary>) {
     let is_quiet = |meeting: &Meeting| meeting.balance == 0;
     let world = (survey.meetings.iter())
         .max_by_key(|(_, meetings)| meetings.iter().filter(|meeting| is_quiet(meeting)).count());
@@ -104,7 +113,7 @@ pub(crate) fn boundaries(survey: &Survey, mark_calls: u64, target: u64) -> (u64,
 
     let mut boundaries = Vec::<Boundary>::new();
     let (mut done, mut last_time_ns, mut free_ns) = (0, i64::MIN, i64::MIN);
-    let mut fixed = fixed_cuts(survey, mark_calls, meetings).into_iter().peekable();
+    let mut fixed = fixed_cuts(survey, (mark_calls, fixed_calls), meetings).into_iter().peekable();
     while calls.saturating_sub(done) > target + target / 4 || fixed.peek().is_some() {
         let passed = |m: &&Meeting| m.calls_before <= done || m.first_entry_ns <= last_time_ns;
         meetings = &meetings[meetings.partition_point(passed)..];
@@ -210,7 +219,7 @@ mod tests {
             }
         };
         let meetings = [&meeting(5, 2), &meeting(6, 60), &meeting(8, 70), &meeting(9, 2)];
-        let fixed = fixed_cuts(&survey, 64, &meetings);
+        let fixed = fixed_cuts(&survey, (64, fixed_calls(1, 1 << 20)), &meetings);
         assert_eq!(Vec::from_iter(fixed.iter().map(|it| it.number)), [5, 6, 9]);
     }
 }

@@ -53,6 +53,8 @@ pub struct Settings {
     pub server_events: Option<u64>,
     /// Lowered, a small trace has windows for many servers.
     pub window_rank_calls: Option<u64>,
+    /// Lowered, a small trace is built forward.
+    pub lead_in_ns: Option<i64>,
     /// Whether servers list their packs on a disk of its own, as in a real folder.
     pub has_rolls: bool,
     /// Machines are dealt to so many zones in turn.
@@ -133,6 +135,7 @@ impl Cluster {
             team_size: team_size.unwrap_or(defaults.team_size),
             server_events: server_events.unwrap_or(defaults.server_events),
             window_rank_calls,
+            lead_in_ns: self.settings.lead_in_ns,
             delay: Duration::ZERO,
             release: machine.release,
             ..defaults

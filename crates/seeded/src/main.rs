@@ -95,6 +95,8 @@ enum Check {
     Snapshots,
     /// Under load, servers are upgraded one by one, and no call fails
     Upgrades,
+    /// The same where each build goes on from the snapshot before it
+    Forward,
 }
 
 impl Check {
@@ -241,6 +243,9 @@ impl Cli {
             Check::Zones => zones::run(zones::settings(&mut rng, servers), &history, seed, rng)?,
             Check::Upgrades => {
                 upgrades::run(promises::settings(&mut rng, servers), &history, seed, rng)?
+            }
+            Check::Forward => {
+                snapshots::run(snapshots::forward_settings(&mut rng, servers), &history, rng)?
             }
             Check::Outage => scale::outage(scale::settings(servers), &history, rng)?,
         };

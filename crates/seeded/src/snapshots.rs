@@ -2,7 +2,7 @@
 //!
 //! Each snapshot must answer as one of the same chunks that was taken in peace and with none before
 //! it, then and after the job's trace is sealed or deleted. The sealed trace must answer as one that
-//! came at once.
+//! came at once. Only a long job's snapshot may differ, in keeping an earlier one's found steps.
 
 use std::sync::Arc;
 use std::thread::sleep;
@@ -34,6 +34,18 @@ pub fn settings(rng: &mut Rng, servers: Option<usize>) -> Settings {
     Settings { servers, threads: 1, server_events, ..Settings::default() }
 }
 
+/// The same for a longer job, whose builds go on from each other.
+pub fn forward_settings(rng: &mut Rng, servers: Option<usize>) -> Settings {
+    let (lead_in_ns, team_size) =
+        (Some(rng.i64(30..250) * 1_000_000), Some(3).filter(|_| rng.bool()));
+    Settings {
+        lead_in_ns,
+        team_size,
+        window_rank_calls: Some(rng.u64(20..60)),
+        ..settings(rng, servers)
+    }
+}
+
 struct Job {
     trace: MemoryTrace,
     steps: Option<StepChoice>,
@@ -42,10 +54,23 @@ struct Job {
 }
 
 impl Job {
-    fn draw(rng: &mut Rng) -> anyhow::Result<Self> {
+    fn draw(rng: &mut Rng, is_long: bool) -> anyhow::Result<Self> {
         let patterns = [(Pattern::Ocean, 40), (Pattern::Coupled, 40), (Pattern::Hotspot, 24)];
+        let long = [
+            (Pattern::Ocean, 70),
+            (Pattern::Coupled, 160),
+            (Pattern::Hotspot, 160),
+            (Pattern::Split, 60),
+        ];
+        let patterns = if is_long { &long[..] } else { &patterns };
         let (pattern, steps) = patterns[rng.usize(..patterns.len())];
-        let whole = Spec::new(pattern, rng.u32(24..40), steps, rng.u64(..)).in_memory();
+        let whole = Spec::new(pattern, rng.u32(24..40), steps, rng.u64(..));
+        let whole = if is_long {
+            whole.with_stall(rng.u32(..24), rng.u32(2..steps), 150_000_000)
+        } else {
+            whole
+        };
+        let whole = whole.in_memory();
         let end_ns = |chunk: &Chunk| {
             anyhow::Ok(ChunkBody::decode(&chunk.bytes)?.end.last().map_or(0, |end| end.0))
         };
@@ -85,10 +110,22 @@ fn answers(client: &Client, trace: &str) -> anyhow::Result<Value> {
         Err(error) if error.kind == ErrorKind::Invalid => return Ok(Value::Null),
         info => info?,
     };
-    let recorded = client.run(trace)?.summary.context("a published run has a summary")?;
+    let recording = client.run(trace)?;
+    let recorded = recording.summary.context("a published run has a summary")?;
     let (run, digests) = simulate(client, trace, &[("jitter", "share=1%")])?;
+    let digests = [digests, simulate(client, trace, &[("delay", "rank=5,step=1,for=30ms")])?.1];
     let waits: Value = client.get(&format!("/v1/runs/{run}/waits"), &())?;
-    Ok(json!([info.summary, recorded.variants, digests, waits["total"]]))
+    let ask = |what| client.get::<Value>(&format!("/v1/runs/{}/{what}", recording.run), &());
+    let (own_waits, diagnosis) = (ask("waits")?, ask("diagnose")?);
+    let asked = [&waits["total"], &own_waits["total"], &diagnosis["findings"]];
+    ensure!(!asked.contains(&&Value::Null), "an answer lacks its field");
+    Ok(json!([info.summary, recorded.variants, digests, asked]))
+}
+
+/// Whether its run, and so its build, took most of an earlier snapshot's.
+fn has_gone_on(client: &Client, trace: &str) -> bool {
+    let summary = client.run(trace).ok().and_then(|run| run.summary);
+    summary.is_some_and(|run| 4 * run.simulated_events < 3 * run.events)
 }
 
 fn take(client: &Client, trace: &str, temporary: bool) -> anyhow::Result<(String, Value)> {
@@ -127,8 +164,9 @@ fn through_fault<T: Send>(
 pub fn run(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyhow::Result<String> {
     let mut cluster = Cluster::start(settings);
     ensure!(cluster.expect_whole(history), "the cluster did not start");
-    let (client, job) = (&cluster.client.clone(), Job::draw(&mut rng)?);
-    let (mut kept, mut temporaries) = (Vec::new(), Vec::new());
+    let (client, job) =
+        (&cluster.client.clone(), Job::draw(&mut rng, settings.lead_in_ns.is_some())?);
+    let (mut kept, mut temporaries, mut gone_on) = (Vec::new(), Vec::new(), 0);
     for round in 0..ROUNDS {
         let temporary = rng.bool();
         let taken = through_fault((&mut cluster, history, &mut rng), || {
@@ -140,7 +178,14 @@ pub fn run(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyhow::
         let expected = take(client, &name, true)?.1;
         delete(client, &name)?;
         ensure!(round < 2 || !expected.is_null(), "round {round} has no complete step");
-        ensure!(taken.1 == expected, "{} answers {} for {expected}", taken.0, taken.1);
+        gone_on += u32::from(has_gone_on(client, &taken.0));
+        let may_keep_loop = job.steps.is_some() && settings.lead_in_ns.is_some();
+        ensure!(
+            taken.1 == expected || may_keep_loop && !taken.1.is_null(),
+            "{} answers {} for {expected}",
+            taken.0,
+            taken.1
+        );
         if temporary { &mut temporaries } else { &mut kept }.push(taken);
     }
     if rng.u8(..4) > 0 {
@@ -148,6 +193,7 @@ pub fn run(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyhow::
             job.send(client, "job", ROUNDS..=ROUNDS)?;
             answers(client, "job")
         })?;
+        gone_on += u32::from(has_gone_on(client, "job"));
         job.send(client, "whole", 0..=ROUNDS)?;
         ensure!(!live.is_null() && live == answers(client, "whole")?, "the sealed trace differs");
         delete(client, "whole")?;
@@ -174,5 +220,9 @@ pub fn run(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyhow::
         disks.map(|it| it.packs.used_bytes() + it.cache.used_bytes()).sum::<u64>() == 0
     });
     ensure!(is_freed, "something of a snapshot is left");
-    Ok(format!("{} servers, {} snapshots kept", settings.servers, kept.len()))
+    Ok(format!(
+        "{} servers, {} snapshots kept, {gone_on} builds went on",
+        settings.servers,
+        kept.len()
+    ))
 }

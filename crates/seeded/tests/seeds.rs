@@ -79,6 +79,12 @@ fn snapshots_and_their_sealed_trace_answer_as_if_they_had_come_at_once() {
 }
 
 #[test]
+fn builds_and_runs_that_go_on_from_snapshots_change_no_answer() {
+    let (said, _) = run(&["forward", "0..3"]);
+    assert!(said.contains("builds went on") && !said.contains(" 0 builds went on"), "{said}");
+}
+
+#[test]
 fn losing_or_cutting_off_a_zone_loses_nothing_and_stops_nothing() {
     run(&["zones", "0..6"]);
 }

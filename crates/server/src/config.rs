@@ -42,6 +42,8 @@ pub struct Config {
     pub server_events: u64,
     /// Tests set it, to give a small trace windows of about so many calls a rank.
     pub window_rank_calls: Option<u64>,
+    /// For tests: the shortest lead-in, so that a small trace is built forward.
+    pub lead_in_ns: Option<i64>,
     /// For measurements: added to everything that it sends to a peer.
     pub delay: Duration,
     /// Tests have it pass for a later one.
@@ -72,6 +74,7 @@ impl Config {
             team_size: team_size.unwrap_or(crate::build::Placement::TEAM_SERVERS),
             server_events: crate::build::SERVER_EVENTS,
             window_rank_calls: None,
+            lead_in_ns: None,
             delay: Duration::from_micros(delay_us.unwrap_or(0)),
             release: Release::this()
                 .later(for_tests("RIPPLECAST_TEST_RELEASES_LATER").unwrap_or(0) as u8),

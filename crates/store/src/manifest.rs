@@ -96,7 +96,7 @@ pub fn declaration(manifest: &RankManifest) -> RankDeclaration {
     RankDeclaration { rank, chunks: manifest.chunks.len() as u32, events, hash }
 }
 
-fn fold<'a>(chunks: impl Iterator<Item = &'a ChunkInfo>) -> ChunkHash {
+pub fn fold<'a>(chunks: impl Iterator<Item = &'a ChunkInfo>) -> ChunkHash {
     let mut hasher = RankHasher::default();
     chunks.for_each(|chunk| hasher.push(chunk.hash));
     hasher.hash()

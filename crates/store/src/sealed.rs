@@ -101,6 +101,17 @@ impl SealedTrace {
         members.get((rank.0 % GROUP_RANKS) as usize).cloned().ok_or_else(unknown)
     }
 
+    /// How many chunks a rank has, up to `most`, and their chained hash.
+    pub async fn prefix(&self, rank: RankId, most: u32) -> Result<(u32, ChunkHash), StoreError> {
+        let manifest = self.rank(rank).await?;
+        let chunks = manifest.chunks.iter().take(most as usize);
+        Ok((chunks.len() as u32, manifest::fold(chunks)))
+    }
+
+    pub fn prefix_here(&self, _: RankId, _: u32) -> Option<(u32, ChunkHash)> {
+        None
+    }
+
     /// How many chunks all its ranks have.
     pub async fn count_chunks(&self) -> Result<u64, StoreError> {
         let ranks = stream::iter(0..self.seal.ranks).map(|rank| self.rank(RankId(rank)));

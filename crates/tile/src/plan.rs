@@ -36,8 +36,8 @@ index_type!(
     RegionId
 );
 index_type!(
-    /// The start-up, one step or the shut-down of one [`StepGroup`], counted without gaps through
-    /// all the groups. Only phases of the same group are in order of time.
+    /// The start-up, one step or the shut-down of one [`StepGroup`], counted through all the groups.
+    /// A long job leaves unused numbers between groups. Only phases of the same group are in order of time.
     Phase
 );
 
@@ -60,6 +60,17 @@ impl StepGroup {
             group
         };
         lists.into_iter().map(group).collect()
+    }
+
+    /// Leaves room after each group, so that its phases keep their numbers while the job goes on.
+    pub fn leave_room(groups: &mut [Self]) {
+        const LEAST_ROOM: u32 = 1 << 12;
+        let mut next = 0;
+        for group in groups {
+            let phases = (group.steps.len() as u32 + 2).max(LEAST_ROOM);
+            group.start_up = Phase(next);
+            next += 1 << phases.next_power_of_two().ilog2().next_multiple_of(2);
+        }
     }
 
     pub fn shut_down(&self) -> Phase {
@@ -220,7 +231,12 @@ impl GraphPlan {
         self.windows.iter().map(|window| window.events).sum()
     }
 
-    /// How many phases there are: the steps, start-up and shut-down of every group.
+    /// The steps, start-up and shut-down of every group.
+    pub fn all_phases(&self) -> impl Iterator<Item = Phase> + Clone {
+        self.groups.iter().flat_map(|group| group.start_up.0..=group.shut_down().0).map(Phase)
+    }
+
+    /// One more than the last phase's index.
     pub fn phases(&self) -> usize {
         self.groups.last().map_or(0, |group| group.shut_down().index() + 1)
     }

@@ -361,7 +361,7 @@ impl<'a> Search<'a> {
                 && span_ns.end > since_ns
                 && span_ns.start < end_ns
         };
-        let others = (0..plan.phases() as u32).map(Phase).filter(is_others);
+        let others = plan.all_phases().filter(is_others);
         for earlier in (first..=phase.0).map(Phase).chain(others) {
             let stalls = self
                 .ledger

@@ -43,6 +43,11 @@ pub(crate) fn needs_repair(
     Ok(false)
 }
 
+/// Whether [`needs_repair`] may have anything to say.
+pub(crate) fn is_in_doubt(survey: &Survey, is_partial: bool) -> bool {
+    breaks_causality(survey) || Doubt::of(survey, is_partial).is_some()
+}
+
 pub(crate) fn breaks_causality(survey: &Survey) -> bool {
     let mut meetings = survey.meetings.values().flatten();
     meetings.any(|meeting| meeting.binds && meeting.first_exit_ns < meeting.last_entry_ns)

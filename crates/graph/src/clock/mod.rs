@@ -12,11 +12,13 @@ mod nodes;
 use ripplecast_trace::{ClockSample, Nanos};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::doubt::{breaks_causality, needs_repair};
+pub(crate) use self::doubt::{breaks_causality, is_in_doubt, needs_repair};
 pub(crate) use self::evidence::Evidence;
 pub(crate) use self::nodes::estimate;
 
 const MAX_SAMPLES: usize = 64;
+/// The drift before the first sample is that of so many, so that later ones do not change it.
+const FIRST_SAMPLES: usize = 5;
 /// Drift is in units of two to the minus this.
 const DRIFT_BITS: u32 = 48;
 /// About 2,000 ppm. Real oscillators are within 100.
@@ -133,6 +135,26 @@ impl Clock {
         self.estimated.is_zero() && self.samples.iter().all(|sample| sample.offset.0 == 0)
     }
 
+    /// Both convert alike up to this time of the job's.
+    pub fn agrees_until_ns(&self, other: &Self) -> i64 {
+        let common = self.samples.iter().zip(&other.samples).take_while(|(a, b)| a == b).count();
+        match common {
+            _ if self == other => i64::MAX,
+            FIRST_SAMPLES.. if self.estimated == other.estimated => {
+                self.converted(self.samples[common - 1].local.0)
+            }
+            _ => i64::MIN,
+        }
+    }
+
+    /// Up to when further samples are unlikely to change it. The reference host has only one.
+    pub fn settled_ns(&self) -> i64 {
+        match &self.samples[..] {
+            [.., kept, _] => self.converted(kept.local.0),
+            _ => i64::MAX,
+        }
+    }
+
     pub fn converted(&self, local_ns: i64) -> i64 {
         let mut time = [Nanos(local_ns)];
         self.convert(&mut time);
@@ -147,7 +169,8 @@ impl Clock {
             let line = match self.samples.as_slice() {
                 [] => Line::default(),
                 all if next == 0 || next == all.len() => {
-                    let (first, last) = (&all[0], &all[all.len() - 1]);
+                    let count = if next == 0 { all.len().min(FIRST_SAMPLES) } else { all.len() };
+                    let (first, last) = (&all[0], &all[count - 1]);
                     let end = if next == 0 { first } else { last };
                     Line { drift: Line::between(first, last).drift, ..Line::between(end, end) }
                 }
@@ -170,7 +193,9 @@ pub(crate) fn thin(samples: &mut Vec<ClockSample>) {
     samples.dedup_by_key(|sample| sample.local);
     if samples.len() > MAX_SAMPLES {
         let last = samples.len() - 1;
-        *samples = (0..MAX_SAMPLES).map(|kept| samples[kept * last / (MAX_SAMPLES - 1)]).collect();
+        // Half as many again for each doubling, so that later samples never displace earlier ones.
+        let is_kept = |&at: &usize| at.is_multiple_of((at / MAX_SAMPLES + 1).next_power_of_two());
+        *samples = (0..last).filter(is_kept).chain([last]).map(|kept| samples[kept]).collect();
     }
 }
 

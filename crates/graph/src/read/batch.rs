@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use ripplecast_trace::{Nanos, Op, RegionKey, Step};
+use serde::{Deserialize, Serialize};
 
 use super::{Doubt, Route};
 use crate::table::{Keyed, Table, op_key};
@@ -22,7 +23,7 @@ pub(crate) struct Half {
 }
 
 /// All of a call but its times and its step.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Kind {
     pub op: Op,
     pub region: RegionKey,
@@ -49,7 +50,7 @@ impl Keyed for Kind {
 }
 
 /// An event, or a polling loop.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Call {
     pub start_ns: i64,
     pub end_ns: i64,

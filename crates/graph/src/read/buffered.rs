@@ -6,13 +6,14 @@
 use std::collections::VecDeque;
 
 use ripplecast_trace::{ChunkBody, Op};
+use serde::{Deserialize, Serialize};
 
 use super::Source;
 use crate::BuildError;
 
 const AWAITED_EVENTS: u64 = 8192;
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Buffered {
     /// The numbers of the rank's detaches, once it has made a buffered send.
     detaches: Option<VecDeque<u64>>,

@@ -5,10 +5,11 @@
 
 use ripplecast_trace::{OffCpu, Op, Unmodelled};
 use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
 
 use super::{Batch, Kind};
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct FileCalls {
     /// The ordinals of the halves that file calls have opened and nothing has closed.
     open: FxHashSet<u32>,

@@ -13,6 +13,7 @@ mod polling;
 mod remnant;
 mod repeats;
 mod requests;
+mod resume;
 mod routes;
 mod source;
 
@@ -29,6 +30,8 @@ pub(crate) use self::polling::Doubt;
 use self::polling::Polling;
 use self::repeats::Repeats;
 use self::requests::{Deed, Lookahead, Open, Requests, Verb};
+pub(crate) use self::resume::LooseEnds;
+use self::resume::{Trail, UNENDED_CLASSES};
 pub(crate) use self::routes::{Counter, Role, Route, SPARSE};
 use self::routes::{NAMELESS, VOID};
 pub use self::source::Chunks;
@@ -85,6 +88,7 @@ pub(crate) struct Reader<'a> {
     /// The most receives that were let go for one call. Each stays posted until its message comes.
     pub most_let_go: u32,
     pub nameless: Nameless,
+    trail: Trail,
     pub batch: Batch,
 }
 
@@ -112,6 +116,7 @@ impl<'a> Reader<'a> {
             let_go: (0, 0),
             most_let_go: 0,
             nameless: Nameless::default(),
+            trail: Trail::default(),
             batch,
         }
     }
@@ -157,6 +162,7 @@ impl<'a> Reader<'a> {
                 self.polling.finish(&mut self.batch);
                 return Ok(!self.batch.kind.is_empty());
             }
+            self.trail.read_chunk(&self.body);
             look(&mut self.body);
         }
         self.batch.clear_calls();
@@ -179,6 +185,7 @@ impl<'a> Reader<'a> {
             self.polling.merge(&mut self.batch);
         }
         self.files.mark(&mut self.batch);
+        self.note_loose_ends();
         Ok(true)
     }
 
@@ -355,6 +362,11 @@ impl<'a> Reader<'a> {
                 }
                 open.settle(&mut self.batch, Verb::Forget, 0);
             }
+            self.trail.last_ending = self.trail.last_ending.max(ending.map(|(event, _)| event));
+            if ending.is_none() {
+                self.trail.unended.insert(request % UNENDED_CLASSES);
+                self.trail.ordinals.push(open.ordinal);
+            }
             if ending.is_none() || is_covered {
                 self.requests.take(request);
             }
@@ -379,11 +391,14 @@ impl<'a> Reader<'a> {
     fn number_halves(&mut self) {
         let turn = |route: &Route| if route.takes_turn { route.counter } else { u32::MAX };
         let turns: Vec<_> = self.batch.routes.iter().map(turn).collect();
-        for half in &mut self.batch.halves {
+        for (ordinal, half) in (self.batch.first_ordinal..).zip(&mut self.batch.halves) {
             if let Some(counter) = self.counters.get_mut(turns[half.route as usize] as usize) {
                 half.number = counter.posted;
                 (counter.posted, counter.probed) = (half.number + 1, false);
-                half.route = if half.number < counter.limit { half.route } else { 0 };
+                if half.number >= counter.limit {
+                    half.route = 0;
+                    self.trail.ordinals.push(ordinal);
+                }
                 continue;
             }
             if half.route == 0 {
@@ -413,6 +428,7 @@ impl<'a> Reader<'a> {
                 }
             }
             if half.number >= limit {
+                self.trail.ordinals.push(ordinal);
                 half.route = 0;
             }
         }
@@ -456,8 +472,7 @@ impl<'a> Reader<'a> {
         let takes_turn = message.is_none() && !matches!(role, Role::Probe | Role::From | Role::To);
         let side = side_of(channel, role.sends());
         let counter = *self.counter_of.entry(side).or_insert_with(|| {
-            let may_fill = reading.is_running && role.is_of_collective();
-            let limit = reading.limits.get(&channel).filter(|_| !may_fill).map_or(u32::MAX, |&n| n);
+            let limit = reading.limit(role, channel);
             let (posted, probed, freed, unended) = Default::default();
             self.counters.push(Counter {
                 role,

@@ -53,7 +53,7 @@ pub(crate) struct Doubt {
 }
 
 /// What a rank did between two polls.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Pause {
     /// The index among the held calls of the poll that ends it.
     until: usize,
@@ -68,7 +68,7 @@ struct Pause {
 }
 
 /// Pieces of one region's compute, each followed by a poll.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Errand {
     region: RegionKey,
     pieces: i64,
@@ -76,7 +76,7 @@ struct Errand {
 }
 
 /// Calls that are held back until it is known whether they end in a success.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Polling {
     held: Vec<Call>,
     pauses: Vec<Pause>,
@@ -91,6 +91,8 @@ pub(super) struct Polling {
     ended_errand: Option<Errand>,
     /// For so many more calls of the batch, the ended errand can still turn out not to have been idle.
     undecided: usize,
+    /// The start of the first call that was held, while any is or was at the end.
+    pub undecided_since_ns: Option<i64>,
     /// Whether any pauses that count as work may have been waiting.
     pub has_idle: bool,
     /// In all loops so far.
@@ -128,6 +130,7 @@ impl Polling {
                 let plain = rest.take_while(|&&kind| !begins[kind as usize]).count();
                 batch.copy_calls(&read, next..next + plain);
                 next += plain;
+                self.undecided_since_ns = read.start.get(next).map(|start| start.0);
             }
             let Some(&kind) = read.kind.get(next) else { break };
             let (start_ns, end_ns, step) = (read.start[next].0, read.end[next].0, read.step[next]);

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use ripplecast_trace::{ChunkBody, Part, PartKind};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use super::buffered::Buffered;
 use super::{Batch, Half, Role, Route, Source};
@@ -94,9 +95,9 @@ impl Deed {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Open {
-    ordinal: u32,
+    pub ordinal: u32,
     halves: u32,
     receives: bool,
     /// Whether its half is a matched probe, which its own call has closed.
@@ -135,7 +136,7 @@ impl Open {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Requests {
     direct: Vec<Option<Open>>,
     hashed: FxHashMap<u64, Open>,
@@ -300,6 +301,14 @@ impl Lookahead {
         Ok(true)
     }
 
+    pub fn peek(&mut self, source: &mut Source) -> Result<Option<&ChunkBody>, BuildError> {
+        if self.next.is_none() {
+            let mut body = ChunkBody::default();
+            self.next = source.next(&mut body)?.then_some(body);
+        }
+        Ok(self.next.as_ref())
+    }
+
     /// The part that ends each of `requests`, if any does, from an event of the current chunk on,
     /// which is the rank's `event`th.
     pub fn endings(
@@ -325,10 +334,7 @@ impl Lookahead {
         if search(current, index, event) {
             return Ok(endings);
         }
-        if self.next.is_none() {
-            let mut body = ChunkBody::default();
-            self.next = source.next(&mut body)?.then_some(body);
-        }
+        self.peek(source)?;
         let event = event + (current.len() - index) as u64;
         let Some(next) = self.next.as_ref().filter(|next| !search(next, 0, event)) else {
             return Ok(endings);

@@ -67,7 +67,7 @@ impl Role {
 }
 
 /// What halves have in common from loop to loop.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Route {
     pub role: Role,
     pub peer: u32,
@@ -100,7 +100,7 @@ pub(super) const VOID: Route = Route {
 pub(super) const NAMELESS: u32 = 1;
 
 /// How many halves the rank has posted on one side of one channel.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Counter {
     pub role: Role,
     pub peer: u32,
@@ -115,4 +115,11 @@ pub(crate) struct Counter {
     /// How many requests never end.
     pub unended: u32,
     pub(super) limit: u32,
+}
+
+impl Counter {
+    /// How many of its halves have partners.
+    pub fn partnered(&self) -> u32 {
+        self.posted.min(self.limit)
+    }
 }

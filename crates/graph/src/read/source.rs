@@ -4,17 +4,18 @@
 
 use bytes::Bytes;
 use ripplecast_trace::{
-    ChunkBody, Collective, Nanos, Part, PartKind, RankId, Step, with_newer_instructions,
+    ChunkBody, ChunkHash, Collective, Nanos, Part, PartKind, RankId, Step, with_newer_instructions,
 };
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Fates, remnant};
+use super::resume::Place;
+use super::{Fates, Role, remnant};
 use crate::BuildError;
 use crate::clock::Clock;
 use crate::habits::Library;
 use crate::steps::{Labeller, Rule};
-use crate::survey::Series;
+use crate::survey::{CheckpointId, Series};
 use crate::trim::{self, Trim};
 
 /// Further from zero than this, differences between times could overflow.
@@ -24,6 +25,14 @@ const MAX_TIME_NS: i64 = 1 << 61;
 pub trait Chunks: Sync {
     /// `None` past the rank's last chunk.
     fn chunk(&self, rank: RankId, number: u32) -> Result<Option<Bytes>, BuildError>;
+
+    /// How many chunks the rank has, up to `most`, and their chained hash.
+    fn prefix(&self, rank: RankId, most: u32) -> Result<(u32, ChunkHash), BuildError>;
+
+    /// What was kept under this name, if it is at hand. Its loss costs only time.
+    fn checkpoint(&self, id: CheckpointId, rank: RankId) -> Option<Bytes>;
+
+    fn keep_checkpoint(&self, id: CheckpointId, rank: RankId, bytes: &[u8]);
 }
 
 /// How to read the trace. Each survey may add to it.
@@ -50,6 +59,12 @@ pub(crate) struct Reading {
 }
 
 impl Reading {
+    /// How many of a channel's halves count as having partners.
+    pub(super) fn limit(&self, role: Role, channel: u64) -> u32 {
+        let may_fill = self.is_running && role.is_of_collective();
+        self.limits.get(&channel).filter(|_| !may_fill).map_or(u32::MAX, |&limit| limit)
+    }
+
     /// Whether the members of such collectives take part whatever their shares.
     pub fn holds_all(&self, series: Series) -> bool {
         match series.kind {
@@ -69,6 +84,9 @@ pub(crate) struct Source<'a> {
     pub next_chunk: u32,
     chunks: &'a dyn Chunks,
     labeller: Option<Labeller>,
+    /// In a running job, as it was before the latest call of [`Self::next`].
+    pub(super) labeller_before: Option<Labeller>,
+    first_start: Option<Nanos>,
     last_end: Nanos,
     step: Step,
     /// The latest step that is not [`Step::NONE`].
@@ -93,6 +111,8 @@ impl<'a> Source<'a> {
             next_chunk: 0,
             chunks,
             labeller,
+            labeller_before: None,
+            first_start: None,
             last_end,
             step,
             last_step: None,
@@ -109,8 +129,31 @@ impl<'a> Source<'a> {
         Self::new(self.rank, self.reading, self.chunks)
     }
 
+    /// Goes on after the chunks up to `place`, unless its trim lies among those.
+    pub(super) fn skip_to(&mut self, place: Place, labeller: Option<Labeller>) -> bool {
+        (self.next_chunk, self.last_step) = (place.chunks, place.last_step);
+        (self.last_end, self.step) = place.last.unwrap_or((self.last_end, self.step));
+        let has_same_steps = match (&mut self.labeller, labeller) {
+            (Some(own), Some(earlier)) => own.go_on_from(earlier),
+            (own, earlier) => own.is_none() && earlier.is_none(),
+        };
+        has_same_steps
+            && self.trim().is_none_or(|trim| match trim {
+                Trim::Step(last) => self.last_step.is_none() || self.step <= last,
+                Trim::Time(until_ns) => self.last_end.0 <= until_ns,
+                Trim::Elapsed(_) | Trim::Collectives { .. } => false,
+            })
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.ended || self.is_past_trim
+    }
+
     /// Fills `body` with the next chunk, and says whether there was one.
     pub fn next(&mut self, body: &mut ChunkBody) -> Result<bool, BuildError> {
+        if self.reading.is_running && !self.ended {
+            self.labeller_before.clone_from(&self.labeller);
+        }
         let bytes =
             if self.ended { None } else { self.chunks.chunk(self.rank, self.next_chunk)? };
         let Some(bytes) = bytes else {
@@ -141,10 +184,15 @@ impl<'a> Source<'a> {
     }
 
     fn first_beyond_trim(&mut self, body: &ChunkBody) -> Option<usize> {
+        let after = |until_ns: i64| {
+            Some(body.end.partition_point(|end| end.0 <= until_ns)).filter(|&at| at < body.len())
+        };
         match self.trim()? {
             Trim::Step(_) => None,
-            Trim::Time(until_ns) => Some(body.end.partition_point(|end| end.0 <= until_ns))
-                .filter(|&at| at < body.len()),
+            Trim::Time(until_ns) => after(until_ns),
+            Trim::Elapsed(length_ns) => {
+                after(self.first_start.get_or_insert(*body.start.first()?).0 + length_ns)
+            }
             Trim::Collectives { comm, count } => {
                 let comms = trim::collective_comms(body);
                 let is_last = |&shape: &u32| {

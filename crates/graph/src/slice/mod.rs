@@ -34,14 +34,16 @@ const SPARE_ITEMS: usize = 1 << 13;
 const UNUSED: u32 = u32::MAX;
 
 /// Slices a group, and hands `keep` each block of [`BLOCK_WINDOWS`] windows in turn, with its number.
+/// It leaves out those before [`Recipe::first_new_block`], unless `wanted` is among them.
 pub fn slice(
     recipe: &Recipe,
-    group: u32,
+    (group, wanted): (u32, u32),
     chunks: &dyn Chunks,
     mut keep: impl FnMut(u32, &[u8]) -> Result<(), BuildError>,
 ) -> Result<Partners, BuildError> {
-    let mut slicer = Slicer::new(recipe, group, chunks);
-    (0..recipe.blocks()).try_for_each(|number| keep(number, slicer.block(number)?))?;
+    let first = Some(recipe.first_new_block()).filter(|&first| first <= wanted).unwrap_or(0);
+    let mut slicer = Slicer::new(recipe, (group, first), chunks)?;
+    (first..recipe.blocks()).try_for_each(|number| keep(number, slicer.block(number)?))?;
     let mut partners = Partners::default();
     slicer.cursors.into_iter().for_each(|cursor| partners.merge(cursor.finish()));
     Ok(partners)
@@ -63,12 +65,17 @@ pub(crate) struct Slicer<'a> {
 }
 
 impl<'a> Slicer<'a> {
-    pub fn new(recipe: &'a Recipe, group: u32, chunks: &'a dyn Chunks) -> Self {
+    pub fn new(
+        recipe: &'a Recipe,
+        (group, block): (u32, u32),
+        chunks: &'a dyn Chunks,
+    ) -> Result<Self, BuildError> {
         let ranks = recipe.groups().ranks(group);
-        let cursors: Vec<_> = ranks.map(|rank| Cursor::new(recipe, rank, chunks)).collect();
-        let (seen, most_items) = (vec![Arc::default(); cursors.len()], SPARE_ITEMS);
-        let (tables, known, drafts, block) = Default::default();
-        Self { recipe, cursors, seen, tables, most_items, known, drafts, block }
+        let mut tables = Tables::default();
+        let cursor = |rank| Cursor::at(recipe, (rank, block * BLOCK_WINDOWS), chunks, &mut tables);
+        let (cursors, seen) = ranks.map(cursor).collect::<Result<_, _>>()?;
+        let (known, drafts, block) = Default::default();
+        Ok(Self { recipe, cursors, seen, tables, most_items: SPARE_ITEMS, known, drafts, block })
     }
 
     /// Blocks must be asked for in order.
@@ -173,11 +180,11 @@ impl Tables {
     }
 
     /// Lists only the kinds and sides in use, in their order, so that equal patterns have equal bytes.
-    fn learn(&mut self, drafted: &Pattern) -> Known {
+    fn listed(&mut self, drafted: &Pattern) -> Pattern {
         self.numbers.resize(self.numbers.len().max(2 * self.items()), UNUSED);
         let (kinds, kind) = renumber(&drafted.kind, &mut self.numbers);
         let (sides, side) = renumber(&drafted.side, &mut self.numbers);
-        let stored = Pattern {
+        Pattern {
             parts: drafted.parts.clone(),
             seen: drafted.seen.clone(),
             phase_changes: drafted.phase_changes.clone(),
@@ -186,7 +193,11 @@ impl Tables {
             kind,
             side,
             close: drafted.close.clone(),
-        };
+        }
+    }
+
+    fn learn(&mut self, drafted: &Pattern) -> Known {
+        let stored = self.listed(drafted);
         let (bytes, seen) = (stored.encode(), seen_after(&stored));
         let hash = u64::from_le_bytes(ChunkHash::of(&bytes).0.as_chunks().0[0]);
         Known { drafted: drafted.clone(), stored, order: None, bytes, hash, seen }

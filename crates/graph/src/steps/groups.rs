@@ -19,6 +19,7 @@ use crate::table::mix;
 /// The last group takes all the ranks that are left, whether they keep time or not.
 pub(super) const MAX_GROUPS: usize = 16;
 const SAMPLED_STEPS: usize = 24;
+const EARLY_STEPS: u32 = 128;
 
 /// Lists of steps as runs of consecutive numbers, by their hash.
 pub(crate) type StepLists = BTreeMap<u64, Vec<Range<u32>>>;
@@ -38,24 +39,37 @@ pub(crate) struct Pace {
     list: u64,
     /// Ascending: the steps with the lowest hashes, and the last.
     passages: Vec<Passage>,
+    /// In a forward survey, a sample of the first steps alone. Whether it hurries is judged by those,
+    /// so that each snapshot of a job gives the same verdict.
+    early: Vec<Passage>,
 }
 
 impl Pace {
+    /// For a trace that is built as a whole.
+    pub fn forget_early_steps(&mut self) {
+        self.early = Vec::new();
+    }
+
     /// The median length of its sampled steps.
     pub fn median_ns(&self) -> Option<i64> {
-        let mut lengths_ns = Vec::from_iter(self.passages.iter().map(|own| own.length_ns));
-        lengths_ns.sort_unstable();
-        lengths_ns.get(lengths_ns.len() / 2).copied()
+        median_ns(&self.passages)
     }
 }
 
+fn median_ns(passages: &[Passage]) -> Option<i64> {
+    let mut lengths_ns = Vec::from_iter(passages.iter().map(|own| own.length_ns));
+    lengths_ns.sort_unstable();
+    lengths_ns.get(lengths_ns.len() / 2).copied()
+}
+
 /// Takes the changes of step on one rank, in order.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct PaceMeter {
     pace: Pace,
     /// The step that the rank is in, and since when.
     open: Option<(u32, i64)>,
     last: Option<Passage>,
+    steps: u32,
 }
 
 impl PaceMeter {
@@ -66,8 +80,13 @@ impl PaceMeter {
         self.pace.list = mix(self.pace.list, step.into()) | 1;
         let left = Passage { step, end_ns: now_ns, length_ns: now_ns - since_ns };
         self.pace.passages.extend(self.last.replace(left));
-        if self.pace.passages.len() == 4 * SAMPLED_STEPS {
+        self.steps += 1;
+        if self.pace.passages.len() == 4 * SAMPLED_STEPS || self.steps == EARLY_STEPS {
             self.thin();
+        }
+        if self.steps == EARLY_STEPS {
+            self.pace.early.clone_from(&self.pace.passages);
+            self.pace.early.sort_unstable_by_key(|passage| passage.step);
         }
     }
 
@@ -101,14 +120,17 @@ impl Beat {
         }
         // Between two ranks, it is the late and hurried one that is out of time.
         let (lower, upper) = ((paces.len() - 1) / 2, paces.len() / 2);
-        let middle = |(at, passage): (usize, &Passage)| Passage {
-            end_ns: nth(paces.iter().map(|pace| pace.passages[at].end_ns), lower),
-            length_ns: nth(paces.iter().map(|pace| pace.passages[at].length_ns), upper),
-            ..*passage
+        let middles = |list: fn(&Pace) -> &[Passage]| {
+            let middle = |(at, passage): (usize, &Passage)| Passage {
+                end_ns: nth(paces.iter().map(|pace| list(pace)[at].end_ns), lower),
+                length_ns: nth(paces.iter().map(|pace| list(pace)[at].length_ns), upper),
+                ..*passage
+            };
+            Vec::from_iter(list(paces[0]).iter().enumerate().map(middle))
         };
-        let passages: Vec<_> = paces[0].passages.iter().enumerate().map(middle).collect();
+        let (passages, early) = (middles(|pace| &pace.passages), middles(|pace| &pace.early));
         let usual_ns = nth(passages.iter().map(|passage| passage.length_ns), passages.len() / 2);
-        Self { pace: Pace { list: paces[0].list, passages }, usual_ns }
+        Self { pace: Pace { list: paces[0].list, passages, early }, usual_ns }
     }
 
     fn is_kept_by(&self, pace: &Pace) -> bool {
@@ -118,14 +140,17 @@ impl Beat {
     /// Whether a rank with the same steps keeps falling behind and hurrying through them. One that
     /// runs ahead, or trails at an even pace as in a pipeline, does no harm. One that catches up
     /// after a stall does so in one part of the run only.
-    fn is_chased_by(&self, pace: &Pace) -> bool {
+    fn is_chased_by<'a>(&'a self, pace: &'a Pace) -> bool {
+        let judged =
+            |pace: &'a Pace| if pace.early.is_empty() { &pace.passages } else { &pace.early };
+        let usual_ns = median_ns(judged(&self.pace)).unwrap_or(0);
         // A rank that has fallen behind has a quick step now and then by chance, but not a crushed one.
         let haste = |(own, beat): (&Passage, &Passage)| {
-            let is_behind = own.end_ns > beat.end_ns + self.usual_ns / 2;
-            let times = beat.length_ns.min(self.usual_ns) / own.length_ns.max(1);
+            let is_behind = own.end_ns > beat.end_ns + usual_ns / 2;
+            let times = beat.length_ns.min(usual_ns) / own.length_ns.max(1);
             if is_behind { times } else { 0 }
         };
-        let hastes: Vec<_> = pace.passages.iter().zip(&self.pace.passages).map(haste).collect();
+        let hastes: Vec<_> = judged(pace).iter().zip(judged(&self.pace)).map(haste).collect();
         let hurries = |part: &[i64]| {
             part.iter().any(|&times| times >= 8)
                 || 4 * part.iter().filter(|&&times| times >= 2).count() > part.len()

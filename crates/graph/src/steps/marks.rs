@@ -1,6 +1,7 @@
 //! Names the runs of calls that end at each event, by rolling hashes of a few lengths.
 
 use ripplecast_trace::{ChunkBody, Op, PartKind, RegionKey, Shape};
+use serde::{Deserialize, Serialize};
 
 /// The kinds of mark: how many calls each spans, and whether tags and sizes tell calls apart.
 /// They do in some programs, and in others they change with every step.
@@ -94,14 +95,29 @@ impl Sign {
 type History = [[u64; 2]; HISTORY];
 
 /// Follows one rank's events from the first.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(into = "(Vec<[u64; 2]>, State)", try_from = "(Vec<[u64; 2]>, State)")]
 pub(super) struct Marks {
     history: Box<History>,
     state: State,
 }
 
+impl From<Marks> for (Vec<[u64; 2]>, State) {
+    fn from(marks: Marks) -> Self {
+        (marks.history.to_vec(), marks.state)
+    }
+}
+
+impl TryFrom<(Vec<[u64; 2]>, State)> for Marks {
+    type Error = &'static str;
+
+    fn try_from((history, state): (Vec<[u64; 2]>, State)) -> Result<Self, Self::Error> {
+        Ok(Self { history: history.try_into().or(Err("a history of another length"))?, state })
+    }
+}
+
 /// It is apart from the history so that a chunk's loop can keep it in registers.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct State {
     calls: usize,
     hashes: [u64; 2],

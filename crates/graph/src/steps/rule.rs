@@ -229,6 +229,16 @@ impl Rule {
         self
     }
 
+    /// The same for a later snapshot.
+    #[must_use]
+    pub fn inherited(mut self) -> Self {
+        const NOTE: &str = " These counts are those of an earlier snapshot, whose loop is kept.";
+        if self.region.is_none() && !self.description.ends_with(NOTE) {
+            self.description += NOTE;
+        }
+        self
+    }
+
     pub fn labeller(&self, rank: RankId) -> Labeller {
         let (way, steps) =
             self.ways.get(rank.index()).copied().flatten().unwrap_or((Way::Whole, 0));
@@ -357,7 +367,7 @@ fn describe(level: &Level, each: u32, levels: &[Level], is_guess: bool) -> Strin
 }
 
 /// Gives the step of each of one rank's events, taken in order from the first.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Labeller {
     way: Way,
     first: u32,
@@ -371,6 +381,27 @@ pub(crate) struct Labeller {
 }
 
 impl Labeller {
+    /// Whether both give the same steps to so many first events.
+    pub fn agrees_for(&self, other: &Self, events: u64) -> bool {
+        let until = |way: Way| match way {
+            Way::Periods { cut, skipped, each } => {
+                let cut = Cut { last_event: cut.last_event.min(events), ..cut };
+                Way::Periods { cut, skipped, each }
+            }
+            way => way,
+        };
+        // Only the count of visits says where those end.
+        let has_end = matches!(self.way, Way::Periods { each: 1, .. }) || self.steps == other.steps;
+        has_end && (self.first, until(self.way)) == (other.first, until(other.way))
+    }
+
+    /// Takes over where `earlier` stands, unless it would have labelled otherwise up to there.
+    pub fn go_on_from(&mut self, earlier: Self) -> bool {
+        let agrees = self.agrees_for(&earlier, earlier.events);
+        *self = Self { way: self.way, steps: self.steps, ..earlier };
+        agrees
+    }
+
     /// Sets the steps of the next chunk's events.
     pub fn label(&mut self, body: &mut ChunkBody) {
         let (first, steps, first_event) = (self.first, self.steps, self.events);

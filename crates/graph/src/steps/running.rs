@@ -7,11 +7,11 @@ use ripplecast_trace::{ChunkBody, StepChoice};
 
 use super::Rule;
 use crate::defects::collective_counts;
-use crate::driver::look;
+use crate::driver::Looks;
 use crate::read::{Reading, is_mpi};
 use crate::survey::RankSurvey;
 use crate::trim::Trim;
-use crate::{BuildError, Input, Survey, SurveySpec, Workers};
+use crate::{BuildError, Input, Survey, SurveySpec};
 
 /// The trace up to the last collective that all its ranks have left.
 pub(crate) struct LastMeeting {
@@ -28,15 +28,16 @@ impl LastMeeting {
         };
         let steps: u64 = survey.steps.iter().map(|run| run.len() as u64).sum();
         let events = survey.events();
-        self.events > events + 4 * events / steps.max(1)
-            || collective_counts(survey).values().any(|(fewest, most)| fewest < most)
-            || survey.balance != 0 && 8 * self.events >= 7 * events
+        let is_ragged = collective_counts(survey).values().any(|(fewest, most)| fewest < most)
+            || survey.balance != 0 && 8 * self.events >= 7 * events;
+        // The next snapshot can go on only from one that follows its loop.
+        self.events > events + 4 * events / steps.max(1) || is_ragged && !survey.is_forward
     }
 }
 
 /// Gives `spec` the steps that a glance calls for.
 pub(crate) async fn so_far(
-    workers: &mut impl Workers,
+    workers: &mut impl Looks,
     spec: &mut SurveySpec,
     mut glance: Survey,
     (input, choice): (&Input, &StepChoice),
@@ -48,7 +49,7 @@ pub(crate) async fn so_far(
     for trim in alignments(&glance).filter(|_| !matches!(choice, StepChoice::Region(_))) {
         let mut own = SurveySpec { seek_steps: Some(choice.clone()), ..spec.clone() };
         own.reading.trims = vec![trim; glance.ranks.len()];
-        let aligned = look(workers, &own).await?;
+        let aligned = workers.look(&own).await?;
         if 4 * aligned.events() >= glance.events() {
             meeting = matches!(trim, Trim::Collectives { .. })
                 .then(|| LastMeeting { reading: own.reading, events: aligned.events() });

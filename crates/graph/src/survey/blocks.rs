@@ -9,13 +9,14 @@ use std::ops::{Range, RangeInclusive};
 use ripplecast_tile::{Blocks, OddSteps};
 use ripplecast_trace::{ChunkBody, Op, RegionKey, Step};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use crate::read::Batch;
 
 /// The regions of a step's events, each with whether it is a block's.
 type Contents = Vec<(RegionKey, bool)>;
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct BlockFinder {
     paths: FxHashMap<RegionKey, String>,
     numbers: FxHashMap<Contents, usize>,

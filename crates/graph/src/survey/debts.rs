@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::synchronises;
-use crate::read::{Batch, Call, Role, is_mpi, side_of};
+use crate::read::{Batch, Call, Counter, Role, is_mpi, side_of};
 
 /// Halves of one rank whose partners have closed theirs, and so may have waited for them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,6 +51,19 @@ impl Debtor {
         let own = debts.by_rank.get(&rank)?.iter().map(|debt| (debt.side, debt.clone()));
         let (limit_ns, open) = (debts.limit_ns, FxHashMap::default());
         Some(Self { debts: own.collect(), limit_ns, open, needed_ns: None })
+    }
+
+    /// Takes note of what was posted before a checkpoint.
+    pub fn resume(&mut self, counters: &[Counter]) {
+        for (unused_ordinal, counter) in (0..=u32::MAX).rev().zip(counters) {
+            if let Some(debt) = self.debts.get_mut(&side_of(counter.channel, counter.role.sends()))
+            {
+                if counter.unended > 0 && debt.numbers.start < counter.posted {
+                    self.open.insert(unused_ordinal, debt.due_ns);
+                }
+                debt.numbers.start = debt.numbers.start.max(counter.posted);
+            }
+        }
     }
 
     pub fn read(&mut self, batch: &Batch) {

@@ -81,9 +81,39 @@ pub(crate) struct Holding {
     /// By key.
     instances: BTreeMap<u64, Instance>,
     most: usize,
+    /// In place of instances: how many showed members to be free, and to be held.
+    shown: BTreeMap<Series, [u32; 2]>,
 }
 
 impl Holding {
+    /// Sums up the instances that all had entered by a time, and forgets them all.
+    pub fn take_evidence(&mut self, until_ns: i64) -> Self {
+        self.instances
+            .retain(|_, instance| instance.last.0 < until_ns && instance.first_exit_ns < until_ns);
+        let shown = self.evidence();
+        self.instances.clear();
+        Self { shown, ..Self::default() }
+    }
+
+    pub fn adopt_evidence(&mut self, other: &Self) {
+        self.instances.clear();
+        self.shown.clone_from(&other.shown);
+    }
+
+    pub fn without_evidence(&self) -> Self {
+        Self { uneven: self.uneven.clone(), ..Self::default() }
+    }
+
+    fn evidence(&self) -> BTreeMap<Series, [u32; 2]> {
+        let mut shown = self.shown.clone();
+        for instance in self.instances.values() {
+            if let Some(holds) = instance.holds() {
+                shown.entry(instance.series).or_default()[usize::from(holds)] += 1;
+            }
+        }
+        shown
+    }
+
     pub fn merge(&mut self, other: Self) {
         self.most = self.most.max(other.most);
         self.uneven.extend(other.uneven);
@@ -102,14 +132,9 @@ impl Holding {
 
     /// The series that hold all members, ascending, and in words what nothing tells.
     pub fn verdict(&self, ranks: &[RankSurvey], library: Library) -> (Vec<Series>, Option<String>) {
-        let mut counts: BTreeMap<_, _> = self.uneven.iter().map(|&it| (it, [0u32; 2])).collect();
-        for instance in self.instances.values() {
-            if let (Some(counts), Some(holds)) =
-                (counts.get_mut(&instance.series), instance.holds())
-            {
-                counts[usize::from(holds)] += 1;
-            }
-        }
+        let shown = self.evidence();
+        let of = |&series: &Series| (series, shown.get(&series).copied().unwrap_or_default());
+        let mut counts = BTreeMap::from_iter(self.uneven.iter().map(of));
         let mut members: FxHashMap<_, _> = self.uneven.iter().map(|it| (it.comm, 0)).collect();
         for (comm, _) in ranks.iter().flat_map(|rank| &rank.comms) {
             members.entry(*comm).and_modify(|count| *count += 1);
@@ -152,7 +177,7 @@ impl Follower {
         (rank, ranks): (u32, u32),
         (batch, index, key): (&Batch, usize, u64),
         (start_ns, end_ns): (i64, i64),
-        all: &mut Holding,
+        (all, is_sampled): (&mut Holding, bool),
     ) {
         let route_of = |half: &crate::read::Half| &batch.routes[half.route as usize];
         let &Route { role, peer, tag, comm, bytes, has_request, .. } =
@@ -169,6 +194,9 @@ impl Follower {
         }
         if (is_empty || peer == SPARSE) && tag != Part::BETWEEN_GROUPS_TAG {
             all.uneven.insert(series);
+        }
+        if !is_sampled {
+            return;
         }
         all.most = (INSTANCES.1 / ranks as usize).clamp(64, INSTANCES.0);
         let instance = Instance {

@@ -36,7 +36,7 @@ pub(super) fn common<'a>(mut ours: &'a [Lull], mut theirs: &'a [Lull]) -> Vec<Lu
 
 /// Notes a rank's longest block before every so many of its *turns*, where it goes from receiving
 /// back to posting. Ranks in one loop have as many turns, however many neighbours each has.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Turns {
     lulls: Vec<Lull>,
     /// The number of each one's turn.
@@ -44,12 +44,22 @@ pub(super) struct Turns {
     turns: u64,
     calls: u64,
     /// One less than the turns from one lull to the next, which is a power of two.
-    mask: u64,
+    pub mask: u64,
     /// [`RECEIVES`], if it has since the last turn.
     state: u8,
+    /// Whether a block counts only in the step of its turn, so that no trim parts them.
+    is_within_steps: bool,
 }
 
 impl Turns {
+    pub fn every(mask: u64) -> Self {
+        Self { mask, is_within_steps: true, ..Self::default() }
+    }
+
+    pub fn without_lulls(&self) -> Self {
+        Self { lulls: Vec::new(), numbers: Vec::new(), ..*self }
+    }
+
     /// Takes a rank's lulls. The next rank notes as few from its start.
     pub fn finish(&mut self) -> Vec<Lull> {
         std::mem::replace(self, Self { mask: self.mask, ..Self::default() }).lulls
@@ -86,7 +96,8 @@ impl Turns {
         let kind = |call: usize| &batch.kinds.items[batch.kind[call] as usize];
         let since = (post.saturating_sub(REACH_CALLS)..post).rev();
         let blocks = (since.take_while(|&call| !kind(call).receives))
-            .filter(|&call| matches!(kind(call).op, Op::Compute));
+            .filter(|&call| matches!(kind(call).op, Op::Compute))
+            .filter(|&call| !self.is_within_steps || batch.step[call] == batch.step[post]);
         if let Some(call) = blocks.max_by_key(|&call| batch.end[call] - batch.start[call]) {
             let (start_ns, end_ns) = (batch.start[call].0, batch.end[call].0);
             self.lulls.push(Lull { start_ns, end_ns, calls_before: first_call + call as u64 });

@@ -5,6 +5,7 @@
 
 mod blocks;
 mod debts;
+mod forward;
 mod holding;
 mod lulls;
 mod partners;
@@ -20,17 +21,19 @@ use serde::{Deserialize, Serialize};
 
 use self::debts::Owing;
 pub(crate) use self::debts::{Debt, Debts};
-use self::holding::Holding;
-pub(crate) use self::holding::Series;
+pub use self::forward::CheckpointId;
+pub(crate) use self::forward::{Forward, Past};
+pub(crate) use self::holding::{Holding, Series};
 pub(crate) use self::lulls::Lull;
 use self::lulls::Turns;
 pub use self::partners::Partners;
 pub(crate) use self::partners::Watcher;
+pub(crate) use self::rank::MAX_PEERS;
 use self::rank::{Shared, Surveyor};
 use crate::census::{Census, Counts};
 use crate::fit::Sampling;
 use crate::health::Waits;
-use crate::read::{Nameless, Reader, Reading, Role, Source};
+use crate::read::{LooseEnds, Nameless, Reader, Reading, Role, Source};
 use crate::steps::{Clues, Pace, StepLists};
 use crate::windows::RANK_CALLS;
 use crate::{BuildError, Chunks};
@@ -46,6 +49,7 @@ pub struct SurveySpec {
     pub(crate) mark_calls: u64,
     pub(crate) max_meetings: u64,
     pub(crate) census: Census,
+    pub(crate) forward: Option<Forward>,
     pub(crate) sampling: Sampling,
     /// How to look for steps, until they are settled.
     pub(crate) seek_steps: Option<StepChoice>,
@@ -87,6 +91,11 @@ pub(crate) struct RankSurvey {
     pub outside_mpi_ns: Option<i64>,
     pub owing: Owing,
     pub nameless: Nameless,
+    pub loose: Vec<LooseEnds>,
+    /// In a forward survey, how many it has, whatever its trim.
+    pub chunks: u32,
+    /// In a forward survey: later events change no call that starts before this.
+    pub settled_ns: i64,
     /// Ranks that it sends to, and how often.
     pub peers: Vec<(u32, u32)>,
     /// Its communicators, and its collectives on each.
@@ -98,6 +107,13 @@ pub(crate) struct RankSurvey {
     pub blocks: u64,
     /// Unless it marks its steps.
     pub clues: Option<Box<Clues>>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct RegionUse {
+    pub has_compute: bool,
+    /// In a forward survey, the start of the first chunk that has it. Otherwise 0.
+    pub since_ns: i64,
 }
 
 /// One half and its calls.
@@ -147,8 +163,7 @@ pub(crate) struct Meeting {
 pub struct Survey {
     pub(crate) ranks: Vec<RankSurvey>,
     pub(crate) paths: BTreeMap<RegionKey, String>,
-    /// The regions in use, and whether each has compute.
-    pub(crate) regions: BTreeMap<RegionKey, bool>,
+    pub(crate) regions: BTreeMap<RegionKey, RegionUse>,
     /// By a hash. Most ranks have the same.
     pub(crate) blocks: BTreeMap<u64, Blocks<RegionKey>>,
     /// Runs of consecutive steps.
@@ -184,6 +199,17 @@ pub struct Survey {
     pub(crate) lulls: Vec<Lull>,
     /// Whether some ranks mark no steps, and so gave only their notes, their events and their clues.
     pub(crate) is_glance: bool,
+    pub(crate) is_forward: bool,
+    /// For a forward survey of more of the trace: which turns have lulls, if any need to.
+    pub(crate) lull_mask: Option<u64>,
+    /// The calls of all chunks, by their sizes of messages and kinds of collective, as bits.
+    pub(crate) sizes: BTreeMap<u128, u64>,
+    /// Sums over the ranks: of the hashes of all their chunks, and of those that an earlier build had.
+    pub(crate) chunk_hashes: [u128; 2],
+    /// Whether a checkpoint took halves for void that this survey does not. Its meetings' balances are then wrong.
+    pub(crate) has_stale_voids: bool,
+    /// When the first rank stopped taking samples.
+    pub(crate) unsampled_from_ns: Option<i64>,
 }
 
 /// Samples are large, so only their keys are sorted, and each is then moved once.
@@ -211,6 +237,9 @@ pub fn survey(
     ranks: Range<u32>,
     chunks: &dyn Chunks,
 ) -> Result<Survey, BuildError> {
+    if let Some(own) = &spec.forward {
+        return forward::survey((spec, own), ranks, chunks);
+    }
     let (mut all, mut shared) = (Survey::default(), Shared::default());
     let source = |rank| Source::new(RankId(rank), &spec.reading, chunks);
     let mut reader = Reader::new(source(ranks.start));
@@ -235,7 +264,7 @@ pub fn survey(
         let is_often = |list: &Vec<_>| list.len() as u64 * RANK_CALLS >= all.ranks[0].calls;
         turns.take_if(|_| all.lulls.is_empty() || all.meetings.values().any(is_often));
     }
-    Ok(shared.complete(all))
+    Ok(shared.complete(Survey { lull_mask: turns.map(|turns| turns.mask), ..all }))
 }
 
 impl Survey {
@@ -247,9 +276,21 @@ impl Survey {
         }
         self.ranks.extend(other.ranks);
         self.paths.extend(other.paths);
-        for (region, has_compute) in other.regions {
-            *self.regions.entry(region).or_default() |= has_compute;
+        for (region, theirs) in other.regions {
+            let ours = self.regions.entry(region).or_insert(theirs);
+            ours.has_compute |= theirs.has_compute;
+            ours.since_ns = ours.since_ns.min(theirs.since_ns);
         }
+        self.lull_mask = self.lull_mask.zip(other.lull_mask).map(|(a, b)| a.max(b));
+        other
+            .sizes
+            .into_iter()
+            .for_each(|(bits, calls)| *self.sizes.entry(bits).or_default() += calls);
+        self.chunk_hashes =
+            [0, 1].map(|at| self.chunk_hashes[at].wrapping_add(other.chunk_hashes[at]));
+        self.has_stale_voids |= other.has_stale_voids;
+        self.unsampled_from_ns =
+            self.unsampled_from_ns.into_iter().chain(other.unsampled_from_ns).min();
         self.blocks.extend(other.blocks);
         self.unsized_shares += other.unsized_shares;
         self.step_lists.extend(other.step_lists);
@@ -282,6 +323,15 @@ impl Survey {
         self.lulls = lulls::common(&self.lulls, &other.lulls);
         self.meetings.retain(|comm, ours| {
             let Some(theirs) = other.meetings.get(comm) else { return false };
+            if other.is_forward {
+                // Ranks resume and end at different meetings.
+                let mut theirs = theirs.iter().peekable();
+                ours.retain_mut(|ours| {
+                    while theirs.next_if(|it| it.number < ours.number).is_some() {}
+                    theirs.next_if(|it| it.number == ours.number).map(|it| ours.merge(it)).is_some()
+                });
+                return true;
+            }
             ours.iter_mut().zip(theirs).for_each(|(ours, theirs)| ours.merge(theirs));
             ours.iter().map(|ours| ours.number).eq(theirs.iter().map(|theirs| theirs.number))
         });
@@ -298,6 +348,11 @@ impl Survey {
 
     pub(crate) fn events(&self) -> u64 {
         self.ranks.iter().map(|rank| rank.events).sum()
+    }
+
+    /// About how many there are. Samples go by that if it is more than the events.
+    pub(crate) fn messages(&self) -> u64 {
+        self.ranks.iter().map(|rank| rank.halves).sum::<u64>() / 2
     }
 
     fn count(&mut self, name: String, amount: u64) {

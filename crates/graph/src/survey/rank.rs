@@ -9,9 +9,10 @@ use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::blocks::BlockFinder;
 use super::debts::Debtor;
+use super::forward::size_bit;
 use super::holding::{Follower, Holding};
 use super::samples::{Ends, Samples, posting_call};
-use super::{Meeting, RankSurvey, Survey, SurveySpec, binds, synchronises};
+use super::{Meeting, RankSurvey, RegionUse, Survey, SurveySpec, binds, synchronises};
 use crate::census::{Channel, Counts};
 use crate::read::{Batch, Counter, Keys, Kind, Reader, Reading, Role, Route, SPARSE, Source};
 use crate::recipe::member_hash;
@@ -19,7 +20,7 @@ use crate::steps::{PaceMeter, Seeker};
 use crate::{BuildError, clock};
 
 /// Only a rank's busiest peers guide the shards.
-const MAX_PEERS: usize = 32;
+pub(crate) const MAX_PEERS: usize = 32;
 /// A report comes with all the calls that ended this long before it.
 const SAVED_AFTER_NS: i64 = 1_000_000_000;
 const OPEN_REQUEST_WEIGHT: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -52,7 +53,7 @@ impl Weight {
 pub(super) struct Shared {
     counts: Counts,
     paths: FxHashSet<String>,
-    regions: FxHashMap<RegionKey, bool>,
+    regions: FxHashMap<RegionKey, RegionUse>,
     collectives: FxHashSet<(u64, Collective)>,
     holding: Holding,
 }
@@ -92,6 +93,9 @@ pub(super) struct Surveyor<'a> {
     ends: Ends,
     follower: Follower,
     blocks: BlockFinder,
+    /// By communicator, in a forward survey.
+    meetings: FxHashMap<u64, u32>,
+    is_sampled: bool,
 }
 
 impl<'a> Surveyor<'a> {
@@ -118,8 +122,56 @@ impl<'a> Surveyor<'a> {
             ends: Ends::default(),
             follower: Follower::default(),
             blocks: BlockFinder::default(),
+            meetings: FxHashMap::default(),
+            is_sampled: spec.forward.as_ref().is_none_or(|own| own.sampled_ns.is_some()),
             rank,
         }
+    }
+
+    pub fn events(&self) -> u64 {
+        self.rank.events
+    }
+
+    /// Appends its state between two chunks, without samples and all that grows with the trace.
+    pub fn save(&self, bytes: Vec<u8>) -> Vec<u8> {
+        let (Shared { paths, regions, collectives, holding, .. }, found) =
+            (&*self.shared, &self.found);
+        let state = (
+            (paths, regions, collectives, holding.without_evidence()),
+            (&found.steps, &found.counters, &found.orders, found.polling_loops, found.balance),
+            (found.unsized_shares, &found.sizes),
+            (&self.rank, self.step, &self.meter, self.end_ns, self.next_mark, self.open_requests),
+            (self.ends.most_closes, &self.blocks, &self.meetings),
+        );
+        postcard::to_extend(&state, bytes).expect("a surveyor is plain data")
+    }
+
+    pub fn resume(&mut self, saved: &[u8], reader: &Reader) -> Option<()> {
+        let (Shared { paths, regions, collectives, holding, .. }, found) =
+            (&mut *self.shared, &mut self.found);
+        (
+            (*paths, *regions, *collectives, *holding),
+            (found.steps, found.counters, found.orders, found.polling_loops, found.balance),
+            (found.unsized_shares, found.sizes),
+            (self.rank, self.step, self.meter, self.end_ns, self.next_mark, self.open_requests),
+            (self.ends.most_closes, self.blocks, self.meetings),
+        ) = postcard::from_bytes(saved).ok()?;
+        for &Counter { role, channel, posted, probed, unended, .. } in &reader.counters {
+            if self.spec.census.lists(channel) {
+                let closed = (posted + u32::from(probed)).saturating_sub(unended);
+                self.awaited.insert((channel, role.sends()), closed);
+            }
+        }
+        self.debtor.iter_mut().for_each(|debtor| debtor.resume(&reader.counters));
+        Some(())
+    }
+
+    /// Counts a meeting, and says whether it is to be noted.
+    fn notes_meeting(&mut self, comm: u64) -> bool {
+        let Some(forward) = &self.spec.forward else { return true };
+        let count = self.meetings.entry(comm).or_default();
+        *count += 1;
+        (*count - 1).is_multiple_of(forward.meeting_strides.get(&comm).map_or(1, |&stride| stride))
     }
 
     /// Seeks the steps of a rank, unless it marks them. The rest is left until they are settled.
@@ -171,8 +223,15 @@ impl<'a> Surveyor<'a> {
     pub fn read_chunk(&mut self, body: &mut ChunkBody) {
         self.blocks.read_chunk(body);
         self.read_notes(body);
+        let since_ns = match self.spec.forward {
+            Some(_) if self.rank.calls == 0 => i64::MIN,
+            Some(_) => self.end_ns,
+            None => 0,
+        };
         for shape in &body.shapes {
-            *self.shared.regions.entry(shape.region).or_default() |= shape.op == Op::Compute;
+            let new = RegionUse { has_compute: false, since_ns };
+            self.shared.regions.entry(shape.region).or_insert(new).has_compute |=
+                shape.op == Op::Compute;
         }
     }
 
@@ -186,6 +245,15 @@ impl<'a> Surveyor<'a> {
         let weigh = |route| Weight::of(route, self.spec);
         let routes = &batch.routes[self.weights.len()..];
         self.weights.extend(routes.iter().map(weigh));
+        let sizes = batch.routes.iter().map(size_bit).fold(0, |all, bit| all | bit);
+        *self.found.sizes.entry(sizes).or_default() += batch.kind.len() as u64;
+        if let Some(length_ns) = self.spec.forward.as_ref().and_then(|own| own.sampled_ns)
+            && !batch.kind.is_empty()
+        {
+            let until_ns = self.rank.start_ns + length_ns;
+            self.found.unsampled_from_ns = Some(until_ns);
+            self.is_sampled = self.end_ns < until_ns;
+        }
         self.shared.collectives.extend(routes.iter().filter_map(|route| match route.role {
             Role::Collective(kind) if route.peer != SPARSE => Some((route.comm, kind)),
             _ => None,
@@ -241,6 +309,9 @@ impl<'a> Surveyor<'a> {
         (self.weights, self.found.balance) = (weights, balance);
         self.open_requests =
             self.open_requests + u64::from(sums[0]) - detached - u64::from(sums[1]);
+        if !self.is_sampled {
+            return;
+        }
         self.follower.close(batch, &self.ends.all, &mut self.shared.holding);
         let (rank, first_call) = (self.rank.rank, self.rank.calls);
         self.samples.read(self.spec, (rank, first_call), (batch, &self.ends.all), &mut self.found);
@@ -287,7 +358,8 @@ impl<'a> Surveyor<'a> {
             Role::Collective(kind)
                 if synchronises(kind)
                     && is_lone_collective(&Kind { closes, ..call.kind }, route)
-                    && is_whole() =>
+                    && is_whole()
+                    && self.notes_meeting(route.comm) =>
             {
                 // Other members may list one that is sparse or empty here, so it is listed as left early.
                 let is_sparse = route.peer == SPARSE || route.role.is_empty(route.tag, route.bytes);
@@ -318,7 +390,12 @@ impl<'a> Surveyor<'a> {
         if route.role.collects_shares() {
             let (rank, times) =
                 ((self.rank.rank, self.spec.reading.ranks), (call.start_ns, call.end_ns));
-            self.follower.post(rank, (batch, index, key), times, &mut self.shared.holding);
+            self.follower.post(
+                rank,
+                (batch, index, key),
+                times,
+                (&mut self.shared.holding, self.is_sampled),
+            );
         }
         if self.spec.census.lists(route.channel) {
             self.last_posts_ns.insert((route.channel, route.role.sends()), call.start_ns);
@@ -326,7 +403,7 @@ impl<'a> Surveyor<'a> {
                 self.awaited.insert((route.channel, route.role.sends()), half.number + 1);
             }
         }
-        if key <= self.spec.sample_below {
+        if key <= self.spec.sample_below && self.is_sampled {
             self.samples.want(index);
         }
     }
@@ -378,14 +455,18 @@ impl<'a> Surveyor<'a> {
         (self.found.vain_probing, self.rank.nameless) = (reader.vain_probing(), reader.nameless);
         self.rank.end_ns = self.end_ns;
         self.rank.owing = self.debtor.map(Debtor::finish).unwrap_or_default();
+        self.rank.loose = reader.loose_ends();
         self.rank.peers = peers.into_iter().collect();
         self.rank.peers.sort_unstable_by_key(|&(peer, messages)| (Reverse(messages), peer));
         self.rank.peers.truncate(MAX_PEERS);
         self.rank.peers.shrink_to_fit();
         self.rank.pace =
             self.meter.finish(self.end_ns, &self.found.steps, &mut self.found.step_lists);
+        if self.spec.forward.is_none() {
+            self.rank.pace.forget_early_steps();
+        }
         clock::thin(&mut self.rank.clock);
-        for meetings in self.found.meetings.values_mut() {
+        for meetings in self.found.meetings.values_mut().filter(|_| self.spec.forward.is_none()) {
             // An odd stride visits both collectives of a loop that has two.
             let stride = (meetings.len() as u64).div_ceil(self.spec.max_meetings) | 1;
             *meetings = meetings.iter().copied().step_by(stride as usize).collect();

@@ -57,8 +57,12 @@ fn windows_end_at_cuts_where_there_are_any() {
 /// Every window that is a stretch of its own is matched in full.
 fn repeated_windows(trace: &MemoryTrace, window_events: Option<u64>) -> (u32, u32) {
     let [(alone, none), (together, effort)] = [1, u32::MAX / 2].map(|windows| {
-        let tuning =
-            Tuning { window_events, stretch_windows: Some(windows), joined_shards: Some(8) };
+        let tuning = Tuning {
+            window_events,
+            stretch_windows: Some(windows),
+            joined_shards: Some(8),
+            lead_in_ns: None,
+        };
         build_with_effort(trace, tuning).unwrap()
     });
     assert!(alone == together && none.repeated == 0);

@@ -3,6 +3,7 @@
 mod clocks;
 mod costs;
 mod ends;
+mod forward;
 mod generated;
 mod habits;
 mod layout;

@@ -233,16 +233,22 @@ pub fn rewritten(trace: &MemoryTrace, time_ns: impl Fn(i64) -> i64) -> MemoryTra
 }
 
 pub fn rewritten_by_rank(trace: &MemoryTrace, time_ns: impl Fn(u32, i64) -> i64) -> MemoryTrace {
+    edited(trace, |chunk, body| {
+        body.start
+            .iter_mut()
+            .chain(&mut body.end)
+            .for_each(|time| time.0 = time_ns(chunk.rank.0, time.0))
+    })
+}
+
+pub fn edited(trace: &MemoryTrace, edit: impl Fn(&Chunk, &mut ChunkBody)) -> MemoryTrace {
     let copy = MemoryTrace::default();
     copy.begin(&trace.header()).unwrap();
     for declaration in trace.declarations() {
         let mut hasher = RankHasher::default();
         for chunk in trace.chunks(declaration.rank) {
             let mut body = ChunkBody::decode(&chunk.bytes).unwrap();
-            body.start
-                .iter_mut()
-                .chain(&mut body.end)
-                .for_each(|time| time.0 = time_ns(declaration.rank.0, time.0));
+            edit(&chunk, &mut body);
             let bytes = body.encode();
             hasher.push(ChunkHash::of(&bytes));
             copy.chunk(Chunk { bytes, ..chunk }).unwrap();

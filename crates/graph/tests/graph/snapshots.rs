@@ -14,7 +14,7 @@ use crate::replay::{as_recorded, build, end_of, recorded};
 const SAVES: i64 = 100;
 
 /// What has arrived once each rank has saved up to so many percent of rank 0's events.
-fn arrived(whole: &MemoryTrace, percent: impl Fn(u32) -> usize) -> MemoryTrace {
+pub fn arrived(whole: &MemoryTrace, percent: impl Fn(u32) -> usize) -> MemoryTrace {
     let open = MemoryTrace::default();
     open.begin(&whole.header()).unwrap();
     let end_ns = |bytes: &[u8]| ChunkBody::decode(bytes).unwrap().end.last().map(|end| end.0);
@@ -131,14 +131,14 @@ fn a_wait_in_the_last_step_keeps_a_cause_that_lies_beyond_it() {
 }
 
 /// A loop of random calls with true times, which each rank divides into steps at a place of its own.
-fn marked_apart(seed: u64) -> MemoryTrace {
+pub fn marked_apart(seed: u64, steps: u64) -> MemoryTrace {
     use Collective::{Allreduce, Bcast, Reduce};
     const HOP_NS: i64 = 5000;
     let dice = &mut Dice(seed);
     let (ranks, turns) = (2 + dice.below(7) as u32, 2 + dice.below(14));
     let shifts = Vec::from_iter((0..ranks).map(|_| dice.below(turns + seed % 3 * turns / 2)));
     let mut job = TraceBuilder::new(ranks);
-    for round in 0..40 * turns {
+    for round in 0..steps * turns {
         for (rank, shift) in (0..).zip(&shifts) {
             let work_ns = 100_000 * (1 + dice.below(20) as i64);
             job.rank(rank).step(((round + shift) / turns) as u32).bytes(8).compute(work_ns);
@@ -189,7 +189,7 @@ fn marked_apart(seed: u64) -> MemoryTrace {
 #[test]
 fn no_call_loses_its_cause_wherever_ranks_mark_their_steps() {
     for seed in 0..crate::random::seeds() / 2 {
-        let (trace, whole) = saved(&marked_apart(seed));
+        let (trace, whole) = saved(&marked_apart(seed, 40));
         for least in [35, 52, 70] {
             let what = format!("seed {seed} at {least}%");
             let open = arrived(&trace, |rank| least + rank as usize * (seed as usize % 3));

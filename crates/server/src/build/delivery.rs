@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::peers::{self, PATIENT};
 use super::slices::Basis;
-use super::tiles::{KeepTiles, Shelf};
+use super::tiles::KeepTiles;
 use super::{Cell, Placement};
 use crate::Server;
 
@@ -58,9 +58,9 @@ pub(super) async fn deliver(
     server: &Arc<Server>,
     basis: Basis,
     placement: &Placement,
-    WindowTiles { window, seam, tiles, .. }: WindowTiles,
+    WindowTiles { window, seam, tiles, hash }: WindowTiles,
 ) -> Result<(), BuildError> {
-    let (shelf, cells) = (Shelf { basis, window, seam }, &placement.row(WindowId(window)).cells);
+    let (shelf, cells) = (basis.shelf(window, seam, hash), &placement.row(WindowId(window)).cells);
     let (backlogs, catalogue) = (server.state::<Backlogs>(), server.control.catalogue());
     let mut parcels = BTreeMap::<ServerId, Vec<_>>::new();
     for Cell { shards, holders } in cells {

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ripplecast_api::TraceId;
 use ripplecast_graph::BuildError;
 use ripplecast_net::{Lane, Request};
 use ripplecast_trace::ServerId;
@@ -19,6 +20,8 @@ const LEAST_WAIT: Duration = Duration::from_secs(5);
 #[derive(Serialize, Deserialize)]
 pub(super) struct Finish {
     pub basis: Basis,
+    /// The job, and the generations of its shared tiles that no trace needs any more.
+    pub spent: (TraceId, Vec<u32>),
     pub servers: Vec<ServerId>,
 }
 
@@ -29,12 +32,14 @@ impl Request for Finish {
 }
 
 pub(super) async fn finish(server: Arc<Server>, request: Finish) -> Result<(), BuildError> {
-    let Finish { basis, servers } = request;
+    let Finish { basis, spent, servers } = request;
     let here = async || {
         slices::free(&server, basis, (0..BINS).collect());
+        super::tiles::forget_generations(&server, spent.0, spent.1.clone()).await;
         Ok(())
     };
-    let onward = |servers: &[ServerId]| Finish { basis, servers: servers.to_vec() };
+    let onward =
+        |servers: &[ServerId]| Finish { basis, spent: spent.clone(), servers: servers.to_vec() };
     teams::ask_all(&server, (&servers, LEAST_WAIT), (here, onward), drop).await;
     Ok(())
 }

@@ -10,9 +10,11 @@ use std::time::Instant;
 use futures::{StreamExt, TryStreamExt, stream};
 use ripplecast_api::{ApiError, Finding, Health, TraceId, TraceSummary};
 use ripplecast_control::{Attempt, Finished, Member};
-use ripplecast_graph::{BuildError, Built, Groups, Input, Recipe, StretchReport, StretchSpec};
+use ripplecast_graph::{
+    BuildError, Built, Chunks, Groups, Input, Recipe, StretchReport, StretchSpec,
+};
 use ripplecast_graph::{Partners, Survey, SurveySpec, Workers};
-use ripplecast_store::SealedTrace;
+use ripplecast_store::{Owner, SealedTrace};
 use ripplecast_tile::Network;
 use ripplecast_trace::{Nanos, RankId, ServerId};
 
@@ -24,7 +26,7 @@ use super::slices::Basis;
 use super::stages::{Matching, Reading};
 use super::tasks::{self, Collect, Collected, Inputs, StageId};
 use super::{Graph, Placement, Published, api_error, build_error, encode, find_trace, save};
-use super::{deal, peers, room};
+use super::{deal, earlier, peers, ranks, room};
 use crate::memory::room_bytes;
 use crate::{Server, upgrade};
 
@@ -47,6 +49,12 @@ struct Leader {
     rosters: Rosters,
     placement: Placement,
     sliced: Option<Sliced>,
+    /// The trace that has the job's chunks.
+    job: TraceId,
+    /// The snapshot that it goes on from.
+    earlier: Option<Arc<Graph>>,
+    /// As in [`Graph`], once it has saved checkpoints.
+    readers: Vec<ServerId>,
     /// The first window of each stretch, and the server that should build it.
     builders: Vec<(u32, ServerId)>,
 }
@@ -60,6 +68,10 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
         Input { accepted: upgrade::accepted(&server.control.catalogue(), &trace), ..input };
     input.tuning.window_events =
         server.config.window_rank_calls.map(|calls| calls * u64::from(trace.header.ranks));
+    (input.id, input.tuning.lead_in_ns) = (trace.id.0, server.config.lead_in_ns);
+    let (job, earlier);
+    (job, (earlier, input.earlier)) =
+        (trace.chunks_of, earlier::find(&server, &trace).await.unzip());
     let (placement, sliced, builders, set_aside) = Default::default();
     let stage = StageId { fence: attempt.fence, number: 0, key: StageKey::of(&()) };
     let (trace, events) = (trace.id, input.events);
@@ -75,11 +87,15 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
         placement,
         sliced,
         builders,
+        job,
+        earlier,
+        readers: Vec::new(),
     };
     let built = ripplecast_graph::build(&mut leader, &input).await;
-    let tell = |basis| {
+    let tell = |basis: Basis| {
         let servers = server.control.catalogue().bulk_workers().map(|member| member.id).collect();
-        let told = finish(server.clone(), Finish { basis, servers });
+        let spent = (job, earlier::spent_generations(&server.control.catalogue(), job, basis));
+        let told = finish(server.clone(), Finish { basis, spent, servers });
         server.spawn(async { _ = told.await });
     };
     if let Some(sliced) = &leader.sliced
@@ -91,7 +107,20 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     let (summary, sliced) = (summarise(&built), leader.sliced.expect("a build slices"));
     let (plan, placement, seams) = (Arc::new(built.plan), leader.placement, built.seams);
     let then = Some(crate::run::as_recorded(&plan));
+    let progress = match built.progress {
+        Some(progress) => {
+            let bytes = super::blocking(move || encode(&progress)).await;
+            Some(server.store.put(Owner::Trace(trace.0), bytes).await?)
+        }
+        None => None,
+    };
     let graph = Graph {
+        progress,
+        readers: leader.readers,
+        earlier: leader
+            .earlier
+            .map(|it| (it.trace, built.recipe.new_windows().start))
+            .filter(|it| it.1 > 0),
         trace,
         plan,
         summary: summary.clone(),
@@ -159,7 +188,7 @@ impl Leader {
         let job = &self.attempt.job;
         let mut servers = room::with_disk(&catalogue, job.needs.disk_bytes, job.attempt);
         servers.sort_by_key(|member| {
-            (member.id != self.server.id, peers::draw(member.id, self.trace.0))
+            (member.id != self.server.id, peers::draw(member.id, self.job.0))
         });
         if servers.len().min(self.servers_wanted()) >= SPARE_LEADER_FROM {
             servers.retain(|member| member.id != self.server.id);
@@ -204,7 +233,10 @@ impl Leader {
             (self.roster(Roster::Readers)?, Groups::of(self.sealed.seal().ranks));
         let holders = self.sealed.holders_if_up(servers.iter().map(|member| member.id));
         let holders = |group| holders(RankId(groups.ranks(group).start));
-        let (tasks, seats) = deal::groups((0..groups.count()).map(holders), (&servers, count));
+        // Whoever read a group last has its checkpoints.
+        let last = self.earlier.as_ref().map_or(&[][..], |earlier| &earlier.readers);
+        let (tasks, seats) =
+            deal::groups((0..groups.count()).map(holders), last, (&servers, count));
         self.begin(StageKey::of(&(&inputs, &tasks)), inputs)?;
         Ok((Reading::new(tasks), seats))
     }
@@ -232,6 +264,13 @@ impl Leader {
 }
 
 impl Workers for Leader {
+    async fn read_first_rank<T: Send + 'static>(
+        &mut self,
+        work: impl FnOnce(&dyn Chunks) -> Result<T, BuildError> + Send + 'static,
+    ) -> Result<T, BuildError> {
+        ranks::read(&self.server, &self.sealed, (0..1, true), work).await
+    }
+
     async fn survey(&mut self, spec: &SurveySpec) -> Result<Survey, BuildError> {
         let inputs = Inputs::Survey { trace: self.trace, spec: Arc::new(spec.clone()) };
         let ((mut reading, seats), mut all) = (self.read(inputs)?, Collected::default());
@@ -239,6 +278,9 @@ impl Workers for Leader {
             let servers = self.servers();
             self.run("reading the ranks", (seats.clone(), &servers), &mut reading, &all.tasks)
                 .await?;
+            if spec.saves_checkpoints() && all.tasks.is_empty() {
+                self.readers = reading.readers();
+            }
             let shares = std::mem::take(&mut reading.shares);
             all.merge(
                 tasks::collect(self.server.clone(), Collect(self.stage, shares.clone())).await?,
@@ -265,22 +307,35 @@ impl Workers for Leader {
         let saved = save(&self.server, *self.sealed.seal(), self.trace, recipe.clone())
             .await
             .map_err(build_error)?;
-        let (basis, began) = (Basis { trace: self.trace, recipe: saved }, Instant::now());
+        let shared = recipe
+            .reuse
+            .map(|reuse| earlier::shared((self.job, self.trace), self.earlier.as_deref(), reuse));
+        let (basis, began) = (Basis { trace: self.trace, recipe: saved, shared }, Instant::now());
         let (mut reading, seats) = self.read(Inputs::Slice { basis, recipe: recipe.clone() })?;
         self.run("numbering messages", (seats, &self.servers()), &mut reading, &[]).await?;
         self.sliced =
             Some(Sliced { basis, slicers: reading.readers().into(), took: began.elapsed() });
 
         let (servers, count) = self.roster(Roster::Builders)?;
-        self.placement = Placement::new(recipe, &servers, count);
+        let new = recipe.new_windows();
+        let before = self.earlier.as_ref().filter(|_| new.start > 0).map(|it| &it.placement);
+        if before.is_some() {
+            tracing::info!(trace = %self.trace, windows = ?new, "going on from a snapshot");
+        }
+        self.placement = match shared {
+            Some(_) => Placement::growing(before, recipe, &servers, count),
+            None => Placement::new(recipe, &servers, count),
+        };
         let (builders, count) = self.window_builders(recipe, servers)?;
         let at_once = |member: &Arc<Member>| {
             let room_bytes = room_bytes(member.memory_bytes);
             vec![member.id; recipe.stretches_at_once(member.cores, room_bytes, count) as usize]
         };
         let seats = Vec::from_iter(builders[..count].iter().flat_map(at_once));
-        let windows;
-        (windows, self.builders) = deal::windows(recipe.windows(), &seats);
+        let (windows, firsts) = deal::windows(new.len() as u32, &seats);
+        self.builders = firsts.into_iter().map(|(first, id)| (new.start + first, id)).collect();
+        let windows =
+            windows.into_iter().map(|own| new.start + own.start..new.start + own.end).collect();
         Ok((windows, reading.partners))
     }
 

@@ -5,8 +5,10 @@
 
 mod deal;
 mod delivery;
+mod earlier;
 mod finish;
 mod gather;
+mod growth;
 mod holders;
 mod late;
 mod leader;
@@ -35,7 +37,7 @@ use ripplecast_control::{JobKind, Trace};
 use ripplecast_graph::{BuildError, Seam};
 use ripplecast_store::{BlobRef, Owner, Seal};
 use ripplecast_tile::GraphPlan;
-use ripplecast_trace::ChunkHash;
+use ripplecast_trace::{ChunkHash, ServerId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
@@ -67,6 +69,12 @@ pub struct Graph {
     /// By window.
     seams: Vec<Seam>,
     hashes: Vec<ChunkHash>,
+    /// Of a snapshot from which the job's next build can go on.
+    progress: Option<BlobRef>,
+    /// By group, the server that has its checkpoints, if any were saved.
+    readers: Vec<ServerId>,
+    /// The snapshot that its build went on from, and how many windows it took over.
+    pub earlier: Option<(TraceId, u32)>,
 }
 
 /// What the catalogue keeps of a build.
@@ -148,7 +156,8 @@ pub(crate) async fn blobs(server: &Server, trace: &Trace) -> Result<Vec<BlobRef>
     let mut blobs = Vec::from_iter(trace.former.iter().filter_map(|former| blob(&former.graph)));
     blobs.extend(blob(&trace.graph));
     if let Some(graph) = blob(&trace.graph).filter(|_| !is_outdated(trace)) {
-        blobs.push(load::<Graph>(server, graph).await?.sliced.basis.recipe);
+        let graph = load::<Graph>(server, graph).await?;
+        blobs.extend([graph.sliced.basis.recipe].into_iter().chain(graph.progress));
     }
     Ok(blobs)
 }
@@ -184,8 +193,19 @@ pub(crate) async fn former_graph(
     let plan = server.compute(move || GraphPlan::from_earlier(&bytes).map(Arc::new)).await;
     let plan = plan.ok_or_else(|| ApiError::internal("an earlier release's graph is damaged"))?;
     let (placement, seams, hashes, slicers, took) = Default::default();
-    let sliced = Sliced { basis: Basis { trace, recipe: graph }, slicers, took };
-    Ok(Arc::new(Graph { trace, plan, summary, placement, sliced, seams, hashes }))
+    let sliced = Sliced { basis: Basis { trace, recipe: graph, shared: None }, slicers, took };
+    Ok(Arc::new(Graph {
+        trace,
+        plan,
+        summary,
+        placement,
+        sliced,
+        seams,
+        hashes,
+        progress: None,
+        readers: Vec::new(),
+        earlier: None,
+    }))
 }
 
 /// Asks the cluster only if the local catalogue does not show the trace as `fresh`.

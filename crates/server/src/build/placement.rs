@@ -6,6 +6,7 @@
 //! and one of them has copies of all its cells, for a relay to read whole windows there. So the team
 //! that is given a row has it both ways.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -22,7 +23,7 @@ pub(crate) const SERVER_RANKS: usize = 2048;
 const SERVER_CUTS: usize = 4;
 /// So many others can each take over a part of a server's work, if that has some windows.
 const SERVER_ROWS: usize = 3;
-const ROW_WINDOWS: usize = 4;
+pub(super) const ROW_WINDOWS: usize = 4;
 /// A relay through more servers than this waits for its sweeps, which overlap only if slabs are short
 /// and neighbours lie on different servers. So these take their whole windows in several rounds,
 /// unless most slabs would have a wide collective, behind which none overlap.
@@ -176,13 +177,20 @@ impl Placement {
     /// The first holders in even teams of about `size`, each with the windows that it holds.
     pub(crate) fn teams(&self, size: usize) -> Vec<(Range<u32>, Vec<ServerId>)> {
         let homes = Vec::from_iter(self.rows.chunk_by(Row::has_same_servers));
-        let servers: usize = homes.iter().map(|rows| rows[0].cells.len()).sum();
-        let count = servers.div_ceil(size).min(homes.len());
+        // One that has grown comes back to its servers, which are then in several teams.
+        let servers = || homes.iter().flat_map(|rows| rows[0].servers());
+        let needs_teams = BTreeSet::from_iter(servers()).len() > size;
+        let count = if needs_teams { servers().count().div_ceil(size) } else { 1 }.min(homes.len());
         let team = |at| {
             let own = share(homes.len() as u32, count, at);
             let own = &homes[own.start as usize..own.end as usize];
             let last = own[own.len() - 1];
-            let servers = own.iter().flat_map(|rows| rows[0].servers()).collect();
+            let mut seen = BTreeSet::new();
+            let servers = own
+                .iter()
+                .flat_map(|rows| rows[0].servers())
+                .filter(|&id| seen.insert(id))
+                .collect();
             (own[0][0].windows.start..last[last.len() - 1].windows.end, servers)
         };
         (0..count).map(team).collect()
@@ -208,8 +216,6 @@ impl Row {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
     fn placed(windows: u32, starts: &[u32], count: usize) -> Option<Placement> {

@@ -6,9 +6,9 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use ripplecast_api::TraceId;
-use ripplecast_graph::{BuildError, Chunks, Groups, Survey, SurveySpec};
-use ripplecast_store::SealedTrace;
-use ripplecast_trace::{Chunk, RankId, outline_bytes};
+use ripplecast_graph::{BuildError, CheckpointId, Chunks, Groups, Survey, SurveySpec};
+use ripplecast_store::{CacheKey, Owner, SealedTrace, Store, StoreError};
+use ripplecast_trace::{Chunk, ChunkHash, RankId, outline_bytes};
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore, oneshot};
@@ -18,6 +18,7 @@ use crate::Server;
 use crate::memory::room_bytes;
 use crate::pools::Pools;
 
+const CHECKPOINT_KIND: u32 = u32::from_be_bytes(*b"rank");
 const CHUNKS_AT_ONCE: u32 = 8;
 /// Only a call with very many requests or peers makes a chunk's outline this large.
 const WIDE_OUTLINE_BYTES: usize = 512 << 10;
@@ -33,7 +34,7 @@ pub(super) async fn survey(
     let (sealed, mut all) = (open(server, trace).await?, Survey::default());
     for group in groups {
         let (ranks, spec) = (Groups::of(sealed.seal().ranks).ranks(group), spec.clone());
-        all = read(server, &sealed, ranks.clone(), move |chunks| {
+        all = read(server, &sealed, (ranks.clone(), !spec.resumes()), move |chunks| {
             all.merge(ripplecast_graph::survey(&spec, ranks, chunks)?);
             Ok(all)
         })
@@ -92,7 +93,7 @@ impl WideRoom {
 pub(super) async fn read<T: Send + 'static>(
     server: &Server,
     sealed: &SealedTrace,
-    ranks: Range<u32>,
+    (ranks, from_start): (Range<u32>, bool),
     task: impl FnOnce(&dyn Chunks) -> Result<T, BuildError> + Send + 'static,
 ) -> Result<T, BuildError> {
     let readers = server.state::<Readers>();
@@ -106,15 +107,23 @@ pub(super) async fn read<T: Send + 'static>(
     let place = pools.place().await;
     let ranks: Vec<_> = ranks.map(RankId).collect();
     let is_here = ranks.first().is_none_or(|&rank| sealed.holders(rank).contains(&server.id));
-    let fetched = match is_here {
+    let fetched = match is_here || !from_start {
         true => None,
         false => Some(sealed.read_ranks(&ranks, 0..CHUNKS_AT_ONCE).await.map_err(build_error)?),
     };
     let (sender, result) = oneshot::channel();
     let (sealed, runtime, wanted) = (sealed.clone(), Handle::current(), Arc::new(()));
     let (ahead, wide) = (Mutex::default(), (wide_room.clone(), Mutex::default()));
-    let chunks = StoredChunks { sealed, runtime, wanted: Arc::downgrade(&wanted), ahead, wide };
+    let chunks = StoredChunks {
+        store: server.store.clone(),
+        sealed,
+        runtime,
+        wanted: Arc::downgrade(&wanted),
+        ahead,
+        wide,
+    };
     let work = move || {
+        let ranks = if from_start { ranks } else { Vec::new() };
         let mut ahead: FxHashMap<_, _> = ranks.iter().map(|&rank| (rank, Run::default())).collect();
         for chunk in fetched.map_or_else(|| chunks.read(&ranks, 0), Ok)? {
             ahead.entry(chunk.rank).or_default().chunks.push(chunk);
@@ -135,7 +144,16 @@ struct Run {
     chunks: Vec<Chunk>,
 }
 
+/// It goes with the snapshot whose build saved it.
+fn checkpoint_place(id: CheckpointId, rank: RankId) -> (Owner, CacheKey) {
+    (
+        Owner::Trace(id.build),
+        CacheKey { kind: CHECKPOINT_KIND, a: rank.0.into(), b: id.survey ^ id.time_ns as u64 },
+    )
+}
+
 struct StoredChunks {
+    store: Store,
     sealed: SealedTrace,
     runtime: Handle,
     wanted: Weak<()>,
@@ -151,9 +169,16 @@ impl StoredChunks {
         if let Some(chunks) = self.sealed.read_here(ranks, numbers.clone()) {
             return Ok(chunks);
         }
-        // As a task of its own, the read ends with the runtime if the server stops.
         let (sealed, ranks) = (self.sealed.clone(), ranks.to_vec());
-        let read = self.runtime.spawn(async move { sealed.read_ranks(&ranks, numbers).await });
+        self.wait_for(async move { sealed.read_ranks(&ranks, numbers).await })
+    }
+
+    /// As a task of its own, a read ends with the runtime if the server stops.
+    fn wait_for<T: Send + 'static>(
+        &self,
+        read: impl Future<Output = Result<T, StoreError>> + Send + 'static,
+    ) -> Result<T, BuildError> {
+        let read = self.runtime.spawn(read);
         futures::executor::block_on(read).map_err(|_| abandoned())?.map_err(build_error)
     }
 }
@@ -164,14 +189,35 @@ impl Chunks for StoredChunks {
             return Err(abandoned());
         }
         let mut ahead = self.ahead.lock();
-        let run = ahead.get_mut(&rank).expect("a task reads only its own ranks");
-        if !(run.first..run.first + CHUNKS_AT_ONCE).contains(&number) {
-            *run = Run { first: number, chunks: self.read(&[rank], number)? };
+        if ahead
+            .get(&rank)
+            .is_none_or(|run| !(run.first..run.first + CHUNKS_AT_ONCE).contains(&number))
+        {
+            ahead.insert(rank, Run { first: number, chunks: self.read(&[rank], number)? });
         }
+        let run = &ahead[&rank];
         let bytes = run.chunks.get((number - run.first) as usize).map(|chunk| chunk.bytes.clone());
         let (room, held) = &self.wide;
         room.take(&mut held.lock(), bytes.as_deref().map_or(0, outline_bytes));
         Ok(bytes)
+    }
+
+    fn prefix(&self, rank: RankId, most: u32) -> Result<(u32, ChunkHash), BuildError> {
+        if let Some(prefix) = self.sealed.prefix_here(rank, most) {
+            return Ok(prefix);
+        }
+        let sealed = self.sealed.clone();
+        self.wait_for(async move { sealed.prefix(rank, most).await })
+    }
+
+    fn checkpoint(&self, id: CheckpointId, rank: RankId) -> Option<Bytes> {
+        let (owner, key) = checkpoint_place(id, rank);
+        self.store.cache().get(owner, key)
+    }
+
+    fn keep_checkpoint(&self, id: CheckpointId, rank: RankId, bytes: &[u8]) {
+        let (owner, key) = checkpoint_place(id, rank);
+        self.store.cache().put(owner, key, bytes).ok();
     }
 }
 

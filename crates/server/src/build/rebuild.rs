@@ -71,7 +71,7 @@ pub(super) async fn fetch(
     shards: Range<u32>,
 ) -> Result<Vec<Payload>, BuildError> {
     let (trace, wanted) = (graph.trace, CancellationToken::new());
-    let window_bytes = graph.shelf(window).basis.recipe(server).await?.window_bytes();
+    let window_bytes = graph.sliced.basis.recipe(server).await?.window_bytes();
     let until_fetched = wanted.clone().drop_guard();
     if window.0.is_multiple_of(BLOCK_WINDOWS) {
         let later =
@@ -102,7 +102,7 @@ impl Graph {
         let seems_lost = |window, cell: &Cell| match cell.holders.contains(&server.id) {
             true => {
                 let shelf = self.shelf(WindowId(window));
-                !server.store.cache().contains(shelf.basis.owner(), shelf.key(cell.shards.start))
+                !server.store.cache().contains(shelf.owner, shelf.key(cell.shards.start))
             }
             false => !cell.holders.iter().any(|&holder| peers::is_usable(server, holder)),
         };
@@ -132,7 +132,7 @@ pub(super) async fn serve(
     let first = window.0 - window.0 % BLOCK_WINDOWS;
     let _turn = Turns::take(&server, graph.shelf(WindowId(first)).key(0)).await;
     let (shelf, last_shard) = (graph.shelf(window), graph.plan.shards.len() as u32 - 1);
-    let is_ready = server.store.cache().contains(shelf.basis.owner(), shelf.key(last_shard));
+    let is_ready = server.store.cache().contains(shelf.owner, shelf.key(last_shard));
     if let Some(tiles) = shelf
         .read(&server, shards.clone(), Part::Detail)
         .await
@@ -140,7 +140,7 @@ pub(super) async fn serve(
     {
         return Ok(tiles);
     }
-    let spilled = |shard| spill::get(&server, (shelf.basis.owner(), shelf.key(shard))).map(Payload);
+    let spilled = |shard| spill::get(&server, (shelf.owner, shelf.key(shard))).map(Payload);
     if let Some(tiles) = spilled(last_shard).and_then(|_| shards.clone().map(spilled).collect()) {
         return Ok(tiles);
     }
@@ -149,7 +149,7 @@ pub(super) async fn serve(
     let most = server.config.threads.div_ceil(2).max(1);
     let budget = budget.0.get_or_init(|| Semaphore::new(most));
     let _share = budget.acquire_many(if overdraws { most as u32 } else { 1 }).await;
-    let recipe = shelf.basis.recipe(&server).await?;
+    let recipe = graph.sliced.basis.recipe(&server).await?;
     let request_bytes = room::stretch_bytes(&server, &recipe);
     room::check(&server, request_bytes)?;
     let (held_bytes, room_bytes) =
@@ -164,14 +164,14 @@ pub(super) async fn serve(
     let keep = |made: WindowTiles| {
         let shelf = graph.shelf(WindowId(made.window));
         let (is_wanted, hash) = (made.window == window.0, graph.hashes[made.window as usize]);
-        let kept = checked(made, shelf.seam, hash).map(|tiles| {
+        let (basis, seam) = (graph.sliced.basis, graph.seams[made.window as usize]);
+        let kept = checked(made, seam, hash).map(|tiles| {
             if is_wanted && !tiles.is_empty() {
                 *wanted.lock() =
                     tiles.get(shards.start as usize..shards.end as usize).map(<[_]>::to_vec);
             }
             if !tiles.is_empty() {
-                let (sender, graph, Shelf { basis, window, seam }) =
-                    (server.clone(), graph.clone(), shelf);
+                let (sender, graph, window) = (server.clone(), graph.clone(), shelf.window);
                 let made = WindowTiles { window, seam, tiles: tiles.clone(), hash };
                 server.spawn(async move {
                     _ = delivery::deliver(&sender, basis, &graph.placement, made).await
@@ -208,7 +208,7 @@ async fn keep_anywhere(
         return kept;
     }
     for (shard, tile) in (0..).zip(tiles) {
-        spill::put(server, (shelf.basis.owner(), shelf.key(shard)), tile);
+        spill::put(server, (shelf.owner, shelf.key(shard)), tile);
     }
     Ok(())
 }

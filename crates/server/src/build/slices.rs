@@ -44,6 +44,17 @@ pub(super) fn bins_of(recipe: &Recipe, windows: Range<u32>) -> Range<u32> {
 pub(super) struct Basis {
     pub trace: TraceId,
     pub recipe: BlobRef,
+    pub shared: Option<Shared>,
+}
+
+/// The first windows of a forward build, whose tiles all builds of a job have in common.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Shared {
+    pub job: TraceId,
+    /// The snapshot whose build began them, and a number that tells them from those that it superseded.
+    pub since: TraceId,
+    pub generation: u32,
+    pub windows: u32,
 }
 
 impl Basis {
@@ -249,9 +260,9 @@ async fn ensure(
             place == Keep::Anywhere && spill::put_slice(&holder, (basis.owner(), key), bytes);
         is_kept.then_some(()).ok_or_else(|| unwritable(&holder, &error))
     };
-    let own = recipe.groups().ranks(group);
-    ranks::read(&server, &sealed, own, move |chunks| {
-        ripplecast_graph::slice(&recipe, group, chunks, keep)
+    let (own, wanted) = (recipe.groups().ranks(group), enough.unwrap_or(recipe.first_new_block()));
+    ranks::read(&server, &sealed, (own, recipe.first_new_block() == 0), move |chunks| {
+        ripplecast_graph::slice(&recipe, (group, wanted), chunks, keep)
     })
     .await
 }

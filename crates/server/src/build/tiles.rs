@@ -15,11 +15,12 @@ use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_sim::Read;
 use ripplecast_store::{CacheKey, Owner};
 use ripplecast_tile::{Part, WindowId};
+use ripplecast_trace::ChunkHash;
 use serde::{Deserialize, Serialize};
 
 use super::holders::IfAway;
 use super::replenish::SPARE_PART;
-use super::slices::Basis;
+use super::slices::{Basis, Shared};
 use super::{Cell, Graph, api_error, blocking, holders, rebuild, unwritable};
 use crate::Server;
 
@@ -30,15 +31,40 @@ const KINDS: [u32; 3] =
 /// Names the tiles of one window.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Shelf {
-    pub basis: Basis,
+    pub owner: Owner,
     pub window: u32,
-    pub seam: Seam,
+    /// Tells them from other tiles of that window.
+    tag: u64,
+    /// 0 unless they are [`Shared`].
+    generation: u32,
+}
+
+fn kinds(generation: u32) -> [u32; 3] {
+    KINDS.map(|kind| kind + generation)
+}
+
+impl Basis {
+    /// Tiles that may serve a job's later builds are filed under the job's trace and their own hash.
+    pub fn shelf(&self, window: u32, seam: Seam, hash: ChunkHash) -> Shelf {
+        match self.shared.filter(|shared| window < shared.windows) {
+            Some(Shared { job, generation, .. }) => {
+                let tag = u64::from_le_bytes(hash.0.as_chunks().0[0]);
+                Shelf { owner: Owner::Trace(job.0), window, tag, generation }
+            }
+            None => Shelf {
+                owner: self.owner(),
+                window,
+                tag: self.key(0, 0, 0).b ^ seam.0,
+                generation: 0,
+            },
+        }
+    }
 }
 
 impl Shelf {
     pub fn key(&self, shard: u32) -> CacheKey {
-        let key = self.basis.key(KINDS[0], self.window, shard);
-        CacheKey { b: key.b ^ self.seam.0, ..key }
+        let a = u64::from(self.window) << 32 | u64::from(shard);
+        CacheKey { kind: kinds(self.generation)[0], a, b: self.tag }
     }
 
     /// The tiles as far as a part, if all of them are on this server. It reads the disk.
@@ -46,13 +72,16 @@ impl Shelf {
         let get = |kind| {
             let keys = shards.clone().map(|shard| CacheKey { kind, ..self.key(shard) });
             let begun = std::time::Instant::now();
-            let tiles = server.store.cache().get_many(self.basis.owner(), &Vec::from_iter(keys))?;
+            let tiles = server.store.cache().get_many(self.owner, &Vec::from_iter(keys))?;
             let (took, bytes) = (begun.elapsed(), tiles.iter().map(|it| it.len() as u64).sum());
             server.net.health(|health, now| health.handle_read(now, took, bytes));
             Some(tiles)
         };
-        let mut parts: Vec<_> =
-            KINDS[..=part as usize].iter().copied().map(get).collect::<Option<_>>()?;
+        let mut parts: Vec<_> = kinds(self.generation)[..=part as usize]
+            .iter()
+            .copied()
+            .map(get)
+            .collect::<Option<_>>()?;
         let join = |tile: usize| {
             Vec::from_iter(parts.iter().map(|all: &Vec<Bytes>| &*all[tile])).concat().into()
         };
@@ -61,8 +90,11 @@ impl Shelf {
 
     /// Whether this server has been given a part of the tiles that end with `shards`.
     pub fn is_here(&self, server: &Server, shards: &Range<u32>, part: Part) -> bool {
-        let key = CacheKey { kind: KINDS[part as usize], ..self.key(shards.end.max(1) - 1) };
-        server.store.cache().contains(self.basis.owner(), key)
+        let key = CacheKey {
+            kind: kinds(self.generation)[part as usize],
+            ..self.key(shards.end.max(1) - 1)
+        };
+        server.store.cache().contains(self.owner, key)
     }
 
     pub async fn read(
@@ -115,10 +147,11 @@ pub(super) async fn keep(
     KeepTiles { shelf, tiles }: KeepTiles,
 ) -> Result<(), BuildError> {
     blocking(move || {
-        let (cache, owner) = (server.store.cache(), shelf.basis.owner());
+        let (cache, owner) = (server.store.cache(), shelf.owner);
         let mut parts = Part::ALL.map(|_| Vec::new());
         for (shard, Payload(tile)) in &tiles {
-            for ((list, part), kind) in parts.iter_mut().zip(Part::ALL).zip(KINDS) {
+            for ((list, part), kind) in parts.iter_mut().zip(Part::ALL).zip(kinds(shelf.generation))
+            {
                 // A holder may be given only the first parts.
                 let own = part.own(tile).unwrap_or_default();
                 let key = CacheKey { kind, ..shelf.key(*shard) };
@@ -140,16 +173,30 @@ pub(super) async fn serve(
     Ok(request.shelf.read(&server, request.shards, request.part).await)
 }
 
-/// Drops whatever tiles this server has of a trace.
+/// Drops the tiles that an earlier release made of a trace.
 pub(crate) async fn forget_tiles(server: &Arc<Server>, trace: TraceId) {
+    forget_generations(server, trace, vec![0]).await;
+}
+
+pub(super) async fn forget_generations(server: &Arc<Server>, job: TraceId, generations: Vec<u32>) {
     let server = server.clone();
-    let free = move |kind| server.store.cache().free_kind(Owner::Trace(trace.0), kind);
-    blocking(move || KINDS.into_iter().for_each(free)).await;
+    let free = move |kind| server.store.cache().free_kind(Owner::Trace(job.0), kind);
+    blocking(move || generations.into_iter().flat_map(kinds).for_each(free)).await;
 }
 
 impl Graph {
+    /// The job's own trace, and how many first windows have tiles that its later builds may share.
+    pub fn shared_windows(&self) -> Option<(TraceId, u32)> {
+        self.sliced.basis.shared.map(|shared| (shared.job, shared.windows))
+    }
+
+    /// Names the bytes of some windows' tiles, in every build of the job.
+    pub fn hash_of(&self, windows: Range<u32>) -> ChunkHash {
+        ChunkHash::of(&Vec::from_iter(windows.flat_map(|window| self.hashes[window as usize].0)))
+    }
+
     pub(super) fn shelf(&self, window: WindowId) -> Shelf {
-        Shelf { basis: self.sliced.basis, window: window.0, seam: self.seams[window.index()] }
+        self.sliced.basis.shelf(window.0, self.seams[window.index()], self.hashes[window.index()])
     }
 
     /// Encoded tiles, if this server has them all. It reads the disk.
@@ -208,7 +255,7 @@ impl Graph {
         if_away: IfAway,
     ) -> Result<Vec<Payload>, BuildError> {
         let shelf = self.shelf(window);
-        if server.store.cache().contains(shelf.basis.owner(), shelf.key(shards.start))
+        if server.store.cache().contains(shelf.owner, shelf.key(shards.start))
             && let Some(tiles) = shelf.read(server, shards.clone(), part).await
         {
             return Ok(tiles);

@@ -42,7 +42,7 @@ pub(crate) fn register(server: &Arc<Server>) {
     server.store.free_when(move |owner| catalogue.borrow().may_free(owner));
     let catalogue = server.control.watch();
     server.store.evict_when(move |owner| {
- matches!(owner, Owner::Trace(id) if catalogue.borrow().trace_is_deleted_or_expired(TraceId(id)))
+ matches!(owner, Owner::Trace(id) if has_no_tiles_in_use(&catalogue.borrow(), TraceId(id)))
 });
     let catalogue = server.control.watch();
     server.store.foreign_when(move |owner| !catalogue.borrow().has_issued(owner));
@@ -55,6 +55,12 @@ pub(crate) fn register(server: &Arc<Server>) {
     server.control.govern(&server.store);
     server.spawn(retire_when_drained(server.clone()));
     server.spawn(seal::seal_whole_traces(server.clone()));
+}
+
+/// Snapshots keep most of their tiles under their job's trace.
+fn has_no_tiles_in_use(catalogue: &Catalogue, id: TraceId) -> bool {
+    catalogue.trace_is_deleted_or_expired(id)
+        && !catalogue.snapshots_of(id).any(|it| it.has_events())
 }
 
 /// What sealing fixed, or an error if the trace is still being uploaded.

@@ -15,7 +15,7 @@ use super::messages::Terms;
 use super::pass::Work;
 use super::planner::{Shape, check_room};
 use super::results::Results;
-use super::{Spec, resume, teams};
+use super::{Spec, earlier, resume, teams};
 use crate::memory::{self, Reservation, User, room_bytes};
 use crate::{Server, build};
 
@@ -71,6 +71,9 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     if let Some(recorded) = recorded.as_ref().filter(|_| done.is_empty()) {
         done = resume::untouched(&server, recorded, &passes).await?;
     }
+    if is_recorded && done.is_empty() {
+        done = earlier::stretches(&server, &graph, &passes[0]).await.unwrap_or_default();
+    }
     done.extend(resume::skipped(&passes, owner));
     let is_worth_a_baseline = is_recorded && passes[0].is_worth_a_baseline();
     let (text, generation) = (&run.submission.spec, catalogue.trace(run.trace)?.generation());
@@ -95,8 +98,11 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     };
     let events = done.iter().map(|(stretch, _)| leader.events(stretch.windows.clone())).sum();
     let results = Results::known(done, events);
-    let done = Vec::from_iter(results.stretches().cloned());
     leader.shared = Mutex::new(Shared { results, ..Shared::default() });
+    if is_recorded {
+        earlier::simulate_shared(&mut leader, &attempt, &passes[0]).await?;
+    }
+    let done = Vec::from_iter(leader.shared.lock().results.stretches().cloned());
     let windows = 0..graph.plan.windows.len() as u32;
     if passes.len() > 1 {
         let shape = Shape::of(&passes[0], &spec, &windows, false);
@@ -118,7 +124,7 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
         stream::iter(0..passes.len() as u32).map(simulate).buffer_unordered(leader.passes_at_once);
     tokio::select! {
         outcome = simulating.try_collect::<()>() => outcome?,
-        error = resume::keep_saving(&leader, &attempt, done.len()) => return Err(error),
+        error = resume::keep_saving(&leader, (&attempt, owner), done.len()) => return Err(error),
     }
     let results = leader.shared.into_inner().results;
     let result = results.publish(&server, (owner, since), (&spec, base.as_ref()), &passes).await?;

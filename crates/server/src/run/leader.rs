@@ -56,7 +56,8 @@ impl Leader<'_> {
         let tasks = &mut self.shared.lock().tasks;
         *tasks += 1;
         let team = if let Role::Team(number, _) = self.role { number } else { 0 };
-        TaskId { attempt: self.terms.attempt, team, number: *tasks }
+        let run = self.server.control.catalogue().run_owner(self.terms.run).id();
+        TaskId { run, attempt: self.terms.attempt, team, number: *tasks }
     }
 
     pub fn events(&self, windows: Range<u32>) -> u64 {

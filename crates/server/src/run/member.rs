@@ -187,9 +187,9 @@ async fn head(server: &Arc<Server>, assignment: Assignment) -> Result<Report, Fa
             let (totals, shifts) = (take(&mut output.totals), take(&mut output.shifts));
             match (has_totals, recorded.is_empty()) {
                 (false, _) => {}
-                (_, true) => Cached::Whole(totals).put(&own, (owner, terms.run), &windows),
+                (_, true) => Cached::Whole(totals).put(&own, (owner, id.run), &windows),
                 (_, false) => {
-                    Cached::Difference(totals, shifts).put(&own, (owner, terms.run), &windows)
+                    Cached::Difference(totals, shifts).put(&own, (owner, id.run), &windows)
                 }
             }
             let baseline =

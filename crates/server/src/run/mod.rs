@@ -8,6 +8,7 @@
 
 mod attempt;
 mod calibration;
+mod earlier;
 mod gather;
 mod kept;
 mod leader;

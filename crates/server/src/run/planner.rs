@@ -311,7 +311,11 @@ impl Planner<'_> {
         for group in groups.iter_mut().filter(|it| it.servers.iter().all(|id| *id == it.servers[0]))
         {
             let whole = self.rows.iter().filter(|row| row.cells.len() == 1);
-            let copies = whole.filter(|row| row.cells[0].holders[1..].contains(&group.servers[0]));
+            let holds = |row: &&Row| {
+                let is_home = group.home.contains(&row.windows.start);
+                row.cells[0].holders[usize::from(is_home)..].contains(&group.servers[0])
+            };
+            let copies = whole.filter(holds);
             group.copies = copies.map(|row| row.windows.clone()).collect();
         }
         groups

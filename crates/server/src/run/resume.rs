@@ -53,7 +53,7 @@ pub(super) async fn until_saving_works(server: &Server, attempt: &Attempt) {
 /// so the catalogue names at most log2 of the stretches' number.
 pub(super) async fn keep_saving(
     leader: &Leader<'_>,
-    attempt: &Attempt,
+    (attempt, owner): (&Attempt, Owner),
     mut known: usize,
 ) -> ApiError {
     // Each with the index of its first stretch.
@@ -73,7 +73,7 @@ pub(super) async fn keep_saving(
             }
             (first, record::encode(&&finished[first..]))
         };
-        match leader.server.store.put(leader.terms.owner, list).await {
+        match leader.server.store.put(owner, list).await {
             Ok(blob) => lists.push((first, blob)),
             Err(error) => return error.into(),
         }
@@ -112,7 +112,15 @@ pub(super) async fn untouched(
     recorded: &PublishedRun,
     passes: &[Arc<Model>],
 ) -> Result<Vec<Finished>, ApiError> {
-    let parts = untouched_parts(&recorded.stretches, passes);
+    with_tallies(server, recorded, untouched_parts(&recorded.stretches, passes)).await
+}
+
+/// Gives parts of an as-recorded run their tallies. There are none if it has kept no tally.
+pub(super) async fn with_tallies(
+    server: &Server,
+    recorded: &PublishedRun,
+    parts: Vec<Stretch>,
+) -> Result<Vec<Finished>, ApiError> {
     let Some(blob) = recorded.tally.filter(|_| !parts.is_empty()) else { return Ok(Vec::new()) };
     let whole: Tally = record::load(server, &blob).await?;
     let with_tally = |part: Stretch| {

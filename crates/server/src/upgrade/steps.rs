@@ -24,10 +24,13 @@ pub(crate) async fn check_same_steps(
         runs.map(|run| run::open(server, trace.graph_of(run).1.unwrap_or(run.id)));
     let (earlier, later) = tokio::try_join!(earlier, later)?;
     let [then, now] = [&earlier, &later].map(|run| &run.graph.plan);
-    let ends = |run: &PublishedRun| Vec::from_iter(run.outline.phases.iter().map(|it| it.end));
+    let ends = |run: &PublishedRun| {
+        Vec::from_iter(run.graph.plan.all_phases().map(|at| run.outline.phases[at.index()].end))
+    };
     // Marked steps stay what they were, even if their clocks are repaired otherwise.
     let are_marked = !then.steps_are_found && !now.steps_are_found;
-    if (&then.groups, &then.rank_group) == (&now.groups, &now.rank_group)
+    if then.groups.iter().map(|it| &it.steps).eq(now.groups.iter().map(|it| &it.steps))
+        && then.rank_group == now.rank_group
         && (are_marked || ends(&earlier) == ends(&later))
     {
         return Ok(());

@@ -108,7 +108,7 @@ pub(crate) fn check_work(plan: &GraphPlan, rules: &Rules, moved_ns: f64) -> Chec
     let delays_ns = |rule: &Rule| {
         let Change::Delay { ns } = rule.change else { return 0. };
         let ranks = (0..plan.ranks()).filter(|&rank| rule.selection.has_rank(RankId(rank)));
-        let phases = (0..plan.phases() as u32).map(Phase);
+        let phases = plan.all_phases();
         let steps = phases.filter(|&at| rule.selection.has_any_phase(at, at));
         ns as f64 * ranks.count() as f64 * steps.count() as f64
     };

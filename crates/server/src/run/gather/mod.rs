@@ -40,28 +40,39 @@ pub(super) enum Cached {
     Difference(Totals, Vec<Shift>),
 }
 
-/// An as-recorded run's are kept under its trace, so the key names the run as the store does.
-fn key(server: &Server, run: RunId, windows: &Range<u32>) -> CacheKey {
-    let b = server.control.catalogue().run_owner(run).id();
+/// An as-recorded run's are kept under its trace, so the key names the run that simulated them.
+fn name(server: &Server, stretch: &Stretch, run: RunId) -> (Owner, u64) {
+    let own = || server.control.catalogue().run_owner(run).id();
+    (
+        stretch.owner,
+        if matches!(stretch.totals, Sums::Simulated) && stretch.task.run != 0 {
+            stretch.task.run
+        } else {
+            own()
+        },
+    )
+}
+
+fn key(b: u64, windows: &Range<u32>) -> CacheKey {
     CacheKey { kind: KIND, a: u64::from(windows.start) << 32 | u64::from(windows.end), b }
 }
 
 impl Cached {
     /// They only save time, so a full disk is no error. It writes to the disk.
-    pub fn put(&self, server: &Server, (owner, run): (Owner, RunId), windows: &Range<u32>) {
+    pub fn put(&self, server: &Server, (owner, run): (Owner, u64), windows: &Range<u32>) {
         let entry: Entry = match self {
             Self::Whole(totals) => (Columns::of(totals), None),
             Self::Difference(totals, shifts) => (Columns::of(totals), Some(shifts.clone())),
         };
-        server.store.cache().put(owner, key(server, run, windows), &record::encode(&entry)).ok();
+        server.store.cache().put(owner, key(run, windows), &record::encode(&entry)).ok();
     }
 }
 
 /// The same in the cache. Only a difference has shifts.
 type Entry = (Columns, Option<Vec<Shift>>);
 
-fn cached(server: &Server, (owner, run): (Owner, RunId), windows: &Range<u32>) -> Option<Entry> {
-    record::decode(&server.store.cache().get(owner, key(server, run, windows))?).ok()
+fn cached(server: &Server, (owner, run): (Owner, u64), windows: &Range<u32>) -> Option<Entry> {
+    record::decode(&server.store.cache().get(owner, key(run, windows))?).ok()
 }
 
 /// Asks for the sum of some stretches' totals.
@@ -161,7 +172,7 @@ impl Gather {
             for stretch in &stretches {
                 // A server that has them cached need not fetch the run's manifest.
                 if let Some((totals, None)) =
-                    cached(&server, (stretch.owner, self.run), &stretch.windows)
+                    cached(&server, name(&server, stretch, self.run), &stretch.windows)
                 {
                     take(totals);
                     continue;
@@ -187,7 +198,7 @@ impl PublishedRun {
         server: &Arc<Server>,
         stretch: &Stretch,
     ) -> Result<Totals, ApiError> {
-        let (name, windows) = ((stretch.owner, self.id), stretch.windows.clone());
+        let (name, windows) = (name(server, stretch, self.id), stretch.windows.clone());
         let difference = match cached(server, name, &windows) {
             Some((totals, None)) => return Ok(totals.into_totals()),
             Some((totals, Some(shifts))) => {

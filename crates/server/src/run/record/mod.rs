@@ -21,11 +21,14 @@ use crate::Server;
 use crate::upgrade::layouts::Released;
 
 const VERSION: u8 = 5;
+const ODD_MIXER: u64 = 0x9e37_79b9_7f4a_7c15;
 const CHECKPOINT_KIND: u32 = u32::from_be_bytes(*b"ckpt");
 
-/// One try at one stretch. It is unique within a run, over all attempts.
+/// One try at one stretch. It is unique over all runs and their attempts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct TaskId {
+    /// The run that it was for, as the store names that. Later snapshots' runs take over its stretch.
+    pub run: u64,
     pub attempt: u32,
     /// Zero if the run's leader gave it out.
     pub team: u32,
@@ -38,7 +41,8 @@ impl TaskId {
         CacheKey {
             kind: CHECKPOINT_KIND,
             a: u64::from(self.attempt) << 42 | a,
-            b: u64::from(self.team) << 32 | u64::from(self.number),
+            b: (u64::from(self.team) << 32 | u64::from(self.number))
+                ^ self.run.wrapping_mul(ODD_MIXER),
         }
     }
 }
@@ -77,7 +81,7 @@ pub struct Stretch {
 impl Stretch {
     /// One that this release has not simulated, and that so has no checkpoints.
     pub(super) fn unsimulated(windows: Range<u32>, owner: Owner, totals: Sums) -> Self {
-        let task = TaskId { attempt: 0, team: 0, number: 0 };
+        let task = TaskId { run: 0, attempt: 0, team: 0, number: 0 };
         let (pass, baseline, baton, end, servers) = Default::default();
         Self { windows, pass, totals, baseline, baton, end, servers, task, owner }
     }

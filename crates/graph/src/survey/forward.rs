@@ -1,0 +1,221 @@
+//! Surveys ranks by rules that look at nothing ahead, so that each can go on from a checkpoint.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use ripplecast_trace::{ChunkHash, Op, RankId, RegionKey, Step};
+use serde::{Deserialize, Serialize};
+
+use super::lulls::Turns;
+use super::rank::{Shared, Surveyor};
+use super::{Survey, SurveySpec};
+use crate::read::{Batch, Counter, Reader, Role, Route, SPARSE, Source, is_mpi};
+use crate::{BuildError, Chunks};
+
+/// Names the states in which one build's ranks were before the chunks that reach a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CheckpointId {
+    /// The [`crate::Input::id`] of that build.
+    pub build: u64,
+    /// Tells that build's surveys apart, in all its attempts.
+    pub survey: u64,
+    pub time_ns: i64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Forward {
+    /// By communicator, one meeting in so many is noted. All are on any other.
+    pub meeting_strides: BTreeMap<u64, u32>,
+    pub lull_mask: Option<u64>,
+    /// For how long from its start each rank takes samples.
+    pub sampled_ns: Option<i64>,
+    /// By rank, how many chunks the earlier build had. Empty once those have been checked.
+    pub earlier_chunks: Vec<u32>,
+    /// Whether a rank is read from its start, if its checkpoint [has stale voids](Survey::has_stale_voids).
+    pub is_exact: bool,
+    pub resume: Option<CheckpointId>,
+    pub save: Option<CheckpointId>,
+}
+
+/// Stands for a kind of collective, or for messages within a factor of 16 in size.
+pub(super) fn size_bit(route: &Route) -> u128 {
+    match route.role {
+        Role::Collective(kind) => 1 << (64 + kind as u32),
+        role if role.sends() => 1 << (route.bytes.max(1).ilog2() / 4),
+        _ => 0,
+    }
+}
+
+/// What slicing must know of a rank's earlier calls.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Past {
+    pub events: u64,
+    /// The end and the step of the last.
+    pub last: Option<(i64, Step)>,
+    pub has_stepped: bool,
+    pub left_mpi_ns: Option<i64>,
+    pub worked_in: Option<RegionKey>,
+    /// The regions of those in the last step, each with whether it was compute.
+    pub seen: BTreeSet<(RegionKey, bool)>,
+}
+
+impl Past {
+    fn read(&mut self, batch: &Batch) {
+        let calls = || (0..batch.kind.len()).rev().map(|index| batch.call(index));
+        let Some(step) = batch.step.last() else { return };
+        let first =
+            batch.step.iter().rposition(|other| other != step).map_or(0, |before| before + 1);
+        if first > 0 || self.last.is_some_and(|(_, last)| last != *step) {
+            self.seen.clear();
+        }
+        let mut is_used = vec![false; batch.kinds.items.len()];
+        batch.kind[first..].iter().for_each(|&kind| is_used[kind as usize] = true);
+        let used = batch.kinds.items.iter().zip(is_used).filter(|it| it.1);
+        self.seen.extend(used.map(|(kind, _)| (kind.region, kind.op == Op::Compute)));
+        self.last = calls().next().map(|call| (call.end_ns, call.step)).or(self.last);
+        self.has_stepped = self.has_stepped || calls().any(|call| call.step != Step::NONE);
+        let left_ns = calls().find(|call| is_mpi(call.kind.op)).map(|call| call.end_ns);
+        self.left_mpi_ns = left_ns.or(self.left_mpi_ns);
+        if batch.kinds.items.iter().any(|kind| kind.op == Op::Compute) {
+            let block = calls().find(|call| call.kind.op == Op::Compute);
+            self.worked_in = block.map(|call| call.kind.region).or(self.worked_in);
+        }
+    }
+}
+
+pub(super) fn survey(
+    (spec, forward): (&SurveySpec, &Forward),
+    ranks: Range<u32>,
+    chunks: &dyn Chunks,
+) -> Result<Survey, BuildError> {
+    let source = |rank| Source::new(RankId(rank), &spec.reading, chunks);
+    let (mut all, mut reader) = (Survey::default(), Reader::new(source(ranks.start)));
+    for rank in ranks {
+        let mut checkpoint = forward.resume.and_then(|id| chunks.checkpoint(id, RankId(rank)));
+        all.merge(loop {
+            reader.restart(source(rank));
+            let from = checkpoint.take();
+            if let Some(own) =
+                one_rank((spec, forward), (rank, &mut reader), from.as_deref(), chunks)?
+            {
+                break own;
+            }
+        });
+    }
+    Ok(all)
+}
+
+/// None if the checkpoint does not hold for the events that the rank has now.
+fn one_rank(
+    (spec, forward): (&SurveySpec, &Forward),
+    (rank, reader): (u32, &mut Reader),
+    checkpoint: Option<&[u8]>,
+    chunks: &dyn Chunks,
+) -> Result<Option<Survey>, BuildError> {
+    let (mut shared, prefix) = (Shared::default(), |most| chunks.prefix(RankId(rank), most));
+    let mut surveyor = Surveyor::new(spec, rank, &mut shared);
+    let (mut past, mut turns) = (Past::default(), forward.lull_mask.map(Turns::every));
+    if let Some(checkpoint) = checkpoint {
+        let own = reader.resume(checkpoint).and_then(|rest| postcard::take_from_bytes(rest).ok());
+        let Some((own, _)) = own.filter(|(_, rest)| surveyor.resume(rest, reader).is_some()) else {
+            return Ok(None);
+        };
+        let saved_after: (u32, ChunkHash);
+        (past, turns, saved_after) = own;
+        if reader.has_stale_voids() && forward.is_exact
+            || saved_after != prefix(reader.chunks_read())?
+        {
+            return Ok(None);
+        }
+    }
+    let (mut due, mut saved) = (forward.save, None);
+    loop {
+        if let Some(id) = due
+            && reader.is_about_to_reach(id.time_ns)?
+        {
+            past.events = surveyor.events();
+            let own =
+                (&past, turns.as_ref().map(Turns::without_lulls), prefix(reader.chunks_read())?);
+            let add = |bytes| postcard::to_extend(&own, bytes);
+            let bytes = reader.save().map(|bytes| add(bytes).expect("both are plain data"));
+            (due, saved) = (None, bytes.map(|bytes| (id, surveyor.save(bytes))));
+        }
+        if !reader.advance(|body| surveyor.read_chunk(body))? {
+            break;
+        }
+        surveyor.read_batch(&reader.batch);
+        if due.is_some() {
+            past.read(&reader.batch);
+        }
+        turns.iter_mut().for_each(|turns| turns.read(&reader.batch, u64::MAX));
+    }
+    if checkpoint.is_some() && !reader.has_resumed_truly() {
+        return Ok(None);
+    }
+    saved.into_iter().for_each(|(id, bytes)| chunks.keep_checkpoint(id, RankId(rank), &bytes));
+    let lulls = turns.as_mut().map(Turns::finish).unwrap_or_default();
+    let (count, hash) = prefix(if forward.save.is_some() { u32::MAX } else { 0 })?;
+    let (_, earlier) = prefix(forward.earlier_chunks.get(rank as usize).copied().unwrap_or(0))?;
+    let balance = |counter: &Counter| {
+        let sum = counter.channel.wrapping_mul(counter.partnered().into());
+        match counter.role {
+            role if role.is_of_collective() => 0,
+            role if role.sends() => sum,
+            _ => u64::from(counter.probed).wrapping_sub(sum),
+        }
+    };
+    let mut found = Survey {
+        lulls,
+        is_forward: true,
+        chunk_hashes: [hash, earlier].map(|hash| u128::from_le_bytes(hash.0)),
+        has_stale_voids: reader.has_stale_voids(),
+        balance: reader.counters.iter().map(balance).fold(0, u64::wrapping_add),
+        ..surveyor.finish(reader)
+    };
+    let own = &mut found.ranks[0];
+    let last_step_ns = own.finished.map_or(own.end_ns, |(_, end_ns)| end_ns);
+    (own.chunks, own.settled_ns) =
+        (count, reader.unsettled_ns().into_iter().fold(last_step_ns, i64::min));
+    Ok(Some(shared.complete(found)))
+}
+
+impl Survey {
+    /// Every rank was sampled up to this time.
+    pub(crate) fn sampled_until_ns(&self) -> i64 {
+        self.unsampled_from_ns.unwrap_or(i64::MAX)
+    }
+
+    /// Moves all that costs, habits and clocks are judged by into a survey of its own.
+    pub(crate) fn take_samples(&mut self) -> Self {
+        let until_ns = self.sampled_until_ns();
+        let [samples, fit_samples] = [&mut self.samples, &mut self.fit_samples].map(|list| {
+            list.retain(|half| half.end_ns < until_ns);
+            std::mem::take(list)
+        });
+        let collectives = samples.iter().filter_map(|half| match half.role {
+            Role::Collective(kind) if half.peer != SPARSE => Some((half.comm, kind)),
+            _ => None,
+        });
+        let mut meetings = self.meetings.clone();
+        meetings.values_mut().for_each(|list| list.retain(|it| it.last_exit_ns < until_ns));
+        meetings.retain(|_, list| !list.is_empty());
+        Self {
+            ranks: self.ranks.clone(),
+            collectives: collectives.collect(),
+            holding: self.holding.take_evidence(until_ns),
+            unsampled_from_ns: self.unsampled_from_ns,
+            samples,
+            fit_samples,
+            meetings,
+            ..Self::default()
+        }
+    }
+
+    /// In the order of their ids, each with when it came. In a forward survey later ones only append.
+    pub(crate) fn regions_in_order(&self) -> Vec<(i64, RegionKey)> {
+        let mut regions =
+            Vec::from_iter(self.regions.iter().map(|(&key, own)| (own.since_ns, key)));
+        regions.sort_unstable();
+        regions
+    }
+}
