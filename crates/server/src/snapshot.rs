@@ -9,7 +9,6 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use ripplecast_api::upload::SealRequest;
 use ripplecast_api::{ApiError, SnapshotRequest, TraceId, TraceState};
 use ripplecast_control::{Caller, Catalogue, Command, Maker, SnapshotOrder, Trace};
-use ripplecast_store::{Owner, SealedTrace};
 
 use crate::{Server, collect};
 
@@ -41,8 +40,8 @@ pub async fn take(
             return Ok(pending);
         }
         if let Some(latest) = catalogue.snapshots_of(source.id).rfind(|it| it.is_temporary())
-            && let Ok(seal) = collect::seal_of(latest)
-            && prefix(server, source).count_chunks().await? == seal.chunks
+            && let Ok(prefix) = server.open_trace(latest).await
+            && !server.store.has_outgrown(&prefix).await?
         {
             return Ok(latest.id);
         }
@@ -58,11 +57,6 @@ pub async fn take(
 /// The newest snapshot of a trace that answers questions.
 pub fn latest_ready(catalogue: &Catalogue, source: TraceId) -> Option<&Arc<Trace>> {
     catalogue.snapshots_of(source).rfind(|snapshot| catalogue.answers(snapshot))
-}
-
-/// Reads each rank's chunks as far as they have come without a gap. It stores nothing.
-pub fn prefix(server: &Server, source: &Trace) -> SealedTrace {
-    server.store.open_prefix(Owner::Trace(source.chunks_of.0), source.header.ranks)
 }
 
 async fn keep_expiring(server: Arc<Server>) {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use ripplecast_trace::RankId;
 
-use crate::record::{GROUP_RANKS, Group, Id, Key};
+use crate::record::{GROUP_RANKS, Group, Id, Key, Only};
 use crate::{Owner, Store, StoreError};
 
 pub struct Arrived {
@@ -14,9 +14,16 @@ pub struct Arrived {
 }
 
 impl Store {
-    /// Of the group that `rank` is in.
-    pub async fn arrived(&self, owner: Owner, rank: RankId) -> Result<Arrived, StoreError> {
-        let seen = self.list_holders(Group { owner, number: rank.0 / GROUP_RANKS }, None).await?;
+    /// Of the group that `rank` is in, so many `last` ones of each rank.
+    pub async fn arrived(
+        &self,
+        owner: Owner,
+        rank: RankId,
+        last: u32,
+    ) -> Result<Arrived, StoreError> {
+        let seen = self
+            .list_holders(Group { owner, number: rank.0 / GROUP_RANKS }, Only::Last(last))
+            .await?;
         let mut chunks = Vec::from_iter(seen.0.iter().filter_map(|(&id, sighting)| {
             let Key::Chunk { rank, number } = id.key else { return None };
             Some((rank, number, id, sighting.bytes as usize))

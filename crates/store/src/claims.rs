@@ -173,7 +173,7 @@ impl Store {
             let Granted { term, tickets, .. } =
                 claims.groups.get_mut(&group).expect("it was added");
             if *term == 0
-                && let Some((stored, _)) = self.0.packs.list(group, Some(id.key)).first()
+                && let Some((stored, _)) = self.0.packs.list(group, &Some(id.key).into()).first()
             {
                 return stored.id == id;
             }

@@ -18,7 +18,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::layout::Layout;
 use crate::read::Wanted;
-use crate::record::{Entry, GROUP_RANKS, Group, Id, Key};
+use crate::record::{Entry, GROUP_RANKS, Group, Id, Key, Only};
 use crate::spread::Spread;
 use crate::store::ASK_TIMEOUT;
 use crate::{Owner, Store, StoreError};
@@ -94,7 +94,7 @@ impl Request for Holdings {
 #[derive(Serialize, Deserialize)]
 struct List {
     group: Group,
-    only: Option<Key>,
+    only: Only,
 }
 
 impl Request for List {
@@ -161,7 +161,7 @@ impl Store {
             Held { epoch, trust, groups: groups.unwrap_or_default() }
         });
         self.handle(|store, List { group, only }| async move {
-            let entries = store.0.packs.list(group, only);
+            let entries = store.0.packs.list(group, &only);
             (store.layout().epoch, entries)
         });
     }
@@ -172,7 +172,7 @@ impl Store {
         let layout = self.layout();
         for id in self.records_of(blob).await? {
             let group = Group { owner: blob.owner, number: id.group() };
-            let (list, mut copies) = (List { group, only: Some(id.key) }, 0);
+            let (list, mut copies) = (List { group, only: Some(id.key).into() }, 0);
             for holder in layout.holders(group) {
                 let reply = self.call(holder, &list, ASK_TIMEOUT).await;
                 copies += usize::from(reply.is_ok_and(|(_, held)| {
@@ -287,12 +287,12 @@ impl Store {
     pub(crate) async fn list_all(
         &self,
         group: Group,
-        only: Option<Key>,
+        only: impl Into<Only>,
         sources: &Sources,
     ) -> Result<Sightings, StoreError> {
-        let mut sightings = Sightings::default();
+        let (mut sightings, request) = (Sightings::default(), List { group, only: only.into() });
         for &server in &sources.servers {
-            let (epoch, entries) = self.call(server, &List { group, only }, ASK_TIMEOUT).await?;
+            let (epoch, entries) = self.call(server, &request, ASK_TIMEOUT).await?;
             if epoch != sources.epoch {
                 return Err(changing());
             }
@@ -305,7 +305,7 @@ impl Store {
     pub(crate) async fn list_holders(
         &self,
         group: Group,
-        only: Option<Key>,
+        only: impl Into<Only>,
     ) -> Result<Sightings, StoreError> {
         Ok(self.list_holders_with_epoch(group, only).await?.0)
     }
@@ -314,9 +314,9 @@ impl Store {
     pub(crate) async fn list_holders_with_epoch(
         &self,
         group: Group,
-        only: Option<Key>,
+        only: impl Into<Only>,
     ) -> Result<(Sightings, u64), StoreError> {
-        let request = &List { group, only };
+        let request = &List { group, only: only.into() };
         let ask = |server| async move { (server, self.call(server, request, ASK_TIMEOUT).await) };
         let mut replies: FuturesUnordered<_> =
             self.layout().holders(group).into_iter().map(ask).collect();

@@ -11,11 +11,14 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::inventory::Sightings;
+use crate::prefix::RankPrefix;
 use crate::record::{Id, Key};
 use crate::write::declaration_record;
 use crate::{ChunkInfo, Owner, RankManifest, StoreError};
 
 const VERSION: u8 = 1;
+/// In its place, for a group of a [prefix](crate::prefix).
+const PREFIX_VERSION: u8 = 2;
 /// Bounds the search among the variants that earlier releases took, to about 20 ms.
 const SEARCH_HASHES: usize = 1 << 17;
 
@@ -34,6 +37,15 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<Vec<T>, StoreError> {
 pub fn encode_root(manifests: &[ChunkHash], chunks_of: Option<Owner>) -> Bytes {
     let Some(owner) = chunks_of else { return encode(manifests) };
     postcard::to_extend(&owner, encode(manifests).to_vec()).expect("an owner serialises").into()
+}
+
+pub fn encode_prefix(ranks: &[RankPrefix]) -> Bytes {
+    postcard::to_extend(ranks, vec![PREFIX_VERSION]).expect("a manifest serialises").into()
+}
+
+/// None for a group's manifest that lists its chunks.
+pub fn decode_prefix(bytes: &[u8]) -> Option<Vec<RankPrefix>> {
+    postcard::from_bytes(bytes.strip_prefix(&[PREFIX_VERSION])?).ok()
 }
 
 pub fn chunks_of(root: &[u8]) -> Option<Owner> {
@@ -92,12 +104,12 @@ pub fn ids(manifest: &RankManifest) -> impl Iterator<Item = Id> {
 /// What a whole rank must have declared.
 pub fn declaration(manifest: &RankManifest) -> RankDeclaration {
     let RankManifest { rank, events, .. } = *manifest;
-    let hash = fold(manifest.chunks.iter());
+    let hash = fold(RankHasher::default().hash(), manifest.chunks.iter());
     RankDeclaration { rank, chunks: manifest.chunks.len() as u32, events, hash }
 }
 
-pub fn fold<'a>(chunks: impl Iterator<Item = &'a ChunkInfo>) -> ChunkHash {
-    let mut hasher = RankHasher::default();
+fn fold<'a>(before: ChunkHash, chunks: impl Iterator<Item = &'a ChunkInfo>) -> ChunkHash {
+    let mut hasher = RankHasher::after(before);
     chunks.for_each(|chunk| hasher.push(chunk.hash));
     hasher.hash()
 }
@@ -107,13 +119,18 @@ pub enum Verdict {
     Short { prefix: RankManifest, reason: String },
 }
 
-/// Holds the chunks that were seen against a rank's declarations.
-pub fn check_rank(rank: RankId, declarations: &[RankDeclaration], seen: &Sightings) -> Verdict {
-    let variants = (0..).map(|number| {
+/// Those of each of a rank's chunks, from `first` up to a gap.
+pub fn variants(rank: RankId, first: u32, seen: &Sightings) -> Vec<Vec<ChunkInfo>> {
+    let variants = (first..=u32::MAX).map(|number| {
         let variants = seen.variants(Key::Chunk { rank, number }).into_iter();
         variants.map(|(id, seen)| ChunkInfo { hash: id.hash, bytes: seen.bytes }).collect()
     });
-    let variants: Vec<Vec<_>> = variants.take_while(|all: &Vec<_>| !all.is_empty()).collect();
+    variants.take_while(|all: &Vec<_>| !all.is_empty()).collect()
+}
+
+/// Holds the chunks that were seen against a rank's declarations.
+pub fn check_rank(rank: RankId, declarations: &[RankDeclaration], seen: &Sightings) -> Verdict {
+    let variants = variants(rank, 0, seen);
     let (mut reason, mut whole) = (format!("rank {rank} has not finished"), Vec::new());
     for declared in declarations.iter().filter(|declared| declared.rank == rank) {
         let Some(variants) = variants.get(..declared.chunks as usize) else {
@@ -122,7 +139,7 @@ pub fn check_rank(rank: RankId, declarations: &[RankDeclaration], seen: &Sightin
                 format!("chunk {missing} of the {all} that rank {rank} declared has not arrived");
             continue;
         };
-        if let Some(chunks) = choose(variants, declared.hash) {
+        if let Some(chunks) = choose(variants, RankHasher::default().hash(), declared.hash) {
             let events = declared.events;
             whole.push(RankManifest { rank, declared: true, events, chunks });
             continue;
@@ -144,12 +161,16 @@ pub fn check_rank(rank: RankId, declarations: &[RankDeclaration], seen: &Sightin
     Verdict::Short { prefix: RankManifest { rank, declared: false, events: 0, chunks }, reason }
 }
 
-/// One variant of each chunk, such that together they have `hash`.
-fn choose(variants: &[Vec<ChunkInfo>], hash: ChunkHash) -> Option<Vec<ChunkInfo>> {
+/// One variant of each chunk, such that they lead from the hash `before` them to `hash`.
+pub fn choose(
+    variants: &[Vec<ChunkInfo>],
+    before: ChunkHash,
+    hash: ChunkHash,
+) -> Option<Vec<ChunkInfo>> {
     let mut picks = vec![0; variants.len()];
     for _ in 0..=SEARCH_HASHES / variants.len().max(1) {
         let chosen = || variants.iter().zip(&picks).map(|(all, &pick)| &all[pick]);
-        if fold(chosen()) == hash {
+        if fold(before, chosen()) == hash {
             return Some(chosen().copied().collect());
         }
         let next = (0..picks.len()).find(|&chunk| picks[chunk] + 1 < variants[chunk].len())?;
@@ -163,6 +184,14 @@ fn choose(variants: &[Vec<ChunkInfo>], hash: ChunkHash) -> Option<Vec<ChunkInfo>
 mod tests {
     use super::*;
     use crate::inventory::Sighting;
+
+    fn fold<'a>(chunks: impl Iterator<Item = &'a ChunkInfo>) -> ChunkHash {
+        super::fold(RankHasher::default().hash(), chunks)
+    }
+
+    fn choose(variants: &[Vec<ChunkInfo>], hash: ChunkHash) -> Option<Vec<ChunkInfo>> {
+        super::choose(variants, RankHasher::default().hash(), hash)
+    }
 
     fn chunk(byte: u8) -> ChunkInfo {
         ChunkInfo { hash: ChunkHash::of(&[byte]), bytes: 1 }

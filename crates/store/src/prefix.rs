@@ -2,29 +2,117 @@
 //!
 //! Sealing one leaves the trace open, and adds nothing to what is stored under it. The manifests go
 //! under an owner of their own, and so are freed with that.
+//!
+//! A watched job has a new prefix every few seconds, so its manifests list no chunks. They have the
+//! chained hash of all a rank's chunks, and a few *anchors*: the same hash of fewer. A reader lists the
+//! chunks after an anchor, and takes them only if they lead to the last hash.
 
-use std::sync::Arc;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use ripplecast_trace::{ChunkHash, RankHasher};
+use serde::{Deserialize, Serialize};
 
-use crate::record::{GROUP_RANKS, Group};
+use crate::inventory::{Sightings, Sources};
+use crate::manifest::{self, GroupSeal};
+use crate::record::{GROUP_RANKS, Group, Id, Key, Only, Record};
 use crate::seal::SealGroup;
-use crate::{Owner, RankManifest, Seal, Sealing, Store, StoreError};
+use crate::write::Fence;
+use crate::{ChunkInfo, Owner, RankManifest, Seal, SealedTrace, Sealing, Store, StoreError};
+
+const GROUPS_AT_ONCE: usize = 16;
+
+/// So many first chunks of a rank, and their chained hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Anchor {
+    pub chunks: u32,
+    pub hash: ChunkHash,
+}
+
+impl Default for Anchor {
+    fn default() -> Self {
+        Self { chunks: 0, hash: RankHasher::default().hash() }
+    }
+}
+
+impl Anchor {
+    pub(crate) fn after(self, chunks: &[ChunkInfo]) -> Self {
+        let mut hasher = RankHasher::after(self.hash);
+        chunks.iter().for_each(|chunk| hasher.push(chunk.hash));
+        Self { chunks: self.chunks + chunks.len() as u32, hash: hasher.hash() }
+    }
+}
+
+/// What a prefix's manifest has of one rank.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RankPrefix {
+    /// Without its chunks.
+    pub outline: RankManifest,
+    bytes: u64,
+    /// Ascending, and ever closer together. None is needed before the first chunk.
+    anchors: Vec<Anchor>,
+}
+
+impl RankPrefix {
+    fn of(mut outline: RankManifest) -> Self {
+        let chunks = std::mem::take(&mut outline.chunks);
+        let mut prefix = Self { outline, bytes: 0, anchors: Vec::new() };
+        prefix.extend(&chunks);
+        prefix
+    }
+
+    fn extend(&mut self, chunks: &[ChunkInfo]) {
+        for &chunk in chunks {
+            let end = self.end().after(&[chunk]);
+            // Two for each power of four, so that a reader lists at most a few times what it wants.
+            self.anchors.retain(|it| {
+                u64::from(end.chunks - it.chunks) < 2 << (it.chunks.trailing_zeros() & !1)
+            });
+            self.anchors.push(end);
+            self.bytes += u64::from(chunk.bytes);
+        }
+    }
+
+    pub fn end(&self) -> Anchor {
+        self.anchor_before(u32::MAX)
+    }
+
+    pub fn anchor_before(&self, number: u32) -> Anchor {
+        self.anchors.iter().rfind(|it| it.chunks <= number).copied().unwrap_or_default()
+    }
+
+    /// Its chunks after one of its anchors, if all have been seen.
+    pub fn find(&self, first: Anchor, seen: &Sightings) -> Option<Vec<ChunkInfo>> {
+        let (end, variants) =
+            (self.end(), manifest::variants(self.outline.rank, first.chunks, seen));
+        manifest::choose(
+            variants.get(..end.chunks.checked_sub(first.chunks)? as usize)?,
+            first.hash,
+            end.hash,
+        )
+    }
+}
+
+fn beyond(ranks: &[RankPrefix]) -> Only {
+    Only::From(ranks.iter().map(|own| (own.outline.rank, own.end().chunks)).collect())
+}
 
 impl Store {
     /// Fixes a prefix of `owner` that has all which was acknowledged before this call, but for what
-    /// follows a gap. Its manifests are stored under `listed_under`.
+    /// follows a gap. Its manifests are stored under `listed_under`. An `earlier` prefix saves work.
     pub async fn seal_prefix(
         &self,
-        owner: Owner,
-        ranks: u32,
+        (owner, ranks): (Owner, u32),
         listed_under: Owner,
+        earlier: Option<&SealedTrace>,
     ) -> Result<Seal, StoreError> {
         assert_ne!(owner, listed_under, "a trace's own manifests are those of its seal");
+        assert!(earlier.is_none_or(|it| it.owner() == owner), "both are prefixes of one trace");
         let sources = self.inventory(owner, (0..ranks.div_ceil(GROUP_RANKS)).collect()).await?;
         let requests = sources.into_iter().map(|(number, sources)| SealGroup {
             group: Group { owner, number },
             ranks,
             cut: Some(sources),
             listed_under,
+            earlier: earlier.and_then(|it| Some((it.seal().root.owner, it.manifest_id(number)?))),
         });
         let mut groups = Default::default();
         let waiting = self.check(requests.collect(), &mut groups).await?;
@@ -32,16 +120,85 @@ impl Store {
         self.seal_groups((owner, listed_under), ranks, &groups).await
     }
 
-    /// What a group's holders have now. Nothing is fixed, so a later call may give more or less.
-    pub(crate) async fn list_prefix(
+    pub(crate) async fn seal_prefix_group(
+        &self,
+        request: SealGroup,
+    ) -> Result<GroupSeal, StoreError> {
+        let SealGroup { group, ranks, cut, listed_under, earlier } = request;
+        let sources =
+            cut.ok_or_else(|| StoreError::Invalid("a prefix needs its sources".into()))?;
+        let (prefixes, ids, seen) = match self.extend_prefix(group, earlier, &sources).await? {
+            Some(extended) => extended,
+            None => {
+                let mut seen = self.list_all(group, None, &sources).await?;
+                let Sealing::Sealed(ranks) = self.manifests(group, ranks, &mut seen, true).await?
+                else {
+                    unreachable!("a group that may be cut waits for nothing")
+                };
+                let ids = ranks.iter().flat_map(manifest::ids).collect();
+                (ranks.into_iter().map(RankPrefix::of).collect(), ids, seen)
+            }
+        };
+        let layout = self.layout();
+        self.copy_scarce(&layout, group.owner, &ids, &seen).await?;
+        let record =
+            Record::new(Key::Manifest { group: group.number }, manifest::encode_prefix(&prefixes));
+        let sum = |of: fn(&RankPrefix) -> u64| prefixes.iter().map(of).fold(0, u64::saturating_add);
+        let sealed = GroupSeal {
+            manifest: record.id.hash,
+            missing_ranks: sum(|own| (!own.outline.declared).into()),
+            chunks: sum(|own| own.end().chunks.into()),
+            events: sum(|own| own.outline.events),
+            bytes: sum(|own| own.bytes),
+        };
+        self.replicate_under(&layout, listed_under, vec![record], Fence::None, None).await?;
+        Ok(sealed)
+    }
+
+    /// An earlier prefix of a group with the chunks that have come since, which it also names. None
+    /// if that is gone, or if a declaration or a second variant may overrule it.
+    async fn extend_prefix(
         &self,
         group: Group,
-        ranks: u32,
-    ) -> Result<Vec<Arc<RankManifest>>, StoreError> {
-        let mut sightings = self.list_holders(group, None).await?;
-        match self.manifests(group, ranks, &mut sightings, true).await? {
-            Sealing::Sealed(manifests) => Ok(manifests.into_iter().map(Arc::new).collect()),
-            Sealing::Waiting(_) => unreachable!("a group that may be cut waits for nothing"),
+        earlier: Option<(Owner, Id)>,
+        sources: &Sources,
+    ) -> Result<Option<(Vec<RankPrefix>, Vec<Id>, Sightings)>, StoreError> {
+        let Some((owner, id)) = earlier else { return Ok(None) };
+        let bytes =
+            tokio::time::timeout(crate::store::ASK_TIMEOUT, self.read_one(owner, id, 0)).await;
+        let Some(mut ranks) = bytes.ok().and_then(|bytes| manifest::decode_prefix(&bytes.ok()?))
+        else {
+            return Ok(None);
+        };
+        let (seen, mut ids) = (self.list_all(group, beyond(&ranks), sources).await?, Vec::new());
+        let has_ended = seen.0.keys().any(|id| matches!(id.key, Key::Declaration { .. }));
+        if has_ended || !seen.contested().is_empty() || self.0.packs.has_rivals(group) {
+            return Ok(None);
         }
+        for own in &mut ranks {
+            let (rank, first) = (own.outline.rank, own.end().chunks);
+            let chunks = manifest::variants(rank, first, &seen).concat();
+            let id = |(number, chunk): (u32, &ChunkInfo)| Id {
+                key: Key::Chunk { rank, number },
+                hash: chunk.hash,
+            };
+            ids.extend((first..).zip(&chunks).map(id));
+            own.extend(&chunks);
+        }
+        Ok(Some((ranks, ids, seen)))
+    }
+
+    /// Whether a prefix would have more chunks if it were sealed now.
+    pub async fn has_outgrown(&self, prefix: &SealedTrace) -> Result<bool, StoreError> {
+        let has_more = |number| async move {
+            let ranks = prefix.prefixes(number).await?;
+            let seen =
+                self.list_holders(Group { owner: prefix.owner(), number }, beyond(&ranks)).await?;
+            let next =
+                |own: &RankPrefix| Key::Chunk { rank: own.outline.rank, number: own.end().chunks };
+            Ok(ranks.iter().any(|own| !seen.variants(next(own)).is_empty()))
+        };
+        let groups = stream::iter(0..prefix.seal().ranks.div_ceil(GROUP_RANKS));
+        groups.map(has_more).buffer_unordered(GROUPS_AT_ONCE).try_any(std::future::ready).await
     }
 }

@@ -36,6 +36,23 @@ pub(crate) enum Key {
     },
 }
 
+/// Which of a group's records are listed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Only {
+    /// Those of one key, or else all.
+    Key(Option<Key>),
+    /// These ranks' declarations, and their chunks from these numbers on.
+    From(Vec<(RankId, u32)>),
+    /// So many of each rank's last chunks.
+    Last(u32),
+}
+
+impl From<Option<Key>> for Only {
+    fn from(key: Option<Key>) -> Self {
+        Self::Key(key)
+    }
+}
+
 impl Key {
     /// None for a blob, whose hash decides.
     pub fn group(self) -> Option<u32> {

@@ -58,6 +58,8 @@ pub(crate) struct SealGroup {
     pub cut: Option<Sources>,
     /// Whose manifest it is: the group's owner's, or a [prefix](crate::prefix)'s.
     pub listed_under: Owner,
+    /// The group's manifest in an earlier prefix.
+    pub earlier: Option<(Owner, Id)>,
 }
 
 impl Request for SealGroup {
@@ -96,7 +98,7 @@ struct State {
     latest: Option<(u64, Result<Sealing, StoreError>)>,
 }
 
-fn members(group: Group, ranks: u32) -> impl Iterator<Item = RankId> + Clone {
+pub(crate) fn members(group: Group, ranks: u32) -> impl Iterator<Item = RankId> + Clone {
     (group.number * GROUP_RANKS..ranks).take(GROUP_RANKS as usize).map(RankId)
 }
 
@@ -176,6 +178,7 @@ impl Store {
             ranks,
             cut,
             listed_under: owner,
+            earlier: None,
         };
         let remaining = |done: &BTreeMap<u32, GroupSeal>| -> Vec<u32> {
             (0..ranks.div_ceil(GROUP_RANKS)).filter(|number| !done.contains_key(number)).collect()
@@ -273,10 +276,11 @@ impl Store {
         checks.buffer_unordered(GROUPS_AT_ONCE)
     }
 
-    async fn seal_group(
-        &self,
-        SealGroup { group, ranks, cut, listed_under }: SealGroup,
-    ) -> Result<Sealing<GroupSeal>, StoreError> {
+    async fn seal_group(&self, request: SealGroup) -> Result<Sealing<GroupSeal>, StoreError> {
+        if request.listed_under != request.group.owner {
+            return self.seal_prefix_group(request).await.map(Sealing::Sealed);
+        }
+        let SealGroup { group, ranks, cut, .. } = request;
         let Group { owner, number } = group;
         // While ranks are still uploading, one key's listing is enough to tell.
         let key = |rank| Some(Key::Declaration { rank });
@@ -298,7 +302,7 @@ impl Store {
         };
 
         // What was seen may never have been acknowledged, and other bytes still could be. A trace
-        // that is cut takes none any more, and a prefix decides nothing for its trace.
+        // that is cut takes none any more.
         let layout = self.layout();
         let ids: Vec<_> = manifests.iter().flat_map(manifest::ids).collect();
         let is_settled = cut.is_some() || layout.term(group) == 0;
@@ -310,22 +314,7 @@ impl Store {
                 chosen => chosen?.0,
             };
 
-        // A chunk may have been seen on one machine only: in flight, or since a disk was lost.
-        let mut scarce: Vec<(Id, usize)> = Vec::new();
-        for (id, sighting) in ids.iter().filter_map(|id| Some((*id, sightings.0.get(id)?))) {
-            if layout.machines(sighting.servers.iter().copied()) < self.quorum() {
-                scarce.push((id, sighting.bytes as usize));
-            }
-        }
-        for batch in batches(&scarce, |(_, bytes)| *bytes) {
-            let ids: Vec<_> = batch.iter().map(|(id, _)| *id).collect();
-            let size_bytes = batch.iter().map(|(_, bytes)| bytes).sum();
-            let found = self.read_sighted(Wanted { owner, ids: &ids, size_bytes }).await?;
-            let record = |(id, bytes)| Record { id, voteless: false, payload: Payload(bytes) };
-            let records = ids.into_iter().zip(found).map(record).collect();
-            self.replicate(owner, records, None).await?;
-        }
-
+        self.copy_scarce(&layout, owner, &ids, &sightings).await?;
         if cut.is_none() && !self.0.settings.single_copy {
             self.back_up(&layout, group, &ids, &sightings).await?;
         }
@@ -342,9 +331,34 @@ impl Store {
             self.save_chosen(&layout, owner, records, None).await?;
         } else {
             let fence = if cut.is_some() { Fence::None } else { Fence::Terms(layout.epoch) };
-            self.replicate_under(&layout, listed_under, records, fence, None).await?;
+            self.replicate_under(&layout, owner, records, fence, None).await?;
         }
         Ok(Sealing::Sealed(sealed))
+    }
+
+    /// A chunk may have been seen on one machine only: in flight, or since a disk was lost.
+    pub(crate) async fn copy_scarce(
+        &self,
+        layout: &Layout,
+        owner: Owner,
+        ids: &[Id],
+        sightings: &Sightings,
+    ) -> Result<(), StoreError> {
+        let mut scarce: Vec<(Id, usize)> = Vec::new();
+        for (id, sighting) in ids.iter().filter_map(|id| Some((*id, sightings.0.get(id)?))) {
+            if layout.machines(sighting.servers.iter().copied()) < self.quorum() {
+                scarce.push((id, sighting.bytes as usize));
+            }
+        }
+        for batch in batches(&scarce, |(_, bytes)| *bytes) {
+            let ids: Vec<_> = batch.iter().map(|(id, _)| *id).collect();
+            let size_bytes = batch.iter().map(|(_, bytes)| bytes).sum();
+            let found = self.read_sighted(Wanted { owner, ids: &ids, size_bytes }).await?;
+            let record = |(id, bytes)| Record { id, voteless: false, payload: Payload(bytes) };
+            let records = ids.into_iter().zip(found).map(record).collect();
+            self.replicate(owner, records, None).await?;
+        }
+        Ok(())
     }
 
     /// Holds each of a group's ranks against its declaration, and drops the losers from `sightings`.

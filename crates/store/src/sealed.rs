@@ -10,14 +10,17 @@ use parking_lot::Mutex;
 use ripplecast_trace::{Chunk, ChunkHash, RankId, ServerId};
 use tokio::sync::OnceCell;
 
+use crate::inventory::Sightings;
+use crate::listing::{Listing, Tail};
+use crate::prefix::{Anchor, RankPrefix};
 use crate::read::Wanted;
 use crate::record::{GROUP_RANKS, Group, Id, Key, batches};
-use crate::{BlobRef, Owner, RankManifest, Seal, Standing, Store, StoreError, manifest};
+use crate::{Owner, RankManifest, Seal, Standing, Store, StoreError, manifest};
 
 const CACHED_MANIFESTS: usize = 256;
 const RANKS_AHEAD: usize = 8;
 
-type Manifest = Arc<OnceCell<Vec<Arc<RankManifest>>>>;
+type Manifest = Arc<OnceCell<Arc<Listing>>>;
 
 /// Cheap to clone. Clones share a cache of manifests.
 #[derive(Clone)]
@@ -26,7 +29,7 @@ pub struct SealedTrace {
     seal: Seal,
     /// Of the chunks. That of the manifests is the root's.
     owner: Owner,
-    /// Their manifests. An open trace has none.
+    /// Their manifests.
     groups: Arc<[ChunkHash]>,
     cached: Arc<Mutex<VecDeque<(u32, Manifest)>>>,
 }
@@ -41,15 +44,6 @@ impl Store {
         let groups = manifest::decode(root)?.into();
         let owner = manifest::chunks_of(root).unwrap_or(seal.root.owner);
         Ok(SealedTrace { store: self.clone(), seal: *seal, owner, groups, cached: Arc::default() })
-    }
-
-    /// Reads an open trace as far as its holders have it when each group is first asked for. It stores
-    /// nothing, and its seal tells only the ranks.
-    pub fn open_prefix(&self, owner: Owner, ranks: u32) -> SealedTrace {
-        let root = BlobRef { owner, hash: ChunkHash::of(&[]), bytes: 0 };
-        let seal = Seal { root, ranks, missing_ranks: ranks, chunks: 0, events: 0, bytes: 0 };
-        let (groups, cached) = Default::default();
-        SealedTrace { store: self.clone(), seal, owner, groups, cached }
     }
 }
 
@@ -80,43 +74,81 @@ impl SealedTrace {
     }
 
     pub async fn rank(&self, rank: RankId) -> Result<Arc<RankManifest>, StoreError> {
-        let ranks = self.seal.ranks;
-        let unknown = || StoreError::Invalid(format!("there is no rank {rank} among {ranks}"));
-        let group = rank.0 / GROUP_RANKS;
-        if rank.0 >= ranks {
-            return Err(unknown());
-        }
-        let cell = self.cell(group);
+        Ok(self.tail(rank, 0).await?.manifest)
+    }
+
+    /// How many chunks a rank has, and whether it has declared them.
+    pub async fn count(&self, rank: RankId) -> Result<(u32, bool), StoreError> {
+        self.tail(rank, u32::MAX).await.map(|tail| (tail.chunks(), tail.manifest.declared))
+    }
+
+    /// After `most` of a rank's chunks, or after all.
+    pub async fn anchor(&self, rank: RankId, most: u32) -> Result<Anchor, StoreError> {
+        Ok(self.tail(rank, most).await?.anchor(most))
+    }
+
+    /// The same, if this server can tell. It blocks on the disk.
+    pub fn anchor_here(&self, rank: RankId, most: u32) -> Option<Anchor> {
+        Some(self.tail_here(rank, most)?.anchor(most))
+    }
+
+    pub(crate) async fn prefixes(&self, group: u32) -> Result<Vec<RankPrefix>, StoreError> {
+        Ok(self.listing(group).await?.prefixes.clone())
+    }
+
+    async fn listing(&self, group: u32) -> Result<Arc<Listing>, StoreError> {
         let load = || async {
-            match self.manifest_id(group) {
-                Some(id) => {
-                    manifest::decode(&self.store.read_one(self.seal.root.owner, id, 0).await?)
-                }
-                None => {
-                    self.store.list_prefix(Group { owner: self.owner, number: group }, ranks).await
-                }
-            }
+            let id = self.manifest_id(group).ok_or(StoreError::Lost(self.seal.root.owner))?;
+            Listing::decode(&self.store.read_one(self.seal.root.owner, id, 0).await?).map(Arc::new)
         };
-        let members = cell.get_or_try_init(load).await?;
-        members.get((rank.0 % GROUP_RANKS) as usize).cloned().ok_or_else(unknown)
+        self.cell(group).get_or_try_init(load).await.cloned()
     }
 
-    /// How many chunks a rank has, up to `most`, and their chained hash.
-    pub async fn prefix(&self, rank: RankId, most: u32) -> Result<(u32, ChunkHash), StoreError> {
-        let manifest = self.rank(rank).await?;
-        let chunks = manifest.chunks.iter().take(most as usize);
-        Ok((chunks.len() as u32, manifest::fold(chunks)))
+    async fn tail(&self, rank: RankId, from: u32) -> Result<Tail, StoreError> {
+        let (ranks, number) = (self.seal.ranks, rank.0 / GROUP_RANKS);
+        if rank.0 >= ranks {
+            return Err(StoreError::Invalid(format!("there is no rank {rank} among {ranks}")));
+        }
+        let (listing, group) = (self.listing(number).await?, Group { owner: self.owner, number });
+        if let Some(tail) =
+            listing.tail(rank, from).or_else(|| self.list_here(&listing, rank, from))
+        {
+            return Ok(tail);
+        }
+        let wanted = listing.wants(from, |_| true);
+        listing
+            .learn(from, &self.store.list_holders(group, wanted.clone()).await.unwrap_or_default());
+        if let Some(tail) = listing.tail(rank, from) {
+            return Ok(tail);
+        }
+        let (sources, proof) = self.store.reachable_sources(self.owner, vec![number]).await?;
+        listing.learn(from, &self.store.list_all(group, wanted, &sources[&number]).await?);
+        listing.tail(rank, from).ok_or_else(|| match proof {
+            _ if self.store.is_deleted(self.owner) => StoreError::Deleted(self.owner),
+            Ok(()) => StoreError::Lost(self.owner),
+            Err(error) => error,
+        })
     }
 
-    pub fn prefix_here(&self, _: RankId, _: u32) -> Option<(u32, ChunkHash)> {
-        None
+    fn list_here(&self, listing: &Listing, rank: RankId, from: u32) -> Option<Tail> {
+        let (group, mut seen) =
+            (Group { owner: self.owner, number: rank.0 / GROUP_RANKS }, Sightings::default());
+        seen.add(
+            self.store.id(),
+            self.store.0.packs.list(group, &listing.wants(from, |it| it == rank)),
+        );
+        listing.learn(from, &seen);
+        listing.tail(rank, from)
     }
 
-    /// How many chunks all its ranks have.
-    pub async fn count_chunks(&self) -> Result<u64, StoreError> {
-        let ranks = stream::iter(0..self.seal.ranks).map(|rank| self.rank(RankId(rank)));
-        let add = |sum, rank: Arc<RankManifest>| async move { Ok(sum + rank.chunks.len() as u64) };
-        ranks.buffered(CACHED_MANIFESTS / 2 * GROUP_RANKS as usize).try_fold(0, add).await
+    fn tail_here(&self, rank: RankId, from: u32) -> Option<Tail> {
+        let (group, cell) = (rank.0 / GROUP_RANKS, self.cell(rank.0 / GROUP_RANKS));
+        if !cell.initialized() {
+            let (id, log) =
+                (self.manifest_id(group)?, self.store.0.packs.log(self.seal.root.owner)?);
+            _ = cell.set(Arc::new(Listing::decode(&log.read(&[id]).ok()?.pop()??).ok()?));
+        }
+        cell.get()?.tail(rank, from).or_else(|| self.list_here(cell.get()?, rank, from))
     }
 
     /// None if the trace has no such group.
@@ -154,19 +186,10 @@ impl SealedTrace {
     /// As [`Self::read_ranks`], if this server has them all whole. It blocks on the disk, and so
     /// leaves the bytes in the cache of the thread that wants them.
     pub fn read_here(&self, ranks: &[RankId], numbers: Range<u32>) -> Option<Vec<Chunk>> {
-        let Some(first) = ranks.first() else { return Some(Vec::new()) };
-        let (group, log) = (first.0 / GROUP_RANKS, self.store.0.packs.log(self.owner)?);
-        let cell = self.cell(group);
-        if !cell.initialized() {
-            let id = self.manifest_id(group)?;
-            _ = cell.set(manifest::decode(&log.read(&[id]).ok()?.pop()??).ok()?);
-        }
-        let (members, mut wanted) = (cell.get()?, Vec::new());
+        let (log, mut wanted) = (self.store.0.packs.log(self.owner)?, Vec::new());
         for &rank in ranks {
-            let manifest = members.get(rank.0.checked_sub(group * GROUP_RANKS)? as usize)?;
-            let ids =
-                numbers.clone().zip(manifest::chunk_ids(manifest).skip(numbers.start as usize));
-            wanted.extend(ids.map(|(number, id)| (rank, number, id)));
+            let tail = self.tail_here(rank, numbers.start)?;
+            wanted.extend(tail.ids(numbers.clone()).map(|(number, id, _)| (rank, number, id)));
         }
         let found = log.read(&Vec::from_iter(wanted.iter().map(|&(.., id)| id))).ok()?;
         let chunk = |((rank, number, _), bytes): (_, Option<_>)| {
@@ -193,11 +216,9 @@ impl SealedTrace {
     async fn plan(&self, ranks: &[RankId], numbers: Range<u32>) -> Result<Vec<Batch>, StoreError> {
         let mut wanted = Vec::new();
         for &rank in ranks {
-            let manifest = self.rank(rank).await?;
-            let all = manifest::chunk_ids(&manifest).zip(&manifest.chunks);
-            let own = numbers.clone().zip(all.skip(numbers.start as usize));
+            let tail = self.tail(rank, numbers.start).await?;
             wanted.extend(
-                own.map(|(number, (id, chunk))| ((rank, number), id, chunk.bytes as usize)),
+                tail.ids(numbers.clone()).map(|(number, id, bytes)| ((rank, number), id, bytes)),
             );
         }
         let runs = batches(&wanted, |&(.., bytes)| bytes).into_iter().map(|run| Batch {

@@ -51,7 +51,9 @@ impl Store {
             let (trust, mut entries) = (store.trust(owner), Vec::new());
             // Before the records, since a grant is forgotten once its record is stored.
             let granted = store.granted(owner, &keys);
-            let list = |number, only| store.0.packs.list(Group { owner, number }, only);
+            let list = |number, only: Option<Key>| {
+                store.0.packs.list(Group { owner, number }, &only.into())
+            };
             for key in keys {
                 entries.extend(key.group().into_iter().flat_map(|number| list(number, Some(key))));
             }

@@ -51,6 +51,11 @@ impl Default for RankHasher {
 }
 
 impl RankHasher {
+    /// Goes on from the hash of some first chunks.
+    pub fn after(hash: ChunkHash) -> Self {
+        Self(hash)
+    }
+
     pub fn push(&mut self, chunk: ChunkHash) {
         self.0 =
             ChunkHash::cut(&blake3::Hasher::new().update(&self.0.0).update(&chunk.0).finalize());

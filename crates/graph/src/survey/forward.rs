@@ -154,8 +154,9 @@ fn one_rank(
     }
     saved.into_iter().for_each(|(id, bytes)| chunks.keep_checkpoint(id, RankId(rank), &bytes));
     let lulls = turns.as_mut().map(Turns::finish).unwrap_or_default();
-    let (count, hash) = prefix(if forward.save.is_some() { u32::MAX } else { 0 })?;
-    let (_, earlier) = prefix(forward.earlier_chunks.get(rank as usize).copied().unwrap_or(0))?;
+    let if_wanted = |most: Option<u32>| most.map_or(Ok((0, ChunkHash([0; 16]))), prefix);
+    let (count, hash) = if_wanted(forward.save.map(|_| u32::MAX))?;
+    let (_, earlier) = if_wanted(forward.earlier_chunks.get(rank as usize).copied())?;
     let balance = |counter: &Counter| {
         let sum = counter.channel.wrapping_mul(counter.partnered().into());
         match counter.role {

@@ -142,10 +142,11 @@ async fn input(sealed: &SealedTrace, trace: &ripplecast_control::Trace) -> Resul
     if seal.missing_ranks == 0 {
         return Ok(Input { header, events, undeclared: Vec::new(), steps, ..Input::default() });
     }
-    let manifests =
-        stream::iter(0..seal.ranks).map(|rank| sealed.rank(RankId(rank))).buffered(1024);
-    let undeclared =
-        manifests.try_filter_map(|rank| async move { Ok((!rank.declared).then_some(rank.rank)) });
+    let if_undeclared = |rank| async move {
+        sealed.count(rank).await.map(|(_, is_declared)| (!is_declared).then_some(rank))
+    };
+    let ranks = stream::iter(0..seal.ranks).map(RankId).map(if_undeclared).buffered(1024);
+    let undeclared = ranks.try_filter_map(|rank| std::future::ready(Ok(rank)));
 
     Ok(Input {
         header,

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use ripplecast_api::TraceId;
 use ripplecast_graph::{BuildError, CheckpointId, Chunks, Groups, Survey, SurveySpec};
-use ripplecast_store::{CacheKey, Owner, SealedTrace, Store, StoreError};
+use ripplecast_store::{Anchor, CacheKey, Owner, SealedTrace, Store, StoreError};
 use ripplecast_trace::{Chunk, ChunkHash, RankId, outline_bytes};
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
@@ -203,11 +203,12 @@ impl Chunks for StoredChunks {
     }
 
     fn prefix(&self, rank: RankId, most: u32) -> Result<(u32, ChunkHash), BuildError> {
-        if let Some(prefix) = self.sealed.prefix_here(rank, most) {
-            return Ok(prefix);
-        }
         let sealed = self.sealed.clone();
-        self.wait_for(async move { sealed.prefix(rank, most).await })
+        let Anchor { chunks, hash } = match self.sealed.anchor_here(rank, most) {
+            Some(anchor) => anchor,
+            None => self.wait_for(async move { sealed.anchor(rank, most).await })?,
+        };
+        Ok((chunks, hash))
     }
 
     fn checkpoint(&self, id: CheckpointId, rank: RankId) -> Option<Bytes> {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use ripplecast_api::upload::{SealReply, SealRequest};
 use ripplecast_api::{ApiError, TraceState};
 use ripplecast_control::{Caller, Command, Needs, Trace};
-use ripplecast_store::{Owner, Seal, Sealing};
+use ripplecast_store::{Owner, Seal, SealedTrace, Sealing};
 
 use crate::{Server, build};
 
@@ -45,7 +45,9 @@ pub(crate) async fn seal(
         let (store, ranks) = (&server.store, trace.header.ranks);
         let sealing = if trace.snapshot.is_some() {
             store.reach(server.control.catalogue().members_version).await;
-            Sealing::Sealed(store.seal_prefix(Owner::Trace(trace.chunks_of.0), ranks, owner).await?)
+            let (job, earlier) =
+                (Owner::Trace(trace.chunks_of.0), earlier_prefix(server, trace).await);
+            Sealing::Sealed(store.seal_prefix((job, ranks), owner, earlier.as_ref()).await?)
         } else {
             store.seal(owner, ranks, cut || trace.closed).await?
         };
@@ -65,6 +67,13 @@ pub(crate) async fn seal(
         server.control.propose(command).await?;
     }
     Ok(SealReply { sealed: true, waiting: None })
+}
+
+async fn earlier_prefix(server: &Server, snapshot: &Trace) -> Option<SealedTrace> {
+    let catalogue = server.control.catalogue();
+    let earlier =
+        catalogue.snapshots_of(snapshot.chunks_of).rfind(|it| !it.seal.is_empty())?.clone();
+    tokio::time::timeout(WATCH_PERIOD, server.open_trace(&earlier)).await.ok()?.ok()
 }
 
 /// Tiles take about as much disk as one copy of the chunks.

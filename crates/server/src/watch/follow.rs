@@ -45,7 +45,7 @@ struct Follower {
     known: watch::Sender<Known>,
 }
 
-fn time_of_day() -> Nanos {
+pub(super) fn time_of_day() -> Nanos {
     Nanos(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as i64)
 }
 

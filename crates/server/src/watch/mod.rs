@@ -5,6 +5,7 @@
 //! call and ends soon after the last. It holds nothing that the chunks and the catalogue do not
 //! give again, so after a failure the next holder simply starts one.
 
+mod ahead;
 mod analysis;
 mod follow;
 mod pulse;
@@ -52,6 +53,10 @@ impl Request for Look {
 
 pub(crate) fn register(server: &Arc<Server>) {
     reports::register(server);
+    // A home shares its cores with the job, or with others on a login node.
+    if !server.config.embedded {
+        server.spawn(ahead::keep_building(server.clone()));
+    }
     server.handle(|server, _, request: Look| async move { look(&server, request).await });
 }
 

@@ -52,16 +52,21 @@ pub(super) fn register(server: &Arc<Server>) {
 
 /// A rank whose thread is blocked beside another that goes on has a gap in its chunks, and its
 /// reports lie beyond that.
-async fn last_reports_of_open_group(
+pub(super) async fn last_reports_of_open_group(
     server: &Server,
     trace: &Trace,
     ranks: Vec<RankId>,
     most_chunks: u32,
 ) -> Result<Reports, ApiError> {
-    let arrived = server.store.arrived(Owner::Trace(trace.chunks_of.0), ranks[0]).await?;
+    let (owner, mut listed) = (Owner::Trace(trace.chunks_of.0), FEW_CHUNKS_BACK);
+    let mut arrived = server.store.arrived(owner, ranks[0], listed).await?;
     let mut reports = vec![None; ranks.len()];
     for (rank, report) in ranks.into_iter().zip(&mut reports) {
         for later in 0..most_chunks as usize {
+            if later == listed as usize {
+                listed *= MOST_CHUNKS_AT_ONCE;
+                arrived = server.store.arrived(owner, rank, listed).await?;
+            }
             let Some(chunk) = arrived.read_from_end(rank, later).await? else { break };
             *report = RankReport::in_chunk(&chunk).map_err(ApiError::invalid)?;
             if report.is_some() {
@@ -77,7 +82,7 @@ async fn last_report(
     rank: RankId,
     most_chunks: u32,
 ) -> Result<Option<RankReport>, ApiError> {
-    let chunks = trace.rank(rank).await?.chunks.len() as u32;
+    let chunks = trace.count(rank).await?.0;
     let mut end = chunks;
     while end > chunks.saturating_sub(most_chunks) {
         let start = end.saturating_sub((chunks - end).clamp(1, MOST_CHUNKS_AT_ONCE));

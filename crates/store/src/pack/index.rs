@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ripplecast_trace::RankId;
+
 use crate::record::{Digest, Entry, Id, Key};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -148,6 +150,19 @@ impl Index {
         let places = self.groups.get(&group).into_iter().flat_map(move |group| {
             only.map_or(group.places.range(..), |key| group.places.range(Id::variants(key)))
         });
+        places.map(|(&id, &it)| (Entry { id, bytes: it.bytes, voteless: it.voteless }, it))
+    }
+
+    /// A rank's chunks from a number on.
+    pub fn chunks_from(
+        &self,
+        rank: RankId,
+        number: u32,
+    ) -> impl DoubleEndedIterator<Item = (Entry, Place)> {
+        let [first, last] =
+            [number, u32::MAX].map(|number| Id::variants(Key::Chunk { rank, number }));
+        let (group, ids) = (self.groups.get(&first.start().group()), *first.start()..=*last.end());
+        let places = group.into_iter().flat_map(move |group| group.places.range(ids.clone()));
         places.map(|(&id, &it)| (Entry { id, bytes: it.bytes, voteless: it.voteless }, it))
     }
 

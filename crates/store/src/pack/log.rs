@@ -69,7 +69,10 @@ impl Log {
     pub fn match_manifests(&self, group: u32) {
         let Some(_turn) = self.matching.try_lock() else { return };
         let ids = self.index.read().manifests(group);
-        let decode = |bytes: Option<Bytes>| manifest::decode::<RankManifest>(&bytes?).ok();
+        let decode = |bytes: Option<Bytes>| match manifest::decode_prefix(bytes.as_ref()?) {
+            Some(_) => Some(Vec::new()),
+            None => manifest::decode::<RankManifest>(&bytes?).ok(),
+        };
         let ranks: Option<Vec<_>> =
             self.read(&ids).ok().and_then(|it| it.into_iter().map(decode).collect());
         let listed = ranks.map(|it| it.iter().flatten().flat_map(manifest::chunk_ids).collect());

@@ -21,7 +21,7 @@ use tokio::sync::oneshot;
 pub use self::log::Log;
 use self::roll::Roll;
 use crate::disk::{Disk, offload};
-use crate::record::{Digest, Entry, Group, Id, Key, Record};
+use crate::record::{Digest, Entry, Group, Id, Key, Only, Record};
 use crate::{Owner, StoreError};
 
 const EXTENSION: &str = "pack";
@@ -119,10 +119,32 @@ impl Packs {
     }
 
     /// A group's records, each with whether its copy is sound.
-    pub fn list(&self, group: Group, only: Option<Key>) -> Vec<(Entry, bool)> {
+    pub fn list(&self, group: Group, only: &Only) -> Vec<(Entry, bool)> {
         let Some(log) = self.log(group.owner) else { return Vec::new() };
         let index = log.index.read();
-        index.places(group.number, only).map(|(entry, place)| (entry, place.is_sound())).collect()
+        let listed = |(entry, place): (Entry, index::Place)| (entry, place.is_sound());
+        match only {
+            Only::Key(key) => index.places(group.number, *key).map(listed).collect(),
+            Only::From(firsts) => {
+                let own = |&(rank, number): &_| {
+                    let declarations = index.places(group.number, Some(Key::Declaration { rank }));
+                    index.chunks_from(rank, number).chain(declarations)
+                };
+                firsts.iter().flat_map(own).map(listed).collect()
+            }
+            Only::Last(count) => {
+                let own = |rank| index.chunks_from(rank, 0).rev().take(*count as usize);
+                crate::seal::members(group, u32::MAX).flat_map(own).map(listed).collect()
+            }
+        }
+    }
+
+    /// Whether any of a group's chunks has two variants here.
+    pub fn has_rivals(&self, group: Group) -> bool {
+        let (Some(log), mut last) = (self.log(group.owner), None) else { return false };
+        let index = log.index.read();
+        let mut keys = index.places(group.number, None).map(|(entry, _)| entry.id.key);
+        keys.any(|key| last.replace(key) == Some(key) && key.conflict().is_some())
     }
 
     /// Whether a record is listed here, and has no sound copy.

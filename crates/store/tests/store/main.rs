@@ -5,6 +5,7 @@ mod cases;
 mod history;
 mod outages;
 mod power_loss;
+mod prefixes;
 mod relabelling;
 mod simulation;
 mod stock;
