@@ -13,7 +13,7 @@ use crate::forward::{self, Progress};
 use crate::habits::Library;
 use crate::health::{Findings, Tally};
 use crate::read::{Fates, Reading};
-use crate::survey::{RankSurvey, Sample, sample_below};
+use crate::survey::{CheckpointId, RankSurvey, Sample, sample_below};
 use crate::trim::Trim;
 use crate::{
     BuildError, Chunks, Partners, Recipe, Report, Seam, StretchReport, StretchSpec, Survey,
@@ -240,12 +240,9 @@ pub(crate) fn window_calls(survey: &Survey, times: u64) -> u64 {
 }
 
 impl SurveySpec {
-    pub fn resumes(&self) -> bool {
-        self.forward.as_ref().is_some_and(|forward| forward.resume.is_some())
-    }
-
-    pub fn saves_checkpoints(&self) -> bool {
-        self.forward.as_ref().is_some_and(|forward| forward.save.is_some())
+    /// The checkpoints that it goes on from.
+    pub fn resumes(&self) -> Option<CheckpointId> {
+        self.forward.as_ref()?.resume
     }
 
     /// Spaces its marks and meetings for so many events.

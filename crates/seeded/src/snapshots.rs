@@ -113,7 +113,9 @@ fn answers(client: &Client, trace: &str) -> anyhow::Result<Value> {
     let recording = client.run(trace)?;
     let recorded = recording.summary.context("a published run has a summary")?;
     let (run, digests) = simulate(client, trace, &[("jitter", "share=1%")])?;
-    let digests = [digests, simulate(client, trace, &[("delay", "rank=5,step=1,for=30ms")])?.1];
+    let step = info.summary.as_ref().and_then(|it| it.first_step).context("a trace has steps")?;
+    let delay = format!("rank=5,step={step},for=30ms");
+    let digests = [digests, simulate(client, trace, &[("delay", &delay)])?.1];
     let waits: Value = client.get(&format!("/v1/runs/{run}/waits"), &())?;
     let ask = |what| client.get::<Value>(&format!("/v1/runs/{}/{what}", recording.run), &());
     let (own_waits, diagnosis) = (ask("waits")?, ask("diagnose")?);

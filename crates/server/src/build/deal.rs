@@ -18,10 +18,9 @@ const TASKS_PER_SLOT: usize = 4;
 const MANY_TASKS: u32 = 16;
 
 /// Deals groups evenly, each to one of its `holders` if that has room, and else to one of the first
-/// `count` servers. One that has a `reader` from before goes there. Gives the groups of each task.
+/// `count` servers. Gives the groups of each task.
 pub(super) fn groups(
     holders: impl ExactSizeIterator<Item = Vec<ServerId>>,
-    readers: &[ServerId],
     (servers, count): (&[Arc<Member>], usize),
 ) -> (Vec<Vec<u32>>, Vec<Seat>) {
     let places = FxHashMap::from_iter((0..servers.len()).map(|at| (servers[at].id, at)));
@@ -36,9 +35,7 @@ pub(super) fn groups(
     for (group, holders) in (0..).zip(holders) {
         let holders = Vec::from_iter(holders.iter().filter_map(|id| places.get(id).copied()));
         let with_room = holders.iter().copied().filter(|&at| load(&loads, at) < 1024);
-        let reader = readers.get(group as usize).and_then(|id| places.get(id).copied());
-        let reader = reader.filter(|&at| load(&loads, at) < 2 * 1024);
-        let Some(first) = reader.or(with_room.min_by_key(|&at| load(&loads, at))) else {
+        let Some(first) = with_room.min_by_key(|&at| load(&loads, at)) else {
             rest.push(group);
             continue;
         };

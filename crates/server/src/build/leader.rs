@@ -53,8 +53,6 @@ struct Leader {
     job: TraceId,
     /// The snapshot that it goes on from.
     earlier: Option<Arc<Graph>>,
-    /// As in [`Graph`], once it has saved checkpoints.
-    readers: Vec<ServerId>,
     /// The first window of each stretch, and the server that should build it.
     builders: Vec<(u32, ServerId)>,
 }
@@ -89,7 +87,6 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
         builders,
         job,
         earlier,
-        readers: Vec::new(),
     };
     let built = ripplecast_graph::build(&mut leader, &input).await;
     let tell = |basis: Basis| {
@@ -116,7 +113,6 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     };
     let graph = Graph {
         progress,
-        readers: leader.readers,
         earlier: leader
             .earlier
             .map(|it| (it.trace, built.recipe.new_windows().start))
@@ -234,10 +230,7 @@ impl Leader {
             (self.roster(Roster::Readers)?, Groups::of(self.sealed.seal().ranks));
         let holders = self.sealed.holders_if_up(servers.iter().map(|member| member.id));
         let holders = |group| holders(RankId(groups.ranks(group).start));
-        // Whoever read a group last has its checkpoints.
-        let last = self.earlier.as_ref().map_or(&[][..], |earlier| &earlier.readers);
-        let (tasks, seats) =
-            deal::groups((0..groups.count()).map(holders), last, (&servers, count));
+        let (tasks, seats) = deal::groups((0..groups.count()).map(holders), (&servers, count));
         self.begin(StageKey::of(&(&inputs, &tasks)), inputs)?;
         Ok((Reading::new(tasks), seats))
     }
@@ -269,7 +262,7 @@ impl Workers for Leader {
         &mut self,
         work: impl FnOnce(&dyn Chunks) -> Result<T, BuildError> + Send + 'static,
     ) -> Result<T, BuildError> {
-        ranks::read(&self.server, &self.sealed, (0..1, true), work).await
+        ranks::read(&self.server, &self.sealed, (0..1, None), work).await
     }
 
     async fn survey(&mut self, spec: &SurveySpec) -> Result<Survey, BuildError> {
@@ -279,9 +272,6 @@ impl Workers for Leader {
             let servers = self.servers();
             self.run("reading the ranks", (seats.clone(), &servers), &mut reading, &all.tasks)
                 .await?;
-            if spec.saves_checkpoints() && all.tasks.is_empty() {
-                self.readers = reading.readers();
-            }
             let shares = std::mem::take(&mut reading.shares);
             all.merge(
                 tasks::collect(self.server.clone(), Collect(self.stage, shares.clone())).await?,

@@ -3,6 +3,7 @@
 //! Only the plan and the recipe are durable. Slices and tiles live in servers' caches, and whoever
 //! misses one makes it again, to the same bytes.
 
+mod checkpoints;
 mod deal;
 mod delivery;
 mod earlier;
@@ -37,7 +38,7 @@ use ripplecast_control::{JobKind, Trace};
 use ripplecast_graph::{BuildError, Seam};
 use ripplecast_store::{BlobRef, Owner, Seal};
 use ripplecast_tile::GraphPlan;
-use ripplecast_trace::{ChunkHash, ServerId};
+use ripplecast_trace::ChunkHash;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
@@ -71,8 +72,6 @@ pub struct Graph {
     hashes: Vec<ChunkHash>,
     /// Of a snapshot from which the job's next build can go on.
     progress: Option<BlobRef>,
-    /// By group, the server that has its checkpoints, if any were saved.
-    readers: Vec<ServerId>,
     /// The snapshot that its build went on from, and how many windows it took over.
     pub earlier: Option<(TraceId, u32)>,
 }
@@ -121,6 +120,7 @@ pub(crate) fn register(server: &Arc<Server>) {
     server.handle(|server, _, request| gather::gather(server, request));
     server.handle(|server, _, request| slices::serve(server, request));
     server.handle(|server, _, request| finish::finish(server, request));
+    checkpoints::register(server);
     server.handle_any_release(tiles::keep);
     server.handle_any_release(tiles::serve);
     server.handle(|server, _, request| rebuild::serve(server, request));
@@ -203,7 +203,6 @@ pub(crate) async fn former_graph(
         seams,
         hashes,
         progress: None,
-        readers: Vec::new(),
         earlier: None,
     }))
 }

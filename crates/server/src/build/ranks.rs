@@ -4,21 +4,22 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use ripplecast_api::TraceId;
 use ripplecast_graph::{BuildError, CheckpointId, Chunks, Groups, Survey, SurveySpec};
-use ripplecast_store::{Anchor, CacheKey, Owner, SealedTrace, Store, StoreError};
+use ripplecast_store::{Anchor, SealedTrace, StoreError};
 use ripplecast_trace::{Chunk, ChunkHash, RankId, outline_bytes};
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore, oneshot};
 
+use super::checkpoints::{Checkpoints, Place};
 use super::{build_error, find_trace};
 use crate::Server;
 use crate::memory::room_bytes;
 use crate::pools::Pools;
 
-const CHECKPOINT_KIND: u32 = u32::from_be_bytes(*b"rank");
 const CHUNKS_AT_ONCE: u32 = 8;
 /// Only a call with very many requests or peers makes a chunk's outline this large.
 const WIDE_OUTLINE_BYTES: usize = 512 << 10;
@@ -34,7 +35,7 @@ pub(super) async fn survey(
     let (sealed, mut all) = (open(server, trace).await?, Survey::default());
     for group in groups {
         let (ranks, spec) = (Groups::of(sealed.seal().ranks).ranks(group), spec.clone());
-        all = read(server, &sealed, (ranks.clone(), !spec.resumes()), move |chunks| {
+        all = read(server, &sealed, (ranks.clone(), spec.resumes()), move |chunks| {
             all.merge(ripplecast_graph::survey(&spec, ranks, chunks)?);
             Ok(all)
         })
@@ -93,7 +94,7 @@ impl WideRoom {
 pub(super) async fn read<T: Send + 'static>(
     server: &Server,
     sealed: &SealedTrace,
-    (ranks, from_start): (Range<u32>, bool),
+    (ranks, resume): (Range<u32>, Option<CheckpointId>),
     task: impl FnOnce(&dyn Chunks) -> Result<T, BuildError> + Send + 'static,
 ) -> Result<T, BuildError> {
     let readers = server.state::<Readers>();
@@ -105,6 +106,9 @@ pub(super) async fn read<T: Send + 'static>(
     };
     let (pools, wide_room) = readers.0.get_or_try_init(start).await?;
     let place = pools.place().await;
+    let (first_rank, from_start) = (RankId(ranks.start), resume.is_none());
+    let loaded =
+        OptionFuture::from(resume.map(|id| Place { id, first_rank }.load(server, sealed))).await;
     let ranks: Vec<_> = ranks.map(RankId).collect();
     let is_here = ranks.first().is_none_or(|&rank| sealed.holders(rank).contains(&server.id));
     let fetched = match is_here || !from_start {
@@ -112,11 +116,12 @@ pub(super) async fn read<T: Send + 'static>(
         false => Some(sealed.read_ranks(&ranks, 0..CHUNKS_AT_ONCE).await.map_err(build_error)?),
     };
     let (sender, result) = oneshot::channel();
-    let (sealed, runtime, wanted) = (sealed.clone(), Handle::current(), Arc::new(()));
+    let (runtime, wanted) = (Handle::current(), Arc::new(()));
     let (ahead, wide) = (Mutex::default(), (wide_room.clone(), Mutex::default()));
     let chunks = StoredChunks {
-        store: server.store.clone(),
-        sealed,
+        resumed: resume.zip(loaded.flatten()),
+        saved: Mutex::default(),
+        sealed: sealed.clone(),
         runtime,
         wanted: Arc::downgrade(&wanted),
         ahead,
@@ -129,12 +134,16 @@ pub(super) async fn read<T: Send + 'static>(
             ahead.entry(chunk.rank).or_default().chunks.push(chunk);
         }
         *chunks.ahead.lock() = ahead;
-        task(&chunks)
+        task(&chunks).map(|done| (done, chunks.saved.into_inner()))
     };
     pools.spawn_in(place, move || _ = sender.send(work()));
-    result.await.map_err(|_| {
+    let (done, saved) = result.await.map_err(|_| {
         BuildError::Failed("reading the ranks hit a bug; see the server's log".into())
-    })?
+    })??;
+    if let Some((id, checkpoints)) = saved {
+        Place { id, first_rank }.save(server, sealed, &checkpoints).await;
+    }
+    Ok(done)
 }
 
 /// Consecutive chunks of a rank. Fewer than were asked for means that the rank has no more.
@@ -144,16 +153,9 @@ struct Run {
     chunks: Vec<Chunk>,
 }
 
-/// It goes with the snapshot whose build saved it.
-fn checkpoint_place(id: CheckpointId, rank: RankId) -> (Owner, CacheKey) {
-    (
-        Owner::Trace(id.build),
-        CacheKey { kind: CHECKPOINT_KIND, a: rank.0.into(), b: id.survey ^ id.time_ns as u64 },
-    )
-}
-
 struct StoredChunks {
-    store: Store,
+    resumed: Option<(CheckpointId, Checkpoints)>,
+    saved: Mutex<Option<(CheckpointId, Checkpoints)>>,
     sealed: SealedTrace,
     runtime: Handle,
     wanted: Weak<()>,
@@ -212,13 +214,15 @@ impl Chunks for StoredChunks {
     }
 
     fn checkpoint(&self, id: CheckpointId, rank: RankId) -> Option<Bytes> {
-        let (owner, key) = checkpoint_place(id, rank);
-        self.store.cache().get(owner, key)
+        self.resumed.as_ref().filter(|it| it.0 == id)?.1.get(&rank).cloned()
     }
 
     fn keep_checkpoint(&self, id: CheckpointId, rank: RankId, bytes: &[u8]) {
-        let (owner, key) = checkpoint_place(id, rank);
-        self.store.cache().put(owner, key, bytes).ok();
+        self.saved
+            .lock()
+            .get_or_insert((id, Checkpoints::new()))
+            .1
+            .insert(rank, Bytes::copy_from_slice(bytes));
     }
 }
 

@@ -261,7 +261,8 @@ async fn ensure(
         is_kept.then_some(()).ok_or_else(|| unwritable(&holder, &error))
     };
     let (own, wanted) = (recipe.groups().ranks(group), enough.unwrap_or(recipe.first_new_block()));
-    ranks::read(&server, &sealed, (own, recipe.first_new_block() == 0), move |chunks| {
+    let resume = recipe.reuse.and_then(|reuse| reuse.slices).map(|(id, _)| id);
+    ranks::read(&server, &sealed, (own, resume), move |chunks| {
         ripplecast_graph::slice(&recipe, (group, wanted), chunks, keep)
     })
     .await
