@@ -144,8 +144,10 @@ impl Follower {
                 Err(error) if error.is_transient() => RETRY_EVERY,
                 _ => (4 * began.elapsed()).clamp(SNAPSHOT_EVERY[0], SNAPSHOT_EVERY[1]),
             };
+            let may_rest = usual != RETRY_EVERY;
             self.known.send_modify(|known| known.take(outcome, was_open));
-            let is_stuck = || self.known.borrow().pulse.as_ref().is_some_and(Pulse::is_stuck);
+            let is_stuck =
+                || may_rest && self.known.borrow().pulse.as_ref().is_some_and(Pulse::is_stuck);
             while began.elapsed() < if is_stuck() { STUCK_SNAPSHOT_EVERY } else { usual }
                 && self.is_open() == was_open
             {

@@ -34,6 +34,7 @@ fn watched(site: &Site, what: &str, holds: impl Fn(&Value) -> bool) -> Value {
     eventually(what, || {
         let output = site.command("--json watch t --once").output().unwrap();
         look = serde_json::from_slice(&output.stdout).unwrap();
+        println!("{} {}", look["answer"], look["notes"]);
         output.status.success() && holds(&look)
     });
     look
