@@ -39,6 +39,8 @@ pub(super) struct Resuming<'a, W> {
     pub must_start_over: bool,
     /// Whether the last survey is as a recipe needs it. Others only tell how the trace ends.
     pub is_exact: bool,
+    /// That of rank 0, with all its events.
+    pub age_ns: i64,
     /// By the last survey.
     pub saved: Option<Checkpoint>,
     /// The samples of the last survey that read all of the trace as it is.
@@ -64,6 +66,7 @@ impl<'a, W: Workers> Resuming<'a, W> {
             save_at_ns,
             must_start_over,
             is_exact,
+            age_ns: 0,
             saved,
             sampled,
         }
@@ -155,6 +158,7 @@ impl<'a, W: Workers> Resuming<'a, W> {
         }
         survey.meetings.retain(|_, meetings| !meetings.is_empty());
         if is_whole {
+            self.age_ns = survey.age_ns();
             self.save_at_ns = self.choose_save_time(&survey, &ends);
         }
         self.saved = save.map(|id| Checkpoint { id, ends, timeline: Timeline::of(&survey) });

@@ -82,6 +82,7 @@ struct Surveyed {
     spec: SurveySpec,
     survey: Survey,
     findings: Findings,
+    age_ns: i64,
     saved: Option<Checkpoint>,
     /// None if those of the earlier build stand.
     samples: Option<Survey>,
@@ -95,7 +96,7 @@ impl<W: Workers> Try<'_, W> {
         };
         let mut surveyed = self.survey(guess.ok_or(Stop::Whole("it is short or small"))?).await?;
         // Lead-ins go by rank 0's own clock, which may drift a little against the survey's.
-        let may_have_grown = surveyed.survey.age_ns() >= self.lead_ins.valid_for_ns / 100 * 99;
+        let may_have_grown = surveyed.age_ns >= self.lead_ins.valid_for_ns / 100 * 99;
         if self.earlier.is_some() && (may_have_grown || !self.input.is_running()) {
             self.find_lead_ins().await?;
         }
@@ -159,7 +160,7 @@ impl<W: Workers> Try<'_, W> {
         if !spec.reading.limits.is_empty() || !looks.is_exact || lacks_checkpoint {
             survey = looks.survey(&spec, true).await?;
         }
-        let Resuming { saved, sampled: samples, .. } = looks;
+        let Resuming { age_ns, saved, sampled: samples, .. } = looks;
         let is_in_doubt = |samples: &Survey| clock::is_in_doubt(samples, input.header.partial);
         if clock::breaks_causality(&survey) || samples.as_ref().is_some_and(is_in_doubt) {
             return Err(Stop::Whole("its clocks may need repair"));
@@ -167,12 +168,12 @@ impl<W: Workers> Try<'_, W> {
         if spec.reading.fates.settled > 0 {
             return Err(Stop::Whole("the fates of its receives are inferred"));
         }
-        Ok(Surveyed { layout, spec, survey, findings, saved, samples })
+        Ok(Surveyed { layout, spec, survey, findings, age_ns, saved, samples })
     }
 
     async fn make_tiles(self, surveyed: Surveyed) -> Result<Built, Stop> {
         let Self { workers, earlier, lead_ins, layouts, .. } = self;
-        let Surveyed { layout, mut spec, mut survey, mut findings, saved, samples } = surveyed;
+        let Surveyed { layout, mut spec, mut survey, mut findings, saved, samples, .. } = surveyed;
         findings.read(&survey);
         let (ends, regions) = (Ends::of(&survey, &spec.reading), survey.regions_in_order());
         let chunks =
