@@ -2,7 +2,8 @@
 
 ## The problem
 
-A snapshot was built from the job's first event, with two to five surveys, and the sealed trace again. So the cost of watching grew with the job's age.
+A snapshot was built and run from the job's first event, with two to five surveys, and the sealed trace again. Its manifests listed every chunk so far. So the cost of
+watching grew with the job's age, and the hour's first `why` came 73 s after its end. [The rules](../crates/graph/README.md#long-jobs) are in the crate.
 
 ## Options
 
@@ -10,48 +11,36 @@ A snapshot was built from the job's first event, with two to five surveys, and t
 |---|---|
 | Reuse only tiles, by the hash of their slices | Not built. Surveys and slices are 31 to 60% of a build, and more of a snapshot's |
 | Restart message numbers at cuts, so that each reel is a trace of its own | Not built. `coupled` has no cuts |
-| Freeze all choices after a fixed lead-in | Not built. An hour's costs would come from its first seconds |
-| **Keep the three passes, make their rules forward, and let each go on from the last snapshot** | Built. The graph stays a function of the trace alone, and a lost checkpoint costs only time |
+| Freeze all choices after a fixed lead-in | Not built. A small job's costs would come from a few hundred calls, and any job's from its start-up |
+| Keep the three passes, take their choices from a lead-in that grows fourfold with the job, and let each go on from the last snapshot | Built first. Each growth rebuilds the job: for the main job that is the whole hour's 46 s at minute 85, and four times that at hour 6 |
+| The same, with the next generation built in the background | Not built. It needs two builds of one job at once, and twice the tiles |
+| **The same, but a lead-in of 16 million events stays for as long as the job is like it** | No rebuild has more than 270 million events, unless the job changes. The graph stays a function of the trace, and a lost checkpoint costs only time |
 
-## The rules (`graph/src/forward`)
+## What went wrong on the way
 
-The lead-in lasts 5 s times a power of four, a sixteenth to a quarter of the job so far. When it grows, the job is built again from its start.
+- **The kinds of event that a rank has begun within its step** were lost at a checkpoint. Steps were shorter than the warm-up in every first test. A rank without steps showed it.
+- **`coupled` reused nothing,** for two reasons. A later group's phases were numbered after all of the first's, so each new step moved them. Shifting them as tiles are read would have
+  meant the same for tallies, totals and checkpoints, so groups now leave room. And its coupler was a group of its own in every other snapshot. I guessed that the sampled steps
+  were to blame, and froze them. It was the snapshot's end: the coupler is up to three steps ahead, so it was trimmed to another step, and then no longer had the others' steps.
+- **One receive that is never matched,** such as a listener's, made every snapshot read all ranks from their start. Surveys that only look for the end now resume although they would read that half otherwise.
+- **Checkpoints stayed where they were saved,** and the next build dealt each group to that server. But idle servers take over tasks, and then read an hour of the group. They now ask the holders of its chunks.
+- **The lead-in was chosen by the trimmed length** when a build went on, and by all that had arrived when it did not. Two of the first 50 seeds of the cluster showed other costs for that.
 
-| Depended on the whole trace | Now |
+## Found steps
+
+A rule from the first 5% of a job that changes its phase gave 1,046 steps for 19,035. So the sealed trace still reads everything for its steps, and is built again unless it ends each step with
+the same call as the snapshots did, which is rare. Snapshots keep the loop of the one before, until most ranks leave it, or the job has doubled while it is small. That also ends their flipping between loops.
+
+## Manifests
+
+At minute 60 the main job has 47 million chunks. Listing them on three holders for each snapshot, for its test whether anything is new, and for each look at the reports would cost more than the new events do.
+
+| Option | Verdict |
 |---|---|
-| Shards, the size of windows, fixed cuts, the strides of marks, meetings and lulls | From the lead-in |
-| Costs, habits, empty shares | Sampled for three times the lead-in |
-| Numbers of regions | In order of first use |
-| Clock samples | Thinned by powers of two. The drift before the first is that of five |
-| Requests that never end, and halves without partners | Each rank lists these *loose ends*. Two surveys agree up to the first that differs |
-| Marks, meetings and lulls | The leader keeps them, and joins the new ones on |
+| Segments of 64 chunks under the job's own trace, which later manifests name | Not built. Ranks fill them at unlike rates, and nothing could free those of a variant that lost |
+| The last chunks in a list, and a hash for the rest | Not built. A checkpoint may lie 2 or 600 chunks back |
+| **A chained hash, and two earlier ones for each power of four** | About 150 bytes a rank at any age. A holder lists the chunks after one of those in its own index, and checks them against the last |
 
-A snapshot's survey saves each rank's reader 15 windows before its end. The next survey and the next slices go on from there. Matching warms up as
-ever, and must meet the earlier snapshot's seam. Lasting tiles are filed under the job and their own hash.
+## The run
 
-A trace is still built whole if it is short or small, marks no steps, has ranks without steps, needs its clocks estimated or its wildcards inferred,
-or has sizes or collectives that its lead-in lacks in over a quarter of its calls.
-
-## Measured
-
-One run of `ocean` with 2,048 ranks and 600 steps, the last 25 s paced, on two local servers with the test profile's build, on a loaded machine.
-CPU seconds are both servers', and include the run, the loss table and the uploads.
-
-| Build | Events | Windows built | CPU seconds |
-|---|---|---|---|
-| First snapshot | 81.4 million | All | 15.5 |
-| Second | 83.1 million | 10 of 317 | 7.1 |
-| Third | 84.9 million | 10 of 324 | 6.6 |
-| Sealed trace | | 14 of 335 | Not measured apart |
-
-What remains was not profiled. The run and the table are the likely part.
-
-## What is left, in order
-
-1. The run as recorded and the loss table still cover the whole snapshot. Give both the earlier snapshot's results for `Recipe::new_windows`.
-2. Tiles of jobs with several step groups are not reused, since a group's phases are numbered after all of the one before. Nor were those of `hotspot`
-   with 8 ranks; the cause is not yet known.
-3. Found steps: take the rule from the lead-in, save the labeller with the reader, and check the counts at each fourfold growth.
-4. Build the next generation in the background, so that no snapshot pays for it.
-5. A run's planner gives each server one range of windows, and an extended placement gives it several.
-6. Estimated clocks, buffered sends, and messages that stay unmatched from early on all make ranks be read from their start.
+The stretches of shared windows are stored under the job's own trace, since a temporary snapshot's records go with it, and copying them would grow with the job. The run of a snapshot is two passes: the new shared windows, and then the last few.
