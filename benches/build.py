@@ -2,20 +2,26 @@
 """Counts what one build costs a cluster of one-thread servers, from the seal to the first answer.
 
 Peers are the other servers that one has connections to at the end, those of the upload included.
+Each part's costs come from the servers' logs. `--logs` sums up those of any cluster that ran with
+RIPPLECAST_LOG=info,openraft=off,ripplecast_server::build=debug.
 """
 
 from __future__ import annotations
 
 import os
 import re
+import statistics
 import subprocess
+import tempfile
 import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster import Cluster, arguments, cluster
+from cluster import Cluster, arguments
+from membership import Servers
 
+LEVELS = "info,openraft=off,ripplecast_server::build=debug"
 TICKS = os.sysconf("SC_CLK_TCK")
 
 
@@ -65,16 +71,47 @@ def measure(site: Cluster, command: str) -> str:
     )
 
 
+def explain(folder: Path) -> None:
+    """Prints the median and the largest server's totals for each part of the logged builds."""
+    totals: dict[str, dict[str, dict[Path, int]]] = defaultdict(lambda: defaultdict(dict))
+    parts = r"(cost of .*?:(?= )|done [a-z ]+(?= job)|a window is matched|a task has ended)(.*)"
+    for log in folder.rglob("*.log"):
+        for part, rest in re.findall(parts, log.read_text(errors="replace")):
+            for name, count in [("times", "1"), *re.findall(r"(\w+_\w+|started)=(\d+)", rest)]:
+                totals[part][name][log] = totals[part][name].get(log, 0) + int(count)
+    for part, columns in totals.items():
+        cells = (
+            f"{name}={statistics.median_low(own.values())}/{max(own.values())}"
+            for name, own in columns.items()
+        )
+        print(f"  {part} servers={len(columns['times'])}", *cells, flush=True)
+
+
 def main() -> None:
     parser = arguments(__doc__)
     parser.add_argument("--servers", type=int, default=8)
     parser.add_argument("--pattern", default="ocean")
     parser.add_argument("--steps", type=int, default=100)
+    parser.add_argument("--first-port", type=int, default=Servers.first_port)
+    parser.add_argument("--logs", type=Path, help="only sum up the logs under this folder")
     options = parser.parse_args()
+    if options.logs:
+        return explain(options.logs)
     size = f"--ranks {options.ranks} --steps {options.steps} --seed {options.seed}"
     for _ in range(options.repeats):
-        with cluster(options, options.servers, threads=1, delay_us=1000) as site:
-            print(measure(site, f"generate {options.pattern} --name t {size}"), flush=True)
+        with tempfile.TemporaryDirectory(dir=options.dir) as folder:
+            site = Servers(options.binary, folder)
+            site.memory, site.first_port = "3GiB", options.first_port
+            site.environment.update(RIPPLECAST_LOG=LEVELS)
+            try:
+                site.grow(options.servers)
+                site.wait_until_whole()
+                print(measure(site, f"generate {options.pattern} --name t {size}"), flush=True)
+            finally:
+                for process in site.processes:
+                    process.kill()
+                    process.wait()
+            explain(Path(folder))
 
 
 if __name__ == "__main__":

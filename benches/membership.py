@@ -28,7 +28,9 @@ CLIENTS = 20
 
 
 class Servers(Cluster):
-    """Servers with TLS, each of which poses as a machine with one core and 1 GiB."""
+    """Servers with TLS, each of which poses as a machine with one core."""
+
+    memory, first_port = "1GiB", 20000
 
     def __init__(self, binary: Path, folder: str) -> None:
         super().__init__(binary, dict(os.environ), [])
@@ -44,10 +46,10 @@ class Servers(Cluster):
 
     def grow(self, size: int) -> None:
         for index in range(len(self.pids), size):
-            self.ports.append(free_port(self.ports[-1] + 1 if self.ports else 20000))
+            self.ports.append(free_port(self.ports[-1] + 1 if self.ports else self.first_port))
             join = f"--join 127.0.0.1:{self.ports[0]}"
             flags = f"--data {self.folder}/{index} --access {self.access} --machine m{index} {join}"
-            flags += f" --listen 127.0.0.1:{self.ports[index]} --threads 1 --memory 1GiB"
+            flags += f" --listen 127.0.0.1:{self.ports[index]} --threads 1 --memory {self.memory}"
             flags += f" --end-with-parent {os.getpid()}"
             with open(f"{self.folder}/{index}.log", "wb") as log:
                 words = [str(self.binary), "serve", *flags.split()]

@@ -1,13 +1,14 @@
 //! Times the build of a generated trace in memory: `build_speed PATTERN RANKS STEPS THREADS`.
-//! For a trace in a file: `build_speed PATH THREADS`.
+//! For a trace in a file: `build_speed PATH THREADS`. A short build is repeated, and its best time counts.
 
 use std::error::Error;
 use std::time::Instant;
 
+use cpu_time::ProcessTime;
 use ripplecast_formats::{ImportOptions, import};
 use ripplecast_graph::{Tuning, build_with_effort};
 use ripplecast_synth::Spec;
-use ripplecast_trace::MemoryTrace;
+use ripplecast_trace::{ChunkHash, MemoryTrace};
 
 /// As in the binary.
 #[global_allocator]
@@ -29,9 +30,19 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads.parse()?);
     let pool = pool.thread_name(|_| "build".into()).build()?;
-    let (began, began_cpu) = (Instant::now(), cpu_time::ProcessTime::now());
-    let (graph, effort) = pool.install(|| build_with_effort(&trace, Tuning::default()))?;
-    let (wall_s, cpu_s) = (began.elapsed().as_secs_f64(), began_cpu.elapsed().as_secs_f64());
+    let (first, mut wall_s, mut cpu_s) = (ProcessTime::now(), f64::MAX, f64::MAX);
+    let (graph, effort) = loop {
+        let (began, began_cpu) = (Instant::now(), ProcessTime::now());
+        let built = pool.install(|| build_with_effort(&trace, Tuning::default()))?;
+        wall_s = wall_s.min(began.elapsed().as_secs_f64());
+        cpu_s = cpu_s.min(began_cpu.elapsed().as_secs_f64());
+        if first.elapsed().as_secs() >= 2 {
+            break built;
+        }
+    };
+    let hashes = Vec::from_iter(graph.tiles.iter().flatten().map(|tile| ChunkHash::of(tile)));
+    let digest =
+        ChunkHash::of(format!("{hashes:?} {:?} {:?}", graph.plan, graph.report).as_bytes());
 
     let (events, windows) = (graph.plan.events() as f64, &graph.plan.windows);
     let bytes: usize = graph.tiles.iter().flatten().map(|tile| tile.len()).sum();
@@ -40,11 +51,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     let tiles = tiles.collect::<Result<Vec<_>, _>>()?;
     let sum = |count: fn(&ripplecast_tile::Tile) -> usize| tiles.iter().map(count).sum::<usize>();
     println!(
-        "{pattern}: {:.1} M events in {wall_s:.2} s, {:.1} M events per CPU second; {} windows, \
+        "{pattern}: {:.1} M events in {wall_s:.2} s, {:.1} ns of CPU time each; {} windows, \
          {} cuts, {} repeated; {:.2} bytes an event of slices and {:.2} of tiles; \
-         {}% of edges cross shards, {} neighbours a shard",
+         {}% of edges cross shards, {} neighbours a shard; digest {:08x}",
         events / 1e6,
-        events / 1e6 / cpu_s,
+        cpu_s * 1e9 / events,
         windows.len(),
         windows.iter().filter(|window| window.cut).count(),
         effort.repeated,
@@ -52,6 +63,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         bytes as f64 / events,
         100 * sum(|tile| tile.outlet_slot.len()) / sum(|tile| tile.edge_slot.len()).max(1),
         sum(|tile| tile.outlets.len()) / tiles.len(),
+        u32::from_be_bytes(digest.0.as_chunks().0[0]),
     );
     Ok(())
 }

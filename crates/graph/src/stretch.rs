@@ -15,6 +15,7 @@ use ripplecast_trace::ChunkHash;
 use serde::{Deserialize, Serialize};
 
 use crate::health::Tally;
+use crate::slice::Slice;
 use crate::window::{Frontier, Outcome, Trust};
 use crate::{BuildError, Recipe};
 
@@ -60,6 +61,16 @@ impl StretchSpec {
 
     pub fn is_first_try(&self) -> bool {
         !self.is_retry
+    }
+
+    /// As in [`Trust::WarmUp`], for a warm-up that begins after the first window.
+    fn stale_ns(&self, recipe: &Recipe) -> i64 {
+        let start_ns = |window: u32| recipe.boundaries[window as usize - 1].time_ns;
+        let from = self.warm_up_from;
+        match self.windows.start - from {
+            1 => start_ns(from).midpoint(start_ns(from + 1)),
+            length => start_ns(from + (length / 4).max(1)) + 1,
+        }
     }
 
     /// The windows whose slices it takes, in order.
@@ -129,25 +140,14 @@ impl StretchReport {
 pub struct Stretch {
     spec: StretchSpec,
     frontier: Frontier,
-    stale_ns: i64,
     next: Range<u32>,
     report: StretchReport,
 }
 
 impl Stretch {
     pub fn new(recipe: Arc<Recipe>, network: Network, spec: StretchSpec) -> Self {
-        let start_ns = |window: u32| {
-            window.checked_sub(1).map_or(0, |w| recipe.boundaries[w as usize].time_ns)
-        };
-        let stale_ns = match spec.warm_up_from {
-            0 => i64::MIN,
-            from => match spec.windows.start - from {
-                1 => start_ns(from).midpoint(start_ns(from + 1)),
-                length => start_ns(from + (length / 4).max(1)) + 1,
-            },
-        };
         let (next, report) = (spec.input(), StretchReport::default());
-        Self { spec, frontier: Frontier::new(recipe, network), stale_ns, next, report }
+        Self { spec, frontier: Frontier::new(recipe, network), next, report }
     }
 
     /// The window whose slices [`Self::advance`] takes next, or `None` once it is over.
@@ -173,9 +173,15 @@ impl Stretch {
         let trust = match self.spec.warm_up_from {
             0 => Trust::Exact,
             _ if kept => Trust::Guess,
-            _ => Trust::WarmUp { stale_ns: self.stale_ns },
+            _ => Trust::WarmUp { stale_ns: self.spec.stale_ns(&self.frontier.recipe) },
         };
-        match self.frontier.advance(window, blocks, trust, kept)? {
+        let slices = blocks.iter().map(|block| Slice::of(block, window));
+        let slices = &slices.collect::<Result<Vec<_>, _>>()?;
+        let may_skim = matches!(trust, Trust::WarmUp { .. }) && self.spec.is_first_try();
+        if may_skim && self.frontier.skim(window, slices)? {
+            return Ok(None);
+        }
+        match self.frontier.advance(window, slices, trust, kept)? {
             Outcome::WarmedUp => Ok(None),
             Outcome::WrongGuess => {
                 (self.next, self.report) = Default::default();
@@ -201,19 +207,25 @@ impl Stretch {
     }
 
     /// Whether it has ended where `next` begins, and knows at least as much as that would.
-    pub fn can_go_on(&self, next: &StretchSpec) -> bool {
+    fn can_go_on(&self, next: &StretchSpec) -> bool {
         next.is_first_try()
             && self.spec.windows.end == next.windows.start
             && self.report.windows.len() == self.spec.windows.len()
             && (self.spec.warm_up_from == 0 || next.warm_up_from > 0)
     }
 
-    /// Takes on the next windows, with its state and its templates in place of a warm-up.
-    ///
-    /// # Panics
-    /// Unless it [can](Self::can_go_on).
-    pub fn go_on(&mut self, next: StretchSpec) {
-        assert!(self.can_go_on(&next), "a stretch goes on only from its own end");
+    /// Whether another stretch would gain by [taking its place](Self::take_on).
+    pub fn has_useful_templates(&self) -> bool {
+        self.frontier.has_useful_templates()
+    }
+
+    /// Takes on other windows, with its templates. If they follow its own, it needs no warm-up.
+    pub fn take_on(&mut self, next: StretchSpec) {
+        if !self.can_go_on(&next) {
+            self.frontier.forget_state();
+            (self.next, self.report, self.spec) = (next.input(), StretchReport::default(), next);
+            return;
+        }
         self.next = next.windows.clone();
         self.spec = StretchSpec { warm_up_from: self.spec.warm_up_from, ..next };
         self.report = StretchReport { went_on: true, ..StretchReport::default() };

@@ -44,6 +44,13 @@ pub struct Config {
     pub window_rank_calls: Option<u64>,
     /// For tests: the shortest lead-in, so that a small trace is built forward.
     pub lead_in_ns: Option<i64>,
+    /// In a large cluster, two servers that exchange the slices of so many events get a connection
+    /// of their own. Fewer go through a proxy. Tests and measurements set it.
+    pub pair_events: u64,
+    /// Whether a tile's second copy waits until after the first run, which halves what a build sends.
+    /// It is off since losing a server before then has the whole trace sliced again. Turn it on
+    /// where the network limits builds and servers seldom fail. See journal/build-traffic.md.
+    pub copies_tiles_later: bool,
     /// For measurements: added to everything that it sends to a peer.
     pub delay: Duration,
     /// Tests have it pass for a later one.
@@ -75,6 +82,8 @@ impl Config {
             server_events: crate::build::SERVER_EVENTS,
             window_rank_calls: None,
             lead_in_ns: None,
+            pair_events: for_tests("RIPPLECAST_TEST_PAIR_EVENTS").unwrap_or(100_000),
+            copies_tiles_later: for_tests("RIPPLECAST_TEST_LATE_COPIES") == Some(1),
             delay: Duration::from_micros(delay_us.unwrap_or(0)),
             release: Release::this()
                 .later(for_tests("RIPPLECAST_TEST_RELEASES_LATER").unwrap_or(0) as u8),

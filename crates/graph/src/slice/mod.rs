@@ -21,7 +21,7 @@ pub use self::block::{BLOCK_WINDOWS, trim_block};
 pub(crate) use self::block::{Decoded, Slice, damaged};
 use self::cursor::Cursor;
 pub(crate) use self::lengths::{Lengths, Order};
-
+pub(crate) use self::lingering::RECENT_HALVES;
 pub(crate) use self::pattern::{Kind, Label, Pattern, Side};
 pub(crate) use self::times::{Head, Lingering, OpenHalf, Times};
 use crate::table::{Keyed, Table, op_key};

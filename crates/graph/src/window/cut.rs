@@ -10,8 +10,10 @@ use ripplecast_tile::{Phase, Shard};
 
 use super::call::Carried;
 use super::track::{Half, Mixer, Standing, Track};
-use crate::read::Role;
+use crate::Recipe;
+use crate::read::{Role, SPARSE};
 use crate::slice::Head;
+use crate::survey::{binds, synchronises};
 
 /// A rank's call, without its times and its phase.
 #[derive(Hash)]
@@ -46,7 +48,47 @@ fn hash_all<T: Hash + Sync>(items: &[T], least: usize) -> u64 {
     items.par_iter().enumerate().with_min_len(least).map(hash).reduce(|| 0, u64::wrapping_add)
 }
 
+impl Half {
+    /// Whether it is held until its collective's last entry, given whether it `stays` that long.
+    pub fn waits_for_all(&self, recipe: &Recipe, stays: bool) -> bool {
+        let Role::Collective(kind) = self.role else { return false };
+        synchronises(kind)
+            && self.peer != SPARSE
+            && !recipe.habits.guesses_peers(kind)
+            && self.standing != Standing::Empty
+            && (binds(kind, self.bytes) || stays)
+    }
+}
+
+impl Inside {
+    fn of(call: Carried, &Half { role, peer, comm, bytes, .. }: &Half, sends: (u32, u32)) -> Self {
+        let call = Carried { times_ns: [0; 2], phase: Phase(0), ..call };
+        Self { call, sends, role, peer, comm, bytes }
+    }
+}
+
+impl CutCalls {
+    fn of(calls: Vec<Inside>) -> Arc<Self> {
+        Arc::new(Self { hash: hash_all(&calls, 256), calls })
+    }
+}
+
 impl Cut {
+    /// From the call that each rank is in and its one half, if those make a cut.
+    pub fn of_calls(recipe: &Recipe, all: &[(Carried, Half)]) -> Option<Self> {
+        let last_entry_ns = all.iter().map(|(call, _)| call.times_ns[0]).max()?;
+        let inside = |(call, half): &(Carried, Half)| {
+            (call.times_ns[1] > last_entry_ns && half.waits_for_all(recipe, true))
+                .then(|| Inside::of(*call, half, (0, 0)))
+        };
+        let calls = CutCalls::of(all.iter().map(inside).collect::<Option<_>>()?);
+        let times_of = |shard: &Shard| {
+            shard.ranks.iter().map(|rank| all[rank.index()].0.times_ns.into()).collect()
+        };
+        let times_ns = recipe.plan.shards.iter().map(times_of).collect();
+        Some(Self { last_entry_ns, times_ns, calls })
+    }
+
     /// Empties the tracks of a window that ends at a cut.
     pub fn take(tracks: &mut [Track], shards: &[Shard], last_entry_ns: i64) -> Self {
         let times_of = |shard: &Shard| {
@@ -56,14 +98,11 @@ impl Cut {
         let times_ns = shards.par_iter().map(times_of).collect();
         let inside = |track: &mut Track| {
             let half = track.closed_half(track.closes.len() - 1).expect("it is in a collective");
-            let Half { role, peer, comm, bytes, .. } = track.halves[half];
             let call = track.open_call().expect("it is in a call");
-            let call = Carried { times_ns: [0; 2], phase: Phase(0), ..call };
-            let sends = std::mem::take(track).resumed_sends;
-            Inside { call, sends, role, peer, comm, bytes }
+            let track = std::mem::take(track);
+            Inside::of(call, &track.halves[half], track.resumed_sends)
         };
-        let calls: Vec<_> = tracks.par_iter_mut().with_min_len(64).map(inside).collect();
-        let calls = Arc::new(CutCalls { hash: hash_all(&calls, 256), calls });
+        let calls = CutCalls::of(tracks.par_iter_mut().with_min_len(64).map(inside).collect());
         Self { last_entry_ns, times_ns, calls }
     }
 

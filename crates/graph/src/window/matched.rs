@@ -9,12 +9,12 @@ use super::Trust;
 use super::collectives::{Collectives, Entry};
 use super::held::Suspect;
 use super::moves::Move;
-use super::track::{Half, Standing, Track};
+use super::track::{Half, Track};
 use super::wait::Source;
 use super::warm_up::Expected;
 use crate::Recipe;
-use crate::read::{Role, SPARSE};
-use crate::survey::{binds, synchronises};
+use crate::read::Role;
+use crate::survey::binds;
 use crate::windows::Boundary;
 
 /// A matched window, which the stages after matching only read.
@@ -196,16 +196,12 @@ impl Matched<'_> {
             };
             let (half, call) =
                 (&track.halves[index as usize], track.calls.get(track.done as usize)?);
-            let Role::Collective(kind) = half.role else { return None };
+            matches!(half.role, Role::Collective(_)).then_some(())?;
             let last_entry_ns = self.collectives.all[half.partner()?].last.start_ns;
             let opens_here = index >= track.carried
                 && half.call == track.done
                 && track.kinds[call.kind()].closes == 1;
-            let waits = synchronises(kind)
-                && half.peer != SPARSE
-                && !self.recipe.habits.guesses_peers(kind)
-                && half.standing != Standing::Empty
-                && (binds(kind, half.bytes) || call.end_ns >= last_entry_ns);
+            let waits = half.waits_for_all(self.recipe, call.end_ns >= last_entry_ns);
             half.partner().filter(|_| {
                 opens_here && waits && half.closed_by == track.done + 1 && !track.has_backlog()
             })

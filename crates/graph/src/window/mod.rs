@@ -18,6 +18,7 @@ mod moves;
 mod possible;
 mod reach;
 mod repair;
+mod skim;
 mod template;
 mod ties;
 mod track;
@@ -76,7 +77,7 @@ pub(crate) enum Outcome {
 
 /// The state between two windows.
 pub(crate) struct Frontier {
-    recipe: Arc<Recipe>,
+    pub recipe: Arc<Recipe>,
     network: Network,
     /// For each rank, its shard and its track there.
     places: Vec<(ShardId, u32)>,
@@ -122,6 +123,16 @@ impl Frontier {
         }
     }
 
+    /// Keeps only its templates.
+    pub fn forget_state(&mut self) {
+        self.tracks.fill_with(Track::default);
+        self.state = State::Fresh;
+    }
+
+    pub fn has_useful_templates(&self) -> bool {
+        self.templates.iter().any(|template| template.uses > 0)
+    }
+
     /// The memory that it needs, going by what was open when the last window began.
     pub fn needed_bytes(&self) -> u64 {
         let open: u64 = self.tracks.iter().map(|track| u64::from(track.carried)).sum();
@@ -140,18 +151,35 @@ impl Frontier {
         }
     }
 
-    /// Takes the blocks that hold a window, by group, and moves on to its end.
+    /// Moves on to the end of a warm-up's window without matching it, and says whether it could.
+    pub fn skim(&mut self, window: u32, slices: &[Slice]) -> Result<bool, BuildError> {
+        let Boundary { time_ns, meeting, quiet, .. } = self.recipe.boundaries[window as usize];
+        if !matches!(self.state, State::Fresh | State::Rest) {
+            return Ok(false);
+        } else if quiet && let Some(cut) = skim::to_cut(&self.recipe, slices)? {
+            self.forget_state();
+            self.state = State::Cut(cut);
+        } else if meeting.is_none()
+            && let Some(rests) = skim::to_rest(&self.recipe, slices, time_ns)?
+        {
+            self.tracks.iter_mut().zip(&rests).for_each(|(track, rest)| track.rest_at(rest));
+            self.state = State::Rest;
+        } else {
+            return Ok(false);
+        }
+        Ok(true)
+    }
+
+    /// Takes a window's slices, by group, and moves on to its end.
     pub fn advance(
         &mut self,
         window: u32,
-        blocks: &[Bytes],
+        slices: &[Slice],
         trust: Trust,
         with_tiles: bool,
     ) -> Result<Outcome, BuildError> {
         let groups = self.recipe.groups().count() as usize;
-        assert_eq!(blocks.len(), groups, "a window takes one block of each group");
-        let slices = blocks.iter().map(|block| Slice::of(block, window));
-        let slices = slices.collect::<Result<Vec<_>, _>>()?;
+        assert_eq!(slices.len(), groups, "a window takes one slice of each group");
         let boundary = self.recipe.boundaries.get(window as usize);
         let start = match &self.state {
             State::Cut(cut) => Some(Start::Cut(cut)),
@@ -160,11 +188,11 @@ impl Frontier {
         };
         let mut key = None;
         if let (Some(start), Some(boundary), true) = (start, boundary, with_tiles) {
-            let own = template::key(start, &slices, boundary);
+            let own = template::key(start, slices, boundary);
             if let Some(known) = self.templates.iter().position(|template| template.key == own) {
                 self.templates[..=known].rotate_right(1);
                 if let Some((tiles, about, end)) =
-                    self.templates[0].build(&self.recipe, start, &slices, boundary)?
+                    self.templates[0].build(&self.recipe, start, slices, boundary)?
                 {
                     self.end_at(end);
                     (self.misses, self.repeated) = (0, self.repeated + 1);
@@ -179,7 +207,7 @@ impl Frontier {
             }
         }
         self.misses += 1;
-        self.match_window(window, &slices, (trust, with_tiles), key)
+        self.match_window(window, slices, (trust, with_tiles), key)
     }
 
     fn end_at(&mut self, end: End) {

@@ -8,7 +8,7 @@ use rustc_hash::FxHashSet;
 use super::deal::{Stencil, open_half};
 use super::track::{Half, NONE, Track};
 use crate::read::Role;
-use crate::slice::{Lingering, Slice, damaged};
+use crate::slice::{Lingering, OpenHalf, RECENT_HALVES, Slice, damaged};
 use crate::{BuildError, Recipe};
 
 /// So many messages on a channel are expected, after its last receive.
@@ -18,16 +18,36 @@ const EXPECTED: u32 = 4;
 #[derive(Debug, Default)]
 pub(super) struct Expected(FxHashSet<(u32, u64)>);
 
+/// Ranks that list all that they have ever received. Any other channel to them is at its first message.
+#[derive(Default)]
+struct Beginners {
+    ranks: FxHashSet<u32>,
+    /// Those with a receive, each as its sender and the key of its first message.
+    channels: FxHashSet<(u32, u64)>,
+}
+
 impl Expected {
     pub fn of(recipe: &Recipe, slices: &[Slice], tracks: &[Track]) -> Result<Self, BuildError> {
         let mut all = FxHashSet::default();
+        let (mut beginners, mut first_sends) = (Beginners::default(), Vec::new());
         for (group, slice) in (0..).zip(slices) {
+            let ranks = recipe.groups().ranks(group);
+            let times = slice.times(ranks.len())?;
+            let posted = |rank: u32| times.head((rank - ranks.start) as usize).first_ordinal;
+            beginners.ranks.extend(ranks.clone().filter(|&rank| posted(rank) == 0));
+            let lingering = times.lingering().ok_or_else(damaged)?.into_iter();
             for Lingering { rank, halves, recent, .. } in
-                slice.times(recipe.groups().ranks(group).len())?.lingering().ok_or_else(damaged)?
+                lingering.filter(|own| ranks.contains(&own.rank))
             {
+                if !recent.is_empty() && posted(rank) as usize <= RECENT_HALVES {
+                    beginners.ranks.insert(rank);
+                }
+                let is_first = |it: &&OpenHalf| it.side.label.role.sends() && it.number < EXPECTED;
+                first_sends.extend(recent.iter().filter(is_first).map(|&sent| (rank, sent)));
                 let is_receive = |role| role == Role::Recv;
                 for last in recent.iter().filter(|half| is_receive(half.side.label.role)) {
                     let (stencil, peer) = (Stencil::of(recipe, &last.side)?, last.side.peer(rank));
+                    beginners.channels.insert((peer, stencil.key(rank, 0)));
                     all.extend(
                         (1..=EXPECTED)
                             .map(|by| (peer, stencil.key(rank, last.number.wrapping_add(by)))),
@@ -39,6 +59,14 @@ impl Expected {
                 let carried = tracks.get(rank as usize).into_iter().flat_map(|track| &track.halves);
                 let open = carried.filter(|half| is_receive(half.role) && half.closed_by == NONE);
                 all.extend(open.map(|half| (half.peer, half.key)));
+            }
+        }
+        for (rank, OpenHalf { side, number, .. }) in first_sends {
+            let stencil = Stencil::of(recipe, &side)?;
+            if beginners.ranks.contains(&side.peer(rank))
+                && !beginners.channels.contains(&(rank, stencil.key(rank, 0)))
+            {
+                all.insert((rank, stencil.key(rank, number)));
             }
         }
         Ok(Self(all))

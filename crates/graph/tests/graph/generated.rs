@@ -146,8 +146,9 @@ fn repeated_after_changes(
 /// Blocking sends to ranks that the stall holds up stay undelivered for many windows.
 #[test]
 fn a_stall_that_spreads_over_windows_is_built_at_the_first_try() {
-    let trace = Spec::new(Pattern::Split, 512, 2, 1).with_stall(417, 1, 300_000_000).in_memory();
-    for calls in [20, 76] {
+    for (step, calls) in [(0, 20), (0, 76), (1, 20), (1, 76)] {
+        let spec = Spec::new(Pattern::Split, 512, 2, 1).with_stall(417, step, 300_000_000);
+        let trace = spec.in_memory();
         let [(apart, effort), (whole, _)] = [1, u32::MAX / 2].map(|windows| {
             let (window_events, stretch_windows) = (Some(512 * calls), Some(windows));
             build_with_effort(
@@ -157,6 +158,6 @@ fn a_stall_that_spreads_over_windows_is_built_at_the_first_try() {
             .unwrap()
         });
         assert!(apart == whole);
-        assert_eq!(effort.retried, 0, "windows of {calls} calls a rank");
+        assert_eq!(effort.retried, 0, "step {step}, windows of {calls} calls a rank");
     }
 }

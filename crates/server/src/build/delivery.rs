@@ -75,6 +75,10 @@ pub(super) async fn deliver(
             let has_room = |holder| backlogs.of(holder, |own| own.bytes < MAX_BACKLOG_BYTES);
             holders.retain(|&holder| !backlogs.lags(holder) || has_room(holder));
         }
+        // Where servers share a row, the first run reads the second copies.
+        if server.config.copies_tiles_later && cells.len() == 1 {
+            holders.truncate(1);
+        }
         for holder in holders {
             let own = shards.clone().map(|shard| (shard, Payload(tiles[shard as usize].clone())));
             parcels.entry(holder).or_default().extend(own);

@@ -1,7 +1,8 @@
 //! Brings every group's slices of a few windows to the server that builds them.
 //!
-//! Many slicers are reached through [`teams`]. The groups of one that fails or is late are sliced
-//! again by stand-ins, and all who need a group ask the same one.
+//! Many slicers are reached through [`teams`], unless each has enough to send to be worth a connection.
+//! The groups of one that fails or is late are sliced again by stand-ins, and all who need a group
+//! ask the same one.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -9,11 +10,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::try_join_all;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use ripplecast_api::TraceId;
-use ripplecast_graph::{BLOCK_WINDOWS, BuildError};
+use ripplecast_graph::{BLOCK_WINDOWS, BuildError, Recipe};
 use ripplecast_net::{Lane, Request, hedge};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,10 @@ use crate::Server;
 pub(super) const SPAN_WINDOWS: u32 = BLOCK_WINDOWS / 2;
 /// So many groups' slices are a few megabytes, which one request brings and one thread reads.
 const GROUPS_AT_ONCE: usize = 256;
+/// Of more slicers than [`teams::MAX_DIRECT`], so many are asked at a time. Calls then end before they need pings.
+const CALLS_AT_ONCE: usize = 16;
+const CONNECT_EVERY: Duration = Duration::from_millis(5);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const LEAST_TIMEOUT: Duration = Duration::from_millis(400);
 const REPLACED_FOR: Duration = Duration::from_secs(120);
 
@@ -42,6 +47,33 @@ pub(super) struct Sliced {
     pub slicers: Arc<[ServerId]>,
     /// How long that took. Waiting for a slicer is cheaper than replacing it for a part of this.
     pub took: Duration,
+}
+
+/// Whether a build's slices go straight from each slicer to each builder, however many those are.
+pub(super) fn goes_direct(server: &Server, recipe: &Recipe) -> bool {
+    let servers = server.control.catalogue().bulk_workers().count() as u64;
+    let events: u64 = recipe.plan().shards.iter().map(|shard| shard.events).sum();
+    let events = events / u64::from(recipe.windows()) * recipe.new_windows().len() as u64;
+    servers > teams::MAX_DIRECT as u64 && events / servers.pow(2) >= server.config.pair_events
+}
+
+/// Only opens a connection.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Connect;
+
+impl Request for Connect {
+    const NAME: &'static str = "build.connect";
+    const LANE: Lane = Lane::Bulk;
+    type Reply = ();
+}
+
+/// Connects to one worker after another while they slice, so that matching meets no rush of handshakes.
+pub(super) async fn connect_ahead(server: Arc<Server>) {
+    for id in peers::usable_workers(&server, server.id.0) {
+        let net = server.net.clone();
+        server.spawn(async move { _ = net.call(id, &Connect, CONNECT_TIMEOUT).await });
+        tokio::time::sleep(CONNECT_EVERY).await;
+    }
 }
 
 impl Sliced {
@@ -58,11 +90,12 @@ impl Sliced {
         &self,
         server: &Arc<Server>,
         windows: Range<u32>,
+        is_direct: bool,
     ) -> Result<Vec<Bytes>, BuildError> {
         let (shares, time_limit) = (self.by_slicer(), (self.took / 4).max(LEAST_TIMEOUT));
         let time_limit =
             time_limit * if shares.len() > teams::MAX_DIRECT { teams::PROXIED_TIMEOUT } else { 1 };
-        let request = Gather { basis: self.basis, windows, time_limit, shares };
+        let request = Gather { basis: self.basis, windows, time_limit, is_direct, shares };
         let mut slices = vec![Bytes::new(); self.slicers.len()];
         for parcel in gather(server.clone(), request).await? {
             parcel.unpack().for_each(|(group, slice)| slices[group as usize] = slice);
@@ -77,6 +110,8 @@ pub(super) struct Gather {
     windows: Range<u32>,
     /// No slicer is late sooner.
     time_limit: Duration,
+    /// Whether no proxy is used.
+    is_direct: bool,
     /// Each slicer's groups.
     shares: BTreeMap<ServerId, Vec<u32>>,
 }
@@ -91,7 +126,14 @@ impl Request for Gather {
 type Gathered = Result<Vec<Parcel>, BuildError>;
 
 pub(super) async fn gather(server: Arc<Server>, all: Gather) -> Gathered {
-    let routes = teams::routes(&server, &Vec::from_iter(all.shares.keys().copied()));
+    let mut slicers = Vec::from_iter(all.shares.keys().copied());
+    let (routes, at_once) = if all.is_direct {
+        // Each builder has an order of its own, so that no slicer is asked by all at once.
+        slicers.sort_unstable_by_key(|&id| peers::draw(id, server.id.0));
+        (Vec::from_iter(slicers.iter().map(teams::direct)), CALLS_AT_ONCE)
+    } else {
+        (teams::routes(&server, &slicers), usize::MAX)
+    };
     let lateness = Lateness::new(routes.len(), all.time_limit);
     let (server, all, lateness) = (&server, &all, &lateness);
     let along = |route: Route| async move {
@@ -102,7 +144,8 @@ pub(super) async fn gather(server: Arc<Server>, all: Gather) -> Gathered {
         lateness.note_reply();
         parcels
     };
-    Ok(try_join_all(routes.into_iter().map(along)).await?.into_iter().flatten().collect())
+    let calls = Vec::from_iter(routes.into_iter().map(along));
+    stream::iter(calls).buffer_unordered(at_once).try_concat().await
 }
 
 /// Slicers whose groups their stand-ins have sliced too, and since when.
@@ -149,7 +192,11 @@ impl Gather {
             }
         };
         let is_late = async |by_stand_ins| match by_stand_ins {
-            false => lateness.may_hedge().await,
+            false => {
+                // The call may have waited for its turn.
+                tokio::time::sleep(self.time_limit).await;
+                lateness.may_hedge().await;
+            }
             true => std::future::pending().await,
         };
         hedge([false, true], ask, &is_late, take).await.unwrap_or(Err(failure))

@@ -25,6 +25,7 @@ use super::recall::{Roster, Rosters, StageKey};
 use super::slices::Basis;
 use super::stages::{Matching, Reading};
 use super::tasks::{self, Collect, Collected, Inputs, StageId};
+use super::usage::Meter;
 use super::{Graph, Placement, Published, api_error, build_error, encode, find_trace, save};
 use super::{deal, earlier, peers, ranks, room};
 use crate::memory::room_bytes;
@@ -350,6 +351,7 @@ impl Workers for Leader {
     }
 
     async fn compute<T: Send + 'static>(&mut self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let _meter = Meter::start(&self.server.net, std::any::type_name_of_val(&work));
         self.server.compute(work).await
     }
 }

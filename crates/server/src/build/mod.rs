@@ -28,6 +28,7 @@ mod stretches;
 mod tasks;
 mod teams;
 mod tiles;
+mod usage;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -118,6 +119,7 @@ pub(crate) fn register(server: &Arc<Server>) {
     server.handle(|server, _, request| tasks::collect(server, request));
     server.handle(|server, _, request| recall::recall(server, request));
     server.handle(|server, _, request| gather::gather(server, request));
+    server.handle(|_, _, gather::Connect| async {});
     server.handle(|server, _, request| slices::serve(server, request));
     server.handle(|server, _, request| finish::finish(server, request));
     checkpoints::register(server);

@@ -18,6 +18,7 @@ use tokio::time::{Instant, timeout_at};
 use super::recall::{Recall, recall};
 use super::tasks::{Done, RunTask, StageId, Work};
 use super::teams::{self, Route};
+use super::usage::Meter;
 use super::{build_error, decode, peers};
 use crate::Server;
 use crate::dispatch::Dispatcher;
@@ -96,6 +97,7 @@ impl Pass<'_> {
     pub async fn run(mut self, tasks: &mut impl Tasks, done: &[u32]) -> Result<(), BuildError> {
         let is_resumed = done.is_empty() && self.attempt.job.setback.is_some();
         let done = if is_resumed { self.recall(tasks).await? } else { done.to_vec() };
+        let _meter = Meter::start(&self.server.net, "leading a stage");
         let (began, sizes, server) = (Instant::now(), tasks.sizes(), self.server);
         let (first_spare, mut errors) = (self.seats.len(), Vec::new());
         self.seats.extend(self.spares.iter().map(|&id| Seat::new(id, 0..0)));

@@ -1,7 +1,8 @@
 //! Builds windows: while one is matched, the next ones' slices come in and the last one's tiles go out.
 //!
 //! A seat's next task usually begins where its last one ended. So the stretch is parked for a moment
-//! with its state, its templates and its memory, and goes on without a warm-up.
+//! with its state, its templates and its memory, and goes on without a warm-up. A task that begins
+//! elsewhere still gets the templates and the memory.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,8 +16,9 @@ use ripplecast_net::Permit;
 use ripplecast_tile::Network;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
-use super::gather::{SPAN_WINDOWS, Sliced};
+use super::gather::{self, SPAN_WINDOWS, Sliced};
 use super::ranks::abandoned;
 use super::{Placement, delivery, room};
 use crate::Server;
@@ -48,22 +50,23 @@ pub(super) async fn run(
     Windows { spec, placement, seat, until, .. }: Windows,
 ) -> Result<StretchReport, BuildError> {
     let (end, earlier) = (spec.windows.end, parked.0.lock().remove(&seat));
-    let mut builder = match earlier.filter(|(_, builder)| builder.stretch.can_go_on(&spec)) {
+    let recipe = sliced.basis.recipe(server).await?;
+    let mut builder = match earlier {
         Some((_, mut builder)) => {
-            builder.stretch.go_on(spec);
-            builder
+            server.compute(move || (builder.stretch.take_on(spec), builder).1).await
         }
         None => {
-            let bytes = room::stretch_bytes(server, &*sliced.basis.recipe(server).await?);
+            let bytes = room::stretch_bytes(server, &recipe);
             let of_builds = room::reserve(server, bytes).await?;
             let held = (memory::reserve(server, User::Other, bytes).await, Some(of_builds));
             Builder::new(server, sliced, (network, spec), held).await?
         }
     };
     builder.slices.until = until.max(end);
+    builder.slices.is_direct = gather::goes_direct(server, &recipe);
     let deliver = |made| delivery::deliver(server, sliced.basis, &placement, made);
     let (builder, report) = builder.run(server, deliver).await?;
-    if end < until {
+    if end < until || builder.stretch.has_useful_templates() {
         parked.0.lock().insert(seat, (end, builder));
         let parked = Arc::downgrade(parked);
         server.spawn(async move {
@@ -95,7 +98,8 @@ impl Builder {
     ) -> Result<Self, BuildError> {
         let recipe = sliced.basis.recipe(server).await?;
         let (sliced, until) = (sliced.clone(), spec.windows.end);
-        let slices = Slices { sliced, until, held: Default::default(), next: None };
+        let slices =
+            Slices { sliced, until, is_direct: false, held: Default::default(), next: None };
         let most_bytes = recipe.most_window_bytes();
         let stretch = server.compute(move || Stretch::new(recipe, network, spec)).await;
         Ok(Self { stretch, slices, most_bytes, _memory })
@@ -124,10 +128,15 @@ impl Builder {
                 if room::check(server, self.stretch.needed_bytes()).is_err() {
                     return Err(room::shortage(server, self.most_bytes));
                 }
+                let began = Instant::now();
                 self.slices.seek(server, window).await?;
+                let slices_ms = began.elapsed().as_millis() as u64;
                 // The work goes on if this is dropped, and so must its hold on the memory.
                 let work = move || self.stretch.advance(&self.slices.held.1).map(|it| (self, it));
-                server.compute(work).await
+                let made = server.compute(work).await;
+                let work_ms = began.elapsed().as_millis() as u64 - slices_ms;
+                tracing::debug!(window, slices_ms, work_ms, "a window is matched");
+                made
             };
             ((self, made), ()) = tokio::try_join!(advance, delivery)?;
         }
@@ -140,6 +149,7 @@ type Coming = oneshot::Receiver<Result<Vec<Bytes>, BuildError>>;
 struct Slices {
     sliced: Sliced,
     until: u32,
+    is_direct: bool,
     held: (Range<u32>, Vec<Bytes>),
     next: Option<(Range<u32>, Coming)>,
 }
@@ -163,9 +173,10 @@ impl Slices {
         let windows = first..(first + 1).next_multiple_of(SPAN_WINDOWS).min(self.until);
         let (mut sender, coming) = oneshot::channel();
         let (asker, sliced, wanted) = (server.clone(), self.sliced.clone(), windows.clone());
+        let is_direct = self.is_direct;
         server.spawn(async move {
             let slices = tokio::select! {
-                slices = sliced.gather(&asker, wanted) => slices,
+                slices = sliced.gather(&asker, wanted, is_direct) => slices,
                 () = sender.closed() => return,
             };
             sender.send(slices).ok();

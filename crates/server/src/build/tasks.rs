@@ -4,7 +4,7 @@
 //! they were made until they are collected, and are merged on their way back.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -17,13 +17,15 @@ use ripplecast_tile::Network;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
+use tokio::time::Instant;
 
-use super::gather::Sliced;
+use super::gather::{self, Sliced};
 use super::peers::{self, PATIENT};
 use super::ranks::{self, abandoned};
 use super::recall::{self, Kind, StageKey};
 use super::slices::{self, Basis};
 use super::stretches::{self, Parked, Windows};
+use super::usage::Meter;
 use super::{blocking, build_error, decode, encode, remembered, teams};
 use crate::Server;
 
@@ -46,8 +48,26 @@ pub(super) enum Inputs {
     Match { sliced: Sliced, network: Network },
 }
 
+impl Inputs {
+    /// What a server does once, before its first task of the stage.
+    fn prepare(&self, server: &Arc<Server>) -> Meter {
+        let doing = match self {
+            Self::Survey { .. } => "a survey",
+            Self::Slice { recipe, .. } => {
+                if gather::goes_direct(server, recipe) {
+                    server.spawn(gather::connect_ahead(server.clone()));
+                }
+                "slicing"
+            }
+            Self::Match { .. } => "matching",
+        };
+        Meter::start(&server.net, doing)
+    }
+}
+
 #[derive(Default)]
 struct Stage {
+    meter: OnceLock<Meter>,
     inputs: OnceCell<Arc<Inputs>>,
     encoded: OnceCell<Payload>,
     /// By task.
@@ -108,6 +128,7 @@ async fn fetch(
     id: StageId,
     stage: &Stage,
 ) -> Result<Arc<Inputs>, BuildError> {
+    let _meter = Meter::start(&server.net, "fetching a stage's inputs");
     let encoded = peers::call(server, from, &GetInputs(id), PATIENT).await?;
     stage.encoded.set(encoded.clone()).ok();
     let inputs: Arc<Inputs> = blocking(move || decode(&encoded.0)).await.map_err(build_error)?;
@@ -158,6 +179,8 @@ pub(super) async fn run(
             return peers::call(&server, task.worker, &task, Limits { leniency: task.leniency })
                 .await;
         }
+        stage.meter.get_or_init(|| inputs.prepare(&server));
+        let began = Instant::now();
         let done = match (&**inputs, task.work) {
             (Inputs::Survey { trace, spec }, Work::Groups(groups)) => {
                 let survey = ranks::survey(&server, *trace, spec, groups).await?;
@@ -178,6 +201,8 @@ pub(super) async fn run(
             }
             _ => Err(BuildError::Failed("a task of the build does not suit its stage".into())),
         };
+        let took_ms = began.elapsed().as_millis() as u64;
+        tracing::debug!(stage = id.number, task = task.number, took_ms, "a task has ended");
         done.inspect(|done| {
             recall::keep(&server, id.fence, (id.key, Kind::Reply, task.number), done)
         })
@@ -220,6 +245,7 @@ pub(super) async fn collect(
     server: Arc<Server>,
     Collect(id, shares): Collect,
 ) -> Result<Collected, BuildError> {
+    let _meter = Meter::start(&server.net, "collecting surveys");
     let (servers, mut all) = (Vec::from_iter(shares.keys().copied()), Collected::default());
     let here = || take_surveys(&server, id, shares[&server.id].clone());
     let onward =

@@ -134,7 +134,7 @@ fn team_size(askers: usize) -> usize {
     askers.div_ceil(MAX_TEAMS).min(MAX_TEAMS)
 }
 
-fn direct(&target: &ServerId) -> Route {
+pub(super) fn direct(&target: &ServerId) -> Route {
     Route { targets: vec![target], proxies: Vec::new() }
 }
 
