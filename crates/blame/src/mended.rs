@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use itertools::Itertools;
+use rayon::prelude::*;
 use ripplecast_sim::loss::{Cuts, Stage, TimeKind};
 use ripplecast_sim::{Clause, Scenario, SimError, Tally};
 use ripplecast_tile::{GraphPlan, Phase, RegionId};
@@ -202,11 +203,39 @@ impl Run {
         phases: Option<RangeInclusive<Phase>>,
     ) -> Result<Replay> {
         let with_account = phases.is_some();
-        let (plan, cuts) = (&self.summary.plan, self.cuts(mends)?);
-        let segments = self.replayer.model().segments();
-        let parts =
-            segments.filter(|segment| with_account || cuts.touch(plan, segment.clone())).collect();
-        let (tally, account) = self.replay_cut((parts, cuts), phases)?;
+        let (cuts, segments) = (self.cuts(mends)?, self.replayer.model().segments().collect_vec());
+        let each = segments.iter().zip(cuts.fingerprints(&self.summary.plan, &segments));
+        let parts = each.clone().filter(|it| with_account || it.1.is_some()).map(|it| it.0.clone());
+        let (tally, account) = self.replay_cut((parts.collect(), cuts), phases)?;
+        self.segment_gains_ns.lock().extend(each.filter_map(|(segment, fingerprint)| {
+            Some(((segment.start, fingerprint?), self.replayer.segment_gain(&tally, segment).0))
+        }));
         Ok(Replay::new(self, &tally, account))
+    }
+
+    /// The time that each of some cuts takes off the run. A question replays a segment only once for all
+    /// cuts that do the same there.
+    pub(crate) fn gains_of_cuts(&self, each: Vec<Arc<Cuts>>) -> Result<Vec<i64>> {
+        let segments = self.replayer.model().segments().collect_vec();
+        let fingerprints: Vec<_> =
+            each.par_iter().map(|cuts| cuts.fingerprints(&self.summary.plan, &segments)).collect();
+        let key = |at: usize, place: usize| Some((segments[at].start, fingerprints[place][at]?));
+        let known = self.segment_gains_ns.lock();
+        let trials = segments.iter().enumerate().map(|(at, segment)| {
+            let is_new =
+                |place: &usize| key(at, *place).is_some_and(|key| !known.contains_key(&key));
+            let places = (0..each.len()).filter(is_new).unique_by(|&place| key(at, place));
+            (segment.clone(), places.collect_vec())
+        });
+        let trials = trials.filter(|(_, places)| !places.is_empty()).collect_vec();
+        drop(known);
+        let gains = if trials.is_empty() { Vec::new() } else { self.segment_gains(each, trials)? };
+        let mut known = self.segment_gains_ns.lock();
+        known.extend(gains.into_iter().filter_map(|(window, place, gain)| {
+            Some((key(segments.partition_point(|it| it.start < window), place)?, gain.0))
+        }));
+        let sum_ns =
+            |place| (0..segments.len()).filter_map(|at| key(at, place)).map(|it| known[&it]).sum();
+        Ok((0..fingerprints.len()).map(sum_ns).collect())
     }
 }

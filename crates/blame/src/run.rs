@@ -114,6 +114,8 @@ pub struct Run {
     losses: OnceLock<Arc<LossTable>>,
     /// By phase, the size of its largest incident in calls.
     pub(crate) in_calls_ns: Mutex<FxHashMap<Phase, Option<i64>>>,
+    /// By its first window and the fingerprint of some cuts there, what they take off a segment.
+    pub(crate) segment_gains_ns: Mutex<FxHashMap<(u32, u64), i64>>,
     abandoned: Arc<AtomicBool>,
     pub(crate) cluster: Option<Arc<dyn Cluster>>,
     pub(crate) chunks: Option<Arc<dyn Chunks>>,
@@ -132,6 +134,7 @@ impl Run {
             workspaces: Workspaces::default(),
             losses: OnceLock::new(),
             in_calls_ns: Mutex::default(),
+            segment_gains_ns: Mutex::default(),
             abandoned,
             cluster: None,
             chunks: None,

@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use ripplecast_sim::loss::{self, Cuts, LossTable, Pass};
 use ripplecast_sim::{
-    DETAIL_BYTES_PER_EVENT, Probe, Rerun, Scenario, SimError, Tally, Totals, WaitBatch, WorkSource,
+    DETAIL_BYTES_PER_EVENT, Probe, Rerun, Scenario, SegmentGain, SimError, Tally, Totals, Trials,
+    WaitBatch, WorkSource,
 };
 use ripplecast_tile::{GraphPlan, Phase};
 use serde::{Deserialize, Serialize};
@@ -54,8 +55,8 @@ enum Job {
     },
     /// One pass of those that make the loss table.
     Losses(Pass, Vec<loss::Part>),
-    /// What each of some cuts gives back.
-    Mends(Vec<Arc<Cuts>>),
+    /// What some cuts give back. Each part is a segment, and has the places of those to try there.
+    Mends(Vec<Arc<Cuts>>, Vec<Vec<usize>>),
     /// Scenarios as JSON, which is their only encoding.
     Gain(String),
     Totals(Vec<Sum>),
@@ -81,6 +82,7 @@ pub struct Outcome {
     tally: Tally,
     account: Account,
     gains_ns: Vec<i64>,
+    segment_gains: Vec<SegmentGain>,
     totals: Totals,
     heat: HeatSums,
 }
@@ -93,6 +95,7 @@ impl Outcome {
         self.account.merge(later.account);
         self.gains_ns.resize(self.gains_ns.len().max(later.gains_ns.len()), 0);
         self.gains_ns.iter_mut().zip(later.gains_ns).for_each(|(own, ns)| *own += ns);
+        self.segment_gains.extend(later.segment_gains);
         self.totals = Totals::sum([std::mem::take(&mut self.totals), later.totals]);
         self.heat.merge(later.heat);
     }
@@ -105,7 +108,7 @@ impl Task {
 
     /// Whether an outcome has a line for every rank, so that each one more is dear to merge.
     pub fn has_large_outcomes(&self) -> bool {
-        !matches!(self.job, Job::Gain(_) | Job::Mends(_) | Job::Replay { phases: None, .. })
+        !matches!(self.job, Job::Gain(_) | Job::Mends(..) | Job::Replay { phases: None, .. })
     }
 
     /// The task of some of its parts, without what only the others need.
@@ -118,7 +121,14 @@ impl Task {
             Job::Losses(pass, all) => {
                 Job::Losses(pass.only(&all[wanted.clone()]), all[wanted].to_vec())
             }
-            Job::Mends(each) => Job::Mends(each.iter().map(only_cuts).collect()),
+            Job::Mends(each, places) => {
+                let places = places[wanted].to_vec();
+                let if_tried = |(at, cuts)| match places.iter().any(|own| own.contains(&at)) {
+                    true => only_cuts(cuts),
+                    false => Arc::default(),
+                };
+                Job::Mends(each.iter().enumerate().map(if_tried).collect(), places)
+            }
             Job::Totals(sums) => Job::Totals(sums[wanted].to_vec()),
             job @ (Job::Gain(_) | Job::Heat(_)) => job.clone(),
             Job::Replay { cuts, phases, overruns } => {
@@ -196,9 +206,10 @@ impl Run {
                     self.account_here(parts, &cuts, phases, &Delays::new(overruns))?;
             }
             Job::Losses(pass, parts) => outcome.losses = self.read_losses(&pass, &parts)?,
-            Job::Mends(each) => {
-                let gains = self.replayer.gains_of_cuts(&each, parts, || self.go_on())?;
-                outcome.gains_ns = gains.into_iter().map(|gain| gain.0).collect();
+            Job::Mends(each, places) => {
+                let trials = parts.into_iter().zip(places).collect();
+                outcome.segment_gains =
+                    self.replayer.gains_of_cuts(&each, trials, || self.go_on())?;
             }
             Job::Gain(mends) => {
                 let mends: Vec<_> = serde_json::from_str(&mends)
@@ -255,15 +266,14 @@ impl Run {
         each.try_reduce(loss::Reading::default, merge)
     }
 
-    /// The time that each of some cuts takes off the run. They share each reading of a tile.
-    pub(crate) fn gains_of_cuts(&self, each: Vec<Arc<Cuts>>) -> Result<Vec<i64>> {
-        let (plan, count) = (&self.summary.plan, each.len());
-        let is_touched =
-            |segment: &Range<u32>| each.iter().any(|cuts| cuts.touch(plan, segment.clone()));
-        let parts = self.replayer.model().segments().filter(is_touched).collect();
-        let mut gains_ns = self.gather(Job::Mends(each), parts)?.gains_ns;
-        gains_ns.resize(count, 0);
-        Ok(gains_ns)
+    /// The time that some cuts take off some segments. They share each reading of a tile.
+    pub(crate) fn segment_gains(
+        &self,
+        each: Vec<Arc<Cuts>>,
+        trials: Vec<Trials>,
+    ) -> Result<Vec<SegmentGain>> {
+        let (parts, places) = trials.into_iter().unzip();
+        Ok(self.gather(Job::Mends(each, places), parts)?.segment_gains)
     }
 
     /// Replays some ascending ranges of windows with cuts. It keeps the account of the waits in some

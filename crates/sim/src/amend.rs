@@ -53,13 +53,14 @@ impl Rules {
         if trims.is_empty() {
             return program;
         }
-        let of = |rank, phase, edits: &mut Vec<_>| {
+        let of = |track: usize, phase, edits: &mut Vec<_>| {
+            let rank = plan.shards[shard.index()].ranks[track];
             let holds = |(rule, _): &&(&Rule, _)| {
                 rule.selection.has_rank(rank) && rule.selection.has_any_phase(phase, phase)
             };
             edits.extend(trims.iter().filter(holds).map(|own| own.1));
         };
-        rewrite((&plan.shards[shard.index()].ranks, program), of)
+        rewrite(program, of)
     }
 }
 
@@ -126,6 +127,14 @@ impl Replayer {
             (first, state) = (next, output.end.map(Arc::new));
         }
         Ok(tally)
+    }
+
+    /// How much shorter a segment is in a tally that has it.
+    pub fn segment_gain(&self, tally: &Tally, segment: &Range<u32>) -> Nanos {
+        let [first, next] = [segment.start, segment.end].map(WindowId);
+        let length = tally.windows.range(first..next).map(|(_, own)| own.end).max();
+        let length = length.expect("the tally has the segment");
+        self.outline().window_start(next) - self.outline().window_start(first) - length
     }
 
     /// When each phase ends if some whole segments go as in `tally`, and the others as they did.

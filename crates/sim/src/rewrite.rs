@@ -4,15 +4,14 @@
 
 use ripplecast_tile::edges::EdgeReader;
 use ripplecast_tile::packed::{self, Pack, SHORT_BITS};
-use ripplecast_tile::program::{Code, LANES, Mask, Preamble, lanes_of};
+use ripplecast_tile::program::{Class, Code, LANES, Mask, Preamble, lanes_of};
 use ripplecast_tile::{Phase, Program, RegionId, WorkKind};
-use ripplecast_trace::{RankId, with_newer_instructions};
+use ripplecast_trace::with_newer_instructions;
+use rustc_hash::FxHashMap;
 
 use crate::loss::TimeKind;
 use crate::scenario::select::Selection;
 
-/// Regions share so many marks, by their numbers.
-const REGION_MARKS: usize = 128;
 /// Edges count as one more kind of work, with this number.
 const EDGES: usize = 15;
 
@@ -87,6 +86,22 @@ impl<'a> Edit<'a> {
     }
 
     #[inline(always)]
+    fn only_scales(&self) -> bool {
+        (self.over_ns, self.under_ns, self.most_ns) == (0, i64::MAX, i64::MAX)
+    }
+
+    /// Equal for edits that cover the same work.
+    #[inline(always)]
+    fn scope(&self) -> (usize, u32) {
+        let (tag, regions) = match self.regions {
+            Regions::All => (0, 0),
+            Regions::One(region) => (1, region.index()),
+            Regions::Selected(selection) => (2, std::ptr::from_ref(selection).addr()),
+        };
+        (regions, tag << 16 | u32::from(self.kinds.0))
+    }
+
+    #[inline(always)]
     fn covers(&self, (region, kind): Place) -> bool {
         self.kinds.0 >> kind & 1 == 1
             && match self.regions {
@@ -100,67 +115,128 @@ impl<'a> Edit<'a> {
 /// A region, and the number of a kind.
 type Place = (RegionId, usize);
 
-/// The edits of a bundle's lanes in the phases that they are in.
-struct Active<'a> {
-    edits: [Vec<Edit<'a>>; LANES],
-    /// By lane: no edit changes a piece that is not longer.
-    over_ns: [i64; LANES],
-    /// By kind: the lanes with an edit of it in one region, and those with one in several.
-    kinds: [[Mask; 16]; 2],
-    /// The lanes with an edit in just that region.
-    regions: [Mask; REGION_MARKS],
+/// Numbers the scopes of a tile's edits as they come.
+struct Scopes {
+    /// For each class: its work, and the edges of its waits.
+    places: Vec<Place>,
+    /// The indices of those, by region.
+    by_region: Vec<(RegionId, usize)>,
+    numbers: FxHashMap<(usize, u32), usize>,
+    /// By place, the scopes that cover it.
+    covering: Vec<Vec<usize>>,
 }
 
-impl Active<'_> {
+impl Scopes {
+    fn new(classes: &[Class]) -> Self {
+        let both = |class: &Class| [class.kind as usize, EDGES].map(|kind| (class.region, kind));
+        let places = Vec::from_iter(classes.iter().flat_map(both));
+        let mut by_region = Vec::from_iter(places.iter().map(|place| place.0).zip(0..));
+        by_region.sort_unstable();
+        Self {
+            covering: vec![Vec::new(); places.len()],
+            places,
+            by_region,
+            numbers: FxHashMap::default(),
+        }
+    }
+
+    #[inline(always)]
+    fn number(&mut self, edit: &Edit) -> usize {
+        match self.numbers.get(&edit.scope()) {
+            Some(&number) => number,
+            None => self.add(edit),
+        }
+    }
+
+    #[inline(never)]
+    fn add(&mut self, edit: &Edit) -> usize {
+        let (number, mut near) = (self.numbers.len(), &self.by_region[..]);
+        if let Regions::One(region) = edit.regions {
+            near = &near[near.partition_point(|it| it.0 < region)
+                ..near.partition_point(|it| it.0 <= region)];
+        }
+        for &(_, at) in near.iter().filter(|it| edit.covers(self.places[it.1])) {
+            self.covering[at].push(number);
+        }
+        self.numbers.insert(edit.scope(), number);
+        number
+    }
+}
+
+/// The edits of a bundle's lanes in the phases that they are in.
+#[derive(Default)]
+struct Active {
+    /// By lane, its part of the tile's list of edits.
+    edits: [[u32; 2]; LANES],
+    /// By scope: the lanes with an edit of it, and those that do more there than keep one share.
+    lanes: Vec<[Mask; 2]>,
+    /// By scope and lane, that share.
+    kept: Vec<[f64; LANES]>,
+}
+
+impl Active {
     #[inline(always)]
     fn forget(&mut self, lanes: Mask) {
-        self.kinds.as_flattened_mut().iter_mut().for_each(|own| *own &= !lanes);
-        self.regions.iter_mut().for_each(|own| *own &= !lanes);
+        self.lanes.as_flattened_mut().iter_mut().for_each(|own| *own &= !lanes);
     }
 
     #[inline(always)]
-    fn mark(&mut self, lane: usize) {
-        let (mut kinds, mut over_ns) = ([0; 2], i64::MAX);
-        for edit in &self.edits[lane] {
-            over_ns = over_ns.min(edit.over_ns);
-            if let Regions::One(region) = edit.regions {
-                self.regions[region.index() % REGION_MARKS] |= 1 << lane;
-                kinds[0] |= edit.kinds.0;
-            } else {
-                kinds[1] |= edit.kinds.0;
+    fn mark(&mut self, lane: usize, (scope, scopes): (usize, usize), edit: &Edit) {
+        if self.lanes.len() < scopes {
+            self.lanes.resize(scopes, [0; 2]);
+            self.kept.resize(scopes, [1.; LANES]);
+        }
+        let [edited, intricate] = &mut self.lanes[scope];
+        *intricate |= if edit.only_scales() { *edited & 1 << lane } else { 1 << lane };
+        *edited |= 1 << lane;
+        self.kept[scope][lane] = edit.kept;
+    }
+
+    /// Gives `take` each of some lanes that has an edit in these scopes, with the share that it keeps if
+    /// that is all.
+    #[inline(always)]
+    fn for_each(&self, scopes: &[usize], mask: Mask, mut take: impl FnMut(usize, Option<f64>)) {
+        let (mut any, mut intricate) = (0, 0);
+        for &[edited, own] in scopes.iter().filter_map(|&scope| self.lanes.get(scope)) {
+            (any, intricate) = (any | edited, intricate | own | any & edited);
+        }
+        for &scope in scopes.iter().filter(|&&scope| scope < self.lanes.len()) {
+            let kept = &self.kept[scope];
+            for lane in lanes_of(self.lanes[scope][0] & mask & !intricate) {
+                take(lane, Some(kept[lane]));
             }
         }
-        self.over_ns[lane] = over_ns;
-        for (marks, kinds) in self.kinds.iter_mut().zip(kinds) {
-            lanes_of(kinds).for_each(|kind| marks[kind] |= 1 << lane);
+        for lane in lanes_of(intricate & mask) {
+            take(lane, None);
         }
     }
 
-    /// At least the lanes that have an edit for a class.
     #[inline(always)]
-    fn lanes(&self, (region, kind): Place) -> Mask {
-        self.kinds[1][kind] | self.kinds[0][kind] & self.regions[region.index() % REGION_MARKS]
-    }
-
-    #[inline(always)]
-    fn left_ns(&self, lane: usize, place: Place, ns: i64) -> i64 {
-        if ns <= self.over_ns[lane] {
-            return ns;
+    fn left_ns(
+        &self,
+        all: &[Edit],
+        (lane, kept): (usize, Option<f64>),
+        place: Place,
+        ns: i64,
+    ) -> i64 {
+        if let Some(kept) = kept {
+            return if ns > 0 { ((ns as f64 * kept) as i64).min(ns) } else { ns };
         }
-        let edits = self.edits[lane].iter().filter(|edit| edit.covers(place));
+        let [first, end] = self.edits[lane];
+        let edits = all[first as usize..end as usize].iter().filter(|edit| edit.covers(place));
         edits.fold(ns, |ns, edit| edit.left_ns(ns)).min(ns)
     }
 }
 
-/// Gives each piece of work the length that is left of it. `edits_of` adds those of a rank and phase
+/// Gives each piece of work the length that is left of it. `edits_of` adds those of a track and phase
 /// to a list, in the order in which they apply.
 pub(crate) fn rewrite<'a>(
-    (ranks, program): (&[RankId], Program),
-    edits_of: impl FnMut(RankId, Phase, &mut Vec<Edit<'a>>),
+    program: Program,
+    edits_of: impl FnMut(usize, Phase, &mut Vec<Edit<'a>>),
 ) -> Program {
     let times = with_newer_instructions(
         #[inline(always)]
-        || edited_times((ranks, &program), edits_of),
+        || edited_times(&program, edits_of),
     );
     if times.is_empty() { program } else { Program { times: times.into(), ..program } }
 }
@@ -168,15 +244,16 @@ pub(crate) fn rewrite<'a>(
 /// Empty if nothing changes.
 #[inline(always)]
 fn edited_times<'a>(
-    (ranks, program): (&[RankId], &Program),
-    mut edits_of: impl FnMut(RankId, Phase, &mut Vec<Edit<'a>>),
+    program: &Program,
+    mut edits_of: impl FnMut(usize, Phase, &mut Vec<Edit<'a>>),
 ) -> Vec<u8> {
     let (wiring, Preamble { mut rest, link_cost_ns, .. }) = (&*program.wiring, program.preamble());
-    let mut bundles = Vec::from_iter(ranks.chunks(LANES).map(|bundle| {
-        Pack::take(&mut rest, bundle.len() as u32);
-        let (edits, over_ns, kinds) = Default::default();
-        Active { edits, over_ns, kinds, regions: [0; REGION_MARKS] }
+    let tracks = wiring.tracks as usize;
+    let mut bundles = Vec::from_iter((0..tracks).step_by(LANES).map(|first| {
+        Pack::take(&mut rest, LANES.min(tracks - first) as u32);
+        Active::default()
     }));
+    let (mut scopes, mut edits) = (Scopes::new(&wiring.classes), Vec::new());
     let place = |rest: &[u8]| program.times.len() - rest.len();
     let (mut times, mut copied, mut bundle) = (Vec::new(), 0, 0);
     let (mut edges, mut wait) = (EdgeReader { stream: &wiring.edge_stream, lowest: 0 }, 0);
@@ -190,11 +267,13 @@ fn edited_times<'a>(
         let active = &mut bundles[bundle];
         if code == Code::Enter {
             active.forget(mask);
-            for (lane, at) in lanes_of(mask).zip(0..) {
-                let Some(&rank) = ranks.get(bundle * LANES + lane) else { continue };
-                active.edits[lane].clear();
-                edits_of(rank, Phase(pack.get(at) as u32), &mut active.edits[lane]);
-                active.mark(lane);
+            for (lane, at) in lanes_of(mask).zip(0..).filter(|it| bundle * LANES + it.0 < tracks) {
+                let known = edits.len();
+                edits_of(bundle * LANES + lane, Phase(pack.get(at) as u32), &mut edits);
+                active.edits[lane] = [known as u32, edits.len() as u32];
+                for edit in &edits[known..] {
+                    active.mark(lane, (scopes.number(edit), scopes.numbers.len()), edit);
+                }
             }
         }
         let links = matches!(code, Code::Edge | Code::Cut).then(|| edges.take(mask).1);
@@ -203,26 +282,37 @@ fn edited_times<'a>(
         match (code, links) {
             (Code::Wait, _) => wait = instruction.operand as usize,
             (Code::Work, _) => {
-                let class = wiring.classes[instruction.operand as usize];
-                let place = (class.region, class.kind as usize);
-                for lane in lanes_of(active.lanes(place) & mask) {
-                    let (at, ns) = (place_of(lane), pack.get(place_of(lane)));
-                    let left_ns = active.left_ns(lane, place, ns);
-                    values[at as usize % LANES] = left_ns;
-                    changed |= Mask::from(left_ns != ns) << at;
-                }
+                let class = 2 * instruction.operand as usize;
+                active.for_each(
+                    &scopes.covering[class],
+                    mask,
+                    #[inline(always)]
+                    |lane, kept| {
+                        let (at, ns) = (place_of(lane), pack.get(place_of(lane)));
+                        let left_ns =
+                            active.left_ns(&edits, (lane, kept), scopes.places[class], ns);
+                        values[at as usize % LANES] = left_ns;
+                        changed |= Mask::from(left_ns != ns) << at;
+                    },
+                );
             }
             // An edge's value is what it costs less than the dearest of its link.
             (Code::Edge, Some(links)) => {
-                let place = (wiring.classes[wait].region, EDGES);
-                for lane in lanes_of(active.lanes(place) & mask) {
-                    let (at, below_ns) = (place_of(lane), pack.get(place_of(lane)));
-                    let link_ns = link_cost_ns.get(links.of_lane(mask, lane as u32) as usize);
-                    let ns = link_ns.map_or(0, |link_ns| link_ns - below_ns);
-                    let cut_ns = ns - active.left_ns(lane, place, ns);
-                    values[at as usize % LANES] = below_ns + cut_ns;
-                    changed |= Mask::from(cut_ns != 0) << at;
-                }
+                let class = 2 * wait + 1;
+                active.for_each(
+                    &scopes.covering[class],
+                    mask,
+                    #[inline(always)]
+                    |lane, kept| {
+                        let (at, below_ns) = (place_of(lane), pack.get(place_of(lane)));
+                        let link_ns = link_cost_ns.get(links.of_lane(mask, lane as u32) as usize);
+                        let ns = link_ns.map_or(0, |link_ns| link_ns - below_ns);
+                        let cut_ns =
+                            ns - active.left_ns(&edits, (lane, kept), scopes.places[class], ns);
+                        values[at as usize % LANES] = below_ns + cut_ns;
+                        changed |= Mask::from(cut_ns != 0) << at;
+                    },
+                );
             }
             _ => {}
         }

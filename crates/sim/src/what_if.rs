@@ -5,19 +5,24 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use rayon::prelude::*;
 use ripplecast_tile::WindowId;
 use ripplecast_trace::Nanos;
 
+use crate::local::{Workspaces, run_task_in};
 use crate::loss::Cuts;
 use crate::replay::task;
-use crate::{Costs, Keeps, MAX_VARIANTS, Model, Replayer, Scenario, SimError, Task, run_task};
+use crate::{Costs, Keeps, MAX_VARIANTS, Model, Probe, Replayer, Scenario, SimError, Task};
 
 /// Fewer events do not pay for a task's start, and more would delay its being stopped.
 const TASK_EVENTS: Range<u64> = 250_000..40_000_000;
 
-/// Some consecutive segments, and the places of the changes that touch any of them.
-type Pass = (Range<u32>, Vec<usize>);
+/// Some consecutive segments, and the places of the changes to try in them.
+pub type Trials = (Range<u32>, Vec<usize>);
+
+/// A segment's first window, the place of a change, and the time that it takes off that segment.
+pub type SegmentGain = (u32, usize, Nanos);
 
 impl Replayer {
     fn model_of(&self, scenario: &Scenario) -> Result<Model, SimError> {
@@ -47,78 +52,76 @@ impl Replayer {
         };
         let (alone, models): (Vec<_>, Vec<_>) =
             each.par_iter().map(prepare).collect::<Result<_, SimError>>()?;
-        self.gains_of(
-            &models,
-            self.passes(|at, own| alone[at].touches(own), models.len(), segments),
-            go_on,
-        )
+        let with_places = |segment: Range<u32>| {
+            (segment.clone(), alone.iter().positions(|it| it.touches(segment.clone())).collect())
+        };
+        let mut sums = vec![Nanos::ZERO; each.len()];
+        for (_, at, gain) in
+            self.gains_of(&models, segments.into_iter().map(with_places).collect(), go_on)?
+        {
+            sums[at] += gain;
+        }
+        Ok(sums)
     }
 
-    /// The same for cuts that come after the run's own changes.
+    /// The same, segment by segment, for cuts that come after the run's own changes.
     pub fn gains_of_cuts<E: From<SimError> + Send>(
         &self,
         each: &[Arc<Cuts>],
-        segments: Vec<Range<u32>>,
+        segments: Vec<Trials>,
         go_on: impl Fn() -> Result<(), E> + Sync,
-    ) -> Result<Vec<Nanos>, E> {
+    ) -> Result<Vec<SegmentGain>, E> {
         self.measure(self.model())?;
         let models = Vec::from_iter(each.iter().map(|cuts| Model::clone(self.model()).cut(cuts)));
-        let touches = |at: usize, segment| each[at].touch(self.plan(), segment);
-        self.gains_of(&models, self.passes(touches, each.len(), segments), go_on)
+        self.gains_of(&models, segments, go_on)
     }
 
     fn gains_of<E: From<SimError> + Send>(
         &self,
         models: &[Model],
-        passes: Vec<Pass>,
+        segments: Vec<Trials>,
         go_on: impl Fn() -> Result<(), E> + Sync,
-    ) -> Result<Vec<Nanos>, E> {
+    ) -> Result<Vec<SegmentGain>, E> {
+        let (passes, workspaces) = (self.passes(segments), Workspaces::default());
         let threads = rayon::current_num_threads() / passes.len().max(1);
-        let gains = |(windows, places): Pass| {
+        let gains = |(windows, places): Trials| {
             go_on()?;
             let mut model = models[places[0]].clone();
             model.variants.extend(places[1..].iter().map(|&at| models[at].variants[0].clone()));
-            let model = Arc::new(model);
+            let model = Arc::new(model.probed(Some(Probe::blind())));
             let task = Task { keeps: Keeps::Tallies, ..task(&model, windows.clone(), threads) };
-            let (output, _) = run_task(&model, task, None, &*self.source)?;
-            let [began, ended] =
-                [windows.start, windows.end].map(|at| self.outline().window_start(WindowId(at)));
-            let mut gains = vec![Nanos::ZERO; models.len()];
-            for (&at, tally) in places.iter().zip(&output.tallies) {
-                let mut next = windows.start;
-                gains[at] = ended - began;
-                while next < windows.end {
-                    let segment = model.segment_of(WindowId(next));
-                    let own = tally.windows.range(WindowId(segment.start)..WindowId(segment.end));
-                    gains[at] = gains[at] - own.map(|own| own.1.end).max().unwrap_or_default();
-                    next = segment.end;
-                }
+            let (output, _) = run_task_in(&workspaces, (&model, task), None, &*self.source)?;
+            let (mut gains, mut next) = (Vec::new(), windows.start);
+            while next < windows.end {
+                let segment = model.segment_of(WindowId(next));
+                let each = places.iter().zip(&output.tallies);
+                gains.extend(
+                    each.map(|(&at, tally)| (next, at, self.segment_gain(tally, &segment))),
+                );
+                next = segment.end;
             }
             Ok(gains)
         };
-        let add = |a: Vec<Nanos>, b| Ok(a.into_iter().zip(b).map(|(a, b)| a + b).collect());
-        let none = || vec![Nanos::ZERO; models.len()];
-        passes.into_par_iter().with_max_len(1).map(gains).try_reduce(none, add)
+        Ok(passes
+            .into_par_iter()
+            .with_max_len(1)
+            .map(gains)
+            .collect::<Result<Vec<_>, E>>()?
+            .concat())
     }
 
     /// Divides the work into enough passes for all threads: by segments, and then by changes.
-    fn passes(
-        &self,
-        touches: impl Fn(usize, Range<u32>) -> bool,
-        changes: usize,
-        segments: Vec<Range<u32>>,
-    ) -> Vec<Pass> {
+    fn passes(&self, segments: Vec<Trials>) -> Vec<Trials> {
         let events = |windows: &Range<u32>| -> u64 {
             windows.clone().map(|window| self.plan().windows[window as usize].events).sum()
         };
         let threads = rayon::current_num_threads();
-        let all: u64 = segments.iter().map(events).sum();
+        let all: u64 = segments.iter().map(|own| events(&own.0)).sum();
         let size = (all / (2 * threads as u64)).clamp(TASK_EVENTS.start, TASK_EVENTS.end);
-        let (mut passes, mut last_events) = (Vec::<Pass>::new(), 0);
-        for segment in segments {
-            let places = (0..changes).filter(|&at| touches(at, segment.clone()));
-            let (places, more) = (Vec::from_iter(places), events(&segment));
-            let goes_on = |last: &&mut Pass| {
+        let (mut passes, mut last_events) = (Vec::<Trials>::new(), 0);
+        for (segment, places) in segments {
+            let more = events(&segment);
+            let goes_on = |last: &&mut Trials| {
                 let most = if last.1 == places { size } else { TASK_EVENTS.start };
                 last.0.end == segment.start && last_events < most
             };

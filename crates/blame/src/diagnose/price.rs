@@ -1,5 +1,6 @@
 //! Prices findings by simulating the run without them.
 
+use rayon::prelude::*;
 use ripplecast_sim::{Scenario, SimError};
 use ripplecast_trace::Nanos;
 
@@ -16,6 +17,8 @@ const MOST_AHEAD: usize = 4;
 pub(super) struct Pricer<'a> {
     pub case: &'a Case<'a>,
     known: Vec<(Scenario, i64)>,
+    /// While this is set, scenarios are only noted here, and have no gain yet.
+    noted: Option<Vec<Scenario>>,
 }
 
 /// The clauses of some scenarios, each once.
@@ -75,7 +78,7 @@ impl Priced {
 
 impl<'a> Pricer<'a> {
     pub fn new(case: &'a Case<'a>) -> Self {
-        Self { case, known: vec![(Scenario::default(), 0)] }
+        Self { case, known: vec![(Scenario::default(), 0)], noted: None }
     }
 
     pub fn remember(&mut self, mend: Scenario, gain_ns: i64) {
@@ -85,21 +88,23 @@ impl<'a> Pricer<'a> {
     /// What each gives back. The new ones share each pass over the run.
     pub fn gains_ns(&mut self, each: &[Scenario]) -> Result<Vec<i64>> {
         let Case { run, plan, table, .. } = *self.case;
+        if let Some(noted) = &mut self.noted {
+            noted.extend_from_slice(each);
+            return Ok(vec![0; each.len()]);
+        }
         let mut new = Vec::new();
         for mend in each.iter().filter(|&mend| self.known.iter().all(|known| known.0 != *mend)) {
             new.extend((!new.contains(mend)).then(|| mend.clone()));
         }
         let (others, mends): (Vec<_>, Vec<_>) = new.into_iter().partition(|it| it.mend.is_empty());
-        if !mends.is_empty() {
-            let cuts = mends.iter().map(|mend| Ok(table.cuts(plan, mend)?.into()));
-            let gains_ns =
-                run.gains_of_cuts(cuts.collect::<std::result::Result<_, SimError>>()?)?;
-            self.known.extend(mends.into_iter().zip(gains_ns));
-        }
-        if !others.is_empty() {
-            let gains_ns = run.gains_ns(&others)?;
-            self.known.extend(others.into_iter().zip(gains_ns));
-        }
+        let of_mends = || {
+            let cuts = mends.par_iter().map(|mend| Ok(table.cuts(plan, mend)?.into()));
+            run.gains_of_cuts(cuts.collect::<std::result::Result<_, SimError>>()?)
+        };
+        let of_others = || if others.is_empty() { Ok(Vec::new()) } else { run.gains_ns(&others) };
+        let (of_mends_ns, of_others_ns) = rayon::join(of_mends, of_others);
+        self.known.extend(mends.into_iter().zip(of_mends_ns?));
+        self.known.extend(others.into_iter().zip(of_others_ns?));
         let known = |mend: &Scenario| {
             self.known.iter().find(|known| known.0 == *mend).map_or(0, |known| known.1)
         };
@@ -130,6 +135,24 @@ impl<'a> Pricer<'a> {
         Ok(())
     }
 
+    /// Which replays a range needs does not depend on what they give, so all ranges' are made together.
+    fn add_ranges(
+        &mut self,
+        all: &mut [Priced],
+        unexplained_ns: i64,
+        is_wanted: impl Fn(&Priced) -> bool,
+    ) -> Result<()> {
+        let wanted = Vec::from_iter((0..all.len()).filter(|&at| is_wanted(&all[at])));
+        self.noted = Some(Vec::new());
+        wanted.iter().try_for_each(|&at| self.range(all, at, unexplained_ns).map(drop))?;
+        let noted = self.noted.take().unwrap_or_default();
+        self.gains_ns(&noted)?;
+        for at in wanted {
+            all[at].candidate.finding.gain_range_ns = self.range(all, at, unexplained_ns)?;
+        }
+        Ok(())
+    }
+
     /// Prices candidates, costliest first, and adds those that are worth a line by any of their prices.
     pub fn add_listed(
         &mut self,
@@ -144,11 +167,9 @@ impl<'a> Pricer<'a> {
             Priced { scenario: candidate.mend.clone(), candidate }
         }));
         self.price_alone(&mut all, |it| !it.is_listed())?;
-        for at in 0..all.len() {
-            if !all[at].is_listed() && all[at].excess_ns() >= all[at].candidate.least_ns {
-                all[at].candidate.finding.gain_range_ns = self.range(&all, at, 0)?;
-            }
-        }
+        self.add_ranges(&mut all, 0, |it| {
+            !it.is_listed() && it.excess_ns() >= it.candidate.least_ns
+        })?;
         all.retain(Priced::is_listed);
         Ok(all)
     }
@@ -181,9 +202,6 @@ impl<'a> Pricer<'a> {
             let finding = &mut priced.candidate.finding;
             finding.gain_ns = Nanos(gain_ns - finding.behind.map_or(0, |at| gains_ns[at as usize]));
         }
-        for at in 0..all.len() {
-            all[at].candidate.finding.gain_range_ns = self.range(all, at, unexplained_ns)?;
-        }
-        Ok(())
+        self.add_ranges(all, unexplained_ns, |_| true)
     }
 }

@@ -3,6 +3,7 @@
 //! Most cuts rewrite a program's times just before it runs. Those that a program cannot show, and any
 //! that come after another change, are made in a tile's single events, with the same result.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::{Range, RangeInclusive};
 
 use itertools::Itertools;
@@ -17,9 +18,6 @@ use super::thresholds::PAUSE_NS;
 use crate::rewrite::{Edit, Kinds, Regions, rewrite};
 use crate::scenario::edits::{pieces_of, shorten_piece};
 use crate::scenario::select::{disjoint, overlaps};
-
-/// Longer cuts are few, and are kept apart so that they do not slow the search for short ones.
-const SHORT_PHASES: u32 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Shortening {
@@ -76,6 +74,18 @@ impl Cut {
         }
     }
 
+    /// Of all but its phases.
+    fn fingerprint(&self, whose: u64) -> u64 {
+        let (is_trim, figures) = match self.by {
+            Shortening::Trim { over_ns, to_ns } => (true, [over_ns as u64, to_ns as u64]),
+            Shortening::Scale { kept, under_ns } => (false, [kept.to_bits(), under_ns as u64]),
+        };
+        let flags = [self.layer as u8, self.kind as u8, is_trim.into(), self.needs_events.into()];
+        let place = u64::from(self.region.map_or(0, |it| it.0 + 1)) << 32
+            | u64::from(u32::from_le_bytes(flags));
+        hash([whose, place, figures[0], figures[1]])
+    }
+
     fn replaces(&self, other: &Self) -> bool {
         let layers = (self.layer, other.layer);
         matches!(
@@ -92,29 +102,56 @@ impl Cut {
 /// The cuts of one rank, or those that some ranks share.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct List {
-    /// By first phase.
-    short: Vec<Cut>,
-    long: Vec<Cut>,
+    /// Those of one phase, ascending, and the others.
+    single: Vec<Cut>,
+    lasting: Vec<Cut>,
 }
 
 impl List {
-    fn new(all: Vec<Cut>) -> Self {
-        let is_short = |cut: &Cut| cut.phases.end().0 - cut.phases.start().0 < SHORT_PHASES;
-        let (mut short, long): (Vec<_>, Vec<_>) = all.into_iter().partition(is_short);
-        short.sort_by_key(|cut| *cut.phases.start());
-        Self { short, long }
+    fn new(mut lasting: Vec<Cut>) -> Self {
+        let is_single = |cut: &mut Cut| cut.phases.start() == cut.phases.end();
+        let mut single = Vec::from_iter(lasting.extract_if(.., is_single));
+        single.sort_by_key(|cut| *cut.phases.start());
+        Self { single, lasting }
     }
 
     fn all(&self) -> impl Iterator<Item = &Cut> {
-        self.short.iter().chain(&self.long)
+        self.single.iter().chain(&self.lasting)
     }
 
-    fn in_phase(&self, phase: Phase) -> impl Iterator<Item = &Cut> {
-        let first =
-            self.short.partition_point(|cut| cut.phases.start().0 + SHORT_PHASES <= phase.0);
-        let begun = self.short[first..].iter().take_while(move |cut| *cut.phases.start() <= phase);
-        begun.chain(&self.long).filter(move |cut| cut.phases.contains(&phase))
+    #[inline]
+    fn add_in_phase<'a>(&'a self, phase: Phase, cuts: &mut Vec<&'a Cut>) {
+        let first = self.single.partition_point(|cut| *cut.phases.start() < phase);
+        let own = self.single[first..].iter().take_while(|cut| *cut.phases.start() == phase);
+        own.for_each(|cut| cuts.push(cut));
+        self.lasting
+            .iter()
+            .filter(|cut| cut.phases.contains(&phase))
+            .for_each(|cut| cuts.push(cut));
     }
+}
+
+/// Puts one rank's cuts in one phase into the order in which they apply, without those that others replace.
+#[inline]
+fn put_in_order(cuts: &mut Vec<&Cut>) {
+    if cuts.iter().all(|cut| cut.layer == cuts[0].layer) {
+        return;
+    }
+    cuts.sort_by_key(|cut| cut.layer);
+    for at in (0..cuts.len()).rev() {
+        let own = cuts[at];
+        if matches!(own.layer, Layer::Level | Layer::Slowdown)
+            && cuts.iter().any(|it| it.replaces(own))
+        {
+            cuts.remove(at);
+        }
+    }
+}
+
+fn hash(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
 }
 
 type Phases = Vec<RangeInclusive<Phase>>;
@@ -172,15 +209,20 @@ impl Cuts {
         let mut reach = vec![<[Phases; 3]>::default(); plan.shards.len()];
         let each = ranks.iter().map(|(rank, list)| (std::slice::from_ref(rank), list));
         for (ranks, list) in each.chain(shared.iter().map(|(ranks, list)| (&ranks[..], list))) {
-            let mut shards = Vec::from_iter(ranks.iter().map(|rank| places[rank.index()].0));
-            shards.sort_unstable();
-            shards.dedup();
-            for at in 0..3 {
-                let counts =
-                    |cut: &&Cut| [true, cut.needs_events, cut.kind == TimeKind::Transfers][at];
-                let cuts = list.all().filter(counts);
-                let phases = disjoint(cuts.map(|cut| cut.phases.clone()).collect());
-                shards.iter().for_each(|shard| reach[shard.index()][at].extend(phases.clone()));
+            let shards = ranks.iter().map(|rank| places[rank.index()].0);
+            for shard in shards.dedup().sorted_unstable().dedup() {
+                for cut in list.all() {
+                    let counts = [true, cut.needs_events, cut.kind == TimeKind::Transfers];
+                    for (known, _) in reach[shard.index()].iter_mut().zip(counts).filter(|it| it.1)
+                    {
+                        let holds = |last: &RangeInclusive<Phase>| {
+                            last.start() <= cut.phases.start() && cut.phases.end() <= last.end()
+                        };
+                        if !known.last().is_some_and(holds) {
+                            known.push(cut.phases.clone());
+                        }
+                    }
+                }
             }
         }
         let paused = paused.only(|(rank, _)| !reach[places[rank.index()].0.index()][1].is_empty());
@@ -201,8 +243,9 @@ impl Cuts {
         let only = |list: &List| {
             List::new(list.all().filter(|cut| overlaps(&held, &cut.phases)).cloned().collect())
         };
+        let ranks = self.ranks.iter().map(|(rank, list)| (*rank, only(list)));
         Self {
-            ranks: self.ranks.iter().map(|(rank, list)| (*rank, only(list))).collect(),
+            ranks: ranks.filter(|(_, list)| list.all().next().is_some()).collect(),
             shared: self.shared.iter().map(|(ranks, list)| (ranks.clone(), only(list))).collect(),
             reach: self.reach.clone(),
             paused: self.paused.only(|(_, own)| own.start <= last + 1 && first < own.end),
@@ -214,13 +257,41 @@ impl Cuts {
         let own = self.ranks.binary_search_by_key(&rank, |own| own.0).map(|at| &self.ranks[at].1);
         let shared = self.shared.iter().filter(|(ranks, _)| ranks.binary_search(&rank).is_ok());
         let lists = own.into_iter().chain(shared.map(|(_, list)| list));
-        let mut cuts = Vec::from_iter(lists.flat_map(|list| list.in_phase(phase)));
-        let is_of_cells = |cut: &&Cut| matches!(cut.layer, Layer::Cells | Layer::WholeCell);
-        for of_cells in Vec::from_iter(cuts.iter().copied().filter(is_of_cells)) {
-            cuts.retain(|cut| !of_cells.replaces(cut));
-        }
-        cuts.sort_by_key(|cut| cut.layer);
+        let mut cuts = Vec::new();
+        lists.for_each(|list| list.add_in_phase(phase, &mut cuts));
+        put_in_order(&mut cuts);
         cuts
+    }
+
+    /// For each of some ranges of windows, a hash of what they do there, or `None` if they do nothing.
+    pub fn fingerprints(&self, plan: &GraphPlan, each: &[Range<u32>]) -> Vec<Option<u64>> {
+        // The sum of the hashes in each phase, first as its change from the phase before.
+        let mut sums = vec![0u64; plan.phases() + 1];
+        let own = self.ranks.iter().map(|(rank, list)| (u64::from(rank.0), list));
+        // Each share is rounded, so their order counts.
+        let mut shares = 0;
+        let shared = self.shared.iter().map(|(ranks, list)| {
+            shares += list.all().take(1).filter(|cut| cut.layer == Layer::Share).count();
+            (hash((shares, ranks)), list)
+        });
+        for (whose, list) in own.chain(shared) {
+            for cut in list.all() {
+                let (hash, [first, end]) = (
+                    cut.fingerprint(whose),
+                    [cut.phases.start().index(), cut.phases.end().index() + 1],
+                );
+                (sums[first], sums[end]) =
+                    (sums[first].wrapping_add(hash), sums[end].wrapping_sub(hash));
+            }
+        }
+        (1..sums.len()).for_each(|at| sums[at] = sums[at].wrapping_add(sums[at - 1]));
+        let of_windows = |windows: &Range<u32>| {
+            let held = plan.phases_in(windows.clone());
+            let own =
+                held.iter().map(|it| &sums[it.start().index()..=it.end().index()]).collect_vec();
+            own.iter().copied().flatten().any(|&sum| sum != 0).then(|| hash(own))
+        };
+        each.iter().map(of_windows).collect()
     }
 
     fn meets(&self, plan: &GraphPlan, (window, shard): (WindowId, ShardId), which: usize) -> bool {
@@ -248,30 +319,26 @@ impl Cuts {
 
     /// The program of a tile with these ranks, in which no cut needs single events.
     pub(crate) fn in_program(&self, ranks: &[RankId], program: Program) -> Program {
-        let (first, last) = (ranks[0], ranks[ranks.len() - 1]);
-        let near = self.shared.iter().map(|(all, _)| {
-            &all[all.partition_point(|&rank| rank < first)
-                ..all.partition_point(|&rank| rank <= last)]
-        });
-        // Only sets with some of the ranks tell them apart. Neighbours in the same sets have the same cuts.
-        let sets = near.filter(|set| (1..=last.index() - first.index()).contains(&set.len()));
-        let mut sets = Vec::from_iter(sets.map(|set| (set, false)));
-        let (mut known_phase, mut known) = (None, Vec::new());
-        let edits = |rank, phase, edits: &mut Vec<_>| {
-            let is_plain = self.ranks.binary_search_by_key(&rank, |own| own.0).is_err();
-            let mut is_known = is_plain && known_phase == Some(phase);
-            for (set, had) in &mut sets {
-                let has = set.binary_search(&rank).is_ok();
-                is_known &= std::mem::replace(had, has) == has;
+        // Each track's lists follow those of the track before.
+        let (mut lists, mut firsts) = (Vec::new(), vec![0]);
+        let mut own = &self.ranks[self.ranks.partition_point(|own| own.0 < ranks[0])..];
+        let mut sets = Vec::from_iter(self.shared.iter().map(|(set, list)| (&set[..], list)));
+        for &rank in ranks {
+            lists.extend(take_rank(&mut own, rank, |own| own.0).map(|own| &own.1));
+            for (set, list) in &mut sets {
+                lists.extend(take_rank(set, rank, |&rank| rank).map(|_| *list));
             }
-            if !is_known {
-                known.clear();
-                known.extend(self.of(rank, phase).into_iter().map(Cut::edit));
+            firsts.push(lists.len());
+        }
+        let mut cuts = Vec::new();
+        rewrite(program, |track, phase, edits| {
+            cuts.clear();
+            for list in &lists[firsts[track]..firsts[track + 1]] {
+                list.add_in_phase(phase, &mut cuts);
             }
-            known_phase = is_plain.then_some(phase);
-            edits.extend_from_slice(&known);
-        };
-        rewrite((ranks, program), edits)
+            put_in_order(&mut cuts);
+            edits.extend(cuts.iter().map(|cut| cut.edit()));
+        })
     }
 
     pub(crate) fn in_events(
@@ -305,6 +372,19 @@ impl Cuts {
             }
         }
     }
+}
+
+/// Takes the items up to a rank off an ascending list, and gives that rank's. It is mostly the first.
+#[inline]
+fn take_rank<'a, T>(
+    all: &mut &'a [T],
+    rank: RankId,
+    rank_of: impl Fn(&T) -> RankId,
+) -> Option<&'a T> {
+    if rank_of(all.first()?) < rank {
+        *all = &all[all.partition_point(|own| rank_of(own) < rank)..];
+    }
+    all.first().filter(|own| rank_of(own) == rank).and_then(|_| all.split_off_first())
 }
 
 /// Takes the entries and cuts of each span of a track, and whether that begins and ends between polls.

@@ -77,6 +77,9 @@ impl LossTable {
         delay: &Delay,
     ) -> Vec<MendedPart> {
         let lists = [selected.ranges_of_delay(delay), selected.ranges_of_level(delay)];
+        if lists.iter().all(|list| list.is_empty()) {
+            return Vec::new();
+        }
         let (first, end) = (delay.phases.start().0, delay.phases.end().0 + 1);
         let ends = lists.into_iter().flatten().flat_map(|it| [it.start().0, it.end().0 + 1]);
         let ends = ends.map(|phase| phase.clamp(first, end)).sorted_unstable().dedup();
