@@ -160,8 +160,8 @@ impl Summary {
             let mut columns = table
                 .peers
                 .iter()
-                .flat_map(|it| &table.totals[it.ranks[0].index()])
-                .chain(&table.totals[rank.index()]);
+                .flat_map(|it| table.totals_of(it.ranks[0]))
+                .chain(table.totals_of(rank));
             columns.any(|(column, _)| column.kind == TimeKind::Polling)
                 || plan.unmodelled.iter().any(|what| what.contains("pauses between polls"))
         };

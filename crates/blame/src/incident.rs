@@ -34,7 +34,7 @@ impl<'a> Entry<'a> {
 
     pub fn of_slowdown(table: &LossTable, slowdown: &'a Slowdown) -> Self {
         let runs_it = |rank: &&RankId| {
-            table.totals[rank.index()].iter().any(|(column, _)| *column == slowdown.column)
+            table.totals_of(**rank).iter().any(|(column, _)| *column == slowdown.column)
         };
         let peers = table.peers[slowdown.peers as usize].ranks.iter();
         let is_like = |other: &Slowdown| {

@@ -14,6 +14,7 @@ mod for_diff;
 mod groups;
 mod heat;
 mod incident;
+mod losses;
 mod memo;
 mod mended;
 mod path;

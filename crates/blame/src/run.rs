@@ -9,14 +9,13 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use ripplecast_sim::loss::LossTable;
+use ripplecast_sim::loss::{CellCache, LossTable};
 use ripplecast_sim::{
     DETAIL_BYTES_PER_EVENT, Priced, Replayer, Rerun, SimError, Totals, Walk, Walked, Workspaces,
 };
 use ripplecast_tile::{GraphPlan, Phase, ShardId, Tile, WindowId};
 use rustc_hash::FxHashMap;
 
-use crate::read_ahead::ReadAhead;
 use crate::view::View;
 use crate::{BlameError, Chunks, Cluster, Memo, Mend, Removal, Result, Summary};
 
@@ -63,6 +62,8 @@ type Kept = Arc<dyn Any + Send + Sync>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum TableOf {
     Trace((u64, usize)),
+    /// The part of that which mends need.
+    Mends((u64, usize)),
     Run(u64),
     /// Of a run that has no server to name its trace. The run's own table may be made from this one.
     RecordingOf(u64),
@@ -74,19 +75,26 @@ pub struct Cache {
     parts: Memo<(u64, WindowId, Part), Kept>,
 
     losses: Memo<TableOf, LossTable>,
+    /// Of the tables that are being made.
+    pub cells: CellCache,
 }
 
 impl Cache {
-    pub fn new(limit_bytes: usize) -> Self {
-        Self { parts: Memo::new(limit_bytes / 4 * 3), losses: Memo::new(limit_bytes / 4) }
+    /// Cells have room of their own, beside the limit.
+    pub fn new(limit_bytes: usize, cell_bytes: usize) -> Self {
+        Self {
+            parts: Memo::new(limit_bytes / 4 * 3),
+            losses: Memo::new(limit_bytes / 4),
+            cells: CellCache::new(cell_bytes),
+        }
     }
 
     /// Drops all but what the runs with these keys have left.
     pub fn retain(&self, keys: &[u64]) {
         self.parts.retain(|(key, ..)| keys.contains(key));
-
+        self.cells.retain(|key| keys.contains(&key));
         self.losses.retain(|of| match of {
-            TableOf::Trace(_) => !keys.is_empty(),
+            TableOf::Trace(_) | TableOf::Mends(_) => !keys.is_empty(),
             TableOf::Run(key) | TableOf::RecordingOf(key) => keys.contains(key),
         });
     }
@@ -97,6 +105,7 @@ pub trait Tables: Send + Sync {
     /// The trace's number, and how often its graph was built anew.
     fn trace_key(&self) -> (u64, usize);
     fn load(&self, of_recording: bool) -> Option<LossTable>;
+    fn load_for_mends(&self) -> Option<LossTable>;
     fn save(&self, of_recording: bool, table: Arc<LossTable>);
 }
 
@@ -104,9 +113,9 @@ pub trait Tables: Send + Sync {
 pub struct Run {
     pub summary: Arc<Summary>,
     pub(crate) replayer: Replayer,
-    cache: Arc<Cache>,
+    pub(crate) cache: Arc<Cache>,
     /// Tells this run's entries in the cache from those of others.
-    key: u64,
+    pub(crate) key: u64,
     /// The state before recently passed windows, so that going backwards is not quadratic.
     places: Memo<WindowId, Walk>,
     workspaces: Workspaces,
@@ -145,7 +154,7 @@ impl Run {
     /// A run with a cache of its own.
     pub fn alone(replayer: Replayer) -> Self {
         let summary = Summary::new(replayer.plan().clone(), replayer.outline().clone());
-        Self::new(Arc::new(summary), replayer, Arc::new(Cache::new(512 << 20)), 0)
+        Self::new(Arc::new(summary), replayer, Arc::new(Cache::new(512 << 20, 256 << 20)), 0)
     }
 
     pub fn replayer(&self) -> &Replayer {
@@ -156,12 +165,6 @@ impl Run {
     pub fn of_group(&self, index: usize) -> Self {
         let (summary, replayer) = (self.summary.of_group(index).clone(), self.replayer.clone());
         self.with(summary, replayer)
-    }
-
-    /// The same run, for one who reads the programs of some windows shard by shard.
-    pub(crate) fn reading_ahead(&self, windows: Range<u32>) -> Self {
-        let ahead = |source| Arc::new(ReadAhead::new(source, &self.summary.plan, windows)) as _;
-        self.with(self.summary.clone(), self.replayer.through(ahead))
     }
 
     fn with(&self, summary: Arc<Summary>, replayer: Replayer) -> Self {
@@ -321,16 +324,21 @@ impl Run {
             let bytes = table.bytes();
             Ok::<_, BlameError>((table, bytes))
         })?;
-        tables.filter(|_| is_new).inspect(|tables| tables.save(of_recording, table.clone()));
+        if is_new {
+            self.cache.cells.retain(|key| key != self.key);
+            tables.inspect(|tables| tables.save(of_recording, table.clone()));
+        }
         Ok(table)
     }
 
-    /// The recording's table, if it has been made. It never waits for one that is being made, whose
-    /// shares may be what asks.
-    pub fn recorded_table(&self) -> Option<Arc<LossTable>> {
+    /// What [mends need](LossTable::for_mends) of the recording's table, if that has been made. It never waits
+    /// for one that is being made, whose shares may be what asks.
+    pub fn table_for_mends(&self) -> Option<Arc<LossTable>> {
         let tables = self.tables.as_ref()?;
+        let load =
+            || tables.load_for_mends().map(|it| (it.bytes(), it)).map(|it| (it.1, it.0)).ok_or(());
         let known = self.cache.losses.peek(&TableOf::Trace(tables.trace_key()));
-        known.or_else(|| tables.load(true).map(Arc::new))
+        known.or_else(|| self.cache.losses.get(&TableOf::Mends(tables.trace_key()), load).ok())
     }
 
     /// By phase: how much shorter it is in a replay without the table's delays and slowdowns.

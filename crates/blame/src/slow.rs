@@ -86,7 +86,7 @@ impl Summary {
         // Ranks that wait for it spend longer in their calls and between polls, so only compute counts.
         let compute_ns = |peers: &PeerGroup| {
             let of_rank = |rank: &RankId| {
-                let columns = table.totals[rank.index()].iter().zip(&table.in_steps[rank.index()]);
+                let columns = table.totals_of(*rank).iter().zip(table.in_steps_of(*rank));
                 let compute = columns.filter(|((column, _), _)| column.kind == TimeKind::Compute);
                 compute.map(|(_, in_steps)| in_steps.amount.ns).sum::<i64>()
             };
@@ -95,9 +95,7 @@ impl Summary {
         let lone =
             roles.clone().filter(|it| it.ranks.len() == 1).max_by_key(|it| compute_ns(it))?;
         let totals = |peers: &PeerGroup, kind: TimeKind| {
-            table.totals[peers.ranks[0].index()]
-                .iter()
-                .filter(move |(column, _)| column.kind == kind)
+            table.totals_of(peers.ranks[0]).iter().filter(move |(column, _)| column.kind == kind)
         };
         let is_alike = totals(lone, TimeKind::Calls)
             .all(|own| totals(most, TimeKind::Calls).any(|it| it.0 == own.0));

@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use ripplecast_sim::loss::{self, Cuts, LossTable, Pass};
+use ripplecast_sim::loss::{self, CellsKey, Cuts, Homes, PackedCells, Pass, Slice, Strip};
 use ripplecast_sim::{
     DETAIL_BYTES_PER_EVENT, Probe, Rerun, Scenario, SegmentGain, SimError, Tally, Totals, Trials,
     WaitBatch, WorkSource,
 };
 use ripplecast_tile::{GraphPlan, Phase};
+use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
 use crate::account::{Account, Accountant, Delays, Overrun};
@@ -31,6 +32,11 @@ const MOST_TABLE_BYTES: u64 = 256 << 20;
 pub trait Cluster: Send + Sync {
     /// Sets off what [`Run::perform`] does for the task.
     fn start(&self, task: Task) -> Pending<'static, Outcome>;
+    /// This one.
+    fn server(&self) -> ServerId;
+    fn homes(&self) -> Homes;
+    /// As [`loss::Elsewhere::cells`].
+    fn cells(&self, key: CellsKey, slices: &[&Slice], strip: &Strip) -> Vec<Option<PackedCells>>;
 }
 
 /// Work that may be under way elsewhere. Calling it blocks until that is done, and dropping it stops it.
@@ -106,9 +112,23 @@ impl Task {
         &self.parts
     }
 
+    /// What stands for it, if tasks that are not the same may have its outcome.
+    pub fn identity(&self) -> Option<Self> {
+        let Job::Losses(pass, parts) = &self.job else { return None };
+        Some(Self { job: Job::Losses(pass.without_readers(), parts.clone()), parts: Vec::new() })
+    }
+
+    /// Which of the loss table's passes it is, if any.
+    pub fn table_pass(&self) -> Option<loss::Sought> {
+        if let Job::Losses(pass, _) = &self.job { Some(pass.sought) } else { None }
+    }
+
     /// Whether an outcome has a line for every rank, so that each one more is dear to merge.
     pub fn has_large_outcomes(&self) -> bool {
-        !matches!(self.job, Job::Gain(_) | Job::Mends(..) | Job::Replay { phases: None, .. })
+        !matches!(
+            self.job,
+            Job::Gain(_) | Job::Mends(..) | Job::Losses(..) | Job::Replay { phases: None, .. }
+        )
     }
 
     /// The task of some of its parts, without what only the others need.
@@ -118,9 +138,7 @@ impl Task {
         let only_cuts =
             |cuts: &Arc<Cuts>| Arc::new(cuts.only(plan, parts.iter().cloned().flatten()));
         let job = match &self.job {
-            Job::Losses(pass, all) => {
-                Job::Losses(pass.only(&all[wanted.clone()]), all[wanted].to_vec())
-            }
+            Job::Losses(pass, all) => Job::Losses(pass.clone(), all[wanted].to_vec()),
             Job::Mends(each, places) => {
                 let places = places[wanted].to_vec();
                 let if_tried = |(at, cuts)| match places.iter().any(|own| own.contains(&at)) {
@@ -223,18 +241,14 @@ impl Run {
         Ok(outcome)
     }
 
-    /// Reads the run for its loss table, or only what it changes in the recording's.
-    pub fn make_losses(&self) -> Result<LossTable> {
-        let plan = &*self.summary.plan;
-        let read = &|pass: &Pass, parts: Vec<loss::Part>| {
-            let windows = parts.iter().map(|part| part.home.clone()).collect();
-            Ok(self.gather(Job::Losses(pass.clone(), parts), windows)?.losses)
-        };
-        let Some(columns) = self.replayer.model().changed_calls() else {
-            return LossTable::make(plan, read);
-        };
-        let recorded = self.table(true, || LossTable::of_recording(plan, read))?;
-        recorded.with_calls(plan, columns, read)
+    /// Has some parts of one of the loss table's passes done.
+    pub(crate) fn gather_losses(
+        &self,
+        pass: &Pass,
+        parts: Vec<loss::Part>,
+    ) -> Result<loss::Reading> {
+        let windows = parts.iter().map(|part| part.home.clone()).collect();
+        Ok(self.gather(Job::Losses(pass.clone(), parts), windows)?.losses)
     }
 
     /// Lets `take` read the run's work, until the question is abandoned.
@@ -246,24 +260,6 @@ impl Run {
         let read = self.replayer.with_work(go_on, take);
         self.go_on()?;
         Ok(read?)
-    }
-
-    fn read_losses(&self, pass: &Pass, parts: &[loss::Part]) -> Result<loss::Reading> {
-        let read = |parts: &[loss::Part]| {
-            let run = self.reading_ahead(parts[0].windows.clone());
-            run.with_work(|source| pass.read(source, parts))
-        };
-        let merge = |mut all: loss::Reading, later| {
-            all.merge(later);
-            Ok(all)
-        };
-        if pass.has_wide_parts(parts) {
-            return parts
-                .chunks(1)
-                .try_fold(loss::Reading::default(), |all, part| merge(all, read(part)?));
-        }
-        let each = parts.par_chunk_by(|left, right| left.windows == right.windows).map(read);
-        each.try_reduce(loss::Reading::default, merge)
     }
 
     /// The time that some cuts take off some segments. They share each reading of a tile.

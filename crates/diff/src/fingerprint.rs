@@ -77,7 +77,7 @@ fn hash(value: &impl Serialize) -> u64 {
 
 /// None if ranks poll, since what counts as work and as waiting then depends on where steps cut the loops.
 fn totals(outline: &Outline, table: &LossTable) -> Option<u64> {
-    let compute_ns = table.totals.iter().map(|columns| {
+    let compute_ns = table.totals().map(|columns| {
         let of = |kind| columns.iter().filter(move |it| it.0.kind == kind).map(|it| it.1.ns);
         of(TimeKind::Polling).next().is_none().then(|| of(TimeKind::Compute).sum::<i64>())
     });
@@ -113,8 +113,7 @@ impl Fingerprint {
             is_recording: header.is_recording(),
             is_table: header.is_table(),
             is_partial,
-            lacks_ranks: is_partial
-                && table.totals.iter().any(|it| it.iter().all(|it| it.1.ns == 0)),
+            lacks_ranks: is_partial && table.totals().any(|it| it.iter().all(|it| it.1.ns == 0)),
             clocks: match (plan.clocks_are_estimated, has_offsets) {
                 (true, _) => Clocks::Estimated,
                 (false, true) => Clocks::Compared,

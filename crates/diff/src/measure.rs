@@ -39,7 +39,7 @@ fn by_rank(plan: &GraphPlan, table: &LossTable) -> BTreeMap<Column, Vec<RankTime
         let has_steps = table.peers_of(rank).has_steps;
         let is_in_steps = |it: &&&Delay| !has_steps || Stage::of(plan, it.phase) == Stage::Steps;
         let delays = table.delays_of(rank).iter().into_group_map_by(|delay| delay.column);
-        let sums = table.totals[rank.index()].iter().zip(&table.in_steps[rank.index()]);
+        let sums = table.totals_of(rank).iter().zip(table.in_steps_of(rank));
         for ((column, total), sum) in sums.filter(|((_, total), _)| total.pieces > 0) {
             let all = delays.get(column).into_iter().flatten();
             let delays = || all.clone().filter(is_in_steps);

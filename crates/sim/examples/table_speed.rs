@@ -8,8 +8,9 @@ use std::error::Error;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use ripplecast_graph::{Tuning, build_in_memory_with};
-use ripplecast_sim::loss::LossTable;
+use ripplecast_sim::loss::{Changes, LossTable, Maker};
 use ripplecast_sim::{MemoryGraph, Protocol, Scenario};
+use ripplecast_trace::RankId;
 
 const WHAT_IFS: [&[(&str, &str)]; 4] = [
     &[],
@@ -37,15 +38,18 @@ fn main() -> Result<(), Box<dyn Error>> {
         let begun_ns = processor_ns();
         let table = replayer.with_work(
             || Ok(()),
-            |work| match replayer.model().changed_calls() {
-                Some(columns) => recorded
-                    .with_calls(work.plan(), columns, &|pass, parts| pass.read(work, &parts)),
-                None => LossTable::read(work),
+            |work| {
+                Maker::here(work, |maker| match flags {
+                    [] => maker.of_recording(),
+                    _ => maker.of_what_if(&recorded, &Changes::of(replayer.model())),
+                })
             },
         )?;
         let (ns, mut hasher) = ((processor_ns() - begun_ns) / events, DefaultHasher::new());
-        let LossTable { peers, levels, delays, slowdowns, paces, totals, in_steps, bound, .. } =
-            &table;
+        let LossTable { peers, levels, delays, slowdowns, paces, bound, .. } = &table;
+        let totals = &Vec::from_iter(table.totals());
+        let in_steps =
+            Vec::from_iter((0..totals.len() as u32).map(|it| table.in_steps_of(RankId(it))));
         format!(
             "{:?}",
             (peers, levels, delays, slowdowns, paces, totals, in_steps, bound, &table.polled)

@@ -48,11 +48,6 @@ impl Model {
         (is_all && !columns.is_empty()).then(|| columns.into_iter().collect())
     }
 
-    /// The same for the first variant. Its table then [follows](LossTable::with_calls) from the recording's.
-    pub fn changed_calls(&self) -> Option<Vec<Column>> {
-        self.calls_changed_by(&self.variants[0])
-    }
-
     fn lacking_recorded_table(&self) -> impl Iterator<Item = &Rules> {
         let lacks_cuts =
             |rules: &Rules| rules.cuts.first().is_some_and(|cuts| cuts.get().is_none());

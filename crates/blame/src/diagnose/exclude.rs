@@ -22,8 +22,7 @@ impl Case<'_> {
         slower: &BTreeMap<Column, [i64; 2]>,
         kept_up: bool,
     ) -> bool {
-        let totals =
-            self.table.totals[rank.index()].iter().filter(|it| it.0.kind == TimeKind::Compute);
+        let totals = self.table.totals_of(rank).iter().filter(|it| it.0.kind == TimeKind::Compute);
         let share = |[excess_ns, spent_ns]: [i64; 2]| excess_ns as f64 / spent_ns.max(1) as f64;
         let overall =
             share(slower.values().fold([0, 0], |sum, it| [sum[0] + it[0], sum[1] + it[1]]));

@@ -20,7 +20,7 @@ struct Worker {
 
 impl Worker {
     fn new(table: &LossTable, rank: RankId) -> Self {
-        let totals = table.totals[rank.index()].iter().filter(|total| !total.0.kind.is_call());
+        let totals = table.totals_of(rank).iter().filter(|total| !total.0.kind.is_call());
         let main =
             totals.clone().filter(|it| it.0.kind == TimeKind::Compute).max_by_key(|it| it.1.ns);
         let tasks = main.map_or(1, |total| total.1.pieces) as f64;

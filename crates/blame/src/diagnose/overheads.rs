@@ -49,7 +49,7 @@ impl Case<'_> {
 
     /// Each rank's time of one kind, by region.
     fn totals(&self, kind: TimeKind) -> impl Iterator<Item = (RankId, RegionId, i64)> + Clone {
-        let ranks = (0..).map(RankId).zip(&self.table.totals);
+        let ranks = (0..).map(RankId).zip(self.table.totals());
         ranks.flat_map(move |(rank, totals)| {
             let own = totals.iter().filter(move |(column, _)| column.kind == kind);
             own.map(move |(column, amount)| (rank, column.region, amount.ns))
@@ -78,7 +78,7 @@ impl Case<'_> {
         let all = self.plan.ranks() as usize;
         let mut found = self.regions().filter(|work| 2 * work.ranks.len() <= all).collect_vec();
         for peers in self.table.peers.iter().filter(|peers| 2 * peers.ranks.len() <= all) {
-            let totals = peers.ranks.iter().flat_map(|rank| &self.table.totals[rank.index()]);
+            let totals = peers.ranks.iter().flat_map(|&rank| self.table.totals_of(rank));
             let totals =
                 totals.filter(|it| it.0.kind == TimeKind::Compute).map(|it| (it.0.region, it.1.ns));
             // Work in one region that only they have is there already.
@@ -147,7 +147,7 @@ impl Case<'_> {
     pub fn serial_work(&self, pricer: &mut Pricer, lost: &Scenario) -> Result<Vec<Candidate>> {
         let (all, total_ns) = (i64::from(self.plan.ranks()), self.run.summary.outline.total().0);
         let lost_ns = pricer.gains_ns(std::slice::from_ref(lost))?[0];
-        let busy_ns = self.table.totals.iter().flatten().map(|(_, amount)| amount.ns).sum::<i64>();
+        let busy_ns = self.table.totals().flatten().map(|(_, amount)| amount.ns).sum::<i64>();
         let waiting_ns = total_ns - lost_ns - busy_ns / all;
         let is_wanted = |work: &Work| {
             2 * work.ranks.len() as i64 > all

@@ -88,7 +88,7 @@ impl<'a> Paces<'a> {
         let (table, mut rises_ns) = (self.case.table, Vec::new());
         for (column, delays) in delays.into_group_map_by(|delay| delay.column) {
             let rank = delays[0].rank;
-            let mut totals = table.totals[rank.index()].iter().zip(&table.in_steps[rank.index()]);
+            let mut totals = table.totals_of(rank).iter().zip(table.in_steps_of(rank));
             let all =
                 totals.find(|total| total.0.0 == column).expect("it has a delay there").1.amount;
             let others = all - delays.iter().map(|delay| delay.spent).sum();

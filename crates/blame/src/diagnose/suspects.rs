@@ -461,7 +461,7 @@ impl Case<'_> {
         {
             let peers = &self.table.peers[peers as usize];
             let runs_it = |rank: &RankId| {
-                let mut totals = self.table.totals[rank.index()].iter();
+                let mut totals = self.table.totals_of(*rank).iter();
                 region.is_none_or(|region| totals.any(|total| total.0 == Column { region, kind }))
             };
             let ranks = peers.ranks.iter().copied().filter(runs_it).collect_vec();

@@ -204,6 +204,6 @@ fn a_findings_flags_take_off_its_cells_what_its_evidence_says() {
 }
 
 fn total_ns(table: &LossTable, rank: RankId, kind: TimeKind) -> i64 {
-    let totals = table.totals[rank.index()].iter();
+    let totals = table.totals_of(rank).iter();
     totals.filter(|total| total.0.kind == kind).map(|total| total.1.ns).sum()
 }

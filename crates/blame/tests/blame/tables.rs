@@ -2,16 +2,20 @@
 //!
 //! `RIPPLECAST_TABLES=1000..1999` tries those seeds instead of the usual ones.
 
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
+use std::cell::RefCell;
 
 use fastrand::Rng;
+use itertools::Itertools;
 use ripplecast_judge::Mixed;
-use ripplecast_sim::loss::{LossTable, Part, Pass};
+use ripplecast_sim::loss::{
+    CellCache, CellStore, Changes, Homes, LossTable, Maker, Part, Pass, Reading, Sought,
+};
 use ripplecast_sim::{Protocol, Scenario, WorkSource};
 use ripplecast_synth::{Pattern, Spec, Stall};
 use ripplecast_tile::GraphPlan;
 use ripplecast_trace::{Nanos, RankId, Step};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::judged::for_each_seed;
 use crate::support::{Built, real};
@@ -45,7 +49,10 @@ fn any_job(seed: u64, rng: &mut Rng) -> Built {
 
 fn any_clause(plan: &GraphPlan, rng: &mut Rng) -> (&'static str, String) {
     let by = [-100, -60, -5, 1, 10, 20, 170, 90_000][rng.usize(..8)];
-    let (flag, mut text) = match rng.u8(..16) {
+    let (flag, mut text) = match rng.u8(..19) {
+        16 => ("shorten", format!("by={}%", rng.u32(1..=100))),
+        17 => ("balance", "rank=0..".into()),
+        18 => ("slow-comm", format!("by={by}%,kind=p2p")),
         0..5 => ("slow-comm", format!("by={by}%")),
         5 => ("slow-comm", format!("by={by}%,kind=collective")),
         6..10 => ("slow-compute", format!("by={by}%")),
@@ -80,6 +87,7 @@ fn assert_same(quick: &LossTable, plain: &LossTable, what: &str) {
 
 /// Compares the recording's table, and those of so many scenarios. Some of those may be refused.
 fn compare(built: &Built, scenarios: usize, (name, rng): (&str, &mut Rng)) {
+    let recorded = built.run.losses().unwrap();
     for count in (0..=scenarios).map(|at| at.min(1) + usize::from(at % 3 == 2)) {
         let flags = Vec::from_iter((0..count).map(|_| any_clause(&built.run.summary.plan, rng)));
         let mut scenario = Scenario::default();
@@ -87,7 +95,12 @@ fn compare(built: &Built, scenarios: usize, (name, rng): (&str, &mut Rng)) {
             && let Ok(local) = built.graph.run(&scenario, 1, Protocol::Ahead)
         {
             let plain = local.replayer.with_work(|| Ok(()), LossTable::read_plainly).unwrap();
-            let quick = ripplecast_blame::Run::alone(local.replayer).losses().unwrap();
+            let changes = Changes::of(local.replayer.model());
+            let derive = |work: &WorkSource<'_>| {
+                Maker::here(work, |maker| maker.of_what_if(&recorded, &changes))
+            };
+            let quick = local.replayer.with_work(|| Ok(()), derive).unwrap();
+            assert!(count > 0 || quick == *recorded, "{name}");
             assert_same(&quick, &plain, &format!("{name}: {flags:?}"));
         }
     }
@@ -95,7 +108,7 @@ fn compare(built: &Built, scenarios: usize, (name, rng): (&str, &mut Rng)) {
 
 #[test]
 fn random_jobs_and_scenarios_give_the_plain_table() {
-    for_each_seed(&seeds("0..11"), |seed| {
+    for_each_seed(&seeds("0..11,5032"), |seed| {
         let rng = &mut Rng::with_seed(seed);
         compare(&any_job(seed, rng), 5, (&format!("seed {seed}"), rng));
     });
@@ -118,18 +131,55 @@ fn real_traces_give_the_plain_table() {
     });
 }
 
-#[test]
-fn slower_halos_take_one_pass() {
-    let built = Built::new(&Spec::new(Pattern::Ocean, 40, 20, 1).in_memory());
-    let (slower, passes) = (built.under(&[("slow-comm", "region=halo,by=20%")]), AtomicU32::new(0));
-    let (recorded, replayer) = (built.run.losses().unwrap(), slower.run.replayer());
-    let derive = |work: &WorkSource<'_>| {
-        let read = |pass: &Pass, parts: Vec<Part>| {
-            passes.fetch_add(1, Relaxed);
-            pass.read(work, &parts)
+/// A run's table, with the passes that made it. Each part is done by itself, on a server with this cache.
+fn made_in_parts(built: &Built, homes: &Homes, cache: &CellCache) -> (LossTable, Vec<Sought>) {
+    let (replayer, passes) = (built.run.replayer(), RefCell::new(Vec::new()));
+    let make = |work: &WorkSource<'_>| {
+        let read = &|pass: &Pass, parts: Vec<Part>| {
+            passes.borrow_mut().push(pass.sought);
+            let (mut all, store) =
+                (Reading::default(), CellStore { cache, run: 0, server: None, elsewhere: None });
+            for part in parts {
+                let (pass, part) = sent(&(pass.clone(), part));
+                all.merge(sent(&pass.read(work, &[part], store)?));
+            }
+            Ok(all)
         };
-        recorded.with_calls(work.plan(), replayer.model().changed_calls().unwrap(), &read)
+        let maker = Maker { plan: work.plan(), homes: homes.clone(), read };
+        let recorded = Maker::here(work, |maker| maker.of_recording())?;
+        match replayer.model().has_recorded_table() {
+            true => maker.of_recording(),
+            false => maker.of_what_if(&recorded, &Changes::of(replayer.model())),
+        }
     };
-    replayer.with_work(|| Ok(()), derive).unwrap();
-    assert_eq!(passes.into_inner(), 1);
+    (sent(&replayer.with_work(|| Ok(()), make).unwrap()), passes.into_inner())
+}
+
+fn sent<T: Serialize + DeserializeOwned>(value: &T) -> T {
+    postcard::from_bytes(&postcard::to_stdvec(value).unwrap()).unwrap()
+}
+
+#[test]
+fn a_table_is_the_same_on_any_servers_and_whichever_cells_they_lose() {
+    for_each_seed(&seeds("12..23"), |seed| {
+        let rng = &mut Rng::with_seed(seed);
+        let built = any_job(seed, rng);
+        let windows = 1..built.run.summary.plan.windows.len() as u32;
+        let starts = rng.choose_multiple(windows, 9).into_iter().sorted().collect();
+        let homes = Homes { starts, servers: rng.usize(1..9), least_events: 0 };
+        let table = made_in_parts(&built, &homes, &CellCache::new(1 << rng.u32(10..22))).0;
+        assert_same(&table, &built.run.losses().unwrap(), &format!("seed {seed}"));
+    });
+}
+
+#[test]
+fn what_ifs_need_no_census_and_slower_halos_no_search_for_delays() {
+    let built = Built::new(&Spec::new(Pattern::Ocean, 40, 20, 1).in_memory());
+    let passes =
+        |flag| made_in_parts(&built.under(&[flag]), &Homes::default(), &CellCache::new(1 << 20)).1;
+    assert_eq!(passes(("slow-comm", "region=halo,by=20%")), [Sought::Medians, Sought::Scatters]);
+    assert_eq!(
+        passes(("slow-compute", "by=-20%")),
+        [Sought::Medians, Sought::Scatters, Sought::Delays]
+    );
 }

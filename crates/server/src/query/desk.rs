@@ -46,7 +46,8 @@ const BACKGROUND_PRIORITY: i32 = 6;
 const ANSWER_BYTES: u64 = 64 * MIB;
 const ANSWERED_RUNS: usize = 1024;
 const SUMMARY_BYTES: u64 = 64 * MIB;
-/// Windows take no more than this part of `--memory`, and answers and summaries each that one.
+/// Windows and the loss table's cells each take no more than this part of `--memory`, and answers and
+/// summaries each that one.
 const CACHE_PART: u64 = 4;
 const KEPT_PART: u64 = 32;
 /// However small its windows are, a question has many of them open, with the states between them.
@@ -78,8 +79,9 @@ type Key = (u64, blake3::Hash);
 type Kept = Arc<dyn Any + Send + Sync>;
 
 pub(super) struct Desk {
-    pub summaries: Memo<u64, Summary>,
-    cache: Arc<Cache>,
+    /// By run, and by whether they have its results.
+    pub summaries: Memo<(u64, bool), Summary>,
+    pub cache: Arc<Cache>,
     answers: Memo<Key, Kept>,
     /// The runs about which a question was answered lately.
     answered: Memo<u64, ()>,
@@ -110,7 +112,10 @@ impl Desk {
         let new = || {
             Arc::new(Self {
                 summaries: Memo::new(within(SUMMARY_BYTES, KEPT_PART)),
-                cache: Arc::new(Cache::new(within(CACHE_BYTES, CACHE_PART))),
+                cache: Arc::new(Cache::new(
+                    within(CACHE_BYTES, CACHE_PART),
+                    within(u64::MAX, CACHE_PART),
+                )),
                 answers: Memo::new(within(ANSWER_BYTES, KEPT_PART)),
                 answered: Memo::new(ANSWERED_RUNS),
                 asked: Mutex::default(),
@@ -295,7 +300,7 @@ impl Opened {
                 let _runtime = self.runtime.enter();
                 if let Some(model) = run.as_ref().map(|run| run.replayer().model())
                     && model.needs_recorded_table()
-                    && let Some(table) = run.as_ref().and_then(Run::recorded_table)
+                    && let Some(table) = run.as_ref().and_then(Run::table_for_mends)
                 {
                     model.take_recorded_table(&table);
                 }

@@ -14,6 +14,7 @@
 //! question does not wait for memory that runs or builds hold, if a sixteenth of `--memory` beyond the
 //! server's room is enough: caches go instead. An export that has waited for 20 s is refused.
 
+mod cells;
 mod chunks;
 mod desk;
 mod export;
@@ -49,6 +50,7 @@ type Answered<T> = Result<Reply<T>, ApiError>;
 
 pub(crate) fn register(server: &Arc<Server>) {
     spread::register(server);
+    cells::register(server);
     accept::<tables::MakeTable>(server);
 }
 

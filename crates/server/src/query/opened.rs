@@ -36,14 +36,22 @@ pub struct Opened {
 
 impl Opened {
     pub async fn new(server: &Arc<Server>, asked: RunId) -> Result<Self, ApiError> {
+        Self::open(server, asked, true).await
+    }
+
+    async fn open(
+        server: &Arc<Server>,
+        asked: RunId,
+        with_results: bool,
+    ) -> Result<Self, ApiError> {
         let catalogue = server.control.catalogue();
         let id = upgrade::answering_run(server, &catalogue, asked).await?;
         let trace = catalogue.trace(catalogue.run(id)?.trace)?.clone();
         let pins =
             [catalogue.run_owner(id), Owner::Trace(trace.id.0), Owner::Trace(trace.chunks_of.0)]
                 .map(|owner| server.store.pin(owner));
-        let (run, desk) = (run::open(server, id).await?, Desk::of(server));
-        let Ok(summary) = desk.summaries.get(&run.key, || {
+        let (run, desk) = (run::open_with(server, id, with_results).await?, Desk::of(server));
+        let Ok(summary) = desk.summaries.get(&(run.key, with_results), || {
             let plan = &run.graph.plan;
             let items = plan.ranks() as usize + plan.phases() + plan.windows.len();
             let summary = Summary::new(plan.clone(), run.outline.clone());
@@ -65,12 +73,29 @@ impl Opened {
 
     /// The same for a server that saw the run published in this `version` of the catalogue.
     pub async fn for_peer(server: &Arc<Server>, id: RunId, version: u64) -> Result<Self, ApiError> {
+        Self::open_at(server, (id, version), true).await
+    }
+
+    /// The same for a part of the loss table, which reads the run's work and none of its results.
+    pub(super) async fn for_table(
+        server: &Arc<Server>,
+        id: RunId,
+        version: u64,
+    ) -> Result<Self, ApiError> {
+        Self::open_at(server, (id, version), false).await
+    }
+
+    async fn open_at(
+        server: &Arc<Server>,
+        (id, version): (RunId, u64),
+        with_results: bool,
+    ) -> Result<Self, ApiError> {
         let catalogue = server.control.catalogue();
         let is_settled = |run: &Run| run.state.is_final() && !run::is_former(&catalogue, run);
         if !catalogue.run(id).is_ok_and(|run| is_settled(run)) {
             server.control.reach(version).await?;
         }
-        let opened = Self::new(server, id).await?;
+        let opened = Self::open(server, id, with_results).await?;
         opened.detail.clone()?;
         Ok(opened)
     }

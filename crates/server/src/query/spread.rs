@@ -14,15 +14,17 @@ use ripplecast_api::{ApiError, ErrorKind, RunId};
 use ripplecast_blame::{Cluster, Outcome, Pending, Task};
 use ripplecast_net::{Lane, Payload, Request, claim};
 use ripplecast_schedule::{Scheduler, Sizes, Spread, Window, WorkerGroup};
+use ripplecast_sim::loss::{CellsKey, Homes, PackedCells, Slice, Strip};
 use ripplecast_trace::ServerId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::desk::Work;
 use super::opened::Opened;
-use super::route;
 use super::shares::{self, Share};
+use super::{cells, route};
 use crate::Server;
 use crate::calls::NO_TIMEOUT;
 use crate::dispatch::Dispatcher;
@@ -40,6 +42,8 @@ struct Perform {
     task: Payload,
     /// Whether to hand it out to a team.
     as_leader: bool,
+    /// Whether it is one of the loss table's passes.
+    is_of_table: bool,
 }
 
 impl Request for Perform {
@@ -50,8 +54,11 @@ impl Request for Perform {
 }
 
 pub(super) fn register(server: &Arc<Server>) {
-    server.handle(|server, _, Perform { run, version, task, as_leader }| async move {
-        let opened = Opened::for_peer(&server, run, version).await?;
+    server.handle(|server, _, Perform { run, version, task, as_leader, is_of_table }| async move {
+        let opened = match is_of_table {
+            true => Opened::for_table(&server, run, version).await?,
+            false => Opened::for_peer(&server, run, version).await?,
+        };
         let gathering = Gathering { opened: Arc::new(opened), has_memory: false };
         if !as_leader {
             return gathering.here(task.0).await.map(Payload);
@@ -74,12 +81,26 @@ impl Cluster for Holders {
             let shares = shares::of_holders(&gathering.opened.run.graph, &task);
             let teams = shares::of_teams(&shares);
             let has_teams = teams.is_some();
-            gathering.hand_out(&task, teams.unwrap_or(shares), has_teams).await
+            let outcome = gathering.hand_out(&task, teams.unwrap_or(shares), has_teams);
+            gathering.timed("gathered", &task, outcome).await
         })));
         Box::new(move || {
             let outcome = stopping::wait(&runtime, outcome).map_err(ApiError::internal);
             outcome.flatten().map_err(|error| source_failure(error).into())
         })
+    }
+
+    fn server(&self) -> ServerId {
+        self.0.server.id
+    }
+
+    fn homes(&self) -> Homes {
+        cells::homes(&self.0.run.graph)
+    }
+
+    fn cells(&self, key: CellsKey, slices: &[&Slice], strip: &Strip) -> Vec<Option<PackedCells>> {
+        let Opened { server, runtime, .. } = &*self.0;
+        stopping::wait(runtime, cells::fetch(server, key, (slices, strip)))
     }
 }
 
@@ -97,19 +118,43 @@ enum News<'a> {
 }
 
 impl Gathering {
+    /// Logs how long the work on one of the loss table's passes takes.
+    fn timed<F: Future>(
+        &self,
+        what: &'static str,
+        task: &Task,
+        work: F,
+    ) -> impl Future<Output = F::Output> + use<F> {
+        let (run, pass, parts) = (self.opened.run.id, task.table_pass(), task.parts().len());
+        let begun = Instant::now();
+        work.inspect(move |_| {
+            if let Some(pass) = pass {
+                tracing::debug!(target: "table", %run, ?pass, parts, took = ?begun.elapsed(), "{what}");
+            }
+        })
+    }
+
     /// Does an encoded task, unless it is known or under way already.
     async fn here(&self, task: Bytes) -> Result<Bytes, ApiError> {
-        let question = blake3::hash(&task);
-        let task: Task = blocking(move || decode(&task)).await?;
+        let encoded = task.clone();
+        let identify =
+            move |own: Task| (blake3::hash(&own.identity().map_or(task, |it| encode(&it))), own);
+        let (question, task) = blocking(move || decode(&encoded).map(identify)).await?;
         let plan = &self.opened.summary.plan;
         let events = task.events(plan);
         let bytes =
             if self.has_memory { 0 } else { task.bytes(plan, self.opened.server.config.threads) };
+        let own = task.clone();
         let perform = move |opened: &Opened, run: super::desk::MaybeRun| {
-            let outcome = encode(&run?.perform(task, Some(opened))?);
+            let outcome = encode(&run?.perform(own, Some(opened))?);
             Ok((outcome.clone(), outcome.len()))
         };
-        self.opened.once(question, Work::Task { events, bytes }, perform).await
+        self.timed(
+            "did a share",
+            &task,
+            self.opened.once(question, Work::Task { events, bytes }, perform),
+        )
+        .await
     }
 
     fn try_on(
@@ -127,9 +172,10 @@ impl Gathering {
                     Ok(encode(&self.hand_out(&task, shares, false).await?))
                 }
                 (false, as_leader) => {
+                    let is_of_table = task.table_pass().is_some();
                     let (version, task) =
                         (server.control.catalogue().version, Payload(encode(&task)));
-                    let request = Perform { run, version, task, as_leader };
+                    let request = Perform { run, version, task, as_leader, is_of_table };
                     Ok(server.net.call(to, &request, NO_TIMEOUT).await??.0)
                 }
             }

@@ -30,21 +30,26 @@ impl Tables for Opened {
     }
 
     fn load(&self, of_recording: bool) -> Option<LossTable> {
-        stopping::wait(&self.runtime, self.keepers(of_recording).load())
+        let begun = tokio::time::Instant::now();
+        let table = stopping::wait(&self.runtime, self.keepers(of_recording).load());
+        let (is_kept, took) = (table.is_some(), begun.elapsed());
+        tracing::debug!(target: "table", run = %self.run.id, of_recording, is_kept, ?took, "sought");
+        table
     }
 
     fn save(&self, of_recording: bool, table: Arc<LossTable>) {
+        tracing::debug!(target: "table", run = %self.run.id, of_recording, "made");
+        super::cells::forget(&self.server, &self.run.graph, self.run.key);
         let keepers = self.keepers(of_recording);
-        let encode = move || postcard::to_stdvec(&*table).expect("a table is plain data");
         if of_recording {
-            return stopping::wait(&self.runtime, keepers.save(encode().into()));
+            return stopping::wait(&self.runtime, keepers.save(table));
         }
         // A user waits for the question that made a what-if's table.
-        self.server.spawn(async move {
-            if let Ok(encoded) = tokio::task::spawn_blocking(encode).await {
-                keepers.save(encoded.into()).await;
-            }
-        });
+        self.server.spawn(async move { keepers.save(table).await });
+    }
+
+    fn load_for_mends(&self) -> Option<LossTable> {
+        stopping::wait(&self.runtime, self.keepers(true).load_for_mends())
     }
 }
 

@@ -43,8 +43,8 @@ use ripplecast_sim::SimError;
 use ripplecast_store::Owner;
 
 pub(crate) use kept::drop_kept;
-pub(crate) use published::is_former;
 pub use published::{PublishedRun, open};
+pub(crate) use published::{is_former, open_with};
 #[cfg(all(test, debug_assertions))]
 pub(crate) use record::shapes;
 pub use record::{Stretch, summary};
@@ -90,7 +90,8 @@ async fn measure(
         return Ok(());
     }
     if passes.iter().any(|model| model.needs_recorded_table())
-        && let Some(table) = Keepers::new(server, graph, Owner::Trace(graph.trace.0)).load().await
+        && let Some(table) =
+            Keepers::new(server, graph, Owner::Trace(graph.trace.0)).load_for_mends().await
     {
         let passes = passes.to_vec();
         server

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{OptionFuture, try_join_all};
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, RunId, RunState, RunSummary};
 use ripplecast_control::{Catalogue, Run, Trace};
@@ -71,6 +72,15 @@ pub(crate) fn is_former(catalogue: &Catalogue, run: &Run) -> bool {
 
 /// Opens a run that this server's copy of the catalogue shows as published.
 pub async fn open(server: &Arc<Server>, id: RunId) -> Result<Arc<PublishedRun>, ApiError> {
+    open_with(server, id, true).await
+}
+
+/// Without its results it fetches no manifest, and may be good only for reading the run's work.
+pub(crate) async fn open_with(
+    server: &Arc<Server>,
+    id: RunId,
+    with_results: bool,
+) -> Result<Arc<PublishedRun>, ApiError> {
     let catalogue = server.control.catalogue();
     let run = catalogue.run(id)?;
     match (run.state, &run.error) {
@@ -95,8 +105,13 @@ pub async fn open(server: &Arc<Server>, id: RunId) -> Result<Arc<PublishedRun>, 
             false => build::graph(server, run.trace).await,
         }
     };
-    let (graph, Manifest { outline, stretches, variant_steps, tally, recorded }) =
-        tokio::try_join!(graph, record::manifest(server, manifest))?;
+    let manifest = OptionFuture::from(with_results.then(|| record::manifest(server, manifest)));
+    let (graph, manifest) = tokio::try_join!(graph, manifest.map(Option::transpose))?;
+    let Manifest { mut outline, stretches, variant_steps, tally, recorded } =
+        manifest.unwrap_or_default();
+    if !with_results {
+        outline.phases.resize(graph.plan.phases(), Default::default());
+    }
     let (plan, outline) = (Spec::of(run)?.plan(&graph.plan), Arc::new(outline));
     let scenario = upgrade::scenario::of_published(run)?;
     let run = Arc::new(PublishedRun {
@@ -113,9 +128,11 @@ pub async fn open(server: &Arc<Server>, id: RunId) -> Result<Arc<PublishedRun>, 
         tally,
         recorded,
     });
-    let mut recent = recent.0.lock();
-    recent.push_front(run.clone());
-    recent.truncate(RUNS_KEPT_OPEN);
+    if with_results {
+        let mut recent = recent.0.lock();
+        recent.push_front(run.clone());
+        recent.truncate(RUNS_KEPT_OPEN);
+    }
     Ok(run)
 }
 

@@ -33,12 +33,18 @@ struct Place {
     graph: u64,
     /// Those of the table and of the model.
     versions: [u32; 2],
+    /// Whether it is only the part that mends need, which every server of their runs fetches.
+    is_for_mends: bool,
 }
 
 impl Place {
     fn key(self) -> CacheKey {
         let [table, model] = self.versions.map(u64::from);
-        CacheKey { kind: KIND, a: self.graph, b: table << 32 | model }
+        CacheKey {
+            kind: KIND,
+            a: self.graph ^ u64::from(self.is_for_mends),
+            b: table << 32 | model,
+        }
     }
 }
 
@@ -75,6 +81,7 @@ pub(super) fn register(server: &Arc<Server>) {
 }
 
 /// The servers that keep one table: the holders and spares of the graph's first tiles.
+#[derive(Clone)]
 pub struct Keepers {
     server: Arc<Server>,
     place: Place,
@@ -93,7 +100,12 @@ impl Keepers {
         servers.retain(|&id| id == server.id || catalogue.is_at_work(id));
         servers.extend(servers.is_empty().then_some(server.id));
         servers.sort_by_key(|&id| id != server.id);
-        let place = Place { owner, graph: graph_id, versions: [TABLE_VERSION, MODEL_VERSION] };
+        let place = Place {
+            owner,
+            graph: graph_id,
+            versions: [TABLE_VERSION, MODEL_VERSION],
+            is_for_mends: false,
+        };
         Self { server: server.clone(), place, servers }
     }
 
@@ -111,8 +123,29 @@ impl Keepers {
         spawn_blocking(move || postcard::from_bytes(&bytes).ok()).await.ok().flatten()
     }
 
-    pub async fn save(&self, encoded: Bytes) {
-        self.send(&self.servers, encoded).await;
+    fn for_mends(&self) -> Self {
+        Self { place: Place { is_for_mends: true, ..self.place }, ..self.clone() }
+    }
+
+    /// At least what [`LossTable::for_mends`] keeps.
+    pub async fn load_for_mends(&self) -> Option<LossTable> {
+        match self.for_mends().load().await {
+            None => self.load().await,
+            found => found,
+        }
+    }
+
+    pub async fn save(&self, table: Arc<LossTable>) {
+        let is_recorded = matches!(self.place.owner, Owner::Trace(_));
+        let encode = move || {
+            let encode = |it: &LossTable| postcard::to_stdvec(it).expect("a table is plain data");
+            (is_recorded.then(|| encode(&table.for_mends())), encode(&table))
+        };
+        let Ok((for_mends, whole)) = spawn_blocking(encode).await else { return };
+        if let Some(encoded) = for_mends {
+            self.for_mends().send(&self.servers, encoded.into()).await;
+        }
+        self.send(&self.servers, whole.into()).await;
     }
 
     /// A keeper that is slow gets its copy in the background.

@@ -4,11 +4,11 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use ripplecast_tile::program::{LANES, Mask, lanes_of};
-use ripplecast_tile::{ShardId, WindowId};
+use ripplecast_tile::{GraphPlan, ShardId, WindowId};
 use ripplecast_trace::RankId;
 
 use super::column::{Amount, Column, TimeKind};
-use super::sinks::{ByColumn, Sink, read_into};
+use super::sinks::{ByColumn, Sink, read_into, widened};
 use crate::SimError;
 use crate::vector::prefetch;
 use crate::work::{Piece, Pieces, Work, WorkSource, lanes_where};
@@ -31,7 +31,7 @@ pub(super) struct Row {
     pub ns: [i64; LANES],
     pub longest_ns: [i64; LANES],
     pub pieces: [u32; LANES],
-    windows: [WindowId; LANES],
+    pub windows: [WindowId; LANES],
 }
 
 impl Row {
@@ -62,26 +62,16 @@ impl Row {
 }
 
 /// A bundle's cells in one column, from the first row that has any to the last.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Block {
-    first: u32,
-    rows: Vec<Row>,
+    pub first: u32,
+    pub rows: Vec<Row>,
 }
 
 impl Block {
     #[inline(always)]
     pub fn rows(&self) -> impl Iterator<Item = (u32, &Row)> {
         (self.first..).zip(&self.rows)
-    }
-
-    #[inline(always)]
-    pub fn row(&self, row: u32) -> Option<&Row> {
-        self.rows.get(row.wrapping_sub(self.first) as usize)
-    }
-
-    #[inline(always)]
-    pub fn prefetch(&self, row: u32) {
-        prefetch(&self.rows, row.wrapping_sub(self.first) as usize, size_of::<Row>());
     }
 
     pub fn cells(&self, lane: usize) -> Vec<Cell> {
@@ -91,28 +81,26 @@ impl Block {
         cells
     }
 
-    /// No row comes after `end`.
+    /// Makes it have some rows. None comes after `end`.
     #[inline(never)]
-    fn widen(&mut self, row: u32, end: u32) {
+    pub fn cover(&mut self, rows: &Range<u32>, end: u32) {
         if self.rows.is_empty() {
-            self.first = row;
-        } else if self.rows.len() == 1 {
-            self.rows.reserve_exact(end.saturating_sub(row).min(256) as usize);
+            self.first = rows.start;
+        } else if self.rows.len() + rows.len() > self.rows.capacity() {
+            self.rows.reserve(end.saturating_sub(rows.start).min(256) as usize);
         }
-        if row < self.first {
-            self.rows.splice(..0, vec![Row::default(); (self.first - row) as usize]);
-            self.first = row;
-        } else {
-            self.rows.resize((row - self.first) as usize + 1, Row::default());
+        if rows.start < self.first {
+            self.rows.splice(..0, vec![Row::default(); (self.first - rows.start) as usize]);
+            self.first = rows.start;
         }
-        self.prefetch(row + 1);
+        self.rows.resize(self.rows.len().max((rows.end - self.first) as usize), Row::default());
+        prefetch(&self.rows, self.rows.len(), size_of::<Row>());
     }
 }
 
 /// Some ranks of a shard, with their cells.
+#[derive(Clone)]
 pub(super) struct Bundle<'a> {
-    /// The first one's place in the shard.
-    pub first: usize,
     pub ranks: &'a [RankId],
     /// The lanes that were read, by the index of their peers.
     pub peers: Vec<(u32, Mask)>,
@@ -120,11 +108,30 @@ pub(super) struct Bundle<'a> {
     pub blocks: Vec<(Column, Block)>,
 }
 
+impl<'a> Bundle<'a> {
+    /// Those of a shard, without any cells. The ranks to which `peers_of` gives an index are to be read.
+    pub fn all(
+        plan: &'a GraphPlan,
+        shard: ShardId,
+        peers_of: &dyn Fn(RankId) -> Option<u32>,
+    ) -> Vec<Self> {
+        let bundle = |ranks: &'a [RankId]| {
+            let mut peers = Vec::<(u32, Mask)>::new();
+            for (lane, &rank) in ranks.iter().enumerate() {
+                let Some(index) = peers_of(rank) else { continue };
+                match peers.iter_mut().find(|set| set.0 == index) {
+                    Some(set) => set.1 |= 1 << lane,
+                    None => peers.push((index, 1 << lane)),
+                }
+            }
+            Self { ranks, peers, blocks: Vec::new() }
+        };
+        plan.shards[shard.index()].ranks.chunks(LANES).map(bundle).collect()
+    }
+}
+
 pub(super) struct Cells<'a> {
-    pub shard: ShardId,
     pub bundles: Vec<Bundle<'a>>,
-    /// Those that were read.
-    pub windows: Range<u32>,
     /// The windows that begin in a pause between a rank's polls.
     pub paused: Vec<(RankId, Range<u32>)>,
 }
@@ -155,7 +162,7 @@ impl Sink for Summing<'_> {
                 if !self.rows.contains(&row) {
                     continue;
                 }
-                block.widen(row, self.rows.end);
+                block.cover(&(row..row + 1), self.rows.end);
             }
             block.rows[(row - block.first) as usize].add(same, *ns, window);
         }
@@ -178,33 +185,19 @@ pub(super) fn read<'a>(
     peers_of: &dyn Fn(RankId) -> Option<u32>,
 ) -> Result<Cells<'a>, SimError> {
     let plan = source.plan();
-    let (ranks, last) = (&plan.shards[shard.index()].ranks, plan.windows.len() as u32);
-    let (mut bundles, mut lanes) = (Vec::new(), Vec::new());
-    for (first, ranks) in (0..).step_by(LANES).zip(ranks.chunks(LANES)) {
-        let (mut peers, mut start_ups) = (Vec::<(u32, Mask)>::new(), [0; LANES]);
-        for (lane, &rank) in ranks.iter().enumerate() {
-            let Some(index) = peers_of(rank) else { continue };
-            start_ups[lane] = plan.group_of(rank).start_up.0;
-            match peers.iter_mut().find(|set| set.0 == index) {
-                Some(set) => set.1 |= 1 << lane,
-                None => peers.push((index, 1 << lane)),
-            }
-        }
-        lanes.push((peers.iter().fold(0, |all, set| all | set.1), start_ups));
-        bundles.push(Bundle { first, ranks, peers, blocks: Vec::new() });
-    }
-    let mut more = 1;
+    let ranks = &plan.shards[shard.index()].ranks;
+    let mut bundles = Bundle::all(plan, shard, peers_of);
+    let lanes = Vec::from_iter(bundles.iter().map(|Bundle { ranks, peers, .. }| {
+        let start_up = |lane| ranks.get(lane).map_or(0, |&rank| plan.group_of(rank).start_up.0);
+        (peers.iter().fold(0, |all, set| all | set.1), std::array::from_fn(start_up))
+    }));
     loop {
         let blocks = ByColumn::new(ranks.len(), plan.regions.len(), columns);
         let sink = Summing { rows: rows.clone(), lanes: &lanes, blocks, divided: Vec::new() };
         let Summing { mut blocks, divided, .. } =
             read_into(source, (shard, windows.clone()), Pieces::Whole, sink)?;
-        // Only further windows tell whether compute at either end is a pause.
-        let [before, after] =
-            [0, u32::MAX].map(|sign| more * u32::from(divided.iter().any(|it| it.1.start == sign)));
-        let wider = windows.start.saturating_sub(before)..last.min(windows.end + after);
-        if wider != windows {
-            (windows, more) = (wider, 2 * more);
+        if let Some(wider) = widened(plan, &windows, divided.iter().map(|it| &it.1)) {
+            windows = wider;
             continue;
         }
         blocks.all.sort_by_key(|block| block.1);
@@ -213,6 +206,6 @@ pub(super) fn read<'a>(
         }
         let paused =
             divided.into_iter().filter(|it| !it.1.is_empty()).map(|it| (ranks[it.0], it.1));
-        return Ok(Cells { shard, bundles, windows, paused: paused.collect() });
+        return Ok(Cells { bundles, paused: paused.collect() });
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Range;
 
+use rayon::prelude::*;
 use ripplecast_tile::program::LANES;
 use ripplecast_tile::{RegionId, ShardId, WorkKind};
 use ripplecast_trace::RankId;
@@ -11,6 +12,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::column::{Amount, Column, TimeKind};
+use super::peers::{Hub, Kinds};
 use super::sinks::{ByColumn, EachPiece, Sink, WithDivided, read_into};
 use super::stats::usual_level;
 use super::thresholds::USUAL_PARTS;
@@ -211,12 +213,11 @@ impl Polling {
 /// As much of a census as sorts the ranks into peers, which is read a bundle at a time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Outline {
-    /// Of compute alone, without its squares and peaks.
-    pub census: Census,
+    /// Their profiles are of compute alone, without its squares and peaks.
+    pub kinds: Kinds,
+    pub hub: Hub,
     pub polling: Polling,
     pub has_polls: bool,
-    /// About how many a step has.
-    pub cells: u64,
 }
 
 /// A bundle's pieces in one column.
@@ -271,7 +272,29 @@ impl Sink for Outlining {
 }
 
 impl Outline {
-    pub fn read(source: &WorkSource<'_>, place: (ShardId, Range<u32>)) -> Result<Self, SimError> {
+    /// Takes consecutive ranges of windows, whose ends divide pieces.
+    pub fn read(
+        source: &WorkSource<'_>,
+        shard: ShardId,
+        windows: &[Range<u32>],
+    ) -> Result<Self, SimError> {
+        let each = windows.par_iter().map(|own| Self::read_some(source, (shard, own.clone())));
+        let (outline, mut census) = each.try_reduce(Default::default, |mut all, later| {
+            all.0.merge(later.0);
+            all.1.merge(later.1);
+            Ok(all)
+        })?;
+        for &rank in &source.plan().shards[shard.index()].ranks {
+            census.0.entry(rank).or_default();
+        }
+        let (kinds, hub) = (Kinds::of(source.plan(), census.0.iter()), Hub::of(&census));
+        Ok(Self { kinds, hub, ..outline })
+    }
+
+    fn read_some(
+        source: &WorkSource<'_>,
+        place: (ShardId, Range<u32>),
+    ) -> Result<(Self, Census), SimError> {
         let (plan, mut outline) = (source.plan(), Self::default());
         let ranks = &plan.shards[place.0.index()].ranks;
         let columns = ByColumn::new(ranks.len(), plan.regions.len(), None);
@@ -286,7 +309,6 @@ impl Outline {
         for (bundle, column, sums) in columns.all {
             outline.polling.add(column, sums.ns.iter().sum(), sums.polls_ns.unwrap_or(0));
             outline.has_polls |= sums.polls_ns.is_some();
-            outline.cells += LANES as u64;
             for lane in
                 (0..LANES).filter(|&lane| column.kind == TimeKind::Compute && sums.pieces[lane] > 0)
             {
@@ -296,16 +318,16 @@ impl Outline {
                 profiles[bundle * LANES + lane].columns.insert(column, pieces);
             }
         }
-        Ok(Self { census: Census(ranks.iter().copied().zip(profiles).collect()), ..outline })
+        Ok((outline, Census(ranks.iter().copied().zip(profiles).collect())))
     }
 
     pub fn merge(&mut self, other: Self) {
-        self.census.merge(other.census);
+        self.kinds.merge(other.kinds);
+        self.hub.merge(other.hub);
         for (region, (has_pauses, over_ns)) in other.polling.0 {
             let known = self.polling.0.entry(region).or_default();
             *known = (known.0 || has_pauses, known.1 + over_ns);
         }
         self.has_polls |= other.has_polls;
-        self.cells += other.cells;
     }
 }

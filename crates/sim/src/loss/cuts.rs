@@ -311,6 +311,11 @@ impl Cuts {
         self.meets(plan, tile, 2)
     }
 
+    pub(crate) fn change_calls(&self) -> bool {
+        let lists = self.ranks.iter().map(|own| &own.1).chain(self.shared.iter().map(|own| &own.1));
+        lists.flat_map(List::all).any(|cut| cut.kind.is_call())
+    }
+
     /// Whether they may change anything in these windows.
     pub fn touch(&self, plan: &GraphPlan, mut windows: Range<u32>) -> bool {
         let shards = || (0..self.reach.len() as u32).map(ShardId);

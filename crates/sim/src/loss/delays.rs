@@ -3,27 +3,24 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ripplecast_tile::{GraphPlan, Phase, ShardId};
+use ripplecast_tile::{GraphPlan, Phase};
 use ripplecast_trace::RankId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::cells::Cell;
 use super::column::{Amount, Column, TimeKind};
-use super::entries::{Delay, InSteps, StretchCell, Trim};
-use super::levels::Paired;
+use super::entries::{Delay, InSteps, StretchCell};
+use super::levels::{BundleLevels, Paired};
 use super::peers::PeerGroup;
-use super::sinks::{EachPiece, read_into};
 use super::stats::{bar, median, stand_out};
 use super::thresholds::{DEVIATIONS, FEWEST, LONG_PIECE, MOST_SCATTER, RUN_PARTS, SPIKE};
-use crate::SimError;
-use crate::work::{Piece, Pieces, WorkSource};
 
 /// A rank's loss in a step may be spread over many regions, each with this part of the least delay.
 pub(super) const CELL_PARTS: i64 = 16;
 
 /// One rank's cells in one column.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Sums {
     pub all: Amount,
     /// Of those in start-up and shut-down, if the rank has steps.
@@ -71,7 +68,11 @@ impl Sums {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Found {
     pub delays: Vec<Delay>,
+    /// The places of those whose long pieces are yet to be found, each with the longest that it should have.
+    pub uneven: Vec<(usize, f64)>,
     pub lulls: Vec<Delay>,
+    /// By bundle.
+    pub levels: Vec<BundleLevels>,
     pub paused: Vec<(RankId, Range<u32>)>,
     /// For ranks without steps.
     pub sums: BTreeMap<(RankId, Column), Sums>,
@@ -81,7 +82,10 @@ pub(super) struct Found {
 
 impl Found {
     pub fn merge(&mut self, other: Self) {
+        let first = self.delays.len();
+        self.uneven.extend(other.uneven.into_iter().map(|(at, piece_ns)| (first + at, piece_ns)));
         self.delays.extend(other.delays);
+        self.levels.extend(other.levels);
         self.lulls.extend(other.lulls);
         self.paused.extend(other.paused);
         self.sums.extend(other.sums);
@@ -243,9 +247,8 @@ impl Judge<'_> {
         steps.filter_map(lull).collect()
     }
 
-    /// Adds the rank's delays and sums. Gives the places of the delays whose long pieces are yet to be
-    /// found, each with the longest piece that it should have.
-    pub fn judge(&self, all: &[Series], found: &mut Found) -> Vec<(usize, f64)> {
+    /// Adds the rank's delays and sums.
+    pub fn judge(&self, all: &[Series], found: &mut Found) {
         let least_ns = self.peers.least_ns;
         let mut overs = Vec::from_iter(all.iter().map(|series| self.overs(series)));
         let mut lost_ns = FxHashMap::<u32, i64>::default();
@@ -259,7 +262,6 @@ impl Judge<'_> {
             lost_ns[&row]
                 >= least_ns.max(if self.is_step(row) { 0 } else { least_outside_ns(self.plan) })
         };
-        let mut unresolved = Vec::new();
         for (series, mut overs) in all.iter().zip(overs) {
             overs.retain(|over| counts(over.cell.row));
             let lulls = self.lulls(series, &overs);
@@ -273,14 +275,13 @@ impl Judge<'_> {
                 let stretch;
                 (stretch, rest) = rest.split_at(self.stretch(series, rest));
                 if !stretch[0].is_even(series.column.kind) {
-                    unresolved.push((found.delays.len(), stretch[0].piece_ns));
+                    found.uneven.push((found.delays.len(), stretch[0].piece_ns));
                 }
                 self.measure_what_is_left(series, stretch, &mut sums);
                 found.delays.push(self.delay(series.column, stretch));
             }
             found.apart.insert((self.rank, series.column), sums);
         }
-        unresolved
     }
 
     /// Takes the cells of one entry. Any part of it that is mended keeps a mean of their shares.
@@ -360,52 +361,4 @@ impl Judge<'_> {
             cells: cells.collect(),
         }
     }
-}
-
-/// Reads a shard again for the pieces of the delays that lie in only some of theirs.
-pub(super) fn find_long_pieces(
-    source: &WorkSource<'_>,
-    place: (ShardId, Range<u32>),
-    delays: &mut [Delay],
-    unresolved: &[(usize, f64)],
-) -> Result<(), SimError> {
-    let ranks = &source.plan().shards[place.0.index()].ranks;
-    let key = |delay: &Delay| (delay.rank, delay.column, delay.phase);
-    let mut pieces =
-        FxHashMap::from_iter(unresolved.iter().map(|&(at, _)| (key(&delays[at]), Vec::new())));
-    let has_any =
-        ranks.iter().map(|rank| unresolved.iter().any(|&(at, _)| delays[at].rank == *rank));
-    let has_any = Vec::from_iter(has_any);
-    let take = |column, Piece { track, phase, ns, .. }| {
-        if has_any[track]
-            && let Some(known) = pieces.get_mut(&(ranks[track], column, phase))
-        {
-            known.push(ns);
-        }
-    };
-    read_into(source, place, Pieces::AsReplayed, EachPiece(take))?;
-    for &(at, piece_ns) in unresolved {
-        let lengths = pieces.remove(&key(&delays[at])).unwrap_or_default();
-        delays[at].trim = trim(lengths, delays[at].excess_ns, piece_ns);
-    }
-    Ok(())
-}
-
-/// Cuts the pieces that are far longer than they should be, or else the longest, by up to the excess.
-fn trim(mut lengths: Vec<i64>, excess_ns: i64, piece_ns: f64) -> Option<Trim> {
-    lengths.sort_unstable_by(|left, right| right.cmp(left));
-    let mut count = lengths.partition_point(|&ns| ns as f64 > LONG_PIECE * piece_ns).max(1);
-    // No piece may grow.
-    let to_ns = loop {
-        let long = lengths.get(..count)?;
-        let to_ns = (long.iter().sum::<i64>() - excess_ns).max(0) / count as i64;
-        if to_ns < long[count - 1] || count == 1 {
-            break to_ns;
-        }
-        count -= 1;
-    };
-    let next_ns = lengths.get(count).map_or(to_ns, |&ns| ns.max(to_ns));
-    let over_ns = next_ns.midpoint(lengths[count - 1]);
-    let long = &lengths[..lengths.partition_point(|&ns| ns > over_ns)];
-    Some(Trim { over_ns, to_ns, long: Amount { ns: long.iter().sum(), pieces: long.len() as u64 } })
 }

@@ -1,40 +1,133 @@
 //! Divides a run into the parts of the table's passes.
 //!
-//! An epoch is a fixed number of steps, which does not depend on how long the run is. A part is some
-//! shards in one epoch, or all shards in a few steps. Parts merge in order, but in any grouping.
+//! An epoch is a fixed number of steps, which does not depend on how long the run is. Parts merge in order,
+//! but in any grouping. The table does not depend on where slices and strips begin, so those follow the servers.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use itertools::Itertools;
 use ripplecast_tile::GraphPlan;
-use ripplecast_trace::RankId;
+use ripplecast_tile::program::LANES;
+use ripplecast_trace::{RankId, ServerId};
 use serde::{Deserialize, Serialize};
+
+use super::references::Medians;
+use super::trims::Uneven;
 
 /// One shard has about so many ranks times regions times steps in an epoch.
 const EPOCH_CELLS: usize = 1 << 18;
 const EPOCH_ROWS: [usize; 2] = [64, 2_048];
 /// A part has about so many events, unless one shard has more in an epoch.
 const PART_EVENTS: u64 = 16_000_000;
-/// One of all shards has at most so many events and cells, unless a single step has more.
+/// A slice has up to so many events, unless that leaves it fewer rows than this. It also reads the
+/// window that it shares with the next.
 const SLICE_EVENTS: u64 = 48_000_000;
-const SLICE_CELLS: u64 = 8_000_000;
+const SLICE_ROWS: u64 = 12;
+/// A strip has up to so many cells, unless one bundle has more.
+const STRIP_CELLS: u64 = 20_000_000;
+/// Judging a cell takes about as long as reading so many events.
+const CELL_EVENTS: u64 = 4;
 /// Step groups of up to so many different lengths are read apart, since their steps come at other times.
 const MOST_LENGTHS: usize = 4;
 
-/// Some shards in some windows.
+/// Where a run's tiles lie.
+#[derive(Clone, Debug)]
+pub struct Homes {
+    /// Ascending: the windows that have other holders than the one before.
+    pub starts: Vec<u32>,
+    pub servers: usize,
+    /// Less work is not worth another server's while.
+    pub least_events: u64,
+}
+
+impl Default for Homes {
+    fn default() -> Self {
+        Self { starts: Vec::new(), servers: 1, least_events: 2_000_000 }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Part {
-    pub windows: Range<u32>,
-    /// About how many it reads.
+    /// Those whose tiles it reads.
+    pub(super) windows: Range<u32>,
+    /// About how many it reads, or how many would take as long.
     pub events: u64,
+    /// The windows whose holders should do it. Parts with the same windows take turns.
+    pub home: Range<u32>,
+    pub(super) extent: Extent,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Extent {
+    /// Its windows are read in these ranges.
+    Outline {
+        shards: Range<u32>,
+        ranges: Vec<Range<u32>>,
+    },
+    Shards(Range<u32>),
+    Slice(Slice),
+    Strip {
+        strip: Strip,
+        batch_rows: u32,
+    },
+    Delays(Vec<Uneven>),
+}
+
+/// All peers in a few steps.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Slice {
+    pub key: SliceKey,
+    /// Those that hold its work.
+    pub windows: Range<u32>,
     pub(super) shards: Range<u32>,
-    /// Its phases, counted from each group's start-up. Empty if it goes by pieces.
+    /// The server that has read it, once one has.
+    pub reader: Option<ServerId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SliceKey {
+    /// Its phases, counted from each group's start-up.
     pub(super) rows: Range<u32>,
     /// Its ranks have so many steps. `None` is all ranks.
     pub(super) steps: Option<usize>,
-    /// The windows whose holders should read it. Parts with the same windows take turns.
-    pub home: Range<u32>,
+}
+
+/// Some consecutive bundles in all steps.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Strip {
+    /// Each is a shard and one of its bundles.
+    first: (u32, usize),
+    last: (u32, usize),
+}
+
+impl Strip {
+    pub(super) fn shards(&self) -> Range<u32> {
+        self.first.0..self.last.0 + 1
+    }
+
+    /// They may end past the shard's last.
+    pub(super) fn bundles_in(&self, shard: u32) -> Range<usize> {
+        let first = if shard == self.first.0 { self.first.1 } else { 0 };
+        first..if shard == self.last.0 { self.last.1 + 1 } else { usize::MAX }
+    }
+}
+
+/// The ranks of each bundle of each shard.
+pub(super) fn bundles(plan: &GraphPlan) -> impl Iterator<Item = &[RankId]> {
+    plan.shards.iter().flat_map(|shard| shard.ranks.chunks(LANES))
+}
+
+pub(super) fn epoch_rows(plan: &GraphPlan) -> u32 {
+    let tracks = plan.shards.iter().map(|shard| shard.ranks.len()).max().unwrap_or(1);
+    let rows = EPOCH_CELLS / (tracks * plan.regions.len()).max(1);
+    rows.next_power_of_two().clamp(EPOCH_ROWS[0], EPOCH_ROWS[1]) as u32
+}
+
+/// One of so many even parts of a range, which has at least one of its numbers.
+fn share(all: &Range<u32>, at: usize, count: usize) -> Range<u32> {
+    let [first, end] = [at, at + 1].map(|at| all.start + (all.len() * at / count) as u32);
+    first..end.max(first + 1)
 }
 
 /// Divides a run into epochs and parts.
@@ -53,10 +146,7 @@ fn hull(left: Range<u32>, right: Range<u32>) -> Range<u32> {
 
 impl<'a> Layout<'a> {
     pub fn new(plan: &'a GraphPlan) -> Self {
-        let tracks = plan.shards.iter().map(|shard| shard.ranks.len()).max().unwrap_or(1);
-        let rows = EPOCH_CELLS / (tracks * plan.regions.len()).max(1);
-        let epoch_rows = rows.next_power_of_two().clamp(EPOCH_ROWS[0], EPOCH_ROWS[1]) as u32;
-        Self::with_rows(plan, epoch_rows)
+        Self::with_rows(plan, epoch_rows(plan))
     }
 
     fn with_rows(plan: &'a GraphPlan, epoch_rows: u32) -> Self {
@@ -102,32 +192,23 @@ impl<'a> Layout<'a> {
         (all as f64 * share) as u64
     }
 
-    /// Joins neighbouring shards that are read in the same windows.
-    fn parts(&self, shards: &[(u32, Range<u32>)], rows: &Range<u32>) -> Vec<Part> {
-        let mut parts = Vec::<Part>::new();
-        for (shard, windows) in shards.iter().cloned() {
-            let events = self.events_in(shard, &windows);
-            match parts.last_mut() {
-                Some(last)
-                    if (last.shards.end, &last.windows) == (shard, &windows)
-                        && last.events < PART_EVENTS =>
-                {
-                    last.shards.end += 1;
-                    last.events += events;
-                }
-                _ => {
-                    let (rows, home, shards) = (rows.clone(), windows.clone(), shard..shard + 1);
-                    parts.push(Part { windows, events, shards, rows, steps: None, home });
-                }
-            }
-        }
-        let count = parts.len();
-        for (at, part) in parts.iter_mut().enumerate() {
-            let first = part.windows.start + (part.windows.len() * at / count) as u32;
-            part.home =
-                first..part.windows.end.min(first + part.windows.len().div_ceil(count) as u32);
-        }
-        parts
+    /// Joins neighbouring shards until they have so many events in some windows.
+    fn joined(&self, shards: &[u32], windows: &Range<u32>, events: u64) -> Vec<(Range<u32>, u64)> {
+        let each = shards.iter().map(|&shard| (shard..shard + 1, self.events_in(shard, windows)));
+        let joined =
+            each.coalesce(|last, next| match last.0.end == next.0.start && last.1 < events {
+                true => Ok((last.0.start..next.0.end, last.1 + next.1)),
+                false => Err((last, next)),
+            });
+        joined.collect()
+    }
+
+    /// Divides windows so that none of some shards has too many events in a range.
+    fn ranges(&self, shards: &[u32], windows: &Range<u32>) -> Vec<Range<u32>> {
+        let most = shards.iter().map(|&shard| self.events_in(shard, windows)).max().unwrap_or(0);
+        let length = windows.len().div_ceil(1 + (most / PART_EVENTS) as usize).max(1);
+        let range = |first: u32| first..windows.end.min(first + length as u32);
+        windows.clone().step_by(length).map(range).collect()
     }
 
     /// The parts that read some windows piece by piece, in the shards that have any wanted rank.
@@ -135,21 +216,41 @@ impl<'a> Layout<'a> {
         let has_any =
             |&at: &u32| self.plan.shards[at as usize].ranks.iter().any(|&rank| is_wanted(rank));
         let shards = Vec::from_iter((0..self.plan.shards.len() as u32).filter(has_any));
-        let most = shards.iter().map(|&shard| self.events_in(shard, &windows)).max().unwrap_or(0);
-        let length = windows.len().div_ceil(1 + (most / PART_EVENTS) as usize).max(1);
-        let slice = |first: u32| {
-            let slice = first..windows.end.min(first + length as u32);
-            self.parts(&Vec::from_iter(shards.iter().map(|&shard| (shard, slice.clone()))), &(0..0))
+        let parts = |windows: Range<u32>| {
+            let joined = self.joined(&shards, &windows, PART_EVENTS);
+            let count = joined.len();
+            joined.into_iter().enumerate().map(move |(at, (shards, events))| Part {
+                windows: windows.clone(),
+                events,
+                home: share(&windows, at, count),
+                extent: Extent::Shards(shards),
+            })
         };
-        windows.clone().step_by(length).flat_map(slice).collect()
+        self.ranges(&shards, &windows).into_iter().flat_map(parts).collect()
+    }
+
+    /// The first epoch lies on few servers. Sending its tiles takes them less than reading those, so all help.
+    pub fn for_outline(&self, homes: &Homes) -> Vec<Part> {
+        let (shards, windows) =
+            (Vec::from_iter(0..self.plan.shards.len() as u32), self.first_epoch());
+        let events = self.events[windows.end as usize] / homes.servers as u64 / 2;
+        let joined = self.joined(&shards, &windows, events.clamp(homes.least_events, PART_EVENTS));
+        let (count, ranges) = (joined.len(), self.ranges(&shards, &windows));
+        let part = |(at, (shards, events))| Part {
+            windows: windows.clone(),
+            events,
+            home: if count > 1 { share(&self.all_windows(), at, count) } else { windows.clone() },
+            extent: Extent::Outline { shards, ranges: ranges.clone() },
+        };
+        joined.into_iter().enumerate().map(part).collect()
     }
 
     pub fn first_epoch(&self) -> Range<u32> {
         0..self.windows[0][0].as_ref().map_or(0, |windows| windows.end)
     }
 
-    /// The parts that each have all peers in a few steps, one of which has about so many cells.
-    pub fn by_steps(&self, cells: u64, has_steps: impl Fn(RankId) -> bool) -> Vec<Part> {
+    /// Each lies with one holder, as far as its steps do.
+    pub fn slices(&self, homes: &Homes, has_steps: impl Fn(RankId) -> bool) -> Vec<Slice> {
         let plan = self.plan;
         let groups = Vec::from_iter(plan.shards.iter().map(|shard| {
             let ranks = shard.ranks.iter().filter(|&&rank| has_steps(rank));
@@ -159,7 +260,7 @@ impl<'a> Layout<'a> {
         }));
         let length = |group: &usize| Some(plan.groups[*group].steps.len());
         let lengths = groups.iter().flatten().map(length).sorted().dedup().collect_vec();
-        let mut parts = Vec::new();
+        let (by_row, mut slices) = (Self::with_rows(plan, 1).windows, Vec::new());
         for steps in if lengths.len() > MOST_LENGTHS { vec![None] } else { lengths } {
             let is_wanted = |group: &usize| steps.is_none() || length(group) == steps;
             let shards = groups.iter().positions(|groups| groups.iter().any(is_wanted));
@@ -167,47 +268,97 @@ impl<'a> Layout<'a> {
             let shards = first as u32..last as u32 + 1;
             let wanted = BTreeSet::from_iter(groups.iter().flatten().copied().filter(is_wanted));
             let rows = wanted.iter().filter_map(length).max().unwrap_or(0) as u32 + 2;
-            let events = |windows: &Range<u32>| {
-                shards.clone().map(|at| self.events_in(at, windows)).sum::<u64>()
+            let events = shards.clone().map(|at| self.events_in(at, &self.all_windows()));
+            let row_events = events.sum::<u64>() / u64::from(rows) + 1;
+            let windows = |rows: Range<u32>| {
+                let each = wanted.iter().flat_map(|&group| {
+                    by_row[group].iter().take(rows.end as usize).skip(rows.start as usize)
+                });
+                each.flatten().cloned().reduce(hull)
             };
-            let count = (events(&self.all_windows()).div_ceil(SLICE_EVENTS))
-                .max((cells * u64::from(rows)).div_ceil(SLICE_CELLS));
-            let slices =
-                Self::with_rows(plan, rows.div_ceil(count.max(1) as u32).min(self.epoch_rows));
-            for (at, first) in (0..rows).step_by(slices.epoch_rows as usize).enumerate() {
-                let windows =
-                    wanted.iter().filter_map(|&group| slices.windows[group].get(at)?.clone());
-                parts.extend(windows.reduce(hull).map(|windows| Part {
-                    events: events(&windows),
-                    shards: shards.clone(),
-                    rows: first..rows.min(first + slices.epoch_rows),
-                    steps,
-                    home: windows.clone(),
-                    windows,
+            let home = |row: u32| {
+                let middle = windows(row..row + 1).map(|it| it.start.midpoint(it.end - 1));
+                homes.starts.partition_point(|&start| Some(start) <= middle)
+            };
+            // Start-up and shut-down may have next to nothing.
+            let steps_in = |own: &Range<u32>| {
+                u64::from(own.end.min(rows - 1).saturating_sub(own.start.max(1)))
+            };
+            let held = (0..rows).map(|row| (row..row + 1, home(row))).coalesce(|last, next| {
+                match last.1 == next.1 || steps_in(&last.0) * row_events < homes.least_events {
+                    true => Ok((last.0.start..next.0.end, next.1)),
+                    false => Err((last, next)),
+                }
+            });
+            let most = (SLICE_EVENTS / row_events).max(SLICE_ROWS).min(self.epoch_rows.into());
+            for (held, _) in held {
+                let count = steps_in(&held).div_ceil(most).max(1) as usize;
+                slices.extend((0..count).map(|at| share(&held, at, count)).filter_map(|rows| {
+                    let (windows, shards) = (windows(rows.clone())?, shards.clone());
+                    Some(Slice { key: SliceKey { rows, steps }, windows, shards, reader: None })
                 }));
             }
         }
-        parts.sort_by_key(|part| part.home.start + part.home.end);
-        parts
+        slices.sort_by_key(|slice| slice.windows.start + slice.windows.end);
+        slices
     }
 
-    /// The parts of all epochs of the ranks that have steps.
-    pub fn by_epochs(&self, has_steps: impl Fn(RankId) -> bool) -> Vec<Part> {
-        let groups = Vec::from_iter(self.plan.shards.iter().map(|shard| {
-            let ranks = shard.ranks.iter().filter(|&&rank| has_steps(rank));
-            BTreeSet::from_iter(ranks.map(|rank| usize::from(self.plan.rank_group[rank.index()])))
-        }));
-        let epoch = |epoch: usize| {
-            let windows = |groups: &BTreeSet<usize>| {
-                groups
-                    .iter()
-                    .filter_map(|&group| self.windows[group].get(epoch)?.clone())
-                    .reduce(hull)
-            };
-            let shards = (0..).zip(&groups).filter_map(|(at, groups)| Some((at, windows(groups)?)));
-            let first = epoch as u32 * self.epoch_rows;
-            self.parts(&Vec::from_iter(shards), &(first..first + self.epoch_rows))
+    pub fn by_slices(&self, slices: &[Slice]) -> Vec<Part> {
+        let part = |slice: &Slice| Part {
+            windows: slice.windows.clone(),
+            events: slice.shards.clone().map(|at| self.events_in(at, &slice.windows)).sum(),
+            home: slice.windows.clone(),
+            extent: Extent::Slice(slice.clone()),
         };
-        (0..self.windows.iter().map(Vec::len).max().unwrap_or(0)).flat_map(epoch).collect()
+        slices.iter().map(part).collect()
+    }
+
+    /// Strips of all bundles, as many for each server.
+    pub fn by_strips(&self, homes: &Homes, slices: &[Slice], medians: &Medians) -> Vec<Part> {
+        let Some(rows) = slices.iter().map(|slice| slice.key.rows.end).max() else {
+            return Vec::new();
+        };
+        let of_shard = |(at, shard): (u32, &ripplecast_tile::Shard)| {
+            (0..shard.ranks.len().div_ceil(LANES)).map(move |bundle| (at, bundle))
+        };
+        let bundles = (0..).zip(&self.plan.shards).flat_map(of_shard).collect_vec();
+        let cells = medians.values().flatten().map(|it| u64::from(it.ranks).max(LANES as u64));
+        let (cells, servers) = (cells.sum::<u64>(), homes.servers as u64);
+        let count = cells.div_ceil(STRIP_CELLS).next_multiple_of(servers);
+        let count = (count.min(cells * CELL_EVENTS / homes.least_events.max(1)) as usize)
+            .clamp(1, bundles.len());
+        let batches = (cells / count as u64).div_ceil(2 * STRIP_CELLS).max(1) as u32;
+        let batch_rows = rows.div_ceil(batches).next_multiple_of(self.epoch_rows);
+        let part = |at: usize| {
+            let own = share(&(0..bundles.len() as u32), at, count);
+            let [first, last] = [own.start, own.end - 1].map(|at| bundles[at as usize]);
+            Part {
+                windows: 0..0,
+                events: cells / count as u64 * CELL_EVENTS,
+                home: share(&self.all_windows(), at, count),
+                extent: Extent::Strip { strip: Strip { first, last }, batch_rows },
+            }
+        };
+        (0..count).map(part).collect()
+    }
+
+    /// One part for each slice that has any of some delays.
+    pub fn by_delays(&self, slices: &[Slice], delays: impl Iterator<Item = Uneven>) -> Vec<Part> {
+        let place = |slice: &Slice| (slice.key.steps, slice.key.rows.start);
+        let sorted = (0..slices.len()).sorted_by_key(|&at| place(&slices[at])).collect_vec();
+        let by_slice = delays.into_group_map_by(|&Uneven { cell: (.., phase), .. }| {
+            let group = &self.plan.groups[self.plan.group_at(phase)];
+            let own =
+                (slices[0].key.steps.and(Some(group.steps.len())), phase.0 - group.start_up.0);
+            sorted[sorted.partition_point(|&at| place(&slices[at]) <= own) - 1]
+        });
+        let part = |(at, delays): (usize, Vec<Uneven>)| {
+            let (windows, shards) =
+                (&slices[at].windows, delays.iter().map(|it| it.shard.0).unique());
+            let events = shards.map(|shard| self.events_in(shard, windows)).sum();
+            let (windows, home) = (windows.clone(), windows.clone());
+            Part { windows, events, home, extent: Extent::Delays(delays) }
+        };
+        by_slice.into_iter().sorted_by_key(|own| own.0).map(part).collect()
     }
 }

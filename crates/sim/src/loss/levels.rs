@@ -3,18 +3,17 @@
 use std::collections::BTreeMap;
 use std::f64::consts::SQRT_2;
 
-use rayon::prelude::*;
-use ripplecast_tile::{GraphPlan, ShardId};
-use ripplecast_trace::RankId;
+use ripplecast_tile::program::{LANES, Mask, lanes_of};
 use serde::{Deserialize, Serialize};
 
-use super::cells::Cell;
+use super::cells::{Bundle, Cell};
 use super::column::{Column, TimeKind};
 use super::peers::PeerGroup;
 use super::references::{Median, SeriesKey, median_in};
+use super::sorted_ratios::SortedRatios;
 use super::stats::{Histogram, bar, bucket, quiet_scatter, scatter, usual_level, usual_level_of};
 use super::thresholds::{DEVIATIONS, FEWEST, LEAST_SHARE, MOST_SCATTER, SPIKE, WIDEST_SCATTER};
-use super::totals::ByTrack;
+use crate::work::lanes_where;
 
 /// Ratios are kept as whole numbers of this part.
 const UNIT: f64 = 1e-4;
@@ -55,32 +54,36 @@ impl<'a> Paired<'a> {
 /// scatter as widely, and the number of steps.
 type EpochLevel = ([u32; 2], u32);
 
-/// The levels that ranks keep in some epochs. Those of other ranks and of later epochs merge into it.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Survey {
-    /// For each epoch: the first level, what the second has more, and the number of steps.
-    levels: BTreeMap<(ShardId, Column), Vec<[ByTrack<u32>; 3]>>,
-    histograms: BTreeMap<SeriesKey, Histogram>,
-}
-
-/// That of one shard in one epoch, while it is made.
+/// The levels of a bundle's ranks in each epoch.
 #[derive(Default)]
-pub(super) struct ShardSurvey {
-    /// By track.
-    levels: BTreeMap<Column, Vec<EpochLevel>>,
+pub(super) struct EpochLevels(BTreeMap<Column, Vec<[EpochLevel; LANES]>>);
+
+/// Those in the whole run, by column. Zero unless it is above the peers.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct BundleLevels(Vec<(Column, [u32; LANES])>);
+
+/// What a bundle's ranks keep in some epochs, and how they scatter. That of later epochs merges into it.
+#[derive(Default)]
+pub(super) struct Survey {
+    levels: EpochLevels,
     scatters: BTreeMap<SeriesKey, Vec<u32>>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Levels {
-    /// By rank. Zero unless it is above the peers.
-    levels: BTreeMap<Column, Vec<u32>>,
-    scatters: BTreeMap<SeriesKey, u64>,
-}
+/// The scatter of some ranks in each of their epochs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct ScatterCounts(BTreeMap<SeriesKey, Histogram>);
 
-impl ShardSurvey {
-    /// Takes one rank's cells in one column, in the steps of one epoch.
-    pub fn add(&mut self, (track, key): (usize, SeriesKey), peers: &PeerGroup, steps: &[Paired]) {
+/// The median of that.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Scatters(BTreeMap<SeriesKey, u64>);
+
+impl Survey {
+    pub fn begin_epoch(&mut self, column: Column) {
+        self.levels.0.entry(column).or_default().push(Default::default());
+    }
+
+    /// Takes one rank's cells in one column, in the steps of the epoch that has begun.
+    pub fn add(&mut self, (lane, key): (usize, SeriesKey), peers: &PeerGroup, steps: &[Paired]) {
         let ratios = Vec::from_iter(steps.iter().map(|step| step.ratio(peers.least_ns)));
         if ratios.is_empty() {
             return;
@@ -95,12 +98,9 @@ impl ShardSurvey {
         // Stalls in about every other step pass for scatter, but for the changes between like steps.
         let quiet = if DEVIATIONS * own > least { SPIKE * quiet_scatter(&telling) } else { own };
         let capped = own.min(MOST_SCATTER.max(least)).min(quiet);
-        let level =
-            |scatter: f64| (usual_level(&ratios, (DEVIATIONS * scatter).max(least)) / UNIT) as u32;
-        let (narrow, wide) = (level(capped), (own > capped).then(|| level(own)));
-        let levels = self.levels.entry(key.1).or_default();
-        levels.resize(levels.len().max(track + 1), EpochLevel::default());
-        levels[track] = ([narrow, wide.unwrap_or(narrow)], steps.len() as u32);
+        self.set_level((lane, key.1, steps.len()), [capped, own], |reach| {
+            usual_level(&ratios, reach)
+        });
         // Of two peers, the one that tells may be the one that stalls all the time.
         let are_two = steps.iter().all(|step| (step.median.ranks as usize) < FEWEST);
         let own = match (4 * telling.len() >= ratios.len(), are_two) {
@@ -117,22 +117,47 @@ impl ShardSurvey {
         self.scatters.entry(key).or_default().push(bucket((own / UNIT) as i64));
     }
 
-    /// Makes it ready to merge.
-    pub fn close(self, shard: ShardId, tracks: usize) -> Survey {
-        let levels = self.levels.into_iter().map(|(column, mut each)| {
-            each.resize(tracks, EpochLevel::default());
-            let figure =
-                |of: fn(&EpochLevel) -> u32| ByTrack::new(&Vec::from_iter(each.iter().map(of)));
-            let figures = [
-                figure(|it| it.0[0]),
-                figure(|it| it.0[1].wrapping_sub(it.0[0])),
-                figure(|it| it.1),
-            ];
-            ((shard, column), vec![figures])
-        });
-        let histograms =
-            self.scatters.into_iter().map(|(key, values)| (key, Histogram::of(values)));
-        Survey { levels: levels.collect(), histograms: histograms.collect() }
+    /// The same for some lanes of a bundle. It gives those that are left to [`Self::add`].
+    pub fn add_lanes(&mut self, (lanes, key): (Mask, SeriesKey), ratios: &SortedRatios) -> Mask {
+        let least = key.1.kind.least_share();
+        let narrow = lanes_where(|lane| DEVIATIONS * ratios.scatters[lane] <= least);
+        let sure = lanes & ratios.among_many & (ratios.steady | narrow);
+        for lane in lanes_of(sure) {
+            let (own, steps) = (ratios.scatters[lane], ratios.steps[lane] as usize);
+            let scatters = [own.min(MOST_SCATTER.max(least)), own];
+            self.set_level((lane, key.1, steps), scatters, |reach| ratios.usual_level(lane, reach));
+        }
+        let scatter = |lane: usize| match 4 * ratios.telling[lane] >= ratios.steps[lane] {
+            true => bucket((ratios.scatters[lane].min(WIDEST_SCATTER) / UNIT) as i64),
+            false => 0,
+        };
+        if sure != 0 {
+            self.scatters.entry(key).or_default().extend(lanes_of(sure).map(scatter));
+        }
+        lanes & !sure & lanes_where(|lane| ratios.steps[lane] > 0)
+    }
+
+    /// Takes a rank's scatter with its caps and without, and gives `usual_level` the reach of each.
+    fn set_level(
+        &mut self,
+        (lane, column, steps): (usize, Column, usize),
+        [capped, own]: [f64; 2],
+        usual_level: impl Fn(f64) -> f64,
+    ) {
+        let least = column.kind.least_share();
+        let level = |scatter: f64| (usual_level((DEVIATIONS * scatter).max(least)) / UNIT) as u32;
+        let (narrow, wide) = (level(capped), (own > capped).then(|| level(own)));
+        let epoch = self.levels.0.get_mut(&column).and_then(|epochs| epochs.last_mut());
+        epoch.expect("it has begun")[lane] = ([narrow, wide.unwrap_or(narrow)], steps as u32);
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        for (column, later) in other.levels.0 {
+            self.levels.0.entry(column).or_default().extend(later);
+        }
+        for (key, later) in other.scatters {
+            self.scatters.entry(key).or_default().extend(later);
+        }
     }
 }
 
@@ -163,69 +188,78 @@ fn in_whole_run(epochs: &mut Vec<EpochLevel>, scatter: f64, least: f64) -> u32 {
     if level * UNIT > 1. { level as u32 } else { 0 }
 }
 
-impl Survey {
-    pub fn merge(&mut self, other: Self) {
-        for (key, later) in other.levels {
-            self.levels.entry(key).or_default().extend(later);
-        }
-        for (key, later) in other.histograms {
-            self.histograms.entry(key).or_default().merge(&later);
-        }
+impl EpochLevels {
+    /// A rank's level in the whole run is the usual one of those in its epochs.
+    pub fn in_whole_run(&self, bundle: &Bundle, scatters: &Scatters) -> BundleLevels {
+        let mut own = Vec::new();
+        let of_column = |(&column, epochs): (&Column, &Vec<[EpochLevel; LANES]>)| {
+            let mut levels = [0; LANES];
+            for &(peers, lanes) in &bundle.peers {
+                let scatter = scatters.of((peers, column));
+                for lane in lanes_of(lanes) {
+                    own.clear();
+                    own.extend(epochs.iter().map(|epoch| epoch[lane]));
+                    levels[lane] = in_whole_run(&mut own, scatter, column.kind.least_share());
+                }
+            }
+            (levels != [0; LANES]).then_some((column, levels))
+        };
+        BundleLevels(self.0.iter().filter_map(of_column).collect())
     }
 
-    /// A rank's level in the whole run is the usual one of those in its epochs.
-    pub fn levels(self, plan: &GraphPlan, rank_peers: &[u32]) -> Levels {
-        let scatters = self.histograms.into_iter().map(|(key, values)| (key, values.median(0)));
-        let mut all = Levels { levels: BTreeMap::new(), scatters: scatters.collect() };
-        let found = self.levels.into_par_iter().map(|((shard, column), epochs)| {
-            let (ranks, mut own) = (&plan.shards[shard.index()].ranks, Vec::new());
-            let levels = ranks.iter().enumerate().map(|(track, rank)| {
-                own.clear();
-                own.extend(epochs.iter().map(|figures| {
-                    let [level, more, steps] = figures.each_ref().map(|figure| figure.get(track));
-                    ([level, level.wrapping_add(more)], steps)
-                }));
-                let scatter = all.scatter((rank_peers[rank.index()], column));
-                in_whole_run(&mut own, scatter, column.kind.least_share())
-            });
-            (column, ranks, Vec::from_iter(levels))
-        });
-        for (column, ranks, levels) in found.collect::<Vec<_>>() {
-            if levels.iter().any(|&level| level > 0) {
-                let known = all.levels.entry(column).or_insert_with(|| vec![0; rank_peers.len()]);
-                ranks.iter().zip(levels).for_each(|(rank, level)| known[rank.index()] = level);
-            }
-        }
-        all
+    pub fn bytes(&self) -> usize {
+        self.0.values().map(|epochs| size_of_val(&epochs[..])).sum()
     }
 }
 
-impl Levels {
+impl BundleLevels {
     /// At least 1.
-    pub fn of(&self, rank: RankId, column: Column) -> f64 {
-        self.levels
-            .get(&column)
-            .map_or(1., |levels| (f64::from(levels[rank.index()]) * UNIT).max(1.))
+    pub fn of_lane(&self, column: Column, lane: usize) -> f64 {
+        let found = self.0.binary_search_by_key(&column, |own| own.0);
+        found.map_or(1., |at| (f64::from(self.0[at].1[lane]) * UNIT).max(1.))
+    }
+}
+
+impl ScatterCounts {
+    /// Also gives the levels of each survey.
+    pub fn of(surveys: Vec<Survey>) -> (Self, Vec<EpochLevels>) {
+        let mut all = Survey::default();
+        let levels = Vec::from_iter(surveys.into_iter().map(|Survey { levels, scatters }| {
+            all.merge(Survey { scatters, ..Survey::default() });
+            levels
+        }));
+        let counts = all.scatters.into_iter().map(|(key, values)| (key, Histogram::of(values)));
+        (Self(counts.collect()), levels)
     }
 
-    /// Only the scatters that are wide enough to have a bearing on slowdowns.
-    pub fn wide_scatters(&self, groups: &[PeerGroup]) -> Self {
-        let mut scatters = self.scatters.clone();
+    pub fn merge(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(key, more)| self.0.entry(key).or_default().merge(&more));
+    }
+
+    pub fn medians(self) -> Scatters {
+        Scatters(self.0.into_iter().map(|(key, values)| (key, values.median(0))).collect())
+    }
+}
+
+impl Scatters {
+    /// Only those that are wide enough to have a bearing on slowdowns.
+    pub fn wide(&self, groups: &[PeerGroup]) -> Self {
+        let mut scatters = self.0.clone();
         scatters.retain(|&key, _| {
-            let of_median = groups[key.0 as usize].scatter_of_median(self.scatter(key));
+            let of_median = groups[key.0 as usize].scatter_of_median(self.of(key));
             of_median > MOST_SCATTER.max(key.1.kind.least_share())
         });
-        Self { levels: BTreeMap::new(), scatters }
+        Self(scatters)
     }
 
     /// The median rank's standard deviation from step to step, as a share.
-    pub fn scatter(&self, key: SeriesKey) -> f64 {
-        self.scatters.get(&key).map_or(0., |&scatter| scatter as f64 * UNIT)
+    pub fn of(&self, key: SeriesKey) -> f64 {
+        self.0.get(&key).map_or(0., |&scatter| scatter as f64 * UNIT)
     }
 
     /// The ratio at which a cell stands out in the compute that scatters most.
     pub fn widest_bar(&self) -> f64 {
-        let compute = self.scatters.iter().filter(|(key, _)| key.1.kind == TimeKind::Compute);
+        let compute = self.0.iter().filter(|(key, _)| key.1.kind == TimeKind::Compute);
         bar(compute.map(|(_, &scatter)| scatter).max().unwrap_or(0) as f64 * UNIT, LEAST_SHARE)
     }
 }

@@ -1,21 +1,25 @@
-//! Orders the passes that make a table, and derives a what-if's table from the recording's.
+//! Orders the passes that make a table.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ripplecast_tile::GraphPlan;
+use ripplecast_tile::{GraphPlan, RegionId};
 use ripplecast_trace::RankId;
+use rustc_hash::FxHashMap;
 
-use super::census::Outline;
-use super::column::Column;
-use super::delays::CELL_PARTS;
-use super::layout::{Layout, Part};
-use super::passes::{Pass, Reading, Sought};
+use super::cell_cache::CellCache;
+use super::census::{Census, Outline};
+use super::column::{Column, TimeKind};
+use super::delays::{CELL_PARTS, Found};
+use super::deriving::Changes;
+use super::layout::{Homes, Layout, Part};
+use super::passes::{CellStore, Pass, Reading, Sought};
 use super::peers::{self, PeerGroup};
-use super::references::{Medians, count_absent_peers};
+use super::references::{Medians, SeriesKey, count_absent_peers};
 use super::stats::median;
-use super::table::LossTable;
+use super::table::{LossTable, Shape};
 use super::thresholds::{FEWEST, LEAST_CALLS_SHARE, LEAST_NS, STEP_PARTS, WIDEST_SCATTER};
-use super::totals::Totals;
+use super::trims::Uneven;
 use super::unstepped::{self, Bars};
 use crate::SimError;
 use crate::work::WorkSource;
@@ -24,24 +28,37 @@ use crate::work::WorkSource;
 /// so many of that. Its entries of compute are then the recording's.
 const KEPT_PARTS: i64 = 8;
 
-/// Does what [`Pass::read`] does, anywhere.
+/// A table that is made in one place keeps so many cells between its passes.
+const LOCAL_CELL_BYTES: usize = 256 << 20;
+
 type Read<'a, E> = &'a dyn Fn(&Pass, Vec<Part>) -> Result<Reading, E>;
 
-impl Pass {
-    fn seek<E>(&self, sought: Sought, parts: Vec<Part>, read: Read<E>) -> Result<Reading, E> {
-        if parts.is_empty() {
-            return Ok(Reading::default());
-        }
-        let mut reading = read(&Self { sought, ..self.clone() }, parts)?;
-        reading.medians.values_mut().for_each(|series| series.sort_by_key(|median| median.row));
-        Ok(reading)
-    }
+/// Makes the tables of one run.
+pub struct Maker<'a, E> {
+    pub plan: &'a GraphPlan,
+    pub homes: Homes,
+    /// Does what [`Pass::read`] does, anywhere.
+    pub read: Read<'a, E>,
 }
 
-/// The columns of calls in which no cell can be part of a delay, and whose scatter has no bearing on their
-/// slowdowns. Ascending.
-fn slight_columns(groups: &[PeerGroup], medians: &Medians, totals: &Totals) -> Vec<Column> {
-    let is_slight = |&(&column, &over_ns): &(&Column, &i64)| {
+/// What the first passes find.
+#[derive(Clone)]
+pub(super) struct Peers {
+    pub groups: Vec<PeerGroup>,
+    pub shape: Shape,
+    pub polled: Vec<RegionId>,
+    /// Of the whole run, for the ranks that may have no steps.
+    pub whole: Census,
+}
+
+/// The columns in which a cell may be part of a delay, or whose scatter has a bearing on their slowdowns.
+/// Ascending. The others are *slight*.
+pub(super) fn judged_columns(
+    groups: &[PeerGroup],
+    medians: &Medians,
+    most_over_ns: &BTreeMap<Column, i64>,
+) -> Vec<Column> {
+    let is_slight = |column: Column, over_ns: i64| {
         let mut users =
             (0..).zip(groups).filter(|&(index, _)| medians.contains_key(&(index, column)));
         !column.kind.is_compute()
@@ -51,155 +68,200 @@ fn slight_columns(groups: &[PeerGroup], medians: &Medians, totals: &Totals) -> V
                     && peers.scatter_of_median(WIDEST_SCATTER) <= LEAST_CALLS_SHARE
             })
     };
-    totals.most_over_ns.iter().filter(is_slight).map(|(&column, _)| column).collect()
+    most_over_ns.iter().filter(|it| !is_slight(*it.0, *it.1)).map(|it| *it.0).collect()
+}
+
+impl Pass {
+    pub(super) fn set_peers(&mut self, groups: &[PeerGroup]) {
+        self.peers = groups.iter().map(PeerGroup::without_ranks).collect();
+    }
 }
 
 impl LossTable {
-    /// Makes the table of a run, unless that [changes only calls](crate::Model::changed_calls).
-    pub fn make<E>(plan: &GraphPlan, read: Read<E>) -> Result<Self, E> {
-        Self::afresh(plan, Pass::default(), &[], read)
-    }
-
-    /// Makes that of the recording, from any run's tiles.
-    pub fn of_recording<E>(plan: &GraphPlan, read: Read<E>) -> Result<Self, E> {
-        Self::afresh(plan, Pass { is_of_recording: true, ..Pass::default() }, &[], read)
-    }
-
-    /// From the recording's, that of a run which changes only some columns of calls, ascending. It reads
-    /// just those, once, if none of their cells can be part of a delay.
-    pub fn with_calls<E>(
-        &self,
-        plan: &GraphPlan,
-        columns: Vec<Column>,
-        read: Read<E>,
-    ) -> Result<Self, E> {
-        let is_changed = |column: &Column| columns.binary_search(column).is_ok();
-        let changed =
-            Vec::from_iter(self.medians.iter().filter(|((_, column), _)| is_changed(column)));
-        if self.has_polls
-            || self.peers.iter().any(|peers| !peers.has_steps)
-            || changed.iter().any(|((_, column), _)| self.slight.binary_search(column).is_err())
-        {
-            return self.with_calls_afresh(plan, read);
-        }
-        let cells =
-            changed.iter().map(|((peers, _), _)| self.peers[*peers as usize].ranks.len() as u64);
-        let parts = Layout::new(plan).by_steps(cells.sum(), |_| true);
-        let (peers, rank_peers) = (Arc::new(self.peers.clone()), Arc::new(self.rank_peers.clone()));
-        let pass = Pass { columns: Some(columns), peers, rank_peers, ..Pass::default() };
-        let Reading { medians: changed, totals, .. } = pass.seek(Sought::Medians, parts, read)?;
-        let (mut groups, mut medians) = (self.peers.clone(), self.medians.clone());
-        medians.extend(changed);
-        measure_steps(plan, &mut groups, &medians, &self.peers);
-        let is_alike =
-            groups.iter().zip(&self.peers).all(|(new, old)| new.least_ns == old.least_ns);
-        match is_alike
-            && slight_columns(&groups, &medians, &totals).len() == totals.most_over_ns.len()
-        {
-            true => Ok(self.clone().with_slight_columns(plan, (groups, medians), &totals)),
-            false => self.with_calls_afresh(plan, read),
-        }
-    }
-
-    fn with_calls_afresh<E>(&self, plan: &GraphPlan, read: Read<E>) -> Result<Self, E> {
-        Self::afresh(plan, Pass::default(), &self.peers, read)
-    }
-
     /// The table of any run, made on rayon's current pool.
     pub fn read(source: &WorkSource<'_>) -> Result<Self, SimError> {
-        let (plan, read): (_, Read<_>) = (source.plan(), &|pass, parts| pass.read(source, &parts));
-        match source.model.calls_changed_by(source.rules) {
-            Some(columns) => Self::of_recording(plan, read)?.with_calls(plan, columns, read),
-            None => Self::make(plan, read),
-        }
+        let changes = Changes::new(source.model, source.rules);
+        Maker::here(source, |maker| match changes.need_recorded_table() {
+            true => maker.of_what_if(&maker.of_recording()?, &changes),
+            false => maker.of_run(),
+        })
     }
 
     /// The same table with no shortcut, for tests to compare: it prices single events, and judges every cell.
     pub fn read_plainly(source: &WorkSource<'_>) -> Result<Self, SimError> {
-        let source = &WorkSource { by_events: true, ..*source };
-        let (plan, read): (_, Read<_>) = (source.plan(), &|pass, parts| pass.read(source, &parts));
         let pass = |is_of_recording| Pass { is_of_recording, is_plain: true, ..Pass::default() };
-        let recorded = match source.model.calls_changed_by(source.rules) {
-            Some(_) => Self::afresh(plan, pass(true), &[], read)?.peers,
-            None => Vec::new(),
+        Maker::here(&WorkSource { by_events: true, ..*source }, |maker| {
+            let recorded = match source.model.calls_changed_by(source.rules) {
+                Some(_) => maker.afresh(pass(true), &[])?.peers,
+                None => Vec::new(),
+            };
+            maker.afresh(pass(false), &recorded)
+        })
+    }
+}
+
+impl Maker<'_, SimError> {
+    /// One that does all parts on rayon's current pool.
+    pub fn here<T>(source: &WorkSource<'_>, take: impl FnOnce(&Maker<'_, SimError>) -> T) -> T {
+        let store = CellStore {
+            cache: &CellCache::new(LOCAL_CELL_BYTES),
+            run: 0,
+            server: None,
+            elsewhere: None,
         };
-        Self::afresh(plan, pass(false), &recorded, read)
+        let read = &|pass: &Pass, parts: Vec<Part>| pass.read(source, &parts, store);
+        take(&Maker { plan: source.plan(), homes: Homes::default(), read })
+    }
+}
+
+impl<E> Maker<'_, E> {
+    /// The run's table, unless that [needs the recording's](Changes::need_recorded_table).
+    pub fn of_run(&self) -> Result<LossTable, E> {
+        self.afresh(Pass::default(), &[])
     }
 
-    fn afresh<E>(
-        plan: &GraphPlan,
-        mut pass: Pass,
-        recorded: &[PeerGroup],
-        read: Read<E>,
-    ) -> Result<Self, E> {
-        let layout = Layout::new(plan);
-        let first = layout.by_pieces(layout.first_epoch(), |_| true);
-        let Outline { mut census, polling, has_polls, cells } =
-            pass.seek(Sought::Outline, first.clone(), read)?.outline;
-        if census.0.len() < plan.ranks() as usize {
-            (0..plan.ranks()).for_each(|rank| _ = census.0.entry(RankId(rank)).or_default());
+    /// That of the recording, from any run's tiles.
+    pub fn of_recording(&self) -> Result<LossTable, E> {
+        self.afresh(Pass { is_of_recording: true, ..Pass::default() }, &[])
+    }
+
+    pub(super) fn seek(&self, pass: &Pass, sought: Sought, parts: Vec<Part>) -> Result<Reading, E> {
+        if parts.is_empty() {
+            return Ok(Reading::default());
         }
-        let has_master = peers::master(&census).is_some();
+        let mut pass = Pass { sought, ..pass.clone() };
+        if !matches!(sought, Sought::Scatters | Sought::Delays) {
+            (pass.slices, pass.medians) = Default::default();
+        }
+        let mut reading = (self.read)(&pass, parts)?;
+        reading.medians.values_mut().for_each(|series| series.sort_by_key(|median| median.row));
+        Ok(reading)
+    }
+
+    /// From all the run's work. It keeps the least delays of `recorded` while those are near its own.
+    pub(super) fn afresh(&self, pass: Pass, recorded: &[PeerGroup]) -> Result<LossTable, E> {
+        let table = self.among(self.find_peers(&pass)?, pass, (recorded, None))?;
+        Ok(table.expect("it keeps no column"))
+    }
+
+    pub(super) fn find_peers(&self, pass: &Pass) -> Result<Peers, E> {
+        let (plan, layout) = (self.plan, Layout::new(self.plan));
+        let Outline { kinds, hub, polling, has_polls } =
+            self.seek(pass, Sought::Outline, layout.for_outline(&self.homes))?.outline;
+        let has_master = hub.master().is_some();
+        let has_fixed_peers = kinds.are_peers() && !hub.has_all_messages();
         let needs_all = |rank| has_master || plan.group_of(rank).steps.len() < FEWEST;
         let rest = layout.by_pieces(layout.first_epoch().end..layout.all_windows().end, needs_all);
-        let mut whole = pass.seek(Sought::Census, rest, read)?.outline.census;
+        let mut whole = self.seek(pass, Sought::Census, rest)?.census;
         whole.0.retain(|&rank, _| needs_all(rank));
         let polled = polling.regions(&whole);
-        if (0..plan.ranks()).map(RankId).any(needs_all) {
-            // A rank that a stall left without steps is compared with all the job's.
-            whole.merge(pass.seek(Sought::Census, first, read)?.outline.census);
-        }
-        let mut groups = peers::sort(plan, &census, has_master.then_some(&whole));
+        // A rank that a stall left without steps is compared with all the job's.
+        let needs_any = (0..plan.ranks()).map(RankId).any(needs_all);
+        let first = layout.by_pieces(layout.first_epoch(), |_| needs_any);
+        let first = self.seek(pass, Sought::Census, first)?.census;
+        whole.merge(first.clone());
+        let groups = peers::sort(plan, kinds, has_master.then_some([&first, &whole]));
+        let shape = Shape { has_polls, has_master, has_fixed_peers };
+        Ok(Peers { groups, shape, polled, whole })
+    }
+
+    /// Reads the slices, and tells the pass who did.
+    pub(super) fn read_slices(&self, pass: &mut Pass, layout: &Layout) -> Result<Reading, E> {
+        let mut slices = layout.slices(&self.homes, |rank| pass.stepping_peers(rank).is_some());
+        let mut reading = self.seek(pass, Sought::Medians, layout.by_slices(&slices))?;
+        let readers = FxHashMap::from_iter(reading.readers.drain(..));
+        slices.iter_mut().for_each(|slice| slice.reader = readers.get(&slice.key).copied());
+        pass.slices = slices.into();
+        Ok(reading)
+    }
+
+    /// It takes the columns that the pass does not read from the table that is `kept`, where they are slight.
+    /// `None` if they no longer are, or if their regions have compute.
+    pub(super) fn among(
+        &self,
+        Peers { mut groups, shape, polled, whole }: Peers,
+        mut pass: Pass,
+        (recorded, kept): (&[PeerGroup], Option<&LossTable>),
+    ) -> Result<Option<LossTable>, E> {
+        let (plan, layout) = (self.plan, Layout::new(self.plan));
         let mut rank_peers = vec![0; plan.ranks() as usize];
         for (index, peers) in (0..).zip(&groups) {
             peers.ranks.iter().for_each(|rank| rank_peers[rank.index()] = index);
         }
-        (pass.peers, pass.rank_peers) = (Arc::new(groups.clone()), Arc::new(rank_peers));
+        pass.rank_peers = rank_peers.into();
+        pass.set_peers(&groups);
 
-        let mut slices = layout.by_steps(cells, |rank| pass.peers_of(rank).has_steps);
-        let Reading { mut medians, mut totals, .. } =
-            pass.seek(Sought::Medians, slices.clone(), read)?;
+        let Reading { mut medians, most_over_ns, mut found, .. } =
+            self.read_slices(&mut pass, &layout)?;
+        let columns = pass.columns.clone();
+        let is_kept =
+            |column| columns.as_ref().is_some_and(|all| all.binary_search(&column).is_err());
+        // Peers that only make calls in a region count towards the median of its compute.
+        let lacks_peers = |&(_, Column { region, kind }): &SeriesKey| {
+            kind == TimeKind::Compute
+                && TimeKind::ALL.into_iter().any(|kind| is_kept(Column { region, kind }))
+        };
+        if medians.keys().any(lacks_peers) {
+            return Ok(None);
+        }
+        let kept_medians =
+            kept.iter().flat_map(|table| &table.medians).filter(|it| is_kept(it.0.1));
+        medians.extend(kept_medians.map(|(&key, series)| (key, series.clone())));
         measure_steps(plan, &mut groups, &medians, recorded);
-        let rare = count_absent_peers(plan, &groups, &mut medians);
-        let of_rare = medians.iter().filter(|((_, column), _)| rare.contains(column));
-        slices.retain(|part| {
-            of_rare.clone().flat_map(|it| it.1).any(|median| part.rows.contains(&median.row))
-        });
-        let slight = slight_columns(&groups, &medians, &totals);
-        totals.forget(&rare);
-        (pass.peers, pass.medians, pass.columns) =
-            (Arc::new(groups), Arc::new(medians), Some(rare));
-        totals.merge(pass.seek(Sought::Totals, slices, read)?.totals);
+        count_absent_peers(plan, &groups, &mut medians);
+        let mut kept_over_ns = kept.map(|table| table.most_over_ns.clone()).unwrap_or_default();
+        kept_over_ns.retain(|&column, _| is_kept(column));
+        if !judged_columns(&groups, &medians, &kept_over_ns).is_empty() {
+            return Ok(None);
+        }
+        pass.set_peers(&groups);
+        pass.judged = match pass.is_plain {
+            true => most_over_ns.keys().copied().collect(),
+            false => judged_columns(&groups, &medians, &most_over_ns),
+        };
+        pass.medians = Arc::new(medians.extract_if(.., |key, _| !is_kept(key.1)).collect());
 
-        let others = totals
-            .most_over_ns
-            .keys()
-            .filter(|column| pass.is_plain || slight.binary_search(column).is_err());
-        pass.columns = Some(others.copied().collect());
-        let epochs = layout.by_epochs(|rank| pass.peers_of(rank).has_steps);
-        let survey = pass.seek(Sought::Levels, epochs.clone(), read)?.survey;
-        pass.levels = Arc::new(survey.levels(plan, &pass.rank_peers));
-        let mut found = pass.seek(Sought::Delays, epochs, read)?.found;
+        let strips = layout.by_strips(&self.homes, &pass.slices, &pass.medians);
+        let Reading { mut totals, scatters, mut most_over_ns, .. } =
+            self.seek(&pass, Sought::Scatters, strips.clone())?;
+        pass.scatters = scatters.medians();
+        found.merge(self.seek(&pass, Sought::Delays, strips)?.found);
+        self.find_trims((&pass, &layout), &mut found)?;
 
-        pass.bars = Arc::new(Bars::new(plan, &pass.peers, &whole));
+        pass.bars = Arc::new(Bars::new(plan, &groups, &whole));
         let parts = layout.by_pieces(layout.all_windows(), |rank| pass.bars.has_rank(rank));
-        let pieces = pass.seek(Sought::LongPieces, parts, read)?.found;
-        found.merge(unstepped::finish(&pass.peers, (&whole, &pass.bars), pieces));
-        let peers = (Arc::unwrap_or_clone(pass.peers), Arc::unwrap_or_clone(pass.rank_peers));
-        let mut table = Self::new(
-            plan,
-            peers,
-            Arc::unwrap_or_clone(pass.medians),
-            &pass.levels,
-            (&totals, found),
-        );
-        (table.polled, table.has_polls, table.slight) = (polled, has_polls, slight);
-        Ok(table)
+        let pieces = self.seek(&pass, Sought::LongPieces, parts)?.found;
+        found.merge(unstepped::finish(&groups, (&whole, &pass.bars), pieces));
+
+        if let Some(table) = kept {
+            totals = totals.with(table.sums.totals(), is_kept);
+        }
+        most_over_ns.extend(kept_over_ns);
+        medians.extend(Arc::unwrap_or_clone(pass.medians));
+        let (peers, references) = ((groups, pass.rank_peers), (medians, &pass.scatters));
+        let mut table = LossTable::new(plan, peers, references, (totals, found));
+        (table.polled, table.shape, table.most_over_ns) = (polled, shape, most_over_ns);
+        Ok(Some(table))
+    }
+
+    fn find_trims(&self, (pass, layout): (&Pass, &Layout), found: &mut Found) -> Result<(), E> {
+        let places = std::cell::LazyCell::new(|| self.plan.rank_places());
+        let uneven = found.uneven.drain(..).map(|(place, piece_ns)| {
+            let delay = &found.delays[place];
+            let (shard, track) = places[delay.rank.index()];
+            let cell = (track as usize, delay.column, delay.phase);
+            Uneven { place, shard, cell, excess_ns: delay.excess_ns, piece_ns }
+        });
+        let parts = layout.by_delays(&pass.slices, uneven);
+        for (place, trim) in self.seek(pass, Sought::Trims, parts)?.trims {
+            found.delays[place].trim = Some(trim);
+        }
+        Ok(())
     }
 }
 
 /// Gives each group of peers the work in its median step, and the least delay that follows from that.
-fn measure_steps(
+pub(super) fn measure_steps(
     plan: &GraphPlan,
     groups: &mut [PeerGroup],
     medians: &Medians,

@@ -197,10 +197,7 @@ impl LossTable {
 
     pub(crate) fn cuts_of(&self, plan: &GraphPlan, mends: &[Mend]) -> Cuts {
         let selected = self.select(plan, mends);
-        let columns = self.totals.iter().flatten().map(|(column, _)| column);
-        let polled = BTreeSet::from_iter(
-            columns.filter(|it| it.kind == TimeKind::Polling).map(|it| it.region),
-        );
+        let polled = BTreeSet::from_iter(self.with_pauses.iter().copied());
         let cut = |layer, column: Column, phases, by| Cut {
             layer,
             phases,

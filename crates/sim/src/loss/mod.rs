@@ -6,41 +6,53 @@
 //! The table says what was measured and nothing about causes. No entry is dropped for lack of room.
 //!
 //! It is a function of the plan and of the work before noise, so runs that change only the noise or
-//! the network share the recording's, and that of slower calls [follows](LossTable::with_calls) from it.
-//! [`LossTable::make`] reads the work in passes, whose parts any
+//! the network share the recording's, and that of slower calls [follows](Maker::of_what_if) from it.
+//! A [`Maker`] reads the work in passes, whose parts any
 //! server can do and whose outcomes are integer sums that merge in any grouping. [`Cuts`] take entries
 //! back to their references in a replay, for `--mend` and for the prices of findings.
 
+mod cell_cache;
 mod cells;
 mod census;
 mod column;
+mod counting;
 mod cuts;
 mod delays;
+mod deriving;
 mod entries;
 mod layout;
 mod levels;
 mod making;
 mod mend;
 mod outliers;
+mod packing;
 mod passes;
 mod peers;
+mod rank_sums;
 mod references;
 mod screen;
 mod select;
 mod select_nth;
 mod sinks;
+mod sorted_ratios;
 mod stats;
+mod strips;
 mod table;
 pub mod thresholds;
 mod totals;
+mod trims;
 mod unstepped;
 mod usual;
 
+pub use cell_cache::{CellCache, CellsKey, Elsewhere, ReadAhead};
 pub use column::{Amount, Column, TimeKind};
 pub use cuts::Cuts;
+pub use deriving::Changes;
 pub use entries::{Bound, Delay, InSteps, Level, Pace, Slowdown};
-pub use layout::Part;
-pub use passes::{Pass, Reading};
+pub use layout::{Homes, Part, Slice, SliceKey, Strip};
+pub use making::Maker;
+pub use packing::PackedCells;
+pub use passes::{CellStore, Pass, Reading, Sought};
 pub use peers::PeerGroup;
 pub(crate) use select::{Mend, Mended, Scope};
 pub use select::{Selected, Stage};

@@ -1,300 +1,266 @@
 //! The passes over a run's work that make its table, in parts that any server can do.
 //!
 //! 1. A census of the first epoch says who is whose peer.
-//! 2. The peers' cells give the medians, and each rank's sums against those.
-//! 3. Each rank's ratios to the medians give its level, and each column's scatter.
-//! 4. What lies above is a delay.
+//! 2. Each *slice* of a few steps is read where its tiles lie. That gives the medians, and the cells stay there.
+//! 3. Each *strip* of a few ranks fetches its cells from all slices. That gives each rank's sums and its levels
+//!    by epoch, and each column's scatter.
+//! 4. The strips then find each rank's level in the whole run. What lies above is a delay.
+//! 5. The tiles of a delay that lies in only some of its pieces are read again.
 //!
-//! The last two leave out the columns of calls in which no cell lies far enough above its peers to count.
+//! So no outcome has a line for every rank. Passes 3 and 4 do not judge the columns of calls in which no
+//! cell lies far enough above its peers to count.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use ripplecast_tile::ShardId;
-use ripplecast_tile::program::{LANES, Mask, lanes_of};
-use ripplecast_trace::RankId;
+use ripplecast_tile::{GraphPlan, ShardId};
+use ripplecast_trace::{RankId, ServerId};
 use serde::{Deserialize, Serialize};
 
-use super::cells::{self, Bundle, Cells};
+use super::cell_cache::{CellCache, CellsKey, Elsewhere};
+use super::cells::{self, Cells};
 use super::census::{Census, Outline};
-use super::column::{Column, TimeKind};
-use super::delays::{Found, Judge, Series, Sums, find_long_pieces};
-use super::layout::Part;
-use super::levels::{Levels, Paired, ShardSurvey, Survey};
+use super::column::Column;
+use super::counting::Counting;
+use super::delays::Found;
+use super::entries::Trim;
+use super::layout::{Extent, Part, Slice, SliceKey};
+use super::levels::{ScatterCounts, Scatters};
+use super::packing::{PackedCells, numbers, pack};
 use super::peers::PeerGroup;
-use super::references::{self, Median, Medians, SeriesKey};
-use super::screen::Screen;
+use super::references::{Medians, packed_medians};
+use super::strips::StripReader;
 use super::totals::Totals;
+use super::trims;
 use super::unstepped::Bars;
 use crate::SimError;
 use crate::model::Rules;
-use crate::vector::in_lanes;
 use crate::work::WorkSource;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Sought {
+pub enum Sought {
     #[default]
     Outline,
     Census,
-    /// With the totals.
     Medians,
-    /// Against medians that are known.
-    Totals,
-    Levels,
+    /// With the totals.
+    Scatters,
+    /// With the levels.
     Delays,
+    Trims,
+    /// Of ranks without steps.
     LongPieces,
 }
 
 /// One pass, with what the earlier ones found.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Pass {
-    pub(super) sought: Sought,
+    pub sought: Sought,
     /// Whether it reads the recording's work in place of the run's.
     pub(super) is_of_recording: bool,
     /// Whether it judges every cell, and skips none that it knows to be no entry.
     pub(super) is_plain: bool,
-    /// Ascending. `None` is all.
+    /// Those that slices read, ascending. `None` is all.
     pub(super) columns: Option<Vec<Column>>,
-    pub(super) peers: Arc<Vec<PeerGroup>>,
-    pub(super) rank_peers: Arc<Vec<u32>>,
+    /// Those of them in which delays are sought.
+    pub(super) judged: Vec<Column>,
+    /// Without their ranks.
+    pub(super) peers: Arc<[PeerGroup]>,
+    #[serde(with = "numbers")]
+    pub(super) rank_peers: Arc<[u32]>,
+    pub(super) slices: Arc<[Slice]>,
+    #[serde(with = "packed_medians")]
     pub(super) medians: Arc<Medians>,
-    pub(super) levels: Arc<Levels>,
+    pub(super) scatters: Scatters,
     pub(super) bars: Arc<Bars>,
+}
+
+/// Where the parts of a pass leave cells, and find them.
+#[derive(Clone, Copy)]
+pub struct CellStore<'a> {
+    pub cache: &'a CellCache,
+    /// Tells the run from the others in the cache.
+    pub run: u64,
+    /// Whose cache it is.
+    pub server: Option<ServerId>,
+    pub elsewhere: Option<&'a dyn Elsewhere>,
+}
+
+impl CellStore<'_> {
+    /// Lets `take` read the programs of some windows shard by shard.
+    pub(super) fn reading_ahead<T>(
+        &self,
+        (source, windows): (&WorkSource<'_>, &Range<u32>),
+        take: impl FnOnce(&WorkSource<'_>) -> T,
+    ) -> T {
+        match self.elsewhere.map(|elsewhere| elsewhere.tiles(windows.clone())) {
+            Some(read) => take(&WorkSource { read: &read, ..*source }),
+            None => take(source),
+        }
+    }
 }
 
 /// The outcome of some parts of a pass, which fills only its own fields.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Reading {
     pub(super) outline: Outline,
+    pub(super) census: Census,
+    pub(super) readers: Vec<(SliceKey, ServerId)>,
     /// In any order of their rows.
+    #[serde(with = "packed_medians")]
     pub(super) medians: Medians,
+    /// For each column: no cell passes what is expected by more. Only strips give the least such time.
+    pub(super) most_over_ns: BTreeMap<Column, i64>,
     pub(super) totals: Totals,
-    pub(super) survey: Survey,
+    pub(super) scatters: ScatterCounts,
     pub(super) found: Found,
+    /// Each with the place of its delay.
+    pub(super) trims: Vec<(usize, Trim)>,
 }
 
 impl Reading {
     /// Takes in that of the parts that follow.
     pub fn merge(&mut self, later: Self) {
         self.outline.merge(later.outline);
+        self.census.merge(later.census);
+        self.readers.extend(later.readers);
         for (key, series) in later.medians {
             self.medians.entry(key).or_default().extend(series);
         }
+        for (column, ns) in later.most_over_ns {
+            self.most_over_ns.entry(column).and_modify(|most| *most = ns.max(*most)).or_insert(ns);
+        }
         self.totals.merge(later.totals);
-        self.survey.merge(later.survey);
+        self.scatters.merge(later.scatters);
         self.found.merge(later.found);
+        self.trims.extend(later.trims);
     }
 
-    fn merged(mut self, later: Self) -> Result<Self, SimError> {
-        self.merge(later);
-        Ok(self)
+    fn of_all(
+        each: impl ParallelIterator<Item = Result<Self, SimError>>,
+    ) -> Result<Self, SimError> {
+        let merged = |mut all: Self, later| {
+            all.merge(later);
+            Ok(all)
+        };
+        each.try_reduce_with(merged).unwrap_or_else(|| Ok(Self::default()))
     }
 }
 
 impl Pass {
-    /// Without the medians that only other parts need.
+    /// Without what has no bearing on its outcome.
     #[must_use]
-    pub fn only(&self, parts: &[Part]) -> Self {
-        let first = parts.iter().map(|part| part.rows.start).min().unwrap_or(0);
-        let end = parts.iter().map(|part| part.rows.end).max().unwrap_or(0);
-        let medians = self.medians.iter().map(|(&key, series)| {
-            let [first, end] = [first, end].map(|row| series.partition_point(|it| it.row < row));
-            (key, series[first..end].to_vec())
-        });
-        Self { medians: Arc::new(medians.collect()), ..self.clone() }
-    }
-
-    /// Whether each part holds the cells of all shards at once, and so keeps all threads busy by itself.
-    pub fn has_wide_parts(&self, parts: &[Part]) -> bool {
-        matches!(self.sought, Sought::Medians | Sought::Totals)
-            && parts.iter().any(|part| part.shards.len() >= rayon::current_num_threads())
+    pub fn without_readers(&self) -> Self {
+        let slices = self.slices.iter().map(|slice| Slice { reader: None, ..slice.clone() });
+        Self { slices: slices.collect(), ..self.clone() }
     }
 
     /// Does some of its parts on rayon's current pool.
-    pub fn read(&self, source: &WorkSource<'_>, parts: &[Part]) -> Result<Reading, SimError> {
+    pub fn read(
+        &self,
+        source: &WorkSource<'_>,
+        parts: &[Part],
+        store: CellStore<'_>,
+    ) -> Result<Reading, SimError> {
         let recorded = self.is_of_recording.then(|| Rules::none(source.plan()));
         let source = &WorkSource { rules: recorded.as_ref().unwrap_or(source.rules), ..*source };
-        let all = if self.has_wide_parts(parts) {
-            parts
-                .iter()
-                .map(|part| self.read_steps(source, part))
-                .reduce(|all, later| all?.merged(later?))
-        } else if matches!(self.sought, Sought::Medians | Sought::Totals) {
-            parts
-                .par_iter()
-                .map(|part| self.read_steps(source, part))
-                .try_reduce_with(Reading::merged)
-        } else {
-            let each = parts
-                .iter()
-                .flat_map(|part| part.shards.clone().map(move |at| (part, ShardId(at))));
-            let read = |(part, shard)| self.read_shard(source, part, shard);
-            Vec::from_iter(each).into_par_iter().map(read).try_reduce_with(Reading::merged)
-        };
-        Ok(all.transpose()?.unwrap_or_default())
+        Reading::of_all(parts.par_iter().with_max_len(1).map(|part| {
+            store.reading_ahead((source, &part.windows), |ahead| match &part.extent {
+                Extent::Outline { shards, ranges } => {
+                    Reading::of_all(shards.clone().into_par_iter().map(|at| {
+                        Ok(Reading {
+                            outline: Outline::read(ahead, ShardId(at), ranges)?,
+                            ..Reading::default()
+                        })
+                    }))
+                }
+                Extent::Shards(shards) => {
+                    let read = |at| self.read_shard(ahead, (ShardId(at), part.windows.clone()));
+                    Reading::of_all(shards.clone().into_par_iter().map(read))
+                }
+                Extent::Slice(slice) => self.read_slice(ahead, slice, store),
+                Extent::Strip { strip, batch_rows } => {
+                    StripReader { pass: self, source, store, strip, batch_rows: *batch_rows }.read()
+                }
+                Extent::Delays(uneven) => {
+                    let trims = trims::find(ahead, part.windows.clone(), uneven)?;
+                    Ok(Reading { trims, ..Reading::default() })
+                }
+            })
+        }))
     }
 
-    fn cells<'a>(
+    /// The run and these settle all else that cells depend on.
+    pub(super) fn cells_key(&self, store: CellStore<'_>) -> CellsKey {
+        let own = (self.is_of_recording, self.is_plain, &self.columns);
+        let hash = blake3::hash(&postcard::to_stdvec(&own).expect("it is plain data"));
+        let reading = hash.as_bytes().first_chunk().expect("a hash is longer");
+        CellsKey { run: store.run, reading: u64::from_le_bytes(*reading) }
+    }
+
+    /// The index of a rank's peers, if they have steps.
+    pub(super) fn stepping_peers(&self, rank: RankId) -> Option<u32> {
+        Some(self.rank_peers[rank.index()]).filter(|&index| self.peers[index as usize].has_steps)
+    }
+
+    pub(super) fn cells<'a>(
         &self,
         source: &'a WorkSource<'_>,
-        part: &Part,
+        slice: &Slice,
         shard: ShardId,
     ) -> Result<Cells<'a>, SimError> {
+        let plan: &GraphPlan = source.plan();
         let peers_of = |rank: RankId| {
-            let is_wanted =
-                part.steps.is_none_or(|steps| steps == source.plan().group_of(rank).steps.len());
-            (is_wanted && self.peers_of(rank).has_steps).then(|| self.rank_peers[rank.index()])
+            let is_wanted = slice.key.steps.is_none_or(|it| it == plan.group_of(rank).steps.len());
+            self.stepping_peers(rank).filter(|_| is_wanted)
         };
-        let has_any =
-            source.plan().shards[shard.index()].ranks.iter().any(|&rank| peers_of(rank).is_some());
-        let windows = if has_any { part.windows.clone() } else { Range::default() };
-        cells::read(source, (shard, windows), (&part.rows, self.columns.as_deref()), &peers_of)
+        let has_any = plan.shards[shard.index()].ranks.iter().any(|&rank| peers_of(rank).is_some());
+        let windows = if has_any { slice.windows.clone() } else { Range::default() };
+        cells::read(source, (shard, windows), (&slice.key.rows, self.columns.as_deref()), &peers_of)
     }
 
-    fn read_steps(&self, source: &WorkSource<'_>, part: &Part) -> Result<Reading, SimError> {
-        let shards =
-            part.shards.clone().into_par_iter().map(|at| self.cells(source, part, ShardId(at)));
-        let (shards, mut reading) = (shards.collect::<Result<Vec<_>, _>>()?, Reading::default());
-        let mut medians = &*self.medians;
-        if self.sought == Sought::Medians {
-            reading.medians =
-                references::medians(shards.iter().flat_map(|cells| &cells.bundles), &part.rows);
-            medians = &reading.medians;
-        }
-        let totals = shards.into_par_iter().map(|cells| Totals::of(source.plan(), &cells, medians));
-        for totals in totals.collect::<Vec<_>>() {
-            reading.totals.merge(totals);
-        }
-        Ok(reading)
+    fn read_slice(
+        &self,
+        source: &WorkSource<'_>,
+        slice: &Slice,
+        store: CellStore<'_>,
+    ) -> Result<Reading, SimError> {
+        let new = || (Counting::new(slice.key.rows.clone()), Vec::new(), Vec::new());
+        let fewest = slice.shards.len() / (2 * rayon::current_num_threads() - 1);
+        let shards = slice.shards.clone().into_par_iter().with_min_len(fewest.max(1));
+        let each = shards.try_fold(new, |(mut counting, mut chunks, mut paused), shard| {
+            let cells = self.cells(source, slice, ShardId(shard))?;
+            cells.bundles.iter().for_each(|bundle| counting.add(bundle));
+            chunks.push(pack(&cells.bundles));
+            paused.extend(cells.paused);
+            Ok::<_, SimError>((counting, chunks, paused))
+        });
+        let (counting, chunks, paused) = each.try_reduce(new, |mut all, later| {
+            all.0.merge(later.0);
+            all.1.extend(later.1);
+            all.2.extend(later.2);
+            Ok(all)
+        })?;
+        store.cache.keep_slice(self.cells_key(store), slice, PackedCells { chunks });
+        let (medians, most_over_ns) = counting.finish();
+        let found = Found { paused, ..Found::default() };
+        let readers = Vec::from_iter(store.server.map(|server| (slice.key.clone(), server)));
+        Ok(Reading { medians, most_over_ns, found, readers, ..Reading::default() })
     }
 
     fn read_shard(
         &self,
         source: &WorkSource<'_>,
-        part: &Part,
-        shard: ShardId,
+        place: (ShardId, Range<u32>),
     ) -> Result<Reading, SimError> {
-        let (place, mut reading) = ((shard, part.windows.clone()), Reading::default());
+        let mut reading = Reading::default();
         match self.sought {
-            Sought::Outline => reading.outline = Outline::read(source, place)?,
-            Sought::Census => reading.outline.census = Census::read(source, place)?,
+            Sought::Census => reading.census = Census::read(source, place)?,
             Sought::LongPieces => reading.found = self.bars.read(source, place)?,
-            Sought::Levels => {
-                reading.survey = self.survey(source, &self.cells(source, part, shard)?)
-            }
-            Sought::Delays => {
-                let Cells { bundles, windows, paused, .. } = self.cells(source, part, shard)?;
-                let found = &mut reading.found;
-                let unresolved = Vec::from_iter(
-                    bundles.iter().flat_map(|it| self.find_delays(source, it, found)),
-                );
-                found.paused = paused;
-                if !unresolved.is_empty() {
-                    find_long_pieces(source, (shard, windows), &mut found.delays, &unresolved)?;
-                }
-            }
-            Sought::Medians | Sought::Totals => unreachable!("those read all shards at once"),
+            _ => unreachable!("only those go by pieces"),
         }
         Ok(reading)
-    }
-
-    pub(super) fn peers_of(&self, rank: RankId) -> &PeerGroup {
-        &self.peers[self.rank_peers[rank.index()] as usize]
-    }
-
-    fn medians_of(&self, key: SeriesKey) -> &[Median] {
-        self.medians.get(&key).map_or(&[], Vec::as_slice)
-    }
-
-    fn survey(&self, source: &WorkSource<'_>, cells: &Cells) -> Survey {
-        let (plan, mut survey) = (source.plan(), ShardSurvey::default());
-        for bundle in &cells.bundles {
-            for ((column, block), &(index, lanes)) in
-                itertools::iproduct!(&bundle.blocks, &bundle.peers)
-            {
-                let (key, peers) = ((index, *column), &self.peers[index as usize]);
-                let (medians, steps) = (self.medians_of(key), plan.groups[peers.group].steps.len());
-                let medians = &medians[references::in_steps(medians, steps)];
-                for lane in lanes_of(lanes) {
-                    let cells = block.cells(lane);
-                    survey.add(
-                        (bundle.first + lane, key),
-                        peers,
-                        &Paired::all(column.kind, &cells, medians),
-                    );
-                }
-            }
-        }
-        survey.close(cells.shard, plan.shards[cells.shard.index()].ranks.len())
-    }
-
-    /// Gives what [`Judge::judge`] does.
-    fn find_delays(
-        &self,
-        source: &WorkSource<'_>,
-        bundle: &Bundle,
-        found: &mut Found,
-    ) -> Vec<(usize, f64)> {
-        let (plan, bar, mut unresolved) = (source.plan(), self.levels.widest_bar(), Vec::new());
-        for &(index, lanes) in &bundle.peers {
-            let peers = &self.peers[index as usize];
-            let suspects =
-                Vec::<Mask>::from_iter(bundle.blocks.iter().map(|&(column, ref block)| {
-                    if self.is_plain {
-                        return lanes;
-                    }
-                    let mut levels = [1.; LANES];
-                    lanes_of(lanes)
-                        .for_each(|lane| levels[lane] = self.levels.of(bundle.ranks[lane], column));
-                    let screen = Screen {
-                        kind: column.kind,
-                        medians: self.medians_of((index, column)),
-                        steps: plan.groups[peers.group].steps.len() as u32,
-                        least_ns: peers.least_ns,
-                        scatter: self.levels.scatter((index, column)),
-                        levels,
-                        bound: bar,
-                    };
-                    let (suspects, over_ns) = in_lanes(
-                        #[inline(always)]
-                        || screen.suspects(block, lanes),
-                    );
-                    for lane in
-                        lanes_of(lanes & !suspects).filter(|_| column.kind == TimeKind::Compute)
-                    {
-                        let over_level_ns = over_ns[lane] as i64 + 1;
-                        if over_level_ns >= peers.least_ns {
-                            found.apart.insert(
-                                (bundle.ranks[lane], column),
-                                Sums { over_level_ns, ..Sums::default() },
-                            );
-                        }
-                    }
-                    suspects
-                }));
-            for lane in lanes_of(suspects.iter().fold(0, |all, lanes| all | lanes)) {
-                let rank = bundle.ranks[lane];
-                let blocks = bundle
-                    .blocks
-                    .iter()
-                    .zip(&suspects)
-                    .filter(|(_, lanes)| *lanes >> lane & 1 == 1);
-                let cells =
-                    Vec::from_iter(blocks.map(|((column, block), _)| (*column, block.cells(lane))));
-                let series = cells.iter().filter(|(_, cells)| !cells.is_empty()).map(
-                    |&(column, ref cells)| Series {
-                        column,
-                        cells,
-                        paired: Paired::all(column.kind, cells, self.medians_of((index, column))),
-                        level: self.levels.of(rank, column),
-                        scatter: self.levels.scatter((index, column)),
-                    },
-                );
-                unresolved
-                    .extend(Judge { plan, rank, peers, bar }.judge(&Vec::from_iter(series), found));
-            }
-        }
-        unresolved
     }
 }

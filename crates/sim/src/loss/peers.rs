@@ -4,6 +4,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
 use ripplecast_tile::{GraphPlan, RegionId};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,10 @@ pub struct PeerGroup {
 }
 
 impl PeerGroup {
+    pub(super) fn without_ranks(&self) -> Self {
+        Self { ranks: Vec::new(), ..*self }
+    }
+
     /// The share by which their median may move if each of them scatters by so much.
     pub(super) fn scatter_of_median(&self, scatter: f64) -> f64 {
         if self.ranks.len() < FEWEST { 0. } else { 2. * scatter / (self.ranks.len() as f64).sqrt() }
@@ -63,20 +68,93 @@ fn makes_collectives_of(profile: &Profile, other: &Profile) -> bool {
     (profile.collectives + 1) as f64 >= SAME_WORK * other.collectives as f64
 }
 
-/// The rank that takes part in nearly all others' messages and computes little, if there is one.
-pub(super) fn master(census: &Census) -> Option<RankId> {
-    let (&master, profile) = census.0.iter().max_by_key(|(_, profile)| profile.messages)?;
-    let others = census.0.iter().filter(|(rank, _)| **rank != master).map(|(_, other)| other);
-    let messages = others.clone().map(|other| other.messages).sum::<u64>();
-    let busy_ns = others.map(Profile::compute_ns).sum::<i64>();
-    let is_hub =
-        profile.messages.min(messages) as f64 > SAME_WORK * profile.messages.max(messages) as f64;
-    // Among four ranks, one that computes like the others may be the hub of their messages too.
-    let repeated = profile.compute().filter(|(_, it)| it.amount.pieces >= FEWEST as u64);
-    let ordinary_ns = repeated.map(|(_, it)| it.ordinary_ns()[1] * it.amount.pieces as f64);
-    let computes_little =
-        2 * profile.compute_ns() < busy_ns && 4. * ordinary_ns.sum::<f64>() < busy_ns as f64;
-    (census.0.len() >= FEWEST && is_hub && computes_little).then_some(master)
+/// Of some ranks, the last that has the most messages, and the sums over all.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Hub {
+    rank: RankId,
+    profile: Profile,
+    ranks: usize,
+    messages: u64,
+    busy_ns: i128,
+}
+
+impl Hub {
+    pub fn of(Census(all): &Census) -> Self {
+        let busiest = all.iter().max_by_key(|(_, profile)| profile.messages);
+        busiest.map_or_else(Self::default, |(&rank, profile)| Self {
+            rank,
+            profile: profile.clone(),
+            ranks: all.len(),
+            messages: all.values().map(|profile| profile.messages).sum(),
+            busy_ns: all.values().map(|profile| i128::from(profile.compute_ns())).sum(),
+        })
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.ranks += other.ranks;
+        self.messages += other.messages;
+        self.busy_ns += other.busy_ns;
+        if (other.profile.messages, other.rank) >= (self.profile.messages, self.rank) {
+            (self.rank, self.profile) = (other.rank, other.profile);
+        }
+    }
+
+    /// Whether it takes part in nearly all others' messages.
+    pub fn has_all_messages(&self) -> bool {
+        let (own, others) = (self.profile.messages, self.messages - self.profile.messages);
+        self.ranks >= FEWEST && own.min(others) as f64 > SAME_WORK * own.max(others) as f64
+    }
+
+    /// It is a master if it also computes little.
+    pub fn master(&self) -> Option<RankId> {
+        let own_ns = i128::from(self.profile.compute_ns());
+        let others_ns = self.busy_ns - own_ns;
+        // Among four ranks, one that computes like the others may be the hub of their messages too.
+        let repeated = self.profile.compute().filter(|(_, it)| it.amount.pieces >= FEWEST as u64);
+        let ordinary_ns = repeated.map(|(_, it)| it.ordinary_ns()[1] * it.amount.pieces as f64);
+        let computes_little =
+            2 * own_ns < others_ns && 4. * ordinary_ns.sum::<f64>() < others_ns as f64;
+        (self.has_all_messages() && computes_little).then_some(self.rank)
+    }
+}
+
+/// A step group, a number of collective calls, and some regions of compute.
+type Kind = (usize, u64, Vec<RegionId>);
+
+/// The ranks of each kind, with the lowest first, and that one's profile.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Kinds(BTreeMap<Kind, (Vec<RankId>, Profile)>);
+
+impl Kinds {
+    /// Takes ascending ranks.
+    pub fn of<'a>(
+        plan: &GraphPlan,
+        ranks: impl Iterator<Item = (&'a RankId, &'a Profile)>,
+    ) -> Self {
+        let mut kinds = BTreeMap::new();
+        for (&rank, profile) in ranks {
+            let regions = profile.compute().map(|(column, _)| column.region).collect();
+            let kind = (plan.rank_group[rank.index()].into(), profile.collectives, regions);
+            kinds.entry(kind).or_insert_with(|| (Vec::new(), profile.clone())).0.push(rank);
+        }
+        Self(kinds)
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        for (kind, mut more) in other.0 {
+            let known = self.0.entry(kind).or_default();
+            if known.0.first().is_none_or(|first| more.0[0] < *first) {
+                std::mem::swap(known, &mut more);
+            }
+            known.0.extend(more.0);
+        }
+    }
+
+    /// Whether each is a group of peers, however long its work takes.
+    pub fn are_peers(&self) -> bool {
+        self.0.keys().map(|kind| kind.0).all_unique()
+            && self.0.values().all(|(ranks, _)| ranks.len() >= FEWEST)
+    }
 }
 
 /// A master's workers, if they did unlike numbers of tasks. Ranks in lockstep all do the same.
@@ -95,9 +173,16 @@ fn workers(census: &Census, master: RankId) -> Option<Vec<RankId>> {
     is_farm.then(|| workers.map(|(rank, _)| *rank).collect())
 }
 
-/// Sorts all ranks into groups of peers. `whole` is the census of the whole run, if there may be a farm.
-pub(super) fn sort(plan: &GraphPlan, census: &Census, whole: Option<&Census>) -> Vec<PeerGroup> {
-    let farm = whole.and_then(|whole| master(whole).and_then(|it| Some((it, workers(whole, it)?))));
+/// Sorts all ranks into groups of peers. If there may be a farm, it takes the censuses of the first epoch and
+/// of the whole run.
+pub(super) fn sort(
+    plan: &GraphPlan,
+    mut kinds: Kinds,
+    censuses: Option<[&Census; 2]>,
+) -> Vec<PeerGroup> {
+    let farm = censuses.and_then(|[_, whole]| {
+        Hub::of(whole).master().and_then(|it| Some((it, workers(whole, it)?)))
+    });
     let new = |group: usize, ranks: Vec<RankId>| PeerGroup {
         ranks,
         group,
@@ -106,18 +191,12 @@ pub(super) fn sort(plan: &GraphPlan, census: &Census, whole: Option<&Census>) ->
         ..PeerGroup::default()
     };
     let group_of = |rank: RankId| usize::from(plan.rank_group[rank.index()]);
-    let mut kinds = BTreeMap::<(usize, u64, Vec<RegionId>), Vec<RankId>>::new();
-    for (&rank, profile) in &census.0 {
-        if farm.as_ref().is_none_or(|(_, workers)| workers.binary_search(&rank).is_err()) {
-            let regions = profile.compute().map(|(column, _)| column.region).collect();
-            kinds.entry((group_of(rank), profile.collectives, regions)).or_default().push(rank);
-        }
+    if let Some(([first, _], (_, workers))) = censuses.zip(farm.as_ref()) {
+        kinds = Kinds::of(plan, first.0.iter().filter(|it| workers.binary_search(it.0).is_err()));
     }
-    let mut kinds = Vec::from_iter(kinds.into_values());
-    kinds.sort_by_key(|ranks| (Reverse(ranks.len()), ranks[0]));
     let mut roles = Vec::<Role>::new();
-    for ranks in kinds {
-        let (group, profile) = (group_of(ranks[0]), &census.0[&ranks[0]]);
+    for (ranks, profile) in kinds.0.values().sorted_by_key(|it| (Reverse(it.0.len()), it.0[0])) {
+        let (group, ranks) = (group_of(ranks[0]), ranks.clone());
         let is_alike = |role: &&mut Role| {
             role.peers.group == group
                 && shared(profile, role.profile).min(shared(role.profile, profile)) >= SAME_WORK

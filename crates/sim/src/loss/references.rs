@@ -1,19 +1,16 @@
 //! The first reference: the median peer's cell, in each column and row.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use rayon::prelude::*;
 use ripplecast_tile::program::{LANES, Mask, lanes_of};
-use ripplecast_tile::{GraphPlan, RegionId, StepGroup};
+use ripplecast_tile::{GraphPlan, StepGroup};
 use serde::{Deserialize, Serialize};
 
-use super::cells::{Block, Bundle, Cell, Row};
+use super::cells::{Cell, Row};
 use super::column::{Amount, Column, TimeKind};
 use super::peers::PeerGroup;
-use super::stats::{Histogram, bucket};
 use super::thresholds::{FEWEST, RARE_STEPS};
-use crate::vector::in_lanes;
 use crate::work::lanes_where;
 
 /// A group of peers by its index, and one of its columns.
@@ -77,17 +74,9 @@ pub(super) fn is_rare(plan: &GraphPlan, group: &StepGroup, steps: &[Median]) -> 
     steps.len() < FEWEST && !(plan.steps_are_found && steps.iter().any(is_at_an_end))
 }
 
-/// Compute that a few peers do only once or twice is compared with the others, who have none. It gives
-/// those columns, ascending.
-pub(super) fn count_absent_peers(
-    plan: &GraphPlan,
-    groups: &[PeerGroup],
-    medians: &mut Medians,
-) -> Vec<Column> {
-    let mut columns = BTreeSet::new();
-    for (&(peers, column), series) in
-        medians.iter_mut().filter(|it| it.0.1.kind == TimeKind::Compute)
-    {
+/// Compute that a few peers do only once or twice is compared with the others, who have none.
+pub(super) fn count_absent_peers(plan: &GraphPlan, groups: &[PeerGroup], medians: &mut Medians) {
+    for (&(peers, _), series) in medians.iter_mut().filter(|it| it.0.1.kind == TimeKind::Compute) {
         let peers = &groups[peers as usize];
         let steps = in_steps(series, plan.groups[peers.group].steps.len());
         let group = &plan.groups[peers.group];
@@ -99,10 +88,8 @@ pub(super) fn count_absent_peers(
         }) {
             *median =
                 Median { row: median.row, ranks: peers.ranks.len() as u32, ..Median::default() };
-            columns.insert(column);
         }
     }
-    columns.into_iter().collect()
 }
 
 /// The median in a row.
@@ -113,93 +100,40 @@ pub(super) fn median_in(series: &[Median], row: u32) -> Option<&Median> {
     found.or_else(|| Some(&series[series.binary_search_by_key(&row, |median| median.row).ok()?]))
 }
 
-/// Some lanes of a bundle, with its blocks in one region.
-type Visitors<'a> = (Mask, &'a [(Column, Block)]);
+/// Serialises medians figure by figure, in a few bytes each.
+pub(super) mod packed_medians {
+    use serde::{Deserialize, Deserializer, Serializer};
 
-/// The medians in some rows, given the cells of all peers.
-pub(super) fn medians<'a>(
-    bundles: impl Iterator<Item = &'a Bundle<'a>>,
-    rows: &Range<u32>,
-) -> Medians {
-    let mut regions = BTreeMap::<(u32, RegionId), Vec<Visitors>>::new();
-    for bundle in bundles {
-        for blocks in bundle.blocks.chunk_by(|left, right| left.0.region == right.0.region) {
-            for &(peers, lanes) in &bundle.peers {
-                regions.entry((peers, blocks[0].0.region)).or_default().push((lanes, blocks));
-            }
-        }
-    }
-    let each = Vec::from_iter(
-        regions.iter().flat_map(|region| rows.clone().map(move |row| (region, row))),
-    );
-    let found = each.into_par_iter().flat_map_iter(|((&(peers, region), visitors), row)| {
-        in_row(visitors, row)
-            .into_iter()
-            .map(move |(kind, median)| ((peers, Column { region, kind }), median))
-    });
-    let mut all = Medians::new();
-    for (key, median) in found.collect::<Vec<_>>() {
-        all.entry(key).or_default().push(median);
-    }
-    all
-}
+    use super::{Amount, Median, Medians, SeriesKey};
+    use crate::loss::packing::numbers::Packed;
+    use crate::loss::stats::{bucket, value};
 
-/// Adds the buckets of some cells' time, pieces and telling piece.
-#[inline(always)]
-fn add_buckets(all: &mut [Vec<u32>; 3], kind: TimeKind, cells: &Row, mask: Mask) {
-    let mut buckets = [[0; LANES]; 3];
-    let [ns, pieces, telling] = &mut buckets;
-    for lane in 0..LANES {
-        ns[lane] = bucket(cells.ns[lane]);
-        pieces[lane] = bucket(cells.pieces[lane].into());
-        telling[lane] = bucket(cells.longest_ns[lane]);
+    pub fn serialize<S: Serializer>(medians: &Medians, to: S) -> Result<S::Ok, S::Error> {
+        let figures: [fn(&Median) -> i64; 7] = [
+            |it| it.row.into(),
+            |it| it.ranks.into(),
+            |it| it.mean_ns,
+            |it| bucket(it.amount.ns).into(),
+            |it| bucket(it.amount.pieces as i64).into(),
+            |it| bucket(it.piece_ns).into(),
+            |it| bucket(it.low_ns).into(),
+        ];
+        let packed = |series: &[Median]| figures.map(|of| Packed::new(series.iter().map(of)));
+        to.collect_seq(medians.iter().map(|(key, series)| (key, packed(series))))
     }
-    for lane in lanes_of(if kind == TimeKind::Polling { mask } else { 0 }) {
-        telling[lane] = bucket(cells.cell(0, lane).amount.piece_ns() as i64);
-    }
-    for (all, buckets) in all.iter_mut().zip(&buckets) {
-        match mask {
-            Mask::MAX => all.extend_from_slice(buckets),
-            _ => all.extend(lanes_of(mask).map(|lane| buckets[lane])),
-        }
-    }
-}
 
-fn in_row(visitors: &[Visitors], row: u32) -> Vec<(TimeKind, Median)> {
-    let (mut buckets, mut visits) = (<[[Vec<u32>; 3]; TimeKind::ALL.len()]>::default(), 0);
-    in_lanes(
-        #[inline(always)]
-        || {
-            for (at, &(lanes, blocks)) in visitors.iter().enumerate() {
-                // Each bundle's row lies elsewhere, which no processor can foresee.
-                if let Some((_, later)) = visitors.get(at + 6) {
-                    later.iter().for_each(|(_, block)| block.prefetch(row));
-                }
-                let mut visited = 0;
-                for (Column { kind, .. }, block) in blocks {
-                    let Some(cells) = block.row(row) else { continue };
-                    let (mask, all) = (cells.mask() & lanes, &mut buckets[*kind as usize]);
-                    if all[0].capacity() == 0 {
-                        all.iter_mut().for_each(|it| it.reserve(visitors.len() * LANES));
-                    }
-                    visited |= mask;
-                    add_buckets(all, *kind, cells, mask);
-                }
-                visits += visited.count_ones();
-            }
-        },
-    );
-    let kinds = TimeKind::ALL.into_iter().zip(buckets);
-    let median = |(kind, buckets): (TimeKind, [Vec<u32>; 3])| {
-        let histograms = buckets.map(Histogram::of);
-        let count = histograms[0].count();
-        // A peer that was in the region without computing has a cell of zero.
-        let ranks = if kind == TimeKind::Compute { visits } else { count };
-        let low_ns = histograms[0].quantile(4, ranks - count) as i64;
-        let mean_ns = (histograms[0].sum() / u128::from(ranks)) as i64;
-        let [ns, pieces, piece_ns] = histograms.map(|values| values.median(ranks - count));
-        let (amount, piece_ns) = (Amount { ns: ns as i64, pieces }, piece_ns as i64);
-        (kind, Median { row, ranks, amount, piece_ns, mean_ns, low_ns })
-    };
-    kinds.filter(|(kind, buckets)| !kind.is_away() && !buckets[0].is_empty()).map(median).collect()
+    pub fn deserialize<'a, D: Deserializer<'a>, T: From<Medians>>(from: D) -> Result<T, D::Error> {
+        let series = |(key, figures): (SeriesKey, [Packed; 7])| {
+            let [rows, ranks, means_ns, buckets @ ..] = figures.map(|figure| figure.values());
+            let median = |at: usize| {
+                let [ns, pieces, piece_ns, low_ns] =
+                    buckets.each_ref().map(|figure| value(figure[at] as u32) as i64);
+                let (row, ranks, mean_ns) = (rows[at] as u32, ranks[at] as u32, means_ns[at]);
+                let amount = Amount { ns, pieces: pieces as u64 };
+                Median { row, ranks, amount, piece_ns, mean_ns, low_ns }
+            };
+            (key, (0..rows.len()).map(median).collect())
+        };
+        Ok(Medians::from_iter(Vec::deserialize(from)?.into_iter().map(series)).into())
+    }
 }

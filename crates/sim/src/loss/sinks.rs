@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use ripplecast_tile::program::{LANES, Mask, lanes_of};
-use ripplecast_tile::{ShardId, WindowId, WorkKind};
+use ripplecast_tile::{GraphPlan, ShardId, WindowId, WorkKind};
 
 use super::column::{Column, TimeKind};
 use super::thresholds::PAUSE_NS;
@@ -107,6 +107,20 @@ pub(super) fn read_into<S: Sink>(
         polls.release(Mask::MAX, TimeKind::Compute, &mut sink);
     }
     Ok(sink)
+}
+
+/// Only further windows tell whether compute at either end of some is a pause. It gives those to read
+/// instead, if an open sink was given such a pause.
+pub(super) fn widened<'a>(
+    plan: &GraphPlan,
+    windows: &Range<u32>,
+    divided: impl Iterator<Item = &'a Range<u32>> + Clone,
+) -> Option<Range<u32>> {
+    let more = 1 + windows.len() as u32 / 4;
+    let [before, after] =
+        [0, u32::MAX].map(|sign| more * u32::from(divided.clone().any(|it| it.start == sign)));
+    let end = (windows.end + after).min(plan.windows.len() as u32);
+    Some(windows.start.saturating_sub(before)..end).filter(|wider| wider != windows)
 }
 
 /// A sink that looks at single pieces.

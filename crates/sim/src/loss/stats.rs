@@ -11,6 +11,10 @@ use crate::vector::in_lanes;
 const SIGNIFICANT_BITS: u32 = 12;
 const DROPPED_BITS: u32 = f64::MANTISSA_DIGITS - SIGNIFICANT_BITS;
 
+/// For a normal distribution, half and a quarter of the changes are under so many standard deviations.
+pub(super) const MEDIAN_CHANGE: f64 = 0.954;
+pub(super) const QUARTILE_CHANGE: f64 = 0.45;
+
 /// Counts of values, ascending. Histograms of any ranges of ranks merge into that of all.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Histogram(Vec<(u64, u32)>);
@@ -21,10 +25,20 @@ pub(super) fn bucket(value: i64) -> u32 {
     ((value as f64).to_bits() >> DROPPED_BITS) as u32
 }
 
+/// The least value in a [`bucket`].
+pub(super) fn value(bucket: u32) -> u64 {
+    f64::from_bits(u64::from(bucket) << DROPPED_BITS) as u64
+}
+
 impl Histogram {
+    /// Takes ascending buckets, each with its count.
+    pub fn of_counts(counts: impl Iterator<Item = (u32, u32)>) -> Self {
+        let counts = counts.filter(|&(_, count)| count > 0);
+        Self(counts.map(|(bucket, count)| (value(bucket), count)).collect())
+    }
+
     /// Takes the [`bucket`] of each value.
     pub fn of(mut buckets: Vec<u32>) -> Self {
-        let value = |bucket: u32| f64::from_bits(u64::from(bucket) << DROPPED_BITS) as u64;
         // Zero lies far below all others.
         let (below, most) = in_lanes(
             #[inline(always)]
@@ -47,15 +61,13 @@ impl Histogram {
         }
         let mut counts = vec![0; reach + 1];
         buckets.iter().for_each(|bucket| counts[bucket.saturating_sub(below) as usize] += 1);
-        let counted = (0..).zip(counts).filter(|&(_, count)| count > 0);
-        Self(
-            counted
-                .map(|(at, count)| (if at == 0 { 0 } else { value(below + at) }, count))
-                .collect(),
-        )
+        Self::of_counts([0].into_iter().chain(below.saturating_add(1)..=most).zip(counts))
     }
 
     pub fn merge(&mut self, other: &Self) {
+        if other.0.is_empty() {
+            return;
+        }
         let both = self.0.iter().merge_join_by(&other.0, |left, right| left.0.cmp(&right.0));
         let joined = both.map(|pair| match pair {
             EitherOrBoth::Both(left, right) => (left.0, left.1 + right.1),
@@ -121,8 +133,7 @@ pub(super) fn scatter(values: &[f64]) -> f64 {
     let mut sizes = changes(values, 1);
     sizes.iter_mut().for_each(|change| *change = change.abs());
     sizes.retain(|size| size.is_finite());
-    // For a normal distribution the median change is 0.954 standard deviations.
-    lowest(&sizes, 2) / 0.954
+    lowest(&sizes, 2) / MEDIAN_CHANGE
 }
 
 /// The same from the smaller changes between nearby values, less their trend. Neither a drift nor stalls
@@ -135,8 +146,7 @@ pub fn quiet_scatter(values: &[f64]) -> f64 {
         for (apart, changes) in (1..).zip(&mut all) {
             changes.iter_mut().for_each(|it| *it = (*it - trend * f64::from(apart)).abs());
         }
-        // For a normal distribution a quarter of the changes are under 0.45 deviations.
-        lowest(&all.concat(), 4) / 0.45
+        lowest(&all.concat(), 4) / QUARTILE_CHANGE
     };
     if against == 0 || values.len() > USUAL_PARTS && 4 * against < values.len() {
         sizes(trend)

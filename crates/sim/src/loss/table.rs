@@ -2,23 +2,30 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use itertools::Itertools;
+use rayon::prelude::*;
+use ripplecast_tile::program::LANES;
 use ripplecast_tile::{GraphPlan, Phase, RegionId};
 use ripplecast_trace::RankId;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::column::{Amount, Column, TimeKind};
 use super::cuts::Paused;
 use super::delays::{CELL_PARTS, Found, Sums};
 use super::entries::{Bound, Delay, InSteps, Level, Pace, Slowdown};
-use super::levels::Levels;
+use super::layout::bundles;
+use super::levels::{BundleLevels, Scatters};
 use super::mend::kept;
 use super::outliers::slow_ranks;
+use super::packing::numbers;
 use super::peers::PeerGroup;
-use super::references::{Median, Medians, SeriesKey, in_steps, is_rare, median_in};
+use super::rank_sums::RankSums;
+use super::references::{Median, Medians, SeriesKey, in_steps, is_rare, median_in, packed_medians};
 use super::thresholds::{DEVIATIONS, LEAST_SHARE, RARE_STEPS, SPIKE, USUAL_PARTS};
-use super::totals::Totals;
+use super::totals::{BundleTotals, Totals};
 use super::usual;
 use crate::scenario::select::disjoint;
 
@@ -26,7 +33,8 @@ use crate::scenario::select::disjoint;
 pub struct LossTable {
     /// By their first ranks.
     pub peers: Vec<PeerGroup>,
-    pub(super) rank_peers: Vec<u32>,
+    #[serde(with = "numbers")]
+    pub(super) rank_peers: Arc<[u32]>,
     /// By rank and column.
     pub levels: Vec<Level>,
     /// By rank, first phase and column.
@@ -35,26 +43,37 @@ pub struct LossTable {
     pub slowdowns: Vec<Slowdown>,
     /// By rank.
     pub paces: Vec<Pace>,
-    /// By rank: all its time in each column.
-    pub totals: Vec<Vec<(Column, Amount)>>,
-    /// Indexed like `totals`. The trace's summary is made of it.
-    pub in_steps: Vec<Vec<InSteps>>,
+    pub(super) sums: RankSums,
     pub bound: Bound,
     /// Ascending: the regions in which ranks poll. A loop that pauses ends some time after its message
     /// came, and that time is in its calls.
     pub polled: Vec<RegionId>,
     slow: Vec<RankId>,
     pub(super) paused: Paused,
-    /// Whether the first epoch has any test or probe.
-    pub(super) has_polls: bool,
-    /// Ascending: the columns of calls in which no cell can be part of a delay.
-    pub(super) slight: Vec<Column>,
-    scatters: Levels,
+    pub(super) shape: Shape,
+    /// Of all ranks' compute.
+    pub(super) pieces: u64,
+    /// For each column of the ranks with steps: no cell passes what is expected by more.
+    pub(super) most_over_ns: BTreeMap<Column, i64>,
+    /// Ascending: the regions that have compute between polls.
+    pub(super) with_pauses: Vec<RegionId>,
+    scatters: Scatters,
+    #[serde(with = "packed_medians")]
     pub(super) medians: Medians,
     /// Like `medians`, for steps alone: the rows of the usual step of its like, and of all.
     usual_rows: BTreeMap<SeriesKey, Vec<[u32; 2]>>,
     /// The places of the delays by first phase, each with the last phase of any up to it.
     by_phase: Vec<(u32, Phase)>,
+}
+
+/// What the first epoch showed, for the what-ifs that would show the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Shape {
+    /// Any test or probe.
+    pub has_polls: bool,
+    pub has_master: bool,
+    /// Whether its pieces would give the same peers at any other lengths.
+    pub has_fixed_peers: bool,
 }
 
 /// The median of some peers in one column and step, beside the usual one.
@@ -76,72 +95,64 @@ fn is_long_in_calls(column: Column, sums: &Sums) -> bool {
     column.kind == TimeKind::Calls && sums.spent.ns > 2 * sums.expected_ns
 }
 
+/// It has no lulls yet.
+fn level_of_sums(rank: RankId, column: Column, sums: &Sums) -> Level {
+    let (Sums { spent, reference, .. }, excess_ns) = (*sums, sums.spent.ns - sums.expected_ns);
+    Level { rank, column, spent, reference, excess_ns, lulls: Vec::new() }
+}
+
+/// What the sums of a bundle's ranks come to.
+#[derive(Default)]
+struct ComparedSums {
+    paces: [Pace; LANES],
+    levels: Vec<Level>,
+    /// Those that count only if their rank is slow.
+    slight: Vec<Level>,
+    in_calls: Vec<Level>,
+    /// Each column of compute, with the level that its delays were measured from.
+    compute: Vec<(RankId, Column, f64)>,
+    with_pauses: BTreeSet<RegionId>,
+    pieces: u64,
+}
+
 impl LossTable {
     pub(super) fn new(
         plan: &GraphPlan,
-        (peers, rank_peers): (Vec<PeerGroup>, Vec<u32>),
-        medians: Medians,
-        levels: &Levels,
-        (totals, found): (&Totals, Found),
+        (peers, rank_peers): (Vec<PeerGroup>, Arc<[u32]>),
+        (medians, scatters): (Medians, &Scatters),
+        (totals, found): (Totals, Found),
     ) -> Self {
-        let ranks = rank_peers.len();
+        let over = found.apart.iter().filter(|(key, _)| key.1.kind == TimeKind::Compute);
+        let over_ns = over.map(|(&key, sums)| (key, [sums.over_level_ns, sums.over_peers_ns]));
+        let over_ns = FxHashMap::from_iter(over_ns);
         let mut table = Self {
-            scatters: levels.wide_scatters(&peers),
+            scatters: scatters.wide(&peers),
             peers,
+            paces: vec![Pace::default(); rank_peers.len()],
             rank_peers,
             delays: found.delays,
             paused: Paused::new(found.paused),
-            paces: vec![Pace::default(); ranks],
-            totals: vec![Vec::new(); ranks],
-            in_steps: vec![Vec::new(); ranks],
+            sums: RankSums::new(plan, totals, [found.apart, found.sums]),
             medians,
             ..Self::default()
         };
-        let (mut in_calls, mut slight) = (Vec::new(), Vec::new());
-        let mut lulls = found.lulls.into_iter().into_group_map_by(|lull| (lull.rank, lull.column));
-        let (mut apart, mut over_ns) = (found.apart.iter().peekable(), Vec::new());
-        let stepped = totals.by_rank(plan).map(|(key, sums)| {
-            (key, apart.next_if(|own| *own.0 == key).map_or(sums, |own| sums.without(own.1)))
+        let (bundles, no_levels) = (bundles(plan).collect_vec(), BundleLevels::default());
+        let each = bundles.par_iter().enumerate().map(|(at, ranks)| {
+            let levels = found.levels.get(at).unwrap_or(&no_levels);
+            table.compare_sums((ranks, &table.sums.totals().of_bundle(at)), (levels, scatters))
         });
-        for ((rank, column), sums) in stepped.merge_by(found.sums, |one, other| one.0 <= other.0) {
-            if column.kind == TimeKind::Compute {
-                over_ns.push((rank, column, [sums.over_level_ns, sums.over_peers_ns]));
-            }
-            let (spent, reference, excess_ns) =
-                (sums.spent, sums.reference, sums.spent.ns - sums.expected_ns);
-            let mut level = || {
-                let lulls = lulls.remove(&(rank, column)).unwrap_or_default();
-                Level { rank, column, spent, reference, excess_ns, lulls }
-            };
-            table.totals[rank.index()].push((column, sums.all));
-            table.in_steps[rank.index()].push(sums.in_steps());
-            if is_long_in_calls(column, &sums) {
-                in_calls.push(level());
-            }
-            if !column.kind.is_compute() {
-                continue;
-            }
-            let scatter = levels.scatter((table.rank_peers[rank.index()], column));
-            let share = (DEVIATIONS * scatter / (sums.cells.max(1) as f64).sqrt())
-                .max(column.kind.least_share());
-            let least_ns = table.peers_of(rank).least_ns / CELL_PARTS * sums.cells.max(1) as i64;
-            let is_level = excess_ns >= least_ns.max((share * sums.expected_ns as f64) as i64);
-            if !is_level && column.kind == TimeKind::Compute {
-                if excess_ns >= least_ns.max((LEAST_SHARE * sums.expected_ns as f64) as i64) {
-                    slight.push(level());
-                }
-            } else if is_level {
-                table.levels.push(level());
-            }
-            if is_level || column.kind == TimeKind::Compute {
-                table.paces[rank.index()].spent_ns += spent.ns;
-                table.paces[rank.index()].expected_ns += sums.expected_ns;
-                let error_ns =
-                    scatter * sums.expected_ns as f64 / (sums.cells.max(1) as f64).sqrt();
-                let known_ns = &mut table.paces[rank.index()].error_ns;
-                *known_ns = libm::hypot(*known_ns as f64, error_ns) as i64;
-            }
+        let (mut in_calls, mut slight, mut compute) = (Vec::new(), Vec::new(), Vec::new());
+        for (ranks, own) in bundles.iter().zip(each.collect::<Vec<_>>()) {
+            ranks.iter().zip(own.paces).for_each(|(rank, pace)| table.paces[rank.index()] = pace);
+            table.levels.extend(own.levels);
+            table.with_pauses.extend(own.with_pauses);
+            table.pieces += own.pieces;
+            slight.extend(own.slight);
+            in_calls.extend(own.in_calls);
+            compute.push(own.compute);
         }
+        table.with_pauses.sort_unstable();
+        table.with_pauses.dedup();
         table.slow = slow_ranks(plan, &table.peers, &table.paces);
         // A rank that stands out as a whole has its levels, though none of them does by itself.
         slight.retain(|level| table.slow.binary_search(&level.rank).is_ok());
@@ -150,44 +161,99 @@ impl LossTable {
         let slow = table.slow.iter().copied().filter(|rank| levelled.contains(rank));
         table.slow = table.without_crests(slow.collect());
         table.add_levels_in_calls(in_calls);
-        table.bound = table.measure_bound(levels, over_ns);
+        let mut lulls = found.lulls.into_iter().into_group_map_by(|lull| (lull.rank, lull.column));
+        for level in &mut table.levels {
+            level.lulls = lulls.remove(&(level.rank, level.column)).unwrap_or_default();
+        }
+        table.bound = table.measure_bound(scatters, compute.into_iter().flatten(), &over_ns);
         table.index_delays();
         table.find_slowdowns(plan);
         table
     }
 
-    /// With other sums and medians in some columns, which were slight and still are.
-    pub(super) fn with_slight_columns(
-        mut self,
-        plan: &GraphPlan,
-        (peers, medians): (Vec<PeerGroup>, Medians),
-        totals: &Totals,
-    ) -> Self {
-        (self.peers, self.medians) = (peers, medians);
-        self.levels.retain(|level| !totals.most_over_ns.contains_key(&level.column));
-        let mut in_calls = Vec::new();
-        for ((rank, column), sums) in totals.by_rank(plan) {
-            let own = &mut self.totals[rank.index()];
-            let at = own
-                .binary_search_by_key(&column, |total| total.0)
-                .expect("a slow-down adds no call");
-            (own[at].1, self.in_steps[rank.index()][at]) = (sums.all, sums.in_steps());
-            if is_long_in_calls(column, &sums) {
-                let (Sums { spent, reference, .. }, excess_ns) =
-                    (sums, sums.spent.ns - sums.expected_ns);
-                in_calls.push(Level {
-                    rank,
-                    column,
-                    spent,
-                    reference,
-                    excess_ns,
-                    lulls: Vec::new(),
-                });
+    fn compare_sums(
+        &self,
+        (ranks, totals): (&[RankId], &BundleTotals),
+        (levels, scatters): (&BundleLevels, &Scatters),
+    ) -> ComparedSums {
+        let mut all = ComparedSums::default();
+        for (lane, &rank) in ranks.iter().enumerate() {
+            let pace = &mut all.paces[lane];
+            for (column, sums) in self.sums.among(rank, totals) {
+                let level = || level_of_sums(rank, column, &sums);
+                all.in_calls.extend(is_long_in_calls(column, &sums).then(level));
+                match column.kind {
+                    TimeKind::Compute => {
+                        all.compute.push((rank, column, levels.of_lane(column, lane)))
+                    }
+                    TimeKind::Polling => _ = all.with_pauses.insert(column.region),
+                    _ => continue,
+                }
+                all.pieces += sums.all.pieces;
+                let scatter = scatters.of((self.peers_index(rank), column));
+                let (cells, excess_ns) = (sums.cells.max(1), sums.spent.ns - sums.expected_ns);
+                let share =
+                    (DEVIATIONS * scatter / (cells as f64).sqrt()).max(column.kind.least_share());
+                let least_ns = self.peers_of(rank).least_ns / CELL_PARTS * cells as i64;
+                let is_over = |share: f64| {
+                    excess_ns >= least_ns.max((share * sums.expected_ns as f64) as i64)
+                };
+                if is_over(share) {
+                    all.levels.push(level());
+                } else if column.kind != TimeKind::Compute {
+                    continue;
+                } else if is_over(LEAST_SHARE) {
+                    all.slight.push(level());
+                }
+                pace.spent_ns += sums.spent.ns;
+                pace.expected_ns += sums.expected_ns;
+                let error_ns = scatter * sums.expected_ns as f64 / (cells as f64).sqrt();
+                pace.error_ns = libm::hypot(pace.error_ns as f64, error_ns) as i64;
             }
         }
-        self.add_levels_in_calls(in_calls);
-        self.find_slowdowns(plan);
-        self
+        all
+    }
+
+    /// With other sums and medians in some columns, which were slight and still are.
+    pub(super) fn with_slight_columns(
+        &self,
+        plan: &GraphPlan,
+        (peers, medians): (Vec<PeerGroup>, Medians),
+        (totals, most_over_ns): (Totals, BTreeMap<Column, i64>),
+    ) -> Self {
+        let mut table = Self {
+            peers,
+            rank_peers: self.rank_peers.clone(),
+            levels: self.levels.clone(),
+            delays: self.delays.clone(),
+            slowdowns: Vec::new(),
+            paces: self.paces.clone(),
+            sums: self.sums.with(totals),
+            bound: self.bound,
+            polled: self.polled.clone(),
+            slow: self.slow.clone(),
+            paused: self.paused.clone(),
+            shape: self.shape,
+            pieces: self.pieces,
+            most_over_ns: self.most_over_ns.clone(),
+            with_pauses: self.with_pauses.clone(),
+            scatters: self.scatters.clone(),
+            medians,
+            usual_rows: BTreeMap::new(),
+            by_phase: self.by_phase.clone(),
+        };
+        table.levels.retain(|level| !most_over_ns.contains_key(&level.column));
+        let mut in_calls = Vec::new();
+        for &rank in &table.slow {
+            let changed =
+                table.sums.of(rank).into_iter().filter(|it| most_over_ns.contains_key(&it.0));
+            let long = changed.filter(|(column, sums)| is_long_in_calls(*column, sums));
+            in_calls.extend(long.map(|(column, sums)| level_of_sums(rank, column, &sums)));
+        }
+        table.most_over_ns.extend(most_over_ns);
+        table.add_levels_in_calls(in_calls);
+        table.find_slowdowns(plan);
+        table
     }
 
     /// Ranks differ in their calls by design. One that shares its core loses time there too.
@@ -201,19 +267,26 @@ impl LossTable {
         self.levels.sort_by_key(|level| (level.rank, level.column));
     }
 
-    /// Takes what passes the bar in each rank's columns of compute, above its level and above its peers.
-    fn measure_bound(&self, levels: &Levels, over_ns: Vec<(RankId, Column, [i64; 2])>) -> Bound {
+    /// Takes each rank's level in each of its columns of compute, and what passes the bar above that level and
+    /// above its peers.
+    fn measure_bound(
+        &self,
+        scatters: &Scatters,
+        compute: impl Iterator<Item = (RankId, Column, f64)>,
+        over_ns: &FxHashMap<(RankId, Column), [i64; 2]>,
+    ) -> Bound {
         let (mut highest, mut least_ns) = (1f64, 0);
-        for (rank, column, [over_level_ns, over_peers_ns]) in over_ns {
+        for (rank, column, ratio) in compute {
+            let [over_level_ns, over_peers_ns] = *over_ns.get(&(rank, column)).unwrap_or(&[0; 2]);
             let level = self.level_of(rank, column);
             let kept = level.map_or(1., |level| kept(level.spent.ns, level.excess_ns));
-            highest = highest.max(kept * levels.of(rank, column));
+            highest = highest.max(kept * ratio);
             least_ns = least_ns
                 .max(self.peers_of(rank).least_ns)
                 .max((kept * over_level_ns as f64) as i64 + 1)
                 .max(level.map_or(0, |_| over_peers_ns + 1));
         }
-        Bound { share: highest * levels.widest_bar() - 1., least_ns }
+        Bound { share: highest * scatters.widest_bar() - 1., least_ns }
     }
 
     /// The crest of a load that travels has a level, where the ranks beside it have delays that come to as much.
@@ -279,8 +352,8 @@ impl LossTable {
             let PeerGroup { group, least_ns, step_ns, .. } = self.peers[peers as usize];
             let steps = &series[in_steps(series, plan.groups[group].steps.len())];
             let phase = |step: &Median| Phase(plan.groups[group].start_up.0 + step.row);
-            let of_median = self.peers[peers as usize]
-                .scatter_of_median(self.scatters.scatter((peers, column)));
+            let of_median =
+                self.peers[peers as usize].scatter_of_median(self.scatters.of((peers, column)));
             let compared = usual::compare(column.kind, steps, (least_ns, of_median));
             for (step, found) in steps.iter().zip(&compared) {
                 let slowdown = Slowdown {
@@ -326,6 +399,36 @@ impl LossTable {
         self.slowdowns
             .retain(|it| lost_ns[&(it.peers, it.phase)] >= groups[it.peers as usize].least_ns);
         self.slowdowns.sort_by_key(|slowdown| (slowdown.phase, slowdown.peers, slowdown.column));
+    }
+
+    /// Only what [`crate::Model::take_recorded_table`] needs, which has no line for each rank or step.
+    #[must_use]
+    pub fn for_mends(&self) -> Self {
+        Self {
+            peers: self.peers.iter().map(PeerGroup::without_ranks).collect(),
+            rank_peers: self.rank_peers.clone(),
+            levels: self.levels.clone(),
+            delays: self.delays.clone(),
+            slowdowns: self.slowdowns.clone(),
+            paused: self.paused.clone(),
+            with_pauses: self.with_pauses.clone(),
+            ..Self::default()
+        }
+    }
+
+    /// All of a rank's time in each column.
+    pub fn totals_of(&self, rank: RankId) -> &[(Column, Amount)] {
+        &self.sums.lines(rank).0
+    }
+
+    /// Those of each rank.
+    pub fn totals(&self) -> impl Iterator<Item = &[(Column, Amount)]> + Clone {
+        (0..self.rank_peers.len() as u32).map(|rank| self.totals_of(RankId(rank)))
+    }
+
+    /// Indexed like its totals. The trace's summary is made of it.
+    pub fn in_steps_of(&self, rank: RankId) -> &[InSteps] {
+        &self.sums.lines(rank).1
     }
 
     /// The index of a rank's peers.
@@ -491,7 +594,6 @@ impl LossTable {
     /// About what it takes in memory.
     pub fn bytes(&self) -> usize {
         let medians = self.medians.values().map(Vec::len).sum::<usize>();
-        let totals = self.totals.iter().map(Vec::len).sum::<usize>();
         let cells = self.delays.iter().map(|delay| size_of_val(&*delay.cells)).sum::<usize>();
         let lulls = self.levels.iter().map(|level| size_of_val(&*level.lulls)).sum::<usize>();
         size_of_val(&*self.levels)
@@ -500,7 +602,7 @@ impl LossTable {
             + size_of_val(&*self.slowdowns)
             + self.delays.len() * (size_of::<Delay>() + 8)
             + medians * (size_of::<Median>() + 8)
-            + totals * size_of::<(Column, Amount)>()
+            + self.sums.bytes()
             + self.rank_peers.len() * 48
     }
 }

@@ -1,60 +1,23 @@
 //! Sums all of each rank's cells against their references, a bundle at a time.
 //!
-//! Every server has such sums for every rank, so they are kept by shard, and a figure that all of a shard's
-//! ranks share is kept once. The few cells that turn out to be delays are taken out afterwards.
+//! The few cells that turn out to be delays are taken out afterwards.
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
+use itertools::Itertools;
+use ripplecast_tile::GraphPlan;
+use ripplecast_tile::packed::{PADDING, Pack, push};
 use ripplecast_tile::program::{LANES, Mask, lanes_of};
-use ripplecast_tile::{GraphPlan, ShardId};
-use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
-use super::cells::{Block, Cells};
+use super::cells::{Block, Bundle};
 use super::column::{Amount, Column, TimeKind};
 use super::delays::Sums;
+use super::packing::{push_sized, sized};
 use super::references::{Median, Medians, median_in};
 use crate::vector::in_lanes;
 use crate::work::lanes_where;
-
-/// A figure for each of a shard's ranks, or one for all.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum ByTrack<T> {
-    Same(T),
-    Each(Vec<T>),
-}
-
-impl<T: Copy + PartialEq> ByTrack<T> {
-    pub fn new(each: &[T]) -> Self {
-        match each.iter().all(|value| *value == each[0]) {
-            true => Self::Same(each[0]),
-            false => Self::Each(each.to_vec()),
-        }
-    }
-
-    pub fn get(&self, track: usize) -> T {
-        match self {
-            Self::Same(value) => *value,
-            Self::Each(each) => each[track],
-        }
-    }
-}
-
-impl ByTrack<i64> {
-    fn add(&mut self, other: Self) {
-        match (&mut *self, other) {
-            (Self::Same(sum), Self::Same(more)) => *sum += more,
-            (Self::Each(sums), Self::Same(more)) => sums.iter_mut().for_each(|sum| *sum += more),
-            (Self::Each(sums), Self::Each(more)) => {
-                sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += more)
-            }
-            (Self::Same(_), each) => {
-                let same = std::mem::replace(self, each);
-                self.add(same);
-            }
-        }
-    }
-}
 
 /// The places of the figures. An amount takes two: its time and its pieces.
 const ALL: usize = 0;
@@ -69,19 +32,20 @@ const CELLS: usize = 9;
 const SQUARES: usize = 10;
 const FIGURES: usize = 12;
 
-type Figures = Box<[ByTrack<i64>; FIGURES]>;
+type Figures = [[i64; LANES]; FIGURES];
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Totals {
-    shards: BTreeMap<ShardId, BTreeMap<Column, Figures>>,
-    /// For each column: the most by which a cell passes what is expected.
-    pub most_over_ns: BTreeMap<Column, i64>,
-}
+#[derive(Default)]
+pub(super) struct BundleTotals(BTreeMap<Column, Box<Figures>>);
+
+/// Those of some consecutive bundles. Each has its columns in order, and then padding. A column is its size,
+/// a pack of its number and of each figure's least value, and a pack for each figure of what the lanes have more.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Totals(Vec<Bytes>);
 
 /// Adds up some lanes of a block, and gives their most over what is expected.
 #[inline(always)]
 fn add_block(
-    sums: &mut [[i64; LANES]; FIGURES],
+    sums: &mut Figures,
     (kind, block, lanes): (TimeKind, &Block, Mask),
     (medians, steps): (&[Median], u32),
 ) -> i64 {
@@ -138,75 +102,40 @@ fn add(sums: &mut [i64; LANES], of_lane: impl Fn(usize) -> i64) {
     *sums = new;
 }
 
-impl Totals {
-    pub fn of(plan: &GraphPlan, cells: &Cells, medians: &Medians) -> Self {
-        let (tracks, mut totals) = (plan.shards[cells.shard.index()].ranks.len(), Self::default());
-        let (width, mut columns) =
-            (tracks.next_multiple_of(LANES), BTreeMap::<Column, Vec<i64>>::new());
-        for bundle in &cells.bundles {
-            for (column, block) in &bundle.blocks {
-                let (mut sums, most_ns) =
-                    ([[0; LANES]; FIGURES], totals.most_over_ns.entry(*column).or_default());
-                for &(peers, lanes) in &bundle.peers {
-                    let medians = medians.get(&(peers, *column)).map_or(&[][..], Vec::as_slice);
-                    let steps =
-                        plan.group_of(bundle.ranks[lanes.trailing_zeros() as usize]).steps.len()
-                            as u32;
-                    let over_ns = in_lanes(
-                        #[inline(always)]
-                        || add_block(&mut sums, (column.kind, block, lanes), (medians, steps)),
-                    );
-                    *most_ns = over_ns.max(*most_ns);
-                }
-                let figures = columns.entry(*column).or_insert_with(|| vec![0; FIGURES * width]);
-                for (all, sums) in figures.chunks_mut(width).zip(&sums) {
-                    all[bundle.first..][..LANES].copy_from_slice(sums);
-                }
+impl BundleTotals {
+    pub fn add(
+        &mut self,
+        (plan, medians): (&GraphPlan, &Medians),
+        bundle: &Bundle,
+        most_over_ns: &mut BTreeMap<Column, i64>,
+    ) {
+        for (column, block) in &bundle.blocks {
+            let sums = self.0.entry(*column).or_default();
+            for &(peers, lanes) in &bundle.peers {
+                let medians = medians.get(&(peers, *column)).map_or(&[][..], Vec::as_slice);
+                let group = plan.group_of(bundle.ranks[lanes.trailing_zeros() as usize]);
+                let steps = group.steps.len() as u32;
+                let over_ns = in_lanes(
+                    #[inline(always)]
+                    || add_block(sums, (column.kind, block, lanes), (medians, steps)),
+                );
+                let most_ns = most_over_ns.entry(*column).or_default();
+                *most_ns = over_ns.max(*most_ns);
             }
         }
-        let by_track = |(column, figures): (Column, Vec<i64>)| {
-            (
-                column,
-                Box::new(std::array::from_fn(|at| ByTrack::new(&figures[at * width..][..tracks]))),
-            )
-        };
-        totals.shards.insert(cells.shard, columns.into_iter().map(by_track).collect());
-        totals
     }
 
     pub fn merge(&mut self, other: Self) {
-        for (shard, columns) in other.shards {
-            let known = self.shards.entry(shard).or_default();
-            for (column, figures) in columns {
-                match known.get_mut(&column) {
-                    Some(sums) => {
-                        sums.iter_mut().zip(*figures).for_each(|(sum, more)| sum.add(more))
-                    }
-                    None => _ = known.insert(column, figures),
-                }
-            }
-        }
-        for (column, ns) in other.most_over_ns {
-            self.most_over_ns.entry(column).and_modify(|most| *most = ns.max(*most)).or_insert(ns);
+        for (column, more) in other.0 {
+            let sums = self.0.entry(column).or_default().iter_mut();
+            sums.zip(*more).for_each(|(sums, more)| add(sums, |lane| more[lane]));
         }
     }
 
-    /// Takes ascending columns.
-    pub fn forget(&mut self, columns: &[Column]) {
-        let stays = |column: &Column| columns.binary_search(column).is_err();
-        self.shards.values_mut().for_each(|known| known.retain(|column, _| stays(column)));
-    }
-
-    /// By rank and column.
-    pub fn by_rank(&self, plan: &GraphPlan) -> impl Iterator<Item = ((RankId, Column), Sums)> {
-        (0..).map(RankId).zip(plan.rank_places()).flat_map(|(rank, (shard, track))| {
-            self.of_rank(shard, track as usize).map(move |(column, sums)| ((rank, column), sums))
-        })
-    }
-
-    fn of_rank(&self, shard: ShardId, track: usize) -> impl Iterator<Item = (Column, Sums)> {
-        self.shards.get(&shard).into_iter().flatten().filter_map(move |(&column, figures)| {
-            let get = |at: usize| figures[at].get(track);
+    /// By column.
+    pub fn of_lane(&self, lane: usize) -> impl Iterator<Item = (Column, Sums)> {
+        self.0.iter().filter_map(move |(&column, figures)| {
+            let get = |at: usize| figures[at][lane];
             let [all, outside, alone, reference] = [ALL, OUTSIDE, ALONE, REFERENCE]
                 .map(|at| Amount { ns: get(at), pieces: get(at + 1) as u64 });
             let sums = Sums {
@@ -221,5 +150,77 @@ impl Totals {
             };
             (all.pieces > 0).then_some((column, sums))
         })
+    }
+
+    fn packed(&self) -> Bytes {
+        let mut out = Vec::new();
+        for (column, figures) in &self.0 {
+            let mut figures = **figures;
+            let low = figures[SQUARES];
+            add(&mut figures[SQUARES + 1], |lane| low[lane] >> 32);
+            figures[SQUARES] = low.map(|sum| sum & i64::from(u32::MAX));
+            let least = figures.map(|lanes| lanes.into_iter().fold(i64::MAX, i64::min));
+            // Only what is expected beyond the reference may be negative.
+            let mut head = [column.number(); FIGURES + 2];
+            head[2..].copy_from_slice(&least.map(i64::abs));
+            head[1] = (least[MORE_WORK] < 0).into();
+            push_sized(&mut out, |out| {
+                push(&head, out);
+                for (lanes, least) in figures.iter().zip(least) {
+                    push(&lanes.map(|value| value - least), out);
+                }
+            });
+        }
+        [&out[..], &PADDING].concat().into()
+    }
+}
+
+/// Each with its bytes.
+fn columns(bundle: &[u8]) -> impl Iterator<Item = (i64, &[u8])> {
+    sized(bundle).map(|own| (Pack::take(&mut &bundle[own.start + 4..], 1).get(0), &bundle[own]))
+}
+
+impl Totals {
+    pub fn of(bundles: &[BundleTotals]) -> Self {
+        Self(bundles.iter().map(BundleTotals::packed).collect())
+    }
+
+    pub fn merge(&mut self, later: Self) {
+        self.0.extend(later.0);
+    }
+
+    /// With some of the columns that only the same bundles' other totals have.
+    pub fn with(self, others: &Self, is_wanted: impl Fn(Column) -> bool) -> Self {
+        let join = |(own, other): (&Bytes, &Bytes)| {
+            let others = columns(other).filter(|it| is_wanted(Column::of_number(it.0)));
+            let both = columns(own).merge_join_by(others, |left, right| left.0.cmp(&right.0));
+            both.map(|pair| pair.into_left().1).chain([&PADDING[..]]).collect_vec().concat().into()
+        };
+        Self(self.0.iter().zip_eq(&others.0).map(join).collect())
+    }
+
+    /// It has none if no rank has steps.
+    pub fn of_bundle(&self, at: usize) -> BundleTotals {
+        let Some(bytes) = self.0.get(at) else { return BundleTotals::default() };
+        let column = |own: std::ops::Range<usize>| {
+            let packs = &mut &bytes[own.start + 4..];
+            let (head, mut figures) =
+                (Pack::take(packs, FIGURES as u32 + 2), Box::<Figures>::default());
+            for (at, lanes) in figures.iter_mut().enumerate() {
+                let sign = if at == MORE_WORK && head.get(1) == 1 { -1 } else { 1 };
+                let (least, more) =
+                    (sign * head.get(at as u32 + 2), Pack::take(packs, LANES as u32));
+                *lanes = match more.width {
+                    0 => [least; LANES],
+                    _ => std::array::from_fn(|lane| least + more.get(lane as u32)),
+                };
+            }
+            (Column::of_number(head.get(0)), figures)
+        };
+        BundleTotals(sized(bytes).map(column).collect())
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.iter().map(|bundle| bundle.len() + size_of::<Bytes>()).sum()
     }
 }

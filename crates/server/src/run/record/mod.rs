@@ -110,7 +110,7 @@ pub(super) struct Saved {
 }
 
 /// A published run's first variant.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Manifest {
     pub outline: Outline,
     /// In order, covering every window.

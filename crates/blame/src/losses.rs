@@ -1,0 +1,51 @@
+//! Makes a run's loss table, on as many servers as hold its tiles.
+
+use std::ops::Range;
+
+use ripplecast_sim::loss::{
+    self, CellStore, CellsKey, Changes, Elsewhere, LossTable, Maker, PackedCells, Part, Pass,
+    Reading, Slice, Strip,
+};
+use ripplecast_sim::{SimError, Source};
+
+use crate::read_ahead::ReadAhead;
+use crate::{BlameError, Result, Run};
+
+impl Elsewhere for Run {
+    fn tiles(&self, windows: Range<u32>) -> loss::ReadAhead<'_> {
+        let ahead = ReadAhead::new(self.replayer.source().clone(), &self.summary.plan, windows);
+        Box::new(move |read| {
+            self.go_on().map_err(|_| SimError::Inconsistent("it was abandoned"))?;
+            ahead.read(read)
+        })
+    }
+
+    fn cells(&self, key: CellsKey, slices: &[&Slice], strip: &Strip) -> Vec<Option<PackedCells>> {
+        self.cluster.as_ref().map_or(Vec::new(), |cluster| cluster.cells(key, slices, strip))
+    }
+}
+
+impl Run {
+    /// Reads the run for its loss table, or only what it changes in the recording's.
+    pub fn make_losses(&self) -> Result<LossTable> {
+        let maker = Maker {
+            plan: &self.summary.plan,
+            homes: self.cluster.as_ref().map(|cluster| cluster.homes()).unwrap_or_default(),
+            read: &|pass, parts| self.gather_losses(pass, parts),
+        };
+        let changes = Changes::of(self.replayer.model());
+        let recorded = match changes.need_recorded_table() {
+            _ if self.replayer.model().has_recorded_table() => return maker.of_recording(),
+            true => Some(self.table(true, || maker.of_recording())?),
+            false => self.table(true, || Err(BlameError::Abandoned)).ok(),
+        };
+        recorded.map_or_else(|| maker.of_run(), |recorded| maker.of_what_if(&recorded, &changes))
+    }
+
+    pub(crate) fn read_losses(&self, pass: &Pass, parts: &[Part]) -> Result<Reading> {
+        let server = self.cluster.as_ref().map(|cluster| cluster.server());
+        let store =
+            CellStore { cache: &self.cache.cells, run: self.key, server, elsewhere: Some(self) };
+        self.with_work(|source| pass.read(source, parts, store))
+    }
+}

@@ -1,0 +1,145 @@
+//! Makes a what-if's table with as much of the recording's as is sure to be the same.
+
+use std::sync::Arc;
+
+use ripplecast_tile::{RegionId, ShardId, WindowId};
+
+use super::column::{Column, TimeKind};
+use super::layout::Layout;
+use super::making::{Maker, Peers, judged_columns, measure_steps};
+use super::passes::{Pass, Reading, Sought};
+use super::table::{LossTable, Shape};
+use crate::model::Rules;
+use crate::scenario::changes::Change;
+use crate::{Costs, Model};
+
+/// What a run may change in the recording's work.
+#[derive(Debug, Default)]
+pub struct Changes {
+    /// If it changes only calls: their columns, ascending.
+    calls: Option<Vec<Column>>,
+    keeps_calls: bool,
+    keeps_first_epoch: bool,
+    /// Whether compute of no length keeps that.
+    adds_no_pieces: bool,
+}
+
+impl Changes {
+    /// Those of a model's first variant.
+    pub fn of(model: &Model) -> Self {
+        Self::new(model, &model.variants[0])
+    }
+
+    pub(super) fn new(model: &Model, rules: &Rules) -> Self {
+        let plan = model.plan();
+        let is_measured = rules.cuts.iter().all(|cuts| cuts.get().is_some());
+        if model.costs() != Costs::Anchored || rules.changes_network(plan) || !is_measured {
+            return Self::default();
+        }
+        let has = |is_one: fn(&Change) -> bool| rules.rules.iter().any(|rule| is_one(&rule.change));
+        let mut tiles =
+            itertools::iproduct!(Layout::new(plan).first_epoch(), 0..plan.shards.len() as u32);
+        Self {
+            calls: model.calls_changed_by(rules),
+            keeps_calls: !has(|it| {
+                matches!(it, Change::SlowComm { .. } | Change::Shorten { .. } | Change::Trim { .. })
+            }) && !rules.cuts().any(|cuts| cuts.change_calls()),
+            keeps_first_epoch: !tiles
+                .any(|it| rules.changes_work(plan, WindowId(it.0), ShardId(it.1))),
+            adds_no_pieces: !has(|it| matches!(it, Change::Delay { .. } | Change::Balance)),
+        }
+    }
+
+    /// A run that changes only calls keeps the recording's least delay. For any other, that table only saves time.
+    pub fn need_recorded_table(&self) -> bool {
+        self.calls.is_some()
+    }
+
+    fn keep(&self, column: Column) -> bool {
+        match &self.calls {
+            Some(changed) => changed.binary_search(&column).is_err(),
+            None => self.keeps_calls && column.kind.is_call(),
+        }
+    }
+}
+
+impl LossTable {
+    fn have_all_steps(&self) -> bool {
+        self.peers.iter().all(|peers| peers.has_steps)
+    }
+}
+
+impl<E> Maker<'_, E> {
+    pub fn of_what_if(&self, recorded: &LossTable, changes: &Changes) -> Result<LossTable, E> {
+        let least = if changes.calls.is_some() { &recorded.peers[..] } else { &[] };
+        let judged = judged_columns(&recorded.peers, &recorded.medians, &recorded.most_over_ns);
+        let Shape { has_polls, has_master, has_fixed_peers, .. } = recorded.shape;
+        if !recorded.have_all_steps() {
+            return self.afresh(Pass::default(), least);
+        }
+        if let Some(columns) = changes.calls.clone()
+            && !has_polls
+            && judged.iter().all(|&column| changes.keep(column))
+            && let Some(table) = self.with_slight_calls(recorded, columns)?
+        {
+            return Ok(table);
+        }
+        let are_known = changes.keeps_first_epoch || changes.calls.is_some() && !has_polls;
+        let are_likely = has_fixed_peers && changes.adds_no_pieces && !has_polls;
+        let peers = match (are_known || are_likely) && !has_master {
+            true => Peers {
+                groups: recorded.peers.clone(),
+                shape: recorded.shape,
+                polled: recorded.polled.clone(),
+                whole: Default::default(),
+            },
+            false => self.find_peers(&Pass::default())?,
+        };
+        let [new, old] = [&peers.groups, &recorded.peers]
+            .map(|all| all.iter().map(|it| (&it.ranks, it.group, it.has_steps)));
+        let have_not_changed = new.eq(old);
+        let is_kept = |column: &Column| {
+            have_not_changed
+                && changes.keep(*column)
+                && column.kind.is_call()
+                && !recorded
+                    .most_over_ns
+                    .contains_key(&Column { kind: TimeKind::Compute, ..*column })
+                && judged.binary_search(column).is_err()
+        };
+        let regions = (0..self.plan.regions.len() as u32).map(RegionId);
+        let all = regions.flat_map(|region| TimeKind::ALL.map(|kind| Column { region, kind }));
+        let pass =
+            Pass { columns: Some(all.filter(|it| !is_kept(it)).collect()), ..Pass::default() };
+        // The peers were right unless a piece has shrunk to nothing.
+        let is_right =
+            |table: &LossTable| are_known || !are_likely || table.pieces == recorded.pieces;
+        let table = self.among(peers, pass, (least, Some(recorded)))?.filter(is_right);
+        table.map_or_else(|| self.afresh(Pass::default(), least), Ok)
+    }
+
+    /// Reads just some columns, which were slight. `None` if they no longer are.
+    fn with_slight_calls(
+        &self,
+        recorded: &LossTable,
+        columns: Vec<Column>,
+    ) -> Result<Option<LossTable>, E> {
+        let (plan, layout) = (self.plan, Layout::new(self.plan));
+        let rank_peers = recorded.rank_peers.clone();
+        let mut pass = Pass { columns: Some(columns), rank_peers, ..Pass::default() };
+        pass.set_peers(&recorded.peers);
+        let changed = self.read_slices(&mut pass, &layout)?.medians;
+        let (mut groups, mut medians) = (recorded.peers.clone(), recorded.medians.clone());
+        medians.extend(changed.clone());
+        measure_steps(plan, &mut groups, &medians, &recorded.peers);
+        if groups.iter().zip(&recorded.peers).any(|(new, old)| new.least_ns != old.least_ns) {
+            return Ok(None);
+        }
+        pass.medians = Arc::new(changed);
+        let strips = layout.by_strips(&self.homes, &pass.slices, &pass.medians);
+        let Reading { totals, most_over_ns, .. } = self.seek(&pass, Sought::Scatters, strips)?;
+        let are_slight = judged_columns(&groups, &medians, &most_over_ns).is_empty();
+        Ok(are_slight
+            .then(|| recorded.with_slight_columns(plan, (groups, medians), (totals, most_over_ns))))
+    }
+}

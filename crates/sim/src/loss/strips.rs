@@ -1,0 +1,271 @@
+//! Judges the cells of a strip, a bundle and an epoch at a time.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use ripplecast_tile::ShardId;
+use ripplecast_tile::program::{LANES, Mask, lanes_of};
+
+use super::cells::{Block, Bundle};
+use super::column::{Column, TimeKind};
+use super::delays::{Found, Judge, Series, Sums};
+use super::layout::{Slice, Strip, epoch_rows};
+use super::levels::{BundleLevels, EpochLevels, Paired, ScatterCounts, Survey};
+use super::packing::{PackedCells, Unpacking, pack};
+use super::passes::{CellStore, Pass, Reading};
+use super::references::{self, Median, SeriesKey};
+use super::screen::Screen;
+use super::sorted_ratios::SortedRatios;
+use super::totals::{BundleTotals, Totals};
+use crate::SimError;
+use crate::vector::in_lanes;
+use crate::work::WorkSource;
+
+pub(super) struct StripReader<'a> {
+    pub pass: &'a Pass,
+    pub source: &'a WorkSource<'a>,
+    pub store: CellStore<'a>,
+    pub strip: &'a Strip,
+    /// It holds the cells of so many rows at once, which are whole epochs.
+    pub batch_rows: u32,
+}
+
+fn meet(one: &Range<u32>, other: &Range<u32>) -> bool {
+    one.start < other.end && other.start < one.end
+}
+
+impl StripReader<'_> {
+    pub fn read(&self) -> Result<Reading, SimError> {
+        let (key, cache) = (self.pass.cells_key(self.store), self.store.cache);
+        if self.pass.sought == super::Sought::Scatters {
+            let (reading, levels) = self.survey()?;
+            match self.pass.judged.is_empty() {
+                true => cache.forget_strip(key, self.strip),
+                false => cache.keep_levels(key, self.strip, levels),
+            }
+            return Ok(reading);
+        }
+        let epochs = cache.levels(key, self.strip);
+        let epochs = epochs.map_or_else(|| self.survey().map(|both| Arc::new(both.1)), Ok)?;
+        let levels = epochs.par_iter().zip(self.bundles());
+        let levels: Vec<_> = levels
+            .map(|(own, (_, bundle))| own.in_whole_run(&bundle, &self.pass.scatters))
+            .collect();
+        let judge = |found: &mut Found, at: usize, bundle: &Bundle| {
+            let mut own = Found::default();
+            self.find_delays(bundle, &levels[at], &mut own);
+            found.merge(own);
+        };
+        let mut found = Found::default();
+        self.fold(Some(&self.pass.judged), judge, Found::merge)?
+            .into_iter()
+            .for_each(|own| found.merge(own));
+        found.levels = levels;
+        cache.forget_strip(key, self.strip);
+        Ok(Reading { found, ..Reading::default() })
+    }
+
+    /// Without any cells, and each with its shard.
+    fn bundles(&self) -> Vec<(u32, Bundle<'_>)> {
+        let of_shard = |shard: u32| {
+            let peers_of = &|rank| self.pass.stepping_peers(rank);
+            let wanted = self.strip.bundles_in(shard);
+            let all = Bundle::all(self.source.plan(), ShardId(shard), peers_of).into_iter();
+            all.take(wanted.end).skip(wanted.start).map(move |bundle| (shard, bundle))
+        };
+        self.strip.shards().flat_map(of_shard).collect()
+    }
+
+    /// Its part of each of some slices: from this server's cache, from another's, or else from the tiles.
+    fn fetch(&self, slices: &[&Slice]) -> Result<Vec<PackedCells>, SimError> {
+        let (key, CellStore { cache, elsewhere, .. }) =
+            (self.pass.cells_key(self.store), self.store);
+        let here = Vec::from_iter(slices.iter().map(|it| cache.get(key, &it.key, self.strip)));
+        let lacking = slices.iter().zip(&here).filter(|it| it.1.is_none()).map(|it| *it.0);
+        let lacking = Vec::from_iter(lacking);
+        let mut fetched = elsewhere.map_or(Vec::new(), |it| it.cells(key, &lacking, self.strip));
+        fetched.resize(lacking.len(), None);
+        let others = lacking.into_par_iter().zip(fetched).map(|(slice, cells)| {
+            let cells = cells.map_or_else(|| self.read_again(slice), Ok)?;
+            cache.keep_part(key, (slice, self.strip), &cells);
+            Ok(cells)
+        });
+        let mut others = others.collect::<Result<Vec<_>, SimError>>()?.into_iter();
+        Ok(here.into_iter().filter_map(|cells| cells.or_else(|| others.next())).collect())
+    }
+
+    fn read_again(&self, slice: &Slice) -> Result<PackedCells, SimError> {
+        let of_shard = |shard: u32| {
+            self.store.reading_ahead((self.source, &slice.windows), |source| {
+                let all = self.pass.cells(source, slice, ShardId(shard))?.bundles;
+                let wanted = self.strip.bundles_in(shard);
+                Ok(pack(&all[wanted.start..wanted.end.min(all.len())]))
+            })
+        };
+        let shards = self.strip.shards().filter(|shard| slice.shards.contains(shard));
+        Ok(PackedCells { chunks: shards.map(of_shard).collect::<Result<_, SimError>>()? })
+    }
+
+    /// For each bundle, what `add` makes of its cells in each epoch, in their order. That also takes its place.
+    fn fold<T: Default + Send>(
+        &self,
+        columns: Option<&[Column]>,
+        add: impl Fn(&mut T, usize, &Bundle) + Sync,
+        merge: fn(&mut T, T),
+    ) -> Result<Vec<T>, SimError> {
+        let (bundles, epoch_rows) = (self.bundles(), epoch_rows(self.source.plan()));
+        let mut all = Vec::from_iter(bundles.iter().map(|_| T::default()));
+        let slices = self.pass.slices.iter().filter(|it| meet(&it.shards, &self.strip.shards()));
+        let end = slices.clone().map(|slice| slice.key.rows.end).max().unwrap_or(0);
+        for first in (0..end).step_by(self.batch_rows as usize) {
+            let batch = first..end.min(first + self.batch_rows);
+            let slices = Vec::from_iter(slices.clone().filter(|it| meet(&it.key.rows, &batch)));
+            let cells = self.fetch(&slices)?;
+            // By epoch: each slice's first bundle, and the bytes of that and the following ones.
+            let mut epochs = vec![Vec::new(); batch.len().div_ceil(epoch_rows as usize)];
+            for (slice, cells) in slices.iter().zip(&cells) {
+                let [begin, end] = [slice.shards.start, slice.shards.end]
+                    .map(|shard| bundles.partition_point(|own| own.0 < shard));
+                let packed = Vec::from_iter(cells.bundles());
+                assert_eq!(packed.len(), end - begin, "a slice has all bundles of its shards");
+                let [low, high] = [slice.key.rows.start, slice.key.rows.end - 1]
+                    .map(|row| ((row.clamp(first, batch.end - 1) - first) / epoch_rows) as usize);
+                epochs[low..=high].iter_mut().for_each(|own| own.push((begin, packed.clone())));
+            }
+            all.par_iter_mut().zip(&bundles).enumerate().for_each(|(at, (sum, (_, empty)))| {
+                let each =
+                    epochs.par_iter().enumerate().fold(T::default, |mut own, (epoch, slices)| {
+                        crate::stop::check();
+                        let (first, mut bundle) =
+                            (first + epoch as u32 * epoch_rows, empty.clone());
+                        let rows = &(first..batch.end.min(first + epoch_rows));
+                        for packed in slices.iter().filter_map(|it| it.1.get(at.checked_sub(it.0)?))
+                        {
+                            Unpacking { packed, rows, columns, bundle: &mut bundle }.unpack();
+                        }
+                        add(&mut own, at, &bundle);
+                        own
+                    });
+                each.collect::<Vec<_>>().into_iter().for_each(|own| merge(sum, own));
+            });
+        }
+        Ok(all)
+    }
+
+    fn medians_of(&self, key: SeriesKey) -> &[Median] {
+        self.pass.medians.get(&key).map_or(&[], Vec::as_slice)
+    }
+
+    /// The totals and the scatters, and each bundle's levels.
+    fn survey(&self) -> Result<(Reading, Vec<EpochLevels>), SimError> {
+        let plan = self.source.plan();
+        let add = |(totals, survey, reading): &mut (BundleTotals, Survey, Reading),
+                   _,
+                   bundle: &Bundle| {
+            totals.add((plan, &self.pass.medians), bundle, &mut reading.most_over_ns);
+            let blocks = bundle.blocks.iter();
+            for (column, block) in blocks.filter(|it| self.pass.judged.binary_search(&it.0).is_ok())
+            {
+                self.survey_block(survey, bundle, (*column, block));
+            }
+        };
+        let each = self.fold(None, add, |all, later| {
+            all.0.merge(later.0);
+            all.1.merge(later.1);
+            all.2.merge(later.2);
+        })?;
+        let (totals, surveys, readings): (Vec<_>, Vec<_>, Vec<_>) = each.into_iter().collect();
+        let (scatters, levels) = ScatterCounts::of(surveys);
+        let mut all = Reading { totals: Totals::of(&totals), scatters, ..Reading::default() };
+        readings.into_iter().for_each(|own| all.merge(own));
+        Ok((all, levels))
+    }
+
+    fn survey_block(
+        &self,
+        survey: &mut Survey,
+        bundle: &Bundle,
+        (column, block): (Column, &Block),
+    ) {
+        survey.begin_epoch(column);
+        for &(index, lanes) in &bundle.peers {
+            let (key, peers) = ((index, column), &self.pass.peers[index as usize]);
+            let steps = self.source.plan().groups[peers.group].steps.len();
+            let medians = self.medians_of(key);
+            let medians = &medians[references::in_steps(medians, steps)];
+            let sorted = || {
+                in_lanes(
+                    #[inline(always)]
+                    || SortedRatios::new((column.kind, block, lanes), medians, peers.least_ns),
+                )
+            };
+            let left =
+                if self.pass.is_plain { lanes } else { survey.add_lanes((lanes, key), &sorted()) };
+            for lane in lanes_of(left) {
+                let cells = block.cells(lane);
+                survey.add((lane, key), peers, &Paired::all(column.kind, &cells, medians));
+            }
+        }
+    }
+
+    /// Those of some peers' lanes that may have a delay or a lull in a column.
+    fn suspects(
+        &self,
+        (bundle, levels): (&Bundle, &BundleLevels),
+        ((index, lanes), (column, block)): ((u32, Mask), &(Column, Block)),
+        found: &mut Found,
+    ) -> Mask {
+        if self.pass.is_plain {
+            return lanes;
+        }
+        let (key, peers) = ((index, *column), &self.pass.peers[index as usize]);
+        let screen = Screen {
+            kind: column.kind,
+            medians: self.medians_of(key),
+            steps: self.source.plan().groups[peers.group].steps.len() as u32,
+            least_ns: peers.least_ns,
+            scatter: self.pass.scatters.of(key),
+            levels: std::array::from_fn(|lane| levels.of_lane(*column, lane)),
+            bound: self.pass.scatters.widest_bar(),
+        };
+        let (suspects, over_ns): (_, [f64; LANES]) = in_lanes(
+            #[inline(always)]
+            || screen.suspects(block, lanes),
+        );
+        for lane in lanes_of(lanes & !suspects).filter(|_| column.kind == TimeKind::Compute) {
+            let over_level_ns = over_ns[lane] as i64 + 1;
+            if over_level_ns >= peers.least_ns {
+                let sums = Sums { over_level_ns, ..Sums::default() };
+                found.apart.insert((bundle.ranks[lane], *column), sums);
+            }
+        }
+        suspects
+    }
+
+    fn find_delays(&self, bundle: &Bundle, levels: &BundleLevels, found: &mut Found) {
+        let (plan, bar) = (self.source.plan(), self.pass.scatters.widest_bar());
+        for &(index, lanes) in &bundle.peers {
+            let peers = &self.pass.peers[index as usize];
+            let suspects = |block| self.suspects((bundle, levels), ((index, lanes), block), found);
+            let suspects = Vec::from_iter(bundle.blocks.iter().map(suspects));
+            for lane in lanes_of(suspects.iter().fold(0, |all, lanes| all | lanes)) {
+                let blocks = bundle.blocks.iter().zip(&suspects);
+                let blocks = blocks.filter(|(_, lanes)| *lanes >> lane & 1 == 1);
+                let cells =
+                    Vec::from_iter(blocks.map(|((column, block), _)| (*column, block.cells(lane))));
+                let series = cells.iter().filter(|(_, cells)| !cells.is_empty()).map(
+                    |&(column, ref cells)| Series {
+                        column,
+                        cells,
+                        paired: Paired::all(column.kind, cells, self.medians_of((index, column))),
+                        level: levels.of_lane(column, lane),
+                        scatter: self.pass.scatters.of((index, column)),
+                    },
+                );
+                let rank = bundle.ranks[lane];
+                Judge { plan, rank, peers, bar }.judge(&Vec::from_iter(series), found);
+            }
+        }
+    }
+}
