@@ -51,5 +51,49 @@ The aim was a third of 0.4.0's cost, and it is missed: this release costs about 
 
 The hottest instructions were wide loads of structures that had just been stored field by field, so the guess was that those stalls were most of the cost. Removing them gave only 14%.
 The profile is now flat: about 50 ns in the library and 160 in the agent, which follows each request three times, by handle, in the timeline and for reports.
-A third needs another design, which has not been built: recognise that a run of records repeats the last turn of a loop, and append only its times.
+A third needs another design, which the next section has: recognise that a run of records repeats the last turn of a loop, and append only its times.
 The solver and EZTrace were not measured, for want of an idle machine.
+
+### Repeats
+
+**The floor.** The cycle counter takes 11.2 ns on this machine, so two readings are 22.4. Coding two times into a chunk is about 6 more.
+The agent's 160 ns went into finding out again, call by call, what the same calls had come to a moment before.
+
+| Option | Why not, or why |
+|---|---|
+| A second, lean matcher for ranks with one thread | MPI's rules would be written twice, and open requests would have to move between the two. Not built |
+| The rank compares its arguments and writes a tiny record | It moves the comparison and saves none, and the rank would hold the state. Not built |
+| An automaton whose states are the sets of open requests | It would also serve requests that always overlap, but every miss must rebuild the plain path's state. Not built |
+| **Remember what the plain path made of each *exchange*, a run of calls that completes its own requests** | The plain path's state is the same before and after, so either way can follow the other. No rule is written twice |
+
+These are profiles of `calls.c` on an overloaded machine, in ns of processor time a call. Its speed varied up to twofold, so only figures of one
+row compare well: MPI's own messaging layer is the yardstick.
+
+| Design | Library | Agent | MPI |
+|---|---|---|---|
+| 0.4.0 | 103 | 174 | 33 |
+| 1. Make a key of each exchange, and look it up | 86 | 64 | 24 |
+| 2. Foresee the next exchange from the last eight, and compare its words under a mask. A leaner library. Chunks coded with `lzcnt` | 73 | 41 | 20 |
+| The same, with the library's record in registers, and two times coded at once | 46 | 32 | 16 |
+
+The first design loads its key wide just after storing it word by word. The library now has a copy of its path for each of the four commonest
+families, passes only their own arguments, and remembers the sizes of predefined datatypes. Half of its samples are on the cycle counter.
+
+Rank and agent on one core (`benches/recorder/cost.py`, at a load of 150, before the last row), in ns added to a call:
+
+| | This design | 0.4.0 | EZTrace 2.0 |
+|---|---|---|---|
+| Best window | 53 | 135 | 159 |
+| Whole runs, two each | 52 and 72 | 152 and 229 | 243 and 255 |
+| A new tag each round, best window | 272 | 189 | 144 |
+
+So an exchange that never repeats was now far dearer than in 0.4.0. A second table, whose keys leave sizes and tags out, took that agent from 430 to 238 ns
+in a profile, beside 0.4.0's 241. In five whole runs a call then took 322 to 380 ns, and 329 to 351 under 0.4.0. The rest is each event's new shape in the chunk.
+
+Under `MPI_THREAD_MULTIPLE`, every call was announced before it began, which kept the timeline ready for races and would have ruled repeats out for
+mpi4py. Announcements now start when a second thread makes its first call.
+
+**What the random programs found.** A report lists the 256 counters that were used last. Giving all of an exchange's counters its end as their time chose
+other ones, so counters now go by turns. One difference is left: when a second thread appears, the timeline merges the main thread's polls that it still holds, and it now holds fewer.
+
+**Left.** Requests that always overlap the next ones, waits in a random order and calls on several threads take the plain path, at about 0.2 us.

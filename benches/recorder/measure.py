@@ -1,8 +1,8 @@
-"""Measures the recorder's overhead, and the accuracy of predictions, on real MPI programs.
+"""Measures the accuracy of predictions on real MPI programs.
 
-    measure.py RIPPLECAST calls|solver|overhead|ocean|lammps|tcp|bandwidth [ROUNDS [FIRST_CORE]]
+    measure.py RIPPLECAST ocean|lammps|tcp|bandwidth [ROUNDS [FIRST_CORE]]
 
-Needs Open MPI, gfortran and LAMMPS; `calls` also needs MPICH, and the last two root. The runs
+Needs Open MPI, gfortran and LAMMPS; the last two also need root. The runs
 that are compared alternate, so that the machine's changes of speed hit all alike. Prints
 Markdown rows.
 """
@@ -63,19 +63,9 @@ def loop_ms(text: str) -> float:
     return 1e3 * number(r"Loop time of +([\d.]+)", text)
 
 
-def call_ns(text: str) -> float:
-    return number(r"([\d.]+) ns", text)
-
-
-def spread(values: list[float], digits: int = 2) -> str:
+def spread(values: list[float]) -> str:
     low, middle, high = quantiles(values, n=4)
-    return f"{middle:.{digits}f} ({low:.{digits}f} to {high:.{digits}f})"
-
-
-def compare(name: str, plain: list[float], traced: list[float]) -> None:
-    added = [100 * (after / before - 1) for before, after in zip(plain, traced, strict=True)]
-    cells = [name, spread(plain, 0), spread(traced, 0), f"{spread(added, 1)} %"]
-    print(f"| {' | '.join(cells)} |", flush=True)
+    return f"{middle:.2f} ({low:.2f} to {high:.2f})"
 
 
 def lammps(cells: int, steps: int) -> list[str]:
@@ -86,43 +76,6 @@ def lammps(cells: int, steps: int) -> list[str]:
 def build_ocean() -> None:
     sources = [RECORDER / "include/ripplecast.f90", RECORDER / "examples/ocean.F90"]
     run(["mpif90.openmpi", "-O2", *map(str, sources), "-o", "ocean"])
-
-
-def overhead(what: str, rounds: int) -> None:
-    def both(words: list[str]) -> tuple[str, str]:
-        with tempfile.TemporaryDirectory() as spool:
-            record = [RIPPLECAST, "record", "--name", "t", "--offline", "--spool", spool, "--"]
-            # Either order in turn, in case the second of two runs is favoured.
-            order.reverse()
-            outputs = {traced: run(record * traced + words) for traced in order}
-            return outputs[False], outputs[True]
-
-    order, pinned = [False, True], ["sh", "-c", PIN, "sh"]
-    launchers = [("openmpi", OPEN_MPI), ("mpich", ["mpirun.mpich"])]
-    for mpi, launcher in launchers if what == "calls" else []:
-        run([f"mpicc.{mpi}", "-O2", "-w", str(HERE / "calls.c"), "-o", "calls"])
-        pairs = [both([*launcher, "-n", "1", *pinned, "./calls"]) for _ in range(rounds)]
-        plain, traced = ([call_ns(pair[i]) for pair in pairs] for i in (0, 1))
-        added = [after - before for before, after in zip(plain, traced, strict=True)]
-        print(
-            f"| Calls, {mpi}, ns | {spread(plain, 0)} | {spread(traced, 0)} | {spread(added, 0)} |"
-        )
-    for spare in [1, 0] if what == "solver" else []:
-        run(["mpicc.openmpi", "-O2", str(HERE / "solver.c"), "-o", "solver"])
-        job = [*OPEN_MPI, "--mca", "mpi_yield_when_idle", "0", "-n", "4", *pinned, "./solver"]
-        os.sched_setaffinity(0, range(FIRST_CORE, FIRST_CORE + 4 + spare))
-        # The amount of work that gives a million calls a second.
-        bare, busy = (call_ns(run([*job, "50000", work])) for work in ("0", "3000"))
-        work = max(0, round(3000 * (1000 - bare) / (busy - bare)))
-        pairs = [both([*job, "200000", str(work)]) for _ in range(rounds)]
-        plain, traced = ([call_ns(pair[i]) for pair in pairs] for i in (0, 1))
-        compare(f"Solver, 4 ranks on {4 + spare} cores, ns a call", plain, traced)
-    for cells, steps in [(10, 500), (20, 100)] if what == "overhead" else []:
-        pairs = [
-            both([*OPEN_MPI, "-n", "4", *pinned, *lammps(cells, steps)]) for _ in range(rounds)
-        ]
-        plain, traced = ([loop_ms(pair[i]) for pair in pairs] for i in (0, 1))
-        compare(f"LAMMPS, {4 * cells**3:,} atoms, ms", plain, traced)
 
 
 def record(program: Program, name: str, inject: str) -> float:
@@ -209,9 +162,7 @@ def bandwidth(name: str, program: Program, rounds: int) -> None:
 def main() -> None:
     what, rounds = sys.argv[2], int(sys.argv[3]) if len(sys.argv) > 3 else 15
     local = [*OPEN_MPI, "-n", "4"]
-    if what in ("calls", "solver", "overhead"):
-        overhead(what, rounds)
-    elif what == "lammps":
+    if what == "lammps":
         accuracy(Program(local, lammps(12, 200), 200, 800), rounds)
     elif what == "ocean":
         build_ocean()

@@ -99,6 +99,19 @@ impl Calls {
         self.handles.is_concurrent = true;
     }
 
+    pub fn open_requests(&self) -> usize {
+        self.handles.count
+    }
+
+    pub fn is_open(&self, handle: u64) -> bool {
+        self.handles.is_open(handle)
+    }
+
+    /// For a persistent request, whether its status tells what it received.
+    pub fn persistent_receives(&self, handle: u64) -> Option<bool> {
+        self.persistent.get(&handle).map(|(_, purpose)| purpose.learns.is_some())
+    }
+
     /// Gives the timeline a call's parts, and returns its operation.
     #[inline(always)]
     pub fn translate(&mut self, line: &mut Line, site: &Site, call: &Call, is_helper: bool) -> Op {

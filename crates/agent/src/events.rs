@@ -39,6 +39,8 @@ pub struct Events<'a> {
     pub writer: RankWriter,
     pub listing: Listing,
     pub sampler: Option<Sampler>,
+    /// While there is one, it lists each call that is written.
+    pub tape: Option<Vec<(Op, Vec<Part>)>>,
     /// Those that no event has taken yet, each with its time.
     measures: VecDeque<(Nanos, Measure)>,
     sink: &'a dyn Store,
@@ -54,6 +56,7 @@ impl<'a> Events<'a> {
             writer,
             listing: Listing::new(),
             sampler: None,
+            tape: None,
             measures: VecDeque::new(),
             sink,
             lost: VecDeque::new(),
@@ -90,6 +93,25 @@ impl<'a> Events<'a> {
             let path = self.listing.path(stack, self.writer.open_events().end);
             self.writer.measure(Measure::Sampled(path));
         }
+    }
+
+    /// Whether short events that end by then are written as they are.
+    #[inline]
+    pub fn is_plain_until(&self, end: Nanos) -> bool {
+        self.measures.front().is_none_or(|(at, _)| *at > end)
+            && self.lost.front().is_none_or(|lost| lost.at > end)
+            && self.run_of_polls.is_none_or(|freeze| freeze.is_none())
+    }
+
+    /// As [`RankWriter::repeat`], for short events. The last is a call with `stack`, and no empty poll.
+    #[inline(always)]
+    pub fn repeat(&mut self, events: (&[u16], &[u32]), step: Step, end: Nanos, stack: u32) -> bool {
+        let is_written = self.is_plain_until(end) && self.writer.repeat(events, step, end);
+        if is_written {
+            self.listing.pass(stack);
+            self.run_of_polls = None;
+        }
+        is_written
     }
 
     pub fn flush(&mut self) -> Result<(), WriteError> {
@@ -138,6 +160,9 @@ impl<'a> Events<'a> {
 impl Output for Events<'_> {
     #[inline(always)]
     fn write(&mut self, event: Event<'_>) -> Result<(), WriteError> {
+        if let Some(tape) = &mut self.tape {
+            tape.extend((event.op != Op::Compute).then(|| (event.op, event.parts.to_vec())));
+        }
         self.listing.note(&event, &mut self.writer);
         if event.end - event.start >= Sampler::SHORTEST_BLOCK
             || self.measures.front().is_some_and(|it| it.0 <= event.end)

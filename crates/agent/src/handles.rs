@@ -62,9 +62,15 @@ pub struct Handles {
     /// Whether threads may call MPI at once.
     pub is_concurrent: bool,
     open: FxHashMap<u64, VecDeque<Open>>,
+    /// How many requests are in those.
+    pub count: usize,
 }
 
 impl Handles {
+    pub fn is_open(&self, handle: u64) -> bool {
+        self.open.get(&handle).is_some_and(|queue| !queue.is_empty())
+    }
+
     pub fn cancel(&mut self, raw: RawPart) {
         let queue = self.open.get_mut(&raw.handle).into_iter().flatten();
         queue.for_each(|open| open.cancelling = Some(Box::new(raw)));
@@ -96,6 +102,7 @@ impl Handles {
             open.is_wildcard = learns && part.peer == RankId::NONE;
         }
         self.open.entry(handle).or_default().push_back(open);
+        self.count += 1;
     }
 
     /// Completes or frees the oldest request with this handle. An inactive one has none.
@@ -121,6 +128,7 @@ impl Handles {
             let purpose = Purpose { unmodelled: None, ..purpose.clone() };
             std::mem::replace(&mut queue[place], Open { purpose, made, ..Open::default() })
         } else {
+            self.count -= 1;
             queue.remove(place)?
         };
         open.end(line, raw, self.is_concurrent)

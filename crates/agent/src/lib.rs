@@ -1,7 +1,7 @@
 //! The process beside each recorded rank, and the spool that it writes.
 //!
 //! ```text
-//! rank (crates/recorder) -> ring -> calls -> timeline -> spool file -> upload
+//! rank (crates/recorder) -> ring -> repeats -> calls -> timeline -> spool file -> upload
 //! ```
 //!
 //! Every chunk goes to the spool before it goes to a cluster, so an outage costs disk and never
@@ -25,6 +25,7 @@ mod process;
 #[cfg(test)]
 mod races;
 mod rank;
+mod repeats;
 #[cfg(test)]
 mod reuse;
 mod sampler;

@@ -48,6 +48,11 @@ impl Listing {
         self.last_stack = self.stack;
     }
 
+    /// Notes events that the chunk has had before, of which the last has `stack`.
+    pub fn pass(&mut self, stack: u32) {
+        (self.stack, self.last_stack) = (stack, stack);
+    }
+
     #[cold]
     fn consider(
         &mut self,

@@ -20,14 +20,8 @@ type Needs = Vec<Need>;
 #[derive(Clone, Default)]
 struct Count {
     count: u64,
-    used: Nanos,
-}
-
-impl Count {
-    fn add(&mut self, now: Nanos) -> u64 {
-        (self.count, self.used) = (self.count + 1, now);
-        self.count
-    }
+    /// The turn at which it last went up.
+    used: u64,
 }
 
 /// The collectives of a communicator, window or file.
@@ -54,8 +48,22 @@ struct Persistent {
     series: Option<(CommId, Count)>,
 }
 
+/// A count of messages, or by their handles, of a communicator's collectives or of a persistent one's starts.
+#[derive(Clone, Copy)]
+pub enum Tallied {
+    Messages(Counter),
+    Collectives(u64),
+    Starts(u64),
+}
+
 pub struct Posts {
+    /// While there is one, it lists each count that goes up.
+    pub tape: Option<Vec<Tallied>>,
+    /// Set whenever a communicator's neighbours change.
+    pub has_new_neighbours: bool,
     rank: RankId,
+    /// How often any count has gone up.
+    turns: u64,
     messages: FxHashMap<Counter, Count>,
     /// These three are by handle.
     collectives: FxHashMap<u64, Collectives>,
@@ -82,11 +90,23 @@ impl Posts {
     pub fn new(hello: &Hello) -> Self {
         let (messages, requests, persistent, places, unused) = Default::default();
         let collectives = FxHashMap::from_iter([(hello.world, Collectives::default())]);
-        Self { rank: hello.rank, messages, collectives, requests, persistent, places, unused }
+        let (rank, tape, has_new_neighbours) = (hello.rank, None, false);
+        Self {
+            tape,
+            has_new_neighbours,
+            turns: 0,
+            rank,
+            messages,
+            collectives,
+            requests,
+            persistent,
+            places,
+            unused,
+        }
     }
 
-    pub fn create_comm(&mut self, handle: u64, now: Nanos) {
-        let entered = Count { count: 0, used: now };
+    pub fn create_comm(&mut self, handle: u64) {
+        let entered = Count { count: 0, used: self.take_turns(1) };
         self.collectives.insert(handle, Collectives { entered, neighbours: Vec::new() });
     }
 
@@ -97,8 +117,42 @@ impl Posts {
     }
 
     /// Returns the collective's number.
-    pub fn join(&mut self, handle: u64, now: Nanos) -> u64 {
-        self.collectives.entry(handle).or_default().entered.add(now)
+    pub fn join(&mut self, handle: u64) -> u64 {
+        self.add_one(Tallied::Collectives(handle))
+    }
+
+    /// Returns the first of them.
+    #[inline]
+    pub fn take_turns(&mut self, count: usize) -> u64 {
+        self.turns += count as u64;
+        self.turns - count as u64
+    }
+
+    #[inline(always)]
+    fn add_one(&mut self, tallied: Tallied) -> u64 {
+        if let Some(tape) = &mut self.tape {
+            tape.push(tallied);
+        }
+        let turn = self.take_turns(1);
+        self.add(tallied, 1, turn)
+    }
+
+    /// Returns the new count.
+    #[inline(always)]
+    pub fn add(&mut self, tallied: Tallied, amount: u64, turn: u64) -> u64 {
+        let own = match tallied {
+            Tallied::Messages(counter) => self.messages.entry(counter).or_default(),
+            Tallied::Collectives(handle) => {
+                &mut self.collectives.entry(handle).or_default().entered
+            }
+            Tallied::Starts(handle) => {
+                let series = self.persistent.get_mut(&handle).and_then(|own| own.series.as_mut());
+                let Some((_, starts)) = series else { return 0 };
+                starts
+            }
+        };
+        (own.count, own.used) = (own.count + amount, own.used.max(turn));
+        own.count
     }
 
     /// Takes a call that has ended.
@@ -112,19 +166,21 @@ impl Posts {
             return;
         };
         let collective = comms.get(first.handle).filter(|_| is_collective(first.kind));
-        let collective = collective.map(|comm| (comm.id, self.join(first.handle, call.end)));
+        let collective = collective.map(|comm| (comm.id, self.join(first.handle)));
         if let (part::NEIGHBOUR_SEND | part::NEIGHBOUR_RECV, Some(comm), Some(own)) =
             (first.kind, comms.get(first.handle), self.collectives.get_mut(&first.handle))
         {
             let senders = parts().filter(|raw| raw.kind == part::NEIGHBOUR_RECV);
-            own.neighbours.clear();
-            own.neighbours.extend(senders.filter_map(|raw| comm.world_rank(raw.peer)));
+            let senders = senders.filter_map(|raw| comm.world_rank(raw.peer));
+            if !senders.clone().eq(own.neighbours.iter().copied()) {
+                (own.neighbours, self.has_new_neighbours) = (senders.collect(), true);
+            }
         }
         match call.mode {
             mode::PERSISTENT => {
                 let series = collective.map(|(comm, number)| {
                     let id = comm.0.wrapping_add(number.wrapping_mul(0x9e37_79b9_7f4a_7c15));
-                    (CommId(id), Count { count: 0, used: call.end })
+                    (CommId(id), Count { count: 0, used: self.turns })
                 });
                 self.persistent
                     .insert(call.handle, Persistent { parts: parts().collect(), series });
@@ -149,22 +205,24 @@ impl Posts {
                 self.persistent.extend(old.map(|old| (raw.handle, old)));
             }
             part::START => {
-                let Some(mut own) = self.persistent.remove(&raw.handle) else { return };
-                let series = own.series.as_mut().map(|(id, starts)| (*id, starts.add(call.end)));
+                let series =
+                    self.persistent.get(&raw.handle).and_then(|own| Some(own.series.as_ref()?.0));
+                let series = series.map(|id| (id, self.add_one(Tallied::Starts(raw.handle))));
+                let Some(own) = self.persistent.remove(&raw.handle) else { return };
                 self.open(raw.handle, own.parts.iter().copied(), series, call.end, comms);
                 self.persistent.insert(raw.handle, own);
             }
             // Only a matched probe takes its message.
             part::PROBE if call.mode != mode::MESSAGE => {}
-            _ => _ = self.post(raw, call.end, comms),
+            _ => _ = self.post(raw, comms),
         }
     }
 
     /// Counts a send or a receive, and returns what it needs.
     #[inline(always)]
-    fn post(&mut self, raw: RawPart, now: Nanos, comms: &Communicators) -> Option<Need> {
+    fn post(&mut self, raw: RawPart, comms: &Communicators) -> Option<Need> {
         let (own, need) = self.message(raw, comms.get(raw.handle)?)?;
-        let count = own.map_or(need.count, |own| self.messages.entry(own).or_default().add(now));
+        let count = own.map_or(need.count, |own| self.add_one(Tallied::Messages(own)));
         Some(Need { count, ..need })
     }
 
@@ -238,7 +296,7 @@ impl Posts {
                 let mut needs = std::mem::take(&mut self.places[place].needs);
                 self.collective(raw, comm, number, &mut needs);
                 self.places[place].needs = needs;
-            } else if let Some(need) = self.post(raw, made, comms) {
+            } else if let Some(need) = self.post(raw, comms) {
                 wildcard_comm =
                     wildcard_comm.or((need.count == Need::WILDCARD).then_some(raw.handle));
                 if raw.kind != part::BUFFERED_SEND {
@@ -274,7 +332,7 @@ impl Posts {
                 }
             }
         } else if let Some(handle) = open.wildcard_comm {
-            self.post(RawPart { kind: part::RECV, handle, ..raw }, call.end, comms);
+            self.post(RawPart { kind: part::RECV, handle, ..raw }, comms);
         }
     }
 

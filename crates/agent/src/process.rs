@@ -19,11 +19,11 @@ use ripplecast_trace::{Measure, Nanos, RankId, RankReport};
 use crate::clock::Clock;
 use crate::cores::{self, Cores};
 use crate::rank::{Error, Hello, Rank, records};
+use crate::repeats::Repeats;
 use crate::sampler::Sampler;
 use crate::source::Source;
 use crate::spool::{Arrival, slurm};
 use crate::upload::{Name, Upload};
-use crate::whereabouts::Whereabouts;
 use crate::wire::{Ring, Slot, VERSION, stage};
 use crate::work::WorkMeter;
 use crate::{launch, signals, variable};
@@ -34,6 +34,9 @@ const YOUNG: (Duration, Nanos) = (Duration::from_secs(10), Nanos(1_000_000_000))
 const COUNT_THREADS_EVERY: Duration = Duration::from_secs(30);
 /// Events this young are not saved, since another call may yet change them.
 const UNSETTLED: Nanos = Nanos(1_000_000_000);
+
+/// In a batch of fewer words, repeats are not looked for. They would be written before they have settled.
+const DENSE_WORDS: u64 = 1 << 10;
 
 /// Where warnings go once there is a rank to print them.
 static RANK: Mutex<Option<&Ring>> = Mutex::new(None);
@@ -191,7 +194,7 @@ fn serve(
     let [began, mut uploaded] = [Instant::now(); 2];
     let mut next_save = next_save_after(now(), YOUNG.1, &clock);
     let mut next_thread_count = UPLOAD_EVERY / 2;
-    let (mut whereabouts, slots) = (Whereabouts::new(&hello), &source.ring.slots);
+    let (mut repeats, slots) = (Repeats::default(), &source.ring.slots);
     rank.timeline.line.output.sampler = Some(Sampler::start(hello.process, hello.main_thread));
     let mut work = WorkMeter::start(hello.main_thread, now());
     let ended = loop {
@@ -203,15 +206,16 @@ fn serve(
         if let Some(work) = work.as_mut().and_then(|meter| meter.read(woken)) {
             events.measure(woken, Measure::Work(work));
         }
+        let is_dense = source.unread() >= DENSE_WORDS;
         loop {
-            let mut used = 0;
-            for record in records(&source.words) {
-                used += 1 + record.words.len();
-                rank.take(&record)?;
-                whereabouts.take(&record, &rank);
-            }
+            source.take();
+            let (words, more_follow) = (source.words.as_slice(), source.unread() > 0);
+            let used = match is_dense {
+                true => repeats.take(words, more_follow, &mut rank)?,
+                false => repeats.take_plainly(words, &mut rank)?,
+            };
             source.words.drain(..used);
-            if !source.take() {
+            if !more_follow {
                 break;
             }
         }
@@ -221,8 +225,7 @@ fn serve(
         if source.is_drained() && woken >= next_save {
             clock.report(rank.timeline.writer(), false);
             rank.count_calls();
-            let (report, at) =
-                (whereabouts.report(&mut rank, slots, woken, false), woken + clock.offset());
+            let (report, at) = (rank.report(slots, woken, false), woken + clock.offset());
             let period = if began.elapsed() < YOUNG.0 { YOUNG.1 } else { RankReport::EVERY };
             next_save = next_save_after(woken, period, &clock);
             let next_by = Some(at + period + period);
@@ -256,7 +259,7 @@ fn serve(
     clock.report(rank.timeline.writer(), true);
     // A rank that has given its agent up goes on, and nobody knows where.
     if source.ring.abandoned.load(Relaxed) == 0 {
-        let report = whereabouts.report(&mut rank, slots, ended, true);
+        let report = rank.report(slots, ended, true);
         rank.timeline.writer().report(RankReport { at: ended + clock.offset(), ..report });
     }
     rank.count_calls();

@@ -13,6 +13,7 @@ use crate::sites::Sites;
 use crate::stacks::RawFrame;
 use crate::timeline::Timeline;
 use crate::watch::Watch;
+use crate::whereabouts::Whereabouts;
 use crate::wire::{LONG_STRETCH_NS, Usage, VERSION, mark, record, verb};
 
 const UNSEEN_WORK: &str = "not modelled: threads that do a rank's work and never call MPI";
@@ -134,10 +135,11 @@ pub struct Rank<'a> {
     pub sites: Sites,
     /// The agent's numbers for the library's stacks.
     stacks: Vec<u32>,
-    main_thread: u32,
+    pub main_thread: u32,
     /// How long the threads that the rank's line follows have slept.
     asleep_ns: u64,
-    uncounted_calls: u64,
+    pub uncounted_calls: u64,
+    pub whereabouts: Whereabouts,
     pub watch: Watch,
     /// Whether the rank has reached `MPI_Finalize`.
     pub ended: bool,
@@ -156,6 +158,7 @@ impl<'a> Rank<'a> {
             main_thread: hello.main_thread,
             asleep_ns: 0,
             uncounted_calls: 0,
+            whereabouts: Whereabouts::new(hello),
             watch: Watch::new(hello.process, hello.main_thread),
             ended: false,
         }
@@ -189,21 +192,25 @@ impl<'a> Rank<'a> {
         self.stacks.get(usize::from(number).checked_sub(1)?).copied()
     }
 
+    /// A call's site for the timeline, given the library's numbers.
+    #[inline(always)]
+    pub fn site(&self, site: u32, stack: u16) -> Result<ripplecast_timeline::Site, Error> {
+        let Some(site) = self.sites.get(site) else { return Err(Error::Damaged) };
+        let stack = self.stack(stack).unwrap_or(site.regions.stack);
+        Ok(ripplecast_timeline::Site { stack, ..site.regions })
+    }
+
     fn call(&mut self, thread: u32, (site, stack): (u32, u16), call: Call) -> Result<(), Error> {
         // Recording a poll only takes the place of waiting.
         self.uncounted_calls += u64::from(!call.is_empty_poll());
-        let stack = self.stack(stack);
+        let regions = self.site(site, stack)?;
         let (line, site) = (&mut self.timeline.line, self.sites.get(site).ok_or(Error::Damaged)?);
         let Call { start, end, .. } = call;
         if call.verb == verb::FLUSH {
             line.output.writer.count(TRACER_TIME, (end - start).0.max(0) as u64 / 1000);
         }
         let op = self.calls.translate(line, site, &call, thread != self.main_thread);
-        let site = ripplecast_timeline::Site {
-            stack: stack.unwrap_or(site.regions.stack),
-            ..site.regions
-        };
-        Ok(line.call(ripplecast_timeline::Call { thread, op, site, start, end })?)
+        Ok(line.call(ripplecast_timeline::Call { thread, op, site: regions, start, end })?)
     }
 
     /// Takes how a thread spent the time until `at`.
@@ -266,6 +273,7 @@ impl<'a> Rank<'a> {
             }
             (record::COMM_FREE, &[handle]) => calls.communicators.free(handle),
             (record::COMM_RENAME, &[old, new]) => calls.communicators.rename(old, new),
+            (record::CONCURRENT, []) => calls.expect_races(),
             (record::BEGUN, &[start]) => {
                 calls.expect_races();
                 timeline.line.begin(time(start));
@@ -301,6 +309,7 @@ impl<'a> Rank<'a> {
             (record::HELLO | record::JOINED, _) => {}
             _ => return Err(Error::Damaged),
         }
+        self.whereabouts.take(record, &self.calls.communicators, self.timeline.place().1);
         Ok(())
     }
 }

@@ -80,20 +80,21 @@ impl Source {
         lent
     }
 
-    /// Adds the next piece to `words`. Returns false if there is none for now.
-    pub fn take(&mut self) -> bool {
-        let read = self.ring.read.load(Relaxed);
-        let unread = self.limit.wrapping_sub(read);
-        if unread == 0 || unread > RING_WORDS as u64 {
-            return false;
-        }
+    /// How many words may be taken for now.
+    pub fn unread(&self) -> u64 {
+        let unread = self.limit.wrapping_sub(self.ring.read.load(Relaxed));
+        if unread > RING_WORDS as u64 { 0 } else { unread }
+    }
+
+    /// Adds the next piece of those to `words`.
+    pub fn take(&mut self) {
+        let (read, unread) = (self.ring.read.load(Relaxed), self.unread());
         let first = read as usize % RING_WORDS;
         let count = (unread.min(PIECE_WORDS) as usize).min(RING_WORDS - first);
         let words = self.ring.words[first..first + count].as_ptr();
         // SAFETY: the library leaves these words alone until `read` has passed them.
         self.words.extend_from_slice(unsafe { std::slice::from_raw_parts(words.cast(), count) });
         self.ring.read.store(read.wrapping_add(count as u64), Release);
-        true
     }
 
     /// Whether everything that the rank had written at the last wait has been taken.

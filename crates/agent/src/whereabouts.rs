@@ -4,11 +4,13 @@
 //! of polls there, or outside MPI the site that it left last, each within the region that is open.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
 use ripplecast_trace::{Doing, Nanos, OffCpu, RankReport, RegionKey};
 use rustc_hash::FxHashMap;
 
+use crate::communicators::Communicators;
 use crate::posts::Posts;
 use crate::rank::{Call, Hello, Rank, RawPart, Record, time};
 use crate::wire::{Slot, mark, part, record, slot, verb};
@@ -26,7 +28,7 @@ const INIT: u32 = u32::MAX;
 type Place = (u8, u32, RegionKey);
 
 pub struct Whereabouts {
-    posts: Posts,
+    pub posts: Posts,
     main_thread: u32,
     /// Whether another thread has sent or received, and so may yet end a wait of the main thread's partners.
     has_other_callers: bool,
@@ -40,7 +42,7 @@ pub struct Whereabouts {
     region: RegionKey,
     /// When it was last in each of the regions that it has been through since its last call.
     marked: BTreeMap<RegionKey, Nanos>,
-    longest_at: FxHashMap<Place, Nanos>,
+    pub longest_at: FxHashMap<Place, Nanos>,
     /// Its entries that were used last, by a hash of their place. Few stays are longer than those.
     recent: [Option<(Place, Nanos)>; 256],
     longest: Nanos,
@@ -116,16 +118,16 @@ impl Whereabouts {
         }
     }
 
-    /// Takes a record that `rank` has just taken.
+    /// Takes a record that the rank has just taken, after which it is in `region`.
     #[inline]
-    pub fn take(&mut self, record: &Record, rank: &Rank) {
+    pub fn take(&mut self, record: &Record, comms: &Communicators, region: RegionKey) {
         match (record.kind, record.words) {
             (record::CALL, &[how, start, end, handle, ref parts @ ..])
                 if how as u8 != verb::FLUSH =>
             {
                 let (verb, mode, parts) = (how as u8, (how >> 8) as u8, parts.as_chunks().0);
                 let call = Call { verb, mode, start: time(start), end: time(end), handle, parts };
-                self.posts.call(&call, &rank.calls.communicators);
+                self.posts.call(&call, comms);
                 self.call((how >> 32) as u32, record.aux, &call);
             }
             (record::MARK, &[at, ..]) => {
@@ -135,62 +137,87 @@ impl Whereabouts {
                     self.end_polling(time(at));
                     self.stepped = time(at);
                 }
-                self.region = rank.timeline.place().1;
+                self.region = region;
             }
-            (record::COMM, &[handle, ..]) => self.posts.create_comm(handle, self.moved),
+            (record::COMM, &[handle, ..]) => self.posts.create_comm(handle),
             (record::COMM_FREE, &[handle]) => self.posts.rename_comm(handle, None),
             (record::COMM_RENAME, &[old, new]) => self.posts.rename_comm(old, Some(new)),
-            (record::JOINED, &[handle]) => _ = self.posts.join(handle, self.moved),
+            (record::JOINED, &[handle]) => _ = self.posts.join(handle),
             _ => {}
         }
     }
 
     fn call(&mut self, thread: u32, site: u32, call: &Call) {
-        let is_idle = call.is_empty_poll();
-        if !is_idle || thread == self.main_thread {
+        if !call.is_empty_poll() {
+            self.has_other_callers |= thread != self.main_thread;
+            return self.note_call(site, call.start..call.end);
+        }
+        if thread == self.main_thread {
             self.come_back(call.start);
             self.left = (site, call.end);
         }
-        if is_idle {
-            let (since, sites) = &mut self.polling;
-            *since = if sites.is_empty() { call.start } else { *since };
-            sites.extend((!sites.contains(&site)).then_some(site));
-        } else {
-            self.end_polling(call.start);
-            self.stayed(Doing::InCall, (site, call.start), call.end);
-            self.moved = call.end;
-            self.has_other_callers |= thread != self.main_thread;
-        }
+        let (since, sites) = &mut self.polling;
+        *since = if sites.is_empty() { call.start } else { *since };
+        sites.extend((!sites.contains(&site)).then_some(site));
+    }
+
+    /// Notes a call that is no empty poll.
+    #[inline]
+    pub fn note_call(&mut self, site: u32, times: Range<Nanos>) {
+        self.pass(times.start, site, times.end);
+        self.stayed(Doing::InCall, (site, times.start), times.end);
+    }
+
+    /// The same for several, the last at `site`, if no stay in or between them is the longest of its kind.
+    #[inline(always)]
+    pub fn pass(&mut self, start: Nanos, site: u32, end: Nanos) {
+        self.come_back(start);
+        self.end_polling(start);
+        (self.left, self.moved) = ((site, end), end);
     }
 
     /// Ends a stay outside MPI. Only one that has ended is a precedent.
+    #[inline(always)]
     fn come_back(&mut self, at: Nanos) {
+        if !self.marked.is_empty() {
+            self.end_visits();
+        }
+        self.stayed(Doing::OutsideMpi, self.left, at);
+    }
+
+    fn end_visits(&mut self) {
         let region = self.region;
         while let Some(visit) = self.marked.pop_first() {
             self.region = visit.0;
             self.stayed(Doing::OutsideMpi, self.left, visit.1);
         }
         self.region = region;
-        self.stayed(Doing::OutsideMpi, self.left, at);
     }
 
+    #[inline(always)]
     fn end_polling(&mut self, at: Nanos) {
         while let Some(site) = self.polling.1.pop() {
             self.stayed(Doing::Polling, (site, self.polling.0), at);
         }
     }
 
+    #[inline(always)]
     fn stayed(&mut self, doing: Doing, (site, since): (u32, Nanos), until: Nanos) {
         let since = if doing == Doing::InCall { since } else { since.max(self.stepped) };
-        let place = (doing as u8, site, self.region);
-        let recent =
-            &mut self.recent[usize::from((site as u8).wrapping_mul(3).wrapping_add(place.0))];
-        if recent.is_some_and(|(known, longest)| known == place && longest >= until - since) {
-            return;
+        let (place, length) = ((doing as u8, site, self.region), until - since);
+        let hash = (site as u8).wrapping_mul(3).wrapping_add(place.0);
+        if self.recent[usize::from(hash)]
+            .is_none_or(|(known, longest)| known != place || longest < length)
+        {
+            self.note_stay(place, hash, length);
         }
+    }
+
+    #[inline(never)]
+    fn note_stay(&mut self, place: Place, hash: u8, length: Nanos) {
         let longest = self.longest_at.entry(place).or_default();
-        *longest = (*longest).max(until - since);
-        *recent = Some((place, *longest));
+        *longest = (*longest).max(length);
+        self.recent[usize::from(hash)] = Some((place, *longest));
         self.longest = self.longest.max(*longest);
     }
 
@@ -218,47 +245,53 @@ impl Whereabouts {
             doing => (doing, wait.site, wait.last),
         }
     }
+}
 
-    /// Its times are on this host's clock. The rank must have taken all records.
-    pub fn report(&self, rank: &mut Rank, slots: &[Slot], now: Nanos, is_last: bool) -> RankReport {
-        let (comms, mut report) = (&rank.calls.communicators, RankReport::new(now));
-        report.step = rank.timeline.place().0;
-        report.omits_counts = self.posts.omits_counts();
-        report.has_wildcards = self.posts.has_wildcards();
-        if rank.ended {
-            let (call, counts) = ("MPI_Finalize".into(), self.posts.counts(Some(&[]), comms));
+impl Rank<'_> {
+    /// Where it is. The times are on this host's clock. The rank must have taken all records.
+    pub fn report(&mut self, slots: &[Slot], now: Nanos, is_last: bool) -> RankReport {
+        let whereabouts = &self.whereabouts;
+        let (comms, mut report) = (&self.calls.communicators, RankReport::new(now));
+        report.step = self.timeline.place().0;
+        report.omits_counts = whereabouts.posts.omits_counts();
+        report.has_wildcards = whereabouts.posts.has_wildcards();
+        if self.ended {
+            let (call, counts) =
+                ("MPI_Finalize".into(), whereabouts.posts.counts(Some(&[]), comms));
             return RankReport { doing: Doing::Finalized, call, counts, ..report };
         }
-        let waits = self.waits(slots, now);
-        let (doing, site, since) = self.place(&waits, now);
+        let waits = whereabouts.waits(slots, now);
+        let (doing, site, since) = whereabouts.place(&waits, now);
         (report.doing, report.lasted) = (doing, (now - since).max(Nanos::ZERO));
-        (report.call, report.caller) = match rank.sites.get(site) {
+        (report.call, report.caller) = match self.sites.get(site) {
             Some(site) => (site.call.clone(), site.caller.clone()),
             None if site == INIT => ("MPI_Init".into(), String::new()),
             None => Default::default(),
         };
-        report.region = rank.timeline.path_of(self.region).to_owned();
-        report.off_cpu = rank.watch.usual_state().filter(|&state| state != OffCpu::Preempted);
-        if doing == Doing::OutsideMpi && rank.watch.disk_waits.covers_latest(now) {
+        report.region = self.timeline.path_of(whereabouts.region).to_owned();
+        report.off_cpu = self.watch.usual_state().filter(|&state| state != OffCpu::Preempted);
+        if doing == Doing::OutsideMpi && self.watch.disk_waits.covers_latest(now) {
             report.off_cpu =
                 report.off_cpu.filter(|&it| it == OffCpu::Stopped).or(Some(OffCpu::Io));
         }
-        report.longest_here = self.longest_at.get(&(doing as u8, site, self.region)).copied();
-        report.longest = self.longest;
+        report.longest_here =
+            whereabouts.longest_at.get(&(doing as u8, site, whereabouts.region)).copied();
+        report.longest = whereabouts.longest;
         if report.lasted < RankReport::SETTLED && !is_last {
-            report.counts = self.posts.counts(None, comms);
+            report.counts = whereabouts.posts.counts(None, comms);
             return report;
         }
-        let events = &mut rank.timeline.line.output;
+        let events = &mut self.timeline.line.output;
         let stack = match doing {
             Doing::OutsideMpi => events.sampled_stack(since..now),
-            _ => rank.sites.get(site).map(|site| site.regions.stack),
+            _ => self.sites.get(site).map(|site| site.regions.stack),
         };
         report.call_path =
             stack.and_then(|it| events.listing.stacks.get(it)).unwrap_or_default().to_vec();
         let ([own, others], mut posted) = (&waits, Vec::new());
         for (at, wait) in own.iter().chain(others).enumerate() {
-            let pending = self.posts.pending(&wait.parts, wait.state & slot::OVERFLOW != 0, comms);
+            let pending =
+                whereabouts.posts.pending(&wait.parts, wait.state & slot::OVERFLOW != 0, comms);
             posted.extend(pending.posted);
             if at < own.len() {
                 report.needs.extend(pending.needs);
@@ -266,12 +299,13 @@ impl Whereabouts {
             }
         }
         report.needs.truncate(MOST_NEEDS);
-        report.counts = self.posts.counts(Some(&posted), comms);
+        report.counts = whereabouts.posts.counts(Some(&posted), comms);
         if let Some(first) = own.first() {
             report.needs_any = first.state & slot::ANY != 0 || own.len() > 1;
             let is_loose = doing == Doing::Polling && first.pause_ns() > TIGHT_POLLS_NS;
-            report.may_work =
-                !first.is_main || self.has_other_callers || is_loose && report.off_cpu.is_none();
+            report.may_work = !first.is_main
+                || whereabouts.has_other_callers
+                || is_loose && report.off_cpu.is_none();
         }
         report
     }

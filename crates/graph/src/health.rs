@@ -17,7 +17,7 @@ use crate::{BuildError, Survey, defects};
 const HARMLESS_SHIFT_NS: i64 = 100_000;
 const HARMLESS_PERCENT: u128 = 5;
 /// What the recorder's library adds to a call (journal/recorder-overhead.md).
-const RECORDED_CALL_NS: u128 = 50;
+const RECORDED_CALL_NS: u128 = 40;
 
 /// Waiting that the graph cannot link, or that it may link too weakly.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -1,15 +1,15 @@
 //! `CLOCK_MONOTONIC`, read cheaply when calls come thick and fast.
 //!
 //! The system's reading waits for the processor's pipeline, and two of them cost as much as all the
-//! rest of a record. So for some microseconds after each one, time is carried on by the bare cycle
+//! rest of a record. So for a moment after each one, time is carried on by the bare cycle
 //! counter. That is too short for its rate or its drift to matter.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::sys;
 
-/// About 25 us.
-const CARRY_CYCLES: u64 = 1 << 16;
+/// About 100 us.
+const CARRY_CYCLES: u64 = 1 << 18;
 /// A system reading that took longer was interrupted, and its moment is not known.
 const READING_CYCLES: u64 = 400;
 
@@ -67,17 +67,24 @@ impl Clock {
         Self { anchor: Moment { cycles: 0, ns: 0 }, last_ns: 0 }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn now_ns(&mut self) -> u64 {
-        let ns = match (NS_PER_CYCLE.load(Relaxed), cycles().wrapping_sub(self.anchor.cycles)) {
-            (0, _) => sys::now_ns(),
-            (rate, since @ ..CARRY_CYCLES) => self.anchor.ns + ((since * rate) >> 32),
-            _ => {
-                self.anchor = Moment::now();
-                self.anchor.ns
-            }
+        let ns = match cycles().wrapping_sub(self.anchor.cycles) {
+            since @ ..CARRY_CYCLES => self.anchor.ns + ((since * NS_PER_CYCLE.load(Relaxed)) >> 32),
+            _ => self.read_system(),
         };
         self.last_ns = self.last_ns.max(ns);
         self.last_ns
+    }
+
+    /// Without a rate the anchor stays at 0, which the counter passed as the machine started.
+    #[cold]
+    #[inline(never)]
+    fn read_system(&mut self) -> u64 {
+        if NS_PER_CYCLE.load(Relaxed) == 0 {
+            return sys::now_ns();
+        }
+        self.anchor = Moment::now();
+        self.anchor.ns
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! MPI ignores some arguments on some ranks, where they may be anything. Those are never read.
 
-use crate::entry::{Binding, Call};
+use crate::call::Call;
+use crate::entry::Binding;
 use crate::mpi::{Handle, Mpi, out};
 use crate::wire::{
     ANY, CALLER, MAX_SPARSE_PEERS, NOT_SKIPPED, OWN_OPERATION, UNEVEN, max_peers_between_groups,

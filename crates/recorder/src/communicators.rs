@@ -7,7 +7,7 @@
 use std::ffi::CStr;
 use std::hash::{DefaultHasher, Hasher};
 
-use crate::entry::Call;
+use crate::call::Call;
 use crate::mpi::{Handle, Mpi, Query, out};
 use crate::wire::{ANY, mode, part, record, verb};
 use crate::{session, sys};

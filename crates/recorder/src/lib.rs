@@ -6,6 +6,7 @@
 #![cfg(all(target_os = "linux", target_arch = "x86_64", target_env = "gnu"))]
 
 mod before_main;
+mod call;
 mod clock;
 mod collectives;
 mod communicators;
@@ -20,6 +21,7 @@ mod point;
 mod preload;
 mod python;
 mod session;
+mod sizes;
 mod slot;
 mod spawn;
 mod stack;

@@ -7,6 +7,7 @@ use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::{Duration, Instant};
 
@@ -33,6 +34,14 @@ pub struct Link {
     pub waited: bool,
     /// How much of what the agent has said has been printed.
     relayed: usize,
+}
+
+/// By index, since the compiler keeps a zip of arrays in memory.
+#[inline(always)]
+pub fn store<const N: usize>(places: &[AtomicU64; N], words: [u64; N]) {
+    for index in 0..N {
+        places[index].store(words[index], Relaxed);
+    }
 }
 
 impl Link {
@@ -104,7 +113,6 @@ impl Link {
     }
 
     /// Appends `words`, or returns false if the agent takes no more.
-    #[inline(always)]
     pub fn write(&mut self, words: &[u64]) -> bool {
         if self.written + words.len() as u64 > self.limit {
             return self.write_slowly(words);
@@ -113,15 +121,31 @@ impl Link {
         true
     }
 
-    #[inline]
+    /// The same for a call's record, but only if there is room for it at once and in one piece.
+    #[inline(always)]
+    pub fn append(&mut self, head: [u64; 5], parts: &[[u64; 3]]) -> bool {
+        let (ring, first, count) =
+            (self.ring, self.written as usize % RING_WORDS, 5 + 3 * parts.len());
+        let written = self.written + count as u64;
+        let room = ring.words.get(first..first + count).filter(|_| written <= self.limit);
+        let Some((own, rest)) = room.and_then(<[_]>::split_first_chunk::<5>) else { return false };
+        // The agent's core read these lines last.
+        let ahead = own.as_ptr().wrapping_add(128);
+        // SAFETY: a prefetch changes nothing, whatever its address.
+        unsafe {
+            std::arch::asm!("prefetchw [{0}]", "prefetchw [{0} + 64]", in(reg) ahead, options(nostack, readonly))
+        };
+        store(own, head);
+        for (own, &part) in rest.as_chunks::<3>().0.iter().zip(parts) {
+            store(own, part);
+        }
+        self.written = written;
+        ring.written.store(written, Release);
+        true
+    }
+
     fn copy(&mut self, words: &[u64]) {
         let (ring, first) = (self.ring, self.written as usize);
-        // The agent's core read these lines last, and the lock's release would wait for them.
-        for ahead in [128, 136] {
-            let line = ring.words[(first + ahead) % RING_WORDS].as_ptr();
-            // SAFETY: a prefetch changes nothing.
-            unsafe { std::arch::asm!("prefetchw [{}]", in(reg) line, options(nostack, readonly)) };
-        }
         for (index, &word) in words.iter().enumerate() {
             ring.words[(first + index) % RING_WORDS].store(word, Relaxed);
         }

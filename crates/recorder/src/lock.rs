@@ -61,6 +61,7 @@ impl<T> BiasedLock<T> {
         result
     }
 
+    #[cold]
     #[inline(never)]
     fn contend(&self) -> impl Drop {
         let guard = self.mutex.lock().unwrap_or_else(PoisonError::into_inner);

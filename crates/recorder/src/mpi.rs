@@ -7,6 +7,7 @@
 use std::ffi::{CStr, c_int};
 use std::mem::transmute;
 
+use crate::sizes::Sizes;
 use crate::{linker, stubs};
 
 /// A communicator, datatype, group, request or message: a pointer or a 32-bit number.
@@ -44,7 +45,7 @@ impl Query {
     }
 
     /// The arguments must be those that the function declares.
-    #[inline]
+    #[inline(always)]
     pub unsafe fn call<const N: usize>(self, arguments: [usize; N]) {
         let at = |index| arguments.get(index).copied().unwrap_or(0);
         unsafe { self.0(at(0), at(1), at(2), at(3), at(4), at(5), at(6)) };
@@ -64,7 +65,7 @@ pub fn out<T: ?Sized>(value: &mut T) -> usize {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Abi {
+pub enum Abi {
     OpenMpi,
     /// Its handles have 32 bits, but for a file's.
     Mpich,
@@ -112,7 +113,7 @@ pub struct Mpi {
     /// Whether several threads may be in MPI at once.
     pub is_concurrent: bool,
     error_class: Option<Query>,
-    type_size: Query,
+    sizes: Sizes,
     elements: Query,
     cancelled: Query,
     request_status: Query,
@@ -171,7 +172,7 @@ impl Mpi {
             graph: pick([2, 1, 212]),
             is_concurrent: level == pick([3, 3, 4096]),
             error_class: Query::named(c"PMPI_Error_class"),
-            type_size: Query::named(c"PMPI_Type_size_x")?,
+            sizes: Sizes::new(abi, Query::named(c"PMPI_Type_size_x")?),
             elements: Query::named(c"PMPI_Get_elements_x")?,
             cancelled: Query::named(c"PMPI_Test_cancelled")?,
             request_status: Query::named(c"PMPI_Request_get_status")?,
@@ -196,12 +197,12 @@ impl Mpi {
     }
 
     /// A handle passed by value. Above a 32-bit one, the register holds anything.
-    #[inline]
+    #[inline(always)]
     pub fn handle(&self, argument: usize) -> Handle {
         if self.abi == Abi::Mpich { u64::from(argument as u32) } else { argument as u64 }
     }
 
-    #[inline]
+    #[inline(always)]
     pub unsafe fn handle_at(&self, array: usize, index: usize) -> Handle {
         unsafe {
             match self.abi {
@@ -212,7 +213,7 @@ impl Mpi {
     }
 
     /// The size and the cancelled flag are in private fields, which only the standard leaves open.
-    #[inline]
+    #[inline(always)]
     pub unsafe fn status_at(&self, array: usize, index: usize) -> Status {
         match self.abi {
             Abi::OpenMpi => {
@@ -227,25 +228,30 @@ impl Mpi {
                 let bytes = u64::from(high as u32 >> 1) << 32 | u64::from(low as u32);
                 Status { source, tag, bytes, cancelled: high & 1 != 0 }
             }
-            Abi::Standard => unsafe {
-                const BYTE: usize = 0x247;
-                let mut status = (array as *const [i32; 8]).add(index).read_unaligned();
-                let (mut bytes, cancelled) = (0i64, self.cancelled.number(out(&mut status) as u64));
-                self.elements.call([out(&mut status), BYTE, out(&mut bytes)]);
-                let [source, tag, ..] = status;
-                Status { source, tag, bytes: bytes.max(0) as u64, cancelled: cancelled != 0 }
-            },
+            Abi::Standard => unsafe { self.standard_status_at(array, index) },
+        }
+    }
+
+    #[inline(never)]
+    unsafe fn standard_status_at(&self, array: usize, index: usize) -> Status {
+        const BYTE: usize = 0x247;
+        unsafe {
+            let mut status = (array as *const [i32; 8]).add(index).read_unaligned();
+            let (mut bytes, cancelled) = (0i64, self.cancelled.number(out(&mut status) as u64));
+            self.elements.call([out(&mut status), BYTE, out(&mut bytes)]);
+            let [source, tag, ..] = status;
+            Status { source, tag, bytes: bytes.max(0) as u64, cancelled: cancelled != 0 }
         }
     }
 
     /// Only told for MPICH, whose handles say in their top bits whether they are built in.
-    #[inline]
+    #[inline(always)]
     pub fn is_own_operation(&self, operation: Handle) -> bool {
         self.abi == Abi::Mpich && operation >> 30 != 1
     }
 
     /// Whether it skips a broadcast only for a count of 0, and not for an empty datatype.
-    #[inline]
+    #[inline(always)]
     pub fn skips_by_count(&self) -> bool {
         self.abi == Abi::OpenMpi
     }
@@ -268,12 +274,9 @@ impl Mpi {
     }
 
     /// With a count of 0 the datatype may be null, so it is not looked at.
-    #[inline]
+    #[inline(always)]
     pub unsafe fn bytes(&self, count: i64, datatype: Handle) -> u64 {
-        let mut size = 0i64;
-        if count > 0 {
-            unsafe { self.type_size.call([datatype as usize, out(&mut size)]) };
-        }
+        let size = if count > 0 { unsafe { self.sizes.of(datatype) } } else { 0 };
         size.saturating_mul(count).max(0) as u64
     }
 }

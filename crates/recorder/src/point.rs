@@ -2,7 +2,7 @@
 //!
 //! Traffic with `MPI_PROC_NULL` gets no part. Numbers are positions in MPI's C signatures.
 
-use crate::entry::Call;
+use crate::call::Call;
 use crate::wire::{ANY, mode, part, verb};
 
 /// Which of its requests a wait or test completes.
@@ -29,7 +29,7 @@ impl Call<'_> {
     }
 
     /// Returns whether there was a message.
-    #[inline]
+    #[inline(always)]
     unsafe fn matched(&mut self, kind: u8, comm: usize, status: usize) -> bool {
         let status = unsafe { self.mpi.status_at(self.arguments[status], 0) };
         if status.source >= 0 {
@@ -38,8 +38,19 @@ impl Call<'_> {
         status.source >= 0
     }
 
+    /// The request at `index` has ended, with that `status` among those at the position `statuses`.
+    #[inline(always)]
+    unsafe fn done(&mut self, index: usize, statuses: usize, status: usize) {
+        let Some(&request) = self.scratch.requests.get(index) else { return };
+        if request != self.mpi.no_request {
+            let status = unsafe { self.mpi.status_at(self.arguments[statuses], status) };
+            let kind = if status.cancelled { part::DONE_CANCELLED } else { part::DONE };
+            self.part(kind, request, status.source, status.tag, status.bytes);
+        }
+    }
+
     /// Runs a call that ends in (communicator, status or request), after `sent` adds its send.
-    #[inline]
+    #[inline(always)]
     unsafe fn receive(&mut self, verb: u8, at: [usize; 3], sent: impl FnOnce(&mut Self)) {
         let [count, peer, comm] = at;
         let blocking = self.entry.mode == mode::BLOCKING;
@@ -60,7 +71,7 @@ impl Call<'_> {
     }
 }
 
-#[inline]
+#[inline(always)]
 pub unsafe fn send(call: &mut Call, kind: u8) {
     unsafe {
         if call.run() {
@@ -70,7 +81,7 @@ pub unsafe fn send(call: &mut Call, kind: u8) {
     }
 }
 
-#[inline]
+#[inline(always)]
 pub unsafe fn recv(call: &mut Call) {
     unsafe { call.receive(verb::RECV, [1, 3, 5], |_| ()) }
 }
@@ -106,7 +117,7 @@ pub unsafe fn probed_recv(call: &mut Call) {
 }
 
 /// Copies the handles, since MPI overwrites those that it frees. Returns their position.
-#[inline]
+#[inline(always)]
 unsafe fn save_requests(call: &mut Call, many: bool) -> usize {
     let (position, count) = if many { (1, call.int(0).max(0) as usize) } else { (0, 1) };
     call.scratch.requests.clear();
@@ -117,7 +128,7 @@ unsafe fn save_requests(call: &mut Call, many: bool) -> usize {
     position
 }
 
-#[inline]
+#[inline(always)]
 pub unsafe fn complete(call: &mut Call, which: Which, test: bool) {
     let flagged = usize::from(test);
     let statuses = match which {
@@ -137,29 +148,25 @@ pub unsafe fn complete(call: &mut Call, which: Which, test: bool) {
         }
         let count = call.scratch.requests.len();
         call.want_statuses(statuses, if which == Which::Any { 1 } else { count });
-        let done = |call: &mut Call, index: usize, status: usize| {
-            let Some(&request) = call.scratch.requests.get(index) else { return };
-            if request != call.mpi.no_request {
-                let status = call.mpi.status_at(call.arguments[statuses], status);
-                let kind = if status.cancelled { part::DONE_CANCELLED } else { part::DONE };
-                call.part(kind, request, status.source, status.tag, status.bytes);
-            }
-        };
         if !call.run() {
             // Those that ended in an error are gone as well, and their handles will be used again.
             for index in (0..count).filter(|_| which != Which::Peeked) {
                 if call.handle_at(array, index) != call.scratch.requests[index] {
-                    done(call, index, if which == Which::All { index } else { 0 });
+                    call.done(index, statuses, if which == Which::All { index } else { 0 });
                 }
             }
         } else if which == Which::Some {
             for status in 0..call.int_at(2, 0).max(0) as usize {
-                done(call, call.int_at(3, status) as usize, status);
+                call.done(call.int_at(3, status) as usize, statuses, status);
             }
         } else if !test || call.int_at(statuses - 1, 0) != 0 {
             match which {
-                Which::Any => done(call, call.int_at(2, 0) as usize, 0),
-                _ => (0..count).for_each(|index| done(call, index, index)),
+                Which::Any => call.done(call.int_at(2, 0) as usize, statuses, 0),
+                _ => {
+                    for index in 0..count {
+                        call.done(index, statuses, index)
+                    }
+                }
             }
         }
     }

@@ -43,6 +43,10 @@ struct Session {
     polls: Option<[u64; 5]>,
     /// Whether the main thread's last call was a poll that found nothing.
     is_polling: bool,
+    /// Whether a second thread has come that may call MPI beside the first. Until then the agent need
+    /// not hear that a call has begun, so the start of the current one is only kept here.
+    has_races: bool,
+    unannounced_ns: Option<u64>,
 }
 
 #[derive(Default)]
@@ -88,14 +92,20 @@ fn with(write: impl FnOnce(&mut Session) -> bool) {
     if !RECORDING.load(Relaxed) {
         return;
     }
-    SESSION.with(|session| {
-        if session.as_mut().is_some_and(|session| !write(session)) {
-            give_up(session);
-        }
-    });
+    SESSION.with(
+        #[inline(always)]
+        |session| {
+            if let Some(own) = session
+                && !write(own)
+            {
+                give_up(session);
+            }
+        },
+    );
 }
 
 #[cold]
+#[inline(never)]
 fn give_up(session: &mut Option<Session>) {
     RECORDING.store(false, Relaxed);
     if let Some(Session { rank, mut link, .. }) = session.take() {
@@ -118,34 +128,59 @@ impl Session {
         self.write(&compose(record::SITE, number, &[place.1], text.as_bytes()))
     }
 
-    #[inline]
-    fn call(&mut self, site: u32, words: &mut [u64], idle: bool) -> bool {
-        words[0] |= u64::from(site) << 32;
-        let (start, end) = (words[2], words[3]);
-        if words[1] >> 32 == u64::from(self.main_thread) {
-            self.is_polling = idle;
-        }
-        let written = match &mut self.polls {
+    /// `head` is the words of a `CALL` before its parts.
+    #[inline(always)]
+    fn call(&mut self, site: u32, [how, start, end, handle]: [u64; 4], parts: &[[u64; 3]]) -> bool {
+        let header = header(record::CALL, 4 + 3 * parts.len(), site);
+        self.unannounced_ns = None;
+        !self.is_polling
+            && self.polls.is_none()
+            && self.link.append([header, how, start, end, handle], parts)
+            || self.call_slowly(header, how, start, end, handle, parts)
+    }
+
+    #[inline(never)]
+    fn call_slowly(
+        &mut self,
+        header: u64,
+        how: u64,
+        start: u64,
+        end: u64,
+        handle: u64,
+        parts: &[[u64; 3]],
+    ) -> bool {
+        self.is_polling &= how >> 32 != u64::from(self.main_thread);
+        let head = [header, how, start, end, handle];
+        self.write(&head) && self.link.write(parts.as_flattened()) && self.note_wait(head)
+    }
+
+    fn poll(&mut self, site: u32, [how, start, end, _]: [u64; 4]) -> bool {
+        self.is_polling |= how >> 32 == u64::from(self.main_thread);
+        let head = [header(record::CALL, 4, site), how, start, end, 0];
+        let is_written = match &mut self.polls {
             Some(polls)
-                if idle
-                    && polls[1] >> 32 == words[1] >> 32
-                    && start.wrapping_sub(polls[3]) < POLL_GAP_NS =>
+                if polls[1] >> 32 == how >> 32 && start.wrapping_sub(polls[3]) < POLL_GAP_NS =>
             {
                 polls[3] = end;
                 true
             }
-            _ if idle => {
-                let earlier = self.polls.replace([words[0], words[1], start, end, 0]);
-                earlier.is_none_or(|polls| self.link.write(&polls))
-            }
-            _ => self.write(words),
+            _ => self.polls.replace(head).is_none_or(|polls| self.link.write(&polls)),
         };
-        if !(written && self.link.waited) {
-            return written;
+        is_written && self.note_wait(head)
+    }
+
+    /// If a write has had to wait for room, records that as the tracer's time after this call.
+    fn note_wait(&mut self, [first, how, _, end, _]: [u64; 5]) -> bool {
+        if !std::mem::take(&mut self.link.waited) {
+            return true;
         }
-        self.link.waited = false;
-        let how = words[1] >> 32 << 32 | u64::from(verb::FLUSH);
+        let (site, how) = ((first >> 32) as u32, how >> 32 << 32 | u64::from(verb::FLUSH));
         self.write(&[header(record::CALL, 4, site), how, end, sys::now_ns(), 0])
+    }
+
+    #[inline(never)]
+    fn announce(&mut self, start_ns: u64) -> bool {
+        self.write(&[header(record::BEGUN, 1, 0), start_ns])
     }
 }
 
@@ -188,10 +223,18 @@ pub fn stack(text: String) -> u16 {
     number
 }
 
-/// Writes a call's record. An `idle` one is a poll that found nothing.
-#[inline]
-pub fn call(site: u32, words: &mut [u64], idle: bool) {
-    with(|session| session.call(site, words, idle));
+/// Writes a call's record, of which `head` comes before the parts.
+#[inline(always)]
+pub fn call(site: u32, head: [u64; 4], parts: &[[u64; 3]]) {
+    with(
+        #[inline(always)]
+        move |session| session.call(site, head, parts),
+    );
+}
+
+/// The same for a poll that found nothing.
+pub fn poll(site: u32, head: [u64; 4]) {
+    with(|session| session.poll(site, head));
 }
 
 /// A slot for a thread that has none yet.
@@ -221,15 +264,35 @@ pub fn offer_core(thread: u32, now_ns: u64) -> Option<impl FnOnce() + use<>> {
     })
 }
 
+/// For a call that may post something while other threads call MPI.
+#[inline(always)]
 pub fn begun(start_ns: u64) {
-    with(|session| session.write(&[header(record::BEGUN, 1, 0), start_ns]));
+    with(
+        #[inline(always)]
+        move |session| {
+            session.unannounced_ns = (!session.has_races).then_some(start_ns);
+            !session.has_races || session.announce(start_ns)
+        },
+    );
+}
+
+/// Comes before a thread's first call or mark.
+pub fn note_thread(thread: u32) {
+    let is_concurrent = recording().is_some_and(|mpi| mpi.is_concurrent);
+    with(|session| {
+        if !is_concurrent || thread == session.main_thread || session.has_races {
+            return true;
+        }
+        session.has_races = true;
+        session.unannounced_ns.take().is_none_or(|start_ns| session.announce(start_ns))
+    });
 }
 
 pub fn write(kind: u8, aux: u32, numbers: &[u64]) {
     with(|session| session.write(&compose(kind, aux, numbers, &[])));
 }
 
-pub unsafe fn init(entry: &Entry, arguments: &Arguments) -> c_int {
+pub unsafe fn init(entry: &Entry, arguments: Arguments) -> c_int {
     static FIRST: Once = Once::new();
     extern "C" fn in_forked_child() {
         RECORDING.store(false, Relaxed);
@@ -268,7 +331,7 @@ unsafe fn end_init(has_started: bool, start_ns: impl FnOnce() -> u64) {
 }
 
 /// A profiling tool has kept this rank for itself, so its recording is whole and has no calls.
-pub unsafe fn finalize_within_init(entry: &Entry, arguments: &Arguments) -> c_int {
+pub unsafe fn finalize_within_init(entry: &Entry, arguments: Arguments) -> c_int {
     let at_ns = sys::now_ns();
     unsafe {
         end_init(true, || at_ns);
@@ -298,6 +361,8 @@ unsafe fn begin(link: Link, start_ns: impl FnOnce() -> u64) -> Result<(), String
         stacks: HashMap::new(),
         polls: None,
         is_polling: false,
+        has_races: false,
+        unannounced_ns: None,
     };
     SESSION.with(|slot| *slot = Some(session));
     RECORDING.store(true, Relaxed);
@@ -305,10 +370,13 @@ unsafe fn begin(link: Link, start_ns: impl FnOnce() -> u64) -> Result<(), String
     let numbers = [rank as u64, ranks as u64, start_ns(), mpi.world, mpi.own, process, thread];
     let hello = compose(record::HELLO, VERSION as u32, &numbers, mpi.name.as_bytes());
     with(|session| session.write(&hello) && session.link.wake());
+    if mpi.is_concurrent {
+        write(record::CONCURRENT, 0, &[]);
+    }
     Ok(())
 }
 
-pub unsafe fn finalize(entry: &Entry, arguments: &Arguments, now_ns: u64) -> c_int {
+pub unsafe fn finalize(entry: &Entry, arguments: Arguments, now_ns: u64) -> c_int {
     write(record::END, 0, &[now_ns]);
     RECORDING.store(false, Relaxed);
     let session = SESSION.with(Option::take).inspect(|session| _ = session.link.wake());
@@ -321,7 +389,7 @@ pub unsafe fn finalize(entry: &Entry, arguments: &Arguments, now_ns: u64) -> c_i
     code
 }
 
-pub unsafe fn pcontrol(entry: &Entry, arguments: &Arguments, now_ns: u64, stack: u16) -> c_int {
+pub unsafe fn pcontrol(entry: &Entry, arguments: Arguments, now_ns: u64, stack: u16) -> c_int {
     let (level, value) = (arguments[0] as u32, arguments[1]);
     if (mark::NEXT_STEP..=mark::LEAVE).contains(&level) {
         let name = match level {

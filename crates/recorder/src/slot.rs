@@ -5,13 +5,13 @@
 
 use std::sync::atomic::Ordering::{Relaxed, Release};
 
+use crate::call::Call;
 use crate::communicators::{Object, Origin};
-use crate::entry::Call;
 use crate::mpi::Handle;
 use crate::point::Which;
-use crate::sys;
 use crate::table::Family;
 use crate::wire::{ANY, Slot, mode, part, slot};
+use crate::{link, sys};
 
 impl Slot {
     /// The call has returned. An `idle` one is a poll that found nothing, so its run goes on.
@@ -41,7 +41,7 @@ impl Filling {
         }
         match self.slot.parts.get(self.count) {
             Some(place) => {
-                place.iter().zip(words).for_each(|(place, word)| place.store(word, Relaxed));
+                link::store(place, words);
                 self.count += 1;
             }
             None => self.state |= slot::OVERFLOW,
@@ -53,7 +53,7 @@ impl Call<'_> {
     #[inline(always)]
     pub fn announce(&self, start_ns: u64) {
         let Some(slot) = self.scratch.slot else { return };
-        let family = self.entry.family;
+        let family = self.family;
         let polls = matches!(family, Family::Complete(_, true) | Family::Probe { flag: true, .. });
         let state = if polls { slot::POLLING | slot::ANY } else { 0 };
         let mut filling = Filling { slot, state, count: 0, polled: 0 };
@@ -74,23 +74,25 @@ impl Call<'_> {
         slot.state.store(filling.state | slot::IN_CALL, Release);
     }
 
+    /// The tag is the argument after the peer.
+    #[inline(always)]
+    fn add_message(&self, filling: &mut Filling, kind: u8, peer: usize, comm: usize) {
+        let (peer, tag) = (self.int(peer), self.int(peer + 1));
+        if peer != self.mpi.proc_null {
+            filling.add(kind, self.handle(comm), peer.max(ANY), tag);
+        }
+    }
+
     #[inline(always)]
     fn add_parts(&self, filling: &mut Filling) {
-        // The tag is the argument after the peer.
-        let mut message = |kind, peer: usize, comm| {
-            let (peer, tag) = (self.int(peer), self.int(peer + 1));
-            if peer != self.mpi.proc_null {
-                filling.add(kind, self.handle(comm), peer.max(ANY), tag);
-            }
-        };
-        let (kind, handle, root) = match self.entry.family {
-            Family::Send(kind) => return message(kind, 3, 5),
-            Family::Recv => return message(part::RECV, 3, 5),
-            Family::Probe { .. } => return message(part::PROBE, 0, 2),
+        let (kind, handle, root) = match self.family {
+            Family::Send(kind) => return self.add_message(filling, kind, 3, 5),
+            Family::Recv => return self.add_message(filling, part::RECV, 3, 5),
+            Family::Probe { .. } => return self.add_message(filling, part::PROBE, 0, 2),
             Family::Sendrecv { replace } => {
                 let [source, comm] = if replace { [5, 7] } else { [8, 10] };
-                message(part::SEND, 3, comm);
-                return message(part::RECV, source, comm);
+                self.add_message(filling, part::SEND, 3, comm);
+                return self.add_message(filling, part::RECV, source, comm);
             }
             Family::Complete(which, _) => {
                 filling.state |= if let Which::Any | Which::Some = which { slot::ANY } else { 0 };

@@ -81,6 +81,7 @@ impl Family {
     }
 
     /// Whether such a call may take a place in the order of messages or of collectives.
+    #[inline(always)]
     pub fn posts(self) -> bool {
         use Family::*;
         match self {

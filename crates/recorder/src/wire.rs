@@ -4,7 +4,7 @@
 
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 
-pub const VERSION: u64 = 6;
+pub const VERSION: u64 = 7;
 /// 4 MiB, or about 65,000 calls.
 pub const RING_WORDS: usize = 1 << 19;
 /// About 500 calls. An agent gets through fewer than this too quickly for a rank to notice.
@@ -96,7 +96,7 @@ pub mod record {
     /// `aux` is the thread. The time, and a [`super::Usage`] that ends then. It comes before the
     /// record of the call or mark at which it was read.
     pub const USAGE: u8 = 8;
-    /// The start of a call that may post something, if other threads may call MPI while it lasts.
+    /// The start of a call that may post something, once another thread has come that may call MPI while it lasts.
     pub const BEGUN: u8 = 9;
     /// The handle of a communicator, window or file, and the one that it has from now on.
     pub const COMM_RENAME: u8 = 10;
@@ -109,6 +109,8 @@ pub mod record {
     pub const STACK: u8 = 13;
     /// The end of a file call, and the bytes that it asked to read or write. It comes before the call.
     pub const FILE_BYTES: u8 = 14;
+    /// Threads may call MPI at once.
+    pub const CONCURRENT: u8 = 15;
 }
 
 /// The least time between two readings of a thread's usage.

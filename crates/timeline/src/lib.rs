@@ -12,6 +12,7 @@
 //!
 //! A rank with one thread comes out call for call. `journal/threads-on-one-line.md` has the reasons.
 
+mod alone;
 mod layout;
 mod ops;
 mod pace;
@@ -222,6 +223,7 @@ impl<O: Output> Timeline<O> {
     }
 
     /// The end of the latest call or mark.
+    #[inline]
     pub fn now(&self) -> Nanos {
         let latest = self.held.back().map_or(self.written, |held| held.call.end);
         latest.max(self.last_end).max(self.polls.end().unwrap_or(latest))
@@ -302,7 +304,7 @@ impl<O: Output> Timeline<O> {
             let is_held = self.add_beside_threads(&mut held, call.start)?;
             return if is_held { self.finish_call(held, end) } else { Ok(()) };
         }
-        self.threads.note_main_call(&held);
+        self.threads.note_main_call(call.op, held.call.start);
         self.requests.note_posts(&held, held.posted().into());
         self.finish_call(Held { has_posts: held.slots > 0, ..held }, end)
     }

@@ -32,6 +32,7 @@ impl Polls {
         self.of(thread).is_some_and(|index| self.0[index].len() >= MAX_POLLS)
     }
 
+    #[inline]
     pub fn end(&self) -> Option<Nanos> {
         self.0.iter().filter_map(|polls| Some(polls.last()?.call.end)).max()
     }

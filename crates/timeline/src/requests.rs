@@ -105,7 +105,7 @@ pub(crate) struct Requests {
     next_slot: u64,
     pub open: Vec<Open>,
     unused: Vec<usize>,
-    numbers: RequestNumbers,
+    pub numbers: RequestNumbers,
     fresh_numbers: u64,
 }
 

@@ -126,10 +126,10 @@ impl Threads {
 
     /// Notes a call of the main thread.
     #[inline]
-    pub fn note_main_call(&mut self, held: &Held) {
-        self.main_call = held.call.start;
-        if matches!(held.call.op, Op::Collective(_) | Op::Icollective(_)) {
-            self.landmarks = [self.landmarks[1], held.call.start];
+    pub fn note_main_call(&mut self, op: Op, start: Nanos) {
+        self.main_call = start;
+        if matches!(op, Op::Collective(_) | Op::Icollective(_)) {
+            self.landmarks = [self.landmarks[1], start];
             self.round += u64::from(!self.has_steps);
         }
     }
@@ -158,7 +158,7 @@ impl Threads {
         let thread = held.call.thread;
         let polling_since = match thread == self.main {
             true => {
-                self.note_main_call(held);
+                self.note_main_call(held.call.op, held.call.start);
                 self.main_polling.take().map(|(since, _)| since)
             }
             false => self.note_helper_call(held, traits),

@@ -67,13 +67,42 @@ pub(crate) struct OpenChunk {
 }
 
 impl OpenChunk {
+    #[inline]
     pub fn events(&self) -> usize {
         self.shape.len()
     }
 
     /// How many parts the distinct shapes have between them.
+    #[inline]
     pub fn parts(&self) -> usize {
         self.parts.len()
+    }
+
+    /// Each event's shape.
+    pub fn sequence(&self) -> &[u16] {
+        &self.shape
+    }
+
+    #[inline(always)]
+    fn add_to_step(&mut self, step: Step, count: u32) {
+        match self.steps.last_mut() {
+            Some((last, events)) if *last == step => *events += count,
+            _ => self.steps.push((step, count)),
+        }
+    }
+
+    /// Appends events of known shapes, which follow the last without gaps until `end`.
+    #[inline(always)]
+    pub fn repeat(&mut self, shapes: &[u16], lengths_ns: &[u32], step: Step, end: Nanos) {
+        assert!(shapes.len() == lengths_ns.len() && !self.shape.is_empty());
+        self.add_to_step(step, shapes.len() as u32);
+        let [low, _] = &mut self.lengths.halves;
+        if low.len() < self.shape.len() {
+            low.resize(self.shape.len(), 0);
+        }
+        low.extend_from_slice(lengths_ns);
+        self.shape.extend_from_slice(shapes);
+        (self.echo, self.last_end) = (self.echo + shapes.len(), end);
     }
 
     /// Appends an event whose times the caller has checked, up to `MAX_CHUNK_EVENTS` of them.
@@ -83,10 +112,7 @@ impl OpenChunk {
         if index == 0 {
             (self.origin, self.last_end) = (event.start, event.start);
         }
-        match self.steps.last_mut() {
-            Some((step, events)) if *step == event.step => *events += 1,
-            _ => self.steps.push((event.step, 1)),
-        }
+        self.add_to_step(event.step, 1);
         let shape = match self.shape.get(self.echo) {
             Some(&shape) if self.is_shape_of(shape, event) => shape,
             _ => self.find_shape(event),

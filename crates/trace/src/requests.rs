@@ -22,6 +22,13 @@ impl RequestNumbers {
         self.first_free as u64 * 64 + u64::from(bit)
     }
 
+    /// A bit for each number that is taken, unless any of them is over 63.
+    #[inline]
+    pub fn taken(&self) -> Option<u64> {
+        let (first, rest) = self.taken.split_first().unwrap_or((&0, &[]));
+        rest.iter().all(|&word| word == 0).then_some(*first)
+    }
+
     /// A number that was never handed out is ignored.
     #[inline]
     pub fn free(&mut self, number: u64) {

@@ -40,6 +40,7 @@ pub struct RankWriter {
     last_end: Nanos,
     closed_events: u64,
     chunks: u32,
+    counted: u64,
     hasher: RankHasher,
     /// The hashes of the last chunks, from the first that is reserved and not yet filled.
     unhashed: VecDeque<Option<ChunkHash>>,
@@ -88,6 +89,7 @@ impl RankWriter {
             last_end: Nanos(-MAX_TIME.0),
             closed_events: 0,
             chunks: 0,
+            counted: 0,
             hasher: RankHasher::default(),
             unhashed: VecDeque::new(),
         }
@@ -114,6 +116,7 @@ impl RankWriter {
     }
 
     /// How many chunks have ended.
+    #[inline]
     pub fn chunks(&self) -> u32 {
         self.chunks
     }
@@ -141,11 +144,45 @@ impl RankWriter {
 
     /// Adds to a named counter of the trace's health report.
     pub fn count(&mut self, name: &str, amount: u64) {
+        self.counted += 1;
         let counters = &mut self.notes.counters;
         match counters.iter_mut().find(|(known, _)| known == name) {
             Some((_, total)) => *total = total.saturating_add(amount),
             None => counters.push((name.to_owned(), amount)),
         }
+    }
+
+    /// How often [`Self::count`] has been called.
+    pub fn counted(&self) -> u64 {
+        self.counted
+    }
+
+    /// The open chunk's numbers for the shapes of its events, from that `event` on.
+    pub fn shapes_from(&self, event: u64) -> &[u16] {
+        &self.open.sequence()[(event - self.closed_events) as usize..]
+    }
+
+    /// Appends events with no gaps, given their shapes in the open chunk and their lengths in ns, up to `end`.
+    /// If they would fill the chunk, it appends none and returns false.
+    #[inline(always)]
+    pub fn repeat(
+        &mut self,
+        (shapes, lengths_ns): (&[u16], &[u32]),
+        step: Step,
+        end: Nanos,
+    ) -> bool {
+        debug_assert_eq!(
+            end - self.last_end,
+            Nanos(lengths_ns.iter().map(|&ns| i64::from(ns)).sum())
+        );
+        let fits = self.open.events() + shapes.len() < CHUNK_EVENTS
+            && self.note_bytes < CHUNK_NOTE_BYTES
+            && end <= MAX_TIME;
+        if fits {
+            self.open.repeat(shapes, lengths_ns, step, end);
+            self.last_end = end;
+        }
+        fits
     }
 
     /// Appends an event, and hands `sink` the chunk if that fills it.

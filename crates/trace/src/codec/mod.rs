@@ -96,6 +96,14 @@ fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
 }
 
 pub(crate) fn encode(columns: Columns<'_>) -> Result<Bytes, TooLarge> {
+    with_newer_instructions(
+        #[inline(always)]
+        || encode_columns(columns),
+    )
+}
+
+#[inline(always)]
+fn encode_columns(columns: Columns<'_>) -> Result<Bytes, TooLarge> {
     let Columns { notes, first_event, origin, shapes, steps, shape, gaps_ns, lengths_ns } = columns;
     let gap_codes = times::fit(&gaps_ns, shape, shapes.len());
     let length_codes = times::fit(&lengths_ns, shape, shapes.len());

@@ -23,6 +23,7 @@ pub struct Code {
 }
 
 /// A code for each shape, or none if there are no values.
+#[inline(always)]
 pub fn fit(values_ns: &[u64], shape: &[u16], shapes: usize) -> Vec<Code> {
     if values_ns.is_empty() {
         return Vec::new();
@@ -30,7 +31,10 @@ pub fn fit(values_ns: &[u64], shape: &[u16], shapes: usize) -> Vec<Code> {
     let mut least_ns = vec![u64::MAX; shapes];
     for (&value_ns, &shape) in values_ns.iter().zip(shape) {
         let least_ns = &mut least_ns[usize::from(shape)];
-        *least_ns = value_ns.min(*least_ns);
+        // A store every time would make each value wait for the last of its shape.
+        if value_ns < *least_ns {
+            *least_ns = value_ns;
+        }
     }
     // The count and the sum of the logarithms share a word, to save a store for each value.
     let mut sums = vec![0u64; shapes];
@@ -45,17 +49,52 @@ pub fn fit(values_ns: &[u64], shape: &[u16], shapes: usize) -> Vec<Code> {
     least_ns.into_iter().zip(sums).map(code).collect()
 }
 
+#[inline(always)]
 pub fn write(values_ns: &[u64], shape: &[u16], codes: &[Code]) -> Vec<u8> {
     if codes.is_empty() {
         return Vec::new();
     }
-    let mut bytes = vec![0; (values_ns.len() + 1) * MAX_CODE_BYTES];
-    let mut out = BitWriter { bytes: &mut bytes, length: 0, word: 0, bits: 0 };
-    for (&value_ns, &shape) in values_ns.iter().zip(shape) {
-        let Code { least_ns, order } = codes[usize::from(shape)];
-        let number = value_ns - least_ns + (1 << order);
-        let low_bits = (number | 1).ilog2();
-        let (zeros, low) = (low_bits - u32::from(order), number ^ 1 << low_bits);
+    let biased =
+        |&Code { least_ns, order }: &Code| ((1u64 << order).wrapping_sub(least_ns), order.into());
+    let codes = &Vec::from_iter(codes.iter().map(biased));
+    let (mut bytes, mut at) = (Vec::new(), (0, 0, 0));
+    // Room for the longest codes is made a piece at a time, since most take a byte or two.
+    for (values_ns, shape) in values_ns.chunks(256).zip(shape.chunks(256)) {
+        let (length, word, bits) = at;
+        bytes.resize(length + (values_ns.len() + 1) * MAX_CODE_BYTES, 0);
+        let mut out = BitWriter { bytes: &mut bytes, length, word, bits };
+        write_codes(values_ns, shape, codes, &mut out);
+        at = (out.length, out.word, out.bits);
+    }
+    bytes.truncate(at.0 + usize::from(at.2 > 0) + PADDING_BYTES);
+    bytes
+}
+
+/// Each of `codes` is what to add to a value, and the order.
+#[inline(always)]
+fn write_codes(values_ns: &[u64], shape: &[u16], codes: &[(u64, u32)], out: &mut BitWriter) {
+    // The zeros, the bits below the highest, and how many those are.
+    let split = |value_ns: u64, shape: u16| {
+        let (bias_ns, order) = codes[usize::from(shape)];
+        let number = value_ns.wrapping_add(bias_ns);
+        let low_bits = 63 ^ number.leading_zeros();
+        (low_bits - order, number ^ 1 << low_bits, low_bits)
+    };
+    let mut done = 0;
+    for (values_ns, shapes) in values_ns.as_chunks::<2>().0.iter().zip(shape.as_chunks::<2>().0) {
+        let code = |(zeros, low, low_bits): (u32, u64, u32)| {
+            ((low << 1 | 1) << zeros, zeros + 1 + low_bits)
+        };
+        let (first, first_bits) = code(split(values_ns[0], shapes[0]));
+        let (second, second_bits) = code(split(values_ns[1], shapes[1]));
+        if first_bits + second_bits > WORD_BITS {
+            break;
+        }
+        out.put(second << first_bits | first, first_bits + second_bits);
+        done += 2;
+    }
+    for (&value_ns, &shape) in values_ns[done..].iter().zip(&shape[done..]) {
+        let (zeros, low, low_bits) = split(value_ns, shape);
         if zeros + low_bits < WORD_BITS {
             out.put((low << 1 | 1) << zeros, zeros + 1 + low_bits);
         } else {
@@ -65,9 +104,6 @@ pub fn write(values_ns: &[u64], shape: &[u16], codes: &[Code]) -> Vec<u8> {
             }
         }
     }
-    let length = out.length + usize::from(out.bits > 0) + PADDING_BYTES;
-    bytes.truncate(length);
-    bytes
 }
 
 struct BitWriter<'a> {

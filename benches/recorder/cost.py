@@ -1,0 +1,144 @@
+"""Measures what recording costs on a node with no idle core, beside other releases and EZTrace.
+
+    cost.py RIPPLECAST [OTHER_RIPPLECAST ...] [--ranks 8] [--rounds 5] [--only calls|solver]
+
+Needs Open MPI, and Debian's libhypre-dev and eztrace. A job and its agents get as many cores as it
+has ranks. The runs that are compared alternate. Prints medians and ranges, in Markdown.
+"""
+
+import argparse
+import json
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+from statistics import median
+
+HERE = Path(__file__).resolve().parent
+UNTRACED, EZTRACE = "untraced", "EZTrace"
+LAUNCHER = ["mpirun.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none"]
+LAUNCHER += ["--mca", "mpi_yield_when_idle", "0"]
+EVENT_RATES = [200_000, 1_000_000]
+
+
+def run(words: list[str]) -> str:
+    done = subprocess.run(words, capture_output=True, text=True, check=False)
+    if done.returncode:
+        sys.exit(f"{words} failed:\n{done.stdout}{done.stderr}")
+    return done.stdout
+
+
+def number(pattern: str, text: str) -> float:
+    return float(re.findall(pattern, text)[0])
+
+
+def loop_s(text: str) -> float:
+    return number(r"Loop time of ([\d.]+)", text)
+
+
+def launch(tracer: str, cores: list[int], program: list[str]) -> str:
+    """Runs a rank on each core, and leaves any trace in the folder `spool`."""
+    shutil.rmtree("spool", ignore_errors=True)
+    pin = f'cores=({" ".join(map(str, cores))}); exec taskset -c ${{cores[$PMIX_RANK]}} "$@"'
+    ranks = [*LAUNCHER, "-n", str(len(cores)), "bash", "-c", pin, "bash"]
+    if tracer == EZTRACE:
+        ranks += ["eztrace", "-t", "openmpi", "-o", "spool"]
+    elif tracer != UNTRACED:
+        ranks = [tracer, "record", "--name", "t", "--offline", "--spool", "spool", "--", *ranks]
+    return run(["taskset", "-c", ",".join(map(str, cores)), *ranks, *program])
+
+
+def events(ripplecast: str) -> int:
+    """Those of the last recording, which must be whole."""
+    trace = json.loads(run([ripplecast, "--json", "import", "spool", "--name", "t"]))
+    run([ripplecast, "delete", "t"])
+    assert trace["health"]["unmatched"] == 0, trace["health"]
+    return int(trace["events"])
+
+
+def alternate(
+    tracers: list[str], rounds: int, cores: list[int], program: list[str]
+) -> dict[str, list[str]]:
+    outputs: dict[str, list[str]] = {tracer: [] for tracer in [UNTRACED, *tracers]}
+    for turn in range(rounds):
+        for tracer in list(outputs)[:: -1 if turn % 2 else 1]:
+            outputs[tracer].append(launch(tracer, cores, program))
+    return outputs
+
+
+def spread(values: list[float]) -> str:
+    return f"{median(values):.1f} ({min(values):.1f} to {max(values):.1f})"
+
+
+def row(*cells: str) -> None:
+    print(f"| {' | '.join(cells)} |", flush=True)
+
+
+def calls(tracers: list[str], rounds: int, core: int) -> None:
+    run(["mpicc.openmpi", "-O2", "-w", str(HERE / "calls.c"), "-o", "calls"])
+    for name, tags in ("Calls in a loop", "1"), ("The same with new tags", "30000"):
+        outputs = alternate(tracers, rounds, [core], ["./calls", tags]).values()
+        plain, *traced = ([number(r"([\d.]+) ns", text) for text in own] for own in outputs)
+        added = (spread([ns - median(plain) for ns in own]) for own in traced)
+        row(f"{name}, ns a call", spread(plain), *added)
+        least, *best = (min(number(r"([\d.]+) in", text) for text in own) for own in outputs)
+        row("In the best window", f"{least:.1f}", *(f"{ns - least:.1f}" for ns in best))
+
+
+def solver(tracers: list[str], rounds: int, cores: list[int], seconds: float) -> None:
+    sources = ["-I/usr/include/hypre", str(HERE / "multigrid.c")]
+    run(["mpicc.openmpi", "-O2", *sources, "-o", "multigrid", "-lHYPRE"])
+
+    def one_solve(side: int) -> tuple[float, float]:
+        """A rank's events, and the time with no tracer."""
+        counts = []
+        for solves in "1", "101":
+            launch(tracers[0], cores, ["./multigrid", str(side), solves])
+            counts.append(events(tracers[0]))
+        plain = (launch(UNTRACED, cores, ["./multigrid", str(side), "100"]) for _ in range(3))
+        return (counts[1] - counts[0]) / 100 / len(cores), min(map(loop_s, plain)) / 100
+
+    for rate in EVENT_RATES:
+        side = 40
+        count, solve_s = one_solve(side)
+        for _ in range(3):
+            side = max(4, round(side * (count / solve_s / rate) ** 0.5))
+            count, solve_s = one_solve(side)
+        solves = round(seconds / solve_s)
+        outputs = alternate(tracers, rounds, cores, ["./multigrid", str(side), str(solves)])
+        texts = [text for own in outputs.values() for text in own]
+        assert len({re.findall(r"residual (\S+)", text)[0] for text in texts}) == 1, texts
+        plain, *traced = ([loop_s(text) for text in own] for own in outputs.values())
+        added = (spread([100 * (took / median(plain) - 1) for took in own]) for own in traced)
+        reached = round(count * solves / median(plain), -3)
+        name = f"hypre, {len(cores)} ranks, {reached:,.0f} events a second a rank"
+        row(name, f"{spread([1e3 * took for took in plain])} ms", *(f"{it} %" for it in added))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("ripplecast", nargs="+", type=Path)
+    parser.add_argument("--ranks", type=int, default=8)
+    parser.add_argument("--rounds", type=int, default=5)
+    parser.add_argument("--seconds", type=float, default=3, help="of each run of the solver")
+    parser.add_argument("--only", choices=["calls", "solver"])
+    options = parser.parse_args()
+    tracers = [*(str(path.resolve()) for path in options.ripplecast), EZTRACE]
+    cores = sorted(os.sched_getaffinity(0))[-options.ranks :]
+    with tempfile.TemporaryDirectory() as folder:
+        os.chdir(folder)
+        os.environ |= {"RIPPLECAST_HOME": f"{folder}/home", "RIPPLECAST_URL": ""}
+        os.environ["OPENBLAS_NUM_THREADS"] = "1"
+        row("Work", "Untraced", *(f"Added by {Path(tracer).name}" for tracer in tracers))
+        row(*["---"] * (2 + len(tracers)))
+        if options.only != "solver":
+            calls(tracers, options.rounds, cores[-1])
+        if options.only != "calls":
+            solver(tracers, options.rounds, cores, options.seconds)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,73 @@
+/* hypre's conjugate gradients with algebraic multigrid, on a Laplacian in strips.
+ *
+ *     multigrid SIDE SOLVES
+ *
+ * Each rank has SIDE by SIDE unknowns, so a smaller side makes more calls a second. */
+#include <HYPRE.h>
+#include <HYPRE_krylov.h>
+#include <HYPRE_parcsr_ls.h>
+#include <mpi.h>
+#include <stdio.h>
+#include <stdlib.h>
+
+static HYPRE_ParVector vector(int first, int last, double value) {
+    HYPRE_IJVector builder;
+    HYPRE_ParVector result;
+    HYPRE_IJVectorCreate(MPI_COMM_WORLD, first, last, &builder);
+    HYPRE_IJVectorSetObjectType(builder, HYPRE_PARCSR);
+    HYPRE_IJVectorInitialize(builder);
+    HYPRE_IJVectorAssemble(builder);
+    HYPRE_IJVectorGetObject(builder, (void **)&result);
+    HYPRE_ParVectorSetConstantValues(result, value);
+    return result;
+}
+
+static HYPRE_ParCSRMatrix laplacian(int first, int last, int side, int rows) {
+    HYPRE_IJMatrix builder;
+    HYPRE_ParCSRMatrix result;
+    HYPRE_IJMatrixCreate(MPI_COMM_WORLD, first, last, first, last, &builder);
+    HYPRE_IJMatrixSetObjectType(builder, HYPRE_PARCSR);
+    HYPRE_IJMatrixInitialize(builder);
+    for (int row = first; row <= last; row++) {
+        int count = 1, columns[5] = {row};
+        double values[5] = {4, -1, -1, -1, -1};
+        if (row >= side) columns[count++] = row - side;
+        if (row + side < rows) columns[count++] = row + side;
+        if (row % side > 0) columns[count++] = row - 1;
+        if (row % side < side - 1) columns[count++] = row + 1;
+        HYPRE_IJMatrixSetValues(builder, 1, &count, &row, columns, values);
+    }
+    HYPRE_IJMatrixAssemble(builder);
+    HYPRE_IJMatrixGetObject(builder, (void **)&result);
+    return result;
+}
+
+int main(int argc, char **argv) {
+    int rank, ranks, side = atoi(argv[1]), solves = atoi(argv[2]);
+    HYPRE_Solver solver, multigrid;
+    MPI_Init(&argc, &argv);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    MPI_Comm_size(MPI_COMM_WORLD, &ranks);
+    HYPRE_Init();
+    int own = side * side, first = rank * own, last = first + own - 1;
+    HYPRE_ParCSRMatrix matrix = laplacian(first, last, side, ranks * own);
+    HYPRE_ParVector right = vector(first, last, 1), solution = vector(first, last, 0);
+    HYPRE_BoomerAMGCreate(&multigrid);
+    HYPRE_BoomerAMGSetTol(multigrid, 0);
+    HYPRE_BoomerAMGSetMaxIter(multigrid, 1);
+    HYPRE_ParCSRPCGCreate(MPI_COMM_WORLD, &solver);
+    HYPRE_ParCSRPCGSetTol(solver, 1e-10);
+    HYPRE_ParCSRPCGSetPrecond(solver, HYPRE_BoomerAMGSolve, HYPRE_BoomerAMGSetup, multigrid);
+    HYPRE_ParCSRPCGSetup(solver, matrix, right, solution);
+
+    MPI_Barrier(MPI_COMM_WORLD);
+    double began = MPI_Wtime(), residual;
+    for (int solve = 0; solve < solves; solve++) {
+        HYPRE_ParVectorSetConstantValues(solution, 0);
+        HYPRE_ParCSRPCGSolve(solver, matrix, right, solution);
+    }
+    double seconds = MPI_Wtime() - began;
+    HYPRE_ParCSRPCGGetFinalRelativeResidualNorm(solver, &residual);
+    if (rank == 0) printf("Loop time of %f s, residual %a\n", seconds, residual);
+    return MPI_Finalize();
+}

@@ -1,0 +1,361 @@
+//! A call that is being recorded: its times, its parts, and what its thread keeps for the next.
+
+use std::ffi::c_int;
+
+use crate::clock::Clock;
+use crate::entry::{Arguments, Binding, Entry, Word};
+use crate::handover::{self, Side};
+use crate::mpi::{Handle, Mpi};
+use crate::stack::Stacks;
+use crate::table::Family;
+use crate::usage::Meter;
+use crate::wire::{LONG_EVENT_NS, Slot, mode, record, verb};
+use crate::{collectives, communicators, point, session, sys, world};
+
+const RECENT_SITES: usize = 256;
+
+/// A thread's clock and buffers, kept from call to call.
+pub struct Scratch {
+    clock: Clock,
+    meter: Meter,
+    /// Known from the first reading of the meter.
+    thread: u32,
+    pub slot: Option<&'static Slot>,
+    /// The callers, entries and numbers of the sites that it has used last, by a hash of the caller.
+    sites: Option<Box<[(Word, Word, u32); RECENT_SITES]>>,
+    stacks: Stacks,
+    /// When its last call ended.
+    left_ns: u64,
+    /// Those of the call at hand.
+    pub parts: Vec<[u64; 3]>,
+    pub requests: Vec<Handle>,
+    statuses: Vec<[u64; 4]>,
+}
+
+impl Scratch {
+    pub const fn new() -> Self {
+        Self {
+            clock: Clock::new(),
+            meter: Meter::new(),
+            thread: 0,
+            slot: None,
+            sites: None,
+            stacks: Stacks::new(),
+            left_ns: 0,
+            parts: Vec::new(),
+            requests: Vec::new(),
+            statuses: Vec::new(),
+        }
+    }
+
+    #[inline(always)]
+    fn site(&mut self, entry: &'static Entry, caller: Word) -> u32 {
+        let place = ((caller >> 3) ^ (caller >> 11)) % RECENT_SITES;
+        match self.sites.as_ref().map(|sites| sites[place]) {
+            Some((from, to, site)) if (from, to) == (caller, std::ptr::from_ref(entry) as Word) => {
+                site
+            }
+            _ => self.look_up_site(entry, caller, place),
+        }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn look_up_site(&mut self, entry: &'static Entry, caller: Word, place: usize) -> u32 {
+        let site = session::site(entry, caller);
+        let sites = self.sites.get_or_insert_with(|| Box::new([(0, 0, 0); RECENT_SITES]));
+        sites[place] = (caller, std::ptr::from_ref(entry) as Word, site);
+        site
+    }
+
+    /// Lets the agent work on this core, if it needs to and the moment suits. Returns the time after.
+    #[cold]
+    #[inline(never)]
+    fn hand_over(&mut self, (entry, site): (&Entry, u32), side: Side, now_ns: u64) -> u64 {
+        let Self { clock, meter, thread, .. } = self;
+        let suits = handover::suits(entry.family, side, now_ns);
+        let Some(wait) = suits.then(|| session::offer_core(*thread, now_ns)).flatten() else {
+            return now_ns;
+        };
+        wait();
+        // This sleep is the tracer's, and not one of the program's.
+        let woken_ns = clock.now_ns();
+        let (_, [_, end_ns]) = meter.change(clock, woken_ns);
+        let how = u64::from(*thread) << 32 | u64::from(verb::FLUSH);
+        session::call(site, [how, now_ns, end_ns, 0], &[]);
+        end_ns
+    }
+
+    /// The time at which a call starts, or a mark is made. A reading counts as the compute before.
+    #[inline(always)]
+    pub fn start_ns(&mut self) -> u64 {
+        let now_ns = self.clock.now_ns();
+        if now_ns < self.meter.due_ns { now_ns } else { self.read_meter(now_ns)[1] }
+    }
+
+    /// Returns when the reading began and ended.
+    #[cold]
+    #[inline(never)]
+    fn read_meter(&mut self, now_ns: u64) -> [u64; 2] {
+        if self.thread == 0 {
+            self.thread = sys::thread_id();
+            session::note_thread(self.thread);
+        }
+        self.meter.read(self.thread, &mut self.clock, now_ns)
+    }
+}
+
+/// One call that is being recorded. Its unsafe methods trust that the positions they are given are
+/// those of the function's signature.
+pub struct Call<'a> {
+    pub entry: &'static Entry,
+    /// The entry's, where the compiler can see it.
+    pub family: Family,
+    pub mpi: &'static Mpi,
+    caller: Word,
+    /// Known once the call is about to be made.
+    pub site: u32,
+    /// Known once it has returned, if it ends a long event.
+    stack: u16,
+    start_ns: u64,
+    end_ns: u64,
+    pub arguments: Arguments,
+    pub scratch: &'a mut Scratch,
+    code: c_int,
+    failed: bool,
+}
+
+/// Makes a call and records it. The arguments are the caller's, and valid if MPI's are.
+#[inline(always)]
+pub unsafe fn record(
+    (entry, family): (&'static Entry, Family),
+    arguments: Arguments,
+    caller: Word,
+    mpi: &'static Mpi,
+    scratch: &mut Scratch,
+) -> c_int {
+    scratch.parts.clear();
+    let (site, stack, start_ns, end_ns, code, failed) = Default::default();
+    let mut call = Call {
+        entry,
+        family,
+        mpi,
+        caller,
+        site,
+        stack,
+        start_ns,
+        end_ns,
+        arguments,
+        scratch,
+        code,
+        failed,
+    };
+    unsafe { call.record() };
+    call.code
+}
+
+impl Call<'_> {
+    #[inline(always)]
+    unsafe fn record(&mut self) {
+        unsafe {
+            match self.family {
+                Family::Send(kind) => point::send(self, kind),
+                Family::Recv => point::recv(self),
+                Family::Sendrecv { replace } => point::sendrecv(self, replace),
+                Family::Probe { flag, message } => point::probe(self, flag, message),
+                Family::ProbedRecv => point::probed_recv(self),
+                Family::Complete(which, test) => point::complete(self, which, test),
+                Family::Request { kind, many } => point::request(self, kind, many),
+                Family::Collective(layout) => collectives::collective(self, layout),
+                Family::Neighbours(layout) => collectives::neighbours(self, layout),
+                Family::NewComm(origin, new) => communicators::create(self, origin, new),
+                Family::FreeComm { waits } => communicators::free(self, waits),
+                Family::Open { object, comm, new } => communicators::open(self, object, comm, new),
+                Family::Sync { object, handle, request } => {
+                    communicators::sync(self, object, handle, request)
+                }
+                Family::Close(object) => communicators::close(self, object),
+                Family::Cancel => point::cancel(self),
+                Family::Begin => communicators::split(self, true),
+                Family::End => communicators::split(self, false),
+                Family::Detach => {
+                    self.run();
+                    self.emit(verb::DETACH, mode::BLOCKING, 0);
+                }
+                Family::Pcontrol => {
+                    let now_ns = self.scratch.start_ns();
+                    self.leave(now_ns);
+                    self.code = session::pcontrol(self.entry, self.arguments, now_ns, self.stack);
+                }
+                Family::Finalize => {
+                    let now_ns = self.scratch.start_ns();
+                    self.code = session::finalize(self.entry, self.arguments, now_ns);
+                }
+                Family::Init | Family::Place => self.code = self.entry.call(self.arguments),
+                Family::Unmodelled(request) => {
+                    if self.run() {
+                        self.note_file_bytes();
+                    }
+                    self.emit_with_request(verb::UNMODELLED, request);
+                }
+            }
+        }
+    }
+
+    /// Makes the call. If it fails, its arguments may be anything, and must not be looked at.
+    #[inline(always)]
+    pub unsafe fn run(&mut self) -> bool {
+        self.site = self.scratch.site(self.entry, self.caller);
+        let mut start_ns = self.scratch.start_ns();
+        if handover::is_due(start_ns) {
+            start_ns = self.scratch.hand_over((self.entry, self.site), Side::Before, start_ns);
+        }
+        self.start_ns = start_ns;
+        if self.mpi.is_concurrent && self.family.posts() {
+            session::begun(start_ns);
+        }
+        if self.scratch.slot.is_none() {
+            self.scratch.slot = session::slot(self.scratch.thread);
+        }
+        self.announce(start_ns);
+        self.code = unsafe { self.entry.call_as(self.family, self.arguments) };
+        let mut end_ns = self.scratch.clock.now_ns();
+        if end_ns >= self.scratch.meter.due_ns {
+            end_ns = self.scratch.read_meter(end_ns)[0];
+        }
+        self.end_ns = end_ns;
+        self.leave(end_ns);
+        unsafe { world::settle(self.mpi) };
+        self.failed = self.code != 0 && !self.mpi.is_truncation(self.code);
+        !self.failed
+    }
+
+    /// Notes the call's end, and looks its stack up if the last call's end was long ago.
+    #[inline(always)]
+    fn leave(&mut self, end_ns: u64) {
+        let length_ns = end_ns.wrapping_sub(std::mem::replace(&mut self.scratch.left_ns, end_ns));
+        if length_ns >= LONG_EVENT_NS {
+            self.stack = self.scratch.stacks.number(
+                self.caller,
+                self.arguments.place(0) as usize,
+                length_ns,
+            );
+        }
+    }
+
+    /// Records a call that waits for nothing as an instant, and then makes it.
+    pub unsafe fn emit_then_run(&mut self, verb: u8) {
+        self.site = self.scratch.site(self.entry, self.caller);
+        let now_ns = self.scratch.start_ns();
+        (self.start_ns, self.end_ns) = (now_ns, now_ns);
+        self.leave(now_ns);
+        self.emit(verb, mode::BLOCKING, 0);
+        self.code = unsafe { self.entry.call(self.arguments) };
+    }
+
+    #[inline(always)]
+    pub fn int(&self, position: usize) -> i32 {
+        self.arguments[position] as i32
+    }
+
+    #[inline(always)]
+    pub unsafe fn int_at(&self, position: usize, index: usize) -> i32 {
+        unsafe { (self.arguments[position] as *const i32).add(index).read_unaligned() }
+    }
+
+    #[inline(always)]
+    pub fn handle(&self, position: usize) -> Handle {
+        self.mpi.handle(self.arguments[position])
+    }
+
+    /// The handle that an argument points at. A null pointer is MPI's to complain about.
+    #[inline(always)]
+    pub unsafe fn handle_at(&self, position: usize, index: usize) -> Handle {
+        match self.arguments[position] {
+            0 => 0,
+            array => unsafe { self.mpi.handle_at(array, index) },
+        }
+    }
+
+    #[inline(always)]
+    pub unsafe fn bytes(&self, count: usize, datatype: usize) -> u64 {
+        let count = match self.entry.binding {
+            Binding::LargeCount => self.arguments[count] as i64,
+            _ => self.int(count).into(),
+        };
+        unsafe { self.mpi.bytes(count, self.handle(datatype)) }
+    }
+
+    /// For a call that has succeeded. Those that read or write have a file, perhaps an offset, a
+    /// buffer, a count and a type.
+    pub unsafe fn note_file_bytes(&self) {
+        let Some(name) = self.entry.name.strip_prefix("MPI_File_") else { return };
+        if name.contains("read") || name.contains("write") {
+            let count = if name.contains("_at") { 3 } else { 2 };
+            let bytes = unsafe { self.bytes(count, count + 1) };
+            session::write(record::FILE_BYTES, 0, &[self.end_ns, bytes]);
+        }
+    }
+
+    /// Has MPI fill in `count` statuses even if the caller ignores them.
+    #[inline(always)]
+    pub fn want_statuses(&mut self, position: usize, count: usize) {
+        if self.arguments[position] == self.mpi.status_ignore {
+            let statuses = &mut self.scratch.statuses;
+            if statuses.len() < count.max(1) {
+                statuses.resize(count.max(1), [0; 4]);
+            }
+            // SAFETY: a function's arguments are its own to change, also those on the stack.
+            unsafe { self.arguments.place(position).write(statuses.as_mut_ptr() as Word) };
+        }
+    }
+
+    #[inline(always)]
+    pub fn part(&mut self, kind: u8, handle: Handle, peer: i32, tag: i32, bytes: u64) {
+        let address = u64::from(tag as u32) << 32 | u64::from(peer as u32);
+        self.scratch.parts.push([bytes << 8 | u64::from(kind), address, handle]);
+    }
+
+    /// Counts a collective on `comm`, unless the call's parts will.
+    pub fn joined(&self, comm: Handle) {
+        if self.scratch.parts.is_empty() {
+            session::write(record::JOINED, 0, &[comm]);
+        }
+    }
+
+    /// Emits the call, with the request that it made if it is not a blocking one. That argument is
+    /// at `position`, or after an info there.
+    #[inline(always)]
+    pub unsafe fn emit_with_request(&mut self, verb: u8, position: usize) {
+        let mode = self.entry.mode;
+        let info = mode == mode::PERSISTENT && !matches!(verb, verb::SEND | verb::RECV);
+        let request = match mode == mode::BLOCKING || self.failed {
+            true => 0,
+            false => unsafe { self.handle_at(position + usize::from(info), 0) },
+        };
+        self.emit(verb, mode, request);
+    }
+
+    #[inline(always)]
+    pub fn emit(&mut self, verb: u8, mode: u8, handle: Handle) {
+        let (verb, mode) = if self.failed { (verb::FAILED, 0) } else { (verb, mode) };
+        let how = u64::from(self.scratch.thread) << 32
+            | u64::from(self.stack) << 16
+            | u64::from(mode) << 8
+            | u64::from(verb);
+        let idle = self.scratch.parts.is_empty() && matches!(verb, verb::TEST | verb::PROBE);
+        match idle {
+            true => session::poll(self.site, [how, self.start_ns, self.end_ns, 0]),
+            false => session::call(
+                self.site,
+                [how, self.start_ns, self.end_ns, handle],
+                &self.scratch.parts,
+            ),
+        }
+        self.scratch.slot.inspect(|slot| slot.leave(idle));
+        if handover::is_due(self.end_ns) {
+            let now_ns = self.scratch.clock.now_ns();
+            self.scratch.hand_over((self.entry, self.site), Side::After, now_ns);
+        }
+    }
+}
