@@ -27,3 +27,8 @@ From the seal, reading the ranks took 5 s, numbering 8, matching 33 and the firs
 4. A `why` costs 0.3 to 0.7 s on one server.
 
 `diagnose` took 0.1 s only because the trace's summary had already asked it. Slower compute, other patterns, many users and faults were not timed.
+
+## The second run
+
+**The question.** The table now goes by strips of ranks, periodic noise by timetables, and slices straight to their builders. Each trades a serial step for traffic among all servers.
+On one machine that traffic is nearly free, and 300 servers cannot each have a core. Which phases are left on the critical path when it crosses a real network?
