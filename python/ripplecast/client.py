@@ -15,6 +15,7 @@ from .gateway import Gateway, find_command
 from .run import Run
 from .transport import Error, Json, Transport
 
+PAGE_ENTRIES = 2000
 WAIT = {"wait_ms": 30_000}
 
 
@@ -71,10 +72,29 @@ class Client:
         """The reply to any read that /openapi.json lists, such as `/v1/cluster`."""
         return self._transport.json(path, query)
 
-    def traces(self, labels: Mapping[str, str] | None = None) -> pd.DataFrame:
-        """All traces, or those that have all these labels."""
+    def traces(
+        self, labels: Mapping[str, str] | None = None, *, limit: int | None = None
+    ) -> pd.DataFrame:
+        """All traces, or those that have all these labels. With `limit`, only the newest."""
         wanted = [f"{key}={value}" for key, value in (labels or {}).items()]
-        return frame(self.get("/v1/traces", label=wanted), "traces", "trace state ranks steps run")
+        return frame(
+            self._list("traces", limit, label=wanted), "traces", "trace state ranks steps run"
+        )
+
+    def runs(self, trace: str | None = None, *, limit: int | None = None) -> pd.DataFrame:
+        """All runs, or those of one trace. With `limit`, only the newest."""
+        return frame(self._list("runs", limit, trace=trace), "runs", "run trace state owner")
+
+    def _list(self, name: str, limit: int | None, **query: object) -> Json:
+        """Fetches a list page by page, from its end."""
+        entries: list[Json] = []
+        before = None
+        while True:
+            count = PAGE_ENTRIES if limit is None else min(PAGE_ENTRIES, limit - len(entries))
+            page = self.get(f"/v1/{name}", limit=count, before=before, **query)
+            entries[:0], before = page[name], page["earlier"]
+            if before is None or len(entries) == limit:
+                return {name: entries}
 
     def run(self, name: str) -> Run:
         """The run with this id, or a trace's as-recorded run. It waits until that is published."""

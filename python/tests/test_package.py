@@ -55,6 +55,12 @@ class Answers:
         swept = self.client.what_if("t", jitter={"node": 1}, sweep="jitter.share=1%,9%", seeds=2)
         same = command("run t --jitter node=1 --sweep jitter.share=1%,9% --seeds 2")
         self.assertEqual(swept.id, same["run"])
+        runs = list(self.client.runs("t").run)
+        self.assertIn(swept.id, runs)
+        self.assertEqual(list(self.client.runs("t", limit=2).run), runs[-2:])
+        self.assertEqual(
+            list(self.client.runs().run), [it["run"] for it in command("runs")["runs"]]
+        )
         means = swept.prediction().groupby("value").mean_step_ns.sum() // 2
         self.assertEqual(list(means), [it["mean_step"]["mean_ns"] for it in same["spread"]])
 

@@ -30,7 +30,7 @@ pub use ripplecast_common::{
 };
 pub use ripplecast_scenario::Scenario;
 pub use runs::{
-    Effort, PredictionRange, Protocol, RunInfo, RunList, RunRequest, RunSummary, StallAt,
+    Effort, Page, PredictionRange, Protocol, RunInfo, RunList, RunRequest, RunSummary, StallAt,
     StepTimes, VariantSummary, Wait,
 };
 pub use tokens::{OwnerProof, Revoked, Token, TokenRequest, hash_token};

@@ -223,4 +223,16 @@ pub struct RunInfo {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RunList {
     pub runs: Vec<RunInfo>,
+    /// With `limit`, the `before` that gives the page before this one. Null if there is none.
+    pub earlier: Option<String>,
+}
+
+/// A part of a list. The default is all of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Page {
+    /// Lists only the newest so many.
+    pub limit: Option<u32>,
+    /// Lists only those before this place, which is the `earlier` of another reply.
+    pub before: Option<String>,
 }

@@ -104,6 +104,8 @@ pub struct SnapshotRequest {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TraceList {
     pub traces: Vec<TraceInfo>,
+    /// With `limit`, the `before` that gives the page before this one. Null if there is none.
+    pub earlier: Option<String>,
 }
 
 /// Asks for a new trace with the events of a stored one, and other steps.

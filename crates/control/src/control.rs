@@ -95,7 +95,7 @@ pub(crate) struct Node {
     /// The vote of a leader that this voter's last call did not reach.
     pub unreached_leader: Mutex<Option<Vote>>,
     pub unanswered: Mutex<Unanswered>,
-    pub offered_copy: Mutex<Option<Offered>>,
+    pub offered_copy: tokio::sync::Mutex<Option<Offered>>,
     /// Held over a fetch of the catalogue. When the last one ended.
     pub fetching: Arc<tokio::sync::Mutex<Instant>>,
     /// The shortest log that this server may vote for.
@@ -261,7 +261,7 @@ impl Control {
             losses: Mutex::default(),
             unreached_leader: Mutex::default(),
             unanswered: Mutex::default(),
-            offered_copy: Mutex::default(),
+            offered_copy: Default::default(),
             fetching: Arc::new(Instant::now().into()),
             floor: Mutex::default(),
             last_courted: Mutex::new(Instant::now()),

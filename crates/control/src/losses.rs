@@ -3,13 +3,15 @@
 //! No repair can make them, so no count of missing copies shows them. Their seal does.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use ripplecast_common::TraceId;
-use ripplecast_store::{Health, Owner, Seal, Stock, Store};
+use ripplecast_store::{BlobRef, Bucket, BucketSums, Health, Owner, Seals, Stock, Store};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use crate::{Catalogue, Control, Trace};
+use crate::{Catalogue, Control};
 
 /// One to suspect a loss, one to confirm it, and one for traces whose repair ended meanwhile.
 const USUAL_COUNTS: usize = 3;
@@ -27,6 +29,8 @@ pub(crate) struct Losses {
     lost: Chunks,
     /// Those of which the latest count could not tell.
     unchecked: BTreeSet<Owner>,
+    /// Whether it could tell of no trace at all.
+    is_unchecked: bool,
     begun: Option<Instant>,
 }
 
@@ -52,20 +56,43 @@ impl LossReport {
     }
 }
 
-fn seal(trace: &Trace) -> Option<Seal> {
-    postcard::from_bytes(&trace.seal).ok()
+pub(crate) struct LatestSeals(pub watch::Receiver<Arc<Catalogue>>);
+
+impl Seals for LatestSeals {
+    fn root(&self, owner: Owner) -> Option<BlobRef> {
+        self.0.borrow().traces.root(TraceId(owner.id()))
+    }
+
+    fn sums(&self) -> BucketSums {
+        self.0.borrow().traces.bucket_sums().clone()
+    }
 }
 
 impl Catalogue {
     /// How many chunks each owner must have: those of its seal, or else of its largest snapshot.
     pub fn sealed_chunks(&self) -> BTreeMap<Owner, u64> {
-        let mut seals = Vec::from_iter(self.traces.values().filter_map(|trace| {
-            Some((trace.snapshot.is_none(), seal(trace)?.chunks, Owner::Trace(trace.chunks_of.0)))
-        }));
-        seals.sort_unstable();
-        let mut chunks = Chunks::new();
-        chunks.extend(seals.into_iter().map(|(_, count, owner)| (owner, count)));
-        chunks
+        self.sealed_chunks_in(0..=Bucket::MAX)
+    }
+
+    /// With those that have no seal of their own, and so are in no bucket's sum.
+    fn sealed_chunks_in(&self, buckets: impl Iterator<Item = Bucket>) -> Chunks {
+        self.sealed_chunks_of(
+            buckets.map(Some).chain([None]).flat_map(|it| self.traces.sealed_uploads(it)),
+        )
+    }
+
+    fn sealed_chunks_of(&self, uploads: impl Iterator<Item = TraceId>) -> Chunks {
+        uploads
+            .filter_map(|id| Some((Owner::Trace(id.0), self.traces.sealed_chunks(id)?)))
+            .collect()
+    }
+
+    /// The seals that a count has not shown to be whole. If it could not tell, those known to have lost chunks.
+    fn unproven(&self, stock: Option<&Stock>, lost: &Chunks) -> Chunks {
+        match stock {
+            Some(stock) => self.sealed_chunks_in(stock.listed.iter().copied()),
+            None => self.sealed_chunks_of(lost.keys().map(|owner| TraceId(owner.id()))),
+        }
     }
 }
 
@@ -75,6 +102,7 @@ impl Losses {
         let mut suspects = false;
         self.lost.retain(|owner, _| sealed.contains_key(owner));
         self.unchecked.clear();
+        self.is_unchecked = stock.is_none();
         for (&owner, chunks) in sealed {
             // One count can miss a chunk that is moving.
             let is_exact =
@@ -96,15 +124,17 @@ impl Losses {
     /// Gives the last of the counts that it took.
     async fn recount<F: Future<Output = Health>>(
         &mut self,
-        sealed: &Chunks,
+        unproven: impl Fn(Option<&Stock>, &Chunks) -> Chunks,
         mut count: impl FnMut() -> F,
     ) -> Health {
         let mut health = Health::default();
         for counts in 1..=MOST_COUNTS {
             let earlier = std::mem::replace(&mut health, count().await).stock;
-            let suspects = self.note(sealed, health.stock.as_ref(), earlier.as_ref());
+            let sealed = unproven(health.stock.as_ref(), &self.lost);
+            let suspects = self.note(&sealed, health.stock.as_ref(), earlier.as_ref());
             // With no copy missing, what stood in the way has probably passed.
-            let is_done = !suspects && (self.unchecked.is_empty() || health.under_replicated > 0);
+            let is_checked = self.unchecked.is_empty() && !self.is_unchecked;
+            let is_done = !suspects && (is_checked || health.under_replicated > 0);
             let is_repaired = health.under_replicated == 0 && health.stock.is_some();
             if is_done || counts >= USUAL_COUNTS && !is_repaired {
                 break;
@@ -118,11 +148,12 @@ impl Control {
     /// Counts the missing copies, and takes note of what has none.
     pub(crate) async fn count_with_losses(&self, store: &Store) -> Health {
         // First, so that every chunk of its seals was saved before the counts.
-        let sealed = self.catalogue().sealed_chunks();
+        let catalogue = self.catalogue();
         let known = self.0.losses.lock().lost.clone();
         let mut losses =
             Losses { lost: known.clone(), begun: Some(Instant::now()), ..Losses::default() };
-        let health = losses.recount(&sealed, || store.health()).await;
+        let health =
+            losses.recount(|stock, lost| catalogue.unproven(stock, lost), || store.health()).await;
         // The read brings news of a trace that has just been deleted.
         let is_new = |owner: &Owner, lost: &u64| known.get(owner) != Some(lost);
         if losses.lost.iter().any(|it| is_new(it.0, it.1)) && self.read().await.is_err() {
@@ -149,20 +180,19 @@ impl Control {
 
     /// What this server's counts have found to be lost.
     pub fn lost_chunks(&self, catalogue: &Catalogue) -> LossReport {
-        let (known, mut report, mut listed) =
-            (self.0.losses.lock(), LossReport::default(), BTreeSet::new());
-        for trace in catalogue.traces.values() {
-            let Some(owner) = seal(trace).map(|_| Owner::Trace(trace.chunks_of.0)) else {
-                continue;
-            };
-            let is_unchecked = known.unchecked.contains(&owner);
-            report.unchecked_traces += u64::from(is_unchecked);
-            if let Some(&lost) = known.lost.get(&owner) {
-                let part = if is_unchecked { &mut report.earlier } else { &mut report.confirmed };
-                // Traces may share their chunks.
-                part.chunks += if listed.insert(owner) { lost } else { 0 };
-                part.traces.push(trace.id);
-            }
+        let (known, mut report) = (self.0.losses.lock(), LossReport::default());
+        let sealed = |owner: &Owner| {
+            catalogue.traces.family(TraceId(owner.id())).filter(|trace| trace.sealed().is_some())
+        };
+        report.unchecked_traces = match known.is_unchecked {
+            true => catalogue.traces.sealed_traces(),
+            false => known.unchecked.iter().flat_map(sealed).count() as u64,
+        };
+        for (owner, lost) in known.lost.iter().filter(|it| sealed(it.0).next().is_some()) {
+            let is_unchecked = known.unchecked.contains(owner);
+            let part = if is_unchecked { &mut report.earlier } else { &mut report.confirmed };
+            part.chunks += lost;
+            part.traces.extend(sealed(owner).map(|trace| trace.id));
         }
         report
     }
@@ -194,7 +224,7 @@ mod tests {
     fn after(losses: &mut Losses, counts: &[Health]) -> (u64, bool) {
         let mut counts = counts.iter().cloned();
         let count = || std::future::ready(counts.next().expect("it counts no more often"));
-        block_on(losses.recount(&[(OWNER, 10)].into(), count));
+        block_on(losses.recount(|_, _| [(OWNER, 10)].into(), count));
         assert_eq!(counts.next(), None);
         (losses.lost.values().sum(), losses.unchecked.is_empty())
     }

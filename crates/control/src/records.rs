@@ -40,14 +40,23 @@ impl RecordFile {
         first: impl FnOnce(&str) -> io::Result<R>,
     ) -> io::Result<Self> {
         let draft = format!("{name}.new");
-        if disk.list()?.contains(&draft) {
-            disk.remove(&draft)?;
-        }
-        let mut file = Self { file: disk.create(&draft)?, next: 0 };
+        let mut file = Self::create(disk, &draft)?;
         file.append(first(&draft)?.as_ref())?;
-        disk.rename(&draft, name)?;
+        file.rename(disk, &draft, name)
+    }
+
+    /// An empty file under a name that nothing reads.
+    pub fn create(disk: &dyn Disk, draft: &str) -> io::Result<Self> {
+        if disk.list()?.iter().any(|name| name == draft) {
+            disk.remove(draft)?;
+        }
+        Ok(Self { file: disk.create(draft)?, next: 0 })
+    }
+
+    pub fn rename(self, disk: &dyn Disk, draft: &str, name: &str) -> io::Result<Self> {
+        disk.rename(draft, name)?;
         disk.sync_names()?;
-        Ok(file)
+        Ok(self)
     }
 
     /// Durably adds a record. After an error, the file has to be replaced.

@@ -13,11 +13,13 @@ use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::transfer::PIECE_BYTES;
+use crate::transfer::{LARGE_BYTES, PIECE_BYTES};
 use crate::{Catalogue, Member};
 
 const RECENT_CHANGES: usize = 2048;
 const RECENT_BYTES: usize = 4 << 20;
+/// So many more are kept for each such part of a catalogue, since they must outlast a fetch of it.
+const CATALOGUE_PART_BYTES: u64 = 32 << 20;
 
 /// What takes a copy from one version to a later one.
 #[derive(Serialize, Deserialize)]
@@ -80,6 +82,9 @@ impl Replica {
             return Delta::Changes { after, changes };
         }
         let whole = self.get();
+        if whole.memory_bytes() > LARGE_BYTES {
+            return Delta::Large(whole.version);
+        }
         match postcard::serialize_with_flavor(&whole, postcard::ser_flavors::Size::default()) {
             Ok(..=PIECE_BYTES) => Delta::Whole(whole),
             _ => Delta::Large(whole.version),
@@ -95,6 +100,11 @@ impl Replica {
     }
 
     pub fn absorb(&self, delta: Delta) {
+        self.absorb_applied(delta, None);
+    }
+
+    /// The same, given the catalogue that the changes lead to. A voter then holds only that one.
+    pub fn absorb_applied(&self, delta: Delta, applied: Option<&Arc<Catalogue>>) {
         let mut recent = self.recent.lock();
         let (after, changes) = match delta {
             Delta::Changes { after, changes } => (after, changes),
@@ -109,21 +119,27 @@ impl Replica {
             }
         };
         let known = self.version().checked_sub(after);
-        let Some(known) = known.filter(|&known| known < changes.len() as u64) else { return };
+        let Some(known) = known.filter(|&known| known <= changes.len() as u64) else { return };
         self.catalogue.send_if_modified(|catalogue| {
             let (version, members) = (catalogue.version, catalogue.members.clone());
             for encoded in changes.into_iter().skip(known as usize) {
                 // Whoever proposed it gets the outcome from the leader.
-                let Ok(_) = Arc::make_mut(catalogue).replay(&encoded) else { break };
+                if applied.is_none() && Arc::make_mut(catalogue).replay(&encoded).is_err() {
+                    break;
+                }
                 recent.size_bytes += encoded.len();
                 recent.changes.push_back(encoded);
             }
+            applied.inspect(|applied| catalogue.clone_from(applied));
             if catalogue.members_version > version {
                 self.tell_net(&members, catalogue);
             }
             catalogue.version > version
         });
-        while recent.changes.len() > RECENT_CHANGES || recent.size_bytes > RECENT_BYTES {
+        let parts = 1 + (self.get().memory_bytes() / CATALOGUE_PART_BYTES) as usize;
+        while recent.changes.len() > parts * RECENT_CHANGES
+            || recent.size_bytes > RECENT_BYTES.max(parts << 20)
+        {
             recent.size_bytes -= recent.changes.pop_front().map_or(0, |change| change.len());
         }
     }

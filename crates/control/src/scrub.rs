@@ -27,6 +27,7 @@ pub(crate) async fn run(node: Arc<Node>) {
         if !log && let Some(raft) = node.raft().filter(|_| node.replica.is_current()) {
             tracing::warn!("the Raft log's file is damaged, and is written again");
             // A snapshot replaces the whole file.
+            node.log.note_damage();
             raft.trigger().snapshot().await.ok();
         }
         if !identity && node.replica.is_current() {

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{Catalogue, Command, Control};
 
+const DELETIONS_PERIOD: Duration = Duration::from_millis(50);
 const DISK_PROBE_PERIOD: Duration = Duration::from_secs(1);
 
 impl Control {
@@ -34,6 +35,8 @@ impl Control {
                 Ok(control.catalogue().last_lapse(lapse, server))
             })
         });
+        store.hold_against(crate::losses::LatestSeals(self.watch()));
+        self.0.net.spawn_vital(Lane::Bulk, self.clone().follow_deletions(store.clone()));
         self.0.net.spawn_vital(Lane::Fast, self.clone().follow_members(store.clone()));
         self.0.net.spawn_vital(Lane::Fast, self.clone().count_after_changes(store.clone()));
         self.0.net.spawn_vital(Lane::Fast, self.clone().watch_losses(store.clone()));
@@ -106,6 +109,17 @@ impl Control {
             let catalogue = self.until(changed).await;
             epoch = catalogue.members_version;
             store.set_members(&catalogue.membership());
+        }
+    }
+
+    async fn follow_deletions(self, store: Store) {
+        self.ready().await;
+        let mut known = self.catalogue();
+        loop {
+            let later = self.until(|it| (it.version != known.version).then(|| it.clone())).await;
+            store.reconsider(later.ended_since(&known));
+            known = later;
+            sleep(DELETIONS_PERIOD).await;
         }
     }
 

@@ -18,8 +18,18 @@ use crate::records;
 use crate::replica::Delta;
 
 pub(crate) const PIECE_BYTES: usize = 256 << 10;
+/// Work on more than this would hold up heartbeats.
+pub(crate) const LARGE_BYTES: u64 = 1 << 20;
 const PAUSE: Duration = Duration::from_millis(50);
 const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Encodes or decodes a catalogue of about this size: on a thread of its own, if it is large.
+pub(crate) async fn aside<T: Send + 'static>(
+    size_bytes: u64,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if size_bytes <= LARGE_BYTES { work() } else { ripplecast_store::disk::unblock(work).await }
+}
 
 /// The copy that is being fetched from this server.
 pub(crate) struct Offered {
@@ -48,14 +58,16 @@ pub(crate) fn register(node: &Arc<Node>) {
         if cluster != node.cluster() {
             return None;
         }
-        let mut offered = node.offered_copy.lock();
+        let mut offered = node.offered_copy.lock().await;
         let is_recent = |it: &Offered| node.replica.changes_since(it.version).is_some();
         if version.is_none() && !offered.as_ref().is_some_and(is_recent) {
             if offered.take().is_none() {
                 node.net.spawn(Lane::Control, withdraw_when_unused(node.clone()));
             }
             let catalogue = node.replica.get();
-            let (version, bytes) = (catalogue.version, records::encode(&catalogue).into());
+            let version = catalogue.version;
+            let bytes =
+                aside(catalogue.memory_bytes(), move || records::encode(&catalogue)).await.into();
             *offered = Some(Offered { version, bytes, last_use: Instant::now() });
         }
         let copy =
@@ -69,7 +81,7 @@ pub(crate) fn register(node: &Arc<Node>) {
 async fn withdraw_when_unused(node: Arc<Node>) {
     loop {
         sleep(TIMEOUT).await;
-        if node.offered_copy.lock().take_if(|it| it.last_use.elapsed() >= TIMEOUT).is_some() {
+        if node.offered_copy.lock().await.take_if(|it| it.last_use.elapsed() >= TIMEOUT).is_some() {
             return;
         }
     }
@@ -112,7 +124,7 @@ impl Node {
             whole.extend_from_slice(&piece.0);
             (request.version, request.offset) = (Some(version), whole.len());
             if whole.len() >= size {
-                let catalogue = records::decode(&whole).ok()?;
+                let catalogue = aside(size as u64, move || records::decode(&whole)).await.ok()?;
                 let is_ours = self.cluster() == request.cluster;
                 return is_ours.then(|| self.replica.absorb(Delta::Whole(catalogue)));
             }

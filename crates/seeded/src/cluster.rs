@@ -57,6 +57,8 @@ pub struct Settings {
     pub lead_in_ns: Option<i64>,
     /// Whether servers list their packs on a disk of its own, as in a real folder.
     pub has_rolls: bool,
+    /// Whether each index is unloaded as soon as it can be.
+    pub unloads: bool,
     /// Machines are dealt to so many zones in turn.
     pub zones: usize,
 }
@@ -136,6 +138,7 @@ impl Cluster {
             server_events: server_events.unwrap_or(defaults.server_events),
             window_rank_calls,
             lead_in_ns: self.settings.lead_in_ns,
+            unloads_eagerly: self.settings.unloads || defaults.unloads_eagerly,
             delay: Duration::ZERO,
             release: machine.release,
             ..defaults

@@ -11,6 +11,7 @@ mod client;
 mod cluster;
 mod delays;
 mod disk;
+mod expiry;
 mod export;
 mod fault;
 mod histories;
@@ -75,6 +76,8 @@ enum Check {
     Rolls,
     /// As `rolls`, and at times all disks read as zeros
     Zeros,
+    /// As `zeros`, and each index is unloaded as soon as it can be
+    Unloading,
     /// One lasting fault costs a build, a run or a question at most 2 s
     Delays,
     /// An export goes on elsewhere if its server is cut off
@@ -97,6 +100,8 @@ enum Check {
     Upgrades,
     /// The same where each build goes on from the snapshot before it
     Forward,
+    /// Expiry through faults frees the events, and keeps the summaries and all that is pinned
+    Expiry,
 }
 
 impl Check {
@@ -109,6 +114,7 @@ impl Check {
                 | Self::Zeros
                 | Self::Zones
                 | Self::Upgrades
+                | Self::Unloading
         )
     }
 }
@@ -215,13 +221,16 @@ impl Cli {
         begin(rng.u64(..), if self.check.has_load() { SLOWDOWN } else { TIMED_SLOWDOWN });
         let history = Arc::new(History::create(&dir.join(seed.to_string()))?);
         let measured = match self.check {
-            Check::Promises | Check::Storage | Check::Rolls | Check::Zeros => {
-                let has_rolls = matches!(self.check, Check::Rolls | Check::Zeros);
-                let settings = Settings { has_rolls, ..promises::settings(&mut rng, servers) };
+            Check::Promises | Check::Storage | Check::Rolls | Check::Zeros | Check::Unloading => {
+                let has_rolls =
+                    matches!(self.check, Check::Rolls | Check::Zeros | Check::Unloading);
+                let unloads = self.check == Check::Unloading;
+                let settings =
+                    Settings { has_rolls, unloads, ..promises::settings(&mut rng, servers) };
                 let menu = match self.check {
                     Check::Storage => promises::STORAGE,
                     Check::Rolls => promises::ROLLS,
-                    Check::Zeros => promises::ZEROS,
+                    Check::Zeros | Check::Unloading => promises::ZEROS,
                     _ => promises::USUAL,
                 };
                 promises::run(settings, menu, &history, rng)?;
@@ -240,6 +249,7 @@ impl Cli {
             Check::Snapshots => {
                 snapshots::run(snapshots::settings(&mut rng, servers), &history, rng)?
             }
+            Check::Expiry => expiry::run(expiry::settings(&mut rng, servers), &history, rng)?,
             Check::Zones => zones::run(zones::settings(&mut rng, servers), &history, seed, rng)?,
             Check::Upgrades => {
                 upgrades::run(promises::settings(&mut rng, servers), &history, seed, rng)?

@@ -118,6 +118,7 @@ pub fn settings(rng: &mut Rng, servers: Option<usize>) -> Settings {
         window_rank_calls: None,
         lead_in_ns: None,
         has_rolls: false,
+        unloads: false,
         zones: 0,
     }
 }

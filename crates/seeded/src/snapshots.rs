@@ -105,7 +105,7 @@ impl Job {
 }
 
 /// Null for a snapshot that came before any step was complete.
-fn answers(client: &Client, trace: &str) -> anyhow::Result<Value> {
+pub fn answers(client: &Client, trace: &str) -> anyhow::Result<Value> {
     let info = match client.wait_for_trace(trace, |_| {}) {
         Err(error) if error.kind == ErrorKind::Invalid => return Ok(Value::Null),
         info => info?,
@@ -136,14 +136,14 @@ fn take(client: &Client, trace: &str, temporary: bool) -> anyhow::Result<(String
     Ok((name.clone(), answers(client, &name)?))
 }
 
-fn delete(client: &Client, trace: &str) -> anyhow::Result<()> {
+pub fn delete(client: &Client, trace: &str) -> anyhow::Result<()> {
     let path =
         format!("/v1/traces/{}?id={}", ripplecast_api::segment(trace), client.trace(trace)?.id);
     Ok(client.delete::<Value>(&path).map(drop)?)
 }
 
 /// Does `work` while one fault comes and goes.
-fn through_fault<T: Send>(
+pub fn through_fault<T: Send>(
     (cluster, history, rng): (&mut Cluster, &History, &mut Rng),
     work: impl FnOnce() -> anyhow::Result<T> + Send,
 ) -> anyhow::Result<T> {
@@ -161,6 +161,17 @@ fn through_fault<T: Send>(
         ensure!(cluster.expect_whole(history), "the cluster is not whole after {fault:?}");
         outcome.recv()?.with_context(|| format!("through {fault:?}"))
     })
+}
+
+/// Every answer then comes from the chunks.
+pub fn restart_without_caches(cluster: &mut Cluster, history: &History) -> anyhow::Result<()> {
+    for index in cluster.all() {
+        cluster.kill(index);
+        cluster.machines[index].disks.cache = crate::disk::Disks::empty().cache;
+    }
+    cluster.all().for_each(|index| cluster.revive(index));
+    ensure!(cluster.expect_whole(history), "the cluster did not start again");
+    Ok(())
 }
 
 pub fn run(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyhow::Result<String> {
@@ -206,13 +217,7 @@ pub fn run(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyhow::
         }
     }
     through_fault((&mut cluster, history, &mut rng), || delete(client, "job"))?;
-    // With no cache left, every answer comes from the chunks.
-    for index in cluster.all() {
-        cluster.kill(index);
-        cluster.machines[index].disks.cache = crate::disk::Disks::empty().cache;
-    }
-    cluster.all().for_each(|index| cluster.revive(index));
-    ensure!(cluster.expect_whole(history), "the cluster did not start again");
+    restart_without_caches(&mut cluster, history)?;
     for (name, then) in &kept {
         ensure!(answers(client, name)? == *then, "{name} has changed");
         delete(client, name)?;

@@ -38,6 +38,16 @@ fn the_promises_hold_though_all_disks_read_as_zeros_for_a_while() {
 }
 
 #[test]
+fn the_promises_hold_where_indexes_are_unloaded() {
+    run(&["unloading", "0..8"]);
+}
+
+#[test]
+fn expiry_through_faults_keeps_summaries_and_what_is_pinned() {
+    run(&["expiry", "0..6"]);
+}
+
+#[test]
 fn one_lasting_fault_costs_at_most_two_seconds() {
     // Each kind of work meets each fault, aimed at anyone, the Raft leader and a job's leader.
     run(&["delays", "0..81"]);

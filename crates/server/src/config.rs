@@ -51,6 +51,8 @@ pub struct Config {
     /// It is off since losing a server before then has the whole trace sliced again. Turn it on
     /// where the network limits builds and servers seldom fail. See journal/build-traffic.md.
     pub copies_tiles_later: bool,
+    /// Tests set it, to have the index of each pack unloaded as soon as it can be.
+    pub unloads_eagerly: bool,
     /// For measurements: added to everything that it sends to a peer.
     pub delay: Duration,
     /// Tests have it pass for a later one.
@@ -84,6 +86,7 @@ impl Config {
             lead_in_ns: None,
             pair_events: for_tests("RIPPLECAST_TEST_PAIR_EVENTS").unwrap_or(100_000),
             copies_tiles_later: for_tests("RIPPLECAST_TEST_LATE_COPIES") == Some(1),
+            unloads_eagerly: for_tests("RIPPLECAST_TEST_UNLOAD") == Some(1),
             delay: Duration::from_micros(delay_us.unwrap_or(0)),
             release: Release::this()
                 .later(for_tests("RIPPLECAST_TEST_RELEASES_LATER").unwrap_or(0) as u8),

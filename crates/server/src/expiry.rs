@@ -14,6 +14,8 @@ use crate::{Server, across};
 const PERIOD: Duration = Duration::from_secs(1);
 /// So that looking through a large catalogue takes a small part of one core.
 const PERIOD_PER_ENTRY: Duration = Duration::from_micros(50);
+/// So many take each server a few milliseconds to remove.
+const RUNS_AT_ONCE: usize = 512;
 const RETRIES: Backoff = Backoff::from_millis(1_000, 3_600_000);
 
 pub(crate) fn register(server: &Arc<Server>) {
@@ -35,15 +37,26 @@ async fn keep_expiring(server: Arc<Server>) {
         {
             continue;
         }
-        if catalogue.runs.values().any(|run| catalogue.what_if_is_due(run, now))
-            && let Err(error) = server.control.propose(Command::ExpireWhatIfs).await
-        {
-            tracing::debug!(%error, "what-ifs could not be expired yet");
+        let all = catalogue.clone();
+        let find = server.compute(move || {
+            let runs =
+                all.runs.heads().filter(|run| all.what_if_is_due(run, now)).map(|run| run.id);
+            let traces = all.traces.values().filter(|trace| all.events_are_due(trace, now));
+            (Vec::from_iter(runs), Vec::from_iter(traces.cloned()))
+        });
+        let (runs, traces) = find.await;
+        for runs in runs.chunks(RUNS_AT_ONCE) {
+            if let Err(error) =
+                server.control.propose(Command::ExpireWhatIfs { runs: runs.to_vec() }).await
+            {
+                tracing::debug!(%error, "what-ifs could not be expired yet");
+                break;
+            }
         }
         if std::mem::replace(&mut members_version, catalogue.members_version) != members_version {
             failures.clear();
         }
-        for trace in catalogue.traces.values().filter(|it| catalogue.events_are_due(it, now)) {
+        for trace in traces {
             if failures.get(&trace.id).is_some_and(|&(_, next)| Instant::now() < next) {
                 continue;
             }

@@ -156,3 +156,5 @@ type Settings = Record<string, string | number | boolean | null | undefined>;
 interface Visit { query: URLSearchParams; signal: AbortSignal }
 /** `group` is null for the main step group. The steps in `trace` are those of that group. */
 interface RunVisit extends Visit { run: Run; trace: Trace; group: number | null; groups: GroupSteps[] }
+
+interface RunList { runs: Run[]; earlier: string | null }

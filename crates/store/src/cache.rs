@@ -4,9 +4,9 @@
 //! Each has a head (version, count), an index (each entry's key, length and checksum), a checksum of
 //! both, and then the values. So opening a file takes two reads a batch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeFrom};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
@@ -23,6 +23,12 @@ const HEAD_BYTES: usize = 8;
 const INDEX_ENTRY_BYTES: usize = 28;
 const FILE_BYTES: u64 = 1 << 30;
 const READ_BYTES: u64 = 1 << 18;
+/// The memory that a file's name, an open shelf and an entry take.
+const NAME_BYTES: u64 = 48;
+const SHELF_BYTES: u64 = 512;
+const ENTRY_BYTES: u64 = 80;
+/// So many shelves stay open however large they are, and no more than so many however small.
+const OPEN_SHELVES: [usize; 2] = [64, 4096];
 
 /// `kind` keeps the users of one owner's cache apart; `a` and `b` are theirs to choose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -58,8 +64,7 @@ type Label = (Owner, u32);
 /// The entries under one label.
 #[derive(Default)]
 struct Shelf {
-    files: Mutex<Vec<u32>>,
-    /// Read from `files` on first use, so that starting a server does not wait for it.
+    /// Read from its files on first use, so that starting a server does not wait for it.
     entries: OnceLock<RwLock<FxHashMap<CacheKey, Entry>>>,
     /// Writers each take a tail of their own, since appends to one file would queue.
     idle_tails: Mutex<Vec<Tail>>,
@@ -68,6 +73,8 @@ struct Shelf {
 
 pub struct Cache {
     disk: Arc<dyn Disk>,
+    files: Mutex<BTreeSet<(Label, u32)>>,
+    /// Those that were used last.
     shelves: RwLock<BTreeMap<Label, Arc<Shelf>>>,
     /// No number is used twice, so a freed shelf's readers and writers cannot meet its successor.
     next_file: AtomicU64,
@@ -81,7 +88,7 @@ pub(crate) fn reserve_bytes(space: Space) -> u64 {
 
 impl Cache {
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
-        let mut shelves = BTreeMap::<Label, Arc<Shelf>>::new();
+        let mut files = Vec::new();
         let mut next_file = 0;
         // An earlier release may have left no other room, not even for the catalogue.
         let is_full = disk.space().is_ok_and(|space| space.free_bytes < reserve_bytes(space));
@@ -90,10 +97,11 @@ impl Cache {
             if is_full && is_outdated(&*disk, &name) && disk.remove(&name).is_ok() {
                 continue;
             }
-            shelves.entry(label).or_default().files.lock().push(file);
+            files.push((label, file));
             next_file = next_file.max(u64::from(file) + 1);
         }
-        Ok(Self { disk, shelves: shelves.into(), next_file: next_file.into(), clock: 1.into() })
+        let (files, shelves) = (Mutex::new(files.into_iter().collect()), RwLock::default());
+        Ok(Self { disk, files, shelves, next_file: next_file.into(), clock: 1.into() })
     }
 
     /// Stores `value` if the disk has room. It evicts nothing, so owners cannot push each other out.
@@ -113,8 +121,7 @@ impl Cache {
             return Err(io::ErrorKind::StorageFull.into());
         }
         let label = (owner, key.kind);
-        let shelf = self.shelf(label);
-        let shelf = shelf.unwrap_or_else(|| self.shelves.write().entry(label).or_default().clone());
+        let shelf = self.shelf_or_new(label);
         let entries = self.entries(label, &shelf);
         let idle = shelf.idle_tails.lock().pop();
         // One that was removed or cut short meanwhile is given up.
@@ -126,8 +133,15 @@ impl Cache {
             Some(reopened) => reopened,
             None => {
                 let file = self.next_file.fetch_add(1, Relaxed) as u32;
-                shelf.files.lock().push(file);
-                (Tail { file, size_bytes: 0 }, self.disk.create(&file_name(label, file))?)
+                let handle = self.disk.create(&file_name(label, file))?;
+                let shelves = self.shelves.read();
+                if !shelves.get(&label).is_some_and(|it| Arc::ptr_eq(it, &shelf)) {
+                    // It has been freed meanwhile, and its successor must not find these values.
+                    drop(shelves);
+                    return self.disk.remove(&file_name(label, file));
+                }
+                self.files.lock().insert((label, file));
+                (Tail { file, size_bytes: 0 }, handle)
             }
         };
         let mut size_bytes = tail.size_bytes + index_bytes(values.len()) as u64;
@@ -206,24 +220,58 @@ impl Cache {
     }
 
     pub fn owners(&self) -> Vec<Owner> {
-        let mut owners: Vec<_> = self.shelves.read().keys().map(|(owner, _)| *owner).collect();
-        owners.dedup();
-        owners
+        self.first_owners(Owner::FIRST.., usize::MAX)
+    }
+
+    /// Those that have an entry of one of these kinds.
+    pub fn owners_with(&self, kinds: Range<u32>) -> BTreeSet<Owner> {
+        self.files
+            .lock()
+            .iter()
+            .filter(|((_, kind), _)| kinds.contains(kind))
+            .map(|it| it.0.0)
+            .collect()
+    }
+
+    /// Those whose entries were among the last to be read or written.
+    pub fn owners_in_use(&self) -> BTreeSet<Owner> {
+        self.shelves.read().keys().map(|(owner, _)| *owner).collect()
+    }
+
+    pub(crate) fn first_owners(&self, range: RangeFrom<Owner>, count: usize) -> Vec<Owner> {
+        let (files, mut last) = (self.files.lock(), None);
+        let owners = files.range(((range.start, 0), 0)..).map(|((owner, _), _)| *owner);
+        owners.filter(|&owner| last.replace(owner) != Some(owner)).take(count).collect()
+    }
+
+    pub fn has(&self, owner: Owner) -> bool {
+        self.first_owners(owner.., 1) == [owner]
+    }
+
+    pub(crate) fn standing_memory_bytes(&self) -> u64 {
+        self.files.lock().len() as u64 * NAME_BYTES
+    }
+
+    fn files_of(&self, label: Label) -> Vec<u32> {
+        self.files.lock().range((label, 0)..=(label, u32::MAX)).map(|it| it.1).collect()
     }
 
     /// Drops all entries of `owner`.
     pub fn free(&self, owner: Owner) {
-        let labels: Vec<_> = self.shelves.read().keys().copied().collect();
-        for (_, kind) in labels.into_iter().filter(|label| label.0 == owner) {
-            self.free_kind(owner, kind);
-        }
+        let all = ((owner, 0), 0)..=((owner, u32::MAX), u32::MAX);
+        let kinds = BTreeSet::from_iter(self.files.lock().range(all).map(|((_, kind), _)| *kind));
+        kinds.into_iter().for_each(|kind| self.free_kind(owner, kind));
     }
 
     /// Drops the entries of `owner` whose keys have this kind, and frees their space.
     pub fn free_kind(&self, owner: Owner, kind: u32) {
         let label = (owner, kind);
-        let Some(shelf) = self.shelves.write().remove(&label) else { return };
-        for &file in shelf.files.lock().iter() {
+        let mut shelves = self.shelves.write();
+        shelves.remove(&label);
+        let files =
+            Vec::from_iter(self.files.lock().extract_if((label, 0)..=(label, u32::MAX), |_| true));
+        drop(shelves);
+        for (_, file) in files {
             if let Err(error) = self.disk.remove(&file_name(label, file)) {
                 tracing::warn!(%owner, file, %error, "a cache file could not be removed");
             }
@@ -232,29 +280,64 @@ impl Cache {
 
     /// Evicts the shelves that were used longest ago until `bytes` are free, if that can free so many.
     pub fn make_room(&self, bytes: u64) -> io::Result<()> {
-        loop {
-            let (free_bytes, shelves) = (self.disk.space()?.free_bytes, self.shelves.read());
-            let evictable: u64 = shelves.iter().map(|(it, own)| self.size_bytes(*it, own)).sum();
-            let helps = (free_bytes + 1..=free_bytes + evictable).contains(&bytes);
-            let oldest = shelves.iter().min_by_key(|(_, shelf)| shelf.last_use.load(Relaxed));
-            let Some((&(owner, kind), _)) = oldest.filter(|_| helps) else { return Ok(()) };
-            drop(shelves);
+        let mut labels = Vec::from_iter(self.files.lock().iter().map(|(label, _)| *label));
+        labels.dedup();
+        let last_use = |label: &Label| Some(self.shelves.read().get(label)?.last_use.load(Relaxed));
+        labels.sort_by_cached_key(last_use);
+        let mut free_bytes = self.disk.space()?.free_bytes;
+        let is_enough = |label: &Label| {
+            free_bytes += self.size_bytes(*label);
+            free_bytes >= bytes
+        };
+        if !labels.iter().any(is_enough) {
+            return Ok(());
+        }
+        for (owner, kind) in labels {
+            if self.disk.space()?.free_bytes >= bytes {
+                break;
+            }
             tracing::info!(%owner, kind, "evicting cached data, to make room for a repair");
             self.free_kind(owner, kind);
         }
+        Ok(())
     }
 
-    fn size_bytes(&self, label: Label, shelf: &Shelf) -> u64 {
-        let size = |file: &u32| self.disk.open(&file_name(label, *file)).ok()?.size_bytes().ok();
-        shelf.files.lock().iter().filter_map(size).sum()
+    /// Closes the shelves that were used longest ago, until the indexes of the rest fit in `memory_bytes`.
+    pub(crate) fn trim(&self, memory_bytes: u64) {
+        let usage = |(label, shelf): (&Label, &Arc<Shelf>)| {
+            let entries = shelf.entries.get().map_or(0, |entries| entries.read().len() as u64);
+            (shelf.last_use.load(Relaxed), *label, SHELF_BYTES + entries * ENTRY_BYTES)
+        };
+        let (mut all, mut total_bytes) = (Vec::from_iter(self.shelves.read().iter().map(usage)), 0);
+        all.sort_unstable();
+        for (count, (_, label, bytes)) in all.into_iter().rev().enumerate() {
+            total_bytes += bytes;
+            if count >= OPEN_SHELVES[usize::from(total_bytes <= memory_bytes)] {
+                let mut shelves = self.shelves.write();
+                if shelves.get(&label).is_some_and(|shelf| Arc::strong_count(shelf) == 1) {
+                    shelves.remove(&label);
+                }
+            }
+        }
+    }
+
+    fn size_bytes(&self, label: Label) -> u64 {
+        let size = |file| self.disk.open(&file_name(label, file)).ok()?.size_bytes().ok();
+        self.files_of(label).into_iter().filter_map(size).sum()
     }
 
     fn shelf(&self, label: Label) -> Option<Arc<Shelf>> {
-        let shelf = self.shelves.read().get(&label)?.clone();
+        let is_known = self.shelves.read().contains_key(&label) || !self.files_of(label).is_empty();
+        is_known.then(|| self.shelf_or_new(label))
+    }
+
+    fn shelf_or_new(&self, label: Label) -> Arc<Shelf> {
+        let shelf = self.shelves.read().get(&label).cloned();
+        let shelf = shelf.unwrap_or_else(|| self.shelves.write().entry(label).or_default().clone());
         if shelf.last_use.load(Relaxed) != self.clock.load(Relaxed) {
             shelf.last_use.store(self.clock.fetch_add(1, Relaxed) + 1, Relaxed);
         }
-        Some(shelf)
+        shelf
     }
 
     fn entries<'a>(
@@ -264,7 +347,7 @@ impl Cache {
     ) -> &'a RwLock<FxHashMap<CacheKey, Entry>> {
         shelf.entries.get_or_init(|| {
             let mut entries = FxHashMap::default();
-            for file in shelf.files.lock().clone() {
+            for file in self.files_of(label) {
                 let Ok(handle) = self.disk.open(&file_name(label, file)) else {
                     continue;
                 };

@@ -138,6 +138,7 @@ impl Store {
     pub(crate) fn serve_claims(&self) {
         self.handle(|store, claim: Claim| async move {
             store.check_terms(claim.owner, &groups(claim.ids.iter().copied()), claim.epoch).await?;
+            store.load(claim.owner).await;
             store.grant(claim)
         });
         self.handle(|store, Release(Claim { owner, ticket, ids, .. })| async move {
@@ -158,6 +159,9 @@ impl Store {
     }
 
     fn grant(&self, Claim { owner, epoch, ticket, ids }: Claim) -> Result<Vec<bool>, StoreError> {
+        // It stays loaded until the end of this call.
+        let log = self.0.packs.log(owner);
+        let has_forgotten = log.as_ref().is_some_and(|log| log.has_forgotten());
         let mut claims = self.0.claims.lock();
         let layout = self.layout();
         for number in groups(ids.iter().copied()) {
@@ -165,6 +169,10 @@ impl Store {
             let term = layout.term(group);
             if term > epoch || claims.released.contains(&ticket) {
                 return Err(changing());
+            }
+            if term == 0 && has_forgotten {
+                let cause = format!("server {} cannot read what it has granted", self.id());
+                return Err(StoreError::Unavailable(cause));
             }
             self.begin_term(group, claims.groups.entry(group).or_default(), term);
         }
@@ -191,7 +199,7 @@ impl Store {
     fn begin_term(&self, group: Group, granted: &mut Granted, term: u64) {
         if std::mem::replace(&mut granted.term, term) != term {
             granted.earlier.extend(std::mem::take(&mut granted.tickets).into_keys());
-            let log = self.0.packs.log(group.owner);
+            let log = self.0.packs.loaded(group.owner);
             granted
                 .earlier
                 .retain(|&id| log.as_ref().is_none_or(|it| it.index.read().get(id).is_none()));

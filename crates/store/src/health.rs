@@ -1,4 +1,4 @@
-//! How many copies are still to be made, counted afresh by every server when someone asks.
+//! How many copies are still to be made, by every server's [census](crate::census) when someone asks.
 //!
 //! The count also ends a server's *doubt*. A server that has restarted, or found damage, may lack
 //! records that it once acknowledged. It stays in doubt until the damaged records are back, or a
@@ -11,21 +11,26 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
+use parking_lot::MutexGuard;
 use ripplecast_net::Request;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::census::Divergence;
 use crate::layout::Layout;
 use crate::pack::Log;
-use crate::record::{Group, Id, Key, mix};
+use crate::record::{Group, Id, mix};
 use crate::repair::{Difference, Held};
 use crate::spread::Spread;
+use crate::stock::Report;
 use crate::store::ASK_TIMEOUT;
-use crate::{BlobRef, COPIES, Owner, Standing, Store};
+use crate::{COPIES, Owner, Standing, Stock, Store};
 
 const COMPARE_TIMEOUT: Duration = Duration::from_millis(1500);
-const MATCH_TIMEOUT: Duration = Duration::from_millis(500);
+/// For each peer, a count looks into so many spans and groups that differ. It takes any others as a whole.
+const MOST_SPANS: usize = 1024;
+const MOST_GROUPS: usize = 32_768;
 const SURVEY_TIMEOUT: Duration = Duration::from_millis(2500);
 /// While many servers join, no count may find them all at one epoch.
 const RECOUNT_WITHIN: Duration = Duration::from_secs(1);
@@ -87,31 +92,6 @@ impl Health {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stock {
-    pub epoch: u64,
-    pub chunks: BTreeMap<Owner, u64>,
-    /// The owners whose holders differ, or whose manifests are still to be read.
-    pub uneven: BTreeSet<Owner>,
-    /// The owners whose seal's root its first holder lacks. Only the root leads to their chunks.
-    pub rootless: BTreeSet<Owner>,
-}
-
-impl Stock {
-    /// How many chunks of `owner` there are at least, unless repair or an upload is under way.
-    /// Servers look at different moments, so a chunk that moves between them can be missed.
-    pub fn chunks(&self, owner: Owner) -> Option<u64> {
-        let found = self.chunks.get(&owner).filter(|_| !self.rootless.contains(&owner));
-        (!self.uneven.contains(&owner)).then(|| found.copied().unwrap_or(0))
-    }
-
-    /// The same with none missed, if `earlier` ended before this count began. Where that found the
-    /// holders even, the first of them had everything by its end, and keeps it for the epoch.
-    pub fn all_chunks(&self, earlier: &Stock, owner: Owner) -> Option<u64> {
-        earlier.chunks(owner).filter(|_| earlier.epoch == self.epoch).and(self.chunks(owner))
-    }
-}
-
 pub(crate) struct Doubt {
     since_start: Option<Instant>,
     damaged: Vec<(Owner, Id, Instant)>,
@@ -126,21 +106,45 @@ impl Doubt {
 #[derive(Clone, Serialize, Deserialize)]
 struct Survey;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Findings {
     epoch: u64,
     doubt_age: Option<Duration>,
     /// The owners of which it cannot read a pack, each with whether it was thin at its start.
     blind_to: Vec<(Owner, bool)>,
-    /// The records that a holder lacks. No holder stands for the copies that have no machine.
-    missing: Vec<((Group, Option<ServerId>), u64)>,
+    /// The records that a holder lacks.
+    missing: Vec<((Group, ServerId), u64)>,
+    /// The groups of which a peer had more by the time that it was asked, with both counts of records.
+    overtaken: Vec<(Group, ServerId, Range<u64>)>,
+    /// Those that peers lack in groups which were not looked into, if there are any such groups.
+    unlisted_records: Option<u64>,
+    /// The copies that have no machine.
+    homeless_records: u64,
     lags: Lags,
     /// All that it had as this epoch began is on all its holders.
     is_backed: bool,
-    /// Empty unless a server is down.
-    chunks: Vec<(Group, u64)>,
-    /// The chunks of the groups whose first holder it is, and the epoch after they were counted.
-    stock: Stock,
+    uneven: BTreeSet<Owner>,
+    stock: Report,
+}
+
+impl Findings {
+    fn note(&mut self, me: ServerId, peer: ServerId, differences: Vec<Difference>) {
+        for Difference { held, their_records } in differences {
+            self.uneven.insert(held.group.owner);
+            // A holder with more records than this one reports the difference itself.
+            if their_records <= held.digest.records || !held.holders.contains(&me) {
+                let records = held.digest.records.saturating_sub(their_records).max(1);
+                self.missing.push(((held.group, peer), records));
+                self.lags.0.insert((held.group, peer), their_records..their_records + records);
+            } else {
+                self.overtaken.push((held.group, peer, held.digest.records..their_records));
+            }
+        }
+    }
+
+    fn leave_out(&mut self, records: u64) {
+        *self.unlisted_records.get_or_insert(0) += records;
+    }
 }
 
 impl Spread for Survey {
@@ -171,10 +175,19 @@ impl Request for Settle {
 }
 
 impl Store {
+    /// Packs that fail to give an index back count as they would at a start.
+    fn doubt_state(&self) -> MutexGuard<'_, Doubt> {
+        let mut doubt = self.0.doubt.lock();
+        if self.0.packs.take_blindness() {
+            doubt.since_start = Some(Instant::now());
+        }
+        doubt
+    }
+
     /// For how long this server has been in doubt.
     pub(crate) fn doubt(&self) -> Option<Duration> {
         let has_restarted = self.layout().may_be_old(self.id());
-        let (Doubt { since_start, damaged }, packs) = (&mut *self.0.doubt.lock(), &self.0.packs);
+        let (Doubt { since_start, damaged }, packs) = (&mut *self.doubt_state(), &self.0.packs);
         damaged.extend(packs.take_damaged().into_iter().map(|it| (it.0, it.1, Instant::now())));
         damaged.retain(|&(owner, id, _)| packs.is_unsound(owner, id) && !self.is_deleted(owner));
         damaged
@@ -186,8 +199,8 @@ impl Store {
 
     /// Whether a pack of `owner` cannot be read, and no count has shown that others have it all.
     pub(crate) fn is_blind_to(&self, owner: Owner) -> bool {
-        self.0.packs.log(owner).is_some_and(|log| log.is_blind())
-            && self.0.doubt.lock().since_start.is_some()
+        self.0.packs.loaded(owner).is_some_and(|log| log.is_blind())
+            && self.doubt_state().since_start.is_some()
             && !self.is_deleted(owner)
             && !self.is_foreign(owner)
     }
@@ -195,13 +208,13 @@ impl Store {
     /// For how long it has been waiting for a complete count.
     fn unsettled(&self) -> Option<Duration> {
         self.doubt().or_else(|| {
-            let since = self.0.doubt.lock().since_start?;
+            let since = self.doubt_state().since_start?;
             self.is_blind().then(|| since.elapsed())
         })
     }
 
     fn has_damage(&self) -> bool {
-        self.doubt().is_some() && !self.0.doubt.lock().damaged.is_empty()
+        self.doubt().is_some() && !self.doubt_state().damaged.is_empty()
     }
 
     /// Whether it can offer all that it has.
@@ -217,7 +230,8 @@ impl Store {
     }
 
     fn blind_to(&self) -> Vec<Owner> {
-        self.0.packs.logs().into_iter().map(|it| it.0).filter(|it| self.is_blind_to(*it)).collect()
+        let blind = self.0.packs.logs().into_iter().filter(|it| it.1.is_blind());
+        blind.map(|it| it.0).filter(|it| self.is_blind_to(*it)).collect()
     }
 
     pub(crate) fn serve_health(&self) {
@@ -225,100 +239,96 @@ impl Store {
         self.serve_proxy::<Settle>();
         self.handle(|store, Survey| async move { store.0.surveys.run(store.survey()).await });
         self.handle(|store, Settle { epoch, age }| async move {
-            if store.layout().epoch == epoch && store.unsettled().is_some_and(|own| own >= age) {
-                store.0.doubt.lock().damaged.clear();
-                for (owner, log) in store.0.packs.logs().into_iter().filter(|it| it.1.is_blind()) {
+            // First, so that a pack which fails from now on is neither written off nor settled.
+            let blind =
+                Vec::from_iter(store.0.packs.logs().into_iter().filter(|it| it.1.is_blind()));
+            let since = store.doubt_state().since_start;
+            let is_as_old =
+                |own: Duration| own >= age && since.is_none_or(|it| it.elapsed() >= age);
+            if store.layout().epoch == epoch && store.unsettled().is_some_and(is_as_old) {
+                store.doubt_state().damaged.clear();
+                for (owner, log) in blind {
                     if let Err(error) = store.offload(move || log.write_off()).await {
                         tracing::warn!(%owner, %error, "a lost pack stays on the roll");
                     }
                 }
-                store.0.doubt.lock().since_start = None;
+                store.doubt_state().since_start.take_if(|it| Some(*it) == since);
             }
         });
     }
 
     async fn survey(&self) -> Findings {
-        let layout = self.layout();
-        let blind_to = self.blind_to().into_iter().map(|it| (it, self.was_thin_at_start(it)));
-        let (blind_to, was_sound) = (blind_to.collect(), self.is_sound());
-        let (mut held, mut missing) = (self.held(&layout), Vec::new());
-        held.retain(Held::has_any);
-        // Before the comparisons, so that they show whatever only this holder lacks.
-        let own = || held.iter().filter(|it| it.holders.first() == Some(&self.id()));
-        let roots = self.roots();
-        let sealed = BTreeSet::from_iter(roots.iter().map(|it| it.owner));
-        let is_unlisted = |it: &Group| sealed.contains(&it.owner) && self.lacks_manifest(*it);
-        let unlisted = BTreeSet::from_iter(own().map(|it| it.group).filter(is_unlisted));
-        let rootless = roots.iter().filter(|it| self.lacks_root(&layout, it)).map(|it| it.owner);
-        let mut stock = Stock { rootless: rootless.collect(), ..Stock::default() };
-        for held in &held {
-            let homeless = layout.wanted_copies.saturating_sub(held.holders.len()) as u64;
-            missing.push(((held.group, None), homeless * held.digest.records));
-            missing.push(((held.group, Some(self.id())), held.pending_records));
-        }
-        let comparisons: Vec<_> = self
-            .peers(held.iter())
-            .into_iter()
-            .map(|(peer, shared)| async move {
-                let nothing =
-                    |_| shared.iter().map(|held| Difference { held, their_records: 0 }).collect();
-                (peer, self.compare(peer, &shared, COMPARE_TIMEOUT).await.unwrap_or_else(nothing))
-            })
-            .collect();
-        let mut comparisons = stream::iter(comparisons).buffer_unordered(256);
-        let (mut is_even, mut lags) = (was_sound, Lags::default());
-        while let Some((peer, differences)) = comparisons.next().await {
-            is_even &= differences.is_empty();
-            for Difference { held, their_records } in differences {
-                stock.uneven.insert(held.group.owner);
-                // A holder with more records than this one reports the difference itself.
-                if their_records <= held.digest.records || !held.holders.contains(&self.id()) {
-                    let records = held.digest.records.saturating_sub(their_records).max(1);
-                    missing.push(((held.group, Some(peer)), records));
-                    lags.0.insert((held.group, peer), their_records..their_records + records);
-                }
+        let was_sound = self.is_sound();
+        let census = self.census().await;
+        let (layout, peers, me) = (&census.layout.clone(), census.peers(), self.id());
+        let machines = layout.machines(layout.with(|it| it == Standing::Up));
+        let homeless = layout.wanted_copies.saturating_sub(machines) as u64;
+        let mut found =
+            Findings { homeless_records: homeless * census.first_records, ..Findings::default() };
+        for held in census.with_pending.iter().flat_map(|&owner| self.held(layout, owner)) {
+            if held.pending_records > 0 {
+                found.missing.push(((held.group, me), held.pending_records));
             }
         }
-        missing.retain(|(_, records)| *records > 0);
-        if missing.iter().any(|((_, holder), _)| holder.is_some()) {
+        let mut owners = census.with_strays.iter().copied();
+        let is_stray = |it: &Held| it.has_any() && !it.holders.contains(&me);
+        let strays = self.next_held(layout, &mut owners, MOST_GROUPS, is_stray).unwrap_or_default();
+        if owners.next().is_some() {
+            found.leave_out(0);
+        }
+        drop(census);
+        if machines == 0 {
+            found.homeless_records =
+                homeless * strays.iter().map(|it| it.digest.records).sum::<u64>();
+        }
+        let mut shares = BTreeMap::<ServerId, (u64, Vec<&Held>)>::new();
+        shares.extend(peers.into_iter().map(|(peer, records)| (peer, (records, Vec::new()))));
+        for (peer, strays) in self.peers(strays.iter()) {
+            shares.entry(peer).or_default().1 = strays;
+        }
+        let found = parking_lot::Mutex::new(found);
+        let comparisons = shares.into_iter().map(|(peer, (shared_records, strays))| {
+            self.survey_peer(peer, layout, shared_records, strays, &found)
+        });
+        let comparisons =
+            stream::iter(Vec::from_iter(comparisons)).buffer_unordered(256).collect::<()>();
+        let (stock, ()) = tokio::join!(biased; self.report_stock(), comparisons);
+        let found = found.into_inner();
+        if !found.missing.is_empty() || found.unlisted_records.is_some() {
             self.0.repair_wanted.notify_one();
         }
-        let counted = if layout.down().is_empty() { &[] } else { &held[..] };
-        self.match_manifests(counted.iter().chain(own()).map(|it| it.group)).await;
-        let chunks = counted.iter().map(|it| (it.group, self.0.packs.chunks(it.group).0)).collect();
-        for held in own().filter(|it| !unlisted.contains(&it.group)) {
-            let (count, is_matched) = self.0.packs.chunks(held.group);
-            *stock.chunks.entry(held.group.owner).or_default() += count;
-            stock.uneven.extend((!is_matched).then_some(held.group.owner));
-        }
-        stock.epoch = self.layout().epoch;
-        let (epoch, doubt_age) = (layout.epoch, self.unsettled());
+        let blind_to = self.blind_to().into_iter().map(|it| (it, self.was_thin_at_start(it)));
+        let (blind_to, epoch, doubt_age) = (blind_to.collect(), layout.epoch, self.unsettled());
+        let is_even = was_sound && found.uneven.is_empty() && found.unlisted_records.is_none();
         let is_backed = is_even || self.0.repaired_epoch.load(Relaxed) == epoch;
-        Findings { epoch, doubt_age, blind_to, missing, lags, is_backed, chunks, stock }
+        Findings { epoch, doubt_age, blind_to, is_backed, stock, ..found }
     }
 
-    /// Whether it is the first holder of a seal's root, and cannot read it.
-    fn lacks_root(&self, layout: &Layout, root: &BlobRef) -> bool {
-        let id = Id { key: Key::Blob, hash: root.hash };
-        let group = Group { owner: root.owner, number: id.group() };
-        self.0.packs.entries(group, Some(id.key)).iter().all(|it| it.id != id)
-            && layout.holders(group).first() == Some(&self.id())
-    }
-
-    fn lacks_manifest(&self, group: Group) -> bool {
-        self.0.packs.entries(group, Some(Key::Manifest { group: group.number })).is_empty()
-    }
-
-    /// Holds those groups that have changed against their manifests, unless the disk is slow.
-    async fn match_manifests(&self, groups: impl Iterator<Item = Group>) {
-        let changed = groups.filter(|it| !self.0.packs.chunks(*it).1);
-        let changed =
-            Vec::from_iter(changed.filter_map(|it| Some((self.0.packs.log(it.owner)?, it.number))));
-        if !changed.is_empty() {
-            let work =
-                move || changed.iter().for_each(|(log, number)| log.match_manifests(*number));
-            tokio::time::timeout(MATCH_TIMEOUT, self.offload(work)).await.ok();
-        }
+    /// Compares the groups that both servers hold, and the `strays` that only the peer should.
+    async fn survey_peer(
+        &self,
+        peer: ServerId,
+        layout: &Layout,
+        shared_records: u64,
+        strays: Vec<&Held>,
+        found: &parking_lot::Mutex<Findings>,
+    ) {
+        let (me, deadline) = (self.id(), Instant::now() + COMPARE_TIMEOUT);
+        let search = self.divergence(peer, layout, MOST_SPANS, COMPARE_TIMEOUT);
+        let Divergence { owners, unlisted_records } = match timeout_at(deadline, search).await {
+            Ok(Ok(divergence)) => divergence,
+            _ => Divergence { owners: Vec::new(), unlisted_records: Some(shared_records) },
+        };
+        let (mut owners, is_shared) =
+            (owners.into_iter(), |it: &Held| it.has_any() && it.is_shared_by([me, peer]));
+        let shared =
+            self.next_held(layout, &mut owners.by_ref().map(|it| it.0), MOST_GROUPS, is_shared);
+        owners.map(|it| it.1).chain(unlisted_records).for_each(|it| found.lock().leave_out(it));
+        let all = Vec::from_iter(shared.iter().flatten().chain(strays));
+        let nothing = |_| all.iter().map(|held| Difference { held, their_records: 0 }).collect();
+        let time_limit = deadline.saturating_duration_since(Instant::now());
+        let differences = self.compare(peer, &all, time_limit).await.unwrap_or_else(nothing);
+        found.lock().note(me, peer, differences);
     }
 
     /// Has every server compare its groups with their holders, and adds up what is missing.
@@ -344,10 +354,10 @@ impl Store {
         let replies = self.ask_all(layout.live(), &Survey, SURVEY_TIMEOUT).await;
         let took = begun.elapsed();
         let (mut missing, mut silent, mut doubters) = (BTreeMap::new(), Vec::new(), Vec::new());
-        let (mut agreed, mut chunks) = (layout.epoch > 0, BTreeMap::new());
+        let (mut agreed, mut unlisted, mut homeless) = (layout.epoch > 0, None::<u64>, 0);
         let (mut blind, mut are_backed) = (BTreeMap::<Owner, Vec<_>>::new(), true);
-        let (mut stock, mut is_steady) = (Stock { epoch: layout.epoch, ..Stock::default() }, true);
-        let mut lags = Lags::default();
+        let (mut reports, mut uneven) = (Vec::new(), BTreeSet::new());
+        let (mut lags, mut overtaken) = (Lags::default(), BTreeMap::new());
         for (server, reply) in replies {
             let Ok(findings) = reply else {
                 silent.push(server);
@@ -360,20 +370,24 @@ impl Store {
             are_backed &= findings.is_backed;
             lags.add(findings.lags);
             doubters.extend(findings.doubt_age.map(|age| (server, age)));
-            for (group, count) in findings.chunks {
-                let most = chunks.entry(group).or_insert(0);
-                *most = count.max(*most);
-            }
-            is_steady &= findings.stock.epoch == layout.epoch;
-            stock.uneven.extend(findings.stock.uneven);
-            stock.rootless.extend(findings.stock.rootless);
-            for (owner, count) in findings.stock.chunks {
-                *stock.chunks.entry(owner).or_default() += count;
-            }
-            for (copy @ (group, holder), records) in findings.missing {
-                stock.uneven.extend(holder.map(|_| group.owner));
+            homeless += findings.homeless_records;
+            findings.unlisted_records.into_iter().for_each(|it| *unlisted.get_or_insert(0) += it);
+            overtaken.extend(findings.overtaken.into_iter().map(|it| ((it.0, server, it.1), it.2)));
+            reports.push(findings.stock);
+            uneven.extend(findings.uneven);
+            for (copy @ (group, _), records) in findings.missing {
+                uneven.insert(group.owner);
                 let most = missing.entry(copy).or_insert(0);
                 *most = records.max(*most);
+            }
+        }
+        // While a group grows, each of two holders can find the other ahead. Neither then vouches for the other.
+        for (&(group, server, peer), lag) in &overtaken {
+            if overtaken.contains_key(&(group, peer, server))
+                && !missing.contains_key(&(group, server))
+            {
+                missing.insert((group, server), lag.end - lag.start);
+                lags.0.insert((group, server), lag.clone());
             }
         }
         silent.sort_unstable();
@@ -386,22 +400,18 @@ impl Store {
         let with_lost_packs = BTreeSet::from_iter(dark.flat_map(|it| it.1).map(|it| it.0));
         let unknown = !agreed || !silent.is_empty() || !with_lost_packs.is_empty();
         let machines = layout.machines(layout.with(|it| it == Standing::Up));
-        let complete = !unknown
-            && missing.keys().all(|(_, holder)| holder.is_none())
-            && machines >= self.quorum();
+        let complete =
+            !unknown && missing.is_empty() && unlisted.is_none() && machines >= self.quorum();
         let mut in_doubt: Vec<_> = doubters.iter().map(|(server, _)| *server).collect();
         in_doubt.sort_unstable();
         let hidden = self.may_hide_data(&layout, None, &layout.down(), &[], &in_doubt);
         // Nothing says which blobs have all their copies on servers that are down.
         let is_unsure = unknown || hidden || !blind.is_empty();
-        let under_replicated = missing.values().sum::<u64>().max(is_unsure.into());
-        let reachable_chunks = hidden.then(|| {
-            let mut owners = BTreeMap::new();
-            chunks
-                .into_iter()
-                .for_each(|(group, count)| *owners.entry(group.owner).or_default() += count);
-            owners
-        });
+        // Each of a group's other holders has reported what one of them lacks.
+        let unlisted_copies =
+            unlisted.map_or(0, |it| it.div_ceil(machines.clamp(2, COPIES) as u64 - 1).max(1));
+        let under_replicated =
+            (missing.values().sum::<u64>() + unlisted_copies + homeless).max(is_unsure.into());
         if complete && layout.down().is_empty() {
             let settled = doubters.into_iter().filter(|(_, age)| *age > took);
             let (store, requests) = (
@@ -414,6 +424,16 @@ impl Store {
         let epoch = layout.epoch;
         let is_all_told = !is_unsure && layout.down().is_empty();
         let is_threefold = is_all_told && are_backed && machines >= COPIES;
+        let mut answering = layout.live();
+        answering.retain(|server| !silent.contains(server));
+        let reachable_chunks = match hidden {
+            true => Some(self.reachable_chunks(answering, SURVEY_TIMEOUT).await),
+            false => None,
+        };
+        let stock = match is_all_told && unlisted.is_none() && machines > 0 {
+            true => self.add_up_stock(&layout, reports, uneven, SURVEY_TIMEOUT).await,
+            false => None,
+        };
         let health = Health {
             under_replicated,
             silent,
@@ -423,7 +443,7 @@ impl Store {
             in_doubt,
             with_lost_packs,
             reachable_chunks,
-            stock: (is_all_told && is_steady && machines > 0).then_some(stock),
+            stock,
             lags,
         };
         (health, agreed)
@@ -438,7 +458,12 @@ impl Store {
             && !self.0.packs.is_writing()
             && !self.is_blind()
             && !self.has_damage()
-            && !self.held(&layout).iter().any(Held::has_any)
+            && self
+                .0
+                .packs
+                .owners()
+                .into_iter()
+                .all(|it| !self.held(&layout, it).iter().any(Held::has_any))
     }
 
     pub(crate) async fn settle_forever(self) {

@@ -156,11 +156,13 @@ impl Store {
     pub(crate) fn serve_inventory(&self) {
         self.serve_proxy::<Holdings>();
         self.handle(|store, Holdings(owner)| async move {
+            store.load(owner).await;
             let (epoch, trust) = (store.layout().epoch, store.trust(owner));
             let groups = store.0.packs.log(owner).map(|log| log.index.read().groups());
             Held { epoch, trust, groups: groups.unwrap_or_default() }
         });
         self.handle(|store, List { group, only }| async move {
+            store.load(group.owner).await;
             let entries = store.0.packs.list(group, &only);
             (store.layout().epoch, entries)
         });
@@ -187,6 +189,8 @@ impl Store {
     }
 
     pub(crate) fn trust(&self, owner: Owner) -> Trust {
+        // Only loading shows whether the packs still give all that they had.
+        let _loaded = self.0.packs.log(owner);
         if self.is_blind_to(owner) {
             Trust::Blind { was_thin: self.was_thin_at_start(owner) }
         } else if self.doubt().is_some() && self.layout().has_changed(self.id(), owner) {

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use ripplecast_trace::ServerId;
+use ripplecast_trace::{ChunkHash, ServerId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -98,6 +98,8 @@ const NO_MACHINE: usize = usize::MAX;
 pub(crate) struct Layout {
     /// Servers with the same epoch have the same members.
     pub epoch: u64,
+    /// Equal for two layouts if they give every group the same holders.
+    pub placement: u64,
     /// Each member's machine, as a number, and its standing.
     members: BTreeMap<ServerId, (usize, Standing)>,
     changes: BTreeMap<ServerId, Moment>,
@@ -144,6 +146,10 @@ impl Layout {
                 .push((machines.get(machine).copied().unwrap_or(NO_MACHINE), *moment));
         }
         layout.candidates.sort_unstable();
+        let up = membership.members.iter().filter(|member| member.standing == Standing::Up);
+        let up = BTreeMap::from_iter(up.map(|member| (member.id, &member.machine)));
+        let placement = postcard::to_stdvec(&(up, eras)).expect("members serialise");
+        layout.placement = u128::from_le_bytes(ChunkHash::of(&placement).0) as u64;
         let staying = layout.machines(layout.with(|standing| standing != Standing::Draining));
         layout.wanted_copies = staying.min(COPIES);
         layout
@@ -156,7 +162,7 @@ impl Layout {
 
     /// The holders if just these candidates, which are in order, were up.
     fn best(&self, group: Group, candidates: &[Candidate]) -> Vec<Candidate> {
-        let (seed, mut holders) = (seed(group), Vec::<Candidate>::with_capacity(COPIES));
+        let (seed, mut holders) = (group.seed(), Vec::<Candidate>::with_capacity(COPIES));
         let candidate = |server| {
             let found = candidates.binary_search_by_key(&server, |candidate| candidate.0);
             found.ok().map(|index| candidates[index])
@@ -277,7 +283,7 @@ impl Layout {
 
     /// All members, those first that are likeliest to have held `group` under other memberships.
     pub fn ranking(&self, group: Group) -> Vec<ServerId> {
-        let (seed, mut all) = (seed(group), self.with(|_| true));
+        let (seed, mut all) = (group.seed(), self.with(|_| true));
         let place = self.era(group.owner).and_then(|era| era.place(group));
         let (set, stand_ins): (Vec<_>, Vec<_>) =
             place.map(|(set, stand_ins)| (set.into(), stand_ins.collect())).unwrap_or_default();
@@ -360,14 +366,6 @@ fn fill(holders: &mut Vec<Candidate>, seed: u64, candidates: impl IntoIterator<I
         best.truncate(last + 1);
     }
     holders.extend(best.into_iter().map(|(_, candidate)| candidate));
-}
-
-fn seed(group: Group) -> u64 {
-    let owner = match group.owner {
-        Owner::Trace(id) | Owner::Summary(id) => id << 1,
-        Owner::Run(id) => id << 1 | 1,
-    };
-    mix(mix(owner).wrapping_add(group.number.into()))
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@
 //! | Saving, and one value for each key | `write`, `claims`, `vote`, `witness`, `authority`, `lapse` |
 //! | Proving that something was never acknowledged | `inventory` |
 //! | Seals, which fix every byte of a trace by one hash | `seal`, `manifest`, `sealed` |
-//! | Repair, the count of missing copies, the scrub and freeing | `repair`, `health`, `sweep` |
+//! | Repair, the count of missing copies, the scrub and freeing | `census`, `repair`, `health`, `stock`, `sweep` |
 //! | Files | `pack`, `cache`, [`disk`] |
 //!
 //! # The fault model
@@ -43,6 +43,7 @@ mod authority;
 pub mod backup;
 mod blob;
 mod cache;
+mod census;
 mod claims;
 mod copysets;
 pub mod disk;
@@ -67,6 +68,7 @@ mod repair;
 mod seal;
 mod sealed;
 mod spread;
+mod stock;
 mod store;
 mod sweep;
 mod vote;
@@ -77,7 +79,7 @@ pub use arrived::Arrived;
 pub use cache::{Cache, CacheKey};
 pub use copysets::{Copyset, Era};
 pub use error::StoreError;
-pub use health::{Health, Stock};
+pub use health::Health;
 pub use lapse::{Lapse, Note};
 pub use layout::{COPIES, Member, Membership, Moment, Relabelling, Standing};
 pub use names::{BlobRef, ChunkInfo, Owner, RankManifest, Seal};
@@ -85,6 +87,7 @@ pub use prefix::Anchor;
 pub use record::GROUP_RANKS;
 pub use seal::Sealing;
 pub use sealed::SealedTrace;
+pub use stock::{Bucket, BucketSums, Seals, Stock};
 pub use store::{Settings, Store, Usage};
 pub use sweep::Pin;
 pub use write::{Admission, Upload};

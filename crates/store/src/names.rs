@@ -22,6 +22,8 @@ impl Owner {
     /// The first eight million stay exact in JSON.
     pub const TAG_BITS: u32 = 30;
 
+    pub(crate) const FIRST: Self = Self::Trace(0);
+
     pub fn join_id(number: u64, tag: u32) -> u64 {
         if tag == 0 { number } else { number << Self::TAG_BITS | u64::from(tag) }
     }
@@ -29,6 +31,13 @@ impl Owner {
     pub fn id(self) -> u64 {
         let (Self::Trace(id) | Self::Run(id) | Self::Summary(id)) = self;
         id
+    }
+
+    /// Another owner of the same kind.
+    pub(crate) fn with_id(mut self, id: u64) -> Self {
+        let (Self::Trace(own) | Self::Run(own) | Self::Summary(own)) = &mut self;
+        *own = id;
+        self
     }
 
     pub fn is_tagged(self) -> bool {

@@ -85,6 +85,7 @@ impl Store {
         owner: Owner,
         ids: Vec<Id>,
     ) -> Result<Vec<Option<Bytes>>, StoreError> {
+        self.load(owner).await;
         let log = self.0.packs.log(owner);
         match log.filter(|log| {
             log.is_blind() || ids.iter().any(|&id| log.index.read().get(id).is_some())

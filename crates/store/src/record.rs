@@ -165,11 +165,22 @@ pub(crate) struct Group {
     pub number: u32,
 }
 
+impl Group {
+    /// Placement depends on it, so it must never change.
+    pub fn seed(self) -> u64 {
+        let owner = match self.owner {
+            Owner::Trace(id) | Owner::Summary(id) => id << 1,
+            Owner::Run(id) => id << 1 | 1,
+        };
+        mix(mix(owner).wrapping_add(self.number.into()))
+    }
+}
+
 /// Equal on two servers when they hold the same records of a group.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Digest {
     pub records: u64,
-    pub sum: u128,
+    pub sum: u64,
 }
 
 /// Cuts `items` into runs of about [`BATCH_BYTES`].

@@ -19,6 +19,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use crate::layout::Layout;
+use crate::pack::GroupTally;
 use crate::pull::Pull;
 use crate::record::{Digest, Entry, Group, batches, mix};
 use crate::store::{ASK_TIMEOUT, BULK_TIMEOUT};
@@ -26,6 +27,10 @@ use crate::{Owner, Store, StoreError};
 
 const GROUPS_PER_PEER: usize = 8;
 const TRANSFERS: usize = 8;
+/// Owners are taken in batches of about so many groups.
+const GROUPS_PER_BATCH: usize = 1024;
+/// While a server is awaited, its stand-ins lack all that it had. Then only the newest owners are looked at.
+const SPANS_DURING_GRACE: usize = 256;
 
 /// Asks which of these digests differ from the server's own, by position and with its count.
 #[derive(Serialize, Deserialize)]
@@ -60,6 +65,10 @@ impl Held {
     pub fn has_any(&self) -> bool {
         self.digest.records + self.pending_records > 0
     }
+
+    pub fn is_shared_by(&self, servers: [ServerId; 2]) -> bool {
+        servers.iter().all(|server| self.holders.contains(server))
+    }
 }
 
 /// A holder whose copy of a group is not the same as this server's.
@@ -71,31 +80,50 @@ pub(crate) struct Difference<'a> {
 impl Store {
     pub(crate) fn serve_repair(&self) {
         self.handle(|store, Compare(digests)| async move {
-            let own = digests.iter().map(|(group, theirs)| (store.0.packs.digest(*group), theirs));
+            let own = digests
+                .iter()
+                .map(|(group, theirs)| (store.0.packs.tally(*group).digest(), theirs));
             let differing = (0..).zip(own).filter(|(_, (own, theirs))| own != *theirs);
             differing.map(|(position, (own, _))| (position, own.records)).collect()
         });
         self.handle(|store, Lacks(owner, entries)| async move {
+            store.load(owner).await;
             // In this order: at the epoch given, the server had not yet let go of the rest.
             let epoch = store.layout().epoch;
             (epoch, store.0.packs.lacking(owner, entries))
         });
     }
 
-    pub(crate) fn held(&self, layout: &Layout) -> Vec<Held> {
-        let mut all = Vec::new();
-        for (owner, log) in self.0.packs.logs() {
-            if self.is_deleted(owner) {
-                continue;
-            }
-            let numbers = log.index.read().groups();
-            all.extend(numbers.into_iter().map(|number| {
-                let (group, index) = (Group { owner, number }, log.index.read());
-                let (digest, pending_records) = (index.digest(number), index.pending_in(number));
-                Held { group, digest, pending_records, holders: layout.holders(group) }
-            }));
+    pub(crate) fn held(&self, layout: &Layout, owner: Owner) -> Vec<Held> {
+        if self.is_deleted(owner) {
+            return Vec::new();
         }
-        all
+        let held = |tally: GroupTally| {
+            let group = Group { owner, number: tally.number };
+            let log = tally.is_pending.then(|| self.0.packs.loaded(owner)).flatten();
+            let pending_records = log.map_or(0, |log| log.index.read().pending_in(group.number));
+            Held { group, digest: tally.digest(), pending_records, holders: layout.holders(group) }
+        };
+        self.0.packs.tallies(owner).into_iter().map(held).collect()
+    }
+
+    /// The `wanted` groups of the next owners, until they are `enough`.
+    pub(crate) fn next_held(
+        &self,
+        layout: &Layout,
+        owners: &mut impl Iterator<Item = Owner>,
+        enough: usize,
+        wanted: impl Fn(&Held) -> bool,
+    ) -> Option<Vec<Held>> {
+        let (mut batch, mut seen) = (None::<Vec<Held>>, 0);
+        while seen < enough
+            && let Some(owner) = owners.next()
+        {
+            let held = self.held(layout, owner);
+            seen += held.len().max(1);
+            batch.get_or_insert_default().extend(held.into_iter().filter(&wanted));
+        }
+        batch
     }
 
     /// The other servers that should hold some of `groups`, each with its share.
@@ -117,6 +145,9 @@ impl Store {
         shared: &[&'a Held],
         time_limit: Duration,
     ) -> Result<Vec<Difference<'a>>, StoreError> {
+        if shared.is_empty() {
+            return Ok(Vec::new());
+        }
         let request = Compare(shared.iter().map(|held| (held.group, held.digest)).collect());
         let differing = self.call(peer, &request, time_limit).await?.into_iter();
         let difference = |(position, their_records): (u32, u64)| {
@@ -154,44 +185,76 @@ impl Store {
         }
     }
 
-    /// One round over all groups. Says whether nothing is left to do.
+    /// One round over all groups that differ between holders. Says whether nothing is left to do.
     async fn repair(&self, layout: &Layout) -> bool {
-        let (held, transfers) = (self.held(layout), Semaphore::new(TRANSFERS));
-        let (mut own, mut strays): (Vec<_>, Vec<_>) =
-            held.into_iter().partition(|held| held.holders.contains(&self.id()));
-        let awaited = layout.awaited();
-        if !awaited.is_empty() {
-            let before = layout.with_return_of(&awaited);
-            for held in own.iter_mut().chain(&mut strays) {
+        let (peers, with_strays) = {
+            let census = self.census().await;
+            if census.layout.placement != layout.placement {
+                return false;
+            }
+            (census.peers(), census.with_strays.clone())
+        };
+        let (awaited, transfers, me) = (layout.awaited(), &Semaphore::new(TRANSFERS), self.id());
+        let before = (!awaited.is_empty()).then(|| layout.with_return_of(&awaited));
+        let most_spans = if before.is_some() { SPANS_DURING_GRACE } else { usize::MAX };
+        let without_stand_ins = &|mut batch: Vec<Held>| {
+            for (held, before) in batch.iter_mut().filter_map(|it| Some((it, before.as_ref()?))) {
                 let lasting = before.holders(held.group);
                 held.holders.retain(|holder| lasting.contains(holder));
             }
-        }
-        let mends: Vec<_> = self
-            .peers(own.iter())
-            .into_iter()
-            .map(|(peer, shared)| self.mend(peer, shared, &transfers))
-            .collect();
-        let hand_overs: Vec<_> =
-            strays.iter().map(|held| self.hand_over(held, layout, &transfers)).collect();
-        let (mended, handed_over) = tokio::join!(
-            biased;
-            all(mends, 64),
-            all(hand_overs, GROUPS_PER_PEER),
-        );
+            batch
+        };
+        let mend_all = async |peer| {
+            let Ok(found) = self.divergence(peer, layout, most_spans, ASK_TIMEOUT).await else {
+                return false;
+            };
+            let mut owners = Vec::from_iter(found.owners.iter().map(|it| it.0)).into_iter();
+            let (is_shared, mut is_mended) = (|it: &Held| it.is_shared_by([me, peer]), true);
+            while let Some(batch) = self.next_held(layout, &mut owners, GROUPS_PER_BATCH, is_shared)
+            {
+                let mut batch = without_stand_ins(batch);
+                batch.retain(is_shared);
+                match self.mend(peer, Vec::from_iter(&batch), transfers).await {
+                    Ok(is_done) => is_mended &= is_done,
+                    Err(_) => return false,
+                }
+            }
+            is_mended
+        };
+        let hand_all_over = async {
+            let (mut owners, mut is_done) = (with_strays.into_iter().rev().take(most_spans), true);
+            let is_stray = |it: &Held| !it.holders.contains(&me);
+            while let Some(batch) = self.next_held(layout, &mut owners, GROUPS_PER_BATCH, is_stray)
+            {
+                let batch = without_stand_ins(batch);
+                let each =
+                    Vec::from_iter(batch.iter().map(|it| self.hand_over(it, layout, transfers)));
+                is_done &= all(each, GROUPS_PER_PEER).await;
+            }
+            is_done
+        };
+        let mends = Vec::from_iter(peers.iter().map(|&(peer, _)| mend_all(peer)));
+        let (mended, handed_over) = tokio::join!(biased; all(mends, 64), hand_all_over);
         mended && handed_over && awaited.is_empty()
     }
 
-    async fn mend(&self, peer: ServerId, shared: Vec<&Held>, transfers: &Semaphore) -> bool {
-        let Ok(differences) = self.compare(peer, &shared, ASK_TIMEOUT).await else { return false };
+    /// An error if the peer does not answer.
+    async fn mend(
+        &self,
+        peer: ServerId,
+        shared: Vec<&Held>,
+        transfers: &Semaphore,
+    ) -> Result<bool, StoreError> {
+        let differences = self.compare(peer, &shared, ASK_TIMEOUT).await?;
         let offers: Vec<_> = differences
             .iter()
             .map(|Difference { held, .. }| async move {
+                self.load(held.group.owner).await;
                 let entries = self.0.packs.entries(held.group, None);
                 self.offer(peer, held.group, entries, transfers).await.is_ok()
             })
             .collect();
-        all(offers, GROUPS_PER_PEER).await
+        Ok(all(offers, GROUPS_PER_PEER).await)
     }
 
     /// Gets `entries` onto `peer`. Returns the epoch that it had before they were known to be there.
@@ -213,6 +276,7 @@ impl Store {
 
     async fn hand_over(&self, held: &Held, layout: &Layout, transfers: &Semaphore) -> bool {
         let group = held.group;
+        self.load(group.owner).await;
         let Some(log) = self.0.packs.log(group.owner) else { return true };
         let [entries, mut unreadable] =
             [true, false].map(|readable| log.index.read().entries(group.number, None, readable));

@@ -116,6 +116,11 @@ impl Store {
         self.layout().holders(Group { owner, number: 0 }).first() == Some(&self.id())
     }
 
+    /// Whether a steward has seen any of the first ranks end. It loads nothing.
+    pub fn may_be_whole(&self, owner: Owner) -> bool {
+        self.0.packs.tally(Group { owner, number: 0 }).has_declaration
+    }
+
     async fn ask_any<T, R: Request<Reply = Result<T, StoreError>>>(
         &self,
         servers: Vec<ServerId>,
@@ -282,6 +287,7 @@ impl Store {
         }
         let SealGroup { group, ranks, cut, .. } = request;
         let Group { owner, number } = group;
+        self.load(owner).await;
         // While ranks are still uploading, one key's listing is enough to tell.
         let key = |rank| Some(Key::Declaration { rank });
         let is_undeclared = |&rank: &_| self.0.packs.entries(group, key(rank)).is_empty();

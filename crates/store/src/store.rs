@@ -12,6 +12,7 @@ use ripplecast_schedule::Backoff;
 use ripplecast_trace::{RankId, ServerId};
 use tokio::sync::{Notify, Semaphore, watch};
 
+use crate::census::Census;
 use crate::claims::Claims;
 use crate::disk::{Disk, offload};
 use crate::failing::Failures;
@@ -23,7 +24,7 @@ use crate::record::{GROUP_RANKS, Group};
 use crate::seal::Progress;
 use crate::sweep::Leases;
 use crate::write::Gate;
-use crate::{BlobRef, Cache, Health, Moment, Owner, StoreError};
+use crate::{Cache, Health, Moment, Owner, Seals, StoreError};
 
 /// How long a server may take over a question that needs no fsync.
 pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -36,11 +37,20 @@ pub struct Settings {
     pub single_copy: bool,
     /// The bytes of uploads that a server takes at once, and again of copies sent to it.
     pub admitted_bytes: u32,
+    /// The memory for the indexes of packs. Only those in use may take more.
+    pub index_bytes: u64,
+    /// For how many sweeps, two to a second, an index counts as in use.
+    pub idle_sweeps: u64,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { single_copy: false, admitted_bytes: 192 << 20 }
+        Self {
+            single_copy: false,
+            admitted_bytes: 192 << 20,
+            index_bytes: 512 << 20,
+            idle_sweeps: 4,
+        }
     }
 }
 
@@ -72,7 +82,8 @@ pub(crate) struct Shared {
     /// This server's note in the first membership, which covers the packs of all earlier starts.
     thin_at_start: OnceLock<Option<Moment>>,
     is_importing: OnceLock<Box<dyn Fn(Owner) -> bool + Send + Sync>>,
-    roots: OnceLock<Box<dyn Fn() -> Vec<BlobRef> + Send + Sync>>,
+    pub sealed: OnceLock<Box<dyn Seals>>,
+    pub census: tokio::sync::Mutex<Census>,
     /// Bytes of uploads from clients.
     pub uploads: ripplecast_net::FairQueue,
     /// Bytes of copies from other servers.
@@ -119,7 +130,7 @@ impl Store {
         settings: Settings,
     ) -> io::Result<Self> {
         let store = Self(Arc::new(Shared {
-            packs: Packs::open(disk.clone(), roll_disk)?,
+            packs: Packs::open(disk.clone(), roll_disk, &settings)?,
             cache: Cache::open(cache_disk)?,
             layout: watch::Sender::default(),
             is_deleted: OnceLock::new(),
@@ -127,7 +138,8 @@ impl Store {
             is_foreign: OnceLock::new(),
             thin_at_start: OnceLock::new(),
             is_importing: OnceLock::new(),
-            roots: OnceLock::new(),
+            sealed: OnceLock::new(),
+            census: Default::default(),
             uploads: crate::write::fair_budget(settings.admitted_bytes),
             arrivals: Arc::new(Semaphore::new(settings.admitted_bytes as usize)),
             gates: Mutex::default(),
@@ -155,6 +167,8 @@ impl Store {
         store.serve_reads();
         store.serve_inventory();
         store.serve_seals();
+        store.serve_census();
+        store.serve_stock();
         store.serve_repair();
         store.serve_pulls();
         store.serve_health();
@@ -184,6 +198,13 @@ impl Store {
 
     pub(crate) fn was_thin_at_start(&self, owner: Owner) -> bool {
         self.0.thin_at_start.get().copied().flatten().is_none_or(|note| note.concerns(owner))
+            // Those packs may be from after the start.
+            || self.has_forgotten(owner)
+    }
+
+    /// Whether this server may have lost even the name of a record that it stored since its start.
+    pub(crate) fn has_forgotten(&self, owner: Owner) -> bool {
+        self.0.packs.log(owner).is_some_and(|log| log.has_forgotten())
     }
 
     /// Says, once, how to tell that an owner is gone for good. Its data is then freed.
@@ -218,13 +239,32 @@ impl Store {
         self.0.is_importing.get().is_some_and(|is_importing| is_importing(owner))
     }
 
-    /// Says, once, how to list the roots of the sealed traces, so that a count misses a lost one.
-    pub fn list_roots_with(&self, roots: impl Fn() -> Vec<BlobRef> + Send + Sync + 'static) {
-        self.0.roots.get_or_init(|| Box::new(roots));
+    /// Says, once, what has been sealed, so that a count misses what is lost.
+    pub fn hold_against(&self, seals: impl Seals + 'static) {
+        self.0.sealed.get_or_init(|| Box::new(seals));
     }
 
-    pub(crate) fn roots(&self) -> Vec<BlobRef> {
-        self.0.roots.get().map_or_else(Vec::new, |roots| roots())
+    /// Has an owner's index in memory, so that looking into it next does not block.
+    pub(crate) async fn load(&self, owner: Owner) {
+        if self.0.packs.must_load(owner) {
+            let store = self.clone();
+            self.offload(move || drop(store.0.packs.log(owner))).await;
+        }
+    }
+
+    /// A number that changes when something of `owner` is written on this server.
+    pub fn written_records(&self, owner: Owner) -> u64 {
+        self.0.packs.written_records(owner)
+    }
+
+    /// The memory of the indexes that the last sweep left loaded.
+    pub fn loaded_memory_bytes(&self) -> u64 {
+        self.0.packs.loaded_bytes.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
+    /// The memory that what is stored here takes, even while nothing uses it.
+    pub fn standing_memory_bytes(&self) -> u64 {
+        self.0.packs.unloaded_totals().memory_bytes + self.0.cache.standing_memory_bytes()
     }
 
     /// Waits until it has been told of the membership at this epoch, or of a later one.
@@ -257,19 +297,14 @@ impl Store {
 
     pub fn usage(&self) -> Usage {
         let space = self.0.disk.space().unwrap_or_default();
-        let mut usage = Usage {
+        let totals = self.0.packs.totals();
+        Usage {
+            records: totals.records,
+            stored_bytes: totals.stored_bytes,
             free_bytes: space.free_bytes,
             total_bytes: space.total_bytes,
             damaged_records: self.0.packs.damaged_records(),
-            ..Usage::default()
-        };
-        for (_, log) in self.0.packs.logs() {
-            for pack in log.index.read().packs.values() {
-                usage.records += pack.live_records;
-                usage.stored_bytes += pack.size_bytes;
-            }
         }
-        usage
     }
 
     /// How much of a disk like this server's the cache must leave free.

@@ -2,7 +2,7 @@
 //!
 //! A deleted owner's data stays while any server has it pinned, so a running query can finish.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ripplecast_net::{Lane, Request};
@@ -19,12 +19,18 @@ const MIN_SCRUB_PAUSE: Duration = Duration::from_secs(10);
 const MAX_SCRUB_PAUSE: Duration = Duration::from_secs(3600);
 /// The scrub rests this many times as long as it works.
 const SCRUB_REST: u32 = 30;
+/// Each sweep asks whether so many more owners are deleted, in case it was not told.
+const OWNERS_PER_SWEEP: usize = 512;
 
 #[derive(Default)]
 pub(crate) struct Leases {
     pins: BTreeMap<Owner, usize>,
     /// When each deleted owner may be freed.
     expiries: BTreeMap<Owner, Instant>,
+    /// The owners that may be deleted, and may have something here.
+    pub candidates: BTreeSet<Owner>,
+    /// Where the next sweep goes on asking.
+    next: Option<Owner>,
 }
 
 /// Says that these deleted owners are still being read.
@@ -57,6 +63,14 @@ impl Store {
     pub fn pin(&self, owner: Owner) -> Pin {
         *self.0.leases.lock().pins.entry(owner).or_default() += 1;
         Pin { store: self.clone(), owner }
+    }
+
+    /// Says that these owners may have been deleted. Otherwise a large store takes minutes to find out.
+    pub fn reconsider(&self, owners: impl IntoIterator<Item = Owner>) {
+        for owner in owners {
+            self.0.leases.lock().candidates.insert(owner);
+            self.0.packs.note_changed(owner);
+        }
     }
 
     pub(crate) fn serve_holds(&self) {
@@ -112,18 +126,37 @@ impl Store {
                     tracing::debug!(%owner, %error, "a pack could not be read or rewritten yet");
                 }
             }
+            // So that a count finds little left to do.
+            self.report_stock().await;
+            self.0.cache.trim(self.0.settings.index_bytes / 4);
+            let store = self.clone();
+            self.offload(move || store.0.packs.trim()).await;
         }
     }
 
     /// The deleted owners whose time is up.
-    fn expired(&self) -> Vec<Owner> {
-        let mut owners: Vec<_> = self.0.packs.logs().into_iter().map(|(owner, _)| owner).collect();
-        owners.extend(self.0.seals.lock().keys());
-        owners.retain(|owner| self.is_deleted(*owner));
-        owners.extend(self.0.cache.owners().into_iter().filter(|owner| self.is_unlisted(*owner)));
+    fn expired(&self) -> BTreeSet<Owner> {
+        let (mut owners, from) = {
+            let mut leases = self.0.leases.lock();
+            (std::mem::take(&mut leases.candidates), leases.next.unwrap_or(Owner::FIRST))
+        };
+        let count = OWNERS_PER_SWEEP + 1;
+        let mut turn = BTreeSet::from_iter(self.0.packs.first_owners(from.., count));
+        turn.extend(self.0.seals.lock().range(from..).map(|it| *it.0).take(count));
+        turn.extend(self.0.cache.first_owners(from.., count));
+        let next_turn = turn.iter().nth(OWNERS_PER_SWEEP).copied();
+        owners.append(&mut turn);
+        owners.retain(|&owner| {
+            let is_stored = || self.0.packs.has(owner) || self.0.seals.lock().contains_key(&owner);
+            self.is_unlisted(owner)
+                && (self.0.cache.has(owner) || self.is_deleted(owner) && is_stored())
+        });
         // A lone server has no others' pins to wait for, and may not be running for long.
         let grace = if self.0.settings.single_copy { Duration::ZERO } else { GRACE };
-        let (Leases { pins, expiries }, now) = (&mut *self.0.leases.lock(), Instant::now());
+        let (Leases { pins, expiries, candidates, next }, now) =
+            (&mut *self.0.leases.lock(), Instant::now());
+        *next = next_turn;
+        candidates.extend(&owners);
         owners.retain(|owner| {
             let pinned = pins.get(owner).is_some_and(|count| *count > 0);
             *expiries.entry(*owner).or_insert(now + grace) <= now && !pinned
@@ -153,13 +186,27 @@ impl Store {
         if let Err(error) = self.offload(move || store.0.packs.discover()).await {
             tracing::warn!(%error, "the packs could not be listed");
         }
-        for (owner, log) in self.0.packs.logs() {
+        for owner in self.0.packs.owners() {
+            let (was_loaded, mut begun) = (self.0.packs.loaded(owner), Instant::now());
+            let store = self.clone();
+            let log = match was_loaded.clone() {
+                None => self.offload(move || store.0.packs.log(owner)).await,
+                loaded => loaded,
+            };
+            let Some(log) = log else { continue };
             for pack in log.packs() {
-                let (log, begun) = (log.clone(), Instant::now());
+                let log = log.clone();
                 if let Err(error) = self.offload(move || log.scrub(pack)).await {
                     tracing::warn!(%owner, pack, %error, "a pack could not be scrubbed");
                 }
                 sleep((begun.elapsed() * rest).min(Duration::from_secs(5))).await;
+                begun = Instant::now();
+            }
+            // One that could be compacted is left to the sweep.
+            if was_loaded.is_none() && !log.may_compact() {
+                drop(log);
+                let store = self.clone();
+                self.offload(move || store.0.packs.unload(owner)).await;
             }
         }
     }

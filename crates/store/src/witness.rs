@@ -40,6 +40,8 @@ struct Testimony {
     /// Each with whether it is sound.
     entries: Vec<(Entry, bool)>,
     granted: Vec<Id>,
+    /// Then it is no authority.
+    has_forgotten: bool,
 }
 
 impl Store {
@@ -48,6 +50,9 @@ impl Store {
             // First, so that any write which it confirms later is of this term or a later one.
             let numbers = keys.iter().filter_map(|key| key.group()).collect();
             store.check_terms(owner, &numbers, epoch).await?;
+            store.load(owner).await;
+            let log = store.0.packs.log(owner);
+            let has_forgotten = log.as_ref().is_some_and(|log| log.has_forgotten());
             let (trust, mut entries) = (store.trust(owner), Vec::new());
             // Before the records, since a grant is forgotten once its record is stored.
             let granted = store.granted(owner, &keys);
@@ -63,7 +68,7 @@ impl Store {
             }
             // In a later term, records may have moved on.
             store.check_terms(owner, &numbers, epoch).await?;
-            Ok(Testimony { trust, entries, granted })
+            Ok(Testimony { trust, entries, granted, has_forgotten })
         });
     }
 
@@ -124,7 +129,9 @@ impl Store {
             let mut replies: FuturesUnordered<_> = stage.into_iter().map(ask).collect();
             while let Some((server, numbers, reply)) = replies.next().await {
                 is_changing |= matches!(reply, Ok(Err(_)));
-                let Ok(Ok(Testimony { trust, entries, granted })) = reply else { continue };
+                let Ok(Ok(Testimony { trust, entries, granted, has_forgotten })) = reply else {
+                    continue;
+                };
                 seen.add(server, entries);
                 let is_known =
                     |id: &Id| seen.0.contains_key(id) || meant.is_some_and(|it| it.contains(id));
@@ -132,6 +139,7 @@ impl Store {
                 for number in numbers {
                     attendances.entry(number).and_modify(|it| it.hear(server, trust));
                     if !with_votes
+                        && !has_forgotten
                         && !unclear.contains(&number)
                         && layout.authorities(Group { owner, number }).contains(&server)
                     {

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use crate::{
-    ApiError, Client, ClusterStatus, Founded, FoundingRequest, Label, RunId, RunInfo, RunList,
-    RunRequest, RunState, ServerInfo, ServerState, SnapshotRequest, TraceInfo, TraceList,
+    ApiError, Client, ClusterStatus, Founded, FoundingRequest, Label, Page, RunId, RunInfo,
+    RunList, RunRequest, RunState, ServerInfo, ServerState, SnapshotRequest, TraceInfo, TraceList,
     TraceState, Wait, request_key, segment,
 };
 
@@ -76,12 +76,40 @@ impl Client {
     }
 
     pub fn traces(&self) -> Result<TraceList, ApiError> {
-        self.traces_with(&[])
+        self.traces_with(&[], &Page::default())
     }
 
     /// The traces that have all these labels.
-    pub fn traces_with(&self, labels: &[Label]) -> Result<TraceList, ApiError> {
-        self.get("/v1/traces", &Vec::from_iter(labels.iter().map(|it| ("label", it.to_string()))))
+    pub fn traces_with(&self, labels: &[Label], page: &Page) -> Result<TraceList, ApiError> {
+        let filter = Vec::from_iter(labels.iter().map(|it| ("label", it.to_string())));
+        let (traces, earlier) =
+            self.list("/v1/traces", &filter, page, |it: TraceList| (it.traces, it.earlier))?;
+        Ok(TraceList { traces, earlier })
+    }
+
+    /// Fetches a part of a list in pages of a size that any reply can carry.
+    fn list<L: serde::de::DeserializeOwned, T>(
+        &self,
+        path: &str,
+        filter: &[(&str, String)],
+        Page { limit, before }: &Page,
+        open: impl Fn(L) -> (Vec<T>, Option<String>),
+    ) -> Result<(Vec<T>, Option<String>), ApiError> {
+        const PAGE_ENTRIES: usize = 2000;
+        let (mut newest_first, mut earlier) = (Vec::new(), before.clone());
+        let limit = limit.map_or(usize::MAX, |limit| limit as usize);
+        loop {
+            let mut query = filter.to_vec();
+            query.push(("limit", (limit - newest_first.len()).min(PAGE_ENTRIES).to_string()));
+            query.extend(earlier.map(|place| ("before", place)));
+            let entries;
+            (entries, earlier) = open(self.get(path, &query)?);
+            newest_first.extend(entries.into_iter().rev());
+            if earlier.is_none() || newest_first.len() >= limit {
+                newest_first.reverse();
+                return Ok((newest_first, earlier));
+            }
+        }
     }
 
     pub fn trace(&self, name: &str) -> Result<TraceInfo, ApiError> {
@@ -115,7 +143,14 @@ impl Client {
 
     /// All runs, or those of one trace.
     pub fn runs(&self, trace: Option<&str>) -> Result<RunList, ApiError> {
-        self.get("/v1/runs", &[("trace", trace)])
+        self.runs_in(trace, &Page::default())
+    }
+
+    pub fn runs_in(&self, trace: Option<&str>, page: &Page) -> Result<RunList, ApiError> {
+        let filter = Vec::from_iter(trace.map(|name| ("trace", name.to_owned())));
+        let (runs, earlier) =
+            self.list("/v1/runs", &filter, page, |it: RunList| (it.runs, it.earlier))?;
+        Ok(RunList { runs, earlier })
     }
 
     /// `run` is a run's id, or a trace's name for its as-recorded run.

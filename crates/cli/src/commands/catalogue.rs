@@ -1,12 +1,45 @@
 //! `traces`, `runs`, `cancel` and `delete`.
 
+use std::io::IsTerminal;
+
 use clap::Args;
-use ripplecast_api::{Deleted, Label, RunId, RunInfo, Scatter, TraceState, segment};
+use ripplecast_api::{Deleted, Label, Page, RunId, RunInfo, Scatter, TraceState, segment};
 
 use crate::output::units::{self, count, time};
-use crate::output::{Output, Table};
+use crate::output::{Output, Table, Text};
 use crate::report;
 use crate::session::Session;
+
+const ROWS_SHOWN: u32 = 200;
+
+#[derive(Debug, Args)]
+struct PageFlags {
+    /// Only the newest N [default: 200 in a terminal, and all in a pipe or with --json]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    limit: Option<u32>,
+    /// Only those before this place, which a list that leaves some out names
+    #[arg(long, value_name = "PLACE")]
+    before: Option<String>,
+    /// The whole list, however long
+    #[arg(long, conflicts_with = "limit")]
+    all: bool,
+}
+
+impl PageFlags {
+    /// A program gets the whole list unless it asks for less.
+    fn page(self, output: Output) -> Page {
+        let is_read = !self.all && !output.json && std::io::stdout().is_terminal();
+        Page { limit: self.limit.or(is_read.then_some(ROWS_SHOWN)), before: self.before }
+    }
+}
+
+fn say_earlier(text: &mut Text, earlier: Option<&str>) {
+    if let Some(place) = earlier {
+        text.paragraph(&format!(
+            "There are older ones: add --before {place} for the next, or use --all."
+        ));
+    }
+}
 
 /// List the traces, or show one with its health report
 #[derive(Debug, Args)]
@@ -18,6 +51,8 @@ pub struct Traces {
     /// Only those with this label. May be repeated
     #[arg(long = "label", value_name = "KEY=VALUE", conflicts_with = "trace")]
     labels: Vec<Label>,
+    #[command(flatten)]
+    page: PageFlags,
 }
 
 impl Traces {
@@ -26,47 +61,52 @@ impl Traces {
         if let Some(name) = &self.trace {
             return output.show(&session.client.trace(name)?, report::trace);
         }
-        output.show(&session.client.traces_with(&self.labels)?, |text, list| {
-            if list.traces.is_empty() && !self.labels.is_empty() {
-                return text.line("No trace has those labels.");
-            }
-            if list.traces.is_empty() {
-                return text.line("There are no traces. Add one with import, record or generate.");
-            }
-            let headings = [
-                "trace", "state", ">ranks", ">nodes", ">steps", ">events", ">size", "owner",
-                "recorded", "source", "labels",
-            ];
-            let mut table = Table::new(&headings);
-            for trace in &list.traces {
-                let summary = trace.summary.as_ref();
-                let known = |number: Option<u64>| number.map_or_else(|| "-".into(), count);
-                let state = match trace.state {
-                    TraceState::Uploading => "uploading",
-                    TraceState::Building => "building",
-                    TraceState::Failed => "failed",
-                    TraceState::Expired => "expired",
-                    TraceState::Ready if summary.is_some_and(|it| it.partial.is_some()) => {
-                        "partial"
-                    }
-                    TraceState::Ready => "ready",
-                };
-                table.row(&[
-                    &trace.trace,
-                    &state,
-                    &count(trace.ranks),
-                    &known(summary.map(|summary| summary.nodes.into())),
-                    &known(summary.map(|summary| summary.steps.into())),
-                    &known(summary.map(|summary| summary.events)),
-                    &units::bytes(trace.stored_bytes),
-                    &trace.owner,
-                    &trace.recorded_at.date(),
-                    &trace.source,
-                    &report::labels(trace),
-                ]);
-            }
-            text.table(&table);
-        })
+        output.show(
+            &session.client.traces_with(&self.labels, &self.page.page(output))?,
+            |text, list| {
+                if list.traces.is_empty() && !self.labels.is_empty() {
+                    return text.line("No trace has those labels.");
+                }
+                if list.traces.is_empty() {
+                    return text
+                        .line("There are no traces. Add one with import, record or generate.");
+                }
+                let headings = [
+                    "trace", "state", ">ranks", ">nodes", ">steps", ">events", ">size", "owner",
+                    "recorded", "source", "labels",
+                ];
+                let mut table = Table::new(&headings);
+                for trace in &list.traces {
+                    let summary = trace.summary.as_ref();
+                    let known = |number: Option<u64>| number.map_or_else(|| "-".into(), count);
+                    let state = match trace.state {
+                        TraceState::Uploading => "uploading",
+                        TraceState::Building => "building",
+                        TraceState::Failed => "failed",
+                        TraceState::Expired => "expired",
+                        TraceState::Ready if summary.is_some_and(|it| it.partial.is_some()) => {
+                            "partial"
+                        }
+                        TraceState::Ready => "ready",
+                    };
+                    table.row(&[
+                        &trace.trace,
+                        &state,
+                        &count(trace.ranks),
+                        &known(summary.map(|summary| summary.nodes.into())),
+                        &known(summary.map(|summary| summary.steps.into())),
+                        &known(summary.map(|summary| summary.events)),
+                        &units::bytes(trace.stored_bytes),
+                        &trace.owner,
+                        &trace.recorded_at.date(),
+                        &trace.source,
+                        &report::labels(trace),
+                    ]);
+                }
+                text.table(&table);
+                say_earlier(text, list.earlier.as_deref());
+            },
+        )
     }
 }
 
@@ -76,14 +116,20 @@ impl Traces {
 pub struct Runs {
     /// Only the runs of this trace
     trace: Option<String>,
+    #[command(flatten)]
+    page: PageFlags,
 }
 
 impl Runs {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
-        let list = Session::open()?.client.runs(self.trace.as_deref())?;
+        let list =
+            Session::open()?.client.runs_in(self.trace.as_deref(), &self.page.page(output))?;
         output.show(&list, |text, list| match list.runs.as_slice() {
             [] => text.line("There are no runs."),
-            runs => text.table(&run_table(runs)),
+            runs => {
+                text.table(&run_table(runs));
+                say_earlier(text, list.earlier.as_deref());
+            }
         })
     }
 }

@@ -95,7 +95,8 @@ impl Ui {
 fn is_serving(client: &Client) -> Result<bool, ApiError> {
     client.with_patience(ELECTION).get::<bool>("/healthz", &())?;
     let ((sender, outcome), asker) = (std::sync::mpsc::channel(), client.clone());
-    std::thread::spawn(move || sender.send(asker.traces().map(drop)).is_ok());
+    let page = ripplecast_api::Page { limit: Some(1), before: None };
+    std::thread::spawn(move || sender.send(asker.traces_with(&[], &page).map(drop)).is_ok());
     outcome.recv_timeout(ELECTION).map_or(Ok(false), |asked| asked.map(|()| true))
 }
 

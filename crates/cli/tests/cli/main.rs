@@ -19,6 +19,7 @@ mod installed;
 mod judged;
 mod labels;
 mod late_calls;
+mod lists;
 mod local_cluster;
 mod manual;
 mod nodes;

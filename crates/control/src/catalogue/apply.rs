@@ -10,8 +10,8 @@ use ripplecast_store::Lapse;
 use ripplecast_trace::{ChunkHash, TraceHeader};
 
 use super::{
-    Caller, Catalogue, Change, Command, Crashes, Fence, Finished, Job, JobId, MAX_CATALOGUE_BYTES,
-    MAX_VALUE_BYTES, Needs, Outcome, Run, Submission, Trace,
+    Caller, Catalogue, Change, Command, Crashes, Fence, Finished, Job, JobId, MAX_VALUE_BYTES,
+    Needs, Outcome, Run, Submission, Trace,
 };
 
 /// Jobs wait for room as long as it takes, but for a build that replaces a graph: the runs of that one
@@ -19,10 +19,6 @@ use super::{
 const MAX_BUILDS_WITHOUT_ROOM: u32 = 12;
 /// After so many, a job that fails twice alike lets others have its slot.
 const ATTEMPTS_IN_ONE_TURN: u32 = 8;
-/// What a trace or a run is taken to cost beside its opaque values.
-const ENTRY_BYTES: usize = 1024;
-/// What is kept free for the result of a job that has not ended. That of 256 variants fits.
-const RESULT_BYTES: usize = 64 << 10;
 pub(super) const MAX_SPENT_KEYS: usize = 10_000;
 
 pub(super) fn check_size(what: &str, size_bytes: usize) -> Result<(), ApiError> {
@@ -60,18 +56,12 @@ impl Submission {
         Some(key_hash(owner, self.key.as_ref()?))
     }
 
-    fn size_bytes(&self) -> usize {
+    pub(super) fn size_bytes(&self) -> usize {
         self.spec.len() + self.identity.len() + self.key.as_ref().map_or(0, String::len)
     }
 }
 
 impl Trace {
-    fn size_bytes(&self) -> usize {
-        let summary_bytes = self.summary.as_ref().map_or(0, |summary| summary.hosts.len());
-        let text_bytes = self.header.source.len() + self.provenance.size_bytes();
-        text_bytes + self.seal.len() + self.graph.len() + summary_bytes
-    }
-
     /// Whether its build failed for lack of disk space. Sealing it again then queues another.
     fn found_no_room(&self) -> bool {
         self.error.as_ref().is_some_and(|error| error.kind == ErrorKind::Full)
@@ -110,9 +100,10 @@ impl Catalogue {
             Command::SealTrace { by, trace, seal, stored_bytes, needs } => {
                 by.may_upload(self.trace(trace)?)?;
                 check_size("the trace's seal", seal.len())?;
-                let entry = self.trace_mut(trace);
+                let entry = self.trace(trace)?;
                 if entry.state == TraceState::Uploading || entry.found_no_room() {
                     if entry.state == TraceState::Uploading {
+                        let mut entry = self.trace_mut(trace);
                         (entry.seal, entry.stored_bytes) = (seal, stored_bytes);
                     }
                     self.queue_build(trace, needs);
@@ -140,15 +131,15 @@ impl Catalogue {
             Command::CancelRun { by, run } => {
                 self.check_removable(&by, run)?;
                 if self.jobs.remove(&JobId::Run(run)).is_some() {
-                    self.run_mut(run).state = RunState::Cancelled;
-                } else if self.runs[&run].state != RunState::Cancelled {
+                    self.runs.change(run, |run| run.state = RunState::Cancelled);
+                } else if self.run(run)?.state != RunState::Cancelled {
                     return Err(ApiError::conflict(format!("{run} has already ended")));
                 }
             }
             Command::DeleteRun { by, run } => {
                 self.check_removable(&by, run)?;
                 self.jobs.remove(&JobId::Run(run));
-                self.remove_runs(|it| it.id == run);
+                self.remove_runs(&[run]);
             }
             Command::Save { fence, saved } => {
                 check_size("the job's saved state", saved.len())?;
@@ -159,8 +150,7 @@ impl Catalogue {
             Command::Restate { fence, spec } => {
                 check_size("the scenario", spec.len())?;
                 if let JobId::Run(run) = self.fenced(fence)?.id {
-                    let run = self.runs.get_mut(&run).expect("a job has its run");
-                    Arc::make_mut(run).submission.spec = spec;
+                    self.runs.change(run, |run| run.submission.spec = spec);
                 }
             }
             Command::End { fence, ending } => self.end(fence, ending, unix_ms)?,
@@ -221,7 +211,7 @@ impl Catalogue {
             Command::SetRetention { by, rules } => self.set_retention(&by, rules)?,
             Command::PinTrace { by, trace, pinned } => self.pin_trace(&by, trace, pinned)?,
             Command::ExpireEvents { trace, summary } => self.expire_events(trace, summary, now),
-            Command::ExpireWhatIfs => self.expire_what_ifs(now),
+            Command::ExpireWhatIfs { runs } => self.expire_what_ifs(runs, now),
             Command::Strike { server } => self.note_lapse(Lapse::Struck, server),
             Command::NoteThin { server } => self.note_lapse(Lapse::Thin, server),
             Command::WithdrawThin { members_version } => self.withdraw_thin(members_version),
@@ -242,12 +232,8 @@ impl Catalogue {
         Ok(Outcome::Done)
     }
 
-    pub(super) fn trace_mut(&mut self, id: TraceId) -> &mut Trace {
-        Arc::make_mut(self.traces.get_mut(&id).expect("the trace was looked up, or has a job"))
-    }
-
-    pub(super) fn run_mut(&mut self, id: RunId) -> &mut Run {
-        Arc::make_mut(self.runs.get_mut(&id).expect("a job's run exists"))
+    pub(super) fn trace_mut(&mut self, id: TraceId) -> super::traces::TraceMut<'_> {
+        self.traces.change(id)
     }
 
     fn fenced(&mut self, fence: Fence) -> Result<&mut Job, ApiError> {
@@ -262,28 +248,20 @@ impl Catalogue {
         let run = self.run(id)?;
         by.may_remove(&run.owner, &id.to_string())?;
         let trace = self.trace(run.trace)?;
-        let is_compared = |other: &Arc<Run>| {
-            other.trace == run.trace && other.id != id && trace.graph_of(other).1 == Some(id)
+        let is_compared = || {
+            let others = self.runs.get_all(&self.runs.of_trace(run.trace));
+            others.iter().any(|other| other.id != id && trace.graph_of(other).1 == Some(id))
         };
         if trace.recorded_run == Some(id)
-            || self.rules >= super::Rules::V3 && self.runs.values().any(is_compared)
+            || self.rules >= super::Rules::V3
+                && trace.recordings().any(|it| it == id)
+                && is_compared()
         {
             let cause = format!("{id} is the recording that other runs are compared with");
             return Err(ApiError::conflict(cause)
                 .cure(format!("delete the trace {:?} instead", trace.name)));
         }
         Ok(())
-    }
-
-    fn check_catalogue_room(&self, request_bytes: usize) -> Result<(), ApiError> {
-        let traces = self.traces.values().map(|trace| trace.size_bytes());
-        let runs = self.runs.values().map(|run| run.submission.size_bytes() + run.result.len());
-        let coming =
-            if self.rules >= super::Rules::V4 { self.jobs.len() * RESULT_BYTES } else { 0 };
-        let usage = coming + traces.chain(runs).map(|size| size + ENTRY_BYTES).sum::<usize>();
-        let request = (request_bytes + ENTRY_BYTES) as u64;
-        check_room("bytes of catalogue", usage as u64, MAX_CATALOGUE_BYTES, request)
-            .map_err(|error| error.cure("delete old runs or traces"))
     }
 
     pub(super) fn create_trace(
@@ -344,14 +322,14 @@ impl Catalogue {
             snapshot: None,
             snapshot_counts: Default::default(),
         };
-        self.traces.insert(trace.id, Arc::new(trace));
+        self.traces.insert(Arc::new(trace));
         Ok(id)
     }
 
     pub(super) fn remove_trace(&mut self, trace: TraceId) {
         self.note_deleted_name(trace);
-        self.traces.remove(&trace);
-        self.remove_runs(|run| run.trace == trace);
+        self.traces.remove(trace);
+        self.remove_runs(&self.runs.of_trace(trace));
         self.jobs.retain(|_, job| job.trace != trace);
         let temporary = self.snapshots_of(trace).filter(|snapshot| snapshot.is_temporary());
         for snapshot in Vec::from_iter(temporary.map(|snapshot| snapshot.id)) {
@@ -360,20 +338,19 @@ impl Catalogue {
     }
 
     /// Keeps their keys, since a paused server may pass on a submit long after it was retried.
-    pub(super) fn remove_runs(&mut self, goes: impl Fn(&Run) -> bool) {
-        let spent = Arc::make_mut(&mut self.spent_keys);
-        let removed = self.runs.extract_if(.., |_, run| goes(run));
-        spent.extend(removed.filter_map(|(_, run)| run.submission.key_hash(&run.owner)));
+    pub(super) fn remove_runs(&mut self, ascending: &[RunId]) {
+        let keys = self.runs.remove(ascending);
+        if !keys.is_empty() {
+            Arc::make_mut(&mut self.spent_keys).extend(keys);
+        }
         self.forget_oldest_keys();
     }
 
     /// The run that a user's key made, or that stood in for it.
-    pub fn run_of_key(&self, owner: &str, key: &str) -> Option<&Arc<Run>> {
-        let is_keyed =
-            |run: &&Arc<Run>| run.submission.key.as_deref() == Some(key) && run.owner == owner;
+    pub fn run_of_key(&self, owner: &str, key: &str) -> Option<Arc<Run>> {
         let hash = key_hash(owner, key);
         let reused = self.reusing_keys.iter().find(|it| it.0 == hash);
-        self.runs.values().find(is_keyed).or_else(|| self.runs.get(&reused?.1))
+        self.runs.with_key(hash).or_else(|| self.runs.get(&reused?.1))
     }
 
     fn submit(
@@ -399,20 +376,18 @@ impl Catalogue {
                 ApiError::conflict(format!("this key was used for {}, which differs", run.id))
                     .cure("give each new request a new key")
             };
-            return identical(run).then_some(run.id).ok_or_else(clash);
+            return identical(&run).then_some(run.id).ok_or_else(clash);
         }
         if reused.is_some() || key.is_some_and(|hash| self.spent_keys.contains(&hash)) {
             return Err(ApiError::conflict("the run that this key made has been deleted")
                 .cure("give each new request a new key"));
         }
         // Another user's unfinished run is not shared, since they could cancel it.
-        let reusable = |run: &&Arc<Run>| {
-            let own_and_going = !run.state.is_final() && run.owner == by.user;
-            !submission.fresh
-                && identical(run)
-                && (run.state == RunState::Published || own_and_going)
+        let reusable = |run: &Arc<Run>| {
+            run.state == RunState::Published || !run.state.is_final() && run.owner == by.user
         };
-        if let Some(run) = self.runs.values().find(reusable).cloned() {
+        let stand_in = || self.runs.with_identity(trace, &submission.identity).find(reusable);
+        if let Some(run) = (!submission.fresh).then(stand_in).flatten() {
             // An unfinished run is noted as shared even with no key, so that its maker spares it.
             let is_noted = self.rules >= super::Rules::V4 && !run.state.is_final();
             if let Some(key) = key.filter(|_| self.upgraded()).or(is_noted.then_some([0; 16])) {
@@ -447,7 +422,7 @@ impl Catalogue {
             error: None,
             generation: 0,
         };
-        self.runs.insert(id, Arc::new(run));
+        self.runs.push(run);
         id
     }
 
@@ -522,14 +497,12 @@ impl Catalogue {
         let generation = self.traces[&trace].generation();
         match (fence.job, ending) {
             (JobId::Build(_), ending) => self.end_build(trace, fence.attempt, ending, unix_ms),
-            (JobId::Run(id), Ok(finished)) => {
-                let run = self.run_mut(id);
+            (JobId::Run(id), Ok(finished)) => self.runs.change(id, |run| {
                 (run.state, run.result) = (RunState::Published, finished.result);
                 run.generation = generation;
-            }
+            }),
             (JobId::Run(id), Err(error)) => {
-                let run = self.run_mut(id);
-                (run.state, run.error) = (RunState::Failed, Some(error));
+                self.runs.change(id, |run| (run.state, run.error) = (RunState::Failed, Some(error)))
             }
         }
     }

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ripplecast_common::{ApiError, RunState, TraceId, TraceState};
 
-use super::{Catalogue, Finished, FormerGraph, JobId, Needs};
+use super::{Catalogue, Finished, FormerGraph, JobId, Needs, Run};
 
 impl Catalogue {
     pub(super) fn queue_build(&mut self, id: TraceId, needs: Needs) {
-        let trace = self.trace_mut(id);
+        let mut trace = self.trace_mut(id);
         (trace.state, trace.error) = (TraceState::Building, None);
         let (owner, attempt) = (trace.owner.clone(), trace.build_attempts);
+        drop(trace);
         self.enqueue(JobId::Build(id), id, owner, needs).attempt = attempt;
     }
 
@@ -29,20 +30,28 @@ impl Catalogue {
         {
             return Ok(());
         }
-        let trace = self.trace_mut(id);
+        let mut trace = self.trace_mut(id);
         if trace.state == TraceState::Ready {
             let graph = std::mem::take(&mut trace.graph);
-            trace.former.push(FormerGraph { graph, recorded_run: trace.recorded_run.take() });
+            let recorded_run = trace.recorded_run.take();
+            trace.former.push(FormerGraph { graph, recorded_run });
         }
+        drop(trace);
         for job in self.jobs.values_mut().filter(|job| job.trace == id) {
             let job = Arc::make_mut(job);
             (job.admitted, job.leader, job.saved) = (false, None, Bytes::new());
         }
-        for run in self.runs.values_mut().filter(|run| run.trace == id && !run.state.is_final()) {
-            Arc::make_mut(run).state = RunState::Queued;
-        }
+        self.change_unfinished_runs(id, |run| run.state = RunState::Queued);
         self.queue_build(id, needs);
         Ok(())
+    }
+
+    fn change_unfinished_runs(&mut self, trace: TraceId, change: impl Fn(&mut Run)) {
+        for id in self.runs.of_trace(trace) {
+            if self.runs.head(id).is_some_and(|run| !run.state.is_final()) {
+                self.runs.change(id, &change);
+            }
+        }
     }
 
     /// Called once the build's job has been removed.
@@ -63,18 +72,16 @@ impl Catalogue {
             Ok(Finished { result, then }) => {
                 let owner = self.traces[&id].owner.clone();
                 let recorded_run = then.map(|then| self.add_run(id, owner, then, unix_ms));
-                let trace = self.trace_mut(id);
+                let mut trace = self.trace_mut(id);
                 (trace.state, trace.graph, trace.recorded_run) =
                     (TraceState::Ready, result, recorded_run);
             }
             Err(error) => {
                 self.jobs.retain(|_, job| job.trace != id);
-                let waiting = self.runs.values_mut();
-                for run in waiting.filter(|run| run.trace == id && !run.state.is_final()) {
-                    let run = Arc::make_mut(run);
+                self.change_unfinished_runs(id, |run| {
                     (run.state, run.error) = (RunState::Failed, Some(error.clone()));
-                }
-                let trace = self.trace_mut(id);
+                });
+                let mut trace = self.trace_mut(id);
                 (trace.state, trace.error) = (TraceState::Failed, Some(error));
             }
         }

@@ -285,7 +285,9 @@ pub enum Command {
         summary: BlobRef,
     },
     /// Deletes the what-ifs that are due.
-    ExpireWhatIfs,
+    ExpireWhatIfs {
+        runs: Vec<RunId>,
+    },
 }
 
 impl Command {
@@ -355,7 +357,7 @@ impl Command {
             | Self::SetVoters(_)
             | Self::KeepSummary { .. }
             | Self::ExpireEvents { .. }
-            | Self::ExpireWhatIfs
+            | Self::ExpireWhatIfs { .. }
             | Self::Rebuild { .. }
             | Self::Crashed { .. }
             | Self::Cover { .. }

@@ -40,7 +40,7 @@ impl Catalogue {
         }
         let traces = self.traces.values().flat_map(|trace| trace.stored_under());
         let owners = traces.map(|id| Owner::Trace(id.0));
-        let owners = owners.chain(self.runs.keys().map(|&id| self.run_owner(id)));
+        let owners = owners.chain(self.runs.heads().map(|run| self.run_owner(run.id)));
         let used: BTreeSet<_> = owners.filter_map(|owner| Era::of(owner, &self.eras)).collect();
         let last_run = self.run_owner(self.last_run).id();
         let new = Era { last_trace: self.last_trace.0, last_run, sets };

@@ -110,7 +110,7 @@ impl Catalogue {
             let job = Arc::make_mut(self.jobs.get_mut(&other.id).expect("it was just listed"));
             (job.admitted, job.leader) = (false, None);
             if let JobId::Run(run) = other.id {
-                self.run_mut(run).state = RunState::Queued;
+                self.runs.change(run, |run| run.state = RunState::Queued);
             }
         }
         let weight = if spares { worst.crashes.weight } else { worst.crashes.weight() };

@@ -176,7 +176,7 @@ impl Catalogue {
 
     /// Whether a server is thin for a trace, though all that it had could be on three machines now.
     pub fn may_withdraw_thin(&self) -> bool {
-        let oldest = self.traces.values().map(|trace| trace.chunks_of.0).min();
+        let oldest = self.traces.oldest_upload().map(|id| id.0);
         let is_thin = |it: &Tenure| oldest.is_some_and(|id| it.thin.concerns(Owner::Trace(id)));
         self.custody.tenures.values().any(is_thin)
             && self.needed().next().is_none()

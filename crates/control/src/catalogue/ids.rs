@@ -85,6 +85,18 @@ impl Catalogue {
         owner.number() <= last && tags.id_of(owner.number()) == owner.id()
     }
 
+    /// The owners that may have been deleted since an `earlier` version of this catalogue.
+    pub(crate) fn ended_since(&self, earlier: &Self) -> Vec<Owner> {
+        let traces = self.traces.ended_since(&earlier.traces).flat_map(|trace| {
+            trace
+                .stored_under()
+                .map(|id| Owner::Trace(id.0))
+                .into_iter()
+                .chain([Owner::Summary(trace.id.0)])
+        });
+        traces.chain(self.runs.removed_since(&earlier.runs).map(|id| self.run_owner(id))).collect()
+    }
+
     /// True only if nothing that is stored under `owner` will be read again, however far this copy lags.
     pub fn may_free(&self, owner: Owner) -> bool {
         match owner {

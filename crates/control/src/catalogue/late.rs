@@ -196,7 +196,7 @@ impl Catalogue {
             | Command::End { .. }
             | Command::KeepSummary { .. }
             | Command::ExpireEvents { .. }
-            | Command::ExpireWhatIfs
+            | Command::ExpireWhatIfs { .. }
             | Command::Rebuild { .. }
             | Command::Crashed { .. }
             | Command::SetAlive { .. }
@@ -255,7 +255,7 @@ impl Catalogue {
     }
 
     pub(super) fn note(&mut self, slot: u16) {
-        Arc::make_mut(&mut self.happened).insert(slot, self.version);
+        self.happened.insert(slot, self.version);
     }
 }
 

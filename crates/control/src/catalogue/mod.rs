@@ -17,16 +17,20 @@ mod machines;
 mod members;
 mod origin;
 mod own;
+mod packing;
 mod queue;
 mod releases;
 mod restore;
 mod retention;
+mod runs;
+mod size;
 mod snapshots;
 mod steps;
 mod stored;
 mod summaries;
 mod tokens;
 mod tombstones;
+mod traces;
 mod v1;
 mod v2;
 mod v3;
@@ -58,17 +62,18 @@ pub use queue::{
 };
 pub use restore::{Restore, RestoreStep};
 pub use retention::{Retention, RetentionRule};
+pub use runs::{RunHead, Runs};
+pub use size::MAX_CATALOGUE_BYTES;
 pub use snapshots::{Snapshot, SnapshotCounts, SnapshotOrder};
 pub use steps::Derivation;
 pub use summaries::KeptSummary;
 pub use tokens::{Grant, TokenHash};
+pub use traces::Traces;
 pub use visibility::Groups;
 pub(crate) use zones::spread_voters;
 
 /// The most that one opaque value (a seal, a scenario, a result) may hold.
 pub const MAX_VALUE_BYTES: usize = 1 << 20;
-/// Past this, no trace or run is added. Every server holds a copy, and one frame must carry it.
-pub const MAX_CATALOGUE_BYTES: u64 = 96 << 20;
 
 /// The Raft log is kept on this many machines, or on all if there are fewer.
 pub const MAX_VOTERS: usize = 5;
@@ -291,8 +296,8 @@ pub struct Catalogue {
     pub members_version: u64,
     /// The servers that hold the Raft log.
     pub voters: BTreeSet<ServerId>,
-    pub traces: BTreeMap<TraceId, Arc<Trace>>,
-    pub runs: BTreeMap<RunId, Arc<Run>>,
+    pub traces: Traces,
+    pub runs: Runs,
     pub jobs: BTreeMap<JobId, Arc<Job>>,
     pub tokens: BTreeMap<TokenHash, Arc<Grant>>,
     pub retention: Arc<Retention>,
@@ -311,7 +316,7 @@ pub struct Catalogue {
     /// The same for the latest submissions that were given an existing run, each with that run.
     reusing_keys: Arc<VecDeque<([u8; 16], RunId)>>,
     /// The version at which each kind of event last happened that a late change could undo.
-    happened: Arc<BTreeMap<u16, u64>>,
+    happened: imbl::OrdMap<u16, u64>,
     /// The names of all deleted traces, and all keys that have dropped out of the two lists above.
     deleted_names: tombstones::Tombstones,
     forgotten_keys: tombstones::Tombstones,
@@ -364,10 +369,10 @@ impl Catalogue {
 
     /// For a client, use [`Self::find_trace`].
     pub fn trace_named(&self, name: &str) -> Option<&Arc<Trace>> {
-        self.traces.values().find(|trace| trace.name == name)
+        self.traces.named(name)
     }
 
-    pub fn run(&self, id: RunId) -> Result<&Arc<Run>, ApiError> {
+    pub fn run(&self, id: RunId) -> Result<Arc<Run>, ApiError> {
         self.runs.get(&id).ok_or_else(|| no_such_run(id))
     }
 
@@ -384,7 +389,7 @@ impl Catalogue {
 
     /// True only for a run that existed and is gone for good, however far this copy lags.
     pub fn run_is_deleted(&self, id: RunId) -> bool {
-        id <= self.last_run && !self.runs.contains_key(&id)
+        id <= self.last_run && self.runs.head(id).is_none()
     }
 
     /// True only once the attempt is over for good, however far this copy lags.

@@ -42,7 +42,7 @@ impl Catalogue {
             self.check_quota(&by.user)?;
         }
         let id = self.create_trace(by, name, header, unix_ms)?;
-        let trace = self.trace_mut(id);
+        let mut trace = self.trace_mut(id);
         trace.maker = maker.filter(|_| is_alone);
         if forgets_steps && trace.state == TraceState::Uploading {
             trace.steps = None;
@@ -83,9 +83,9 @@ impl Catalogue {
             TraceState::Uploading => !trace.closed,
             state => state == TraceState::Failed || trace.recorded_run.is_some(),
         };
-        let has_runs = self.runs.values().any(|it| it.trace == id && it.state != RunState::Failed);
-        let has_copies =
-            self.traces.values().any(|it| it.chunks_of == id && it.id != id && !it.is_temporary());
+        let mut runs = self.runs.of_trace(id).into_iter().filter_map(|run| self.runs.head(run));
+        let has_runs = runs.any(|run| run.state != RunState::Failed);
+        let has_copies = self.traces.family(id).any(|it| it.id != id && !it.is_temporary());
         if trace.maker == Some(maker) && is_unfinished && !has_runs && !has_copies {
             return Ok(());
         }

@@ -250,7 +250,7 @@ impl Catalogue {
         let job = Arc::make_mut(self.jobs.get_mut(&id).expect("the job was looked up"));
         (job.admitted, job.ticket) = (false, self.version);
         if let JobId::Run(run) = id {
-            self.run_mut(run).state = RunState::Queued;
+            self.runs.change(run, |run| run.state = RunState::Queued);
         }
     }
 
@@ -289,8 +289,8 @@ impl Catalogue {
             let attempt = job.attempt;
             self.turns.insert(self.sharer(&self.jobs[&id]).to_owned(), self.version);
             if let JobId::Run(run) = id {
-                let run = self.run_mut(run);
-                (run.state, run.attempt) = (RunState::Running, attempt);
+                self.runs
+                    .change(run, |run| (run.state, run.attempt) = (RunState::Running, attempt));
             }
         }
     }

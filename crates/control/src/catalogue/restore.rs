@@ -5,10 +5,9 @@
 //! since seals, graphs and results refer to their data by those. Servers and tokens are not kept.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use bytes::Bytes;
-use ripplecast_common::{ApiError, RunState, TraceId};
+use ripplecast_common::{ApiError, RunId, RunState, TraceId};
 use ripplecast_store::Owner;
 use ripplecast_trace::ChunkHash;
 use serde::{Deserialize, Serialize};
@@ -137,7 +136,7 @@ impl Catalogue {
             match *owner {
                 // Its chunks are still in the backup if another trace shares them.
                 Owner::Trace(id) | Owner::Summary(id) => saved.remove_trace(TraceId(id)),
-                Owner::Run(_) => saved.remove_runs(|run| run.id.0 == owner.number()),
+                Owner::Run(_) => saved.remove_runs(&[RunId(owner.number())]),
             }
         }
         self.adopt_history(&saved);
@@ -147,8 +146,10 @@ impl Catalogue {
         // What their attempts saved is not in the backup, so they start over.
         for job in saved.jobs.values() {
             if let JobId::Run(id) = job.id {
-                let Some(run) = self.runs.get_mut(&id) else { continue };
-                Arc::make_mut(run).state = RunState::Queued;
+                if self.runs.head(id).is_none() {
+                    continue;
+                }
+                self.runs.change(id, |run| run.state = RunState::Queued);
             }
             self.enqueue(job.id, job.trace, job.owner.clone(), job.needs).attempt = job.attempt;
         }
@@ -163,9 +164,11 @@ fn decode(bytes: &[u8], hash: ChunkHash) -> Result<Catalogue, ApiError> {
         ApiError::invalid(format!("the backup's catalogue cannot be read: {error}"))
             .cure("restore it with the release that made it, or a later one")
     })?;
-    let traces = catalogue.runs.values().map(|run| run.trace);
-    let mut traces = traces.chain(catalogue.jobs.values().map(|job| job.trace));
-    if traces.any(|id| !catalogue.traces.contains_key(&id)) {
+    let traces = catalogue.runs.heads().map(|run| run.trace);
+    if traces
+        .chain(catalogue.jobs.values().map(|job| job.trace))
+        .any(|id| !catalogue.traces.contains_key(&id))
+    {
         return Err(ApiError::invalid("the backup's catalogue has work on a trace that it lacks"));
     }
     Ok(catalogue)

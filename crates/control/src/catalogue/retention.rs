@@ -12,7 +12,7 @@ use ripplecast_store::BlobRef;
 use serde::{Deserialize, Serialize};
 
 use super::apply::check_room;
-use super::{Caller, Catalogue, Run, Trace};
+use super::{Caller, Catalogue, RunHead, Trace};
 
 /// Expiries are gathered to one moment a day, since each makes a running backup start over.
 const LONGEST_PERIOD: Duration = Duration::from_secs(24 * 3600);
@@ -84,7 +84,7 @@ impl Catalogue {
             && self.jobs.values().all(|job| job.trace != trace.id)
     }
 
-    pub fn what_if_is_due(&self, run: &Run, now: Timestamp) -> bool {
+    pub fn what_if_is_due(&self, run: &RunHead, now: Timestamp) -> bool {
         let is_old = |lifetime| end_of(run.submitted_unix_ms, lifetime) <= now;
         if !self.retention.what_ifs.is_some_and(is_old) || !run.state.is_final() {
             return false;
@@ -93,20 +93,10 @@ impl Catalogue {
         !trace.pinned && !trace.recordings().any(|id| id == run.id)
     }
 
-    /// One copy of the events of a user's sealed traces. Those that share them count once.
-    pub fn used_bytes(&self, user: &str) -> u64 {
-        let mut sizes = BTreeMap::<_, u64>::new();
-        for trace in self.traces.values().filter(|trace| trace.owner == user) {
-            let size_bytes = sizes.entry(trace.chunks_of).or_default();
-            *size_bytes = trace.stored_bytes.max(*size_bytes);
-        }
-        sizes.values().sum()
-    }
-
     /// Only a new trace is refused. One that has begun may be a job's only record, so it may finish.
     pub(super) fn check_quota(&self, user: &str) -> Result<(), ApiError> {
         let Some(quota_bytes) = self.retention.quota_bytes_of(user) else { return Ok(()) };
-        check_room("bytes of your quota", self.used_bytes(user), quota_bytes, 1)
+        check_room("bytes of your quota", self.traces.used_bytes(user), quota_bytes, 1)
             .map_err(|error| error.cure("delete some of your traces, or ask an admin for more"))
     }
 
@@ -158,16 +148,16 @@ impl Catalogue {
         if !self.traces.get(&id).is_some_and(is_due) {
             return;
         }
-        self.remove_runs(|run| run.trace == id);
+        self.remove_runs(&self.runs.of_trace(id));
         // Of its graph, only the health report is read from now on.
-        let trace = self.trace_mut(id);
+        let mut trace = self.trace_mut(id);
         (trace.state, trace.seal, trace.stored_bytes) = (TraceState::Expired, Bytes::new(), 0);
         (trace.recorded_run, trace.former, trace.maker) = (None, Vec::new(), None);
     }
 
-    pub(super) fn expire_what_ifs(&mut self, now: Timestamp) {
-        let due = self.runs.values().filter(|run| self.what_if_is_due(run, now));
-        let due = Vec::from_iter(due.map(|run| run.id));
-        self.remove_runs(|run| due.binary_search(&run.id).is_ok());
+    pub(super) fn expire_what_ifs(&mut self, mut runs: Vec<RunId>, now: Timestamp) {
+        runs.retain(|&id| self.runs.head(id).is_some_and(|run| self.what_if_is_due(run, now)));
+        runs.sort_unstable();
+        self.remove_runs(&runs);
     }
 }

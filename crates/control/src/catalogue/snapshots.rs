@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use ripplecast_common::{ApiError, RunState, TraceId, TraceState};
+use ripplecast_common::{ApiError, TraceId, TraceState};
 use serde::{Deserialize, Serialize};
 
 use super::apply::name_is_taken;
@@ -86,7 +86,7 @@ impl Trace {
 impl Catalogue {
     /// Oldest first.
     pub fn snapshots_of(&self, source: TraceId) -> impl DoubleEndedIterator<Item = &Arc<Trace>> {
-        self.traces.values().filter(move |trace| {
+        self.traces.with_offspring(source).filter(move |trace| {
             trace.snapshot.as_ref().is_some_and(|snapshot| snapshot.source == source)
                 && trace.listed_under() == trace.id
         })
@@ -94,8 +94,7 @@ impl Catalogue {
 
     /// Whether the trace's as-recorded run is published.
     pub fn answers(&self, trace: &Trace) -> bool {
-        let run = trace.recorded_run.and_then(|run| self.runs.get(&run));
-        run.is_some_and(|run| run.state == RunState::Published)
+        trace.recorded_run.is_some_and(|run| self.runs.is_published(run))
     }
 
     /// The snapshot that an order would give without making one.
@@ -142,7 +141,7 @@ impl Catalogue {
         };
         let id = self.create_trace(by, name, source.header.clone(), unix_ms)?;
         self.trace_mut(source.id).snapshot_counts = counts;
-        let trace = self.trace_mut(id);
+        let mut trace = self.trace_mut(id);
         (trace.chunks_of, trace.steps) = (source.chunks_of, source.steps.clone());
         trace.closed = true;
         trace.inherit_from(&source);
@@ -178,7 +177,7 @@ impl Catalogue {
         let built_ms = |trace: &Trace| trace.snapshot.as_ref()?.built_unix_ms;
         let is_older = |trace: &Trace, ms| built_ms(trace).is_some_and(|at| at + ms <= unix_ms);
         let (mut superseded, mut expired) = (std::collections::BTreeSet::new(), Vec::new());
-        for trace in self.traces.values().rev() {
+        for trace in self.traces.temporary().rev() {
             let Some(Snapshot { temporary: true, source, .. }) = trace.snapshot else { continue };
             let is_old = is_older(trace, SUPERSEDED_MS);
             let is_due = |job: &Arc<Trace>| {
@@ -203,8 +202,7 @@ impl Catalogue {
     #[must_use]
     pub fn without_temporary_snapshots(&self) -> Self {
         let mut kept = self.clone();
-        let temporary = self.traces.values().filter(|trace| trace.is_temporary());
-        temporary.for_each(|trace| kept.remove_trace(trace.id));
+        self.traces.temporary().for_each(|trace| kept.remove_trace(trace.id));
         kept
     }
 }

@@ -32,7 +32,7 @@ impl Catalogue {
     /// True only if nothing that is stored under this trace will be read again, however far this copy
     /// of the catalogue lags: a trace can only be derived from one that keeps the same chunks.
     pub fn trace_data_is_unused(&self, id: TraceId) -> bool {
-        let mut readers = self.traces.values().filter(|trace| trace.has_events());
+        let mut readers = self.traces.with_offspring(id).filter(|trace| trace.has_events());
         self.trace_is_deleted_or_expired(id)
             && readers.all(|trace| !trace.stored_under().contains(&id))
     }
@@ -83,11 +83,12 @@ impl Catalogue {
         }
         self.check_quota(&by.user)?;
         let id = self.create_trace(by, name, header, unix_ms)?;
-        let trace = self.trace_mut(id);
+        let mut trace = self.trace_mut(id);
         (trace.seal, trace.stored_bytes) = (source.seal.clone(), source.stored_bytes);
         (trace.chunks_of, trace.steps) = (source.chunks_of, steps);
         trace.inherit_from(&source);
         trace.snapshot = source.snapshot.clone().map(|it| Snapshot { temporary: false, ..it });
+        drop(trace);
         self.queue_build(id, needs);
         Ok(id)
     }

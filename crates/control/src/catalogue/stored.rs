@@ -119,7 +119,7 @@ mod tests {
                 };
                 catalogue.replay(&encoded).unwrap().ok();
             }
-            assert_eq!(catalogue.runs[&RunId(2)].state, state);
+            assert_eq!(catalogue.run(RunId(2)).unwrap().state, state);
         }
     }
 }

@@ -30,7 +30,7 @@ pub(super) struct Catalogue {
     pub turns: BTreeMap<String, u64>,
     pub spent_keys: Arc<VecDeque<[u8; 16]>>,
     pub reusing_keys: Arc<VecDeque<([u8; 16], RunId)>>,
-    pub happened: Arc<BTreeMap<u16, u64>>,
+    pub happened: imbl::OrdMap<u16, u64>,
     pub rules: Rules,
 }
 
@@ -129,8 +129,8 @@ impl From<Catalogue> for super::Catalogue {
             eras: old.eras,
             members_version: old.members_version,
             voters: old.voters,
-            traces: share(old.traces),
-            runs: share(old.runs),
+            traces: old.traces.into_values().map(super::Trace::from).collect(),
+            runs: old.runs.into_values().map(super::Run::from).collect(),
             jobs: share(old.jobs),
             tokens: share(old.tokens),
             retired: old.retired,

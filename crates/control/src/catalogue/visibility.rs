@@ -9,7 +9,7 @@ use std::sync::Arc;
 use ripplecast_common::{ApiError, RunId, TraceId};
 use serde::{Deserialize, Serialize};
 
-use super::{Caller, Catalogue, Role, Run, Trace, no_such_run};
+use super::{Caller, Catalogue, JobId, Role, Run, RunHead, Trace, no_such_run};
 
 /// How many other traces the error for an unknown name lists.
 const NAMES_LISTED: usize = 8;
@@ -56,13 +56,38 @@ impl Caller {
 
 impl Catalogue {
     /// Oldest first.
-    pub fn traces_for(&self, by: &Caller) -> impl DoubleEndedIterator<Item = &Arc<Trace>> + Clone {
-        self.traces.values().filter(|trace| by.can_see(trace))
+    pub fn traces_for(&self, by: &Caller) -> impl DoubleEndedIterator<Item = &Arc<Trace>> {
+        self.traces_before(by, TraceId(u64::MAX))
+    }
+
+    pub fn traces_before(
+        &self,
+        by: &Caller,
+        end: TraceId,
+    ) -> impl DoubleEndedIterator<Item = &Arc<Trace>> {
+        self.traces.range(..end).map(|(_, trace)| trace).filter(|trace| by.can_see(trace))
+    }
+
+    pub fn uploads_for(&self, by: &Caller) -> impl Iterator<Item = &Arc<Trace>> {
+        self.traces.uploading().filter(|trace| by.can_see(trace))
     }
 
     /// Oldest first.
-    pub fn runs_for(&self, by: &Caller) -> impl DoubleEndedIterator<Item = &Arc<Run>> + Clone {
-        self.runs.values().filter(|run| by.can_see(&self.traces[&run.trace]))
+    pub fn runs_before(
+        &self,
+        by: &Caller,
+        end: RunId,
+    ) -> impl DoubleEndedIterator<Item = &RunHead> {
+        self.runs.heads_before(end).filter(|run| by.can_see(&self.traces[&run.trace]))
+    }
+
+    /// Those that are queued or running.
+    pub fn unfinished_runs_for(&self, by: &Caller) -> Vec<Arc<Run>> {
+        let run = |job: &JobId| match *job {
+            JobId::Run(id) => self.run_for(by, id).ok(),
+            JobId::Build(_) => None,
+        };
+        self.jobs.keys().filter_map(run).collect()
     }
 
     pub fn find_trace(&self, by: &Caller, name: &str) -> Result<&Arc<Trace>, ApiError> {
@@ -85,7 +110,7 @@ impl Catalogue {
         })
     }
 
-    pub fn run_for(&self, by: &Caller, id: RunId) -> Result<&Arc<Run>, ApiError> {
+    pub fn run_for(&self, by: &Caller, id: RunId) -> Result<Arc<Run>, ApiError> {
         let run = self.run(id)?;
         by.can_see(&self.traces[&run.trace]).then_some(run).ok_or_else(|| no_such_run(id))
     }

@@ -20,17 +20,17 @@ fn replica() -> Arc<Replica> {
     Arc::new(Replica::new(MemoryNetwork::new(0).attach(ServerId(1), "1")))
 }
 
-fn open(disk: &SimDisk, replica: Arc<Replica>) -> (AbortOnDropHandle<()>, Log, Machine) {
+async fn open(disk: &SimDisk, replica: Arc<Replica>) -> (AbortOnDropHandle<()>, Log, Machine) {
     let log = Log::open(disk).unwrap();
     let writer = tokio::spawn(log.clone().write_to(Arc::new(disk.clone())));
-    (AbortOnDropHandle::new(writer), log.clone(), Machine::new(log, Some(replica)).unwrap())
+    (AbortOnDropHandle::new(writer), log.clone(), Machine::new(log, Some(replica)).await.unwrap())
 }
 
 struct OnEmptyDisk;
 
 impl StoreBuilder<Types, Log, Machine, AbortOnDropHandle<()>> for OnEmptyDisk {
     async fn build(&self) -> Result<(AbortOnDropHandle<()>, Log, Machine), StorageError<Types>> {
-        Ok(open(&SimDisk::new(0), replica()))
+        Ok(open(&SimDisk::new(0), replica()).await)
     }
 }
 
@@ -41,7 +41,7 @@ async fn openrafts_storage_suite_passes() {
 
 #[tokio::test(start_paused = true)]
 async fn an_installed_snapshot_is_published_only_once_it_is_durable() {
-    let (_writer, _, mut leader) = open(&SimDisk::new(0), replica());
+    let (_writer, _, mut leader) = open(&SimDisk::new(0), replica()).await;
     let membership = openraft::Membership::new_with_defaults(vec![[ServerId(1)].into()], []);
     let log_id = openraft::testing::log_id::<Types>(1, ServerId(1), 0);
     let entry = Entry { log_id, payload: openraft::EntryPayload::Membership(membership) };
@@ -49,7 +49,7 @@ async fn an_installed_snapshot_is_published_only_once_it_is_durable() {
     let snapshot = leader.build_snapshot().await.unwrap();
 
     let (disk, replica) = (SimDisk::new(0), replica());
-    let (_writer, _, mut follower) = open(&disk, replica.clone());
+    let (_writer, _, mut follower) = open(&disk, replica.clone()).await;
     disk.set_capacity(0);
     let mut install = Box::pin(follower.install_snapshot(&snapshot.meta, snapshot.snapshot));
     assert!(timeout(Duration::from_secs(5), &mut install).await.is_err());

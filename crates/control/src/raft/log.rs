@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use ripplecast_common::{ApiError, ErrorKind};
 use ripplecast_store::disk::{Disk, is_full, offload};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, OwnedMutexGuard, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -26,8 +26,11 @@ use super::{Entry, History, LogId, Membership, SnapshotMeta, Types, Vote};
 use crate::Catalogue;
 use crate::identity::Contact;
 use crate::records::{self, RecordFile};
+use crate::transfer::LARGE_BYTES;
 
 pub(crate) const FILE: &str = "raft";
+/// The next file, while a large snapshot is written into it.
+const NEXT_FILE: &str = "raft.next";
 /// A disk that takes longer than this over one write is taken to have failed.
 const STALL: Duration = Duration::from_secs(5);
 /// How long word of a commit waits for another write to take it along.
@@ -163,11 +166,18 @@ struct State {
     last_write_time: Duration,
     /// As of the last write.
     room: Room,
+    disk: Option<Arc<dyn Disk>>,
+    /// A snapshot, and the next file, which holds only that.
+    ahead: Option<(Bytes, RecordFile, OwnedMutexGuard<()>)>,
+    /// Whether the file has been found damaged since the last snapshot began.
+    is_flawed: bool,
 }
 
 #[derive(Clone)]
 pub(crate) struct Log {
     state: Arc<Mutex<State>>,
+    /// Held from the making of the next file until it is renamed or given up.
+    next_file: Arc<tokio::sync::Mutex<()>>,
     edited: Arc<Notify>,
     commit_noted: Arc<Notify>,
     durable_edits: watch::Sender<u64>,
@@ -195,6 +205,7 @@ impl Log {
         let (edited, commit_noted, durable_edits, trouble, closed) = Default::default();
         let log = Self {
             state: Arc::new(Mutex::new(state)),
+            next_file: Arc::default(),
             edited,
             commit_noted,
             durable_edits,
@@ -241,6 +252,32 @@ impl Log {
         self.edit(edit);
         let flushed = self.closed.run_until_cancelled(self.flushed()).await;
         flushed.ok_or_else(|| io::Error::other("the server is stopping"))
+    }
+
+    /// Writes a large snapshot that is about to be committed, so that no entry has to wait behind it.
+    pub(super) async fn write_ahead(&self, meta: &SnapshotMeta, snapshot: &Bytes) {
+        let disk = self.state.lock().disk.clone().filter(|_| snapshot.len() as u64 > LARGE_BYTES);
+        let (Some(disk), Ok(turn)) = (disk, self.next_file.clone().try_lock_owned()) else {
+            return;
+        };
+        let (target, edits) = (disk.clone(), vec![Edit::Snapshot(meta.clone(), snapshot.clone())]);
+        let write = move || {
+            let file = RecordFile::create(&*target, NEXT_FILE);
+            let written = file.and_then(|mut it| it.append(&records::encode(&edits)).map(|()| it));
+            // The commit then writes it, and reports what fails.
+            (written.inspect_err(|_| _ = target.remove(NEXT_FILE)), turn)
+        };
+        if let (Ok(file), turn) = offload(&disk, write).await {
+            self.state.lock().ahead = Some((snapshot.clone(), file, turn));
+        }
+    }
+
+    pub fn note_damage(&self) {
+        self.state.lock().is_flawed = true;
+    }
+
+    pub(super) fn take_damage(&self) -> bool {
+        std::mem::take(&mut self.state.lock().is_flawed)
     }
 
     /// Resolves if the disk keeps refusing writes.
@@ -353,11 +390,12 @@ impl Log {
 
     /// Writes edits out for ever, one sync for all that have gathered.
     pub async fn write_to(self, disk: Arc<dyn Disk>) {
+        self.state.lock().disk = Some(disk.clone());
         let mut file: Option<RecordFile> = None;
         let (mut callbacks, mut failed) = (Vec::new(), false);
         loop {
             tokio::select! { biased; () = self.edited.notified() => {}, () = self.commit_is_overdue() => {} }
-            let (edits, record) = {
+            let (edits, mut record, ahead) = {
                 let mut state = self.state.lock();
                 let mut batch = std::mem::take(&mut state.unwritten);
                 if std::mem::take(&mut state.has_unwritten_commit) {
@@ -370,13 +408,30 @@ impl Log {
                     (file, batch) = (None, state.image.as_edits());
                 }
                 state.writing_since.get_or_insert_with(Instant::now);
-                (state.edits, batch)
+                (state.edits, batch, state.ahead.take_if(|_| file.is_none()))
             };
             let (open, target, measured) = (file.take(), disk.clone(), disk.clone());
+            let next_file = self.next_file.clone();
             let write = move || match open {
                 Some(file) if record.is_empty() => Ok(file),
                 Some(mut file) => file.append(&records::encode(&record)).map(|()| file),
-                None => RecordFile::replace(&*target, FILE, &records::encode(&record)),
+                None => {
+                    if let Some((snapshot, mut file, _turn)) = ahead {
+                        let is_there = |it: &mut Edit| matches!(it, Edit::Snapshot(_, own) if own.as_ptr() == snapshot.as_ptr());
+                        if record.extract_if(.., is_there).count() > 0 {
+                            file.append(&records::encode(&record))?;
+                            // Its loss would otherwise pass for a write that was never confirmed.
+                            file.append(&records::encode(&Vec::<Edit>::new()))?;
+                            return file.rename(&*target, NEXT_FILE, FILE);
+                        }
+                    }
+                    if let Ok(_turn) = next_file.try_lock()
+                        && target.list()?.iter().any(|it| it == NEXT_FILE)
+                    {
+                        target.remove(NEXT_FILE)?;
+                    }
+                    RecordFile::replace(&*target, FILE, &records::encode(&record))
+                }
             };
             match offload(&disk, move || write().map(|it| (it, Room::measure(&*measured)))).await {
                 Ok((written, room)) => {

@@ -16,10 +16,15 @@ use super::lineage::Lineage;
 use super::log::Edit;
 use super::{Entry, Log, LogId, Membership, Proposal, Snapshot, SnapshotMeta, Types, Vote};
 use crate::replica::{Delta, Replica};
+use crate::transfer::{LARGE_BYTES, aside};
 use crate::{Catalogue, Change, Command, Outcome, records};
 
 /// Several times what a cluster commits in the seconds for which a proposal is retried.
 const REMEMBERED_PROPOSALS: usize = 16_384;
+/// A large snapshot is renewed once the log has grown by this part of it, or the catalogue has shrunk as much.
+const RENEWAL_PART: u64 = 4;
+/// What an entry takes in the log beside its change.
+const ENTRY_BYTES: u64 = 128;
 
 #[derive(Clone, Default)]
 struct State {
@@ -29,9 +34,10 @@ struct State {
 }
 
 impl State {
-    fn decode(snapshot: &[u8]) -> io::Result<Self> {
-        let (catalogue, outcomes) = Catalogue::from_snapshot(snapshot)?;
-        let lineage = Catalogue::heading_of(snapshot).unwrap_or_default();
+    async fn decode(snapshot: Bytes) -> io::Result<Self> {
+        let lineage = Catalogue::heading_of(&snapshot).unwrap_or_default();
+        let (catalogue, outcomes) =
+            aside(snapshot.len() as u64, move || Catalogue::from_snapshot(&snapshot)).await?;
         Ok(Self { catalogue: Arc::new(catalogue), outcomes, lineage })
     }
 }
@@ -43,14 +49,24 @@ pub(crate) struct Machine {
     log: Log,
     /// None if the entries are only tried out, and nothing may come of it.
     replica: Option<Arc<Replica>>,
+    /// Of the entries that were applied since the last snapshot.
+    logged_bytes: u64,
+    /// What the catalogue took then.
+    former_memory_bytes: u64,
 }
 
 impl Machine {
-    pub(super) fn new(log: Log, replica: Option<Arc<Replica>>) -> io::Result<Self> {
-        let mut machine =
-            Self { state: State::default(), meta: SnapshotMeta::default(), log, replica };
+    pub(super) async fn new(log: Log, replica: Option<Arc<Replica>>) -> io::Result<Self> {
+        let mut machine = Self {
+            state: State::default(),
+            meta: SnapshotMeta::default(),
+            log,
+            replica,
+            logged_bytes: 0,
+            former_memory_bytes: 0,
+        };
         if let Some((meta, state)) = machine.log.snapshot() {
-            machine.adopt(meta, State::decode(&state)?);
+            machine.adopt(meta, State::decode(state).await?);
         }
         Ok(machine)
     }
@@ -58,16 +74,18 @@ impl Machine {
     /// Publishes a snapshot, which must be durable.
     fn adopt(&mut self, meta: SnapshotMeta, state: State) {
         (self.state, self.meta) = (state, meta);
+        (self.logged_bytes, self.former_memory_bytes) = (0, self.state.catalogue.memory_bytes());
         self.publish(Delta::Whole(self.state.catalogue.clone()));
     }
 
     fn publish(&self, delta: Delta) {
         if let Some(replica) = &self.replica {
-            replica.absorb(delta);
+            replica.absorb_applied(delta, Some(&self.state.catalogue));
         }
     }
 
     fn change(&mut self, encoded: Bytes) -> io::Result<Result<Outcome, ApiError>> {
+        self.logged_bytes += ENTRY_BYTES + encoded.len() as u64;
         let after = self.state.catalogue.version;
         let outcome = Arc::make_mut(&mut self.state.catalogue).replay(&encoded)?;
         // An earlier release's take-over skips versions.
@@ -114,7 +132,7 @@ impl Machine {
 
 /// What the catalogue would be if all of the log were committed.
 pub(crate) async fn logged_catalogue(log: &Log) -> Arc<Catalogue> {
-    let Ok(mut machine) = Machine::new(log.clone(), None) else { return Arc::default() };
+    let Ok(mut machine) = Machine::new(log.clone(), None).await else { return Arc::default() };
     let first = machine.meta.last_log_id.map_or(0, |id| id.index + 1);
     for entry in log.clone().try_get_log_entries(first..).await.unwrap_or_default() {
         if machine.apply_entry(entry).is_err() {
@@ -139,8 +157,11 @@ impl RaftSnapshotBuilder<Types> for Machine {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let State { catalogue, outcomes, lineage } = &self.state;
-        let snapshot = Bytes::from(catalogue.snapshot(lineage, outcomes));
+        let State { catalogue, outcomes, lineage } = std::mem::take(&mut self.state);
+        let encode =
+            aside(catalogue.memory_bytes(), move || catalogue.snapshot(&lineage, &outcomes));
+        let snapshot = Bytes::from(encode.await.into_boxed_slice());
+        self.log.write_ahead(&self.meta, &snapshot).await;
         self.log.commit(Edit::Snapshot(self.meta.clone(), snapshot.clone())).await?;
         Ok(Snapshot { meta: self.meta.clone(), snapshot })
     }
@@ -167,13 +188,29 @@ impl RaftStateMachine<Types> for Machine {
         Ok(())
     }
 
+    /// The work on snapshots is then the same for each entry, however large the catalogue is.
+    async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<Self> {
+        let size_bytes = self.log.snapshot().map_or(0, |(_, bytes)| bytes.len() as u64);
+        let freed_bytes =
+            self.former_memory_bytes.saturating_sub(self.state.catalogue.memory_bytes());
+        let is_due = size_bytes <= LARGE_BYTES
+            || self.logged_bytes >= size_bytes / RENEWAL_PART
+            || freed_bytes >= self.former_memory_bytes / RENEWAL_PART;
+        match self.log.take_damage() || force || is_due {
+            true => Some(self.get_snapshot_builder().await),
+            false => None,
+        }
+    }
+
     async fn get_snapshot_builder(&mut self) -> Self {
+        (self.logged_bytes, self.former_memory_bytes) = (0, self.state.catalogue.memory_bytes());
         self.clone()
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: Bytes) -> io::Result<()> {
         // First, so that one which cannot be read never replaces the log.
-        let state = State::decode(&snapshot)?;
+        let state = State::decode(snapshot.clone()).await?;
+        self.log.write_ahead(meta, &snapshot).await;
         self.log.commit(Edit::Snapshot(meta.clone(), snapshot)).await?;
         self.adopt(meta.clone(), state);
         Ok(())

@@ -22,6 +22,7 @@ use super::{LogId, Raft, Snapshot, SnapshotMeta, Types, Vote};
 use crate::control::Node;
 use crate::gate::Card;
 use crate::identity::Contact;
+use crate::transfer::LARGE_BYTES;
 
 /// Long enough for a slow disk. See [`Link::call_while_alive`].
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -43,8 +44,35 @@ struct Ballot {
 #[derive(Serialize, Deserialize)]
 struct Heartbeat(AppendEntriesRequest<Types>);
 
+/// A part of a snapshot. All but the last are sent ahead, so that a heartbeat waits behind only one.
 #[derive(Serialize, Deserialize)]
-struct Install(Vote, SnapshotMeta, Payload);
+struct Piece {
+    /// Drawn for each try to send a snapshot.
+    transfer: u64,
+    offset: usize,
+    bytes: Payload,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Install(Vote, SnapshotMeta, Piece);
+
+/// The latest transfer that has begun, and what has come of it.
+#[derive(Default)]
+struct Incoming(parking_lot::Mutex<(u64, Vec<u8>)>);
+
+impl Incoming {
+    /// Gives the whole after the last piece, and None for a piece that does not continue what has come.
+    fn add(&self, Piece { transfer, offset, bytes }: Piece, is_last: bool) -> Option<Vec<u8>> {
+        let (latest, whole) = &mut *self.0.lock();
+        if offset == 0 {
+            (*latest, *whole) = (transfer, Vec::new());
+        }
+        ((transfer, offset) == (*latest, whole.len())).then(|| {
+            whole.extend_from_slice(&bytes.0);
+            if is_last { std::mem::take(whole) } else { Vec::new() }
+        })
+    }
+}
 
 /// Openraft's own reply has no serialised form.
 #[derive(Serialize, Deserialize)]
@@ -80,6 +108,7 @@ macro_rules! message {
 message!("raft.append", AppendEntriesRequest<Types>, Appended);
 message!("raft.heartbeat", Heartbeat, Appended);
 message!("raft.vote", Ballot, VoteResponse<Types>);
+message!("raft.piece", Piece, ());
 message!("raft.install", Install, SnapshotResponse<Types>);
 message!("raft.transfer", TransferLeaderRequest<Types>, TransferLeaderResponse<Types>);
 
@@ -109,9 +138,19 @@ pub(crate) fn register(node: &Arc<Node>) {
         node.note_suitor(request.vote);
         raft.vote(request).await.ok()
     });
-    node.handle(|node, Signed(from, Install(vote, meta, state)): Signed<Install>| async move {
-        let snapshot = Snapshot { meta, snapshot: state.0 };
-        node.wake_raft(from).await?.install_full_snapshot(vote, snapshot).await.ok()
+    let incoming = Arc::new(Incoming::default());
+    let ahead = incoming.clone();
+    node.handle(move |node, Signed(from, piece): Signed<Piece>| {
+        let incoming = ahead.clone();
+        async move { node.wake_raft(from).await.and_then(|_| incoming.add(piece, false)).map(drop) }
+    });
+    node.handle(move |node, Signed(from, Install(vote, meta, piece)): Signed<Install>| {
+        let incoming = incoming.clone();
+        async move {
+            let raft = node.wake_raft(from).await?;
+            let snapshot = incoming.add(piece, true)?.into_boxed_slice().into();
+            raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.ok()
+        }
     });
     node.handle(|node, Signed(from, request): Signed<TransferLeaderRequest<Types>>| async move {
         node.wake_raft(from).await?.handle_transfer_leader(request).await.ok()
@@ -288,11 +327,25 @@ impl RaftNetworkV2<Types> for Link {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         option: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let install = Install(vote, snapshot.meta, Payload(snapshot.snapshot));
+        let (Snapshot { meta, snapshot: mut rest }, transfer) =
+            (snapshot, self.node()?.dice.roll());
+        let send = async {
+            let mut offset = 0;
+            while rest.len() > LARGE_BYTES as usize {
+                let bytes = Payload(rest.split_to(LARGE_BYTES as usize));
+                self.call(Piece { transfer, offset, bytes }, TIMEOUT).await?;
+                offset += LARGE_BYTES as usize;
+            }
+            self.call(
+                Install(vote, meta, Piece { transfer, offset, bytes: Payload(rest) }),
+                option.soft_ttl(),
+            )
+            .await
+        };
         tokio::select! {
             biased;
             closed = cancel => Err(closed.into()),
-            reply = self.call(install, option.soft_ttl()) => {
+            reply = send => {
                 Ok(SnapshotResponse::new(self.node()?.disown(reply?.vote)))
             }
         }

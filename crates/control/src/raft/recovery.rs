@@ -175,7 +175,7 @@ async fn ask_peers(node: &Arc<Node>, own: &Standing, fence: Option<Vote>) -> Sta
 
 async fn launch(node: &Arc<Node>) -> Result<Raft, Failure> {
     let me = node.contact.id;
-    let machine = Machine::new(node.log.clone(), Some(node.replica.clone()))?;
+    let machine = Machine::new(node.log.clone(), Some(node.replica.clone())).await?;
     let link = Link { node: Arc::downgrade(node), target: me, heartbeats: false };
     let config = Arc::new(super::config(node.settings.snapshot_every).validate()?);
     let _starting = node.raft_starting.lock().await;

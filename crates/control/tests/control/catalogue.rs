@@ -86,7 +86,7 @@ fn runs_whose_data_is_away_hold_no_slot_until_their_leaders_queue_them_again() {
     end(&mut catalogue, runs[0], ApiError::unavailable("worth another try"));
     assert_eq!(holds_a_slot(&catalogue), [true, false, true]);
     end(&mut catalogue, runs[0], ApiError::internal("lost").for_lack_of_data());
-    assert_eq!(catalogue.runs[&runs[0]].state, RunState::Failed);
+    assert_eq!(catalogue.run(runs[0]).unwrap().state, RunState::Failed);
 }
 
 #[test]
@@ -96,7 +96,7 @@ fn users_take_turns_and_a_small_run_does_not_wait() {
         submit(&mut catalogue, name, fresh(LARGE)).unwrap();
     }
     let small = submit(&mut catalogue, "ana", fresh(Needs::default())).unwrap();
-    assert_eq!(catalogue.runs[&small].state, RunState::Running);
+    assert_eq!(catalogue.run(small).unwrap().state, RunState::Running);
     let queue = catalogue.queue();
     let owners: Vec<_> = queue.iter().map(|waiting| waiting.job.owner.as_str()).collect();
     assert_eq!(owners, ["bo", "cy", "bo", "ana", "ana", "ana"]);
@@ -104,7 +104,7 @@ fn users_take_turns_and_a_small_run_does_not_wait() {
     assert_eq!(queue[0].reason, Reason::Slots { small: false, running: 2 });
 
     finish(&mut catalogue, JobId::Run(RunId(1)));
-    assert_eq!(catalogue.runs[&RunId(6)].state, RunState::Running);
+    assert_eq!(catalogue.run(RunId(6)).unwrap().state, RunState::Running);
 }
 
 fn import(catalogue: &mut Catalogue, owner: &str, name: String, needs: Needs) {
@@ -116,7 +116,7 @@ fn import(catalogue: &mut Catalogue, owner: &str, name: String, needs: Needs) {
 
 fn starts_at_once(catalogue: &mut Catalogue, name: &str, needs: Needs) -> bool {
     let run = submit(catalogue, name, fresh(needs)).unwrap();
-    catalogue.runs[&run].state == RunState::Running
+    catalogue.run(run).unwrap().state == RunState::Running
 }
 
 #[test]
@@ -171,7 +171,7 @@ fn a_run_and_a_build_wait_for_disk_space() {
             apply(&mut catalogue, Command::End { fence, ending }).unwrap();
         }
     }
-    assert_eq!(catalogue.runs[&run].state, RunState::Running);
+    assert_eq!(catalogue.run(run).unwrap().state, RunState::Running);
     assert_eq!(catalogue.traces[&other].state, TraceState::Building);
 
     finish(&mut catalogue, JobId::Build(other));
@@ -208,7 +208,7 @@ fn jobs_that_found_no_room_take_turns_behind_those_that_fit() {
     for _ in 0..20 {
         find_no_room(&mut catalogue, JobId::Run(first));
         assert_eq!(going(&catalogue), [build]);
-        assert_eq!(catalogue.runs[&first].state, RunState::Queued);
+        assert_eq!(catalogue.run(first).unwrap().state, RunState::Queued);
         find_no_room(&mut catalogue, build);
         assert_eq!(going(&catalogue), [JobId::Run(first)]);
     }
@@ -229,7 +229,7 @@ fn a_run_that_found_no_room_gets_its_turn_in_a_queue_that_never_empties() {
     }
     (0..20).for_each(|_| _ = submit(&mut catalogue, "bo", disk(1)).unwrap());
     let mut ended = 0;
-    while catalogue.runs[&unlucky].state != RunState::Published {
+    while catalogue.run(unlucky).unwrap().state != RunState::Published {
         submit(&mut catalogue, "bo", disk(1)).unwrap();
         let job = catalogue.jobs.values().find(|job| job.admitted).unwrap().clone();
         if job.id == hopeless {
@@ -261,14 +261,14 @@ fn runs_that_keep_failing_for_one_cause_give_up_their_slots() {
     let [stuck @ .., sound] =
         [(); 9].map(|()| submit(&mut catalogue, "ana", fresh(Needs::default())).unwrap());
     for attempt in 1..=8 {
-        assert_eq!(catalogue.runs[&sound].state, RunState::Queued, "after {attempt}");
+        assert_eq!(catalogue.run(sound).unwrap().state, RunState::Queued, "after {attempt}");
         let fence = catalogue.jobs[&JobId::Run(stuck[0])].fence();
         let ending = Err(ApiError::unavailable("no server with enough memory is up"));
         apply(&mut catalogue, Command::End { fence, ending }).unwrap();
     }
-    assert_eq!(catalogue.runs[&sound].state, RunState::Running);
+    assert_eq!(catalogue.run(sound).unwrap().state, RunState::Running);
     finish(&mut catalogue, JobId::Run(sound));
-    assert_eq!(catalogue.runs[&stuck[0]].state, RunState::Running);
+    assert_eq!(catalogue.run(stuck[0]).unwrap().state, RunState::Running);
 }
 
 #[test]
@@ -291,7 +291,7 @@ fn memory_is_reserved_and_refusals_give_their_numbers() {
     submit(&mut catalogue, "bo", fresh(LARGE)).unwrap();
 
     apply(&mut catalogue, Command::CancelRun { by: user("ana"), run: first }).unwrap();
-    assert_eq!(catalogue.runs[&second].state, RunState::Running);
+    assert_eq!(catalogue.run(second).unwrap().state, RunState::Running);
 }
 
 #[test]
@@ -419,7 +419,7 @@ fn a_rebuild_happens_once_and_unfinished_runs_wait_for_it_without_holding_a_slot
     finish(&mut catalogue, build.job);
     apply(&mut catalogue, rebuild).unwrap();
     assert_eq!(catalogue.traces[&TRACE].state, TraceState::Ready);
-    assert_eq!(runs.map(|run| catalogue.runs[&run].attempt), [2, 2]);
+    assert_eq!(runs.map(|run| catalogue.run(run).unwrap().attempt), [2, 2]);
 }
 
 #[test]
@@ -452,13 +452,15 @@ fn a_run_starts_after_the_as_recorded_one_which_then_stays_as_long_as_it_does() 
     let older = [(); 2].map(|()| submit(&mut catalogue, "ana", fresh(LARGE)).unwrap());
     let recorded = rebuild(&mut catalogue);
     let run = submit(&mut catalogue, "bo", fresh(Needs::default())).unwrap();
-    assert_eq!(catalogue.runs[&recorded].state, RunState::Running);
+    assert_eq!(catalogue.run(recorded).unwrap().state, RunState::Running);
     let reasons = Vec::from_iter(catalogue.queue().iter().map(|waiting| waiting.reason));
     assert_eq!(reasons, [Reason::Behind(JobId::Run(recorded)); 3]);
 
     finish(&mut catalogue, JobId::Run(recorded));
     assert!(
-        [older[0], older[1], run].iter().all(|id| catalogue.runs[id].state == RunState::Running)
+        [older[0], older[1], run]
+            .iter()
+            .all(|id| catalogue.run(*id).unwrap().state == RunState::Running)
     );
     let fence = catalogue.jobs[&JobId::Run(run)].fence();
     let ending = Ok(Finished { result: "result".into(), then: None });
@@ -468,4 +470,29 @@ fn a_run_starts_after_the_as_recorded_one_which_then_stays_as_long_as_it_does() 
     assert_eq!(delete(recorded).unwrap_err().kind, ErrorKind::Conflict);
     delete(run).unwrap();
     delete(recorded).unwrap();
+}
+
+#[test]
+fn a_full_catalogue_refuses_with_figures_until_a_run_is_deleted_or_memory_is_added() {
+    let (mut catalogue, mut runs) = (catalogue(), Vec::new());
+    let large = Submission { spec: "x".repeat(1_000_000), ..fresh(Needs::default()) };
+    let error = loop {
+        match submit(&mut catalogue, "ana", large.clone()) {
+            Ok(run) => runs.push(run),
+            Err(error) => break error,
+        }
+        finish(&mut catalogue, JobId::Run(runs[runs.len() - 1]));
+    };
+    let refusal = error.refusal.unwrap();
+    assert_eq!((refusal.usage, refusal.limit), (catalogue.memory_bytes(), 96 << 20));
+    apply(&mut catalogue, Command::DeleteRun { by: user("ana"), run: runs[0] }).unwrap();
+    submit(&mut catalogue, "ana", large.clone()).unwrap();
+    submit(&mut catalogue, "ana", large.clone()).unwrap_err();
+    let profile = Profile {
+        boot: 1,
+        memory_bytes: 1 << 30,
+        ..catalogue.members[&ServerId(1)].profile.clone()
+    };
+    apply(&mut catalogue, Command::Join { profile, free_disk_bytes: 1000 }).unwrap();
+    submit(&mut catalogue, "ana", large).unwrap();
 }

@@ -25,9 +25,9 @@ fn a_job_that_keeps_killing_servers_fails_and_a_larger_one_beside_it_does_not() 
     }
     assert_eq!(catalogue.queue()[0].reason, Reason::Behind(JobId::Run(innocent)));
     finish(&mut catalogue, JobId::Run(innocent));
-    assert_eq!(catalogue.runs[&killer].state, RunState::Running);
+    assert_eq!(catalogue.run(killer).unwrap().state, RunState::Running);
     crash(&mut catalogue, 1, 2000, 1);
-    let error = catalogue.runs[&killer].error.clone().unwrap();
+    let error = catalogue.run(killer).unwrap().error.clone().unwrap();
     assert!(error.cause.contains("keeps killing servers") && error.cause.contains("3 times"));
     assert_eq!(error.refusal.map(|it| (it.request, it.limit)), Some((2000, 1000)));
 }
@@ -41,18 +41,18 @@ fn deaths_with_no_sign_of_a_cause_only_hold_a_job_back_and_only_if_it_saves_noth
     for _ in 0..3 {
         apply(&mut catalogue, Command::Save { fence, saved: "more".into() }).unwrap();
         (0..11).for_each(|_| crash(&mut catalogue, 1, 10, 1));
-        assert_eq!(catalogue.runs[&run].state, RunState::Running);
+        assert_eq!(catalogue.run(run).unwrap().state, RunState::Running);
         assert!(catalogue.jobs[&fence.job].crashes.hold().is_zero());
     }
     for more in 0..1000 {
         crash(&mut catalogue, 1, 10, 1);
-        assert_eq!(catalogue.runs[&run].state, RunState::Running);
+        assert_eq!(catalogue.run(run).unwrap().state, RunState::Running);
         let job = &catalogue.jobs[&fence.job];
         assert_eq!(job.attempt, fence.attempt + more + 1);
         assert_eq!(job.crashes.hold().as_secs(), (1 << more.min(9)).min(300));
     }
     crash(&mut catalogue, 1, 2000, 1);
-    assert_eq!(catalogue.runs[&run].state, RunState::Running);
+    assert_eq!(catalogue.run(run).unwrap().state, RunState::Running);
 }
 
 #[test]
@@ -68,7 +68,7 @@ fn a_job_that_is_held_back_lets_another_suspect_go_first() {
         crash(&mut catalogue, 1, 10, 1);
         assert_eq!(catalogue.queue()[0].reason, Reason::Behind(JobId::Run(bystander)));
         finish(&mut catalogue, JobId::Run(bystander));
-        assert_eq!(catalogue.runs[&killer].state, RunState::Running);
+        assert_eq!(catalogue.run(killer).unwrap().state, RunState::Running);
     }
 }
 
@@ -90,7 +90,7 @@ fn servers_of_like_size_have_met_no_limit_if_others_died_otherwise() {
             apply(&mut catalogue, Command::Crashed { server, jobs: jobs.clone(), memory }).unwrap();
         }
     }
-    assert_eq!(catalogue.runs[&run].state, RunState::Running);
+    assert_eq!(catalogue.run(run).unwrap().state, RunState::Running);
 }
 
 #[test]
@@ -103,7 +103,7 @@ fn servers_that_keep_growing_into_one_size_have_met_a_limit() {
             let memory = LastMemory { resident_bytes: mib << 20, limit_bytes: u64::MAX, growing };
             apply(&mut catalogue, Command::Crashed { server, jobs, memory }).unwrap();
         }
-        assert_eq!(catalogue.runs[&run].state, RunState::Running);
+        assert_eq!(catalogue.run(run).unwrap().state, RunState::Running);
         !catalogue.jobs[&JobId::Run(run)].crashes.hold().is_zero()
     };
     assert!(is_held_after([500, 480, 505, 490], true));
@@ -121,12 +121,12 @@ fn a_suspect_that_waits_for_disk_space_holds_up_no_other() {
     let lasting = fresh(Needs { disk_bytes: 200, ..Needs::default() });
     let lasting = submit(&mut catalogue, "bo", lasting).unwrap();
     for run in [large, small] {
-        assert_eq!(catalogue.runs[&run].state, RunState::Running);
+        assert_eq!(catalogue.run(run).unwrap().state, RunState::Running);
         let fence = catalogue.jobs[&JobId::Run(run)].fence();
         let ending = Err(ApiError::new(ErrorKind::Full, "the disk is full"));
         apply(&mut catalogue, Command::End { fence, ending }).unwrap();
     }
-    assert_eq!(catalogue.runs[&small].state, RunState::Running);
+    assert_eq!(catalogue.run(small).unwrap().state, RunState::Running);
     [lasting, small].into_iter().for_each(|run| finish(&mut catalogue, JobId::Run(run)));
-    assert_eq!(catalogue.runs[&large].state, RunState::Running);
+    assert_eq!(catalogue.run(large).unwrap().state, RunState::Running);
 }

@@ -1,6 +1,7 @@
 //! Faults that random ones would rarely line up, each on several seeds.
 
 mod founding;
+mod large;
 mod names;
 mod old_disks;
 mod reach;

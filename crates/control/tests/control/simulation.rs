@@ -37,7 +37,7 @@ impl Confirmed {
         let result = self
             .results
             .iter()
-            .find(|(id, result)| now.runs.get(id).map(|r| &r.result) != Some(result));
+            .find(|(id, result)| now.runs.get(id).as_ref().map(|r| &r.result) != Some(result));
         let lost =
             now.version < self.version || trace.is_some() || run.is_some() || result.is_some();
         lost.then(|| {

@@ -8,7 +8,7 @@ use axum::Json;
 use axum::extract::{Query, State};
 use futures::{StreamExt, stream};
 use ripplecast_api::queries::{Nodes, NodesQuery};
-use ripplecast_api::{ApiError, ErrorKind, RunState, Timestamp};
+use ripplecast_api::{ApiError, ErrorKind, Timestamp};
 use ripplecast_control::{Catalogue, KeptSummary, Trace};
 use ripplecast_diff::{Fingerprint, HostTally, JobHosts, Jobs, StepEnds, TraceSummary, Unreadable};
 use ripplecast_trace::words::{counted, shorten};
@@ -29,9 +29,7 @@ type Summarised = (Arc<Trace>, KeptSummary);
 /// For each upload its own trace, or else its latest snapshot, and the `restep` copies of that.
 fn latest_traces(catalogue: &Catalogue, by: &Caller) -> Vec<Arc<Trace>> {
     let counts = |trace: &&Arc<Trace>| {
-        let run = || catalogue.runs.get(&trace.recorded_run?);
-        !trace.is_temporary()
-            && (trace.summary.is_some() || run().is_some_and(|it| it.state == RunState::Published))
+        !trace.is_temporary() && (trace.summary.is_some() || catalogue.answers(trace))
     };
     let mut traces = Vec::from_iter(catalogue.traces_for(by).filter(counts).cloned());
     let lateness = |trace: &Trace| (trace.listed_under() == trace.chunks_of, trace.listed_under());

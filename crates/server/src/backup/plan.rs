@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ripplecast_api::backup::{BackupPlan, Holding};
-use ripplecast_api::{ApiError, RunId, RunState, TraceId};
+use ripplecast_api::{ApiError, RunId, TraceId};
 use ripplecast_control::{Catalogue, Run, Trace};
 use ripplecast_store::Owner;
 use ripplecast_store::backup::{Expected, pages};
@@ -22,9 +22,12 @@ fn readers(catalogue: &Catalogue, owner: Owner) -> BTreeMap<&[u8], &Trace> {
         trace.has_events()
             && [trace.chunks_of, trace.listed_under()].iter().any(|id| Owner::Trace(id.0) == owner)
     };
-    let traces =
-        catalogue.traces.values().map(|trace| &**trace).filter(|trace| !trace.is_temporary());
-    traces.filter(reads).map(|trace| (&*trace.seal, trace)).collect()
+    let traces = catalogue.traces.with_offspring(TraceId(owner.id())).map(|trace| &**trace);
+    traces
+        .filter(|trace| !trace.is_temporary())
+        .filter(reads)
+        .map(|trace| (&*trace.seal, trace))
+        .collect()
 }
 
 /// What is stored under `id`, which is the trace's own or that of its chunks or manifests.
@@ -34,7 +37,7 @@ fn trace_holding(catalogue: &Catalogue, trace: &Trace, id: TraceId) -> Holding {
     let sealed = mark(&seals.concat()).filter(|_| seals.iter().all(|seal| !seal.is_empty()));
     // The first page has its blobs too, and any that matters is reached from these.
     let results =
-        Vec::from_iter(trace.recordings().map(|id| Some(&catalogue.runs.get(&id)?.result)));
+        Vec::from_iter(trace.recordings().map(|id| Some(catalogue.runs.get(&id)?.result.clone())));
     let first = mark(&encode(&(trace, results, sealed))).filter(|_| sealed.is_some() || ranks == 0);
     let marks = (0..pages(ranks)).map(|page| if page == 0 { first } else { sealed });
     Holding {
@@ -77,13 +80,12 @@ pub(super) fn plan(catalogue: &Catalogue) -> BackupPlan {
             traces.entry(id).or_insert_with(|| trace_holding(catalogue, trace, id));
         }
     }
-    let runs = catalogue.runs.values().map(|run| run_holding(catalogue, run));
+    let runs = catalogue.runs.values().map(|run| run_holding(catalogue, &run));
     let summaries = catalogue.traces.values().filter_map(|trace| summary_holding(trace));
-    let published = catalogue.runs.values().filter(|run| run.state == RunState::Published);
     BackupPlan {
         history: Vec::from_iter(catalogue.latest_ids().map(owner_name)).join(","),
         traces: catalogue.traces.len() as u64,
-        published_runs: published.count() as u64,
+        published_runs: catalogue.runs.counts().published,
         holdings: traces.into_values().chain(runs).chain(summaries).collect(),
         catalogue: catalogue.for_backup().into(),
     }
@@ -114,7 +116,7 @@ pub(super) async fn expected(
     for run in
         runs.iter().filter_map(|id| catalogue.runs.get(id)).filter(|it| !it.result.is_empty())
     {
-        expected.blobs.extend(run::blobs(server, run).await?);
+        expected.blobs.extend(run::blobs(server, &run).await?);
     }
     for trace in readers(catalogue, owner).into_values() {
         if trace.seal.is_empty() {

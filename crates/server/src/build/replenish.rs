@@ -30,6 +30,7 @@ use crate::Server;
 pub(super) const SPARE_PART: Part = Part::Inputs;
 /// A server that restarts is back by then, with its tiles.
 const LOST_AFTER: Duration = Duration::from_secs(20);
+const NEWEST_TRACES: usize = 128;
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 const RETRIES: Backoff = Backoff::from_millis(20_000, 600_000);
 /// It rests this many times as long as each window took, and gives one up after so long.
@@ -155,8 +156,13 @@ impl Graph {
 }
 
 /// The traces that this server has tiles of and that have had their first run, with their generations.
+/// Only the newest and those in use count. Any other's tiles are made again when they are needed.
 fn held_traces(server: &Server, catalogue: &Catalogue) -> BTreeSet<(TraceId, u32)> {
-    let traces = server.store.cache().owners().into_iter().filter_map(|owner| match owner {
+    let cache = server.store.cache();
+    let newest =
+        catalogue.traces.values().rev().filter(|trace| !trace.is_temporary()).take(NEWEST_TRACES);
+    let newest = newest.map(|trace| Owner::Trace(trace.id.0)).filter(|&owner| cache.has(owner));
+    let traces = newest.chain(cache.owners_in_use()).filter_map(|owner| match owner {
         Owner::Trace(id) => catalogue.traces.get(&TraceId(id)),
         Owner::Run(_) | Owner::Summary(_) => None,
     });

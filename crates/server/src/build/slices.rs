@@ -195,7 +195,7 @@ pub async fn free_idle_slices(server: &Arc<Server>) {
 }
 
 pub(super) async fn keep_freeing(server: Arc<Server>) {
-    for owner in server.store.cache().owners() {
+    for owner in server.store.cache().owners_with(SLICE_KIND..SLICE_KIND + BINS) {
         if let Owner::Trace(id) = owner {
             server.state::<Kept>().0.lock().entry(TraceId(id)).or_default();
         }

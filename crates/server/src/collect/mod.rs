@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use ripplecast_api::{ApiError, TraceId, TraceState};
+use ripplecast_api::{ApiError, TraceId};
 use ripplecast_control::{Caller, Catalogue, Command, Trace};
 use ripplecast_net::Net;
 use ripplecast_store::{Health, Owner, Seal, SealedTrace, Settings, Store};
@@ -22,6 +22,9 @@ pub use self::routes::routes;
 pub(crate) use self::seal::{build_needs, seal};
 use crate::{Config, Folder, Server};
 
+/// The parts of `--memory` for the loaded indexes of packs, and for the tallies of all others.
+const INDEX_PART: u64 = 8;
+const TALLY_PART: u64 = 3;
 const DRAIN_PERIOD: Duration = Duration::from_secs(1);
 
 /// The trace that was opened last, since one is usually opened many times in a row.
@@ -30,7 +33,11 @@ struct LastOpened(Mutex<Option<SealedTrace>>);
 
 /// Indexes the data folder's packs, which blocks.
 pub(crate) fn open_store(config: &Config, folder: &Folder, net: Net) -> std::io::Result<Store> {
-    let settings = Settings { single_copy: config.embedded, ..Settings::default() };
+    let mut settings = Settings { single_copy: config.embedded, ..Settings::default() };
+    settings.index_bytes = settings.index_bytes.min(config.memory_bytes / INDEX_PART);
+    if config.unloads_eagerly {
+        (settings.index_bytes, settings.idle_sweeps) = (0, 0);
+    }
     let watch = Arc::new(crate::stuck::Watch::default());
     let cache = watch.over(folder.cache.clone());
     net.fall_silent_while(move || watch.is_stuck());
@@ -46,12 +53,6 @@ pub(crate) fn register(server: &Arc<Server>) {
 });
     let catalogue = server.control.watch();
     server.store.foreign_when(move |owner| !catalogue.borrow().has_issued(owner));
-    let catalogue = server.control.watch();
-    server.store.list_roots_with(move || {
-        let catalogue = catalogue.borrow().clone();
-        let seals = catalogue.traces.values().flat_map(|it| postcard::from_bytes::<Seal>(&it.seal));
-        seals.map(|seal| seal.root).collect()
-    });
     server.control.govern(&server.store);
     server.spawn(retire_when_drained(server.clone()));
     server.spawn(seal::seal_whole_traces(server.clone()));
@@ -66,7 +67,7 @@ fn has_no_tiles_in_use(catalogue: &Catalogue, id: TraceId) -> bool {
 /// What sealing fixed, or an error if the trace is still being uploaded.
 pub fn seal_of(trace: &Trace) -> Result<Seal, ApiError> {
     trace.check_has_events()?;
-    postcard::from_bytes(&trace.seal).map_err(|_| trace.not_ready())
+    trace.sealed().ok_or_else(|| trace.not_ready())
 }
 
 /// What may be only on servers that are down.
@@ -81,7 +82,7 @@ pub(crate) struct Unreachable {
 pub(crate) fn unreachable(catalogue: &Catalogue, health: &Health) -> Unreachable {
     let Some(reachable) = &health.reachable_chunks else { return Unreachable::default() };
     let sealed = catalogue.sealed_chunks();
-    let open_traces = catalogue.traces.values().filter(|trace| trace.is_open()).count() as u64;
+    let open_traces = catalogue.traces.uploading().filter(|trace| trace.is_open()).count() as u64;
     let missing =
         |(owner, chunks): (_, u64)| chunks.saturating_sub(*reachable.get(&owner).unwrap_or(&0));
     Unreachable { chunks: sealed.into_iter().map(missing).sum(), open_traces }
@@ -93,12 +94,11 @@ pub(crate) fn uploads(
     by: &Caller,
     health: &Health,
 ) -> BTreeMap<String, u64> {
-    let open = catalogue.traces_for(by).filter(|trace| trace.state == TraceState::Uploading);
     let counted = |trace: &Arc<Trace>| {
         let chunks = health.stock.as_ref()?.chunks.get(&Owner::Trace(trace.id.0))?;
         Some((trace.name.clone(), *chunks))
     };
-    open.filter_map(counted).collect()
+    catalogue.uploads_for(by).filter_map(counted).collect()
 }
 
 impl Server {
@@ -109,6 +109,24 @@ impl Server {
         }
         Err(ApiError::conflict("saving data needs servers on 2 machines, and this cluster has 1")
             .cure(ApiError::SECOND_MACHINE))
+    }
+
+    /// Refuses a new trace or run once what this server stores takes too much of its memory.
+    pub(crate) fn check_may_store_more(&self) -> Result<(), ApiError> {
+        let (usage, limit) =
+            (self.store.standing_memory_bytes(), self.config.memory_bytes / TALLY_PART);
+        if usage <= limit {
+            return Ok(());
+        }
+        let resource = "bytes of memory for listing what one server stores".into();
+        Err(ApiError::full(ripplecast_api::Refusal {
+            resource,
+            usage,
+            limit,
+            request: 1,
+            retry_after_ms: None,
+        })
+        .cure("delete old runs or traces, add servers, or give them more --memory"))
     }
 
     /// A reader for a sealed trace's chunks.

@@ -63,7 +63,9 @@ async fn create_upload(
     steps.iter().try_for_each(|steps| steps.check().map_err(ApiError::invalid))?;
     let catalogue = server.control.read().await?;
     server.check_has_peer(&catalogue)?;
-    catalogue.find_trace(&by, &name).map_or(Ok(()), |trace| refuse_snapshot(trace))?;
+    catalogue
+        .find_trace(&by, &name)
+        .map_or_else(|_| server.check_may_store_more(), |trace| refuse_snapshot(trace))?;
     let (maker, forgets_steps) = (key.as_deref().map(Maker::of), forget_steps && steps.is_none());
     // All ranks of a job ask at once, and only the first needs an entry in the log.
     let changes_nothing = |trace: &Arc<Trace>| {

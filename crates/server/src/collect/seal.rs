@@ -4,17 +4,21 @@
 //! client died after its last chunk is sealed all the same. A trace with ranks missing is closed
 //! first, so that nothing is acknowledged which its seal has not seen.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ripplecast_api::upload::{SealReply, SealRequest};
-use ripplecast_api::{ApiError, TraceState};
+use ripplecast_api::{ApiError, TraceId, TraceState};
 use ripplecast_control::{Caller, Command, Needs, Trace};
 use ripplecast_store::{Owner, Seal, SealedTrace, Sealing};
+use tokio::time::Instant;
 
 use crate::{Server, build};
 
 const WATCH_PERIOD: Duration = Duration::from_secs(2);
+const UNLIKELY_PAUSE: Duration = Duration::from_secs(600);
+const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 
 pub(crate) async fn seal(
     server: &Server,
@@ -22,8 +26,7 @@ pub(crate) async fn seal(
     trace: &Trace,
     SealRequest { cut, keep_failure }: SealRequest,
 ) -> Result<SealReply, ApiError> {
-    let recorded =
-        trace.recorded_run.and_then(|run| server.control.catalogue().runs.get(&run).cloned());
+    let recorded = trace.recorded_run.and_then(|run| server.control.catalogue().runs.get(&run));
     let has_failed =
         trace.state == TraceState::Failed || recorded.is_some_and(|run| run.error.is_some());
     if has_failed && !keep_failure {
@@ -88,18 +91,55 @@ pub(crate) fn build_needs(server: &Server, seal: &Seal) -> Needs {
     }
 }
 
+/// When a steward looks at an open trace again.
+#[derive(Clone, Copy)]
+struct NextLook {
+    at: Instant,
+    pause: Duration,
+    /// What the steward had of it at the last, if it could be sealed then.
+    records: Option<u64>,
+}
+
+impl NextLook {
+    fn after(pause: Duration, records: Option<u64>) -> Self {
+        Self { at: Instant::now() + pause, pause, records }
+    }
+}
+
+/// A trace of which nothing comes any more is looked at ever more rarely, so that its index can be unloaded.
 pub(super) async fn seal_whole_traces(server: Arc<Server>) {
+    let mut looks = BTreeMap::<TraceId, NextLook>::new();
     loop {
         tokio::time::sleep(WATCH_PERIOD).await;
-        let mut open: Vec<_> = server.control.catalogue().traces.values().cloned().collect();
-        open.retain(|trace| {
-            trace.state == TraceState::Uploading
-                && server.store.is_steward(Owner::Trace(trace.id.0))
-        });
+        let mut open: Vec<_> = server.control.catalogue().traces.uploading().cloned().collect();
+        let mut earlier = std::mem::take(&mut looks);
+        looks.extend(open.iter().filter_map(|trace| earlier.remove_entry(&trace.id)));
+        open.retain(|trace| server.store.is_steward(Owner::Trace(trace.id.0)));
         for trace in open {
-            if let Err(error) = seal(&server, Caller::admin(), &trace, SealRequest::default()).await
-            {
-                tracing::debug!(trace = trace.name, %error, "a trace could not be checked");
+            let owner = Owner::Trace(trace.id.0);
+            let may_seal = trace.closed || server.store.may_be_whole(owner);
+            let records =
+                may_seal.then(|| server.store.written_records(owner) + u64::from(trace.closed));
+            // A steward's own copy may lag, so it also asks about the others now and then.
+            let first =
+                NextLook::after(if may_seal { Duration::ZERO } else { UNLIKELY_PAUSE }, records);
+            let look = looks.entry(trace.id).or_insert(first);
+            if look.records != records {
+                *look = first;
+            }
+            if Instant::now() < look.at {
+                continue;
+            }
+            match seal(&server, Caller::admin(), &trace, SealRequest::default()).await {
+                Ok(_) => {
+                    *look = NextLook::after(
+                        (2 * look.pause).clamp(WATCH_PERIOD, LONGEST_PAUSE),
+                        records,
+                    )
+                }
+                Err(error) => {
+                    tracing::debug!(trace = trace.name, %error, "a trace could not be checked")
+                }
             }
         }
     }

@@ -185,8 +185,8 @@ async fn status(
             .then(|| format!("traces that cannot be checked for lost chunks now: {unchecked}")),
     ];
     let problems: Vec<_> = problems.into_iter().flatten().collect();
-    let active: Vec<_> = catalogue.runs_for(&caller).filter(|run| !run.state.is_final()).collect();
-    let mut queue = describe::runs(&server, &catalogue, active).await;
+    let mut queue =
+        describe::runs(&server, &catalogue, &catalogue.unfinished_runs_for(&caller)).await;
     queue.sort_by_key(|run| run.queue_position);
     let describe = async |member: &Arc<Member>| {
         // A store that has not been told the members yet has asked none of them.

@@ -41,7 +41,10 @@ pub(super) async fn trace(server: &Server, catalogue: &Catalogue, trace: &Trace)
         Some(job) => Some(server.progress(job).await.unwrap_or_default()),
         None => None,
     };
-    let recorded = trace.recorded_run.and_then(|run| catalogue.runs.get(&run));
+    let recorded = trace
+        .recorded_run
+        .filter(|_| !catalogue.answers(trace))
+        .and_then(|run| catalogue.runs.get(&run));
     // Like any trace of an earlier release, it is built again when it is needed.
     let is_stranded = upgrade::is_stranded(trace);
     TraceInfo {
@@ -78,7 +81,7 @@ pub(crate) async fn run(
     catalogue: &Catalogue,
     id: RunId,
 ) -> Result<RunInfo, ApiError> {
-    Ok(runs(server, catalogue, [catalogue.run(id)?]).await.remove(0))
+    Ok(runs(server, catalogue, &[catalogue.run(id)?]).await.remove(0))
 }
 
 /// Whether the mean step falls by over 1%, and the total does not fall.
@@ -87,10 +90,10 @@ fn shortens_steps_alone(before: &RunSummary, after: &VariantSummary) -> bool {
     after.step_times.mean_ns.0 < mean_ns - mean_ns / 100 && after.total_ns >= before.total_ns
 }
 
-pub(super) async fn runs<'a>(
+pub(super) async fn runs(
     server: &Server,
-    catalogue: &'a Catalogue,
-    runs: impl IntoIterator<Item = &'a Arc<Run>>,
+    catalogue: &Catalogue,
+    runs: &[Arc<Run>],
 ) -> Vec<RunInfo> {
     let queue = &catalogue.queue();
     let describe = async |run: &Arc<Run>| {
@@ -104,8 +107,10 @@ pub(super) async fn runs<'a>(
             None => None,
         };
         let mut summary = run_summary(run);
-        let recorded =
-            trace.graph_of(run).1.and_then(|id| Some((id, run_summary(catalogue.runs.get(&id)?)?)));
+        let recorded = trace
+            .graph_of(run)
+            .1
+            .and_then(|id| Some((id, run_summary(&*catalogue.runs.get(&id)?)?)));
         let both = recorded.as_ref().zip(summary.as_ref());
         let against_recording =
             both.map(|((base, before), after)| Comparison::new(*base, before, after));

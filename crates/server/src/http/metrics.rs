@@ -11,7 +11,7 @@ use axum::response::IntoResponse;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use ripplecast_api::{ApiError, RunState};
+use ripplecast_api::ApiError;
 use utoipa_axum::routes;
 
 use super::{Failure, Routes};
@@ -49,7 +49,7 @@ async fn gather(server: &Server) -> Registry {
         (server.control.last_known().await, server.net.traffic(), server.store.usage());
     let (leader, term) = server.control.leader().unwrap_or_default();
     let (log_term, log_index) = server.control.log_end().await;
-    let runs = |state| catalogue.runs.values().filter(|run| run.state == state).count() as u64;
+    let runs = catalogue.runs.counts();
     let down = catalogue.members.values().filter(|member| !member.alive).count();
     let queued = catalogue.jobs.values().filter(|job| !job.admitted).count();
     let led = catalogue.jobs.values().filter(|job| job.leader == Some(server.id)).count();
@@ -70,10 +70,17 @@ async fn gather(server: &Server) -> Registry {
         ("raft_log_term", "The term of the last entry in this server's log", log_term & TERM_BITS),
         ("raft_log_index", "The index of that entry", log_index),
         ("catalogue_version", "Commands applied to this server's catalogue", catalogue.version),
+        ("catalogue_bytes", "Memory that the catalogue takes", catalogue.memory_bytes()),
+        ("catalogue_limit_bytes", "Past this, no trace or run is added", catalogue.limit_bytes()),
+        (
+            "index_bytes",
+            "Memory of the indexes of what is stored here",
+            server.store.standing_memory_bytes() + server.store.loaded_memory_bytes(),
+        ),
         ("traces", "Traces in the catalogue", catalogue.traces.len() as u64),
         ("lost_chunks", "On the leader, chunks of sealed traces that no server has", lost),
-        ("runs_published", "Published runs in the catalogue", runs(RunState::Published)),
-        ("runs_failed", "Failed runs in the catalogue", runs(RunState::Failed)),
+        ("runs_published", "Published runs in the catalogue", runs.published),
+        ("runs_failed", "Failed runs in the catalogue", runs.failed),
         ("jobs_queued", "Builds and runs that wait to start", queued as u64),
         (
             "jobs_running",

@@ -11,6 +11,7 @@ mod description;
 mod failure;
 mod forward;
 mod founding;
+mod lists;
 mod metrics;
 mod questions;
 mod retention;
@@ -54,6 +55,7 @@ fn routes() -> Routes {
         .merge(retention::routes())
         .merge(runs::routes())
         .merge(tokens::routes())
+        .merge(lists::routes())
         .merge(traces::routes())
         .merge(what_if::routes())
         .merge(tolerance::routes())

@@ -81,14 +81,14 @@ async fn set_retention(
 }
 
 fn info(catalogue: &Catalogue, by: &Caller) -> RetentionInfo {
-    let (retention, mut users) = (&catalogue.retention, BTreeSet::from([&by.user]));
+    let (retention, mut users) = (&catalogue.retention, BTreeSet::from([by.user.as_str()]));
     if by.may_administer().is_ok() {
-        users.extend(catalogue.traces_for(by).map(|trace| &trace.owner));
-        users.extend(retention.user_quota_bytes.keys());
+        users.extend(catalogue.traces.owners());
+        users.extend(retention.user_quota_bytes.keys().map(String::as_str));
     }
-    let usage = |user: &String| UserUsage {
-        user: user.clone(),
-        used_bytes: catalogue.used_bytes(user),
+    let usage = |user: &str| UserUsage {
+        user: user.to_owned(),
+        used_bytes: catalogue.traces.used_bytes(user),
         quota_bytes: retention.quota_bytes_of(user),
     };
     let nanos = |span: Duration| Nanos(span.as_nanos().try_into().unwrap_or(i64::MAX));

@@ -1,13 +1,11 @@
-//! Listing, following, cancelling and deleting runs.
+//! Following, cancelling and deleting runs.
 
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use ripplecast_api::{ApiError, Deleted, RunId, RunInfo, RunList, Wait};
+use ripplecast_api::{ApiError, Deleted, RunId, RunInfo, Wait};
 use ripplecast_control::{Command, JobId};
-use serde::Deserialize;
-use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::describe;
@@ -16,45 +14,7 @@ use crate::Server;
 use crate::auth::Auth;
 
 pub(super) fn routes() -> Routes {
-    Routes::new()
-        .routes(routes!(list_runs))
-        .routes(routes!(get_run, delete_run))
-        .routes(routes!(cancel_run))
-}
-
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-struct OfTrace {
-    /// Lists only the runs of the trace with this name.
-    trace: Option<String>,
-}
-
-/// Lists the runs, oldest first.
-#[utoipa::path(
-    get, path = "/v1/runs", tag = "runs",
-    params(OfTrace),
-    responses((status = OK, description = "The runs", body = RunList))
-)]
-async fn list_runs(
-    State(server): State<Arc<Server>>,
-    Auth(caller): Auth,
-    Query(OfTrace { trace }): Query<OfTrace>,
-) -> Answer<RunList> {
-    caller.may_read()?;
-    let catalogue = server.control.read().await?;
-    let trace = trace.map(|name| catalogue.find_trace(&caller, &name)).transpose()?;
-    let runs: Vec<_> = catalogue
-        .runs_for(&caller)
-        .filter(|run| match trace {
-            Some(trace) => trace.id == run.trace,
-            None => {
-                let own = &catalogue.traces[&run.trace];
-                !own.is_temporary() || own.recorded_run != Some(run.id)
-            }
-        })
-        .collect();
-    Ok(Json(RunList { runs: describe::runs(&server, &catalogue, runs).await }))
+    Routes::new().routes(routes!(get_run, delete_run)).routes(routes!(cancel_run))
 }
 
 /// Shows a run. With `wait_ms`, it first waits until the run has ended.

@@ -1,13 +1,12 @@
-//! Listing, following and deleting traces.
+//! Following and deleting traces.
 
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
-use futures::future::join_all;
 use ripplecast_api::{
-    ApiError, Deleted, ErrorKind, Label, RestepRequest, SnapshotRequest, TraceId, TraceInfo,
-    TraceList, TraceState, Wait,
+    ApiError, Deleted, ErrorKind, RestepRequest, SnapshotRequest, TraceId, TraceInfo, TraceState,
+    Wait,
 };
 use ripplecast_control::{Command, Derivation, JobId};
 use serde::Deserialize;
@@ -22,35 +21,9 @@ use crate::{Server, upgrade};
 
 pub(super) fn routes() -> Routes {
     Routes::new()
-        .routes(routes!(list_traces))
         .routes(routes!(restep))
         .routes(routes!(take_snapshot))
         .routes(routes!(get_trace, delete_trace))
-}
-
-/// Lists the traces, oldest first.
-#[utoipa::path(
-    get, path = "/v1/traces", tag = "traces",
-    params(("label" = Option<Vec<String>>, Query,
-        description = "KEY=VALUE. Lists only the traces that have all these labels")),
-    responses((status = OK, description = "The traces", body = TraceList))
-)]
-async fn list_traces(
-    State(server): State<Arc<Server>>,
-    Auth(caller): Auth,
-    Query(parameters): Query<Vec<(String, String)>>,
-) -> Answer<TraceList> {
-    caller.may_read()?;
-    let labels = parameters.iter().filter(|it| it.0 == "label").map(|it| it.1.parse());
-    let labels: Vec<Label> = labels.collect::<Result<_, _>>()?;
-    let catalogue = server.control.read().await?;
-    let traces: Vec<_> = catalogue
-        .traces_for(&caller)
-        .filter(|trace| labels.iter().all(|label| label.is_among(&trace.provenance.labels)))
-        .filter(|trace| !trace.is_temporary())
-        .map(|trace| describe::trace(&server, &catalogue, trace))
-        .collect();
-    Ok(Json(TraceList { traces: join_all(traces).await }))
 }
 
 /// Shows a trace with its health report.

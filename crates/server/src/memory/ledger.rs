@@ -193,7 +193,7 @@ impl Ledger {
 
 /// Waits until the server has this much free. Caches go if memory gets short.
 pub(crate) async fn reserve(server: &Arc<Server>, user: User, bytes: u64) -> Reservation {
-    let room_bytes = room_bytes(server.config.memory_bytes);
+    let room_bytes = room_beside_stored_bytes(server);
     with_room(server, server.state::<Ledger>().reserve(user, bytes, room_bytes).await)
 }
 
@@ -219,7 +219,14 @@ pub(crate) fn held_bytes(server: &Server) -> u64 {
 }
 
 pub(crate) fn free_bytes(server: &Server) -> u64 {
-    room_bytes(server.config.memory_bytes).saturating_sub(held_bytes(server))
+    room_beside_stored_bytes(server).saturating_sub(held_bytes(server))
+}
+
+/// What the catalogue and the indexes leave of the room. One piece of work may take more, if it runs alone.
+fn room_beside_stored_bytes(server: &Server) -> u64 {
+    let index_bytes = server.store.standing_memory_bytes() + server.store.loaded_memory_bytes();
+    let room_bytes = room_bytes(server.config.memory_bytes);
+    room_bytes - (server.control.catalogue().memory_bytes() + index_bytes).min(room_bytes / 4 * 3)
 }
 
 /// Resolves once work is waiting in line for memory, or more is taken than there is.

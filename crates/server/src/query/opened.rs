@@ -92,7 +92,7 @@ impl Opened {
     ) -> Result<Self, ApiError> {
         let catalogue = server.control.catalogue();
         let is_settled = |run: &Run| run.state.is_final() && !run::is_former(&catalogue, run);
-        if !catalogue.run(id).is_ok_and(|run| is_settled(run)) {
+        if !catalogue.run(id).is_ok_and(|run| is_settled(&run)) {
             server.control.reach(version).await?;
         }
         let opened = Self::open(server, id, with_results).await?;

@@ -48,7 +48,7 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     let since = Instant::now();
     let catalogue = server.control.catalogue();
     let JobId::Run(run) = attempt.job.id else { unreachable!("only runs are led here") };
-    let run = catalogue.run(run)?;
+    let run = &*catalogue.run(run)?;
     let (spec, graph) = (Spec::of(run)?, build::graph(&server, run.trace).await?);
     let _held = reserve(&server, spec.leader_bytes(&graph.plan)).await?;
     let (plan, own) = (graph.plan.clone(), spec.clone());
@@ -57,14 +57,14 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     // Later runs build on the as-recorded one, so its results last as long as the trace.
     let recorded = catalogue.trace(run.trace)?.recorded_run;
     if let Some(base) = recorded.filter(|&base| base != run.id) {
-        check_published(catalogue.run(base)?)?;
+        check_published(&*catalogue.run(base)?)?;
     }
     let owner = if recorded == Some(run.id) {
         Owner::Trace(run.trace.0)
     } else {
         catalogue.run_owner(run.id)
     };
-    let base = recorded.and_then(|id| super::record::summary(catalogue.runs.get(&id)?));
+    let base = recorded.and_then(|id| super::record::summary(&*catalogue.runs.get(&id)?));
     let is_recorded = recorded == Some(run.id);
     let recorded = resume::recorded(&server, recorded, &spec, &passes).await;
     let mut done = resume::saved(&server, &attempt).await?;

@@ -47,11 +47,12 @@ impl Source for Tiles {
 /// The calibration that another run of this graph has, under this model.
 fn known(server: &Server, trace: &Trace) -> Option<Calibration> {
     let of = |run: &Arc<Run>| {
-        (run.trace == trace.id && run.generation == trace.generation()).then_some(())?;
+        (run.generation == trace.generation()).then_some(())?;
         let (model_version, calibration) = Spec::of(run).ok()?.calibration?;
         (model_version == MODEL_VERSION).then_some(calibration)
     };
-    server.control.catalogue().runs.values().find_map(of)
+    let runs = &server.control.catalogue().runs;
+    runs.of_trace(trace.id).chunks(64).find_map(|ids| runs.get_all(ids).iter().find_map(of))
 }
 
 /// Asks a server that has more memory.

@@ -33,7 +33,7 @@ pub(super) async fn stretches(
     let run = catalogue.run(catalogue.traces.get(&snapshot)?.recorded_run?).ok()?;
     let load = async {
         let earlier = super::open(server, run.id).await.ok()?;
-        let is_alike = !record::is_outdated(run)
+        let is_alike = !record::is_outdated(&run.result)
             && !earlier.is_former
             && earlier.graph.plan.regions.len() == graph.plan.regions.len();
         let is_shared = |it: &&Stretch| {

@@ -352,7 +352,7 @@ impl AttemptState {
                 Some((trace, _, spec)) => (*trace, Spec::read(terms.run, spec)?),
                 None => {
                     let catalogue = server.control.reach(terms.version).await?;
-                    let run = catalogue.run(terms.run)?;
+                    let run = &*catalogue.run(terms.run)?;
                     (run.trace, Spec::of(run)?)
                 }
             };

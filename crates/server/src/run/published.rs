@@ -67,7 +67,8 @@ impl Recent {
 pub(crate) fn is_former(catalogue: &Catalogue, run: &Run) -> bool {
     let is_replaced =
         |trace: &Trace| build::is_outdated(trace) || run.generation != trace.generation();
-    record::is_outdated(run) || catalogue.trace(run.trace).is_ok_and(|trace| is_replaced(trace))
+    record::is_outdated(&run.result)
+        || catalogue.trace(run.trace).is_ok_and(|trace| is_replaced(trace))
 }
 
 /// Opens a run that this server's copy of the catalogue shows as published.
@@ -82,7 +83,7 @@ pub(crate) async fn open_with(
     with_results: bool,
 ) -> Result<Arc<PublishedRun>, ApiError> {
     let catalogue = server.control.catalogue();
-    let run = catalogue.run(id)?;
+    let run = &*catalogue.run(id)?;
     match (run.state, &run.error) {
         (RunState::Published, _) => {}
         (_, Some(error)) => return Err(ApiError::conflict(format!("{id} failed: {error}"))),

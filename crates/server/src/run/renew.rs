@@ -12,7 +12,7 @@ use crate::{Server, upgrade};
 pub(super) async fn renew(server: &Arc<Server>, attempt: &Attempt) -> Result<(), ApiError> {
     let JobId::Run(id) = attempt.job.id else { unreachable!("only runs are led here") };
     let catalogue = server.control.catalogue();
-    let run = catalogue.run(id)?;
+    let run = &*catalogue.run(id)?;
     let trace = catalogue.trace(run.trace)?;
     // A graph's as-recorded run is queued as the graph is published.
     if trace.recorded_run.is_none_or(|recorded| recorded <= id) {

@@ -197,8 +197,7 @@ pub async fn submit_for(
     }
     let spec = Spec { scenario, partitions, protocol, ..Spec::default() };
     // The catalogue knows a repeat by its identity, which changes with the model's version.
-    let keyed =
-        key.as_ref().and_then(|key| server.control.catalogue().run_of_key(&by.user, key).cloned());
+    let keyed = key.as_ref().and_then(|key| server.control.catalogue().run_of_key(&by.user, key));
     if let Some(run) = keyed.filter(|run| run.trace == trace.id) {
         let (asked, earlier) = (spec.clone(), Spec::of(&run)?);
         let bytes = Scenario::reading_bytes(spec.text_bytes()?.max(run.submission.spec.len()));
@@ -208,11 +207,9 @@ pub async fn submit_for(
     }
     let submission = Submission { key, fresh, ..submission_for(server, trace, spec, gives).await? };
     let catalogue = server.control.catalogue();
-    let stands_in = |run: &Arc<Run>| {
-        let same = run.trace == trace.id && run.submission.identity == submission.identity;
-        same && run.state == RunState::Published
-    };
-    if fresh || !catalogue.runs.values().any(stands_in) {
+    let stands_in = |run: Arc<Run>| run.state == RunState::Published;
+    if fresh || !catalogue.runs.with_identity(trace.id, &submission.identity).any(stands_in) {
+        server.check_may_store_more()?;
         server.check_has_peer(&catalogue)?;
         check_room(&catalogue, submission.needs.memory_bytes)?;
     }

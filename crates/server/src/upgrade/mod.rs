@@ -50,8 +50,7 @@ pub(crate) fn accepted(catalogue: &Catalogue, trace: &Trace) -> Accepted {
     let is_earlier = |it: &Trace| it.generation() > 0 || build::is_outdated(it);
     if trace.generation() > 0 {
         Accepted::Whole
-    } else if catalogue.traces.values().any(|it| it.chunks_of == trace.chunks_of && is_earlier(it))
-    {
+    } else if catalogue.traces.family(trace.chunks_of).any(|it| is_earlier(it)) {
         Accepted::Events
     } else {
         Accepted::Nothing
@@ -80,17 +79,20 @@ pub(crate) fn recorded_run(catalogue: &Catalogue, trace: &Trace) -> Option<RunId
     if trace.state != TraceState::Failed {
         return trace.recorded_run;
     }
-    let is_published =
-        |id: &RunId| catalogue.runs.get(id).is_some_and(|run| run.state == RunState::Published);
-    trace.former.iter().filter_map(|former| former.recorded_run).rfind(is_published)
+    trace
+        .former
+        .iter()
+        .filter_map(|former| former.recorded_run)
+        .rfind(|&id| catalogue.runs.is_published(id))
 }
 
 /// Whether its graph, its as-recorded run or its refusal is of an earlier release.
 pub(crate) fn is_outdated(catalogue: &Catalogue, trace: &Trace) -> bool {
-    let recorded = trace.recorded_run.and_then(|run| catalogue.runs.get(&run));
+    let recorded = trace.recorded_run.and_then(|run| catalogue.runs.head(run));
     trace.has_events() && build::is_outdated(trace)
         || is_stranded(trace)
-        || recorded.is_some_and(|it| it.state == RunState::Published && run::is_outdated(it))
+        || recorded
+            .is_some_and(|it| it.state == RunState::Published && run::is_outdated(&it.result_start))
 }
 
 /// The job that an upgrade of the trace is waiting for.
@@ -101,9 +103,11 @@ fn pending(catalogue: &Catalogue, trace: &Trace) -> Option<JobId> {
 async fn rebuild_all(server: &Server) {
     loop {
         let next = server.control.until(|catalogue| {
-            let mut traces = catalogue.traces.values();
-            let is_idle = traces.clone().all(|trace| pending(catalogue, trace).is_none());
-            is_idle.then(|| traces.rfind(|trace| is_outdated(catalogue, trace)).cloned())
+            let mut busy = catalogue.jobs.values().map(|job| &catalogue.traces[&job.trace]);
+            let is_idle = busy.all(|trace| pending(catalogue, trace).is_none());
+            is_idle.then(|| {
+                catalogue.traces.values().rfind(|trace| is_outdated(catalogue, trace)).cloned()
+            })
         });
         let Some(trace) = next.await else { return };
         // The others would only propose the same.

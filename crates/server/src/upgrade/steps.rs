@@ -14,7 +14,7 @@ pub(crate) async fn check_same_steps(
     catalogue: &Catalogue,
     ids: [RunId; 2],
 ) -> Result<(), ApiError> {
-    let mut runs = [catalogue.run(ids[0])?, catalogue.run(ids[1])?];
+    let mut runs = [&*catalogue.run(ids[0])?, &*catalogue.run(ids[1])?];
     if runs[0].generation == runs[1].generation {
         return Ok(());
     }

@@ -25,9 +25,9 @@ fn wanted(catalogue: &Catalogue, run: &Run) -> Option<Scenario> {
     timeline(&is_former.then(|| scenario::of_published(run).ok())??)
 }
 
-fn successor<'a>(catalogue: &'a Catalogue, run: &Run, wanted: &Scenario) -> Option<&'a Arc<Run>> {
-    catalogue.runs.values().find(|it| {
-        (it.trace, it.state) == (run.trace, RunState::Published)
+fn successor(catalogue: &Catalogue, run: &Run, wanted: &Scenario) -> Option<Arc<Run>> {
+    catalogue.runs.get_all(&catalogue.runs.of_trace(run.trace)).into_iter().find(|it| {
+        it.state == RunState::Published
             && !run::is_former(catalogue, it)
             && Spec::of(it).is_ok_and(|spec| timeline(&spec.scenario).as_ref() == Some(wanted))
     })
@@ -44,7 +44,7 @@ fn repairs(catalogue: &Catalogue, run: &Run) -> Option<Vec<Finding>> {
 /// That says nothing of the recorded times themselves, so there is none if any were repaired.
 fn times(catalogue: &Catalogue, run: &Run) -> Option<impl PartialEq + use<>> {
     repairs(catalogue, run).filter(Vec::is_empty)?;
-    let recorded = catalogue.runs.get(&catalogue.trace(run.trace).ok()?.graph_of(run).1?)?;
+    let recorded = &*catalogue.runs.get(&catalogue.trace(run.trace).ok()?.graph_of(run).1?)?;
     let base = Digest::from_hex(&run::summary(recorded)?.digest)?;
     let of = |run: &Run| {
         let first = run::summary(run)?.variants.into_iter().next()?;
@@ -62,9 +62,9 @@ pub(crate) async fn answering_run(
     catalogue: &Catalogue,
     id: RunId,
 ) -> Result<RunId, ApiError> {
-    let run = catalogue.run(id)?;
+    let run = &*catalogue.run(id)?;
     let digest = |run: &Run| run::summary(run).map(|summary| summary.digest);
-    let stands_in = |it: &&Arc<Run>| {
+    let stands_in = |it: &Arc<Run>| {
         digest(it) == digest(run) && repairs(catalogue, it) == repairs(catalogue, run)
             || !run::has_stored_totals(run)
                 && times(catalogue, run).is_some_and(|own| Some(own) == times(catalogue, it))
@@ -85,7 +85,7 @@ pub(crate) async fn make_successor(
     id: RunId,
 ) -> Result<(), ApiError> {
     let catalogue = server.control.catalogue();
-    let run = catalogue.run(id)?;
+    let run = &*catalogue.run(id)?;
     let is_missing = |wanted: &Scenario| successor(&catalogue, run, wanted).is_none();
     let wanted = wanted(&catalogue, run).filter(|_| run::has_comparable_digest(run));
     let Some(mut scenario) = wanted.filter(is_missing) else { return Ok(()) };

@@ -29,6 +29,8 @@ struct Job {
     next_turn: u64,
     /// The newest snapshot at the last turn.
     latest: Option<TraceId>,
+    /// What this server had of it then. One that sends nothing is not read, so that its index can be unloaded.
+    records: u64,
 }
 
 pub(super) async fn keep_building(server: Arc<Server>) {
@@ -38,7 +40,7 @@ pub(super) async fn keep_building(server: Arc<Server>) {
         let (catalogue, known) = (server.control.catalogue(), std::mem::take(&mut jobs));
         let is_own =
             |it: &&Arc<Trace>| it.is_open() && server.store.is_steward(Owner::Trace(it.id.0));
-        for trace in Vec::from_iter(catalogue.traces.values().filter(is_own).cloned()) {
+        for trace in Vec::from_iter(catalogue.traces.uploading().filter(is_own).cloned()) {
             let mut job = known.get(&trace.id).copied().unwrap_or_default();
             if let Err(error) = job.take_turn(&server, &trace).await {
                 tracing::debug!(trace = trace.name, %error, "a job could not be built ahead");
@@ -55,7 +57,10 @@ impl Job {
         let latest = catalogue.snapshots_of(trace.id).next_back().cloned();
         let latest_id = latest.as_ref().map(|it| it.id);
         let is_watched = std::mem::replace(&mut self.latest, latest_id) != latest_id;
+        let records = server.store.written_records(Owner::Trace(trace.id.0));
+        let is_quiet = std::mem::replace(&mut self.records, records) == records;
         if is_watched
+            || is_quiet
             || self.turns < self.next_turn
             || u64::from(trace.header.ranks) * self.turns * PERIOD.as_secs() < LEAST_RANK_SECONDS
             || latest.as_ref().is_some_and(|it| catalogue.pending_job(it).is_some())

@@ -199,7 +199,7 @@ async fn a_lone_server_refuses_new_runs_and_holds_queued_ones_until_it_has_a_pee
     eventually("the run waits", async || doing().await.contains("waiting for servers on 2")).await;
     let peer = start(member(folder.path(), 1, Some(&server))).await;
     idle(&server).await;
-    assert_eq!(server.control.catalogue().runs[&run].state, RunState::Published);
+    assert_eq!(server.control.catalogue().run(run).unwrap().state, RunState::Published);
     stop(&[server.clone(), peer]).await;
 }
 

@@ -21,7 +21,7 @@ async fn submit(server: &Arc<Server>, scenario: &Scenario, partitions: Option<u3
 
 async fn published(server: &Server, id: RunId) -> RunSummary {
     let has_ended = |it: &Arc<ripplecast_control::Catalogue>| {
-        it.runs.get(&id).filter(|_| !it.jobs.contains_key(&JobId::Run(id))).cloned()
+        it.runs.get(&id).filter(|_| !it.jobs.contains_key(&JobId::Run(id)))
     };
     let run = server.control.until(has_ended).await;
     run::summary(&run).unwrap_or_else(|| panic!("{:?}", run.error))

@@ -1,13 +1,22 @@
 // Lists of runs, and how far a job has come.
 
-import { runAddress, traceAddress } from '../address.js';
+import { here, runAddress, search, traceAddress } from '../address.js';
 import { get, post } from '../api.js';
 import { scenarioText } from '../cards/run.js';
 import { button, card, faint, fill, h, link, table } from '../dom.js';
 import { errorNotice, live } from '../loading.js';
-import { count, flags, signedPercent, time } from '../words.js';
+import { flags, signedPercent, time } from '../words.js';
 
 const MOST_LISTED = 200;
+
+/** The page of a list that the address names. @param {Visit} visit */
+export const pageOf = ({ query }) => ({ limit: MOST_LISTED, before: query.get('before') });
+
+/** @param {Visit} visit @param {string | null} earlier */
+export function pageLinks({ query }, earlier) {
+  const address = (/** @type {string | null} */ before) => `#${here().path}${search({ ...Object.fromEntries(query), before })}`;
+  return (earlier || query.has('before')) && h('p', { class: 'row' }, query.has('before') && link(address(null), 'Newest'), earlier && link(address(earlier), 'Older'));
+}
 
 /** @param {Run} run */
 export const isPending = (run) => run.state === 'queued' || run.state === 'running';
@@ -74,13 +83,14 @@ function meanStep({ scenario, step_times, against_recording, spread }) {
   return [ends((mean) => time(mean.mean_ns)), ends((mean) => signedPercent(mean.change_percent))];
 }
 
-/** The runs that have ended, newest first. @param {Run[]} runs */
-export function endedCard(runs) {
+/** The runs that have ended, newest first. @param {Visit} visit @param {RunList} list */
+export function endedCard(visit, { runs, earlier }) {
   const number = (/** @type {Run} */ run) => Number(run.run.replace(/\D/g, ''));
   const ended = runs.filter((run) => !isPending(run)).sort((one, other) => number(other) - number(one));
-  const rows = ended.slice(0, MOST_LISTED).map((run) => [...runCells(run), ...meanStep(run)]);
-  return card('Finished runs', ended.length > MOST_LISTED && faint(`The newest ${MOST_LISTED} of ${count(ended.length)}`),
-    rows.length ? table([...HEADINGS, '>Mean step', '>Against recording'], rows) : h('p', { class: 'faint' }, 'None yet. A trace gets its first run by itself, once it is in.'));
+  const rows = ended.map((run) => [...runCells(run), ...meanStep(run)]);
+  return card('Finished runs', null,
+    rows.length ? table([...HEADINGS, '>Mean step', '>Against recording'], rows) : h('p', { class: 'faint' }, 'None yet. A trace gets its first run by itself, once it is in.'),
+    pageLinks(visit, earlier));
 }
 
 /** @param {Run[]} runs */
@@ -88,7 +98,7 @@ export const inQueueOrder = (runs) => runs.filter(isPending).sort((one, other) =
 
 /** @param {Visit} visit */
 export function runsView(visit) {
-  return live(visit, () => get(visit, 'runs'), (/** @type {{ runs: Run[] }} */ { runs }) => [
-    h('h1', {}, 'Runs'), queueCard(visit, inQueueOrder(runs)), endedCard(runs),
-  ]);
+  /** @returns {Promise<[RunList, RunList]>} */
+  const load = () => Promise.all([get(visit, 'runs', pageOf(visit)), get(visit, 'runs', { unfinished: true })]);
+  return live(visit, load, ([page, { runs }]) => [h('h1', {}, 'Runs'), queueCard(visit, inQueueOrder(runs)), endedCard(visit, page)]);
 }

@@ -6,7 +6,7 @@ import { partialNotice } from '../cards/run.js';
 import { card, faint, h, link, notes, table, terms } from '../dom.js';
 import { failureNotice, live } from '../loading.js';
 import { bytes, count, counted, moment, time } from '../words.js';
-import { badge, endedCard, inQueueOrder, progressBar, queueCard } from './runs.js';
+import { badge, endedCard, inQueueOrder, pageLinks, pageOf, progressBar, queueCard } from './runs.js';
 
 const FIRST_COMMANDS = `ripplecast import scorep-run/ --name ocean
 ripplecast record --name ocean -- mpirun -n 12 ./model
@@ -57,14 +57,14 @@ const newestFirst = (traces) => traces.toSorted((one, other) => Date.parse(one.r
 /** @param {Visit} visit */
 export function tracesView(visit) {
   const label = visit.query.get('label');
-  /** @returns {Promise<[{ traces: Trace[] }, Cluster]>} */
-  const load = () => Promise.all([get(visit, 'traces', { label }), get(visit, 'cluster')]);
-  return live(visit, load, ([{ traces }, cluster]) => [
+  /** @returns {Promise<[{ traces: Trace[], earlier: string | null }, Cluster]>} */
+  const load = () => Promise.all([get(visit, 'traces', { label, ...pageOf(visit) }), get(visit, 'cluster')]);
+  return live(visit, load, ([{ traces, earlier }, cluster]) => [
     // On the title's line, since a notice that came and went would move the buttons below it.
     h('div', { class: 'row' }, h('h1', {}, label ? `Traces with ${label}` : 'Traces'), label && link('#/', 'All traces'),
       !cluster.healthy && h('a', { class: 'end', href: '#/cluster', title: cluster.problems.join('\n') }, badge('The cluster needs attention', 'alarm'))),
     traces.length || label
-      ? h('section', { class: 'card' }, traceTable(newestFirst(traces), new Map(Object.entries(cluster.uploads))))
+      ? h('section', { class: 'card' }, traceTable(newestFirst(traces), new Map(Object.entries(cluster.uploads))), pageLinks(visit, earlier))
       : card('No traces yet', null, h('p', {}, 'Import one, record an MPI job, or generate one to try. It appears here by itself.'), h('pre', {}, h('code', {}, FIRST_COMMANDS))),
     queueCard(visit, cluster.queue),
   ]);
@@ -82,12 +82,12 @@ function healthCard({ health, steps_from }) {
 
 /** @param {Visit} visit @param {string} name As it stands in the address. */
 export function traceView(visit, name) {
-  /** @returns {Promise<[Trace, { runs: Run[] }]>} */
+  /** @returns {Promise<[Trace, RunList, RunList]>} */
   const load = async () => {
     const trace = await get(visit, `traces/${name}`);
-    return [trace, await get(visit, 'runs', { trace: trace.trace })];
+    return Promise.all([trace, get(visit, 'runs', { trace: trace.trace, ...pageOf(visit) }), get(visit, 'runs', { trace: trace.trace, unfinished: true })]);
   };
-  return live(visit, load, ([trace, { runs }]) => [
+  return live(visit, load, ([trace, page, { runs }]) => [
     h('div', { class: 'row' }, h('h1', {}, trace.trace), traceState(trace), faint(trace.source),
       (trace.run || trace.state === 'uploading') && h('a', { class: 'button primary end', href: mainAddress(trace) }, trace.run ? 'Open the recording' : 'Watch the job')),
     labelLinks(trace),
@@ -100,6 +100,6 @@ export function traceView(visit, name) {
     ])),
     healthCard(trace),
     inQueueOrder(runs).length > 0 && queueCard(visit, inQueueOrder(runs)),
-    endedCard(runs),
+    endedCard(visit, page),
   ]);
 }

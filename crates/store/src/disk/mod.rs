@@ -75,6 +75,11 @@ pub async fn offload<T: Send + 'static>(
         tokio::time::sleep(delay).await;
         return work();
     }
+    unblock(work).await
+}
+
+/// Runs `work` on a thread that may block.
+pub async fn unblock<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
         Ok(result) => result,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),

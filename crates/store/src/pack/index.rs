@@ -1,13 +1,22 @@
-//! Where one owner's records lie on this server. It lives in memory, and is rebuilt at each start.
+//! Where one owner's records lie on this server. It lives in memory, and is [loaded](super::loading) from its packs.
 //!
 //! Only a *sound* record counts as a copy: it has been fsynced, and its last read was good. Any
 //! other stays listed, and keeps its pack on the disk, until there is a sound one in its stead.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use ripplecast_trace::RankId;
 
-use crate::record::{Digest, Entry, Id, Key};
+use super::Changes;
+use super::tally::{GroupTally, OwnerTally, PackTally, blob_mark};
+use crate::Owner;
+use crate::record::{BLOB_GROUPS, Digest, Entry, Id, Key};
+
+/// About what an index takes of memory, going by the sizes of its maps' nodes.
+const OWNER_BYTES: u64 = 2048;
+const GROUP_BYTES: u64 = 768;
+const RECORD_BYTES: u64 = 96;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Place {
@@ -44,6 +53,7 @@ pub struct PackUse {
     pub size_bytes: u64,
     /// The bytes of all records ever written to the pack.
     pub written_bytes: u64,
+    pub written_records: u32,
     /// Of the sound records.
     pub live_bytes: u64,
     pub live_records: u64,
@@ -61,14 +71,94 @@ struct GroupIndex {
     listed_chunks: Option<u64>,
 }
 
-#[derive(Default)]
+impl GroupIndex {
+    fn tally(&self, number: u32) -> GroupTally {
+        let manifests = self.places.range(Id::variants(Key::Manifest { group: number }));
+        let mut are_readable = manifests.map(|(_, place)| place.state == State::Readable);
+        let has_manifest = are_readable.clone().any(|it| it);
+        let first = *Id::variants(Key::Declaration { rank: RankId(0) }).start();
+        let next = self.places.range(first..).next();
+        GroupTally {
+            number,
+            has_declaration: next.is_some_and(|(id, _)| matches!(id.key, Key::Declaration { .. })),
+            records: self.digest.records as u32,
+            sum: self.digest.sum,
+            chunks: self.listed_chunks.unwrap_or(self.readable_chunks) as u32,
+            is_matched: self.listed_chunks.is_some() || !has_manifest || !are_readable.all(|it| it),
+            has_manifest,
+            is_pending: self.pending_records > 0,
+        }
+    }
+}
+
 pub struct Index {
     groups: BTreeMap<u32, GroupIndex>,
     pub packs: BTreeMap<u32, PackUse>,
+    records: u64,
     pending_records: u64,
+    owner: Owner,
+    changes: Changes,
+    /// Whether `changes` has been told since the tallies were last taken.
+    is_noted: AtomicBool,
 }
 
 impl Index {
+    pub(super) fn new(owner: Owner, changes: Changes) -> Self {
+        let (groups, packs, records, pending_records, is_noted) = Default::default();
+        Self { groups, packs, records, pending_records, owner, changes, is_noted }
+    }
+
+    fn note_change(&mut self) {
+        if !std::mem::replace(self.is_noted.get_mut(), true) {
+            self.changes.note(self.owner);
+        }
+    }
+
+    /// Has the next change noted again.
+    pub(super) fn watch(&self) {
+        self.is_noted.store(false, Relaxed);
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        OWNER_BYTES + self.groups.len() as u64 * GROUP_BYTES + self.records * RECORD_BYTES
+    }
+
+    pub fn tallies(&self) -> Vec<GroupTally> {
+        self.groups.iter().map(|(&number, group)| group.tally(number)).collect()
+    }
+
+    pub(super) fn tally(&self, with_blobs: bool) -> OwnerTally {
+        let numbers = 0..if with_blobs { BLOB_GROUPS.into() } else { 0 };
+        let blobs = numbers.flat_map(|number| self.places(number, Some(Key::Blob)));
+        let pack = |(&number, &PackUse { written_records, size_bytes, .. })| PackTally {
+            number,
+            written_records,
+            size_bytes,
+        };
+        OwnerTally {
+            groups: self.tallies().into(),
+            packs: self.packs.iter().map(pack).collect(),
+            blobs: blobs.map(|(entry, _)| blob_mark(entry.id.hash)).collect(),
+        }
+    }
+
+    pub(super) fn keep_groups(&mut self, is_kept: impl Fn(u32) -> bool) {
+        let others = self.groups.iter().filter(|(number, _)| !is_kept(**number));
+        let ids = Vec::from_iter(others.flat_map(|(_, group)| group.places.keys().copied()));
+        ids.into_iter().for_each(|id| self.remove(id));
+    }
+
+    /// Spares the groups that are still as in these tallies another reading of their manifests.
+    pub(super) fn recall_matches(&mut self, tallies: &[GroupTally]) {
+        for tally in tallies.iter().filter(|tally| tally.is_matched) {
+            if let Some(group) =
+                self.groups.get_mut(&tally.number).filter(|it| it.digest == tally.digest())
+            {
+                group.listed_chunks = Some(tally.chunks.into());
+            }
+        }
+    }
+
     pub fn get(&self, id: Id) -> Option<Place> {
         self.groups.get(&id.group())?.places.get(&id).copied()
     }
@@ -79,7 +169,9 @@ impl Index {
 
     /// Adds a record, or points it at a newer copy.
     pub fn insert(&mut self, id: Id, place: Place) {
-        self.packs.entry(place.pack).or_default().written_bytes += u64::from(place.bytes);
+        let pack = self.packs.entry(place.pack).or_default();
+        pack.written_bytes += u64::from(place.bytes);
+        pack.written_records += 1;
         self.update(id, place);
     }
 
@@ -102,9 +194,11 @@ impl Index {
     }
 
     fn count(&mut self, id: Id, place: Place, sign: i64) {
+        self.note_change();
         let pack = self.packs.get_mut(&place.pack).expect("a record's pack is listed");
         let group = self.groups.get_mut(&id.group()).expect("a record's group is listed");
         let add = |total: &mut u64, amount: i64| *total = total.wrapping_add_signed(sign * amount);
+        add(&mut self.records, 1);
         add(&mut group.pending_records, place.is_pending().into());
         add(&mut self.pending_records, place.is_pending().into());
         group.listed_chunks = None;
@@ -116,17 +210,17 @@ impl Index {
         add(&mut pack.live_bytes, place.bytes.into());
         add(&mut pack.live_records, 1);
         add(&mut group.digest.records, 1);
-        let term = id.fingerprint().wrapping_mul(i128::from(sign) as u128);
+        let term = (id.fingerprint() as u64).wrapping_mul(sign as u64);
         group.digest.sum = group.digest.sum.wrapping_add(term);
     }
 
-    /// How many of a group's chunks can be read, and whether that leaves out all known leftovers.
-    pub fn chunks(&self, number: u32) -> (u64, bool) {
-        let Some(group) = self.groups.get(&number) else { return (0, true) };
-        match group.listed_chunks {
-            Some(listed) => (listed, true),
-            None => (group.readable_chunks, self.manifests(number).is_empty()),
-        }
+    /// The groups whose manifests have not been read since they last changed.
+    pub fn unmatched(&self) -> Vec<u32> {
+        let changed = self.groups.iter().filter(|(_, group)| group.listed_chunks.is_none());
+        changed
+            .filter(|(number, group)| !group.tally(**number).is_matched)
+            .map(|it| *it.0)
+            .collect()
     }
 
     /// A group's manifests, if all can be read: any of them may be the one that a seal names.
@@ -138,6 +232,7 @@ impl Index {
 
     /// Takes note of the chunks that a group's manifests list. If that is unknown, all count.
     pub fn note_listed(&mut self, group: u32, listed: Option<BTreeSet<Id>>) {
+        self.note_change();
         let Some(group) = self.groups.get_mut(&group) else { return };
         let is_readable =
             |id: &Id| group.places.get(id).is_some_and(|it| it.state == State::Readable);
@@ -172,8 +267,8 @@ impl Index {
         places.filter(|it| (it.1.state == State::Readable) == readable).map(|it| it.0).collect()
     }
 
-    pub fn digest(&self, group: u32) -> Digest {
-        self.groups.get(&group).map(|group| group.digest).unwrap_or_default()
+    pub fn group_tally(&self, number: u32) -> GroupTally {
+        self.groups.get(&number).map(|group| group.tally(number)).unwrap_or_default()
     }
 
     /// How many records wait to be read or written again.

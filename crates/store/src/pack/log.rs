@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -14,6 +14,7 @@ use parking_lot::{Mutex, RwLock};
 use super::format::frame_head;
 use super::index::{Index, Place, State};
 use super::recovery::Reading;
+use super::tally::OwnerTally;
 use super::{EXTENSION, Folder, Queue};
 use crate::cache::reserve_bytes;
 use crate::disk::DiskFile;
@@ -41,13 +42,37 @@ pub struct Log {
     /// The packs that have lost frames, and would look short at the next start.
     pub(super) shrunk: Mutex<BTreeSet<u32>>,
     /// Held while manifests are read, so that a disk that hangs keeps only one thread.
-    matching: Mutex<()>,
+    pub(super) matching: Mutex<()>,
+    /// The sweep in which it was last asked for.
+    pub(super) last_use: AtomicU64,
+    /// What stood for it while it was unloaded.
+    pub(super) loaded_from: Option<Arc<OwnerTally>>,
+    /// The packs that have not given back all that they had then, each with how many records that was.
+    pub(super) forgotten: Mutex<BTreeMap<u32, usize>>,
 }
 
 impl Log {
-    pub(super) fn new(owner: Owner, folder: Arc<Folder>) -> Self {
-        let (index, tail, queue, readings, shrunk, matching) = Default::default();
-        Self { owner, folder, index, tail, queue, readings, shrunk, matching }
+    pub(super) fn new(owner: Owner, folder: Arc<Folder>, sweep: u64) -> Self {
+        let (tail, queue, readings, shrunk, matching, loaded_from, forgotten) = Default::default();
+        let (index, last_use) = (Index::new(owner, folder.changes.clone()).into(), sweep.into());
+        Self {
+            owner,
+            folder,
+            index,
+            tail,
+            queue,
+            readings,
+            shrunk,
+            matching,
+            last_use,
+            loaded_from,
+            forgotten,
+        }
+    }
+
+    /// Whether the index may fail to name a record that this process has stored.
+    pub fn has_forgotten(&self) -> bool {
+        !self.forgotten.lock().is_empty()
     }
 
     pub(super) fn name(&self, pack: u32) -> String {
@@ -65,9 +90,14 @@ impl Log {
         ids.iter().map(read).collect()
     }
 
-    /// Tells the index which of a group's chunks are part of its trace.
-    pub fn match_manifests(&self, group: u32) {
+    /// Tells the index which of each group's chunks are part of its trace.
+    pub fn match_all_manifests(&self) {
         let Some(_turn) = self.matching.try_lock() else { return };
+        let unmatched = self.index.read().unmatched();
+        unmatched.into_iter().for_each(|group| self.match_manifests(group));
+    }
+
+    fn match_manifests(&self, group: u32) {
         let ids = self.index.read().manifests(group);
         let decode = |bytes: Option<Bytes>| match manifest::decode_prefix(bytes.as_ref()?) {
             Some(_) => Some(Vec::new()),

@@ -5,26 +5,44 @@
 
 mod format;
 mod index;
+mod loading;
 mod log;
 mod recovery;
 mod roll;
+mod tally;
 mod upkeep;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
+use std::ops::RangeFrom;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::{Mutex, RwLock};
+use ripplecast_trace::ChunkHash;
 use tokio::sync::oneshot;
 
+use self::index::{Index, State};
+use self::loading::{Owners, Totals};
 pub use self::log::Log;
 use self::roll::Roll;
+pub use self::tally::GroupTally;
+use self::tally::{OwnerTally, blob_mark};
 use crate::disk::{Disk, offload};
-use crate::record::{Digest, Entry, Group, Id, Key, Only, Record};
-use crate::{Owner, StoreError};
+use crate::record::{Entry, Group, Id, Key, Only, Record};
+use crate::{Owner, Settings, StoreError};
 
 const EXTENSION: &str = "pack";
+
+/// The owners whose tallies may have changed since the census took them.
+#[derive(Clone, Default)]
+struct Changes(Arc<Mutex<BTreeSet<Owner>>>);
+
+impl Changes {
+    fn note(&self, owner: Owner) {
+        self.0.lock().insert(owner);
+    }
+}
 
 struct Folder {
     disk: Arc<dyn Disk>,
@@ -35,6 +53,9 @@ struct Folder {
     damaged_records: AtomicU64,
     has_read_failed: AtomicBool,
     newly_damaged: Mutex<Vec<(Owner, Id)>>,
+    changes: Changes,
+    /// Whether an index has been loaded from packs that no longer give all that they had.
+    has_gone_blind: AtomicBool,
 }
 
 impl Folder {
@@ -54,15 +75,25 @@ struct Queue {
 
 pub struct Packs {
     folder: Arc<Folder>,
-    logs: RwLock<BTreeMap<Owner, Arc<Log>>>,
+    owners: RwLock<Owners>,
+    turns: [Mutex<()>; 32],
+    sweeps: AtomicU64,
+    /// As of the last sweep.
+    pub loaded_bytes: AtomicU64,
+    index_bytes: u64,
+    idle_sweeps: u64,
 }
 
 impl Packs {
     /// Indexes what is on the disk. It reads the packs' directories, not their records.
-    pub fn open(disk: Arc<dyn Disk>, roll: Option<Arc<dyn Disk>>) -> io::Result<Self> {
-        let (next_pack, known, damaged_records, newly_damaged) = Default::default();
-        let (roll, has_read_failed) = (Roll(roll), false.into());
-        let folder = Folder {
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        roll: Option<Arc<dyn Disk>>,
+        &Settings { index_bytes, idle_sweeps, .. }: &Settings,
+    ) -> io::Result<Self> {
+        let (next_pack, known, damaged_records, newly_damaged, changes) = Default::default();
+        let (roll, has_read_failed, has_gone_blind) = (Roll(roll), false.into(), false.into());
+        let folder = Arc::new(Folder {
             disk,
             roll,
             next_pack,
@@ -70,26 +101,21 @@ impl Packs {
             damaged_records,
             has_read_failed,
             newly_damaged,
-        };
-        let packs = Self { folder: Arc::new(folder), logs: RwLock::default() };
-        packs.discover()?;
-        packs.adopt(&packs.folder.roll.list()?, roll::EXTENSION)?;
-        // What fails here is tried again by the sweep.
-        packs.logs().into_iter().for_each(|(_, log)| _ = log.retry());
+            changes,
+            has_gone_blind,
+        });
+        let (owners, turns, sweeps, loaded_bytes) = Default::default();
+        let packs = Self { folder, owners, turns, sweeps, loaded_bytes, index_bytes, idle_sweeps };
+        packs.take_stock()?;
         Ok(packs)
     }
 
-    /// Indexes the packs that have not been seen yet: all at the start, and later any that was
-    /// missing then. It blocks.
+    /// Indexes any pack that was missing at the start. It blocks.
     pub fn discover(&self) -> io::Result<()> {
-        self.adopt(&self.folder.disk.list()?, EXTENSION)
-    }
-
-    fn adopt(&self, names: &[String], extension: &str) -> io::Result<()> {
-        let mut files: Vec<_> =
-            names.iter().filter_map(|name| Owner::of_file(name, extension)).collect();
-        files.sort_unstable();
+        let names = self.folder.disk.list()?.into_iter();
+        let mut files: Vec<_> = names.filter_map(|name| Owner::of_file(&name, EXTENSION)).collect();
         files.retain(|file| self.folder.known.lock().insert(*file));
+        files.sort_unstable();
         for (owner, pack) in files {
             self.folder.next_pack.fetch_max(pack + 1, Relaxed);
             self.log_or_new(owner).adopt(pack)?;
@@ -97,19 +123,149 @@ impl Packs {
         Ok(())
     }
 
+    fn new_log(&self, owner: Owner) -> Log {
+        Log::new(owner, self.folder.clone(), self.sweeps.load(Relaxed))
+    }
+
+    /// An owner's log if it is in memory, as is each that is not sound. This does not count as a use.
+    pub fn loaded(&self, owner: Owner) -> Option<Arc<Log>> {
+        self.owners.read().loaded.get(&owner).cloned()
+    }
+
+    /// An error if the owner has to be loaded first.
+    fn try_log(&self, owner: Owner) -> Result<Option<Arc<Log>>, ()> {
+        let owners = self.owners.read();
+        let Some(log) = owners.loaded.get(&owner) else {
+            return if owners.unloaded.contains_key(&owner) { Err(()) } else { Ok(None) };
+        };
+        log.last_use.store(self.sweeps.load(Relaxed), Relaxed);
+        Ok(Some(log.clone()))
+    }
+
+    /// Whether [`Self::log`] would block. If not, that stays so for a while.
+    pub fn must_load(&self, owner: Owner) -> bool {
+        self.try_log(owner).is_err()
+    }
+
+    /// It blocks if the owner has to be loaded, and so does every call here that lists or writes records.
     pub fn log(&self, owner: Owner) -> Option<Arc<Log>> {
-        self.logs.read().get(&owner).cloned()
+        loop {
+            match self.try_log(owner) {
+                Ok(log) => return log,
+                Err(()) => self.load(owner),
+            }
+        }
     }
 
     fn log_or_new(&self, owner: Owner) -> Arc<Log> {
-        self.log(owner).unwrap_or_else(|| {
-            let new = || Arc::new(Log::new(owner, self.folder.clone()));
-            self.logs.write().entry(owner).or_insert_with(new).clone()
-        })
+        loop {
+            if let Some(log) = self.log(owner) {
+                return log;
+            }
+            let mut owners = self.owners.write();
+            if !owners.unloaded.contains_key(&owner) {
+                return owners
+                    .loaded
+                    .entry(owner)
+                    .or_insert_with(|| self.new_log(owner).into())
+                    .clone();
+            }
+        }
     }
 
+    /// Those that are loaded.
     pub fn logs(&self) -> Vec<(Owner, Arc<Log>)> {
-        self.logs.read().iter().map(|(owner, log)| (*owner, log.clone())).collect()
+        self.owners.read().loaded.iter().map(|(owner, log)| (*owner, log.clone())).collect()
+    }
+
+    pub fn has(&self, owner: Owner) -> bool {
+        let owners = self.owners.read();
+        owners.loaded.contains_key(&owner) || owners.unloaded.contains_key(&owner)
+    }
+
+    pub fn owners(&self) -> Vec<Owner> {
+        self.first_owners(Owner::FIRST.., usize::MAX)
+    }
+
+    /// Ascending.
+    pub fn first_owners(&self, range: RangeFrom<Owner>, count: usize) -> Vec<Owner> {
+        let owners = self.owners.read();
+        let mut all =
+            Vec::from_iter(owners.loaded.range(range.clone()).map(|it| *it.0).take(count));
+        all.extend(owners.unloaded.range(range).map(|it| *it.0).take(count));
+        drop(owners);
+        all.sort();
+        all.truncate(count);
+        all
+    }
+
+    /// Asks an owner's index or else its tally, and loads nothing.
+    fn peek<T: Default>(
+        &self,
+        owner: Owner,
+        of_index: impl FnOnce(&Index) -> T,
+        of_tally: impl FnOnce(&OwnerTally) -> T,
+    ) -> T {
+        let owners = self.owners.read();
+        let Some(log) = owners.loaded.get(&owner).cloned() else {
+            return owners.unloaded.get(&owner).map(|tally| of_tally(tally)).unwrap_or_default();
+        };
+        drop(owners);
+        of_index(&log.index.read())
+    }
+
+    pub fn tallies(&self, owner: Owner) -> Vec<GroupTally> {
+        self.peek(owner, Index::tallies, |tally| tally.groups.to_vec())
+    }
+
+    /// The same for the census. Any later change has the owner in [`Self::take_changed`] again.
+    pub fn take_tallies(&self, owner: Owner) -> Vec<GroupTally> {
+        let take = |index: &Index| {
+            index.watch();
+            index.tallies()
+        };
+        self.peek(owner, take, |tally| tally.groups.to_vec())
+    }
+
+    pub fn written_records(&self, owner: Owner) -> u64 {
+        self.peek(
+            owner,
+            |index| index.packs.values().map(|pack| u64::from(pack.written_records)).sum(),
+            |tally| tally.packs.iter().map(|pack| u64::from(pack.written_records)).sum(),
+        )
+    }
+
+    pub fn note_changed(&self, owner: Owner) {
+        self.folder.changes.note(owner);
+    }
+
+    pub fn take_changed(&self) -> BTreeSet<Owner> {
+        std::mem::take(&mut self.folder.changes.0.lock())
+    }
+
+    /// Whether a trace has this blob, and it could be read when last tried.
+    pub fn has_blob(&self, owner: Owner, hash: ChunkHash) -> bool {
+        let id = Id { key: Key::Blob, hash };
+        let is_readable =
+            |index: &Index| index.get(id).is_some_and(|it| it.state == State::Readable);
+        self.peek(owner, is_readable, |tally| tally.blobs.contains(&blob_mark(hash)))
+    }
+
+    /// Of the owners that are not loaded.
+    pub fn unloaded_totals(&self) -> Totals {
+        self.owners.read().unloaded_totals
+    }
+
+    pub fn totals(&self) -> Totals {
+        let owners = self.owners.read();
+        let (mut totals, logs) =
+            (owners.unloaded_totals, Vec::from_iter(owners.loaded.values().cloned()));
+        drop(owners);
+        for index in logs.iter().map(|log| log.index.read()) {
+            totals.records += index.packs.values().map(|pack| pack.live_records).sum::<u64>();
+            totals.stored_bytes += index.packs.values().map(|pack| pack.size_bytes).sum::<u64>();
+        }
+        totals
     }
 
     /// A group's records that can be read.
@@ -149,20 +305,20 @@ impl Packs {
 
     /// Whether a record is listed here, and has no sound copy.
     pub fn is_unsound(&self, owner: Owner, id: Id) -> bool {
-        self.log(owner).and_then(|log| log.index.read().get(id)).is_some_and(|it| !it.is_sound())
+        self.loaded(owner).and_then(|log| log.index.read().get(id)).is_some_and(|it| !it.is_sound())
     }
 
     /// Whether any write has been let in and has not ended.
     pub fn is_writing(&self) -> bool {
-        self.logs.read().values().any(|log| log.queue.lock().committing)
+        self.owners.read().loaded.values().any(|log| log.queue.lock().committing)
     }
 
-    pub fn chunks(&self, group: Group) -> (u64, bool) {
-        self.log(group.owner).map_or((0, true), |log| log.index.read().chunks(group.number))
-    }
-
-    pub fn digest(&self, group: Group) -> Digest {
-        self.log(group.owner).map(|log| log.index.read().digest(group.number)).unwrap_or_default()
+    pub fn tally(&self, Group { owner, number }: Group) -> GroupTally {
+        let of_tally = |OwnerTally { groups, .. }: &OwnerTally| {
+            let found = groups.binary_search_by_key(&number, |group| group.number);
+            found.map(|at| groups[at]).unwrap_or_default()
+        };
+        self.peek(owner, |index| index.group_tally(number), of_tally)
     }
 
     /// Those of `entries` that have no sound copy here.
@@ -184,6 +340,11 @@ impl Packs {
         self.folder.has_read_failed.swap(false, Relaxed)
     }
 
+    /// Whether a pack has failed to give an index back, since the last call.
+    pub fn take_blindness(&self) -> bool {
+        self.folder.has_gone_blind.swap(false, Relaxed)
+    }
+
     /// The records whose copies have been found damaged since the last call.
     pub fn take_damaged(&self) -> Vec<(Owner, Id)> {
         std::mem::take(&mut self.folder.newly_damaged.lock())
@@ -201,12 +362,6 @@ impl Packs {
             }
         }
         outcome.await.map_err(|_| StoreError::Unavailable("the server is stopping".into()))?
-    }
-
-    /// Removes all that `owner` has here. It blocks.
-    pub fn free(&self, owner: Owner) -> io::Result<()> {
-        let log = self.logs.write().remove(&owner);
-        log.map_or(Ok(()), |log| log.free())
     }
 }
 

@@ -126,7 +126,12 @@ impl Log {
         if counted.is_some() || !found.is_empty() && roll.enter(self.owner, pack).is_ok() {
             roll.add(self.owner, pack, confirmed.saturating_sub(counted.unwrap_or(0)));
         }
-        let is_short = seen_below == 0 && counted.is_some_and(|count| seen.len() < count);
+        let expected = counted.max(self.forgotten.lock().get(&pack).copied());
+        // One that has been written off is off the roll.
+        let is_written_off =
+            counted.is_none() && matches!(self.readings.lock()[&pack], Reading::Partial(_));
+        let lacks_records = seen_below == 0 && expected.is_some_and(|count| seen.len() < count);
+        let is_short = lacks_records && !is_written_off;
         if is_short && !matches!(self.readings.lock()[&pack], Reading::Short(_)) {
             tracing::warn!(file = self.name(pack), "a pack lacks records that it has had");
         }
@@ -138,9 +143,12 @@ impl Log {
             }
         }
         index.packs.entry(pack).or_default().size_bytes = size_bytes;
+        if !lacks_records {
+            self.forgotten.lock().remove(&pack);
+        }
         let reading = if is_short {
             Reading::Short(seen)
-        } else if has_gap {
+        } else if has_gap || lacks_records {
             Reading::Partial(seen)
         } else {
             Reading::Whole(size_bytes)

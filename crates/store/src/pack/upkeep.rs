@@ -7,7 +7,7 @@ use std::io;
 use ripplecast_net::Payload;
 
 use super::format::scan;
-use super::index::Place;
+use super::index::{Index, Place};
 use super::log::Log;
 use crate::cache::reserve_bytes;
 use crate::record::{Id, Record, batches};
@@ -65,6 +65,15 @@ impl Log {
 
     pub fn may_compact(&self) -> bool {
         !self.sparse_packs(DEAD_SHARE_WHEN_SHORT).is_empty() || !self.shrunk.lock().is_empty()
+    }
+
+    /// Whether all is sound and nothing is left to do, so that its packs alone would give this index again.
+    pub(super) fn is_at_rest(&self) -> bool {
+        let packs = self.index.read().packs.clone();
+        packs.iter().all(|(&pack, usage)| usage.unsound_records == 0 && self.is_understood(pack))
+            && self.sparse_packs(DEAD_SHARE).is_empty()
+            && self.shrunk.lock().is_empty()
+            && !self.has_forgotten()
     }
 
     /// Rewrites the sparse packs for which there is room.
@@ -140,7 +149,8 @@ impl Log {
     pub(super) fn free(&self) -> io::Result<()> {
         let mut tail = self.tail.lock();
         tail.freed = true;
-        let index = std::mem::take(&mut *self.index.write());
+        let empty = Index::new(self.owner, self.folder.changes.clone());
+        let index = std::mem::replace(&mut *self.index.write(), empty);
         let remove = |pack| {
             // One that stays behind is found again by the next scrub.
             self.folder.known.lock().remove(&(self.owner, pack));

@@ -9,5 +9,6 @@ mod prefixes;
 mod relabelling;
 mod simulation;
 mod stock;
+mod unloading;
 mod variants;
 mod world;

@@ -166,10 +166,20 @@ async fn audit(clients: &Clients) {
     }
 }
 
-fn run(seed: u64, copysets: &[[u64; 3]], has_rolls: bool) -> Told {
+#[derive(Clone, Copy, PartialEq)]
+enum Servers {
+    Plain,
+    WithRolls,
+    Unloading,
+}
+
+fn run(seed: u64, copysets: &[[u64; 3]], servers: Servers) -> Told {
     simulate(async {
         let machines = &[0, 1, 2, 3, 0, 4][..3 + seed as usize % 4];
-        let world = World::start_with(seed, machines, has_rolls).await;
+        let world = match servers {
+            Servers::Unloading => World::start_unloading(seed, machines).await,
+            _ => World::start_with(seed, machines, servers == Servers::WithRolls).await,
+        };
         if !copysets.is_empty() {
             world.use_copysets(copysets);
         }
@@ -186,21 +196,26 @@ fn run(seed: u64, copysets: &[[u64; 3]], has_rolls: bool) -> Told {
 
 #[test]
 fn acknowledged_data_survives_and_work_finishes() {
-    run_seeds(200, &[], false);
+    run_seeds(200, &[], Servers::Plain);
 }
 
 /// Some of their members join late or never, and some share a machine.
 #[test]
 fn the_same_holds_on_copysets() {
-    run_seeds(60, &[[1, 3, 5], [2, 4, 6]], false);
+    run_seeds(60, &[[1, 3, 5], [2, 4, 6]], Servers::Plain);
 }
 
 #[test]
 fn the_same_holds_where_servers_know_which_packs_they_miss() {
-    run_seeds(60, &[], true);
+    run_seeds(60, &[], Servers::WithRolls);
 }
 
-fn run_seeds(count: u64, copysets: &[[u64; 3]], has_rolls: bool) {
+#[test]
+fn the_same_holds_where_indexes_are_unloaded() {
+    run_seeds(60, &[], Servers::Unloading);
+}
+
+fn run_seeds(count: u64, copysets: &[[u64; 3]], servers: Servers) {
     let setting = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
     let (first, seeds) = (setting("RIPPLECAST_SEED", 0), setting("RIPPLECAST_SEEDS", count));
     let (next, retries, reads) = (AtomicU64::new(first), AtomicU64::new(0), AtomicU64::new(0));
@@ -211,7 +226,7 @@ fn run_seeds(count: u64, copysets: &[[u64; 3]], has_rolls: bool) {
                 while let seed = next.fetch_add(1, Relaxed)
                     && seed < first + seeds
                 {
-                    let Ok(told) = catch_unwind(|| run(seed, copysets, has_rolls)) else {
+                    let Ok(told) = catch_unwind(|| run(seed, copysets, servers)) else {
                         failed.lock().insert(seed);
                         continue;
                     };
@@ -229,5 +244,5 @@ fn run_seeds(count: u64, copysets: &[[u64; 3]], has_rolls: bool) {
 
 #[test]
 fn a_seed_replays_exactly() {
-    assert_eq!(run(7, &[], false), run(7, &[], false));
+    assert_eq!(run(7, &[], Servers::Plain), run(7, &[], Servers::Plain));
 }

@@ -38,6 +38,7 @@ pub struct World {
     pub deleted: Arc<Mutex<BTreeSet<Owner>>>,
     pub max_lag_ms: Mutex<u64>,
     has_rolls: bool,
+    settings: Settings,
     eras: Mutex<Arc<[Era]>>,
     counters: Mutex<(u64, u64)>,
     /// Traces with higher ids have met no change of membership.
@@ -64,6 +65,26 @@ impl World {
 
     /// With `has_rolls`, each lists its packs on a second disk, which no fault touches.
     pub async fn start_with(seed: u64, machines: &[u64], has_rolls: bool) -> Arc<Self> {
+        Self::start_as(seed, machines, has_rolls, Settings::default()).await
+    }
+
+    /// They have rolls, and unload each index as soon as they can.
+    pub async fn start_unloading(seed: u64, machines: &[u64]) -> Arc<Self> {
+        Self::start_as(
+            seed,
+            machines,
+            true,
+            Settings { index_bytes: 0, idle_sweeps: 0, ..Settings::default() },
+        )
+        .await
+    }
+
+    async fn start_as(
+        seed: u64,
+        machines: &[u64],
+        has_rolls: bool,
+        settings: Settings,
+    ) -> Arc<Self> {
         let world = Arc::new(Self {
             dice: Dice::new(seed),
             network: MemoryNetwork::new(!seed),
@@ -71,6 +92,7 @@ impl World {
             deleted: Arc::default(),
             max_lag_ms: Mutex::new(0),
             has_rolls,
+            settings,
             eras: Mutex::default(),
             counters: Mutex::default(),
             last_trace: Mutex::default(),
@@ -108,7 +130,7 @@ impl World {
         slot.disk = slot.disk.restart();
         let net = self.network.attach(ServerId(id), &id.to_string());
         (1..64).for_each(|peer: u64| net.set_address(ServerId(peer), &peer.to_string()));
-        let settings = Settings { admitted_bytes: 64 << 10, ..Settings::default() };
+        let settings = Settings { admitted_bytes: 64 << 10, ..self.settings.clone() };
         let (disk, cache) = (Arc::new(slot.disk.clone()), Arc::new(SimDisk::new(0)));
         let roll = slot.roll.clone().map(|roll| Arc::new(roll) as _);
         let store = Store::open_with_roll(disk, cache, roll, net.clone(), settings).unwrap();

@@ -156,7 +156,7 @@ fn collect(root: &Path, idle: Duration, output: Output) -> anyhow::Result<()> {
         "{failures} of {} spools could not be imported",
         failures + traces.len()
     );
-    output.show(&TraceList { traces }, |text, list| {
+    output.show(&TraceList { traces, earlier: None }, |text, list| {
         text.line(format!(
             "Imported {}.",
             output::units::counted(list.traces.len() as u64, "spool")

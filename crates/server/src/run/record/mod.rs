@@ -235,26 +235,26 @@ pub fn summary(run: &Run) -> Option<RunSummary> {
 }
 
 /// Those of its format and its model, with which every publication starts.
-fn versions(run: &Run) -> Option<(u8, u32)> {
-    postcard::from_bytes(&run.result).ok()
+fn versions(result: &[u8]) -> Option<(u8, u32)> {
+    postcard::from_bytes(result).ok()
 }
 
 /// The model under which a run was published.
 pub(crate) fn model_version(run: &Run) -> Option<u32> {
-    versions(run).map(|(_, model)| model)
+    versions(&run.result).map(|(_, model)| model)
 }
 
 /// Whether a run was published in an earlier format, or under an earlier model.
-pub(crate) fn is_outdated(run: &Run) -> bool {
-    versions(run).is_some_and(|(format, model)| format < VERSION || model < MODEL_VERSION)
+pub(crate) fn is_outdated(result_start: &[u8]) -> bool {
+    versions(result_start).is_some_and(|(format, model)| format < VERSION || model < MODEL_VERSION)
 }
 
 /// Whether the same timeline has the same digest now. Release 0.1.0 hashed it in another way.
 pub(crate) fn has_comparable_digest(run: &Run) -> bool {
-    versions(run).is_some_and(|(format, _)| format > 1)
+    versions(&run.result).is_some_and(|(format, _)| format > 1)
 }
 
 /// Whether it is from before release 0.3.0, and so can say who waited without its detail.
 pub(crate) fn has_stored_totals(run: &Run) -> bool {
-    versions(run).is_some_and(|(format, _)| format < 3)
+    versions(&run.result).is_some_and(|(format, _)| format < 3)
 }

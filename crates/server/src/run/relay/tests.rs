@@ -46,7 +46,7 @@ async fn a_saved_slab_that_began_from_a_wrong_baton_is_never_published() {
     let request = RunRequest { scenario, ..RunRequest::default() };
     let id = run::submit(&server, Caller::admin(), &trace, request).await.unwrap();
     let ended = |all: &Arc<Catalogue>| {
-        all.runs.get(&id).filter(|_| !all.jobs.contains_key(&JobId::Run(id))).cloned()
+        all.runs.get(&id).filter(|_| !all.jobs.contains_key(&JobId::Run(id)))
     };
     let spec = Spec::of(&*server.control.until(ended).await).unwrap();
     let published = run::open(&server, id).await.unwrap();

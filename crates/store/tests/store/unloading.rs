@@ -1,0 +1,109 @@
+//! Stores that hold more than their indexes have memory for.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use ripplecast_store::disk::{Disk, SimDisk};
+use ripplecast_store::{Owner, StoreError};
+use ripplecast_trace::RankId;
+
+use crate::history::{RANKS, chunk, single, whole};
+use crate::world::{World, pause_ms, simulate};
+
+async fn filled(traces: u64) -> Arc<World> {
+    let world = World::start_unloading(1, &[1, 2, 3]).await;
+    for owner in (1..=traces).map(Owner::Trace) {
+        world.upload(owner, RANKS, whole(owner, 0..RANKS)).await.unwrap();
+    }
+    world.repaired().await;
+    pause_ms(1500).await;
+    world
+}
+
+#[test]
+fn a_count_sends_as_little_for_many_traces_as_for_few() {
+    let sent_bytes = |traces| {
+        simulate(async {
+            let world = filled(traces).await;
+            let sent = || {
+                world.slots.lock()[&2]
+                    .running
+                    .as_ref()
+                    .unwrap()
+                    .0
+                    .traffic()
+                    .sent_bytes
+                    .load(Relaxed)
+            };
+            let before = sent();
+            assert!(world.store(2).health().await.complete);
+            sent() - before
+        })
+    };
+    let [few, many] = [10, 1000].map(sent_bytes);
+    assert!(few > 0 && many < 2 * few, "{few} and {many} bytes");
+}
+
+#[test]
+fn more_owners_than_a_count_lists_are_counted_and_repaired() {
+    simulate(async {
+        let world = filled(1500).await;
+        let records = world.store(1).usage().records;
+        assert!(world.store(1).loaded_memory_bytes() < 1 << 20);
+        world.forget_roll(3);
+        world.crash(3, |_| SimDisk::new(0));
+        world.disk(3).set_capacity(0);
+        world.boot(3);
+        pause_ms(100).await;
+        let health = world.store(1).health().await;
+        assert_eq!(
+            (health.under_replicated, health.complete, health.stock),
+            (records, false, None)
+        );
+        world.disk(3).set_capacity(1 << 40);
+        world.repaired().await;
+        assert_eq!(world.store(3).usage().records, records);
+    });
+}
+
+#[test]
+fn a_start_trusts_saved_tallies_only_for_packs_that_are_as_they_were() {
+    simulate(async {
+        let world = filled(6).await;
+        let records = world.store(3).usage().records;
+        world.crash(3, SimDisk::clone);
+        let (disk, names) = (world.disk(3), world.disk(3).list().unwrap());
+        let [saved, gone, short, ..] = &names[..] else { panic!("{names:?}") };
+        assert_eq!(saved, "tallies");
+        disk.remove(gone).unwrap();
+        disk.open(short).unwrap().truncate(20).unwrap();
+        world.boot(3);
+        assert_eq!(world.store(3).usage().records, records / 6 * 4);
+        pause_ms(100).await;
+        world.repaired().await;
+        assert_eq!(world.store(3).usage().records, records);
+    });
+}
+
+#[test]
+fn a_chunk_whose_packs_go_while_it_is_unloaded_is_neither_absent_nor_free() {
+    simulate(async {
+        let (world, owner) = (filled(1).await, Owner::Trace(1));
+        assert!(world.stores().iter().all(|store| store.loaded_memory_bytes() == 0));
+        let pack = |id| world.disk(id).list().unwrap().into_iter().find(|it| it.ends_with(".pack"));
+        let packs = [1, 2, 3].map(|id| (world.disk(id), pack(id).unwrap()));
+        packs.iter().for_each(|(disk, name)| disk.rename(name, "away").unwrap());
+        for store in world.stores() {
+            assert!(store.read_back(owner, RankId(1), 0, None).await.is_err());
+            assert!(world.upload(owner, RANKS, single(chunk(owner, 1, 0, 1))).await.is_err());
+            assert!(!store.health().await.complete);
+            pause_ms(5000).await;
+        }
+        packs.iter().for_each(|(disk, name)| disk.rename("away", name).unwrap());
+        world.repaired().await;
+        let read = world.store(1).read_back(owner, RankId(1), 0, None).await;
+        assert_eq!(read, Ok(Some(chunk(owner, 1, 0, 0).bytes)));
+        let refusal = world.upload(owner, RANKS, single(chunk(owner, 1, 0, 1))).await;
+        assert!(matches!(refusal, Err(StoreError::Conflict { .. })), "{refusal:?}");
+    });
+}
