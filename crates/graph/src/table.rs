@@ -1,7 +1,10 @@
 //! Numbers the distinct values of a sequence, in order of first appearance.
 
+use std::hash::BuildHasher;
+
 use ripplecast_tile::{Link, Seen};
 use ripplecast_trace::Op;
+use rustc_hash::FxBuildHasher;
 
 const NONE: u32 = u32::MAX;
 const FIRST_SLOTS: usize = 256;
@@ -76,7 +79,8 @@ impl Keyed for u64 {
 impl Keyed for Link {
     #[inline]
     fn key(&self) -> u64 {
-        (self.bytes ^ self.queued_bytes.rotate_left(24)) << 1 | u64::from(self.off_node)
+        let kind = FxBuildHasher.hash_one(std::mem::discriminant(&self.kind));
+        kind ^ ((self.bytes ^ self.queued_bytes.rotate_left(24)) << 1 | u64::from(self.off_node))
     }
 }
 
@@ -94,6 +98,16 @@ impl Keyed for Vec<Seen> {
     fn key(&self) -> u64 {
         seen_key(self)
     }
+}
+
+/// The same as `partition_point`, and quicker where that is near the start.
+#[inline]
+pub(crate) fn gallop<T>(items: &[T], is_before: impl Fn(&T) -> bool) -> usize {
+    let (mut low, mut reach) = (0, 0);
+    while items.get(low + reach).is_some_and(&is_before) {
+        (low, reach) = (low + reach + 1, low / 2);
+    }
+    low + items[low..items.len().min(low + reach)].partition_point(is_before)
 }
 
 /// Tells apart the calls that usually share a region.
@@ -130,4 +144,12 @@ pub(crate) fn mix_second(first: u64, b: u64) -> u64 {
 fn fold(x: u64, odd: u64) -> u64 {
     let product = u128::from(x) * u128::from(odd);
     product as u64 ^ (product >> 64) as u64
+}
+
+#[test]
+fn galloping_finds_the_partition_point() {
+    for count in 0..70 {
+        let items = Vec::from_iter(0..count);
+        (0..=count).for_each(|point| assert_eq!(gallop(&items, |&it| it < point), point));
+    }
 }

@@ -145,7 +145,7 @@ impl RankPattern {
     }
 }
 
-/// `seen` are the marks that recur, on a rank that gets as far as `end`. Of those with long
+/// `seen` are the marks that recur, ascending, on a rank that gets as far as `end`. Of those with long
 /// periods, it may have only the sample that so many `halvings` leave. `new_calls` are the events at
 /// which it makes some call for the first time.
 pub(super) fn pattern(
@@ -199,25 +199,33 @@ pub(super) fn pattern(
         rest.sort_by_key(|it| Reverse(u64::from(it.shape.marks) * u64::from(it.shape.steadiness)));
     }
     periods.truncate(3 * KEPT);
-    periods.iter_mut().for_each(|period| period.loop_end = loop_end(period.cut, seen, new_calls));
+    let last_events = Vec::from_iter(seen.iter().map(|it| it.last.event));
+    for period in &mut periods {
+        period.loop_end = loop_end(period.cut, (seen, &last_events), new_calls);
+    }
     let regions: BTreeSet<_> = calls.iter().copied().filter(is_main).map(|it| it.region).collect();
     let program = regions.into_iter().fold(0, |hash, region| mix(hash, region.0));
     RankPattern { periods, program, twice: twice(&calls, end) }
 }
 
 /// The last event up to which a rank goes on after its last step as it did after earlier ones.
-fn loop_end(cut: Cut, seen: &[&Recurrences], new_calls: &BTreeSet<u64>) -> Option<u64> {
-    let mark = seen.iter().find(|it| it.mark == cut.mark)?;
+fn loop_end(
+    cut: Cut,
+    (seen, last_events): (&[&Recurrences], &[u64]),
+    new_calls: &BTreeSet<u64>,
+) -> Option<u64> {
+    let mark = seen[seen.binary_search_by_key(&cut.mark, |it| it.mark).ok()?];
     let shut_down = new_calls.range(cut.last_event + 1..).next().copied().unwrap_or(u64::MAX);
-    let goes_on = |it: &&&Recurrences| {
+    let goes_on = |it: &Recurrences| {
         let (calls, run) = (it.last.call.saturating_sub(mark.last.call), u64::from(it.run));
-        (cut.last_event + 1..shut_down).contains(&it.last.event)
-            && it.count > 2
+        it.count > 2
             && it.first.event <= cut.last_event
             && (calls < run && it.count < mark.count || run == LONGEST_RUN)
             && calls < u64::from(mark.gaps.1)
     };
-    seen.iter().filter(goes_on).map(|it| it.last.event).max()
+    let later =
+        last_events.iter().zip(seen).filter(|it| (cut.last_event + 1..shut_down).contains(it.0));
+    later.filter(|it| goes_on(it.1)).map(|it| *it.0).max()
 }
 
 /// Much comes twice by chance, so two rounds count only if every call in them comes as often in both.

@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 use super::{Sample, Survey, SurveySpec};
 use crate::habits::makes_progress;
 use crate::read::{Batch, Call, Kind, Role, key};
+use crate::table::gallop;
 
 const UNCLOSED: u32 = u32::MAX;
 const UNMOVED: i64 = i64::MAX;
@@ -74,7 +75,10 @@ impl Samples {
         let earlier_ns = self.left_wait_ns;
         let left_wait_ns = |call: usize| {
             let closed = call.checked_sub(1).map_or(0, |before| ends[before][1]);
-            let last = (closed > 0).then(|| ends.partition_point(|end| end[1] < closed));
+            // It is seldom far back.
+            let first = call.checked_sub(8).filter(|&first| ends[first][1] < closed).unwrap_or(0);
+            let last = || first + ends[first..call].partition_point(|end| end[1] < closed);
+            let last = (closed > 0).then(last);
             last.map(|last| batch.end[last].0).or(earlier_ns)
         };
         self.left_wait_ns = left_wait_ns(ends.len());
@@ -82,8 +86,8 @@ impl Samples {
         if self.is_idle() && wanted_calls.is_none() {
             return;
         }
-        let mut close = |sample: Sample, close: u32| {
-            let index = ends.partition_point(|end| end[1] <= close);
+        let mut close = |sample: Sample, (post, close): (usize, u32)| {
+            let index = post + gallop(&ends[post..], |end| end[1] <= close);
             let (Call { start_ns, end_ns, kind, .. }, call) =
                 (batch.call(index), first_call + index as u64);
             let (closes, receives) = (kind.closes, kind.receives);
@@ -109,7 +113,9 @@ impl Samples {
         for (at, ordinal) in (0..).zip(&batch.closes) {
             match closed_at.get_mut(ordinal.wrapping_sub(batch.first_ordinal) as usize) {
                 Some(own) => *own = at,
-                None => self.open.remove(ordinal).into_iter().for_each(|sample| close(sample, at)),
+                None => {
+                    self.open.remove(ordinal).into_iter().for_each(|sample| close(sample, (0, at)))
+                }
             }
         }
         if let Some(is_wanted) = wanted_calls {
@@ -151,7 +157,7 @@ impl Samples {
             sample.moved_ns = sample.moved_ns.min(start_ns(progress));
             match closed_at[index as usize] {
                 UNCLOSED => _ = self.open.insert(batch.first_ordinal + index, sample),
-                at => close(sample, at),
+                at => close(sample, (call, at)),
             }
         }
         found.samples.append(&mut detached);

@@ -12,7 +12,7 @@ use super::actions::{Actions, Linked, Sends, whole};
 use super::call::{BLIND_WAIT_NS, Call, Kind};
 use super::collectives::Entry;
 use super::emit::{Layout, Slot};
-use super::held::Lag;
+use super::held::{Lag, Suspects};
 use super::matched::Live;
 use super::ties::{Bans, Firmness, Tie};
 use super::track::{Half, NONE, Standing, Track};
@@ -165,8 +165,19 @@ impl<'a> Drafter<'a> {
         }
 
         let (index, end_ns, ready_ns, doubted, tied) = Default::default();
-        let mut anchor =
-            Anchor { drafter: self, rank, track, checks, index, end_ns, ready_ns, doubted, tied };
+        let suspects = Suspects::of(track);
+        let mut anchor = Anchor {
+            drafter: self,
+            rank,
+            track,
+            checks,
+            suspects,
+            index,
+            end_ns,
+            ready_ns,
+            doubted,
+            tied,
+        };
         let (mut halves, mut close) = (&track.halves[track.carried as usize..], 0);
         for index in
             busy[..count].iter().map(|&index| index as usize).take_while(|&index| index < done)
@@ -193,6 +204,7 @@ impl<'a> Drafter<'a> {
             }
         }
         anchor.follow_ties(done);
+        anchor.suspects.keep_in(track);
         let draft = &mut self.draft;
         if track.resumed {
             let (sends, off_node_sends) = track.resumed_sends;
@@ -340,6 +352,7 @@ struct Anchor<'a, 'b> {
     track: &'a Track,
     /// Whether to give up on a call that ends before its causes.
     checks: bool,
+    suspects: Suspects<'a>,
     /// The current call, its end, and the earliest end that its start and its edges so far allow.
     index: usize,
     end_ns: i64,
@@ -484,7 +497,8 @@ impl Anchor<'_, '_> {
             self.drafter.draft.tally.held_for_nothing.add(wait.for_nothing_ns);
         }
         let off_cpu_ns = self.track.off_cpu_ns(index);
-        let mut possible = wait.suspect().filter(|(it, _)| it.is_beyond_chance(&wait));
+        let mut possible =
+            self.suspects.of_call(&wait).filter(|(it, _)| it.is_beyond_chance(&wait));
         if let Some((suspect, source)) =
             possible.take_if(|(it, _)| it.lag == Lag::Short && it.explains_ns >= off_cpu_ns / 2)
         {

@@ -20,7 +20,7 @@ use crate::habits::{Moment, SURELY_EAGER_BYTES, TELLING_NS};
 use crate::read::{Role, SPARSE};
 
 /// A partner's entry into MPI that may be what a call waited for.
-#[derive(Clone, Copy, Debug, Hash)]
+#[derive(Clone, Copy, Debug, Hash, PartialEq)]
 pub(super) struct Suspect {
     /// How much of the call's excess the partner was away for.
     pub explains_ns: i64,
@@ -47,6 +47,39 @@ impl Suspect {
         let habits = &wait.window.recipe.habits;
         self.entry.start_ns - wait.latest_ns
             >= habits.least_hold_ns(self.link.bytes, self.is_unlikely)
+    }
+}
+
+/// The suspects of a track's calls, in order. Only its first draft, which has no bans, searches for them.
+pub(super) enum Suspects<'a> {
+    Sought(Vec<(usize, (Suspect, Source))>),
+    Known(&'a [(usize, (Suspect, Source))]),
+}
+
+impl<'a> Suspects<'a> {
+    pub fn of(track: &'a Track) -> Self {
+        track.suspects.get().map_or(Self::Sought(Vec::new()), |known| Self::Known(known))
+    }
+
+    #[inline]
+    pub fn of_call(&mut self, wait: &Wait) -> Option<(Suspect, Source)> {
+        match self {
+            _ if wait.has_bans() => wait.suspect(),
+            Self::Sought(all) => wait.suspect().inspect(|&found| all.push((wait.index, found))),
+            Self::Known(rest) => {
+                *rest = &rest[rest.iter().take_while(|it| it.0 < wait.index).count()..];
+                let known = rest.first().filter(|it| it.0 == wait.index).map(|it| it.1);
+                debug_assert_eq!(known, wait.suspect(), "every draft has the same suspects");
+                known
+            }
+        }
+    }
+
+    pub fn keep_in(self, track: &Track) {
+        if let Self::Sought(mut all) = self {
+            all.shrink_to_fit();
+            track.suspects.get_or_init(|| all);
+        }
     }
 }
 

@@ -172,9 +172,8 @@ impl Matched<'_> {
                 live.push(index);
             }
         }
-        let moves =
-            self.moves(rank).iter().filter(|(own, _)| live.binary_search(&own.half).is_ok());
-        Live { moves: moves.copied().collect(), halves: live, suspect: self.suspect_so_far(rank) }
+        let moves = live.iter().filter_map(|&half| self.carried_move(rank, half)).collect();
+        Live { moves, halves: live, suspect: self.suspect_so_far(rank) }
     }
 
     pub fn carry(&self, by_shard: Vec<Vec<Live>>, boundary: Option<&Boundary>) -> Carry {

@@ -14,6 +14,7 @@ use super::wait::{FAR_OVER_NS, Source};
 use crate::habits::{Habits, Moment, Reach, Side, makes_progress};
 use crate::read::{Role, SPARSE};
 use crate::survey::synchronises;
+use crate::table::gallop;
 
 #[derive(Clone, Copy, Debug, Hash)]
 pub(super) struct Move {
@@ -25,6 +26,32 @@ pub(super) struct Move {
     pub origin: RegionId,
     /// Whether the post itself did the work, so that nobody waits for another call.
     is_post: bool,
+}
+
+/// A half's move in this window. It is small, since other ranks look it up.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Found {
+    start_ns: i64,
+    /// Among its track's calls, or its earlier moves.
+    index: u32,
+    tight: bool,
+    is_idle: bool,
+    is_earlier: bool,
+    is_post: bool,
+}
+
+impl Found {
+    fn new(entry: Entry, index: usize, [is_earlier, is_post]: [bool; 2]) -> Self {
+        let Entry { start_ns, tight, is_idle } = entry;
+        Self { start_ns, index: index as u32, tight, is_idle, is_earlier, is_post }
+    }
+
+    #[inline]
+    fn cause(self, rank: u32) -> (Source, Entry) {
+        let Self { start_ns, index, tight, is_idle, is_earlier, .. } = self;
+        let source = if is_earlier { Source::Moved } else { Source::Call };
+        (source(rank, index as usize), Entry { start_ns, tight, is_idle })
+    }
 }
 
 /// From when a half can be moved.
@@ -63,35 +90,49 @@ impl Matched<'_> {
 
     /// The move of a rank's half, unless it needs none or has not had it yet.
     pub(super) fn move_of(&self, rank: u32, half: usize) -> Option<(Source, Entry)> {
-        let moves = self.moves(rank);
-        let (own, source) =
-            moves[moves.binary_search_by_key(&half, |it| it.0.half as usize).ok()?];
-        (!own.is_post).then_some((source, own.entry))
+        Some(self.found_move(rank, half).filter(|found| !found.is_post)?.cause(rank))
     }
 
-    /// Ascending by half.
-    pub(super) fn moves(&self, rank: u32) -> &[(Move, Source)] {
+    /// The move that a half takes into the next window.
+    pub(super) fn carried_move(&self, rank: u32, half: u32) -> Option<(Move, Source)> {
         let track = &self.tracks[rank as usize];
-        if !self.recipe.habits.may_have_moves() {
-            return &[];
+        let own = &track.halves[half as usize];
+        self.recipe.habits.may_have_moves().then(|| self.ready(rank, own))??;
+        let found @ Found { index, is_post, .. } = self.found_move(rank, half as usize)?;
+        let (source, entry) = found.cause(rank);
+        if found.is_earlier {
+            return Some((track.earlier_moves[index as usize], source));
         }
-        track.moves.get_or_init(|| {
-            let first = usize::from(track.resumed);
-            let calls = (first..track.calls.len()).filter(|&call| self.makes_progress(track, call));
-            let calls = Vec::from_iter(calls);
-            (0..track.halves.len()).filter_map(|half| self.find_move(rank, half, &calls)).collect()
-        })
+        let call = &track.calls[index as usize];
+        let end_ns = if is_post || index + 1 == own.closed_by { i64::MAX } else { call.end_ns };
+        Some((Move { half, entry, end_ns, origin: call.origin, is_post }, source))
     }
 
-    /// A send that is only copied returns at once.
-    fn makes_progress(&self, track: &Track, call: usize) -> bool {
-        let (kind, posted) = (track.kind(call), &track.halves[track.carried as usize..]);
-        let is_copied = || {
-            let own = posted.get(posted.partition_point(|half| (half.call as usize) < call));
-            kind.opens == 0
-                || own.is_some_and(|half| half.role != Role::SyncSend && self.is_eager(half))
+    #[inline]
+    fn found_move(&self, rank: u32, half: usize) -> Option<Found> {
+        let track = self.recipe.habits.may_have_moves().then_some(&self.tracks[rank as usize])?;
+        let find_all = || {
+            let calls = self.progressing_calls(track);
+            let mut later = calls.as_slice();
+            (0..track.halves.len()).map(|half| self.find_move(rank, half, &mut later)).collect()
         };
-        makes_progress(kind.op, kind.closes) && !(kind.op == Op::Send && is_copied())
+        track.moves.get_or_init(find_all)[half]
+    }
+
+    /// The indices of the calls that start in this window and make progress.
+    fn progressing_calls(&self, track: &Track) -> Vec<usize> {
+        let (mut calls, mut half) = (Vec::with_capacity(track.calls.len()), track.carried as usize);
+        for (index, (_, kind)) in track.each_call().enumerate().skip(track.resumed.into()) {
+            // A send that is only copied returns at once.
+            let is_copied = |own: &Half| own.role != Role::SyncSend && self.is_eager(own);
+            if makes_progress(kind.op, kind.closes)
+                && !(kind.op == Op::Send && (kind.opens == 0 || is_copied(&track.halves[half])))
+            {
+                calls.push(index);
+            }
+            half += kind.opens as usize;
+        }
+        calls
     }
 
     /// From when a half can be moved, if that is in this window.
@@ -141,8 +182,9 @@ impl Matched<'_> {
         }
     }
 
-    /// `calls` are the indices of those that start in this window and make progress.
-    fn find_move(&self, rank: u32, index: usize, calls: &[usize]) -> Option<(Move, Source)> {
+    /// `later` has the [calls](Self::progressing_calls) after an earlier half's post, and moves on to this one's.
+    #[inline]
+    fn find_move(&self, rank: u32, index: usize, later: &mut &[usize]) -> Option<Found> {
         let track = &self.tracks[rank as usize];
         let half = &track.halves[index];
         let ready = self.ready(rank, half)?;
@@ -155,15 +197,15 @@ impl Matched<'_> {
                 Ready::Later => own.end_ns == i64::MAX || track.is_idle(),
             };
             if stays {
-                return Some((own, Source::Moved(rank, at)));
+                return Some(Found::new(own.entry, at, [true, own.is_post]));
             }
         }
         let closer = (half.closed_by as usize).checked_sub(1)?;
         let first = if is_carried { usize::from(track.resumed) } else { half.call as usize + 1 };
         let is_post = !is_carried && first <= closer && self.is_fetched_by_its_post(track, half);
-        let later = &calls[calls.partition_point(|&call| call < first)..];
+        *later = &later[later.iter().take_while(|&&call| call < first).count()..];
         let found = match ready {
-            Ready::At(ready_ns) => later.partition_point(|&it| track.calls[it].end_ns <= ready_ns),
+            Ready::At(ready_ns) => gallop(later, |&it| track.calls[it].end_ns <= ready_ns),
             Ready::Later => later.partition_point(|&call| call < track.done as usize),
         };
         let at = match later.get(found).map_or(closer, |&call| call.min(closer)) {
@@ -171,16 +213,7 @@ impl Matched<'_> {
             at if at < first => return None,
             at => at,
         };
-        let call = track.calls.get(at)?;
-        let end_ns = if is_post || at == closer { i64::MAX } else { call.end_ns };
-        let own = Move {
-            half: index as u32,
-            entry: track.entry(at),
-            end_ns,
-            origin: call.origin,
-            is_post,
-        };
-        Some((own, Source::Call(rank, at)))
+        (at < track.calls.len()).then(|| Found::new(track.entry(at), at, [false, is_post]))
     }
 
     /// A receive's post that finds its message announced may fetch it, and then takes a while.

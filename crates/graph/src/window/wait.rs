@@ -174,6 +174,10 @@ impl<'a> Wait<'a> {
         }
     }
 
+    pub fn has_bans(&self) -> bool {
+        self.banned.is_some()
+    }
+
     pub fn excess_ns(&self) -> i64 {
         self.call.end_ns - self.ready_ns
     }
