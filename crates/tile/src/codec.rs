@@ -45,9 +45,7 @@ pub(crate) fn begin_program(wiring: &Wiring, tile: &Tile) -> Vec<u8> {
     let mut bytes = vec![0; HEAD_BYTES];
     bytes[0] = VERSION;
     // A run of an irregular job decodes new wiring in every tile, so that has the faster codec.
-    let plain = wiring.to_bytes();
-    let frame = lz4::block::compress(&plain, None, false).expect("wiring is under 2 GB");
-    push_frame(&frame, plain.len(), &mut bytes);
+    compress_lightly(&wiring.to_bytes(), &mut bytes);
     let peers = tile.inlets.iter().map(|it| it.from).chain(tile.outlets.iter().map(|it| it.to));
     push_all(&Vec::from_iter(peers.map(|shard| shard.0.into())), &mut bytes);
     bytes
@@ -177,9 +175,18 @@ impl Tile {
 }
 
 fn wiring_of(mut stored: &[u8]) -> Result<Wiring, TileError> {
-    let (frame, plain_size) = frame(&mut stored)?;
-    let plain = lz4::block::decompress(frame, Some(plain_size.min(MAX_PLAIN_BYTES) as i32));
-    Wiring::from_bytes(&plain.or(Err(UNREADABLE))?.into())
+    Wiring::from_bytes(&decompress_lightly(&mut stored)?.into())
+}
+
+/// Appends a frame that only leaves out repeats, and so is quick to write and read.
+pub fn compress_lightly(plain: &[u8], out: &mut Vec<u8>) {
+    let frame = lz4::block::compress(plain, None, false).expect("a frame is under 2 GB");
+    push_frame(&frame, plain.len(), out);
+}
+
+pub fn decompress_lightly(bytes: &mut &[u8]) -> Result<Vec<u8>, TileError> {
+    let (frame, plain_size) = frame(bytes)?;
+    lz4::block::decompress(frame, Some(plain_size.min(MAX_PLAIN_BYTES) as i32)).or(Err(UNREADABLE))
 }
 
 pub(crate) fn compress(plain: &[u8], out: &mut Vec<u8>) {

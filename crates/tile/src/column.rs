@@ -177,7 +177,7 @@ pub fn unpack(bytes: &mut &[u8], count: usize) -> Result<Vec<u32>, TileError> {
 }
 
 /// A count, then each value in the fewest of 1, 2 or 4 bytes that holds them all.
-pub(crate) fn narrow(values: &[u32], out: &mut Vec<u8>) {
+pub fn narrow(values: &[u32], out: &mut Vec<u8>) {
     let width = match values.iter().fold(0, |any, value| any | value) {
         0..=0xff => 1,
         0x100..=0xffff => 2,
@@ -192,7 +192,7 @@ pub(crate) fn narrow(values: &[u32], out: &mut Vec<u8>) {
     }
 }
 
-pub(crate) fn widen(bytes: &mut &[u8]) -> Result<Vec<u32>, TileError> {
+pub fn widen(bytes: &mut &[u8]) -> Result<Vec<u32>, TileError> {
     let head = take(bytes, 5)?;
     let count = u32::from_le_bytes([head[0], head[1], head[2], head[3]]) as usize;
     let body = take(bytes, count * usize::from(head[4]))?;

@@ -30,7 +30,7 @@ mod times;
 mod tracks;
 mod wiring;
 
-pub use codec::{Decoder, Part, TileError};
+pub use codec::{Decoder, Part, TileError, compress_lightly, decompress_lightly};
 pub use collective::{Algorithm, Algorithms, Rounds};
 pub use column::Durations;
 pub use detail::{Detail, Lengths};

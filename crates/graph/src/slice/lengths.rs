@@ -30,11 +30,13 @@ impl Order {
     pub fn of(kinds: &[Kind], kind: &[u32]) -> Self {
         let mut next = vec![0u32; kinds.len()];
         kind.iter().for_each(|&kind| next[kind as usize] += 1);
-        // Compute lasts much longer than most calls, so it comes after them all.
+        // Compute varies most, and then calls that may wait. The rest come last, where padding is cheap.
+        let class =
+            |kind: &Kind| u8::from(kind.op != Op::Compute) * (1 + u8::from(kind.closes == 0));
         let (mut first, mut with_gaps) = (0, Vec::new());
-        for is_compute in [false, true] {
+        for turn in 0..3 {
             for (kind, next) in kinds.iter().zip(&mut next) {
-                if matches!(kind.op, Op::Compute) == is_compute {
+                if class(kind) == turn {
                     let own = first as usize..(first + *next) as usize;
                     (*next, first) = (first, own.end as u32);
                     with_gaps.extend(kind.has_gap.then_some(own));

@@ -4,8 +4,8 @@
 
 use std::sync::Arc;
 
-use ripplecast_tile::column::{from_deltas, pack, to_deltas, unpack};
-use ripplecast_tile::{RegionId, Seen};
+use ripplecast_tile::column::{from_deltas, narrow, to_deltas, widen};
+use ripplecast_tile::{RegionId, Seen, compress_lightly, decompress_lightly};
 use ripplecast_trace::Op;
 use serde::{Deserialize, Serialize};
 
@@ -119,19 +119,24 @@ impl Pattern {
         let tables = (self, &labels.items, self.sides.len());
         let mut out = postcard::to_stdvec(&tables).expect("tables serialise");
         let fold = |side: &Side| (side.peer << 1 ^ side.peer >> 31) as u32;
-        pack(&label, &mut out);
-        pack(&Vec::from_iter(self.sides.iter().map(fold)), &mut out);
+        narrow(&label, &mut out);
+        narrow(&Vec::from_iter(self.sides.iter().map(fold)), &mut out);
         pack_wide(&Vec::from_iter(self.sides.iter().map(|side| side.bytes as i64)), &mut out);
         for column in [&self.kind, &to_deltas(&self.side), &to_deltas(&self.close)] {
-            pack(column, &mut out);
+            narrow(column, &mut out);
         }
-        out
+        // Ranks repeat each other, and their own loops.
+        let mut frame = Vec::new();
+        compress_lightly(&out, &mut frame);
+        frame
     }
 
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
+    pub fn decode(mut frame: &[u8]) -> Option<Self> {
+        let bytes = &decompress_lightly(&mut frame).ok()?;
+        let take = |rest: &mut &[u8], count| widen(rest).ok().filter(|all| all.len() == count);
         let ((mut all, labels, sides), mut rest) =
             postcard::take_from_bytes::<(Self, Vec<Label>, usize)>(bytes).ok()?;
-        let (label, peer) = (unpack(&mut rest, sides).ok()?, unpack(&mut rest, sides).ok()?);
+        let (label, peer) = (take(&mut rest, sides)?, take(&mut rest, sides)?);
         let mut sizes = Vec::new();
         unpack_wide(&mut rest, sides, &mut sizes)?;
         all.sides.reserve_exact(sides);
@@ -142,9 +147,9 @@ impl Pattern {
         }
         let total = |of: fn(&Part) -> u32| all.parts.iter().map(|it| of(it) as usize).sum();
         let changes: usize = total(|part| part.phase_changes);
-        all.kind = unpack(&mut rest, total(|part| part.calls)).ok()?;
-        all.side = from_deltas(unpack(&mut rest, total(|part| part.halves)).ok()?);
-        all.close = from_deltas(unpack(&mut rest, total(|part| part.closes)).ok()?);
+        all.kind = take(&mut rest, total(|part| part.calls))?;
+        all.side = from_deltas(take(&mut rest, total(|part| part.halves))?);
+        all.close = from_deltas(take(&mut rest, total(|part| part.closes))?);
         let mut kinds = all.kind.as_slice();
         for part in &all.parts {
             let (mut opens, mut closes) = (0, 0);
