@@ -8,7 +8,7 @@ use cpu_time::ProcessTime;
 use ripplecast_formats::{ImportOptions, import};
 use ripplecast_graph::{Tuning, build_with_effort};
 use ripplecast_synth::Spec;
-use ripplecast_trace::{ChunkHash, MemoryTrace};
+use ripplecast_trace::{ChunkHash, MemoryTrace, RankId};
 
 /// As in the binary.
 #[global_allocator]
@@ -46,19 +46,23 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let (events, windows) = (graph.plan.events() as f64, &graph.plan.windows);
     let bytes: usize = graph.tiles.iter().flatten().map(|tile| tile.len()).sum();
+    // Each reading of a rank also asks for the chunk after its last.
+    let chunks: usize = (0..graph.plan.ranks()).map(|rank| trace.chunks(RankId(rank)).len()).sum();
     let middle = &graph.tiles[windows.len() / 2];
     let tiles = middle.iter().map(ripplecast_tile::Tile::decode);
     let tiles = tiles.collect::<Result<Vec<_>, _>>()?;
     let sum = |count: fn(&ripplecast_tile::Tile) -> usize| tiles.iter().map(count).sum::<usize>();
     println!(
         "{pattern}: {:.1} M events in {wall_s:.2} s, {:.1} ns of CPU time each; {} windows, \
-         {} cuts, {} repeated; {:.2} bytes an event of slices and {:.2} of tiles; \
+         {} cuts, {} repeated; {:.1} reads a chunk; \
+         {:.2} bytes an event of slices and {:.2} of tiles; \
          {}% of edges cross shards, {} neighbours a shard; digest {:08x}",
         events / 1e6,
         cpu_s * 1e9 / events,
         windows.len(),
         windows.iter().filter(|window| window.cut).count(),
         effort.repeated,
+        effort.chunks_read as f64 / (chunks + graph.plan.ranks() as usize) as f64,
         effort.slice_bytes as f64 / events,
         bytes as f64 / events,
         100 * sum(|tile| tile.outlet_slot.len()) / sum(|tile| tile.edge_slot.len()).max(1),

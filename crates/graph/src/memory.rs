@@ -32,6 +32,8 @@ pub struct Effort {
     pub repeated: u32,
     /// How many stretches were built again, after a wrong guess.
     pub retried: usize,
+    /// How many windows of warm-ups needed no matching.
+    pub skimmed: u32,
     pub slice_bytes: u64,
     /// How many windows had an earlier snapshot's tiles.
     pub reused: u32,
@@ -133,6 +135,7 @@ fn build_on(
         slices: Vec::new(),
         tiles: Vec::new(),
         retried: 0,
+        skimmed: 0,
         job,
         chunks_read: AtomicU64::new(0),
     };
@@ -144,6 +147,7 @@ fn build_on(
     let effort = Effort {
         repeated: built.repeated,
         retried: workers.retried,
+        skimmed: workers.skimmed,
         slice_bytes,
         reused,
         chunks_read,
@@ -172,6 +176,7 @@ struct Threads<'a> {
     slices: Vec<Vec<Bytes>>,
     tiles: Vec<WindowTiles>,
     retried: usize,
+    skimmed: u32,
 }
 
 impl Chunks for Threads<'_> {
@@ -282,6 +287,7 @@ impl Workers for Threads<'_> {
             Ok((stretch.finish(), tiles))
         })?;
         let (reports, tiles): (Vec<_>, Vec<_>) = done.into_iter().unzip();
+        self.skimmed += reports.iter().map(|report| report.skimmed).sum::<u32>();
         self.tiles.extend(tiles.into_iter().flatten());
         Ok(reports)
     }

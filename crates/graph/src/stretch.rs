@@ -103,6 +103,9 @@ pub struct StretchReport {
     pub(crate) windows: Vec<(Window, Tally, ChunkHash)>,
     /// How many windows needed only their times.
     pub(crate) repeated: u32,
+    /// How many windows of its warm-up needed no matching.
+    #[serde(skip)]
+    pub(crate) skimmed: u32,
     /// Whether it went on from the windows before, with no warm-up.
     went_on: bool,
 }
@@ -179,6 +182,7 @@ impl Stretch {
         let slices = &slices.collect::<Result<Vec<_>, _>>()?;
         let may_skim = matches!(trust, Trust::WarmUp { .. }) && self.spec.is_first_try();
         if may_skim && self.frontier.skim(window, slices)? {
+            self.report.skimmed += 1;
             return Ok(None);
         }
         match self.frontier.advance(window, slices, trust, kept)? {

@@ -51,6 +51,8 @@ pub struct Settings {
     pub team_size: Option<usize>,
     /// Lowered, several servers build a small trace.
     pub server_events: Option<u64>,
+    /// Lowered, a small trace's slices take no proxy in a large cluster.
+    pub pair_events: Option<u64>,
     /// Lowered, a small trace has windows for many servers.
     pub window_rank_calls: Option<u64>,
     /// Lowered, a small trace is built forward.
@@ -137,6 +139,7 @@ impl Cluster {
             team_size: team_size.unwrap_or(defaults.team_size),
             server_events: server_events.unwrap_or(defaults.server_events),
             window_rank_calls,
+            pair_events: self.settings.pair_events.unwrap_or(defaults.pair_events),
             lead_in_ns: self.settings.lead_in_ns,
             unloads_eagerly: self.settings.unloads || defaults.unloads_eagerly,
             delay: Duration::ZERO,

@@ -88,6 +88,8 @@ enum Check {
     Growth,
     /// Runs go on while a tenth of the machines is cut off
     Outage,
+    /// A build whose slices take no proxy gives the same graph through a machine's fault
+    Slices,
     /// A lost machine's tiles are copied again, also by servers that have restarted since
     Losses,
     /// Recoveries, restores, trials and cloned folders lose nothing else, and mix no two histories
@@ -257,6 +259,7 @@ impl Cli {
             Check::Forward => {
                 snapshots::run(snapshots::forward_settings(&mut rng, servers), &history, rng)?
             }
+            Check::Slices => scale::slices(scale::settings(servers), &history, rng)?,
             Check::Outage => scale::outage(scale::settings(servers), &history, rng)?,
         };
         history.close();

@@ -115,6 +115,7 @@ pub fn settings(rng: &mut Rng, servers: Option<usize>) -> Settings {
         threads: rng.usize(1..=2),
         team_size,
         server_events,
+        pair_events: None,
         window_rank_calls: None,
         lead_in_ns: None,
         has_rolls: false,

@@ -31,6 +31,8 @@ const OUTAGE: Duration = Duration::from_secs(20);
 /// A tenth of the machines often has the Raft leader and the run's, and one waits for the other.
 const MOST_LOST_TO_OUTAGE: Duration = MOST_LOST.saturating_mul(2);
 
+const JITTER: &[(&str, &str)] = &[("jitter", "share=2%")];
+
 pub fn settings(servers: Option<usize>) -> Settings {
     Settings {
         servers: servers.unwrap_or(70),
@@ -195,6 +197,29 @@ pub fn growth(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyho
     site.work(["wider", "longer"])?;
     ensure!(site.most_peers <= MOST_PEERS, "too many peers: {}", site.said);
     Ok(site.said)
+}
+
+/// Every builder asks every slicer itself, and one machine has a lasting fault after the survey.
+pub fn slices(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyhow::Result<String> {
+    use Fault::{CutPair, Destroy, Isolate, Pause, SlowDisk, SlowLink};
+    let mut site = Site::start(Settings { pair_events: Some(0), ..settings }, history, &mut rng)?;
+    kernel::set_slowdown(WIDE_SLOWDOWN);
+    let usual = site.build("calm", &site.wide());
+    site.note_traffic(&format!("a build of {usual:.2?}"));
+    ensure!(site.most_peers > settings.servers * 3 / 4, "proxies were used: {}", site.said);
+    let client = Client::new(&client::config(0..CONTACTS))?;
+    client.wait_for_trace("calm", |_| {})?;
+    let (_, expected) = simulate(&client, "calm", JITTER)?;
+
+    site.user.send("hit", &site.wide(), true);
+    let begun = Instant::now();
+    sleep(usual.mul_f64(0.4 + rng.f64() / 2.));
+    let fault = [Destroy, Pause, Isolate, CutPair, SlowLink, SlowDisk][rng.usize(..6)];
+    fault.inject(&mut site.cluster, rng.usize(CONTACTS..settings.servers), &mut rng);
+    client.wait_for_trace("hit", |_| {})?;
+    let took = begun.elapsed();
+    ensure!(simulate(&client, "hit", JITTER)?.1 == expected, "{fault:?} changed the graph");
+    Ok(format!("{}\n  with {fault:?}, {took:.2?} to the end of the first run", site.said))
 }
 
 /// Runs go on while a random tenth of the machines is cut off.

@@ -69,6 +69,11 @@ fn runs_go_on_while_a_tenth_of_the_machines_is_cut_off() {
 }
 
 #[test]
+fn slices_that_take_no_proxy_give_the_same_graph_through_a_fault() {
+    run(&["slices", "0..2"]);
+}
+
+#[test]
 fn a_cluster_triples_under_load_with_no_election_and_no_copy_moved() {
     run(&["growth", "0", "--servers", "30"]);
 }

@@ -146,7 +146,9 @@ fn repeated_after_changes(
 /// Blocking sends to ranks that the stall holds up stay undelivered for many windows.
 #[test]
 fn a_stall_that_spreads_over_windows_is_built_at_the_first_try() {
-    for (ranks, step, calls) in [(512, 0, 20), (2048, 0, 76), (512, 1, 20), (512, 1, 76)] {
+    for (ranks, step, calls) in
+        [(512, 0, 20), (512, 0, 76), (2048, 0, 76), (512, 1, 20), (512, 1, 76)]
+    {
         let spec = Spec::new(Pattern::Split, ranks, 2, 1).with_stall(417, step, 300_000_000);
         let trace = spec.in_memory();
         let [(apart, effort), (whole, _)] = [1, u32::MAX / 2].map(|windows| {

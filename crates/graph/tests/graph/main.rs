@@ -18,3 +18,4 @@ mod steps;
 mod tables;
 mod true_clocks;
 mod waits;
+mod warm_ups;
