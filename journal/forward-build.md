@@ -14,7 +14,7 @@ watching grew with the job's age, and the hour's first `why` came 73 s after its
 | Freeze all choices after a fixed lead-in | Not built. A small job's costs would come from a few hundred calls, and any job's from its start-up |
 | Keep the three passes, take their choices from a lead-in that grows fourfold with the job, and let each go on from the last snapshot | Built first. Each growth rebuilds the job: for the main job that is the whole hour's 46 s at minute 85, and four times that at hour 6 |
 | The same, with the next generation built in the background | Not built. It needs two builds of one job at once, and twice the tiles |
-| **The same, but a lead-in of 16 million events stays for as long as the job is like it** | No rebuild has more than 270 million events, unless the job changes. The graph stays a function of the trace, and a lost checkpoint costs only time |
+| **The same, but a lead-in of 4 million events stays for as long as the job is like it** | No rebuild has more than 70 million events, unless the job changes. The graph stays a function of the trace, and a lost checkpoint costs only time |
 
 ## What went wrong on the way
 

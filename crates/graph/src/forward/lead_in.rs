@@ -16,7 +16,7 @@ pub(super) const GROWTH: u64 = 4;
 const FEWEST_EVENTS: (u64, u64) = (1 << 20, 512);
 /// A smaller lead-in gives way to the next as the job grows, and the job is built again. From this
 /// size on, that would hold up its snapshots, so the lead-in stays while the job is like it.
-const AMPLE_EVENTS: u64 = 1 << 24;
+const AMPLE_EVENTS: u64 = 1 << 22;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct LeadIn {

@@ -9,13 +9,13 @@ use serde::{Deserialize, Serialize};
 use super::layout::Layout;
 use super::lead_in::{LeadIn, LeadIns};
 use super::looks::Checkpoint;
-use super::timeline::{Ends, first_difference};
+use super::timeline::Ends;
 use crate::recipe::{Communicator, Reuse};
 use crate::survey::{Holding, RankSurvey};
 use crate::{BLOCK_WINDOWS, Recipe, StretchReport, Survey};
 
 /// Found steps are sought again whenever the job has doubled, until it has so many events.
-const SETTLED_STEPS_EVENTS: u64 = 1 << 27;
+const SETTLED_STEPS_EVENTS: u64 = 1 << 26;
 /// A rank has left its loop once a step has so many times the calls of any before.
 const LEFT_LOOP_TIMES: u64 = 4;
 
@@ -114,4 +114,10 @@ impl Progress {
         let lasting = own.reuse.map_or(0, |reuse| reuse.lasting_windows);
         recipe.windows_before(until_ns.saturating_sub(1)).min(same as u32).min(lasting)
     }
+}
+
+/// The items of either list at the first place where they differ.
+fn first_difference<'a, T: PartialEq>(a: &'a [T], b: &'a [T]) -> impl Iterator<Item = &'a T> {
+    let common = a.iter().zip(b).take_while(|(a, b)| a == b).count();
+    a.get(common).into_iter().chain(b.get(common))
 }

@@ -40,8 +40,9 @@ impl Ends {
     /// Both have read the very same calls, of all that start before this time.
     pub fn agree_until_ns(&self, other: &Self) -> i64 {
         let pairs = self.ranks.iter().zip(&other.ranks);
-        let loose = pairs.flat_map(|(ours, theirs)| first_difference(&ours.loose, &theirs.loose));
-        loose.map(|it| it.since_ns).fold(self.have_same_times_until_ns(other), i64::min)
+        let loose =
+            pairs.map(|(ours, theirs)| LooseEnds::agree_until_ns(&ours.loose, &theirs.loose));
+        loose.fold(self.have_same_times_until_ns(other), i64::min)
     }
 
     /// The same, but for what becomes of their halves.
@@ -77,15 +78,6 @@ impl Ends {
         };
         self.ranks.iter().enumerate().map(of_rank).min().unwrap_or(i64::MIN)
     }
-}
-
-/// The items of either list at the first place where they differ.
-pub(super) fn first_difference<'a, T: PartialEq>(
-    a: &'a [T],
-    b: &'a [T],
-) -> impl Iterator<Item = &'a T> {
-    let common = a.iter().zip(b).take_while(|(a, b)| a == b).count();
-    a.get(common).into_iter().chain(b.get(common))
 }
 
 /// The parts of a survey that grow with the trace. No checkpoint has them.

@@ -8,8 +8,8 @@ use super::Reader;
 use crate::BuildError;
 use crate::table::mix;
 
-/// More count as a part of the last.
-const MOST_LOOSE_ENDS: usize = 16;
+/// Earlier ones live on only in the hashes of these.
+const MOST_LOOSE_ENDS: usize = 64;
 /// Requests that never end are remembered by their numbers modulo this, which bounds their memory.
 pub(super) const UNENDED_CLASSES: u64 = 4093;
 
@@ -18,7 +18,19 @@ pub(super) const UNENDED_CLASSES: u64 = 4093;
 pub(crate) struct LooseEnds {
     /// When the first was posted.
     pub since_ns: i64,
+    /// Of these and all the rank's earlier ones, and how many batches have those.
     hash: u64,
+    earlier: u32,
+}
+
+impl LooseEnds {
+    /// The first post of a half that is loose in one reading of a rank, and may not be in the other.
+    pub fn agree_until_ns(ours: &[Self], theirs: &[Self]) -> i64 {
+        let common = ours.iter().rfind(|it| theirs.contains(it)).map_or(0, |last| last.earlier + 1);
+        let next = [ours, theirs].map(|all| all.iter().find(|it| it.earlier >= common));
+        let since_ns = |it: &Self| if it.earlier == common { it.since_ns } else { i64::MIN };
+        next.into_iter().flatten().map(since_ns).min().unwrap_or(i64::MAX)
+    }
 }
 
 /// The end of the chunks that have been read.
@@ -69,9 +81,10 @@ impl Reader<'_> {
     pub(super) fn note_loose_ends(&mut self) {
         let (Trail { loose, ordinals, .. }, batch) = (&mut self.trail, &self.batch);
         let Some(&first) = ordinals.iter().min() else { return };
-        let hash = ordinals.drain(..).fold(0, |hash, ordinal| mix(hash, ordinal.into()));
-        if let Some(last) = loose.get_mut(MOST_LOOSE_ENDS - 1) {
-            return last.hash = mix(last.hash, hash);
+        let (hash, earlier) = loose.last().map_or((0, 0), |last| (last.hash, last.earlier + 1));
+        let hash = ordinals.drain(..).fold(hash, |hash, ordinal| mix(hash, ordinal.into()));
+        if loose.len() == MOST_LOOSE_ENDS {
+            loose.remove(0);
         }
         let mut posted = batch.first_ordinal;
         let posts_it = |&kind: &u32| {
@@ -79,7 +92,11 @@ impl Reader<'_> {
             posted > first
         };
         let call = batch.kind.iter().position(posts_it);
-        loose.push(LooseEnds { since_ns: call.map_or(i64::MIN, |call| batch.start[call].0), hash });
+        loose.push(LooseEnds {
+            since_ns: call.map_or(i64::MIN, |call| batch.start[call].0),
+            hash,
+            earlier,
+        });
     }
 
     /// At the rank's end: since when its calls may yet turn out to be part of a polling loop.

@@ -66,6 +66,9 @@ fn going_on_from_a_snapshot_gives_the_same_graph_from_its_last_chunks_alone() {
     }
 }
 
+/// In place of a step, for messages that nobody takes, all through the job.
+const LEAKY: u32 = u32::MAX;
+
 /// A ring that polls, with one message that is sent in step `sent` and received in step `received`.
 fn ring(sent: u32, posted: u32, received: u32) -> MemoryTrace {
     let mut job = TraceBuilder::new(4);
@@ -75,6 +78,7 @@ fn ring(sent: u32, posted: u32, received: u32) -> MemoryTrace {
         own.step(step).region(&region).tag(9);
         match rank {
             0 if step == sent => _ = own.send(1, own.now_ns() + 1000),
+            2 if sent == LEAKY && step % 3 == 0 => _ = own.send(3, own.now_ns() + 1000),
             1 if step == posted => _ = own.irecv(0, 7, own.now_ns() + 1000),
             _ => {}
         }
@@ -99,6 +103,7 @@ fn a_message_that_stays_open_across_snapshots_changes_no_graph() {
     assert_goes_on(&follow(&ring(0, 0, 0), 3000 * MS, 40, "none"), "none");
     for steps @ (sent, posted, received) in [
         (5, 0, 0),
+        (LEAKY, 0, 0),
         (0, 5, 0),
         (5, 200, 200),
         (200, 5, 200),
@@ -108,6 +113,14 @@ fn a_message_that_stays_open_across_snapshots_changes_no_graph() {
     ] {
         let what = format!("{steps:?}");
         let efforts = follow(&ring(sent, posted, received), 3000 * MS, 40, &what);
+        if sent == LEAKY {
+            // Each is taken for lost only once two snapshots have had it.
+            assert!(
+                efforts.iter().all(|(effort, _, windows)| 3 * effort.reused > 2 * windows),
+                "{efforts:?}"
+            );
+            continue;
+        }
         // A half that gets its partner only at the end changes all windows since its post.
         assert_goes_on(&efforts[..if received == 299 { 1 } else { 2 }], &what);
     }

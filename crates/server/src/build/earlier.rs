@@ -1,8 +1,10 @@
 //! Finds a snapshot for a build to go on from, and files the tiles that a job's builds share.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use ripplecast_api::TraceId;
 use ripplecast_control::{Catalogue, Trace};
 use ripplecast_graph::{Progress, Reuse};
@@ -63,4 +65,26 @@ pub(super) fn spent_generations(catalogue: &Catalogue, job: TraceId, basis: Basi
     let Some(Shared { since, generation, .. }) = basis.shared else { return Vec::new() };
     let is_alone = catalogue.snapshots_of(job).all(|it| (since..=basis.trace).contains(&it.id));
     (1..=GENERATIONS).filter(|&other| is_alone && other != generation).collect()
+}
+
+/// The jobs of which this server has been given shared tiles.
+#[derive(Default)]
+pub(super) struct Sharers(pub Mutex<BTreeSet<TraceId>>);
+
+/// Drops the shared tiles that a sealed trace has not taken over, once its last snapshot has gone.
+pub(super) async fn free_spent(server: &Arc<Server>) {
+    let (catalogue, jobs) =
+        (server.control.catalogue(), server.state::<Sharers>().0.lock().clone());
+    for job in jobs.into_iter().filter(|&job| catalogue.snapshots_of(job).next().is_none()) {
+        if !catalogue.trace_is_deleted_or_expired(job) {
+            if !catalogue.traces.get(&job).is_some_and(|trace| catalogue.answers(trace)) {
+                continue;
+            }
+            let Ok(graph) = super::graph(server, job).await else { continue };
+            let used = graph.sliced.basis.shared.map(|shared| shared.generation);
+            let spent = (1..=GENERATIONS).filter(|&generation| Some(generation) != used).collect();
+            super::tiles::forget_generations(server, job, spent).await;
+        }
+        server.state::<Sharers>().0.lock().remove(&job);
+    }
 }

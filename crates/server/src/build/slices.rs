@@ -203,6 +203,7 @@ pub(super) async fn keep_freeing(server: Arc<Server>) {
     server.ready().await;
     loop {
         free_idle_slices(&server).await;
+        super::earlier::free_spent(&server).await;
         tokio::time::sleep(IDLE).await;
     }
 }

@@ -146,6 +146,9 @@ pub(super) async fn keep(
     server: Arc<Server>,
     KeepTiles { shelf, tiles }: KeepTiles,
 ) -> Result<(), BuildError> {
+    if shelf.generation > 0 {
+        server.state::<super::earlier::Sharers>().0.lock().insert(TraceId(shelf.owner.id()));
+    }
     blocking(move || {
         let (cache, owner) = (server.store.cache(), shelf.owner);
         let mut parts = Part::ALL.map(|_| Vec::new());

@@ -72,7 +72,7 @@ impl Job {
             // A sealed trace finds its own steps, and so takes nothing from a snapshot's.
             let graph = build::graph(server, latest.id).await;
             if !graph.is_ok_and(|it| it.shared_windows().is_some() && !it.plan.steps_are_found) {
-                self.next_turn = 2 * self.turns;
+                self.next_turn = 4 * self.turns;
                 return Ok(());
             }
         }
