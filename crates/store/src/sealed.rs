@@ -110,9 +110,11 @@ impl SealedTrace {
             return Err(StoreError::Invalid(format!("there is no rank {rank} among {ranks}")));
         }
         let (listing, group) = (self.listing(number).await?, Group { owner: self.owner, number });
-        if let Some(tail) =
-            listing.tail(rank, from).or_else(|| self.list_here(&listing, rank, from))
-        {
+        if let Some(tail) = listing.tail(rank, from) {
+            return Ok(tail);
+        }
+        self.store.load(self.owner).await;
+        if let Some(tail) = self.list_here(&listing, rank, from) {
             return Ok(tail);
         }
         let wanted = listing.wants(from, |_| true);

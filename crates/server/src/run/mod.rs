@@ -72,7 +72,9 @@ pub(crate) fn register(server: &Arc<Server>) {
         let (job, finished) = (attempt.job.id, attempt::lead(server.clone(), attempt).await?);
         let catalogue = server.control.catalogue();
         if let JobId::Run(run) = job
-            && catalogue.trace(catalogue.run(run)?.trace)?.recorded_run == Some(run)
+            && let trace = catalogue.trace(catalogue.run(run)?.trace)?
+            && trace.recorded_run == Some(run)
+            && !trace.is_temporary()
         {
             crate::query::make_table_of(&server, run);
         }
