@@ -96,4 +96,20 @@ mpi4py. Announcements now start when a second thread makes its first call.
 **What the random programs found.** A report lists the 256 counters that were used last. Giving all of an exchange's counters its end as their time chose
 other ones, so counters now go by turns. One difference is left: when a second thread appears, the timeline merges the main thread's polls that it still holds, and it now holds fewer.
 
-**Left.** Requests that always overlap the next ones, waits in a random order and calls on several threads take the plain path, at about 0.2 us.
+**Where it stands.** The aim of a third is missed. This is the processor time of the library and the agent together, with the agent's kernel time, in three
+alternating profiles at a load of about 130. The cycle counter took about half as long again there, which weighs on this design most.
+
+| Work | This design | 0.4.0 |
+|---|---|---|
+| A loop, ns a call | 83, 90, 94 | 180, 191, 228 |
+| A new tag each round | 234, 256, 258 | 282, 307, 323 |
+| A receive that is always posted one round ahead | 235, 266, 267 | 177, 197, 198 |
+| hypre on 3 ranks (`multigrid 16 2000`), ms of the agents | 404, 449, 490 | 961, 984, 1,044 |
+| The same, ms of the library, with the set-up's polls | 403, 448, 519 | 408, 428, 499 |
+
+So within a real solver the leaner library showed no gain. Its profile there is flat, with a third on the cycle counter and some on misses in the ring and the table of sites.
+An earlier set with new tags gave 245 to 292 beside 252 to 273. The first two rows had a change that kept events in registers on the plain path, where a profile showed stalled loads. It gained nothing on the third, and was dropped.
+The solver's slowdown cannot be measured at such a load: its untraced runs differed twofold.
+
+**Left.** Requests that always overlap the next ones, waits in a random order and calls on several threads take the plain path, which is a third dearer than 0.4.0's.
+A record is 64 bytes, of which a repeat needs 8, so the next step is a smaller one, to keep the ring out of the solver's cache.

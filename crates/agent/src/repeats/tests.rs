@@ -87,7 +87,7 @@ impl Program {
 
     fn halo(&mut self, code: &mut Rng, comm: u64) {
         let mut open = Vec::new();
-        let varies = code.u32(..3) == 0;
+        let varies = code.bool();
         let most = if code.u32(..30) == 0 { 600 } else { 7 };
         for _ in 0..code.u32(1..most) {
             let (site, peer, tag) = (code.u32(..SITES), code.i32(0..2), code.i32(0..2));
