@@ -16,7 +16,7 @@ use ripplecast_trace::RankId;
 use crate::effects::{Effect, Effects, HALF, ONE};
 use crate::model::Rules;
 use crate::priced::Pricing;
-use crate::vector::{Lanes, Vector, Vectorised, prefetch, unpack};
+use crate::vector::{Lanes, Vector, Vectorised, prefetch, signs, unpack};
 use crate::{Costs, InstructionSet, Model, Read, Replayer, SimError};
 
 /// Neighbouring work of one class, with no post or wait inside it.
@@ -53,9 +53,14 @@ pub struct Work<'a> {
     pub is_transfer: bool,
 }
 
+/// Shifting each bit into place would keep the compiler from testing all lanes at once.
 #[inline(always)]
 pub fn lanes_where(holds: impl Fn(usize) -> bool) -> Mask {
-    (0..LANES).fold(0, |mask, lane| mask | Mask::from(holds(lane)) << lane)
+    let mut flags = [0i8; LANES];
+    for (lane, flag) in flags.iter_mut().enumerate() {
+        *flag = -i8::from(holds(lane));
+    }
+    signs(flags)
 }
 
 impl Work<'_> {
@@ -458,12 +463,12 @@ impl WorkSource<'_> {
     pub(crate) fn work(
         &self,
         (shard, windows): (ShardId, Range<u32>),
-        pieces: Pieces,
+        (pieces, with_transfers): (Pieces, bool),
         mut take: impl FnMut(Work<'_>),
     ) -> Result<(), SimError> {
         let (Self { model, rules, read, by_events }, plan) = (*self, self.plan());
         let ranks = &plan.shards[shard.index()].ranks;
-        let mut reader = Reader { with_transfers: true, pieces, ..Reader::default() };
+        let mut reader = Reader { with_transfers, pieces, ..Reader::default() };
         // Under one shard's name it keeps a single wiring, which the thread's next shard may well repeat.
         let (mut decoder, any) = (DECODER.take(), ShardId(0));
         for window in windows.map(WindowId) {

@@ -13,6 +13,8 @@ use crate::SimError;
 use crate::vector::prefetch;
 use crate::work::{Piece, Pieces, Work, WorkSource, lanes_where};
 
+const FEW_ROWS: u32 = 16;
+
 /// One rank's time in one column and phase.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Cell {
@@ -86,7 +88,10 @@ impl Block {
     pub fn cover(&mut self, rows: &Range<u32>, end: u32) {
         if self.rows.is_empty() {
             self.first = rows.start;
-        } else if self.rows.len() + rows.len() > self.rows.capacity() {
+        }
+        // Among many rows, a region that has run only once may not run again.
+        let goes_on = !self.rows.is_empty() || end - rows.start <= FEW_ROWS;
+        if goes_on && self.rows.len() + rows.len() > self.rows.capacity() {
             self.rows.reserve(end.saturating_sub(rows.start).min(256) as usize);
         }
         if rows.start < self.first {
@@ -141,11 +146,16 @@ struct Summing<'a> {
     /// By bundle: the lanes that are wanted, and the first phase of each one's group.
     lanes: &'a [(Mask, [u32; LANES])],
     blocks: ByColumn<Block>,
+    wants_transfers: bool,
     divided: Vec<(usize, Range<u32>)>,
 }
 
 impl Sink for Summing<'_> {
     const IS_OPEN: bool = true;
+
+    fn wants_transfers(&self) -> bool {
+        self.wants_transfers
+    }
 
     #[inline(always)]
     fn add(&mut self, kind: TimeKind, work: Work<'_>) {
@@ -191,9 +201,17 @@ pub(super) fn read<'a>(
         let start_up = |lane| ranks.get(lane).map_or(0, |&rank| plan.group_of(rank).start_up.0);
         (peers.iter().fold(0, |all, set| all | set.1), std::array::from_fn(start_up))
     }));
+    let wants_transfers =
+        columns.is_none_or(|all| all.iter().any(|it| it.kind == TimeKind::Transfers));
     loop {
         let blocks = ByColumn::new(ranks.len(), plan.regions.len(), columns);
-        let sink = Summing { rows: rows.clone(), lanes: &lanes, blocks, divided: Vec::new() };
+        let sink = Summing {
+            rows: rows.clone(),
+            lanes: &lanes,
+            blocks,
+            wants_transfers,
+            divided: Vec::new(),
+        };
         let Summing { mut blocks, divided, .. } =
             read_into(source, (shard, windows.clone()), Pieces::Whole, sink)?;
         if let Some(wider) = widened(plan, &windows, divided.iter().map(|it| &it.1)) {

@@ -236,6 +236,10 @@ struct Outlining {
 }
 
 impl Sink for Outlining {
+    fn wants_transfers(&self) -> bool {
+        false
+    }
+
     #[inline(always)]
     fn add(&mut self, kind: TimeKind, Work { bundle, mask, class, ns, .. }: Work<'_>) {
         let Some(sums) = self.columns.get(bundle, Column { region: class.region, kind }) else {

@@ -35,15 +35,19 @@ impl Counter {
         for place in &mut places {
             *place = place.wrapping_sub(self.first);
         }
+        // The lanes stay one vector only while the compiler cannot tell that single ones are read.
+        let stored = places;
+        let singly = std::hint::black_box(&stored);
+        let any = singly[0];
         let near = mask & lanes_where(|lane| places[lane] < reach);
         if near != Mask::MAX {
-            lanes_of(near).for_each(|lane| self.near[places[lane] as usize] += 1);
+            lanes_of(near).for_each(|lane| self.near[singly[lane] as usize] += 1);
             self.list(buckets, mask & !near);
-        } else if lanes_where(|lane| places[lane] == places[0]) == Mask::MAX {
-            self.near[places[0] as usize] += LANES as u32;
+        } else if lanes_where(|lane| places[lane] == any) == Mask::MAX {
+            self.near[any as usize] += LANES as u32;
         } else {
             let counts = &mut self.near[..];
-            for &place in std::hint::black_box(&places) {
+            for &place in singly {
                 counts[place as usize] += 1;
             }
         }
@@ -73,21 +77,28 @@ impl Counter {
 struct Counts {
     /// Of their time, their pieces and their telling piece.
     counters: [Counter; 3],
+    /// The time of rows in which each has one piece, in place of all those.
+    singles: Counter,
     most_ns: i64,
 }
 
 impl Counts {
     #[inline(always)]
     fn add(&mut self, kind: TimeKind, cells: &Row, mask: Mask) {
-        let (mut buckets, mut most_ns) = ([[0; LANES]; 3], self.most_ns);
+        for lane in lanes_of(mask & lanes_where(|lane| cells.ns[lane] > self.most_ns)) {
+            self.most_ns = self.most_ns.max(cells.ns[lane]);
+        }
+        let mut buckets = [[0; LANES]; 3];
         let [ns, pieces, telling] = &mut buckets;
         for lane in 0..LANES {
             ns[lane] = bucket(cells.ns[lane]);
+        }
+        if lanes_where(|lane| cells.pieces[lane] > 1) == 0 {
+            return self.singles.add(ns, mask);
+        }
+        for lane in 0..LANES {
             pieces[lane] = bucket(cells.pieces[lane].into());
             telling[lane] = bucket(cells.longest_ns[lane]);
-        }
-        for lane in lanes_of(mask & lanes_where(|lane| cells.ns[lane] > self.most_ns)) {
-            most_ns = most_ns.max(cells.ns[lane]);
         }
         for lane in lanes_of(if kind == TimeKind::Polling { mask } else { 0 }) {
             telling[lane] = bucket(cells.cell(0, lane).amount.piece_ns() as i64);
@@ -95,11 +106,11 @@ impl Counts {
         for (counter, buckets) in self.counters.iter_mut().zip(&buckets) {
             counter.add(buckets, mask);
         }
-        self.most_ns = most_ns;
     }
 
     fn merge(&mut self, other: Self) {
-        for (own, other) in self.counters.iter_mut().zip(other.counters) {
+        let pairs = self.counters.iter_mut().zip(other.counters);
+        for (own, other) in pairs.chain([(&mut self.singles, other.singles)]) {
             match other.near.is_empty() && other.merged.count() == 0 {
                 true => own.listed.extend(other.listed),
                 false => own.merged.merge(&other.histogram()),
@@ -110,7 +121,13 @@ impl Counts {
 
     /// So many peers were in the region.
     fn median(self, kind: TimeKind, row: u32, visits: u32) -> Option<Median> {
-        let histograms = self.counters.map(Counter::histogram);
+        let (mut histograms, singles) =
+            (self.counters.map(Counter::histogram), self.singles.histogram());
+        let ones = Histogram::of_counts([(bucket(1), singles.count())].into_iter());
+        histograms
+            .iter_mut()
+            .zip([&singles, &ones, &singles])
+            .for_each(|(all, more)| all.merge(more));
         let count = Some(histograms[0].count()).filter(|&count| count > 0 && !kind.is_away())?;
         // A peer that was in the region without computing has a cell of zero.
         let ranks = if kind == TimeKind::Compute { visits } else { count };

@@ -107,10 +107,15 @@ impl<E> Maker<'_, E> {
                     .contains_key(&Column { kind: TimeKind::Compute, ..*column })
                 && judged.binary_search(column).is_err()
         };
+        let stays_empty = |column: &Column| {
+            column.kind == TimeKind::Transfers && !recorded.most_over_ns.contains_key(column)
+        };
         let regions = (0..self.plan.regions.len() as u32).map(RegionId);
         let all = regions.flat_map(|region| TimeKind::ALL.map(|kind| Column { region, kind }));
-        let pass =
-            Pass { columns: Some(all.filter(|it| !is_kept(it)).collect()), ..Pass::default() };
+        let pass = Pass {
+            columns: Some(all.filter(|it| !is_kept(it) && !stays_empty(it)).collect()),
+            ..Pass::default()
+        };
         // The peers were right unless a piece has shrunk to nothing.
         let is_right =
             |table: &LossTable| are_known || !are_likely || table.pieces == recorded.pieces;

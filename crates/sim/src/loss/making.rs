@@ -198,8 +198,8 @@ impl<E> Maker<'_, E> {
             |column| columns.as_ref().is_some_and(|all| all.binary_search(&column).is_err());
         // Peers that only make calls in a region count towards the median of its compute.
         let lacks_peers = |&(_, Column { region, kind }): &SeriesKey| {
-            kind == TimeKind::Compute
-                && TimeKind::ALL.into_iter().any(|kind| is_kept(Column { region, kind }))
+            let mut columns = kept.iter().flat_map(|table| table.most_over_ns.keys());
+            kind == TimeKind::Compute && columns.any(|&it| it.region == region && is_kept(it))
         };
         if medians.keys().any(lacks_peers) {
             return Ok(None);

@@ -1,19 +1,21 @@
 //! Cells as they are kept between passes and sent between servers, in about three bytes each.
 //!
 //! A bundle is its size in bytes and then its blocks. A block is a [pack](ripplecast_tile::packed) of its
-//! column and rows, and four packs for each row.
+//! column and rows, a byte for each row, and then packs. The byte says which of the row's four figures have
+//! one. The others are those of the row before.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use ripplecast_tile::packed::{PADDING, Pack, push, push_all};
 use ripplecast_tile::program::{LANES, Mask};
-use ripplecast_tile::{RegionId, WindowId};
+use ripplecast_tile::RegionId;
 
 use super::cells::{Block, Bundle};
 use super::column::{Column, TimeKind};
 use crate::InstructionSet;
 use crate::vector::{Vector, Vectorised, in_lanes, unpack};
+use crate::work::lanes_where;
 
 /// The cells of some consecutive bundles in one slice of steps.
 #[derive(Clone, Debug, Default)]
@@ -55,8 +57,9 @@ impl Column {
 }
 
 #[inline(always)]
-fn add_figures(block: &Block, figures: &mut Vec<[i64; LANES]>) {
-    for (_, cells) in block.rows() {
+fn add_figures(block: &Block, figures: &mut Vec<[i64; LANES]>, heads: &mut Vec<u8>) {
+    let mut lasts = [[0; LANES]; 4];
+    for (row, cells) in block.rows() {
         // Lanes without a cell repeat another, so that the pack stays narrow.
         let other = cells.cell(0, cells.mask().trailing_zeros() as usize % LANES);
         let [mut pieces, mut ns, mut rest_ns, mut windows] = [[0; LANES]; 4];
@@ -65,9 +68,17 @@ fn add_figures(block: &Block, figures: &mut Vec<[i64; LANES]>) {
             pieces[lane] = cells.pieces[lane].into();
             ns[lane] = if has { cells.ns[lane] } else { other.amount.ns };
             rest_ns[lane] = ns[lane] - if has { cells.longest_ns[lane] } else { other.longest_ns };
-            windows[lane] = if has { cells.windows[lane].0 } else { other.window.0 }.into();
+            let window = if has { cells.windows[lane] } else { other.window };
+            windows[lane] = window.0.wrapping_sub(row).into();
         }
-        figures.extend_from_slice(&[pieces, ns, rest_ns, windows]);
+        let mut head = 0;
+        for (at, (own, last)) in [pieces, ns, rest_ns, windows].iter().zip(&mut lasts).enumerate() {
+            if lanes_where(|lane| own[lane] != last[lane]) != 0 {
+                (*last, head) = (*own, head | 1 << at);
+                figures.push(*own);
+            }
+        }
+        heads.push(head);
     }
 }
 
@@ -81,7 +92,7 @@ pub(super) fn pack(bundles: &[Bundle]) -> Bytes {
                 figures.clear();
                 in_lanes(
                     #[inline(always)]
-                    || add_figures(block, &mut figures),
+                    || add_figures(block, &mut figures, out),
                 );
                 match bundle.ranks.len() {
                     LANES => push_all(figures.as_flattened(), out),
@@ -154,25 +165,31 @@ impl Vectorised for Unpacking<'_, '_> {
                 own.cover(&wanted, rows.end);
                 block = Some(own);
             }
-            for row in all {
+            let (heads, mut figures) =
+                (packed.split_off(..all.len()).unwrap_or_default(), [V::splat(0); 4]);
+            for (row, head) in all.zip(heads) {
+                for (at, figure) in figures.iter_mut().enumerate() {
+                    if head >> at & 1 == 1 {
+                        *figure = unpack(&mut packed, mask);
+                    }
+                }
                 let Some(block) = block.as_mut().filter(|_| wanted.contains(&row)) else {
-                    (0..4).for_each(|_| _ = Pack::take(&mut packed, count as u32));
                     continue;
                 };
-                let pieces = unpack::<V::Narrow>(&mut packed, mask).lanes().0;
-                let ns = unpack::<V>(&mut packed, mask).lanes().0;
-                let rest_ns = unpack::<V>(&mut packed, mask).lanes().0;
-                let windows = unpack::<V::Narrow>(&mut packed, mask).lanes().0;
+                let [pieces, ns, rest_ns, windows] = figures;
+                let (pieces, windows) =
+                    (pieces.to_narrow(), (windows + V::splat(row.into())).to_narrow());
+                // Another slice may have the cells of other lanes, but never of these.
+                let has = V::Narrow::splat(0).less(pieces, mask);
+                let (longest_ns, ns) = ((ns - rest_ns).only(has).lanes().0, ns.only(has).lanes().0);
+                let (pieces, windows) = (pieces.lanes().0, windows.only(has).lanes().0);
                 let place = &mut block.rows[(row - block.first) as usize];
                 let mut cells = place.clone();
                 for lane in 0..LANES {
-                    // Another slice may have the cells of other lanes, but never of these.
-                    let keep = -i32::from(pieces[lane] != 0);
                     cells.pieces[lane] |= pieces[lane] as u32;
-                    cells.ns[lane] |= ns[lane] & i64::from(keep);
-                    cells.longest_ns[lane] |= (ns[lane] - rest_ns[lane]) & i64::from(keep);
-                    cells.windows[lane] =
-                        WindowId(cells.windows[lane].0 | (windows[lane] & keep) as u32);
+                    cells.ns[lane] |= ns[lane];
+                    cells.longest_ns[lane] |= longest_ns[lane];
+                    cells.windows[lane].0 |= windows[lane] as u32;
                 }
                 *place = cells;
             }

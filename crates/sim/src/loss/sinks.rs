@@ -18,6 +18,10 @@ pub(super) trait Sink {
 
     fn add(&mut self, kind: TimeKind, work: Work<'_>);
 
+    fn wants_transfers(&self) -> bool {
+        true
+    }
+
     /// Takes a pause that it was given, with the windows that begin between its two polls.
     fn add_divided(&mut self, _pause: Piece, _windows: Range<u32>) {}
 }
@@ -94,7 +98,7 @@ pub(super) fn read_into<S: Sink>(
     let mut bundles = vec![before; ranks.div_ceil(LANES)];
     source.work(
         (shard, windows),
-        pieces,
+        (pieces, sink.wants_transfers()),
         #[inline(always)]
         |work| match work.is_transfer {
             true => sink.add(TimeKind::Transfers, work),

@@ -11,6 +11,8 @@ use super::column::TimeKind;
 use super::references::{Median, median_in};
 use super::stats::{MEDIAN_CHANGE, QUARTILE_CHANGE, usual_level_of};
 use super::thresholds::{FEWEST, SPIKE};
+use crate::InstructionSet;
+use crate::vector::{Lanes, Vector, Vectorised};
 use crate::work::lanes_where;
 
 #[derive(Clone, Copy)]
@@ -32,9 +34,46 @@ pub(super) struct SortedRatios {
     pub among_many: Mask,
 }
 
-/// Sorts each lane, by Batcher's merge exchange.
+/// Values that are not negative have the order of their bits.
 #[inline(always)]
+fn bits<V: Vector<Word = i64>>(values: &Values) -> V {
+    V::load(
+        &Lanes::of(
+            #[inline(always)]
+            |lane| values.0[lane].to_bits() as i64,
+        ),
+        Mask::MAX,
+    )
+}
+
+#[inline(always)]
+fn of_bits<V: Vector<Word = i64>>(bits: V) -> Values {
+    let (bits, mut values) = (bits.lanes().0, [0.; LANES]);
+    for lane in 0..LANES {
+        values[lane] = f64::from_bits(bits[lane] as u64);
+    }
+    Values(values)
+}
+
+struct Sorting<'a>(&'a mut [Values]);
+
+impl Vectorised for Sorting<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<V: Vector<Word = i64>>(self) {
+        merge_exchange::<V>(self.0);
+    }
+}
+
+/// Sorts each lane.
 fn sort(all: &mut [Values]) {
+    InstructionSet::default().run(Sorting(all));
+}
+
+/// Batcher's network.
+#[inline(always)]
+fn merge_exchange<V: Vector<Word = i64>>(all: &mut [Values]) {
     let Some(highest) = all.len().checked_sub(1).and_then(usize::checked_ilog2) else { return };
     for bit in (0..=highest).rev() {
         let (half, mut reach) = (1 << bit, 1 << highest);
@@ -42,14 +81,8 @@ fn sort(all: &mut [Values]) {
         loop {
             let mut at = first;
             while at + apart < all.len() {
-                let (mut low, mut high) = (all[at].0, all[at + apart].0);
-                for (low, high) in low.iter_mut().zip(&mut high) {
-                    (*low, *high) = (
-                        if *low < *high { *low } else { *high },
-                        if *low > *high { *low } else { *high },
-                    );
-                }
-                (all[at].0, all[at + apart].0) = (low, high);
+                let (one, other) = (bits::<V>(&all[at]), bits::<V>(&all[at + apart]));
+                (all[at], all[at + apart]) = (of_bits(one.min(other)), of_bits(one.max(other)));
                 at += 1;
                 at += (at ^ first) & half;
             }

@@ -304,6 +304,20 @@ pub(crate) fn unpack<V: Vector>(stream: &mut &[u8], mask: Mask) -> V {
     V::load(&plain::spread(mask, |index| pack.get(index)), mask)
 }
 
+/// The lanes that are negative.
+#[inline(always)]
+pub(crate) fn signs(lanes: [i8; LANES]) -> Mask {
+    #[cfg(target_arch = "x86_64")]
+    #[allow(unsafe_code)]
+    // SAFETY: every x86-64 processor has SSE2, and the array has the 16 bytes that are loaded.
+    unsafe {
+        use std::arch::x86_64::{_mm_loadu_si128, _mm_movemask_epi8};
+        _mm_movemask_epi8(_mm_loadu_si128(lanes.as_ptr().cast())) as Mask
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    (0..LANES).fold(0, |mask, lane| mask | Mask::from(lanes[lane] < 0) << lane)
+}
+
 /// Asks for the cache lines of so many bytes from `items[at]` on. That place need not exist.
 ///
 /// A tile has often left the cache by the time that its next stage can run, and then reads a little
