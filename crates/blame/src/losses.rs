@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use ripplecast_sim::loss::{
-    self, CellStore, CellsKey, Changes, Elsewhere, LossTable, Maker, PackedCells, Part, Pass,
-    Reading, Slice, Strip,
+    self, CellStore, CellsKey, Changes, Elsewhere, Homes, LossTable, Maker, PackedCells, Part,
+    Pass, Reading, Slice, Strip,
 };
 use ripplecast_sim::{SimError, Source};
 
@@ -28,9 +28,10 @@ impl Elsewhere for Run {
 impl Run {
     /// Reads the run for its loss table, or only what it changes in the recording's.
     pub fn make_losses(&self) -> Result<LossTable> {
+        let homes = self.cluster.as_ref().map(|cluster| cluster.homes()).unwrap_or_default();
         let maker = Maker {
             plan: &self.summary.plan,
-            homes: self.cluster.as_ref().map(|cluster| cluster.homes()).unwrap_or_default(),
+            homes: Homes { job: self.tables.as_ref().and_then(|it| it.growing_job()), ..homes },
             read: &|pass, parts| self.gather_losses(pass, parts),
         };
         let changes = Changes::of(self.replayer.model());

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use ripplecast_sim::loss::{CellCache, LossTable};
+use ripplecast_sim::loss::{CellCache, GrowingJob, LossTable};
 use ripplecast_sim::{
     DETAIL_BYTES_PER_EVENT, Priced, Replayer, Rerun, SimError, Totals, Walk, Walked, Workspaces,
 };
@@ -104,6 +104,7 @@ impl Cache {
 pub trait Tables: Send + Sync {
     /// The trace's number, and how often its graph was built anew.
     fn trace_key(&self) -> (u64, usize);
+    fn growing_job(&self) -> Option<GrowingJob>;
     fn load(&self, of_recording: bool) -> Option<LossTable>;
     fn load_for_mends(&self) -> Option<LossTable>;
     fn save(&self, of_recording: bool, table: Arc<LossTable>);
@@ -128,7 +129,7 @@ pub struct Run {
     abandoned: Arc<AtomicBool>,
     pub(crate) cluster: Option<Arc<dyn Cluster>>,
     pub(crate) chunks: Option<Arc<dyn Chunks>>,
-    tables: Option<Arc<dyn Tables>>,
+    pub(crate) tables: Option<Arc<dyn Tables>>,
 }
 
 impl Run {

@@ -13,7 +13,7 @@ use ripplecast_tile::{
 };
 use ripplecast_trace::RankId;
 
-use crate::effects::{Effect, Effects, HALF, ONE};
+use crate::effects::{Effects, HALF, ONE};
 use crate::model::Rules;
 use crate::priced::Pricing;
 use crate::vector::{Lanes, Vector, Vectorised, prefetch, signs, unpack};
@@ -234,16 +234,16 @@ struct Scaling<'a> {
 }
 
 impl Scaling<'_> {
-    /// Takes the lanes that share the first one's effect on a class off `left`, and gives them with it.
+    /// Takes the lanes that share the first one's profile off `left`, and gives them with it.
     #[inline(always)]
-    fn next(&self, bundle: &Bundle, class: u32, left: &mut Mask) -> Option<(Mask, Effect)> {
-        let profile = bundle.profiles[lanes_of(*left).next()?];
+    fn next(&self, bundle: &Bundle, left: &mut Mask) -> (Mask, usize) {
         if !self.effects.varies {
-            return Some((std::mem::take(left), self.effects.of(0, class)));
+            return (std::mem::take(left), 0);
         }
+        let profile = bundle.profiles[left.trailing_zeros() as usize % LANES];
         let same = *left & lanes_where(|lane| bundle.profiles[lane] == profile);
         *left &= !same;
-        Some((same, self.effects.of(profile, class)))
+        (same, profile)
     }
 
     #[inline(never)]
@@ -324,9 +324,12 @@ impl<T: FnMut(Work<'_>)> Vectorised for Reading<'_, T> {
                     let mut ns = (link_ns - unpack::<V>(&mut times, mask)).max(V::splat(0));
                     let mut left = mask;
                     while let Some(scaling) = &scaling
-                        && let Some((same, effect)) = scaling.next(bundle, waiting, &mut left)
+                        && left != 0
                     {
-                        let factor = effect.edge[operand as usize % 2];
+                        let (same, profile) = scaling.next(bundle, &mut left);
+                        let [of_messages, of_collectives] =
+                            scaling.effects.of(profile, waiting).edge;
+                        let factor = if operand % 2 == 0 { of_messages } else { of_collectives };
                         if factor != ONE {
                             ns = ns.with(ns.mul_fixed(factor, V::Narrow::splat(HALF)).0, same);
                         }
@@ -348,11 +351,13 @@ impl<T: FnMut(Work<'_>)> Vectorised for Reading<'_, T> {
             }
             let (mut ns, mut left) = (unpack::<V>(&mut times, mask), mask);
             while let Some(scaling) = &scaling
-                && let Some((same, effect)) = scaling.next(bundle, operand, &mut left)
+                && left != 0
             {
-                if effect.work != ONE {
+                let (same, profile) = scaling.next(bundle, &mut left);
+                let factor = scaling.effects.of(profile, operand).work;
+                if factor != ONE {
                     let (scaled_ns, rest) =
-                        ns.mul_fixed(effect.work, V::Narrow::load(&bundle.fractions, same));
+                        ns.mul_fixed(factor, V::Narrow::load(&bundle.fractions, same));
                     rest.store(&mut bundle.fractions, same);
                     ns = ns.with(scaled_ns, same);
                 }

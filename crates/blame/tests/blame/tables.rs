@@ -3,22 +3,27 @@
 //! `RIPPLECAST_TABLES=1000..1999` tries those seeds instead of the usual ones.
 
 use std::cell::RefCell;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
+use bytes::Bytes;
 use fastrand::Rng;
 use itertools::Itertools;
 use ripplecast_judge::Mixed;
 use ripplecast_sim::loss::{
-    CellCache, CellStore, Changes, Homes, LossTable, Maker, Part, Pass, Reading, Sought,
+    CellCache, CellStore, Changes, GrowingJob, Homes, LossTable, Maker, Part, Pass, Reading, Sought,
 };
-use ripplecast_sim::{Protocol, Scenario, WorkSource};
+use ripplecast_sim::{Checkpoint, Protocol, Read, Scenario, SimError, Source, WorkSource};
 use ripplecast_synth::{Pattern, Spec, Stall};
-use ripplecast_tile::GraphPlan;
-use ripplecast_trace::{Nanos, RankId, Step};
+use ripplecast_tile::{GraphPlan, WindowId};
+use ripplecast_trace::{ChunkHash, Nanos, RankId, Step};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::job::Job;
 use crate::judged::for_each_seed;
-use crate::support::{Built, real};
+use crate::support::{Built, MS, real};
 
 fn seeds(usual: &str) -> String {
     std::env::var("RIPPLECAST_TABLES").unwrap_or(usual.into())
@@ -166,7 +171,7 @@ fn a_table_is_the_same_on_any_servers_and_whichever_cells_they_lose() {
         let built = any_job(seed, rng);
         let windows = 1..built.run.summary.plan.windows.len() as u32;
         let starts = rng.choose_multiple(windows, 9).into_iter().sorted().collect();
-        let homes = Homes { starts, servers: rng.usize(1..9), least_events: 0 };
+        let homes = Homes { starts, servers: rng.usize(1..9), least_events: 0, job: None };
         let table = made_in_parts(&built, &homes, &CellCache::new(1 << rng.u32(10..22))).0;
         assert_same(&table, &built.run.losses().unwrap(), &format!("seed {seed}"));
     });
@@ -182,4 +187,49 @@ fn what_ifs_need_no_census_and_slower_halos_no_search_for_delays() {
         passes(("slow-compute", "by=-20%")),
         [Sought::Medians, Sought::Scatters, Sought::Delays]
     );
+}
+
+/// Counts the tiles that are read.
+struct Counted(Arc<dyn Source>, Arc<AtomicUsize>);
+
+impl Source for Counted {
+    fn read(&self, read: &Read) -> Result<Vec<Bytes>, SimError> {
+        self.1.fetch_add(read.shards.len(), Relaxed);
+        self.0.read(read)
+    }
+
+    fn checkpoint(&self, window: WindowId) -> Option<Checkpoint> {
+        self.0.checkpoint(window)
+    }
+}
+
+#[test]
+fn a_growing_job_reads_only_the_slices_whose_tiles_have_changed() {
+    let cache = CellCache::new(1 << 24);
+    let share_read = |steps: u32, stalled: u32| {
+        let trace = Job::run(4, steps, |job| {
+            job.work(
+                "work",
+                &[(1, stalled, 50 * MS), (job.step % 4, job.step, i64::from(job.step))],
+            );
+            job.allreduce();
+        });
+        let mut built = Built::windowed(&trace, Some(800));
+        let (expected, count) = (built.run.losses().unwrap(), Arc::<AtomicUsize>::default());
+        let (plan, replayer) = (built.run.summary.plan.clone(), built.run.replayer().clone());
+        let hash = |at| {
+            let (shards, part) = (0..plan.shards.len() as u32, ripplecast_tile::Part::Program);
+            let tiles = replayer.source().read(&Read { window: WindowId(at), shards, part });
+            ChunkHash::of(&tiles.unwrap().concat())
+        };
+        let job = GrowingJob { id: 1, hashes: (0..plan.windows.len() as u32).map(hash).collect() };
+        let counted = replayer.through(|source| Arc::new(Counted(source, count.clone())));
+        built.run = Arc::new(ripplecast_blame::Run::alone(counted));
+        let table = made_in_parts(&built, &Homes { job: Some(job), ..Homes::default() }, &cache).0;
+        assert_same(&table, &expected, &format!("{steps} steps"));
+        count.load(Relaxed) as f64 / (plan.windows.len() * plan.shards.len()) as f64
+    };
+    assert!(share_read(15_000, 5_000) > 1.);
+    assert!(share_read(16_000, 5_000) < 0.3);
+    assert!((0.3..0.8).contains(&share_read(16_000, 9_000)));
 }

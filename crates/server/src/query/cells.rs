@@ -81,7 +81,7 @@ pub(super) async fn fetch(
     // Each server begins with the one after it, so that not all ask the same at once.
     wanted.sort_by_key(|&(holder, _)| (holder < server.id, holder));
     let ask = async |(holder, places): (ServerId, Vec<usize>)| {
-        let slices = places.iter().map(|&at| slices[at].key.clone()).collect();
+        let slices = places.iter().map(|&at| slices[at].key).collect();
         let request = GetCells { key, slices, strip: strip.clone() };
         tokio::select! {
             biased;

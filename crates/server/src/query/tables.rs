@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ripplecast_api::{ApiError, RunId, RunState};
 use ripplecast_blame::{Summary, Tables};
 use ripplecast_control::Catalogue;
-use ripplecast_sim::loss::LossTable;
+use ripplecast_sim::loss::{GrowingJob, LossTable};
 use ripplecast_store::Owner;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,13 @@ impl Opened {
 impl Tables for Opened {
     fn trace_key(&self) -> (u64, usize) {
         (self.trace.id.0, self.trace.former.len())
+    }
+
+    fn growing_job(&self) -> Option<GrowingJob> {
+        let (graph, (job, _)) = (&self.run.graph, self.run.graph.shared_windows()?);
+        let hashes = (0..graph.plan.windows.len() as u32).map(|at| graph.hash_of(at..at + 1));
+        let has_snapshots = job != graph.trace || graph.earlier.is_some();
+        has_snapshots.then(|| GrowingJob { id: job.0, hashes: hashes.collect() })
     }
 
     fn load(&self, of_recording: bool) -> Option<LossTable> {

@@ -1,5 +1,7 @@
 //! Keeps cells from the pass that reads them until the passes that judge them are over.
 //!
+//! A running job's slices stay, so that its next snapshot reads only the new ones.
+//!
 //! It only saves time. Cells that nobody has are read from the tiles again.
 
 use std::collections::VecDeque;
@@ -13,13 +15,40 @@ use serde::{Deserialize, Serialize};
 use super::layout::{Slice, SliceKey, Strip};
 use super::levels::EpochLevels;
 use super::packing::PackedCells;
+use super::passes::Reading;
 use crate::{Read, SimError};
 
 /// Stands for one run's cells in some columns.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CellsKey {
     pub run: u64,
-    pub(super) reading: u64,
+    pub(super) job: Option<u64>,
+    pub(super) reading: [u8; 16],
+}
+
+impl CellsKey {
+    /// Those of a growing job belong to none of its runs.
+    fn of_slices(self) -> Self {
+        Self { run: if self.job.is_some() { u64::MAX } else { self.run }, ..self }
+    }
+}
+
+struct OfSlice {
+    key: SliceKey,
+    first_shard: u32,
+    /// The one that it was read for.
+    run: u64,
+    /// A chunk for each shard.
+    cells: PackedCells,
+    /// If a later snapshot can use it.
+    reading: Option<Reading>,
+}
+
+impl OfSlice {
+    fn bytes(&self) -> usize {
+        let medians = self.reading.iter().flat_map(|reading| reading.medians.values());
+        self.cells.bytes() + medians.map(|series| size_of_val(&series[..])).sum::<usize>()
+    }
 }
 
 pub type ReadAhead<'a> = Box<dyn Fn(&Read) -> Result<Vec<Bytes>, SimError> + Sync + 'a>;
@@ -36,8 +65,8 @@ pub trait Elsewhere: Sync {
 struct Making {
     key: CellsKey,
     bytes: usize,
-    /// Each with its first shard, and a chunk for each shard.
-    slices: FxHashMap<SliceKey, (u32, Arc<PackedCells>)>,
+    /// By their places.
+    slices: FxHashMap<(usize, u32), Arc<OfSlice>>,
     strips: FxHashMap<Strip, OfStrip>,
 }
 
@@ -90,22 +119,47 @@ impl CellCache {
         all.extend(Some(own).filter(|own| own.bytes > 0));
     }
 
+    fn slice(&self, key: CellsKey, slice: &SliceKey) -> Option<Arc<OfSlice>> {
+        let known = self.with(key.of_slices(), |own| own.slices.get(&slice.place).cloned());
+        known.filter(|known| {
+            known.key == *slice && (known.run == key.run || known.reading.is_some())
+        })
+    }
+
+    pub(super) fn reading(&self, key: CellsKey, slice: &SliceKey) -> Option<Reading> {
+        self.slice(key, slice)?.reading.clone()
+    }
+
     /// A strip's cells in a slice, as far as that has its shards.
     pub fn get(&self, key: CellsKey, slice: &SliceKey, strip: &Strip) -> Option<PackedCells> {
-        let Some((first, whole)) = self.with(key, |own| own.slices.get(slice).cloned()) else {
+        let Some(whole) = self.slice(key, slice) else {
             return self.with(key, |own| own.strips.get(strip)?.cells.get(slice).cloned());
         };
         let of_shard = |shard: u32| {
-            let chunks = vec![whole.chunks.get(shard.checked_sub(first)? as usize)?.clone()];
+            let chunks = vec![
+                whole.cells.chunks.get(shard.checked_sub(whole.first_shard)? as usize)?.clone(),
+            ];
             Some(PackedCells { chunks }.only(strip.bundles_in(shard)).chunks)
         };
         Some(PackedCells { chunks: strip.shards().filter_map(of_shard).flatten().collect() })
     }
 
-    pub(super) fn keep_slice(&self, key: CellsKey, slice: &Slice, cells: PackedCells) {
-        self.add(key, cells.bytes(), |own| {
-            let known = own.slices.insert(slice.key.clone(), (slice.shards.start, cells.into()));
-            own.bytes -= known.map_or(0, |(_, cells)| cells.bytes());
+    pub(super) fn keep_slice(
+        &self,
+        key: CellsKey,
+        slice: &Slice,
+        (cells, reading): (PackedCells, Option<Reading>),
+    ) {
+        let new = OfSlice {
+            key: slice.key,
+            run: key.run,
+            first_shard: slice.shards.start,
+            cells,
+            reading,
+        };
+        self.add(key.of_slices(), new.bytes(), |own| {
+            own.bytes -=
+                own.slices.insert(slice.key.place, new.into()).map_or(0, |old| old.bytes());
         });
     }
 
@@ -113,7 +167,7 @@ impl CellCache {
         self.add(key, cells.bytes(), |own| {
             let strip = own.strips.entry(place.1.clone()).or_default();
             strip.bytes += cells.bytes();
-            strip.cells.insert(place.0.key.clone(), cells.clone());
+            strip.cells.insert(place.0.key, cells.clone());
         });
     }
 

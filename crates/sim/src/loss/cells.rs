@@ -137,6 +137,8 @@ impl<'a> Bundle<'a> {
 
 pub(super) struct Cells<'a> {
     pub bundles: Vec<Bundle<'a>>,
+    /// Whether it took more windows than it was given.
+    pub is_widened: bool,
     /// The windows that begin in a pause between a rank's polls.
     pub paused: Vec<(RankId, Range<u32>)>,
 }
@@ -203,6 +205,7 @@ pub(super) fn read<'a>(
     }));
     let wants_transfers =
         columns.is_none_or(|all| all.iter().any(|it| it.kind == TimeKind::Transfers));
+    let mut is_widened = false;
     loop {
         let blocks = ByColumn::new(ranks.len(), plan.regions.len(), columns);
         let sink = Summing {
@@ -215,7 +218,7 @@ pub(super) fn read<'a>(
         let Summing { mut blocks, divided, .. } =
             read_into(source, (shard, windows.clone()), Pieces::Whole, sink)?;
         if let Some(wider) = widened(plan, &windows, divided.iter().map(|it| &it.1)) {
-            windows = wider;
+            (windows, is_widened) = (wider, true);
             continue;
         }
         blocks.all.sort_by_key(|block| block.1);
@@ -224,6 +227,6 @@ pub(super) fn read<'a>(
         }
         let paused =
             divided.into_iter().filter(|it| !it.1.is_empty()).map(|it| (ranks[it.0], it.1));
-        return Ok(Cells { bundles, paused: paused.collect() });
+        return Ok(Cells { bundles, is_widened, paused: paused.collect() });
     }
 }

@@ -4,22 +4,19 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Range;
 
-use rayon::prelude::*;
-use ripplecast_tile::program::LANES;
 use ripplecast_tile::{RegionId, ShardId, WorkKind};
 use ripplecast_trace::RankId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::column::{Amount, Column, TimeKind};
-use super::peers::{Hub, Kinds};
-use super::sinks::{ByColumn, EachPiece, Sink, WithDivided, read_into};
+use super::sinks::{EachPiece, WithDivided, read_into};
 use super::stats::usual_level;
 use super::thresholds::USUAL_PARTS;
 use crate::SimError;
-use crate::work::{self, Piece, Work, WorkSource};
+use crate::work::{self, Piece, WorkSource};
 
-const LONGEST_KEPT: usize = 5;
+pub(super) const LONGEST_KEPT: usize = 5;
 /// A rank's pieces are divided into up to so many runs of one length.
 const MOST_RUNS: usize = 32;
 
@@ -36,6 +33,11 @@ pub(super) struct Pieces {
 }
 
 impl Pieces {
+    /// Without squares and peaks.
+    pub fn new(amount: Amount, longest_ns: [i64; LONGEST_KEPT]) -> Self {
+        Self { amount, longest_ns, ..Self::default() }
+    }
+
     fn rank(&mut self, mut ns: i64) {
         if ns > self.longest_ns[LONGEST_KEPT - 1] {
             for known in &mut self.longest_ns {
@@ -107,7 +109,7 @@ pub(super) struct Profile {
     /// Its point-to-point calls, without polls.
     pub messages: u64,
     /// By region, the part of its calls' time that is in tests and probes.
-    polls_ns: BTreeMap<RegionId, i64>,
+    pub polls_ns: BTreeMap<RegionId, i64>,
 }
 
 impl Profile {
@@ -179,159 +181,5 @@ impl Census {
                 *profile.polls_ns.entry(region).or_default() += ns;
             }
         }
-    }
-}
-
-/// By region: whether it has compute between polls, and eight times its time in polls less that in calls.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Polling(BTreeMap<RegionId, (bool, i64)>);
-
-impl Polling {
-    fn add(&mut self, Column { region, kind }: Column, all_ns: i64, polls_ns: i64) {
-        let (has_pauses, over_ns) = self.0.entry(region).or_default();
-        *has_pauses |= kind == TimeKind::Polling;
-        *over_ns += if kind == TimeKind::Calls { 8 * polls_ns - all_ns } else { 0 };
-    }
-
-    /// With a census of later windows: the regions that have compute between polls, or an eighth of their
-    /// calls' time in polls.
-    pub fn regions(mut self, later: &Census) -> Vec<RegionId> {
-        for profile in later.0.values() {
-            for (column, pieces) in &profile.columns {
-                self.add(
-                    *column,
-                    pieces.amount.ns,
-                    *profile.polls_ns.get(&column.region).unwrap_or(&0),
-                );
-            }
-        }
-        self.0.retain(|_, &mut (has_pauses, over_ns)| has_pauses || over_ns > 0);
-        self.0.into_keys().collect()
-    }
-}
-
-/// As much of a census as sorts the ranks into peers, which is read a bundle at a time.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Outline {
-    /// Their profiles are of compute alone, without its squares and peaks.
-    pub kinds: Kinds,
-    pub hub: Hub,
-    pub polling: Polling,
-    pub has_polls: bool,
-}
-
-/// A bundle's pieces in one column.
-#[derive(Clone, Default)]
-struct Lanes {
-    ns: [i64; LANES],
-    pieces: [i64; LANES],
-    longest_ns: [[i64; LANES]; LONGEST_KEPT],
-    polls_ns: Option<i64>,
-}
-
-struct Outlining {
-    columns: ByColumn<Lanes>,
-    /// By bundle: the collective calls, and the point-to-point ones.
-    calls: Vec<[[u32; LANES]; 2]>,
-}
-
-impl Sink for Outlining {
-    fn wants_transfers(&self) -> bool {
-        false
-    }
-
-    #[inline(always)]
-    fn add(&mut self, kind: TimeKind, Work { bundle, mask, class, ns, .. }: Work<'_>) {
-        let Some(sums) = self.columns.get(bundle, Column { region: class.region, kind }) else {
-            return;
-        };
-        let (mut has, mut ns) = ([0; LANES], *ns);
-        for lane in 0..LANES {
-            has[lane] = i64::from(mask & 1 << lane != 0);
-            ns[lane] &= -has[lane];
-            sums.ns[lane] += ns[lane];
-            sums.pieces[lane] += has[lane];
-        }
-        match (kind, class.kind) {
-            (TimeKind::Compute, _) => {
-                for longest_ns in &mut sums.longest_ns {
-                    for (known, ns) in longest_ns.iter_mut().zip(&mut ns) {
-                        (*known, *ns) = ((*ns).max(*known), (*ns).min(*known));
-                    }
-                }
-            }
-            (TimeKind::Calls, WorkKind::Poll) => {
-                *sums.polls_ns.get_or_insert(0) += ns.iter().sum::<i64>()
-            }
-            (TimeKind::Calls, WorkKind::Collective | WorkKind::PointToPoint) => {
-                let counts =
-                    &mut self.calls[bundle][usize::from(class.kind == WorkKind::PointToPoint)];
-                for (count, has) in counts.iter_mut().zip(has) {
-                    *count += has as u32;
-                }
-            }
-            _ => {}
-        }
-    }
-}
-
-impl Outline {
-    /// Takes consecutive ranges of windows, whose ends divide pieces.
-    pub fn read(
-        source: &WorkSource<'_>,
-        shard: ShardId,
-        windows: &[Range<u32>],
-    ) -> Result<Self, SimError> {
-        let each = windows.par_iter().map(|own| Self::read_some(source, (shard, own.clone())));
-        let (outline, mut census) = each.try_reduce(Default::default, |mut all, later| {
-            all.0.merge(later.0);
-            all.1.merge(later.1);
-            Ok(all)
-        })?;
-        for &rank in &source.plan().shards[shard.index()].ranks {
-            census.0.entry(rank).or_default();
-        }
-        let (kinds, hub) = (Kinds::of(source.plan(), census.0.iter()), Hub::of(&census));
-        Ok(Self { kinds, hub, ..outline })
-    }
-
-    fn read_some(
-        source: &WorkSource<'_>,
-        place: (ShardId, Range<u32>),
-    ) -> Result<(Self, Census), SimError> {
-        let (plan, mut outline) = (source.plan(), Self::default());
-        let ranks = &plan.shards[place.0.index()].ranks;
-        let columns = ByColumn::new(ranks.len(), plan.regions.len(), None);
-        let sink =
-            Outlining { columns, calls: vec![Default::default(); ranks.len().div_ceil(LANES)] };
-        let Outlining { columns, calls } = read_into(source, place, work::Pieces::Whole, sink)?;
-        let mut profiles = Vec::from_iter((0..ranks.len()).map(|track| {
-            let [collectives, messages] =
-                calls[track / LANES].map(|counts| counts[track % LANES].into());
-            Profile { collectives, messages, ..Profile::default() }
-        }));
-        for (bundle, column, sums) in columns.all {
-            outline.polling.add(column, sums.ns.iter().sum(), sums.polls_ns.unwrap_or(0));
-            outline.has_polls |= sums.polls_ns.is_some();
-            for lane in
-                (0..LANES).filter(|&lane| column.kind == TimeKind::Compute && sums.pieces[lane] > 0)
-            {
-                let amount = Amount { ns: sums.ns[lane], pieces: sums.pieces[lane] as u64 };
-                let longest_ns = sums.longest_ns.each_ref().map(|ns| ns[lane]);
-                let pieces = Pieces { amount, longest_ns, ..Pieces::default() };
-                profiles[bundle * LANES + lane].columns.insert(column, pieces);
-            }
-        }
-        Ok((outline, Census(ranks.iter().copied().zip(profiles).collect())))
-    }
-
-    pub fn merge(&mut self, other: Self) {
-        self.kinds.merge(other.kinds);
-        self.hub.merge(other.hub);
-        for (region, (has_pauses, over_ns)) in other.polling.0 {
-            let known = self.polling.0.entry(region).or_default();
-            *known = (known.0 || has_pauses, known.1 + over_ns);
-        }
-        self.has_polls |= other.has_polls;
     }
 }

@@ -90,8 +90,8 @@ impl Counts {
         }
         let mut buckets = [[0; LANES]; 3];
         let [ns, pieces, telling] = &mut buckets;
-        for lane in 0..LANES {
-            ns[lane] = bucket(cells.ns[lane]);
+        for (lane, ns) in ns.iter_mut().enumerate() {
+            *ns = bucket(cells.ns[lane]);
         }
         if lanes_where(|lane| cells.pieces[lane] > 1) == 0 {
             return self.singles.add(ns, mask);

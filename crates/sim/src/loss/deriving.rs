@@ -20,8 +20,8 @@ pub struct Changes {
     calls: Option<Vec<Column>>,
     keeps_calls: bool,
     keeps_first_epoch: bool,
-    /// Whether compute of no length keeps that.
-    adds_no_pieces: bool,
+    /// Whether pieces of compute can only vanish or only appear, so that their number tells if any has.
+    pieces_go_one_way: bool,
 }
 
 impl Changes {
@@ -46,7 +46,11 @@ impl Changes {
             }) && !rules.cuts().any(|cuts| cuts.change_calls()),
             keeps_first_epoch: !tiles
                 .any(|it| rules.changes_work(plan, WindowId(it.0), ShardId(it.1))),
-            adds_no_pieces: !has(|it| matches!(it, Change::Delay { .. } | Change::Balance)),
+            pieces_go_one_way: !has(|it| matches!(it, Change::Delay { .. } | Change::Balance))
+                || rules.rules.iter().all(|rule| match rule.change {
+                    Change::Delay { .. } => rule.has_compute,
+                    _ => rule.pattern().is_some(),
+                }),
         }
     }
 
@@ -85,7 +89,7 @@ impl<E> Maker<'_, E> {
             return Ok(table);
         }
         let are_known = changes.keeps_first_epoch || changes.calls.is_some() && !has_polls;
-        let are_likely = has_fixed_peers && changes.adds_no_pieces && !has_polls;
+        let are_likely = has_fixed_peers && changes.pieces_go_one_way && !has_polls;
         let peers = match (are_known || are_likely) && !has_master {
             true => Peers {
                 groups: recorded.peers.clone(),
@@ -116,7 +120,7 @@ impl<E> Maker<'_, E> {
             columns: Some(all.filter(|it| !is_kept(it) && !stays_empty(it)).collect()),
             ..Pass::default()
         };
-        // The peers were right unless a piece has shrunk to nothing.
+        // The peers were right unless a piece has vanished or appeared.
         let is_right =
             |table: &LossTable| are_known || !are_likely || table.pieces == recorded.pieces;
         let table = self.among(peers, pass, (least, Some(recorded)))?.filter(is_right);

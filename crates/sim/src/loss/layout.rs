@@ -7,9 +7,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use itertools::Itertools;
-use ripplecast_tile::GraphPlan;
 use ripplecast_tile::program::LANES;
-use ripplecast_trace::{RankId, ServerId};
+use ripplecast_tile::{GraphPlan, ShardId};
+use ripplecast_trace::{ChunkHash, RankId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::references::Medians;
@@ -39,11 +39,13 @@ pub struct Homes {
     pub servers: usize,
     /// Less work is not worth another server's while.
     pub least_events: u64,
+    /// If it is one, its slices begin where those of its earlier snapshots did.
+    pub job: Option<GrowingJob>,
 }
 
 impl Default for Homes {
     fn default() -> Self {
-        Self { starts: Vec::new(), servers: 1, least_events: 2_000_000 }
+        Self { starts: Vec::new(), servers: 1, least_events: 2_000_000, job: None }
     }
 }
 
@@ -60,11 +62,8 @@ pub struct Part {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Extent {
-    /// Its windows are read in these ranges.
-    Outline {
-        shards: Range<u32>,
-        ranges: Vec<Range<u32>>,
-    },
+    /// Some of a shard's ranks, ascending.
+    Ranks(ShardId, Vec<RankId>),
     Shards(Range<u32>),
     Slice(Slice),
     Strip {
@@ -78,6 +77,10 @@ pub(super) enum Extent {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Slice {
     pub key: SliceKey,
+    /// Its phases, counted from each group's start-up.
+    pub(super) rows: Range<u32>,
+    /// Its ranks have so many steps. `None` is all ranks.
+    pub(super) steps: Option<usize>,
     /// Those that hold its work.
     pub windows: Range<u32>,
     pub(super) shards: Range<u32>,
@@ -85,12 +88,20 @@ pub struct Slice {
     pub reader: Option<ServerId>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SliceKey {
-    /// Its phases, counted from each group's start-up.
-    pub(super) rows: Range<u32>,
-    /// Its ranks have so many steps. `None` is all ranks.
-    pub(super) steps: Option<usize>,
+    /// Its first step group and its first row.
+    pub(super) place: (usize, u32),
+    /// In a job that grows: that of all that its cells and medians depend on.
+    pub(super) hash: Option<[u8; 16]>,
+}
+
+/// A running job, whose snapshots have most of their tiles in common.
+#[derive(Clone, Debug)]
+pub struct GrowingJob {
+    pub id: u64,
+    /// By window: that of its tiles.
+    pub hashes: Vec<ChunkHash>,
 }
 
 /// Some consecutive bundles in all steps.
@@ -193,14 +204,21 @@ impl<'a> Layout<'a> {
     }
 
     /// Joins neighbouring shards until they have so many events in some windows.
-    fn joined(&self, shards: &[u32], windows: &Range<u32>, events: u64) -> Vec<(Range<u32>, u64)> {
-        let each = shards.iter().map(|&shard| (shard..shard + 1, self.events_in(shard, windows)));
+    fn parts(&self, shards: &[u32], windows: Range<u32>, events: u64) -> Vec<Part> {
+        let each = shards.iter().map(|&shard| (shard..shard + 1, self.events_in(shard, &windows)));
         let joined =
             each.coalesce(|last, next| match last.0.end == next.0.start && last.1 < events {
                 true => Ok((last.0.start..next.0.end, last.1 + next.1)),
                 false => Err((last, next)),
             });
-        joined.collect()
+        let joined = joined.collect_vec();
+        let part = |(at, (shards, events)): (usize, &(Range<u32>, u64))| Part {
+            windows: windows.clone(),
+            events: *events,
+            home: share(&windows, at, joined.len()),
+            extent: Extent::Shards(shards.clone()),
+        };
+        joined.iter().enumerate().map(part).collect()
     }
 
     /// Divides windows so that none of some shards has too many events in a range.
@@ -216,33 +234,41 @@ impl<'a> Layout<'a> {
         let has_any =
             |&at: &u32| self.plan.shards[at as usize].ranks.iter().any(|&rank| is_wanted(rank));
         let shards = Vec::from_iter((0..self.plan.shards.len() as u32).filter(has_any));
-        let parts = |windows: Range<u32>| {
-            let joined = self.joined(&shards, &windows, PART_EVENTS);
-            let count = joined.len();
-            joined.into_iter().enumerate().map(move |(at, (shards, events))| Part {
-                windows: windows.clone(),
-                events,
-                home: share(&windows, at, count),
-                extent: Extent::Shards(shards),
-            })
-        };
-        self.ranges(&shards, &windows).into_iter().flat_map(parts).collect()
+        let ranges = self.ranges(&shards, &windows).into_iter();
+        ranges.flat_map(|windows| self.parts(&shards, windows, PART_EVENTS)).collect()
     }
 
-    /// The first epoch lies on few servers. Sending its tiles takes them less than reading those, so all help.
+    /// The ranges in which the first epoch is read. Their ends divide pieces.
+    fn first_ranges(&self) -> Vec<Range<u32>> {
+        self.ranges(&Vec::from_iter(0..self.plan.shards.len() as u32), &self.first_epoch())
+    }
+
+    /// No piece crosses a cut, so there they can be divided further among their holders.
     pub fn for_outline(&self, homes: &Homes) -> Vec<Part> {
-        let (shards, windows) =
-            (Vec::from_iter(0..self.plan.shards.len() as u32), self.first_epoch());
-        let events = self.events[windows.end as usize] / homes.servers as u64 / 2;
-        let joined = self.joined(&shards, &windows, events.clamp(homes.least_events, PART_EVENTS));
-        let (count, ranges) = (joined.len(), self.ranges(&shards, &windows));
-        let part = |(at, (shards, events))| Part {
-            windows: windows.clone(),
-            events,
-            home: if count > 1 { share(&self.all_windows(), at, count) } else { windows.clone() },
-            extent: Extent::Outline { shards, ranges: ranges.clone() },
+        let shards = Vec::from_iter(0..self.plan.shards.len() as u32);
+        let join = |last: Range<u32>, next: Range<u32>| {
+            let is_apart = self.plan.windows[next.start as usize - 1].cut
+                && homes.starts.binary_search(&next.start).is_ok()
+                && self.events[last.end as usize] - self.events[last.start as usize]
+                    >= homes.least_events;
+            if is_apart { Err((last, next)) } else { Ok(last.start..next.end) }
         };
-        joined.into_iter().enumerate().map(part).collect()
+        let ranges = self.first_ranges().into_iter();
+        let held = ranges.flat_map(|all| all.map(|at| at..at + 1).coalesce(join));
+        held.flat_map(|windows| self.parts(&shards, windows, 2 * SLICE_EVENTS)).collect()
+    }
+
+    /// The parts that read the first epoch of some ranks.
+    pub fn for_profiles(&self, ranks: impl Iterator<Item = RankId>) -> Vec<Part> {
+        let places = std::cell::LazyCell::new(|| self.plan.rank_places());
+        let shards = ranks.sorted().dedup().into_group_map_by(|rank| places[rank.index()].0);
+        let part = |(windows, (shard, ranks)): (Range<u32>, (ShardId, Vec<RankId>))| Part {
+            events: self.events_in(shard.0, &windows),
+            home: share(&windows, shard.index(), self.plan.shards.len()),
+            windows,
+            extent: Extent::Ranks(shard, ranks),
+        };
+        itertools::iproduct!(self.first_ranges(), shards.into_iter().sorted()).map(part).collect()
     }
 
     pub fn first_epoch(&self) -> Range<u32> {
@@ -293,9 +319,19 @@ impl<'a> Layout<'a> {
             let most = (SLICE_EVENTS / row_events).max(SLICE_ROWS).min(self.epoch_rows.into());
             for (held, _) in held {
                 let count = steps_in(&held).div_ceil(most).max(1) as usize;
-                slices.extend((0..count).map(|at| share(&held, at, count)).filter_map(|rows| {
+                let fixed = 1 << most.ilog2();
+                let each: Vec<_> = match homes.job {
+                    Some(_) => held
+                        .clone()
+                        .step_by(fixed as usize)
+                        .map(|first| first..held.end.min(first + fixed))
+                        .collect(),
+                    None => (0..count).map(|at| share(&held, at, count)).collect(),
+                };
+                slices.extend(each.into_iter().filter_map(|rows| {
                     let (windows, shards) = (windows(rows.clone())?, shards.clone());
-                    Some(Slice { key: SliceKey { rows, steps }, windows, shards, reader: None })
+                    let key = SliceKey { place: (*wanted.first()?, rows.start), hash: None };
+                    Some(Slice { key, rows, steps, windows, shards, reader: None })
                 }));
             }
         }
@@ -315,7 +351,7 @@ impl<'a> Layout<'a> {
 
     /// Strips of all bundles, as many for each server.
     pub fn by_strips(&self, homes: &Homes, slices: &[Slice], medians: &Medians) -> Vec<Part> {
-        let Some(rows) = slices.iter().map(|slice| slice.key.rows.end).max() else {
+        let Some(rows) = slices.iter().map(|slice| slice.rows.end).max() else {
             return Vec::new();
         };
         let of_shard = |(at, shard): (u32, &ripplecast_tile::Shard)| {
@@ -344,12 +380,11 @@ impl<'a> Layout<'a> {
 
     /// One part for each slice that has any of some delays.
     pub fn by_delays(&self, slices: &[Slice], delays: impl Iterator<Item = Uneven>) -> Vec<Part> {
-        let place = |slice: &Slice| (slice.key.steps, slice.key.rows.start);
+        let place = |slice: &Slice| (slice.steps, slice.rows.start);
         let sorted = (0..slices.len()).sorted_by_key(|&at| place(&slices[at])).collect_vec();
         let by_slice = delays.into_group_map_by(|&Uneven { cell: (.., phase), .. }| {
             let group = &self.plan.groups[self.plan.group_at(phase)];
-            let own =
-                (slices[0].key.steps.and(Some(group.steps.len())), phase.0 - group.start_up.0);
+            let own = (slices[0].steps.and(Some(group.steps.len())), phase.0 - group.start_up.0);
             sorted[sorted.partition_point(|&at| place(&slices[at]) <= own) - 1]
         });
         let part = |(at, delays): (usize, Vec<Uneven>)| {

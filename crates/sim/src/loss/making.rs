@@ -8,12 +8,13 @@ use ripplecast_trace::RankId;
 use rustc_hash::FxHashMap;
 
 use super::cell_cache::CellCache;
-use super::census::{Census, Outline};
+use super::census::Census;
 use super::column::{Column, TimeKind};
 use super::delays::{CELL_PARTS, Found};
 use super::deriving::Changes;
-use super::layout::{Homes, Layout, Part};
-use super::passes::{CellStore, Pass, Reading, Sought};
+use super::layout::{GrowingJob, Homes, Layout, Part, Slice};
+use super::outline::Outline;
+use super::passes::{CellStore, Pass, Reading, Sought, hash};
 use super::peers::{self, PeerGroup};
 use super::references::{Medians, SeriesKey, count_absent_peers};
 use super::stats::median;
@@ -146,28 +147,51 @@ impl<E> Maker<'_, E> {
 
     pub(super) fn find_peers(&self, pass: &Pass) -> Result<Peers, E> {
         let (plan, layout) = (self.plan, Layout::new(self.plan));
-        let Outline { kinds, hub, polling, has_polls } =
-            self.seek(pass, Sought::Outline, layout.for_outline(&self.homes))?.outline;
-        let has_master = hub.master().is_some();
+        let outline = self.seek(pass, Sought::Outline, layout.for_outline(&self.homes))?.outline;
+        let ((kinds, hub), Outline { polling, has_polls, .. }) = (outline.sort(plan), outline);
         let has_fixed_peers = kinds.are_peers() && !hub.has_all_messages();
+        let telling = kinds.firsts().chain([hub.rank]).filter(|_| !has_fixed_peers);
+        let mut first = self.seek(pass, Sought::Census, layout.for_profiles(telling))?.census;
+        let has_master = hub.master(&first).is_some();
         let needs_all = |rank| has_master || plan.group_of(rank).steps.len() < FEWEST;
         let rest = layout.by_pieces(layout.first_epoch().end..layout.all_windows().end, needs_all);
         let mut whole = self.seek(pass, Sought::Census, rest)?.census;
         whole.0.retain(|&rank, _| needs_all(rank));
         let polled = polling.regions(&whole);
         // A rank that a stall left without steps is compared with all the job's.
-        let needs_any = (0..plan.ranks()).map(RankId).any(needs_all);
-        let first = layout.by_pieces(layout.first_epoch(), |_| needs_any);
-        let first = self.seek(pass, Sought::Census, first)?.census;
-        whole.merge(first.clone());
-        let groups = peers::sort(plan, kinds, has_master.then_some([&first, &whole]));
+        if (0..plan.ranks()).map(RankId).any(needs_all) {
+            let parts = layout.by_pieces(layout.first_epoch(), |_| true);
+            first = self.seek(pass, Sought::Census, parts)?.census;
+            whole.merge(first.clone());
+        }
+        let groups = peers::sort(plan, kinds, &first, has_master.then_some(&whole));
         let shape = Shape { has_polls, has_master, has_fixed_peers };
         Ok(Peers { groups, shape, polled, whole })
+    }
+
+    fn hash_slices(&self, (pass, job): (&Pass, &GrowingJob), slices: &mut [Slice]) {
+        let (plan, mut of_ranks) = (self.plan, FxHashMap::default());
+        for slice in slices {
+            let ranks = of_ranks.entry(slice.steps).or_insert_with(|| {
+                let each = plan.shards.iter().flat_map(|shard| &shard.ranks);
+                let each = each.map(|&rank| {
+                    (pass.peers_in((plan, slice), rank), plan.group_of(rank).start_up)
+                });
+                hash(&Vec::from_iter(each))
+            });
+            let tiles = &job.hashes[slice.windows.start as usize..slice.windows.end as usize];
+            let is_last = slice.windows.end as usize == plan.windows.len();
+            slice.key.hash = Some(hash(&(&*ranks, tiles, is_last, [&slice.rows, &slice.windows])));
+        }
     }
 
     /// Reads the slices, and tells the pass who did.
     pub(super) fn read_slices(&self, pass: &mut Pass, layout: &Layout) -> Result<Reading, E> {
         let mut slices = layout.slices(&self.homes, |rank| pass.stepping_peers(rank).is_some());
+        if let Some(job) = self.homes.job.as_ref().filter(|_| pass.is_of_recording) {
+            pass.job = Some(job.id);
+            self.hash_slices((pass, job), &mut slices);
+        }
         let mut reading = self.seek(pass, Sought::Medians, layout.by_slices(&slices))?;
         let readers = FxHashMap::from_iter(reading.readers.drain(..));
         slices.iter_mut().for_each(|slice| slice.reader = readers.get(&slice.key).copied());

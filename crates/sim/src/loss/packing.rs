@@ -7,9 +7,9 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use ripplecast_tile::RegionId;
 use ripplecast_tile::packed::{PADDING, Pack, push, push_all};
 use ripplecast_tile::program::{LANES, Mask};
-use ripplecast_tile::RegionId;
 
 use super::cells::{Block, Bundle};
 use super::column::{Column, TimeKind};

@@ -21,13 +21,14 @@ use serde::{Deserialize, Serialize};
 
 use super::cell_cache::{CellCache, CellsKey, Elsewhere};
 use super::cells::{self, Cells};
-use super::census::{Census, Outline};
+use super::census::Census;
 use super::column::Column;
 use super::counting::Counting;
 use super::delays::Found;
 use super::entries::Trim;
 use super::layout::{Extent, Part, Slice, SliceKey};
 use super::levels::{ScatterCounts, Scatters};
+use super::outline::Outline;
 use super::packing::{PackedCells, numbers, pack};
 use super::peers::PeerGroup;
 use super::references::{Medians, packed_medians};
@@ -60,6 +61,8 @@ pub struct Pass {
     pub sought: Sought,
     /// Whether it reads the recording's work in place of the run's.
     pub(super) is_of_recording: bool,
+    /// The growing job, if it reads the recording of one.
+    pub(super) job: Option<u64>,
     /// Whether it judges every cell, and skips none that it knows to be no entry.
     pub(super) is_plain: bool,
     /// Those that slices read, ascending. `None` is all.
@@ -149,6 +152,11 @@ impl Reading {
     }
 }
 
+pub(super) fn hash(value: &impl Serialize) -> [u8; 16] {
+    let hash = blake3::hash(&postcard::to_stdvec(value).expect("it is plain data"));
+    *hash.as_bytes().first_chunk().expect("a hash is longer")
+}
+
 impl Pass {
     /// Without what has no bearing on its outcome.
     #[must_use]
@@ -168,13 +176,10 @@ impl Pass {
         let source = &WorkSource { rules: recorded.as_ref().unwrap_or(source.rules), ..*source };
         Reading::of_all(parts.par_iter().with_max_len(1).map(|part| {
             store.reading_ahead((source, &part.windows), |ahead| match &part.extent {
-                Extent::Outline { shards, ranges } => {
-                    Reading::of_all(shards.clone().into_par_iter().map(|at| {
-                        Ok(Reading {
-                            outline: Outline::read(ahead, ShardId(at), ranges)?,
-                            ..Reading::default()
-                        })
-                    }))
+                Extent::Ranks(shard, ranks) => {
+                    let census =
+                        Census::read_compute(ahead, (*shard, part.windows.clone()), ranks)?;
+                    Ok(Reading { census, ..Reading::default() })
                 }
                 Extent::Shards(shards) => {
                     let read = |at| self.read_shard(ahead, (ShardId(at), part.windows.clone()));
@@ -194,15 +199,23 @@ impl Pass {
 
     /// The run and these settle all else that cells depend on.
     pub(super) fn cells_key(&self, store: CellStore<'_>) -> CellsKey {
-        let own = (self.is_of_recording, self.is_plain, &self.columns);
-        let hash = blake3::hash(&postcard::to_stdvec(&own).expect("it is plain data"));
-        let reading = hash.as_bytes().first_chunk().expect("a hash is longer");
-        CellsKey { run: store.run, reading: u64::from_le_bytes(*reading) }
+        let reading = hash(&(self.is_of_recording, self.is_plain, &self.columns));
+        CellsKey { run: store.run, job: self.job, reading }
     }
 
     /// The index of a rank's peers, if they have steps.
     pub(super) fn stepping_peers(&self, rank: RankId) -> Option<u32> {
         Some(self.rank_peers[rank.index()]).filter(|&index| self.peers[index as usize].has_steps)
+    }
+
+    /// The same, if a slice has the rank.
+    pub(super) fn peers_in(
+        &self,
+        (plan, slice): (&GraphPlan, &Slice),
+        rank: RankId,
+    ) -> Option<u32> {
+        let is_wanted = slice.steps.is_none_or(|it| it == plan.group_of(rank).steps.len());
+        self.stepping_peers(rank).filter(|_| is_wanted)
     }
 
     pub(super) fn cells<'a>(
@@ -211,14 +224,11 @@ impl Pass {
         slice: &Slice,
         shard: ShardId,
     ) -> Result<Cells<'a>, SimError> {
-        let plan: &GraphPlan = source.plan();
-        let peers_of = |rank: RankId| {
-            let is_wanted = slice.key.steps.is_none_or(|it| it == plan.group_of(rank).steps.len());
-            self.stepping_peers(rank).filter(|_| is_wanted)
-        };
+        let plan = source.plan();
+        let peers_of = |rank| self.peers_in((plan, slice), rank);
         let has_any = plan.shards[shard.index()].ranks.iter().any(|&rank| peers_of(rank).is_some());
         let windows = if has_any { slice.windows.clone() } else { Range::default() };
-        cells::read(source, (shard, windows), (&slice.key.rows, self.columns.as_deref()), &peers_of)
+        cells::read(source, (shard, windows), (&slice.rows, self.columns.as_deref()), &peers_of)
     }
 
     fn read_slice(
@@ -227,27 +237,35 @@ impl Pass {
         slice: &Slice,
         store: CellStore<'_>,
     ) -> Result<Reading, SimError> {
-        let new = || (Counting::new(slice.key.rows.clone()), Vec::new(), Vec::new());
+        let key = self.cells_key(store);
+        let readers = Vec::from_iter(store.server.map(|server| (slice.key, server)));
+        if let Some(known) = store.cache.reading(key, &slice.key) {
+            return Ok(Reading { readers, ..known });
+        }
+        let new = || (Counting::new(slice.rows.clone()), Vec::new());
         let fewest = slice.shards.len() / (2 * rayon::current_num_threads() - 1);
         let shards = slice.shards.clone().into_par_iter().with_min_len(fewest.max(1));
-        let each = shards.try_fold(new, |(mut counting, mut chunks, mut paused), shard| {
-            let cells = self.cells(source, slice, ShardId(shard))?;
-            cells.bundles.iter().for_each(|bundle| counting.add(bundle));
-            chunks.push(pack(&cells.bundles));
-            paused.extend(cells.paused);
-            Ok::<_, SimError>((counting, chunks, paused))
+        let each = shards.try_fold(new, |(mut counting, mut shards), shard| {
+            let Cells { bundles, paused, is_widened } =
+                self.cells(source, slice, ShardId(shard))?;
+            bundles.iter().for_each(|bundle| counting.add(bundle));
+            shards.push((pack(&bundles), paused, is_widened));
+            Ok::<_, SimError>((counting, shards))
         });
-        let (counting, chunks, paused) = each.try_reduce(new, |mut all, later| {
+        let (counting, shards) = each.try_reduce(new, |mut all, later| {
             all.0.merge(later.0);
             all.1.extend(later.1);
-            all.2.extend(later.2);
             Ok(all)
         })?;
-        store.cache.keep_slice(self.cells_key(store), slice, PackedCells { chunks });
+        let (chunks, paused, widened): (_, Vec<_>, Vec<_>) = shards.into_iter().collect();
         let (medians, most_over_ns) = counting.finish();
-        let found = Found { paused, ..Found::default() };
-        let readers = Vec::from_iter(store.server.map(|server| (slice.key.clone(), server)));
-        Ok(Reading { medians, most_over_ns, found, readers, ..Reading::default() })
+        let found = Found { paused: paused.concat(), ..Found::default() };
+        let reading = Reading { medians, most_over_ns, found, readers, ..Reading::default() };
+        // Its hash has only its own windows.
+        let lasting =
+            (slice.key.hash.is_some() && !widened.contains(&true)).then(|| reading.clone());
+        store.cache.keep_slice(key, slice, (PackedCells { chunks }, lasting));
+        Ok(reading)
     }
 
     fn read_shard(
@@ -257,6 +275,7 @@ impl Pass {
     ) -> Result<Reading, SimError> {
         let mut reading = Reading::default();
         match self.sought {
+            Sought::Outline => reading.outline = Outline::read(source, place)?,
             Sought::Census => reading.census = Census::read(source, place)?,
             Sought::LongPieces => reading.found = self.bars.read(source, place)?,
             _ => unreachable!("only those go by pieces"),

@@ -68,92 +68,77 @@ fn makes_collectives_of(profile: &Profile, other: &Profile) -> bool {
     (profile.collectives + 1) as f64 >= SAME_WORK * other.collectives as f64
 }
 
-/// Of some ranks, the last that has the most messages, and the sums over all.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// The last rank that has the most messages, with the sums over all ranks.
+#[derive(Default)]
 pub(super) struct Hub {
-    rank: RankId,
-    profile: Profile,
+    pub rank: RankId,
+    own_messages: u64,
     ranks: usize,
     messages: u64,
     busy_ns: i128,
 }
 
 impl Hub {
-    pub fn of(Census(all): &Census) -> Self {
-        let busiest = all.iter().max_by_key(|(_, profile)| profile.messages);
-        busiest.map_or_else(Self::default, |(&rank, profile)| Self {
-            rank,
-            profile: profile.clone(),
-            ranks: all.len(),
-            messages: all.values().map(|profile| profile.messages).sum(),
-            busy_ns: all.values().map(|profile| i128::from(profile.compute_ns())).sum(),
-        })
+    pub fn new(busy_ns: i128) -> Self {
+        Self { busy_ns, ..Self::default() }
     }
 
-    pub fn merge(&mut self, other: Self) {
-        self.ranks += other.ranks;
-        self.messages += other.messages;
-        self.busy_ns += other.busy_ns;
-        if (other.profile.messages, other.rank) >= (self.profile.messages, self.rank) {
-            (self.rank, self.profile) = (other.rank, other.profile);
-        }
+    fn of(Census(all): &Census) -> Self {
+        let mut hub = Self::new(all.values().map(|it| i128::from(it.compute_ns())).sum());
+        all.iter().for_each(|(&rank, profile)| hub.add(rank, profile.messages));
+        hub
+    }
+
+    pub fn add(&mut self, rank: RankId, messages: u64) {
+        (self.own_messages, self.rank) = (self.own_messages, self.rank).max((messages, rank));
+        self.ranks += 1;
+        self.messages += messages;
     }
 
     /// Whether it takes part in nearly all others' messages.
     pub fn has_all_messages(&self) -> bool {
-        let (own, others) = (self.profile.messages, self.messages - self.profile.messages);
+        let (own, others) = (self.own_messages, self.messages - self.own_messages);
         self.ranks >= FEWEST && own.min(others) as f64 > SAME_WORK * own.max(others) as f64
     }
 
     /// It is a master if it also computes little.
-    pub fn master(&self) -> Option<RankId> {
-        let own_ns = i128::from(self.profile.compute_ns());
+    pub fn master(&self, census: &Census) -> Option<RankId> {
+        let profile = census.0.get(&self.rank).filter(|_| self.has_all_messages())?;
+        let own_ns = i128::from(profile.compute_ns());
         let others_ns = self.busy_ns - own_ns;
         // Among four ranks, one that computes like the others may be the hub of their messages too.
-        let repeated = self.profile.compute().filter(|(_, it)| it.amount.pieces >= FEWEST as u64);
+        let repeated = profile.compute().filter(|(_, it)| it.amount.pieces >= FEWEST as u64);
         let ordinary_ns = repeated.map(|(_, it)| it.ordinary_ns()[1] * it.amount.pieces as f64);
         let computes_little =
             2 * own_ns < others_ns && 4. * ordinary_ns.sum::<f64>() < others_ns as f64;
-        (self.has_all_messages() && computes_little).then_some(self.rank)
+        computes_little.then_some(self.rank)
     }
 }
 
-/// A step group, a number of collective calls, and some regions of compute.
-type Kind = (usize, u64, Vec<RegionId>);
-
-/// The ranks of each kind, with the lowest first, and that one's profile.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Kinds(BTreeMap<Kind, (Vec<RankId>, Profile)>);
+/// Ascending ranks, by their step group, their number of collective calls, and their regions of compute.
+#[derive(Default)]
+pub(super) struct Kinds(BTreeMap<(usize, u64, Vec<RegionId>), Vec<RankId>>);
 
 impl Kinds {
-    /// Takes ascending ranks.
-    pub fn of<'a>(
+    pub fn add(
+        &mut self,
         plan: &GraphPlan,
-        ranks: impl Iterator<Item = (&'a RankId, &'a Profile)>,
-    ) -> Self {
-        let mut kinds = BTreeMap::new();
-        for (&rank, profile) in ranks {
-            let regions = profile.compute().map(|(column, _)| column.region).collect();
-            let kind = (plan.rank_group[rank.index()].into(), profile.collectives, regions);
-            kinds.entry(kind).or_insert_with(|| (Vec::new(), profile.clone())).0.push(rank);
-        }
-        Self(kinds)
+        rank: RankId,
+        (collectives, regions): (u64, &[RegionId]),
+    ) {
+        let kind = (plan.rank_group[rank.index()].into(), collectives, regions.to_vec());
+        self.0.entry(kind).or_default().push(rank);
     }
 
-    pub fn merge(&mut self, other: Self) {
-        for (kind, mut more) in other.0 {
-            let known = self.0.entry(kind).or_default();
-            if known.0.first().is_none_or(|first| more.0[0] < *first) {
-                std::mem::swap(known, &mut more);
-            }
-            known.0.extend(more.0);
-        }
+    /// The rank whose profile stands for each.
+    pub fn firsts(&self) -> impl Iterator<Item = RankId> {
+        self.0.values().map(|ranks| ranks[0])
     }
 
-    /// Whether each is a group of peers, however long its work takes.
+    /// Whether each is a group of peers, whatever its profile.
     pub fn are_peers(&self) -> bool {
         self.0.keys().map(|kind| kind.0).all_unique()
-            && self.0.values().all(|(ranks, _)| ranks.len() >= FEWEST)
+            && self.0.values().all(|ranks| ranks.len() >= FEWEST)
     }
 }
 
@@ -173,16 +158,16 @@ fn workers(census: &Census, master: RankId) -> Option<Vec<RankId>> {
     is_farm.then(|| workers.map(|(rank, _)| *rank).collect())
 }
 
-/// Sorts all ranks into groups of peers. If there may be a farm, it takes the censuses of the first epoch and
-/// of the whole run.
+/// Sorts all ranks into groups of peers. `whole` is the census of the whole run, if there may be a farm. That of
+/// the first epoch must then have all ranks, and otherwise the first of each kind unless those are peers.
 pub(super) fn sort(
     plan: &GraphPlan,
     mut kinds: Kinds,
-    censuses: Option<[&Census; 2]>,
+    first: &Census,
+    whole: Option<&Census>,
 ) -> Vec<PeerGroup> {
-    let farm = censuses.and_then(|[_, whole]| {
-        Hub::of(whole).master().and_then(|it| Some((it, workers(whole, it)?)))
-    });
+    let master = whole.and_then(|whole| Hub::of(whole).master(whole));
+    let farm = master.and_then(|master| Some((master, workers(whole?, master)?)));
     let new = |group: usize, ranks: Vec<RankId>| PeerGroup {
         ranks,
         group,
@@ -191,12 +176,16 @@ pub(super) fn sort(
         ..PeerGroup::default()
     };
     let group_of = |rank: RankId| usize::from(plan.rank_group[rank.index()]);
-    if let Some(([first, _], (_, workers))) = censuses.zip(farm.as_ref()) {
-        kinds = Kinds::of(plan, first.0.iter().filter(|it| workers.binary_search(it.0).is_err()));
+    if let Some((_, workers)) = &farm {
+        kinds = Kinds::default();
+        for (&rank, profile) in first.0.iter().filter(|it| workers.binary_search(it.0).is_err()) {
+            let regions = profile.compute().map(|(column, _)| column.region).collect_vec();
+            kinds.add(plan, rank, (profile.collectives, &regions));
+        }
     }
-    let mut roles = Vec::<Role>::new();
-    for (ranks, profile) in kinds.0.values().sorted_by_key(|it| (Reverse(it.0.len()), it.0[0])) {
-        let (group, ranks) = (group_of(ranks[0]), ranks.clone());
+    let (mut roles, unknown) = (Vec::<Role>::new(), Profile::default());
+    for ranks in kinds.0.into_values().sorted_by_key(|ranks| (Reverse(ranks.len()), ranks[0])) {
+        let (group, profile) = (group_of(ranks[0]), first.0.get(&ranks[0]).unwrap_or(&unknown));
         let is_alike = |role: &&mut Role| {
             role.peers.group == group
                 && shared(profile, role.profile).min(shared(role.profile, profile)) >= SAME_WORK

@@ -117,10 +117,10 @@ impl StripReader<'_> {
         let (bundles, epoch_rows) = (self.bundles(), epoch_rows(self.source.plan()));
         let mut all = Vec::from_iter(bundles.iter().map(|_| T::default()));
         let slices = self.pass.slices.iter().filter(|it| meet(&it.shards, &self.strip.shards()));
-        let end = slices.clone().map(|slice| slice.key.rows.end).max().unwrap_or(0);
+        let end = slices.clone().map(|slice| slice.rows.end).max().unwrap_or(0);
         for first in (0..end).step_by(self.batch_rows as usize) {
             let batch = first..end.min(first + self.batch_rows);
-            let slices = Vec::from_iter(slices.clone().filter(|it| meet(&it.key.rows, &batch)));
+            let slices = Vec::from_iter(slices.clone().filter(|it| meet(&it.rows, &batch)));
             let cells = self.fetch(&slices)?;
             // By epoch: each slice's first bundle, and the bytes of that and the following ones.
             let mut epochs = vec![Vec::new(); batch.len().div_ceil(epoch_rows as usize)];
@@ -129,7 +129,7 @@ impl StripReader<'_> {
                     .map(|shard| bundles.partition_point(|own| own.0 < shard));
                 let packed = Vec::from_iter(cells.bundles());
                 assert_eq!(packed.len(), end - begin, "a slice has all bundles of its shards");
-                let [low, high] = [slice.key.rows.start, slice.key.rows.end - 1]
+                let [low, high] = [slice.rows.start, slice.rows.end - 1]
                     .map(|row| ((row.clamp(first, batch.end - 1) - first) / epoch_rows) as usize);
                 epochs[low..=high].iter_mut().for_each(|own| own.push((begin, packed.clone())));
             }
