@@ -151,10 +151,10 @@ fn made_in_parts(built: &Built, homes: &Homes, cache: &CellCache) -> (LossTable,
             Ok(all)
         };
         let maker = Maker { plan: work.plan(), homes: homes.clone(), read };
-        let recorded = Maker::here(work, |maker| maker.of_recording())?;
+        let recorded = || Maker::here(work, |maker| maker.of_recording());
         match replayer.model().has_recorded_table() {
             true => maker.of_recording(),
-            false => maker.of_what_if(&recorded, &Changes::of(replayer.model())),
+            false => maker.of_what_if(&recorded()?, &Changes::of(replayer.model())),
         }
     };
     (sent(&replayer.with_work(|| Ok(()), make).unwrap()), passes.into_inner())
@@ -206,8 +206,8 @@ impl Source for Counted {
 #[test]
 fn a_growing_job_reads_only_the_slices_whose_tiles_have_changed() {
     let cache = CellCache::new(1 << 24);
-    let share_read = |steps: u32, stalled: u32| {
-        let trace = Job::run(4, steps, |job| {
+    let share_read = |stalled: u32| {
+        let trace = Job::run(4, 16_000, |job| {
             job.work(
                 "work",
                 &[(1, stalled, 50 * MS), (job.step % 4, job.step, i64::from(job.step))],
@@ -226,10 +226,11 @@ fn a_growing_job_reads_only_the_slices_whose_tiles_have_changed() {
         let counted = replayer.through(|source| Arc::new(Counted(source, count.clone())));
         built.run = Arc::new(ripplecast_blame::Run::alone(counted));
         let table = made_in_parts(&built, &Homes { job: Some(job), ..Homes::default() }, &cache).0;
-        assert_same(&table, &expected, &format!("{steps} steps"));
+        assert_same(&table, &expected, &format!("step {stalled}"));
         count.load(Relaxed) as f64 / (plan.windows.len() * plan.shards.len()) as f64
     };
-    assert!(share_read(15_000, 5_000) > 1.);
-    assert!(share_read(16_000, 5_000) < 0.3);
-    assert!((0.3..0.8).contains(&share_read(16_000, 9_000)));
+    assert!(share_read(5_000) > 1.);
+    // The first of eight epochs is always read.
+    assert!(share_read(5_000) < 0.2);
+    assert!((0.3..0.5).contains(&share_read(9_000)));
 }
