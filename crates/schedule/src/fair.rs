@@ -56,6 +56,11 @@ impl Claim {
         Self { size: multiple.checked_ilog(4).map_or(0, |log| log as u8 + 1), ..self }
     }
 
+    /// Whether it takes under about 64 ms of one core.
+    pub fn is_quick(self) -> bool {
+        self.size <= 1
+    }
+
     pub fn size(self) -> u8 {
         self.size
     }

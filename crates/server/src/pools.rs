@@ -15,9 +15,13 @@ use crate::start::lower_priority;
 
 /// Behind the threads that move bytes.
 const PRIORITY: i32 = 4;
+/// For long work beyond the first pool. A crowd's threads would otherwise leave a quick request, and
+/// the threads that move its bytes, a tenth of a core.
+pub(crate) const CROWDED_PRIORITY: i32 = 10;
 
 struct Pool {
     threads: ThreadPool,
+    priority: i32,
     /// Each piece in it holds a clone. The number is their size.
     pieces: Arc<u8>,
 }
@@ -48,19 +52,19 @@ impl Pools {
         let (threads, places) = (threads.max(1), places.max(1));
         let queue = FairQueue::new(places as u64);
         let own = Self { name, threads, places, queue, pools: Arc::default() };
-        let first = own.new_pool()?;
+        let first = own.new_pool(PRIORITY)?;
         own.pools.lock().push(first);
         Ok(own)
     }
 
-    fn new_pool(&self) -> Result<Pool, ThreadPoolBuildError> {
+    fn new_pool(&self, priority: i32) -> Result<Pool, ThreadPoolBuildError> {
         let name = self.name;
         let threads = rayon::ThreadPoolBuilder::new()
             .num_threads(self.threads)
             .thread_name(move |index| format!("{name}-{index}"))
-            .start_handler(|_| lower_priority(PRIORITY))
+            .start_handler(move |_| lower_priority(priority))
             .panic_handler(move |_| tracing::error!("work on the {name} pool hit a bug"));
-        Ok(Pool { threads: threads.build()?, pieces: Arc::default() })
+        Ok(Pool { threads: threads.build()?, priority, pieces: Arc::default() })
     }
 
     /// Runs `work` in its turn, unless the caller has left by then. The error is its panic.
@@ -92,10 +96,13 @@ impl Pools {
         let is_alike =
             |pool: &Pool| *pool.pieces == size && (1..self.places).contains(&pool.pieces());
         let free = pools.iter().position(is_alike);
-        let free = free.or_else(|| pools.iter().position(|pool| pool.pieces() == 0));
+        let priority = if place.claim().is_quick() { PRIORITY } else { CROWDED_PRIORITY };
+        let is_idle =
+            |&at: &usize| pools[at].pieces() == 0 && (at == 0 || pools[at].priority == priority);
+        let free = free.or_else(|| (0..pools.len()).find(is_idle));
         // If the system refuses more threads, the piece waits for those that there are.
         let at = free.unwrap_or_else(|| {
-            pools.extend(self.new_pool());
+            pools.extend(self.new_pool(priority));
             pools.len() - 1
         });
         let pool = &mut pools[at];

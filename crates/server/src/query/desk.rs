@@ -256,7 +256,9 @@ impl Opened {
         };
         claim::set(claim::current().sized(Cost::Question, events));
         let mut ticket = queue.admit(bytes, threads).await?;
-        ticket.is_background = matches!(work, Work::Task { events, .. } if events > QUICK_EVENTS);
+        if matches!(work, Work::Task { events, .. } if events > QUICK_EVENTS) {
+            ticket.priority = ticket.priority.max(Some(BACKGROUND_PRIORITY));
+        }
         let (overdraft_bytes, held_bytes) =
             (self.server.config.memory_bytes / OVERDRAFT_PART, memory::held_bytes(&self.server));
         if std::ptr::eq(queue, quick)
@@ -304,8 +306,8 @@ impl Opened {
                 {
                     model.take_recorded_table(&table);
                 }
-                if ticket.is_background {
-                    rayon::broadcast(|_| crate::start::lower_priority(BACKGROUND_PRIORITY));
+                if let Some(priority) = ticket.priority {
+                    rayon::broadcast(|_| crate::start::lower_priority(priority));
                 }
                 work(&self, run.as_ref().ok_or(BlameError::NeedsDetail))
             });

@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use ripplecast_api::{ApiError, Refusal};
-use ripplecast_net::{FairQueue, Permit};
+use ripplecast_net::{FairQueue, Permit, claim};
 
 use crate::memory::Reservation;
+use crate::pools::CROWDED_PRIORITY;
 
 /// How many pieces of work of one size may wait. A user with none may always add one.
 const LENGTH: usize = 128;
@@ -27,7 +28,8 @@ pub(super) struct Ticket {
     _permit: Permit,
     running: Arc<AtomicUsize>,
     pub threads: usize,
-    pub is_background: bool,
+    /// Of its threads, if they are to run behind others.
+    pub priority: Option<i32>,
     pub memory: Option<Reservation>,
 }
 
@@ -50,12 +52,12 @@ impl Queue {
         }
         let mib = bytes.div_ceil(1 << 20).max(self.memory_mib / MOST_RUNNING);
         let _permit = self.memory.acquire(mib).await;
-        self.running.fetch_add(1, Relaxed);
+        let others = self.running.fetch_add(1, Relaxed);
         Ok(Ticket {
             _permit,
             running: self.running.clone(),
             threads,
-            is_background: false,
+            priority: (others > 0 && !claim::current().is_quick()).then_some(CROWDED_PRIORITY),
             memory: None,
         })
     }

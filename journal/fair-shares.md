@@ -1,0 +1,28 @@
+# Sharing a cluster fairly
+
+## The problem
+
+200 first questions held a quick one for 15 s, and 64 imports held a small run for 76 s. Users took turns only for the cluster's job slots, and a turn there comes when a whole build has ended.
+On a server, nine queues went in the order of arrival: for memory, builds' memory, readers, the compute pool, runs' turns, and four for questions. Uploads had two more.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Users take turns in every queue | Not enough, by reasoning. A crowd of 200 users is then 200 turns, and a user's own imports hold up their own question |
+| Shortest work first | Not built. The snapshots of 200 watched jobs would starve any large run |
+| Weighted fair queueing | Not built. It needs each piece's cost, and only whole requests have an estimate |
+| Any order, without interrupting | Not enough. A quick run is some tens of small pieces in a row, and each would wait for one window of a build |
+| Equal shares by user and by size, and whoever has less starts at once, beyond the capacity | Chosen |
+
+Starting beyond the capacity stands in for interrupting: the system's scheduler shares the core, and the others shrink as their pieces end. Memory cannot stretch, so there a size that holds some leaves a sixteenth free, and smaller work passes only if it leaves room for what it passes.
+A size is a power of four of the request's estimated time. It needs no clock, so the catalogue applies the same rule.
+
+Whose work something is travels with the task and in every call between servers. Passing it as a parameter would have touched every function of builds, runs and questions, for something that changes no result.
+
+A piece that starts beside others gets a thread pool of its own. In one rayon pool, a thread that waits for a part of a short piece takes up a long one.
+
+## Wrong guesses
+
+- That queues were all of it. Beside 64 imports, a server of one core had ten threads ready to run, so a quick request got a tenth. Long work beyond the first pool, and long questions beside others, now run at a lower priority. A lone request's is unchanged.
+- That the builds' own limit kept memory free for others. By the code, a build reserved its memory first and then waited for that limit, so waiting builds could hold all of the room.
