@@ -1,4 +1,4 @@
-# A build failed on a disk that was full for a while (partly open)
+# A build failed on a disk that was full for a while
 
 **Found by** the project's own records, and a tester (a model) that had not written the code gave it a script.
 
@@ -26,4 +26,5 @@ So `delete` has five times as long, and then still fails. `a_write_gets_no_more_
 **Cost.** A build that can never fit tries until its trace is deleted, and says why in its progress. At first it also
 [held up other jobs](bug-oversize-build-stops-queue.md).
 
-**Expected failure.** `tests/known_issues/cluster/full-disk-fails-work.question.py`, `tests/known_issues/cluster/full-disk-fails-work.reserve.py`.
+**Outcome.** Both are right refusals with their cure, and are limits in the list of promises. They are not fixed. `tiles_that_fit_neither_disk_nor_memory_…` in `crates/server` and
+`a_home_with_no_free_byte_…` in `crates/control` show the refusal, and that all is as before once there is room.

@@ -11,4 +11,18 @@ build of a trace with no cuts gives the busiest server 107 to 192 peers, where t
 All tiles of a trace with no cuts would also have to fit on those servers' disks, however large the cluster. That is worse than the peers, so it was not kept. Nothing was tried for the elections.
 
 **Expected failure.** `tests/known_issues/cluster/large-clusters-grow-roughly.py` shows the peers: 113 in a simulated cluster of 333. It took two minutes
-on a busy machine. The elections have no expected failure: that script also checks for them, but the simulation has none. They showed only on many real machines.
+on a busy machine.
+
+## The elections
+
+A join costs the leader's control thread 3 to 5 ms: 450 real servers took about 2.2 s of it, spread over TLS, copies of the members and the rest, with no part above 6%. With a tenth of a core for the leader, that growth brought an election.
+The simulation had none because its control threads took no time. `ripplecast-seeded rush` charges those of five voters, and showed three causes.
+
+| Cause | Change |
+|---|---|
+| A newcomer greeted its contacts again every 20 to 500 ms, answered or not. 195 of them had 9,400 greetings that took over 150 ms | One greeting at a time for each contact |
+| Greetings and joins came all at once, and handshakes by a fixed timetable, which gives a late thread a burst | A gap that grows with the thread's lateness |
+| Below 64 members, the followers ousted the leader for being slow, which any leader would have been | No ousting within a second of a join |
+
+With voters at about a tenth of a core and 200 servers, the first two together took the slowest call from 1.7 to 0.6 s, and the growth from 6.0 to 4.7 s. They were not timed apart. At a fifteenth there was still one election, until greetings were paced too. The third alone did not prevent it, since no join had been committed yet.
+Whether that is all on a thousand real machines has not been measured.

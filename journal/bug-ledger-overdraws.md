@@ -1,4 +1,4 @@
-# Runs never waited for runs, and passed builds for ever (partly open)
+# Runs never waited for runs, and passed builds for ever
 
 **Found by** the project's own records, and a tester (a model) that had not written the code gave it a script.
 
@@ -25,4 +25,7 @@ demanded that runs never wait. `memory_is_kept_for_a_rebuild_only_while_tiles_ar
 **Cost.** Where memory is short, runs take turns, more so while tiles are lost, and may use fewer servers. Those runs now peak at 598 MiB, and the build ends in 9 s, on a
 busy machine.
 
-**Expected failure.** None, since no case is known that passes `--memory` in this way.
+**Closed later.** A block now takes only memory that is free, or that a task has kept for it. If no server has any, the asker gets a passing error and so gives up its own.
+The fear was that it would start again for each block. So the refusal also queues all the row's later blocks, which wait in line holding nothing, and the next try finds them made.
+On disks that keep no tiles, only the one block is queued. Work that needs many blocks there, and leaves no room for one, is told to try again until there is disk space; before, it was answered beyond the ledger.
+`lost_tiles_take_no_memory_that_other_work_holds` in `crates/server` is the test. Quick questions may still take a sixteenth of `--memory` beyond the room, for which caches go.

@@ -1,4 +1,4 @@
-# A long export could not be fetched through nginx's defaults (partly open)
+# A long export could not be fetched through nginx's defaults
 
 **Found by** a tester of [the fix of cut exports](bug-cut-export-looks-whole.md) (a model) that had not written it.
 
@@ -22,5 +22,5 @@ and chunks, which a true HTTP/1.0 client would save as part of the file.
 
 **Cost.** One more header in each call, and a count's work for that time after its caller has left.
 
-**Expected failure.** `tests/known_issues/cluster/long-export-behind-nginx.py`. It measures the silence before the first byte,
-with no proxy.
+**Outcome.** The server now ends its own silence after 20 s, with a 503 that has the cause, the cure, `Retry-After` and `Refresh`. So a browser should get the file with no help, as `curl --retry` does, and plain `curl` is told what to do.
+That is a refusal and no fix: the export is still made twice. `ripplecast-seeded proxy` is the test, with no real nginx or browser. An export whose first bytes alone take a minute would still get 504, under HTTP/1.1 too.

@@ -20,4 +20,17 @@
 No fix was tried for the other rows. Three tries to show them failed: small runs beside a paused Raft leader lost 1.0 s, no server's hung
 syncs cost them over 2 s, and `ripplecast-seeded delays 48..54 --servers 64`, with a slow leader, lost at most 1.0 s.
 
-**Expected failure.** `tests/known_issues/cluster/one-fault-costs-seconds.py`, for the first row: 503 after 8.0 s.
+## The first two rows, mended
+
+"A server cannot tell a cut from a slow majority" was wrong. A slow majority still answers an echo, which needs no disk and no election. So a client's call now ends once neither the leader nor most voters have answered one for 1.2 s.
+A client sends a change to a second server too, if the first is unfit and the second is fit. That last condition keeps a client on a jammed link from sending its uploads twice.
+`ripplecast-seeded calls` then failed on uploads, which also waited 1 s for their third copy at the paused server. That wait is now 0.6 s.
+
+| Virtual seconds | Before | Now |
+|---|---|---|
+| The error, for a client that knows only a server that is cut off | 8 to 11 | 1.7 |
+| A change to a paused server | 4 | 1.0 |
+| An export whose server is cut off midway, with the time to make its first part again | 12.4 | 3.1 |
+
+Two more were found later. A holder whose slow disk answered just after the next was asked was never passed over, which cost a question 4.1 s in `delays`. Being late now counts, whoever wins.
+And a voter that had restarted said "ready" before it could vote, so stopping the next of three at once left no leader. It now waits for that, up to 3 s: `the_next_of_three_may_go_…` in `crates/control`.

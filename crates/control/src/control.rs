@@ -7,10 +7,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use ripplecast_common::ApiError;
 use ripplecast_net::memory::Dice;
-use ripplecast_net::{Coalescer, Lane, Net, NetError, Request};
+use ripplecast_net::{Coalescer, Lane, Net, NetError, Pacer, Request};
 use ripplecast_schedule::Backoff;
 use ripplecast_store::disk::{Disk, offload};
 use ripplecast_trace::ServerId;
@@ -32,6 +34,8 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(8);
 const PROMPT: Duration = Duration::from_millis(250);
 /// A call to the leader that takes longer may not be getting there.
 const OVERDUE: Duration = Duration::from_secs(1);
+/// It outlasts a round trip between voters, which the lease bounds.
+const HEARING_TIMEOUT: Duration = Duration::from_millis(1200);
 const NEWCOMERS_AT_ONCE: usize = 8;
 const UNPACED_MEMBERS: usize = 16;
 const PACE_PER_MEMBER: Duration = Duration::from_micros(250);
@@ -115,6 +119,11 @@ pub(crate) struct Node {
     pub next_read: Mutex<Instant>,
     /// The local copy has all that was committed before this.
     pub confirmed: Mutex<Option<Instant>>,
+    /// When the leader or most voters last answered an echo.
+    pub heard: Mutex<Option<Instant>>,
+    /// The addresses whose answers to a repeated greeting are awaited, by those who hold a clone.
+    pub greeted: Mutex<Vec<Arc<(String, discovery::Purpose)>>>,
+    pub joins: Pacer,
     pub raft_wanted: Notify,
     pub lost_touch: Notify,
     pub ready: watch::Sender<bool>,
@@ -274,6 +283,9 @@ impl Control {
             reads: Coalescer::default(),
             next_read: Mutex::new(Instant::now()),
             confirmed: Mutex::default(),
+            heard: Mutex::default(),
+            greeted: Mutex::default(),
+            joins: Pacer::default(),
             raft_wanted: Notify::new(),
             lost_touch: Notify::new(),
             ready: watch::Sender::default(),
@@ -480,6 +492,36 @@ impl Control {
                 return error;
             }
         }
+    }
+
+    /// Resolves within 2 s of a cut that leaves this server neither its leader nor most voters.
+    ///
+    /// An echo needs no disk and no election, so voters that are only slow to commit still answer it.
+    pub async fn unheard(&self) -> ApiError {
+        loop {
+            sleep(PROMPT).await;
+            let is_recent = self.0.heard.lock().is_some_and(|at| at.elapsed() < PROMPT);
+            if !(is_recent || self.is_in_touch().await || self.hears_voters().await) {
+                return self.0.no_majority();
+            }
+        }
+    }
+
+    async fn hears_voters(&self) -> bool {
+        let voters = self.catalogue().voters.clone();
+        let echo = async |id| (id, self.0.net.call(id, &raft::Echo, HEARING_TIMEOUT).await);
+        let (mut echoes, mut heard) =
+            (FuturesUnordered::from_iter(voters.iter().copied().map(echo)), 0);
+        let (leader, deadline) = (self.leader().map(|it| it.0), Instant::now() + HEARING_TIMEOUT);
+        while let Some((id, reply)) = echoes.next().await {
+            heard += usize::from(reply.is_ok());
+            if 2 * heard > voters.len() || reply.is_ok() && Some(id) == leader && id != self.id() {
+                *self.0.heard.lock() = Some(Instant::now());
+                return true;
+            }
+        }
+        // Voters that refuse the connection may be restarting, or have been replaced.
+        tokio::time::timeout_at(deadline, self.read_paced()).await.is_ok_and(|read| read.is_ok())
     }
 
     /// A copy at this version or later, for a version that some server has seen.

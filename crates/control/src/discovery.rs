@@ -121,6 +121,9 @@ impl Node {
         if self.settings.is_alone {
             return Err(NetError::Alone(self.contact.address.clone()));
         }
+        if purpose == Purpose::Majority {
+            self.joins.wait().await;
+        }
         let own = self.own_card();
         let is_peer = from.is_peer_of(&own);
         let has_parted = is_peer && history.is_some_and(|it| self.log.has_parted_from(&it));
@@ -253,6 +256,21 @@ impl Node {
         contacts
     }
 
+    /// As [`Self::greet`], for those who ask again and again. A busy server would otherwise get more
+    /// greetings the longer it takes over each.
+    pub async fn greet_unless_awaited(&self, to: &Contact, purpose: Purpose) -> Option<View> {
+        let _awaited = {
+            let (mut all, own) = (self.greeted.lock(), Arc::new((to.address.clone(), purpose)));
+            all.retain(|other| Arc::strong_count(other) > 1);
+            if all.contains(&own) {
+                return None;
+            }
+            all.push(own.clone());
+            own
+        };
+        self.greet(to, purpose).await
+    }
+
     /// Asks whoever is at a contact's address what it knows, and takes note.
     pub async fn greet(&self, to: &Contact, purpose: Purpose) -> Option<View> {
         let (from, history) = (self.own_card(), self.log.history());
@@ -335,7 +353,8 @@ impl Node {
             backoff = if idle.elapsed() > TIMEOUT { 1 } else { (2 * backoff).min(MAX_BACKOFF) };
             for contact in self.some_contacts() {
                 let node = self.clone();
-                let greet = async move { drop(node.greet(&contact, Purpose::Plain).await) };
+                let greet =
+                    async move { drop(node.greet_unless_awaited(&contact, Purpose::Plain).await) };
                 self.net.spawn(Lane::Control, greet);
             }
             // A thousand servers must not bury the voters while those elect a leader.

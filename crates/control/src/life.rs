@@ -93,7 +93,7 @@ async fn serve(node: &Arc<Node>, mut is_new: bool) -> Result<Ended, ApiError> {
 /// Waits until a server of a cluster that works answers: of the folder's own, if it has one.
 async fn find_cluster(node: &Node) -> View {
     let mut backoff = Backoff::from_millis(20, 500);
-    let ask = async |contact: Contact| node.greet(&contact, Purpose::Majority).await;
+    let ask = async |contact: Contact| node.greet_unless_awaited(&contact, Purpose::Majority).await;
     let mut calls = FuturesUnordered::new();
     loop {
         // A silent contact must not hold up the next round.
@@ -216,7 +216,9 @@ async fn take_part(node: &Arc<Node>) {
         }
         let watch = || node.replica.catalogue.subscribe();
         timeout(VOTER_WAIT, until(watch(), |c| (c.missing_voters() == 0).then_some(()))).await.ok();
-        timeout(VOTER_WAIT, end_suspicion(node)).await.ok();
+        // Once it is ready, an operator may stop the next server, without which it could not begin to vote.
+        let recovered = futures::future::join(until_able_to_vote(node), end_suspicion(node));
+        timeout(VOTER_WAIT, recovered).await.ok();
         node.ready.send_replace(true);
         tracing::info!(server = %me, address = node.contact.address, "ready");
         end_suspicion(node).await;
@@ -238,14 +240,19 @@ async fn take_part(node: &Arc<Node>) {
     }
 }
 
+/// Or until it has no vote.
+async fn until_able_to_vote(node: &Node) {
+    while node.replica.get().voters.contains(&node.contact.id) && !node.has_whole_log() {
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
 /// A copy becomes the server's own folder once it has caught up, or has no vote.
 async fn end_suspicion(node: &Node) {
     if node.own_card().folder_origin != FolderOrigin::Copied {
         return;
     }
-    while node.replica.get().voters.contains(&node.contact.id) && !node.has_whole_log() {
-        sleep(Duration::from_millis(20)).await;
-    }
+    until_able_to_vote(node).await;
     while node.update_identity(|it| it.is_copy = false).await.is_err() {
         sleep(RETRY).await;
     }

@@ -8,18 +8,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use ripplecast_sockets::Listener;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::timeout;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, NamedGroup, RootCertStore, ServerConfig, crypto};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::{Dialer, Lane, Net, Stream};
+use crate::{Dialer, Lane, Net, Pacer, Stream};
 
 /// Every server's certificate holds this name, so that peers need not know each other's.
 pub const PEER_NAME: &str = "ripplecast";
@@ -28,8 +27,6 @@ const FIRST_LANE_BYTE: u8 = 0xF0;
 const OPENING_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a peer's machine may stay silent before its connections count as broken.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
-/// Handshakes of the control lane share a thread with heartbeats, which a rush of them would delay.
-const HANDSHAKE_GAP: Duration = Duration::from_millis(2);
 
 #[derive(Clone)]
 pub struct Tls {
@@ -131,7 +128,7 @@ impl Tcp {
             tcp: self.clone(),
             net: net.clone(),
             client: Box::new(client),
-            next_handshake: Mutex::new(Instant::now()),
+            handshakes: Pacer::default(),
         });
         net.spawn(Lane::Control, async move {
             let listener =
@@ -163,7 +160,8 @@ struct Door {
     tcp: Tcp,
     net: Net,
     client: Box<dyn Fn(Stream, bool) + Send + Sync>,
-    next_handshake: Mutex<Instant>,
+    /// Those of the control lane.
+    handshakes: Pacer,
 }
 
 impl Door {
@@ -177,15 +175,7 @@ impl Door {
             socket.read_u8().await?;
         }
         if lane == Some(Lane::Control) && self.tcp.tls.is_some() {
-            let turn = {
-                let mut next = self.next_handshake.lock();
-                let turn = Instant::now().max(*next);
-                *next = turn + HANDSHAKE_GAP;
-                turn
-            };
-            if turn > Instant::now() {
-                sleep_until(turn).await;
-            }
+            self.handshakes.wait().await;
         }
         let (socket, net) = (socket.into_std()?, self.net.clone());
         net.spawn(lane.unwrap_or(Lane::Bulk), logged(self.admit(socket, lane)));

@@ -26,6 +26,21 @@ pub fn config(machines: impl IntoIterator<Item = usize>) -> ClientConfig {
     ClientConfig { agent, ..ClientConfig::new(url, None) }
 }
 
+/// Asks as nginx does by default, and gives up on a minute's silence too. Gives the head and the body.
+pub fn get_by_http_1_0(machine: usize, path: &str) -> Result<(String, Vec<u8>), Error> {
+    let after = std::time::Duration::from_secs(60).into();
+    let timeout =
+        NextTimeout { after, reason: ureq::Timeout::RecvResponse, per_read: None, per_write: None };
+    let mut socket = block_on(Socket::connect(CLIENTS, machine, None), timeout)?;
+    let request = format!("GET {path} HTTP/1.0\r\nHost: localhost\r\nConnection: close\r\n\r\n");
+    block_on(socket.write_all(request.as_bytes()), timeout)?;
+    let mut reply = Vec::new();
+    while block_on(socket.read_buf(&mut reply), timeout)? > 0 {}
+    let end = reply.windows(4).position(|it| it == b"\r\n\r\n").map_or(0, |at| at + 4);
+    let body = reply.split_off(end);
+    Ok((String::from_utf8_lossy(&reply).into(), body))
+}
+
 #[derive(Debug)]
 struct Simulated;
 

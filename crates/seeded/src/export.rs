@@ -14,8 +14,10 @@ use crate::client;
 use crate::cluster::{CONTACTS, Cluster, Settings};
 use crate::fault::Fault;
 
-/// A server gives up once it has looked for a majority, which takes 11 s.
-const LONGEST_SILENCE: Duration = Duration::from_secs(15);
+/// A server gives up within 2 s, and the next makes the export again up to the break.
+const LONGEST_SILENCE: Duration = Duration::from_secs(5);
+/// So that a small export takes over a minute.
+const COUNT_SLOWDOWN: u64 = 3000;
 
 /// Calls its function before each write.
 struct Watched<F>(Vec<u8>, F);
@@ -59,4 +61,36 @@ pub fn run(
     let measured = format!("{} bytes, and {:.2} s of silence", whole.len(), silence.as_secs_f64());
     ensure!(silence <= LONGEST_SILENCE, "{measured}");
     Ok(measured)
+}
+
+/// An export takes longer to count than a proxy waits. Each try gets a reply in time, which has a
+/// browser try again, and the last is the whole file.
+pub fn through_proxy(
+    settings: Settings,
+    history: &Arc<History>,
+    mut rng: Rng,
+) -> anyhow::Result<String> {
+    let cluster = Cluster::start(settings);
+    ensure!(cluster.expect_whole(history), "the cluster did not start");
+    let mut user = User::new(&cluster.client, history.clone(), rng.fork(), Arc::default());
+    user.send("t", &Spec::new(Pattern::Ocean, 256, 10, 5), true);
+    cluster.client.wait_for_trace("t", |_| {})?;
+    let (path, mut whole) = ("/v1/runs/t/export?format=csv", Vec::new());
+    cluster.client.download(path, &(), &mut whole)?;
+
+    crate::kernel::set_slowdown(COUNT_SLOWDOWN);
+    let begun = Instant::now();
+    for tries in 1..100 {
+        let (asked, (head, body)) = (begun.elapsed(), client::get_by_http_1_0(0, path)?);
+        // Only the count stays slow. A long export has many batches, so its first bytes come early.
+        crate::kernel::set_slowdown(crate::TIMED_SLOWDOWN);
+        if head.starts_with("HTTP/1.0 200") {
+            ensure!(body == whole && head.contains(&format!("length: {}", whole.len())), "{head}");
+            ensure!(asked.as_secs() >= 60, "a count of {asked:?} tests nothing");
+            return Ok(format!("the file came at try {tries}"));
+        }
+        ensure!(head.starts_with("HTTP/1.0 503") && head.contains("refresh: 1"), "{head}");
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    anyhow::bail!("the count never ended")
 }

@@ -7,6 +7,7 @@
 //!
 //! Each seed has a process of its own. It exits with 1 if any failed.
 
+mod calls;
 mod client;
 mod cluster;
 mod delays;
@@ -80,16 +81,24 @@ enum Check {
     Unloading,
     /// One lasting fault costs a build, a run or a question at most 2 s
     Delays,
+    /// So it does a call that goes to the very server that fails
+    Calls,
     /// An export goes on elsewhere if its server is cut off
     Export,
+    /// A long export gets through a proxy that speaks HTTP/1.0
+    Proxy,
     /// A run in partitions ends, although all servers are killed twice as often as it lasts
     Restarts,
     /// A cluster more than triples under load, quietly, and a server has under 100 peers
     Growth,
+    /// Many servers join five whose cores are slow, with no election and no pause over 2 s
+    Rush,
     /// Runs go on while a tenth of the machines is cut off
     Outage,
     /// A build whose slices take no proxy gives the same graph through a machine's fault
     Slices,
+    /// If that tenth has most voters or all copies of some tiles, a run says so, and ends right afterwards
+    Stoppage,
     /// A lost machine's tiles are copied again, also by servers that have restarted since
     Losses,
     /// Recoveries, restores, trials and cloned folders lose nothing else, and mix no two histories
@@ -239,6 +248,10 @@ impl Cli {
                 format!("{} servers", settings.servers)
             }
             Check::Delays => delays::run(delays::settings(&mut rng, servers), &history, seed, rng)?,
+            Check::Calls => calls::run(delays::settings(&mut rng, servers), &history, seed, rng)?,
+            Check::Proxy => {
+                export::through_proxy(delays::settings(&mut rng, servers), &history, rng)?
+            }
             Check::Export => export::run(delays::settings(&mut rng, servers), &history, seed, rng)?,
             Check::Restarts => {
                 restarts::run(delays::settings(&mut rng, servers), &history, seed, rng)?
@@ -260,6 +273,10 @@ impl Cli {
                 snapshots::run(snapshots::forward_settings(&mut rng, servers), &history, rng)?
             }
             Check::Slices => scale::slices(scale::settings(servers), &history, rng)?,
+            Check::Stoppage => {
+                scale::stoppage(scale::settings(servers.or(Some(30))), &history, seed, rng)?
+            }
+            Check::Rush => scale::rush(scale::settings(servers), &history)?,
             Check::Outage => scale::outage(scale::settings(servers), &history, rng)?,
         };
         history.close();

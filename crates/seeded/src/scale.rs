@@ -7,10 +7,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use fastrand::Rng;
-use ripplecast_api::{Client, TraceState};
-use ripplecast_faults::{History, User};
+use ripplecast_api::{Client, ErrorKind, RunInfo, RunRequest, Scenario, TraceState};
+use ripplecast_faults::{History, LIMIT, User};
+use ripplecast_server::build;
 use ripplecast_synth::{Pattern, Ring, Spec};
 use serde_json::Value;
 
@@ -25,6 +26,8 @@ const MOST_PEERS: usize = 99;
 /// A wide trace has few windows, and each would otherwise take most of a minute.
 const WIDE_SLOWDOWN: u64 = 1;
 const RUN_SLOWDOWN: u64 = 300;
+/// At 10, a join costs the leader what it does on a real core, about 3 ms.
+const VOTER_SLOWDOWN: u64 = 150;
 /// By then a cluster has made the copies that it makes after a build.
 const SETTLING: Duration = Duration::from_secs(15);
 const OUTAGE: Duration = Duration::from_secs(20);
@@ -141,11 +144,11 @@ impl Site {
         );
         Ok((digests, begun.elapsed()))
     }
+}
 
-    fn term(&self) -> Option<u64> {
-        let terms = self.cluster.all().filter_map(|it| self.cluster.server(it)?.control.leader());
-        terms.map(|(_, term)| term).max()
-    }
+fn term(cluster: &Cluster) -> Option<u64> {
+    let terms = cluster.all().filter_map(|it| cluster.server(it)?.control.leader());
+    terms.map(|(_, term)| term).max()
 }
 
 /// Repeats a call until told to stop, and gives the longest that it took.
@@ -169,7 +172,7 @@ fn run_again(client: &Client, expected: &Value) -> anyhow::Result<()> {
 pub fn growth(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyhow::Result<String> {
     let mut site = Site::start(settings, history, &mut rng)?;
     let (expected, usual) = site.work(["wide", "long"])?;
-    let (term, old, stop) = (site.term(), site.cluster.all(), AtomicBool::new(false));
+    let (before, old, stop) = (term(&site.cluster), site.cluster.all(), AtomicBool::new(false));
     let (client, impatient) = (site.cluster.client.clone(), site.impatient.clone());
     let (runs, statuses, took) = std::thread::scope(|scope| {
         let runs = scope.spawn(|| repeat(&stop, || run_again(&client, &expected)));
@@ -191,7 +194,7 @@ pub fn growth(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyho
     let moved: u64 =
         site.cluster.machines[old.end..].iter().map(|it| it.disks.packs.used_bytes()).sum();
     ensure!(took.is_some() && run <= 2 * usual, "{}", site.said);
-    ensure!(site.term() == term, "growth brought an election");
+    ensure!(term(&site.cluster) == before, "growth brought an election");
     ensure!(moved == 0, "growth moved {moved} bytes");
 
     site.work(["wider", "longer"])?;
@@ -222,6 +225,30 @@ pub fn slices(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyho
     Ok(format!("{}\n  with {fault:?}, {took:.2?} to the end of the first run", site.said))
 }
 
+/// Only here does a control thread's work take time, as on a real voter.
+pub fn rush(settings: Settings, history: &Arc<History>) -> anyhow::Result<String> {
+    kernel::set_control_slowdown(VOTER_SLOWDOWN);
+    let mut cluster = Cluster::start(Settings { servers: CONTACTS, ..settings });
+    ensure!(cluster.expect_whole(history), "the cluster did not start");
+    kernel::set_control_slowdown(0);
+    let (client, stop) = (cluster.client.with_patience(Duration::ZERO), AtomicBool::new(false));
+    let (before, begun) = (term(&cluster), Instant::now());
+    let (is_whole, longest) = std::thread::scope(|scope| {
+        let calls = scope.spawn(|| repeat(&stop, || Ok(client.traces().map(drop)?)));
+        cluster.grow(settings.servers - CONTACTS);
+        let is_ready = |index| cluster.server(index).is_some_and(|it| it.control.is_ready());
+        let is_whole = history.expect("all are ready", LIMIT, || cluster.all().all(is_ready));
+        stop.store(true, Relaxed);
+        (is_whole, calls.join().expect("a client has a bug"))
+    });
+    let (took, elections) =
+        (begun.elapsed(), term(&cluster).zip(before).map(|(now, then)| now - then));
+    let said =
+        format!("growth in {took:.1?} with {elections:?} elections; slowest call {longest:.2?}");
+    ensure!(is_whole && elections == Some(0) && longest.is_ok_and(|it| it <= MOST_LOST), "{said}");
+    Ok(said)
+}
+
 /// Runs go on while a random tenth of the machines is cut off.
 pub fn outage(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyhow::Result<String> {
     let mut site = Site::start(settings, history, &mut rng)?;
@@ -243,6 +270,61 @@ pub fn outage(settings: Settings, history: &Arc<History>, mut rng: Rng) -> anyho
     let lost = longest.saturating_sub(usual);
     let said = format!("a run of {usual:.2?} lost {lost:.2?} to {} machines", hit.len());
     ensure!(lost <= MOST_LOST_TO_OUTAGE, "{said}");
+    Ok(said)
+}
+
+/// Three machines are cut off: in even seeds three voters, and in odd ones the keepers of a window's tiles.
+/// Within 2 s a client is told what its run waits for, and after the cut it gets the same digest.
+pub fn stoppage(
+    settings: Settings,
+    history: &Arc<History>,
+    seed: u64,
+    mut rng: Rng,
+) -> anyhow::Result<String> {
+    let mut site = Site::start(settings, history, &mut rng)?;
+    site.import_long("long")?;
+    let ((expected, _), cluster) = (site.usual_run("long")?, &site.cluster);
+    let server = cluster.server(0).expect("it has started");
+    let (catalogue, hits_voters) = (server.control.catalogue(), seed.is_multiple_of(2));
+    let ids = match hits_voters {
+        true => rng.choose_multiple(catalogue.voters.iter().copied(), 3),
+        false => {
+            let ((sender, graph), own) = (std::sync::mpsc::channel(), server.clone());
+            let trace = catalogue.trace_named("long").expect("it was imported").id;
+            server.spawn(async move { _ = sender.send(build::graph(&own, trace).await) });
+            let graph = graph.recv()??;
+            let cell = &rng.choice(&graph.placement.rows).expect("it has windows").cells[0];
+            [cell.holders.clone(), graph.spares(server, cell)].concat()
+        }
+    };
+    let is_hit = |&index: &usize| cluster.server(index).is_some_and(|it| ids.contains(&it.id));
+    let (hit, rest): (Vec<_>, Vec<_>) = cluster.all().partition(is_hit);
+    let client = Client::new(&client::config([rest[0]]))?;
+    network::change_links(|links| links.off.extend(&hit));
+    sleep(MOST_LOST_TO_OUTAGE);
+
+    let (begun, mut scenario) = (Instant::now(), Scenario::default());
+    SLOWER_HALOS.iter().try_for_each(|(flag, value)| scenario.add_flag(flag, value))?;
+    let request =
+        RunRequest { trace: "long".into(), scenario, fresh: true, ..RunRequest::default() };
+    let submitted = client.with_patience(Duration::ZERO).post::<RunInfo>("/v1/runs", &request);
+    let (said, run) = if hits_voters {
+        let error = submitted.err().context("a run was taken without a majority")?;
+        let is_told = error.kind == ErrorKind::Unavailable && error.cure.is_some();
+        ensure!(is_told && begun.elapsed() <= MOST_LOST, "{error} after {:?}", begun.elapsed());
+        (error.cause, None)
+    } else {
+        sleep(MOST_LOST.saturating_sub(begun.elapsed()));
+        let run = client.run(&submitted?.run.to_string())?;
+        let said = run.progress.as_ref().map_or("it has ended".into(), |it| it.doing.clone());
+        let names_a_server = ids.iter().any(|id| said.contains(&id.to_string()));
+        ensure!(run.state.is_final() || names_a_server, "the run only says: {said}");
+        (said, Some(run))
+    };
+    cluster.heal();
+    let run = client.wait_for_run(run.map_or_else(|| client.submit(&request), Ok)?, |_| {})?;
+    let digests = run.summary.map(|summary| serde_json::json!(summary.variants));
+    ensure!(digests == Some(expected), "a run's digest changed");
     Ok(said)
 }
 

@@ -74,7 +74,7 @@ pub fn run(
     replace(&mut cluster, history, (order[0], 0), None, &mut rng);
     ensure!(!is_ready(&probe, order[0]), "an upgraded cluster took a server of the old release");
     Ok(format!(
-        "{} servers, {calls} calls with no retry, the longest {longest:.1?}",
+        "{} servers, {calls} calls with no retry, the longest submit {longest:.1?}",
         settings.servers
     ))
 }
@@ -108,7 +108,7 @@ fn replace(
     history.end(number, Reply::Done);
 }
 
-/// Gives the number of calls, and the longest.
+/// Gives the number of calls, and the longest that needed no computing.
 fn keep_asking(
     client: &Client,
     up: &Mutex<Vec<usize>>,
@@ -126,7 +126,7 @@ fn keep_asking(
         };
         let reply = reply.with_context(|| format!("a call to m{index} failed"))?;
         ensure!(*first[calls % 2].get_or_insert(reply.clone()) == reply, "an answer changed");
-        (calls, longest) = (calls + 1, longest.max(begun.elapsed()));
+        (calls, longest) = (calls + 1, longest.max(begun.elapsed() * (calls % 2) as u32));
         sleep(Duration::from_millis(rng.u64(..100)));
     }
     Ok((calls, longest))

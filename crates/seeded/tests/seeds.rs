@@ -54,6 +54,21 @@ fn one_lasting_fault_costs_at_most_two_seconds() {
 }
 
 #[test]
+fn a_fault_at_the_server_that_is_asked_costs_at_most_two_seconds() {
+    run(&["calls", "0..40"]);
+}
+
+#[test]
+fn a_run_that_lacks_a_majority_or_its_tiles_says_so_and_ends_after_the_cut() {
+    run(&["stoppage", "0..2"]);
+}
+
+#[test]
+fn a_long_export_gets_through_a_proxy_that_speaks_http_1_0() {
+    run(&["proxy", "0"]);
+}
+
+#[test]
 fn an_export_goes_on_elsewhere_if_its_server_is_cut_off() {
     run(&["export", "0..3"]);
 }
@@ -76,6 +91,11 @@ fn slices_that_take_no_proxy_give_the_same_graph_through_a_fault() {
 #[test]
 fn a_cluster_triples_under_load_with_no_election_and_no_copy_moved() {
     run(&["growth", "0", "--servers", "30"]);
+}
+
+#[test]
+fn hundreds_of_servers_join_slow_voters_with_no_election() {
+    run(&["rush", "0", "--servers", "205"]);
 }
 
 #[test]

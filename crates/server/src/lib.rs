@@ -25,6 +25,8 @@ mod scheduler;
 pub mod snapshot;
 mod start;
 mod stuck;
+#[cfg(test)]
+mod testing;
 mod upgrade;
 mod watch;
 pub mod web;

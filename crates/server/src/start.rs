@@ -43,6 +43,14 @@ pub(crate) struct Clients {
     open: TaskTracker,
 }
 
+impl Clients {
+    /// Resolves shortly before a server that is leaving breaks off its calls.
+    pub async fn last_moment(&self) {
+        self.leaving.cancelled().await;
+        tokio::time::sleep(LAST_CALLS * 4 / 5).await;
+    }
+}
+
 /// What a server gives back when it stops.
 pub(crate) struct Held {
     _lock: Option<File>,

@@ -26,7 +26,7 @@ use crate::write::{Admission, Fence};
 use crate::{COPIES, Moment, Owner, Store, StoreError};
 
 /// The third copy gets this long, and as long again as the first two took.
-const THIRD_COPY_WAIT: Duration = Duration::from_secs(1);
+const THIRD_COPY_WAIT: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lapse {

@@ -7,8 +7,6 @@ import subprocess
 
 import kit
 
-DEPENDS_ON_TIMING = True
-
 
 def check():
     seeded = kit.BINARY.with_name("ripplecast-seeded")

@@ -55,6 +55,8 @@ pub(super) enum Failure {
 /// A second server that may be asked while the first is still at work.
 pub(super) struct Backup<'a> {
     pub server: &'a str,
+    /// Whether it is asked only if it is fit. Otherwise the client's own link may be jammed, and would get worse.
+    pub must_be_fit: bool,
     /// Set if the outcome is that server's.
     pub has_won: bool,
 }
@@ -179,14 +181,12 @@ impl Transport {
                     timeout = timeout.max(2 * *self.loaded_round_trip.lock());
                     self.measure_round_trip(server)?;
                 }
-                self.probe(format!("{server}/healthz"), timeout, &sender, |it| {
-                    News::Alive(it.is_some())
-                })?;
+                let url = format!("{server}/healthz");
+                self.probe(&sender, move |get| News::Alive(get(&url, timeout).is_some()))?;
             }
             if ask_fit.take_if(|due| *due <= Instant::now()).is_some() && chosen.is_none() {
-                let is_fit =
-                    |reply: Option<Vec<u8>>| News::Fit(reply.is_some_and(|it| it == b"true"));
-                self.probe(format!("{server}/fitz"), FITNESS_TIMEOUT, &sender, is_fit)?;
+                let second = backup.as_ref().expect("fitness is asked only with a backup");
+                self.probe_fitness(server, second, &sender)?;
             }
             let due = ask_alive.into_iter().chain(ask_fit).min();
             let wait = due.map_or(SOCKET_TIMEOUT, |due| due - Instant::now().min(due));
@@ -278,19 +278,32 @@ impl Transport {
         })
     }
 
-    /// `word` gets the body of the reply, if one comes in time.
+    fn probe_fitness(
+        &self,
+        server: &str,
+        second: &Backup,
+        news: &SyncSender<News>,
+    ) -> Result<(), Failure> {
+        let (must_be_fit, [first, second]) =
+            (second.must_be_fit, [server, second.server].map(|it| format!("{it}/fitz")));
+        self.probe(news, move |get| {
+            let is_fit = |url| get(url, FITNESS_TIMEOUT).is_some_and(|it| it == b"true");
+            News::Fit(is_fit(&first) || must_be_fit && !is_fit(&second))
+        })
+    }
+
+    /// `ask` runs on a thread of its own, and gets the body of a URL's reply, if one comes in time.
     fn probe(
         &self,
-        url: String,
-        timeout: Duration,
         news: &SyncSender<News>,
-        word: fn(Option<Vec<u8>>) -> News,
+        ask: impl FnOnce(&dyn Fn(&str, Duration) -> Option<Vec<u8>>) -> News + Send + 'static,
     ) -> Result<(), Failure> {
         let (agent, news) = (self.agent.clone(), news.clone());
-        spawn(move || {
+        let get = move |url: &str, timeout| {
             let reply = agent.get(url).config().timeout_global(Some(timeout)).build().call();
-            news.send(word(reply.and_then(|mut it| it.body_mut().read_to_vec()).ok())).ok();
-        })
+            reply.and_then(|mut it| it.body_mut().read_to_vec()).ok()
+        };
+        spawn(move || _ = news.send(ask(&get)))
     }
 }
 

@@ -210,14 +210,16 @@ impl Client {
     ) -> Result<Vec<u8>, ApiError> {
         let call = Call { method, path, content_type, body };
         let mut reply = Vec::new();
-        // An upload sent twice at once would only add to a jam, and other changes are rare.
-        let may_overlap = call.method == Method::GET || call.path == "/v1/runs";
+        // Two servers must not both found or recover a cluster.
+        let may_overlap = call.method == Method::GET || !call.path.starts_with("/v1/cluster");
+        let is_change = call.method != Method::GET && call.path != "/v1/runs";
         // Everyone has the same list, so a client's questions begin anywhere in it.
         let is_question = call.method == Method::GET
             && call.path.strip_prefix("/v1/runs/").is_some_and(|rest| rest.contains('/'));
         let start = if is_question { getrandom::u32().unwrap_or(0) as usize } else { 0 };
-        self.retry(start, |server, backup| {
+        self.retry(start, |server, mut backup| {
             reply.clear();
+            backup.iter_mut().for_each(|backup| backup.must_be_fit = is_change);
             self.transport.attempt(server, backup.filter(|_| may_overlap), &call, &mut |piece| {
                 reply.write_all(piece)
             })
@@ -250,7 +252,8 @@ impl Client {
             order.sort_by_cached_key(|&index| self.is_shunned(&servers[index]));
             for (at, &first) in order.iter().enumerate() {
                 let second = order[(at + 1) % order.len()];
-                let mut backup = Backup { server: &servers[second], has_won: false };
+                let mut backup =
+                    Backup { server: &servers[second], must_be_fit: false, has_won: false };
                 let outcome = attempt(&servers[first], (first != second).then_some(&mut backup));
                 if backup.has_won {
                     self.silent.lock().insert(servers[first].clone(), Instant::now());

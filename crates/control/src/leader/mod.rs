@@ -55,6 +55,7 @@ pub(crate) fn register(node: &Arc<Node>) {
         async move {
             let raft = node.raft().filter(|_| ask.cluster == node.cluster())?;
             if let Some(card) = &ask.card {
+                node.joins.wait().await;
                 // Its connection may date from before this server knew enough to refuse it.
                 if !node.replica.is_current() && !confirm(&node, &raft).await {
                     return None;

@@ -13,7 +13,7 @@ use openraft::raft::TransferLeaderRequest;
 use ripplecast_net::{Lane, Request};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{LogId, Raft, Vote};
 use crate::control::Node;
@@ -33,6 +33,8 @@ const REST: Duration = Duration::from_secs(10);
 /// In a larger cluster the voters carry no bulk data that could clog a slow link, and a leader is
 /// busier than its followers with no fault at all.
 const MAX_MEMBERS: usize = 63;
+/// So it is for this long after a server has joined, and any other leader would be too.
+const GROWTH_LASTS: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Echo;
@@ -103,6 +105,7 @@ pub(super) fn register(node: &Arc<Node>) {
 
 /// Polls the followers whenever a heartbeat is late, or on the leader when a write is.
 pub(super) async fn oust_when_slow(node: &Node, raft: &Raft) {
+    let (mut members, mut last_growth) = (node.replica.get().members.len(), None);
     loop {
         sleep(CHECK_EVERY).await;
         let vote = raft.server_metrics().borrow_watched().vote;
@@ -112,7 +115,11 @@ pub(super) async fn oust_when_slow(node: &Node, raft: &Raft) {
             false => node.last_courted.lock().elapsed() > SLOW_TRIP,
         };
         let may_oust = vote.committed && catalogue.voters.contains(&node.contact.id);
-        if !is_late || !may_oust || catalogue.members.len() > MAX_MEMBERS {
+        if std::mem::replace(&mut members, catalogue.members.len()) < members {
+            last_growth = Some(Instant::now());
+        }
+        let is_growing = last_growth.is_some_and(|at| at.elapsed() < GROWTH_LASTS);
+        if !is_late || !may_oust || is_growing || catalogue.members.len() > MAX_MEMBERS {
             continue;
         }
         let mut heir = None;

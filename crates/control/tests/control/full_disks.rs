@@ -1,7 +1,7 @@
 //! The catalogue on disks that are full, fail or are lost.
 
 use ripplecast_common::ErrorKind;
-use ripplecast_control::{Caller, Command};
+use ripplecast_control::{Caller, Command, Ended};
 use ripplecast_store::disk::{Outage, SimDisk};
 use ripplecast_trace::TraceHeader;
 
@@ -97,6 +97,34 @@ fn an_entry_whose_sync_failed_is_written_again_after_a_restart() {
         world.start_all();
         world.settle().await;
         assert_eq!(world.get(0).unwrap().read().await.unwrap().traces.len(), 2);
+    });
+}
+
+#[test]
+fn a_home_with_no_free_byte_says_how_to_go_on_and_loses_nothing() {
+    on_virtual_clock(0, async {
+        let world = World::new(0, &[0]).await;
+        world.alone.store(true, std::sync::atomic::Ordering::Relaxed);
+        let restart = async || {
+            world.kill(0, SimDisk::power_loss);
+            world.start_all();
+            world.settle().await;
+            world.get(0).unwrap()
+        };
+        let control = restart().await;
+        let trace = control.propose(create("t")).await.unwrap().trace();
+        let delete = Command::DeleteTrace { by: Caller::admin(), trace };
+        // As if another program took each byte that the reserve gives up.
+        world.disk(0).set_capacity(0);
+        tokio::time::timeout(ms(500), control.propose(delete.clone())).await.unwrap_err();
+        let Ended::Failed(error) = control.ended().await else { panic!("it did not fail") };
+        assert!(error.kind == ErrorKind::Full && error.cure.is_some(), "{error}");
+        world.excuse_one_failure();
+
+        world.disk(0).set_capacity(1 << 30);
+        let control = restart().await;
+        assert_eq!(control.read().await.unwrap().traces.len(), 1);
+        control.propose(delete).await.unwrap();
     });
 }
 

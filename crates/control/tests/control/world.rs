@@ -197,6 +197,12 @@ impl World {
         self.violations.lock().push(what);
     }
 
+    /// For a test that has made one server fail on purpose.
+    pub fn excuse_one_failure(&self) {
+        let violations = std::mem::take(&mut *self.violations.lock());
+        assert!(matches!(&violations[..], [only] if only.contains(" failed: ")), "{violations:?}");
+    }
+
     pub fn check(&self) {
         let violations = self.violations.lock().clone();
         assert!(violations.is_empty(), "{}", violations[0]);

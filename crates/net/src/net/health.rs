@@ -96,7 +96,7 @@ impl Net {
         self.health(|health, now| peers.sort_by_key(|&peer| health.link(now, peer)));
     }
 
-    /// Notes that a peer was asked first, and another answered before it.
+    /// Notes that a peer was asked first, and was late, or another answered before it.
     pub fn note_overtaken(&self, peer: ServerId) {
         self.health(|health, now| health.handle_overtaken(now, peer));
     }

@@ -26,8 +26,8 @@ const ALLOCATION_NS: u64 = 100;
 const BYTES_PER_NS: u64 = 4;
 /// Larger blocks are seldom filled at once.
 const MOST_CHARGED_BYTES: usize = 1 << 20;
-/// Threads with these names move bytes, which takes no time. Other named threads of a server compute.
-const IO_THREADS: [&str; 2] = ["tokio", "control"];
+/// Threads whose names begin so move bytes, which takes no time. Other named threads of a server compute.
+const IO_THREADS: &[u8] = b"tokio";
 
 thread_local! {
     static LOOKS: Cell<(u64, u32)> = const { Cell::new((0, 0)) };
@@ -343,10 +343,12 @@ unsafe extern "C" fn pthread_setname_np(_: pthread_t, name: *const c_char) -> c_
     // SAFETY: it is a C string.
     let name = unsafe { CStr::from_ptr(name) }.to_bytes();
     if let Some(me) = ME.get()
-        && !IO_THREADS.iter().any(|io| name.starts_with(io.as_bytes()))
+        && !name.starts_with(IO_THREADS)
     {
-        let of_server = |kernel: &mut super::Kernel| {
-            if kernel.threads[me.0].process.0 > 0 { kernel.slowdown } else { 0 }
+        let of_server = |kernel: &mut super::Kernel| match kernel.threads[me.0].process.0 {
+            0 => 0,
+            _ if name == b"control" => kernel.control_slowdown,
+            _ => kernel.slowdown,
         };
         SLOWDOWN.set(with_kernel(of_server));
     }

@@ -67,6 +67,8 @@ struct Kernel {
     turns: u64,
     /// How much slower than the model's own the servers' cores are.
     slowdown: u64,
+    /// The same for their control threads, whose work usually takes no time.
+    control_slowdown: u64,
 }
 
 struct Global(UnsafeCell<Option<Kernel>>);
@@ -209,6 +211,7 @@ pub fn begin(seed: u64, slowdown: u64) {
         schedule,
         turns: 0,
         slowdown,
+        control_slowdown: 0,
     };
     calls::prepare();
     ME.set(Some(kernel.add_thread(Process(0))));
@@ -219,6 +222,10 @@ pub fn begin(seed: u64, slowdown: u64) {
 /// Changes that for the threads that start from now on.
 pub fn set_slowdown(slowdown: u64) {
     with_kernel(|kernel| kernel.slowdown = slowdown);
+}
+
+pub fn set_control_slowdown(slowdown: u64) {
+    with_kernel(|kernel| kernel.control_slowdown = slowdown);
 }
 
 /// Since the simulation began.

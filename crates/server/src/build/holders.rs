@@ -55,6 +55,8 @@ where
     let is_late = async |holder| {
         if !is_hopeless() {
             sleep(EARLY_HEDGE_DELAY).await;
+            // Even if it then answers before the next, a slow disk must not be asked first each time.
+            net.note_overtaken(holder);
             net.check_on(holder);
             if holders.last() != Some(&holder) && !net.health(|it, _| it.backups.poll_backup()) {
                 sleep(HEDGE_DELAY - EARLY_HEDGE_DELAY).await;

@@ -3,8 +3,9 @@
 //! Windows are rebuilt in fixed blocks, each by the server that is first in line for it, which
 //! keeps them for whoever asks next and sends them to their holders. The graph's stored hashes prove that they are the same.
 //!
-//! One that has no memory free passes the block on, unless the next few have none either. It then makes
-//! one block at a time, in the memory that runs keep free if they find that tiles are lost.
+//! One that has no memory free passes the block on, in the end to the asker, whose task has kept some free
+//! if it knew of the loss. Failing that, the asker is told to try again, and so gives up its own memory.
+//! Meanwhile the blocks wait in line like any build, so no server ever takes more than it has.
 //! A server gives half of its threads to this at most, and stops when nobody waits for the block.
 
 use std::ops::Range;
@@ -36,8 +37,8 @@ pub(super) struct Rebuild {
     window: WindowId,
     /// If empty, the block is only made ready.
     shards: Range<u32>,
-    /// Whether to take memory that is not free, since those who hold it may be waiting for these tiles.
-    overdraws: bool,
+    /// Whether it may wait for memory. If so, nobody who holds any waits for it.
+    waits: bool,
 }
 
 impl Request for Rebuild {
@@ -53,15 +54,27 @@ async fn ask(
     request: Rebuild,
 ) -> Result<Vec<Payload>, BuildError> {
     let work = (request.trace.0 << 32 | u64::from(request.window.0 / BLOCK_WINDOWS), window_bytes);
-    match peers::call_any(server, work, &request).await {
-        Err(error)
-            if !request.shards.is_empty()
-                && !matches!(error, BuildError::Refused { .. } | BuildError::Missing { .. }) =>
-        {
-            peers::call_any(server, work, &Rebuild { overdraws: true, ..request }).await
+    peers::call_any(server, work, &request).await
+}
+
+/// Whether a server is large enough, and only had too little free.
+fn found_none_free<T>(reply: &Result<T, BuildError>) -> bool {
+    matches!(reply, Err(BuildError::Memory { request_bytes, limit_bytes }) if request_bytes <= limit_bytes)
+}
+
+/// Has the blocks of these windows made as memory comes free. Without disk space, later ones would
+/// only push the first out.
+fn make_in_turn(server: &Arc<Server>, trace: TraceId, windows: Range<u32>, window_bytes: u64) {
+    let (asker, first) = (server.clone(), windows.start - windows.start % BLOCK_WINDOWS);
+    server.spawn(async move {
+        for window in (first..windows.end).step_by(BLOCK_WINDOWS as usize).map(WindowId) {
+            let request = Rebuild { trace, window, shards: 0..0, waits: true };
+            let is_made = ask(&asker, window_bytes, request).await.is_ok();
+            if !is_made || !asker.store.cache().has_room_to_spare() {
+                return;
+            }
         }
-        reply => reply,
-    }
+    });
 }
 
 pub(super) async fn fetch(
@@ -83,14 +96,34 @@ pub(super) async fn fetch(
                 let ahead = ask(
                     &asker,
                     window_bytes,
-                    Rebuild { trace, window, shards: 0..0, overdraws: false },
+                    Rebuild { trace, window, shards: 0..0, waits: false },
                 );
                 wanted.run_until_cancelled(ahead).await;
             });
         }
     }
-    let tiles =
-        ask(server, window_bytes, Rebuild { trace, window, shards, overdraws: false }).await?;
+    let request = || Rebuild { trace, window, shards: shards.clone(), waits: false };
+    let mut tiles = ask(server, window_bytes, request()).await;
+    // One server's passing failure hides that others had no memory free.
+    let may_lack_memory =
+        |tiles: &_| found_none_free(tiles) || matches!(tiles, Err(BuildError::Unavailable(_)));
+    if may_lack_memory(&tiles) {
+        tiles = serve(server.clone(), request()).await;
+    }
+    if may_lack_memory(&tiles) {
+        make_in_turn(
+            server,
+            trace,
+            window.0..graph.placement.row(window).windows.end,
+            window_bytes,
+        );
+    }
+    if found_none_free(&tiles) {
+        let cause =
+            "a lost part of the graph is being made again, in the memory that this work held";
+        return Err(BuildError::Unavailable(cause.into()));
+    }
+    let tiles = tiles?;
     // This block was needed, so the later ones will be.
     until_fetched.disarm();
     Ok(tiles)
@@ -127,16 +160,23 @@ pub(super) async fn serve(
     server: Arc<Server>,
     request: Rebuild,
 ) -> Result<Vec<Payload>, BuildError> {
-    let Rebuild { trace, window, shards, overdraws } = request;
+    let Rebuild { trace, window, shards, waits } = request;
     let graph = super::graph(&server, trace).await.map_err(build_error)?;
     let first = window.0 - window.0 % BLOCK_WINDOWS;
-    let _turn = Turns::take(&server, graph.shelf(WindowId(first)).key(0)).await;
     let (shelf, last_shard) = (graph.shelf(window), graph.plan.shards.len() as u32 - 1);
-    let is_ready = server.store.cache().contains(shelf.owner, shelf.key(last_shard));
+    let is_ready = || server.store.cache().contains(shelf.owner, shelf.key(last_shard));
+    let recipe = graph.sliced.basis.recipe(&server).await?;
+    let (request_bytes, mut awaited) = (room::stretch_bytes(&server, &recipe), None);
+    // Before the block's turn, for which others wait with memory in hand.
+    if waits && !is_ready() {
+        room::check(&server, request_bytes)?;
+        awaited = Some(memory::reserve(&server, memory::User::Other, request_bytes).await);
+    }
+    let _turn = Turns::take(&server, graph.shelf(WindowId(first)).key(0)).await;
     if let Some(tiles) = shelf
         .read(&server, shards.clone(), Part::Detail)
         .await
-        .filter(|t| is_ready || !t.is_empty())
+        .filter(|t| is_ready() || !t.is_empty())
     {
         return Ok(tiles);
     }
@@ -148,15 +188,9 @@ pub(super) async fn serve(
     let budget = server.state::<Budget>();
     let most = server.config.threads.div_ceil(2).max(1);
     let budget = budget.0.get_or_init(|| Semaphore::new(most));
-    let _share = budget.acquire_many(if overdraws { most as u32 } else { 1 }).await;
-    let recipe = graph.sliced.basis.recipe(&server).await?;
-    let request_bytes = room::stretch_bytes(&server, &recipe);
+    let _share = budget.acquire().await;
     room::check(&server, request_bytes)?;
-    let (held_bytes, room_bytes) =
-        (memory::held_bytes(&server), memory::room_bytes(server.config.memory_bytes));
-    if !overdraws && held_bytes > 0 && held_bytes + request_bytes > room_bytes {
-        return Err(BuildError::Memory { request_bytes, limit_bytes: room_bytes });
-    }
+    let limit_bytes = memory::room_bytes(server.config.memory_bytes);
     tracing::info!(%trace, window = window.0, "rebuilding tiles");
     let windows = first..(first + BLOCK_WINDOWS).min(graph.seams.len() as u32);
     let mut spec = StretchSpec::new(&recipe, windows);
@@ -182,7 +216,8 @@ pub(super) async fn serve(
         async { kept?.await }
     };
     loop {
-        let held = (memory::reserve_now(&server, request_bytes), None);
+        let held = awaited.take().or_else(|| memory::reserve_if_free(&server, request_bytes));
+        let held = (held.ok_or(BuildError::Memory { request_bytes, limit_bytes })?, None);
         let builder =
             Builder::new(&server, &graph.sliced, (graph.plan.network, spec.clone()), held);
         builder.await?.run(&server, &keep).await?;
@@ -232,6 +267,34 @@ fn differs(window: u32) -> BuildError {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn lost_tiles_take_no_memory_that_other_work_holds() {
+        let folder = tempfile::tempdir().unwrap();
+        let spec = ripplecast_synth::Spec::new(ripplecast_synth::Pattern::Ocean, 16, 2, 9);
+        let (server, trace) = crate::testing::server_with(folder.path(), &spec).await;
+        let graph = crate::build::graph(&server, trace.id).await.unwrap();
+        server.control.until(|catalogue| catalogue.jobs.is_empty().then_some(())).await;
+        crate::across::summary::ensure(&server, trace.id).await.unwrap();
+        let (window, room_bytes) = (WindowId(0), memory::room_bytes(server.config.memory_bytes));
+        let lose = || server.store.cache().free(ripplecast_store::Owner::Trace(trace.id.0));
+        let before = fetch(&server, &graph, window, 0..1).await.unwrap();
+
+        lose();
+        let question = memory::reserve(&server, memory::User::Other, room_bytes + (32 << 20)).await;
+        let refusal = fetch(&server, &graph, window, 0..1).await;
+        assert!(matches!(refusal, Err(BuildError::Unavailable(_))), "{refusal:?}");
+        drop(question);
+        while !graph.shelf(window).is_here(&server, &(0..1), Part::Program) {
+            tokio::task::yield_now().await;
+        }
+
+        let mut task = memory::reserve(&server, memory::User::Task, room_bytes + (32 << 20)).await;
+        lose();
+        task.lend_beyond(0);
+        assert_eq!(fetch(&server, &graph, window, 0..1).await.unwrap(), before);
+        server.stop().await;
+    }
 
     #[test]
     fn tiles_from_the_true_seam_are_refused_if_they_differ() {

@@ -150,8 +150,9 @@ async fn status(
     let missing_voters = catalogue.missing_log_copies() as u64;
     let machines = catalogue.domains_up();
     let down = catalogue.members.values().filter(|member| !member.alive).count();
+    let mismatch = server.net.mismatch().filter(|it| catalogue.has_address(&it.address));
     let problems = [
-        unready.or(server.net.mismatch().map(ApiError::from)).map(|error| error.to_string()),
+        unready.or(mismatch.map(ApiError::from)).map(|error| error.to_string()),
         (!confirmed)
             .then(|| format!("{NO_MAJORITY}, so nothing can change, and this report may be old")),
         (machines < 2 && !server.config.embedded)

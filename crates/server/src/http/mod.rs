@@ -6,6 +6,7 @@
 pub(crate) mod addressee;
 pub(crate) mod arrival;
 mod cluster;
+mod cut_off;
 pub(crate) mod describe;
 mod description;
 mod failure;
@@ -70,6 +71,7 @@ pub fn router(server: Arc<Server>) -> Router {
         .route_layer(middleware::from_fn_with_state(Arc::new(api.paths), unknown::refuse))
         .route("/openapi.json", get(description))
         .merge(crate::web::pages())
+        .layer(middleware::from_fn_with_state(server.clone(), cut_off::refuse))
         .layer(middleware::from_fn(failure::word_failures))
         .layer(middleware::from_fn_with_state(server.clone(), arrival::stamp))
         .layer(middleware::from_fn_with_state(server.clone(), addressee::stamp))
@@ -94,6 +96,9 @@ async fn hold(
     let Some(wait_ms) = wait.wait_ms else { return Ok(()) };
     let limit = Duration::from_millis(wait_ms.min(MAX_WAIT_MS));
     // Running out of time is no failure: the reply then shows the progress.
-    let done = server.clients.leaving.run_until_cancelled(done);
-    tokio::time::timeout(limit, done).await.ok().flatten().unwrap_or(Ok(()))
+    tokio::select! {
+        biased;
+        ended = tokio::time::timeout(limit, done) => ended.unwrap_or(Ok(())),
+        () = server.clients.last_moment() => Ok(()),
+    }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::body::{Body, Bytes};
 use axum::extract::{Path, Query, State};
-use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE};
+use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE, REFRESH, RETRY_AFTER};
 use axum::http::{HeaderMap, HeaderValue, Version};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
@@ -214,8 +214,11 @@ async fn export(
     let mark = headers.get(END_HEADER).filter(|_| !shows_breaks).cloned();
     let mut length = None;
     if !shows_breaks && mark.is_none() {
-        let bytes = query::export_length(&server, run, query.clone()).await?;
-        length = Some([(CONTENT_LENGTH, HeaderValue::from(bytes))]);
+        let count = query::export_length(&server, run, query.clone());
+        let Ok(bytes) = tokio::time::timeout(LONGEST_SILENCE, count).await else {
+            return Ok(still_counting());
+        };
+        length = Some([(CONTENT_LENGTH, HeaderValue::from(bytes?))]);
     }
     let end = mark.as_ref().map(|mark| Ok(Bytes::copy_from_slice(mark.as_bytes())));
     let mut has_failed = false;
@@ -225,4 +228,18 @@ async fn export(
     let about = [(CONTENT_TYPE, content_type), (CONTENT_DISPOSITION, &file)];
     let mark = mark.map(|mark| [(END_HEADER, mark)]);
     Ok((about, length, mark, Body::from_stream(pieces)).into_response())
+}
+
+/// Proxies commonly give up after 30 or 60 s.
+const LONGEST_SILENCE: std::time::Duration = std::time::Duration::from_secs(20);
+
+/// A browser asks again by itself, and so does `curl --retry`.
+fn still_counting() -> Response {
+    let error = ApiError::unavailable(
+        "HTTP/1.0 needs the export's length first, and that is still being counted",
+    )
+    .cure(
+        "ask again, since the count goes on; `proxy_http_version 1.1` in nginx makes it needless",
+    );
+    ([(REFRESH, "1"), (RETRY_AFTER, "1")], Failure(error)).into_response()
 }

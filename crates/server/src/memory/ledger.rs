@@ -54,6 +54,8 @@ struct Book {
     held_bytes: [u64; 5],
     /// Of tasks, builds and questions. What a run holds while its tasks wait does not count against them.
     shares: Shares,
+    /// What tasks hold only so that lost tiles can be made in it.
+    lent_bytes: u64,
     line: Line<()>,
     /// Leaders wait for whole runs, whose tasks must not queue behind them.
     leaders: (Line<()>, Shares),
@@ -106,6 +108,7 @@ pub(crate) struct Reservation {
     user: User,
     claim: Claim,
     bytes: u64,
+    lent_bytes: u64,
     place: Option<Place>,
 }
 
@@ -120,7 +123,15 @@ impl Reservation {
         if let Some(((line, _), place)) = book.line(self.user).zip(self.place.take()) {
             line.remove(place);
         }
+        book.lent_bytes -= std::mem::take(&mut self.lent_bytes);
         self.bytes = bytes;
+    }
+
+    /// Lets lost tiles be made in all but so much of it.
+    pub fn lend_beyond(&mut self, bytes: u64) {
+        assert_eq!(self.lent_bytes, 0);
+        self.lent_bytes = self.bytes.saturating_sub(bytes);
+        self.ledger.0.send_modify(|book| book.lent_bytes += self.lent_bytes);
     }
 
     /// Holds so much from now on, if the book `allows` it.
@@ -142,7 +153,14 @@ impl Drop for Reservation {
 
 impl Ledger {
     fn nothing(&self, user: User) -> Reservation {
-        Reservation { ledger: self.clone(), user, claim: claim::current(), bytes: 0, place: None }
+        Reservation {
+            ledger: self.clone(),
+            user,
+            claim: claim::current(),
+            bytes: 0,
+            lent_bytes: 0,
+            place: None,
+        }
     }
 
     async fn reserve(&self, user: User, bytes: u64, room_bytes: u64) -> Reservation {
@@ -184,6 +202,14 @@ impl Ledger {
         }
     }
 
+    fn reserve_if_free(&self, bytes: u64, room_bytes: u64) -> Option<Reservation> {
+        let mut own = self.nothing(User::Other);
+        let fits = |book: &mut Book| {
+            book.total_bytes() - book.lent_bytes + bytes <= room_bytes + SLACK_BYTES
+        };
+        own.set_if(bytes, fits).then_some(own)
+    }
+
     fn overdraw(&self, bytes: u64) -> Reservation {
         let mut own = self.nothing(User::Other);
         own.set_if(bytes, |_| true);
@@ -197,8 +223,13 @@ pub(crate) async fn reserve(server: &Arc<Server>, user: User, bytes: u64) -> Res
     with_room(server, server.state::<Ledger>().reserve(user, bytes, room_bytes).await)
 }
 
-/// For work that cannot wait, since those who hold the memory may be waiting for it. Caches go, and
-/// later work waits for it.
+/// For lost tiles, which cannot wait, since those who hold the memory may be waiting for them.
+pub(crate) fn reserve_if_free(server: &Arc<Server>, bytes: u64) -> Option<Reservation> {
+    let room_bytes = room_bytes(server.config.memory_bytes);
+    Some(with_room(server, server.state::<Ledger>().reserve_if_free(bytes, room_bytes)?))
+}
+
+/// For a quick question. Caches go, and later work waits for it.
 pub(crate) fn reserve_now(server: &Arc<Server>, bytes: u64) -> Reservation {
     with_room(server, server.state::<Ledger>().overdraw(bytes))
 }

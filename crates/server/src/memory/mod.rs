@@ -11,8 +11,8 @@ use ripplecast_api::ApiError;
 
 pub(crate) use self::elsewhere::{or_elsewhere, passing};
 pub(crate) use self::ledger::{
-    Reservation, User, free_bytes, held_bytes, is_wanted, reserve, reserve_now, reserve_spare,
-    shortage,
+    Reservation, User, free_bytes, held_bytes, is_wanted, reserve, reserve_if_free, reserve_now,
+    reserve_spare, shortage,
 };
 pub(crate) use self::resident::give_back_when_idle;
 

@@ -99,6 +99,7 @@ async fn next_piece(
     tokio::select! {
         biased;
         piece = pieces.recv() => Ok(piece),
+        error = server.control.unheard() => Err(error),
         error = server.control.cut_off() => Err(error),
     }
 }

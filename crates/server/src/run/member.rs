@@ -313,8 +313,9 @@ async fn simulate(
         let bytes = share_bytes(&shared.model, &shared.task, own.map(|(index, _)| index));
         // Lost tiles are made again while it holds its memory, and cannot wait for that.
         let with_rebuild = bytes + graph.rebuild_bytes(server, &shared.task.windows).await;
-        let bytes = with_rebuild.min(memory::room_bytes(server.config.memory_bytes)).max(bytes);
-        let held = reserve(server, &shared.assignment, bytes).await?;
+        let all_bytes = with_rebuild.min(memory::room_bytes(server.config.memory_bytes)).max(bytes);
+        let mut held = reserve(server, &shared.assignment, all_bytes).await?;
+        held.lend_beyond(bytes);
         let mut outlets = BTreeMap::new();
         for peer in shared.assignment.members().into_iter().filter(|&peer| peer != server.id) {
             outlets.insert(

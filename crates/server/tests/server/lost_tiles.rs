@@ -82,3 +82,32 @@ async fn slices_that_fit_no_disk_and_no_one_servers_memory_are_held_by_all() {
     }
     futures::future::join_all(servers.iter().map(|server| server.stop())).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tiles_that_fit_neither_disk_nor_memory_are_refused_with_the_cure_until_there_is_room() {
+    let folder = tempfile::tempdir().unwrap();
+    let (memory_bytes, window_rank_calls) = (128 << 20, Some(200));
+    let server = start(Config {
+        memory_bytes,
+        window_rank_calls,
+        threads: 2,
+        ..Config::embedded(folder.path())
+    })
+    .await;
+    build(&server, Spec::new(Pattern::Split, 256, 20, 9)).await;
+    let (before, cache) = (tiles(&server, 0).await, folder.path().join("store/cache"));
+    let graph = build::graph(&server, trace_id(&server).await).await.unwrap();
+    std::fs::rename(&cache, cache.with_extension("aside")).unwrap();
+    std::fs::write(&cache, "no file can be made under this").unwrap();
+    drop_cache(&server).await;
+
+    let read = Read { window: WindowId(0), shards: 0..1, part: Part::Detail };
+    let refusal = graph.fetch(&server, &read).await.unwrap_err();
+    assert!(
+        refusal.waits_for_room() && refusal.to_string().contains("free some disk"),
+        "{refusal}"
+    );
+    std::fs::remove_file(&cache).and_then(|()| std::fs::create_dir(&cache)).unwrap();
+    assert!(tiles(&server, 0).await == before);
+    server.stop().await;
+}

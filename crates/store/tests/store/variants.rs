@@ -321,6 +321,26 @@ fn a_repeat_after_a_restart_is_taken_by_disks_that_are_too_full_for_anything_new
 }
 
 #[test]
+fn a_repeat_that_finds_no_free_byte_is_refused_with_the_cure_and_loses_nothing() {
+    simulate(async {
+        let world = World::start(1, &[1, 2, 3]).await;
+        upload_at(&world.store(1), 0).await.unwrap();
+        world.crash(3, SimDisk::clone);
+        world.boot(3);
+        world.repaired().await;
+        (2..=3).map(|id| world.disk(id)).for_each(|it| it.set_capacity(it.used_bytes()));
+        let refusal =
+            ripplecast_common::ApiError::from(upload_at(&world.store(1), 0).await.unwrap_err());
+        assert!(refusal.waits_for_room() && refusal.refusal.is_some(), "{refusal:?}");
+        assert!(refusal.cure.is_some(), "{refusal:?}");
+        world.disk(2).set_capacity(1 << 40);
+        let rival = upload_at(&world.store(1), 1).await;
+        assert!(matches!(rival, Err(StoreError::Conflict { .. })), "{rival:?}");
+        assert_eq!(upload_at(&world.store(1), 0).await, Ok(()));
+    });
+}
+
+#[test]
 fn with_two_holders_away_the_third_decides_unless_it_has_missed_an_upload() {
     for has_missed in [false, true] {
         simulate(async {

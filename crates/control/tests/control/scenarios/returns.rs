@@ -92,3 +92,15 @@ fn a_wiped_first_server_that_has_left_the_list_founds_nothing_and_can_join() {
         assert!(has(world, 0, "kept").await);
     });
 }
+
+#[test]
+fn the_next_of_three_may_go_the_moment_that_one_which_restarted_is_ready() {
+    on_each_seed(&[0, 1, 2], async |world| {
+        for index in (0..3).cycle().take(30) {
+            world.kill(index, SimDisk::restart);
+            commit(world, (index + 1) % 3, "t").await;
+            world.start(index);
+            super::ready(world, index).await;
+        }
+    });
+}

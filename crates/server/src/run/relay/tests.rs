@@ -1,45 +1,20 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use ripplecast_api::upload::Uploader;
-use ripplecast_api::{Client, ClientConfig, RunRequest, TraceState};
+use ripplecast_api::RunRequest;
 use ripplecast_control::{Caller, Catalogue, JobId};
 use ripplecast_sim::Scenario;
 use ripplecast_synth::Pattern;
-use ripplecast_trace::{ChunkSink, MemoryTrace, RankId};
 
 use crate::run::record::{self, Finished};
 use crate::run::results::Results;
 use crate::run::{self, Spec};
-use crate::{Config, Server};
-
-fn upload(server: &Server, trace: &MemoryTrace) {
-    let config = ClientConfig::new(server.url(), Some(server.admin_token()));
-    let uploader = Uploader::new(Client::new(&config).unwrap(), "t");
-    uploader.begin(&trace.header()).unwrap();
-    for chunk in (0..trace.header().ranks).flat_map(|rank| trace.chunks(RankId(rank))) {
-        uploader.chunk(chunk).unwrap();
-    }
-    trace.declarations().into_iter().for_each(|rank| uploader.declare(rank).unwrap());
-    uploader.finish().unwrap();
-}
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_saved_slab_that_began_from_a_wrong_baton_is_never_published() {
     let folder = tempfile::tempdir().unwrap();
-    let config = Config::new(folder.path(), "127.0.0.1:0");
-    let config = Config { embedded: true, alone: true, threads: 4, ..config };
-    let server = Server::start(config).await.unwrap();
-    server.ready().await;
-    let trace = ripplecast_synth::Spec::new(Pattern::Split, 96, 70, 5).in_memory();
-    tokio::task::block_in_place(|| upload(&server, &trace));
-    let ready = |all: &Arc<Catalogue>| {
-        all.find_trace(&crate::auth::Caller::admin(), "t")
-            .ok()
-            .filter(|it| it.state == TraceState::Ready)
-            .cloned()
-    };
-    let trace = server.control.until(ready).await;
+    let spec = ripplecast_synth::Spec::new(Pattern::Split, 96, 70, 5);
+    let (server, trace) = crate::testing::server_with(folder.path(), &spec).await;
     let mut scenario = Scenario::default();
     scenario.add_flag("jitter", "share=2%,pattern=periodic").unwrap();
     scenario.add_flag("noise-clock", "exact").unwrap();

@@ -1,0 +1,27 @@
+//! Ends the calls to a server that finds itself cut off, so that their clients can turn to another.
+
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
+use axum::middleware::Next;
+use axum::response::Response;
+
+use super::Failure;
+use crate::Server;
+
+/// Calls that begin so may need no majority, and have their own limits.
+const EXEMPT: [&str; 3] = ["/v1/cluster", "/v1/owner", "/v1/server"];
+
+pub(super) async fn refuse(
+    State(server): State<Arc<Server>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Failure> {
+    let path = request.uri().path();
+    let needs_majority = path.starts_with("/v1/") && !EXEMPT.iter().any(|it| path.starts_with(it));
+    tokio::select! {
+        biased;
+        reply = next.run(request) => Ok(reply),
+        error = server.control.unheard(), if needs_majority => Err(error.into()),
+    }
+}
