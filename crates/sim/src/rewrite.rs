@@ -2,16 +2,20 @@
 //!
 //! Only the packs that a change may touch are read, and the others are copied as they are.
 
+use std::hint::select_unpredictable;
+
 use ripplecast_tile::edges::EdgeReader;
 use ripplecast_tile::packed::{self, Pack, SHORT_BITS};
 use ripplecast_tile::program::{Class, Code, LANES, Mask, Preamble, lanes_of};
 use ripplecast_tile::{Phase, Program, RegionId, WorkKind};
-use ripplecast_trace::with_newer_instructions;
 use rustc_hash::FxHashMap;
 
 use crate::loss::TimeKind;
 use crate::scenario::select::Selection;
+use crate::vector::{InstructionSet, Lanes, Vector, Vectorised, unpack};
 
+/// A float holds whole numbers of so many bits exactly.
+const EXACT_BITS: u32 = f64::MANTISSA_DIGITS - 1;
 /// Edges count as one more kind of work, with this number.
 const EDGES: usize = 15;
 
@@ -88,6 +92,7 @@ impl<'a> Edit<'a> {
     #[inline(always)]
     fn only_scales(&self) -> bool {
         (self.over_ns, self.under_ns, self.most_ns) == (0, i64::MAX, i64::MAX)
+            && (0. ..=1.).contains(&self.kept)
     }
 
     /// Equal for edits that cover the same work.
@@ -192,39 +197,48 @@ impl Active {
         self.kept[scope][lane] = edit.kept;
     }
 
-    /// Gives `take` each of some lanes that has an edit in these scopes, with the share that it keeps if
-    /// that is all.
+    /// Of some lanes, those with an edit in these scopes, and those that do more there than keep one share.
     #[inline(always)]
-    fn for_each(&self, scopes: &[usize], mask: Mask, mut take: impl FnMut(usize, Option<f64>)) {
+    fn lanes_in(&self, scopes: &[usize], mask: Mask) -> [Mask; 2] {
         let (mut any, mut intricate) = (0, 0);
         for &[edited, own] in scopes.iter().filter_map(|&scope| self.lanes.get(scope)) {
             (any, intricate) = (any | edited, intricate | own | any & edited);
         }
-        for &scope in scopes.iter().filter(|&&scope| scope < self.lanes.len()) {
-            let kept = &self.kept[scope];
-            for lane in lanes_of(self.lanes[scope][0] & mask & !intricate) {
-                take(lane, Some(kept[lane]));
-            }
-        }
-        for lane in lanes_of(intricate & mask) {
-            take(lane, None);
-        }
+        [any & mask, intricate & mask]
     }
 
+    /// What is left of each lane's length. `all` is the tile's list of edits.
     #[inline(always)]
     fn left_ns(
         &self,
         all: &[Edit],
-        (lane, kept): (usize, Option<f64>),
-        place: Place,
-        ns: i64,
-    ) -> i64 {
-        if let Some(kept) = kept {
-            return if ns > 0 { ((ns as f64 * kept) as i64).min(ns) } else { ns };
+        (place, scopes): (Place, &[usize]),
+        [edited, mut intricate]: [Mask; 2],
+        lengths_ns: &[i64; LANES],
+    ) -> [i64; LANES] {
+        let (mut kept, mut left_ns) = ([1.; LANES], [0; LANES]);
+        for &scope in scopes.iter().filter(|&&scope| scope < self.lanes.len()) {
+            let (own, lanes) = (&self.kept[scope], self.lanes[scope][0]);
+            for lane in 0..LANES {
+                kept[lane] = select_unpredictable(lanes >> lane & 1 == 1, own[lane], kept[lane]);
+            }
         }
-        let [first, end] = self.edits[lane];
-        let edits = all[first as usize..end as usize].iter().filter(|edit| edit.covers(place));
-        edits.fold(ns, |ns, edit| edit.left_ns(ns)).min(ns)
+        // Vectors lack `as`, but the low bits of a whole number's sum with this one are that number.
+        let offset = (1u64 << EXACT_BITS) as f64;
+        for lane in 0..LANES {
+            let ns = f64::from_bits(offset.to_bits() | lengths_ns[lane] as u64) - offset;
+            let left = ((ns * kept[lane]).trunc() + offset).to_bits() ^ offset.to_bits();
+            left_ns[lane] = left as i64;
+        }
+        if lengths_ns.iter().fold(0, |any, ns| any | ns) >> EXACT_BITS != 0 {
+            (left_ns, intricate) = (*lengths_ns, edited);
+        }
+        for lane in lanes_of(intricate) {
+            let ([first, end], ns) = (self.edits[lane], lengths_ns[lane]);
+            let edits = all[first as usize..end as usize].iter().filter(|edit| edit.covers(place));
+            left_ns[lane] = edits.fold(ns, |ns, edit| edit.left_ns(ns)).min(ns);
+        }
+        left_ns
     }
 }
 
@@ -234,16 +248,24 @@ pub(crate) fn rewrite<'a>(
     program: Program,
     edits_of: impl FnMut(usize, Phase, &mut Vec<Edit<'a>>),
 ) -> Program {
-    let times = with_newer_instructions(
-        #[inline(always)]
-        || edited_times(&program, edits_of),
-    );
+    let times = InstructionSet::default().run(Rewrite(&program, edits_of));
     if times.is_empty() { program } else { Program { times: times.into(), ..program } }
+}
+
+struct Rewrite<'p, F>(&'p Program, F);
+
+impl<'a, F: FnMut(usize, Phase, &mut Vec<Edit<'a>>)> Vectorised for Rewrite<'_, F> {
+    type Output = Vec<u8>;
+
+    #[inline(always)]
+    fn run<V: Vector<Word = i64>>(self) -> Vec<u8> {
+        edited_times::<V>(self.0, self.1)
+    }
 }
 
 /// Empty if nothing changes.
 #[inline(always)]
-fn edited_times<'a>(
+fn edited_times<'a, V: Vector<Word = i64>>(
     program: &Program,
     mut edits_of: impl FnMut(usize, Phase, &mut Vec<Edit<'a>>),
 ) -> Vec<u8> {
@@ -277,49 +299,37 @@ fn edited_times<'a>(
             }
         }
         let links = matches!(code, Code::Edge | Code::Cut).then(|| edges.take(mask).1);
-        let (mut values, mut changed) = ([0; LANES], 0 as Mask);
-        let place_of = |lane: usize| (mask & !(Mask::MAX << lane)).count_ones();
-        match (code, links) {
-            (Code::Wait, _) => wait = instruction.operand as usize,
-            (Code::Work, _) => {
-                let class = 2 * instruction.operand as usize;
-                active.for_each(
-                    &scopes.covering[class],
-                    mask,
-                    #[inline(always)]
-                    |lane, kept| {
-                        let (at, ns) = (place_of(lane), pack.get(place_of(lane)));
-                        let left_ns =
-                            active.left_ns(&edits, (lane, kept), scopes.places[class], ns);
-                        values[at as usize % LANES] = left_ns;
-                        changed |= Mask::from(left_ns != ns) << at;
-                    },
-                );
-            }
-            // An edge's value is what it costs less than the dearest of its link.
-            (Code::Edge, Some(links)) => {
-                let class = 2 * wait + 1;
-                active.for_each(
-                    &scopes.covering[class],
-                    mask,
-                    #[inline(always)]
-                    |lane, kept| {
-                        let (at, below_ns) = (place_of(lane), pack.get(place_of(lane)));
-                        let link_ns = link_cost_ns.get(links.of_lane(mask, lane as u32) as usize);
-                        let ns = link_ns.map_or(0, |link_ns| link_ns - below_ns);
-                        let cut_ns =
-                            ns - active.left_ns(&edits, (lane, kept), scopes.places[class], ns);
-                        values[at as usize % LANES] = below_ns + cut_ns;
-                        changed |= Mask::from(cut_ns != 0) << at;
-                    },
-                );
-            }
-            _ => {}
+        wait = if code == Code::Wait { instruction.operand as usize } else { wait };
+        let at = match code {
+            Code::Work => 2 * instruction.operand as usize,
+            Code::Edge => 2 * wait + 1,
+            _ => continue,
+        };
+        let (work, lanes) = (
+            (scopes.places[at], &scopes.covering[at][..]),
+            active.lanes_in(&scopes.covering[at], mask),
+        );
+        if lanes[0] == 0 {
+            continue;
         }
-        if changed != 0 {
-            let count = mask.count_ones() as usize;
-            let others = !changed & Mask::MAX >> (LANES - count);
-            lanes_of(others).for_each(|at| values[at] = pack.get(at as u32));
+        let old = unpack::<V>(&mut &program.times[first..], mask).only(mask);
+        let mut new = old.lanes();
+        if let Some(links) = links {
+            // An edge's value is what it costs less than the dearest of its link.
+            let mut costs_ns = [0; LANES];
+            for lane in lanes_of(lanes[0]) {
+                let link_ns = link_cost_ns.get(links.of_lane(mask, lane as u32) as usize);
+                costs_ns[lane] = link_ns.map_or(0, |link_ns| link_ns - new.0[lane]);
+            }
+            let left_ns = active.left_ns(&edits, work, lanes, &costs_ns);
+            (0..LANES).for_each(|lane| new.0[lane] += costs_ns[lane] - left_ns[lane]);
+        } else {
+            new = Lanes(active.left_ns(&edits, work, lanes, &new.0));
+        }
+        let new = V::load(&new, mask);
+        if new.equal(old, mask) != mask {
+            let (mut values, count) = ([0; LANES], mask.count_ones() as usize);
+            new.compress(&mut values, mask);
             times.reserve(if copied == 0 { 2 * program.times.len() } else { 0 });
             times.extend_from_slice(&program.times[copied..first]);
             push_loosely(&values, count, &mut times);
@@ -337,6 +347,8 @@ fn push_loosely(values: &[i64; LANES], count: usize, out: &mut Vec<u8>) {
         return packed::push(&values[..count], out);
     }
     out.push((SHORT_BITS << 2) as u8);
-    out.extend_from_slice(values.map(|value| (value as u32).to_le_bytes()).as_flattened());
+    let mut bytes = [[0; 4]; LANES];
+    (0..LANES).for_each(|lane| bytes[lane] = (values[lane] as u32).to_le_bytes());
+    out.extend_from_slice(bytes.as_flattened());
     out.truncate(out.len() - 4 * (LANES - count));
 }

@@ -64,6 +64,7 @@ impl Code {
         Self::Join,
     ];
 
+    #[inline]
     pub fn has_pack(self) -> bool {
         !matches!(self, Self::Row | Self::Post | Self::Join)
     }
