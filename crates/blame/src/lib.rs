@@ -15,7 +15,6 @@ mod groups;
 mod heat;
 mod incident;
 mod losses;
-mod memo;
 mod mended;
 mod path;
 mod read_ahead;
@@ -35,7 +34,6 @@ mod why;
 
 pub use absence::Chunks;
 pub use account::Account;
-pub use memo::Memo;
 pub use mended::{Mend, Replay};
 pub use retime::{Retimed, Retimer, Timed};
 pub use ripplecast_sim::DETAIL_BYTES_PER_EVENT;

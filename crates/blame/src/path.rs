@@ -154,33 +154,23 @@ pub(crate) enum Anchor {
 pub(crate) struct Leg {
     pub anchor: Anchor,
     pub span_ns: Range<i64>,
-    /// About how many events it takes to follow it.
-    pub events: u64,
 }
 
 impl Leg {
-    pub fn length_ns(&self) -> i64 {
-        self.span_ns.end - self.span_ns.start
-    }
-
     /// The legs of some phases, in order. None is empty.
     pub fn of_phases(summary: &Summary, phases: &RangeInclusive<Phase>) -> Vec<Self> {
         let Range { start: mut from_ns, end: to_ns } = summary.span_ns(phases);
-        let (mut legs, mut events) = (Vec::new(), 0);
+        let mut legs = Vec::new();
         for window in summary.windows_of(phases) {
             let end_ns = summary.window_end_ns(window);
-            if end_ns > from_ns && from_ns < to_ns {
-                events += summary.plan.windows[window as usize].events;
-                if summary.ends_at_cut(window) && end_ns <= to_ns {
-                    let anchor = Anchor::Cut(WindowId(window));
-                    legs.push(Self { anchor, span_ns: from_ns..end_ns, events });
-                    (from_ns, events) = (end_ns, 0);
-                }
+            if from_ns < end_ns && end_ns <= to_ns && summary.ends_at_cut(window) {
+                legs.push(Self { anchor: Anchor::Cut(WindowId(window)), span_ns: from_ns..end_ns });
+                from_ns = end_ns;
             }
         }
         if from_ns < to_ns {
             let last = summary.last_to_end(phases);
-            legs.push(Self { anchor: Anchor::Leaving(last), span_ns: from_ns..to_ns, events });
+            legs.push(Self { anchor: Anchor::Leaving(last), span_ns: from_ns..to_ns });
         }
         legs
     }
@@ -203,13 +193,11 @@ pub(crate) struct Path<'a> {
     view: Option<Arc<View>>,
     /// The start of the last piece given.
     reached_ns: i64,
-    /// The events of the windows that it has entered, whether or not they were cached.
-    pub events: u64,
 }
 
 impl<'a> Path<'a> {
     pub fn new(run: &'a Run, anchor: Anchor) -> Result<Self> {
-        let mut path = Self { run, at: At::Done, view: None, reached_ns: i64::MAX, events: 0 };
+        let mut path = Self { run, at: At::Done, view: None, reached_ns: i64::MAX };
         path.at = match anchor {
             Anchor::Wait(place) => At::Wait(place),
             Anchor::Start(place) => At::Start(place),
@@ -328,7 +316,6 @@ impl<'a> Path<'a> {
         }
         // The old window goes first, so that its memory can hold the new one.
         self.view = None;
-        self.events += self.run.summary.plan.windows[window.index()].events;
         Ok(self.view.insert(self.run.view(window)?).clone())
     }
 }

@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use ripplecast_memo::Memo;
 use ripplecast_sim::loss::{CellCache, GrowingJob, LossTable};
 use ripplecast_sim::{
     DETAIL_BYTES_PER_EVENT, Priced, Replayer, Rerun, SimError, Totals, Walk, Walked, Workspaces,
@@ -17,7 +18,7 @@ use ripplecast_tile::{GraphPlan, Phase, ShardId, Tile, WindowId};
 use rustc_hash::FxHashMap;
 
 use crate::view::View;
-use crate::{BlameError, Chunks, Cluster, Memo, Mend, Removal, Result, Summary};
+use crate::{BlameError, Chunks, Cluster, Mend, Removal, Result, Summary};
 
 const SHEET_BYTES_PER_ENTRY: usize = 36;
 /// A path may well pass through all of so few shards.
@@ -74,7 +75,7 @@ pub struct Cache {
     /// By run and window. Views and sheets share their room, since a question needs mostly one kind.
     parts: Memo<(u64, WindowId, Part), Kept>,
 
-    losses: Memo<TableOf, LossTable>,
+    losses: Memo<TableOf, Arc<LossTable>>,
     /// Of the tables that are being made.
     pub cells: CellCache,
 }
@@ -168,6 +169,12 @@ impl Run {
         self.with(summary, replayer)
     }
 
+    /// The same run with a cache of its own, for a sweep that would empty the shared one.
+    pub(crate) fn apart(&self, cache_bytes: u64) -> Self {
+        let cache = Arc::new(Cache::new(cache_bytes as usize, 0));
+        Self { cache, ..self.with(self.summary.clone(), self.replayer.clone()) }
+    }
+
     fn with(&self, summary: Arc<Summary>, replayer: Replayer) -> Self {
         let run = Self::new(summary, replayer, self.cache.clone(), self.key);
         let run = Self { chunks: self.chunks.clone(), tables: self.tables.clone(), ..run };
@@ -208,14 +215,15 @@ impl Run {
         if let Some(known) = self.known(window, part.clone()) {
             return Ok(known);
         }
-        let made = make().map(|(own, bytes)| (Arc::new(own) as Kept, bytes));
-        let kept = self.cache.parts.get(&(self.key, window, part), || made)?;
-        Ok(Kept::clone(&kept).downcast().expect("a part has one type"))
+        let (made, bytes) = make()?;
+        let made = Arc::new(made);
+        self.cache.parts.insert(&(self.key, window, part), made.clone(), bytes);
+        Ok(made)
     }
 
     fn known<T: Send + Sync + 'static>(&self, window: WindowId, part: Part) -> Option<Arc<T>> {
         let kept = self.cache.parts.peek(&(self.key, window, part))?;
-        Some(Kept::clone(&kept).downcast().expect("a part has one type"))
+        Some(kept.downcast().expect("a part has one type"))
     }
 
     fn known_view(&self, window: u32) -> Option<Arc<View>> {
@@ -236,7 +244,7 @@ impl Run {
     /// A window in a run where some work, none of it before the window, is shorter.
     pub(crate) fn view_without(&self, window: WindowId, removed: &[Removal]) -> Result<Arc<View>> {
         // A view grows as its shards are looked at.
-        self.cache.parts.measure(|kept| Some(kept.downcast_ref::<View>()?.bytes()));
+        self.cache.parts.reweigh(|kept| Some(kept.downcast_ref::<View>()?.bytes()));
         self.kept(window, Part::View(removed.to_vec()), || {
             let mut walk = self.walk_without(window, removed)?;
             let view = self.step_in_detail(&mut walk)?;
@@ -250,7 +258,7 @@ impl Run {
 
     /// How many events of windows may be made ready for [`Self::view`] at once.
     pub(crate) fn prefetch_events(&self) -> u64 {
-        self.cache.parts.limit_bytes() as u64 / DETAIL_BYTES_PER_EVENT / 2
+        self.cache.parts.limit() as u64 / DETAIL_BYTES_PER_EVENT / 2
     }
 
     /// Makes windows ready for [`Self::view`], side by side.
@@ -323,7 +331,7 @@ impl Run {
             is_new = stored.is_none();
             let table = stored.map_or_else(make, Ok)?;
             let bytes = table.bytes();
-            Ok::<_, BlameError>((table, bytes))
+            Ok::<_, BlameError>((Arc::new(table), bytes))
         })?;
         if is_new {
             self.cache.cells.retain(|key| key != self.key);
@@ -336,8 +344,13 @@ impl Run {
     /// for one that is being made, whose shares may be what asks.
     pub fn table_for_mends(&self) -> Option<Arc<LossTable>> {
         let tables = self.tables.as_ref()?;
-        let load =
-            || tables.load_for_mends().map(|it| (it.bytes(), it)).map(|it| (it.1, it.0)).ok_or(());
+        let load = || {
+            tables
+                .load_for_mends()
+                .map(|it| (it.bytes(), it))
+                .map(|it| (Arc::new(it.1), it.0))
+                .ok_or(())
+        };
         let known = self.cache.losses.peek(&TableOf::Trace(tables.trace_key()));
         known.or_else(|| self.cache.losses.get(&TableOf::Mends(tables.trace_key()), load).ok())
     }
@@ -417,10 +430,7 @@ impl Run {
     }
 
     fn remember(&self, walk: &Walk) {
-        let bytes = walk.bytes();
-        let Ok(_) = self
-            .places
-            .get(&walk.next_window(), || Ok::<_, std::convert::Infallible>((walk.clone(), bytes)));
+        self.places.insert(&walk.next_window(), walk.clone(), walk.bytes());
     }
 
     pub(crate) fn go_on(&self) -> Result<()> {

@@ -19,11 +19,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::account::{Account, Accountant, Delays, Overrun};
 use crate::heat::{HeatSums, Map};
+use crate::waits::{FreeReplay, PathSums};
 use crate::{BlameError, Result, Run, Stored};
 
 /// Fewer events do not pay for a part's start, and more would leave threads idle.
 pub const PART_EVENTS: Range<u64> = 250_000..4_000_000;
 const PLENTY_OF_PARTS: u64 = 64;
+/// A task has the memory for so many of its parts at once.
+pub(crate) const MOST_AT_ONCE: usize = 4;
 /// What making the loss table takes.
 const TABLE_BYTES_PER_EVENT: u64 = 16;
 const MOST_TABLE_BYTES: u64 = 256 << 20;
@@ -67,6 +70,9 @@ enum Job {
     Gain(String),
     Totals(Vec<Sum>),
     Heat(Map),
+    /// The critical path of some phases, and a replay of them in which communication is free.
+    Path(Phases),
+    FreeReplay(Phases),
 }
 
 type Phases = RangeInclusive<Phase>;
@@ -91,6 +97,8 @@ pub struct Outcome {
     segment_gains: Vec<SegmentGain>,
     totals: Totals,
     heat: HeatSums,
+    path: PathSums,
+    free: FreeReplay,
 }
 
 impl Outcome {
@@ -104,6 +112,8 @@ impl Outcome {
         self.segment_gains.extend(later.segment_gains);
         self.totals = Totals::sum([std::mem::take(&mut self.totals), later.totals]);
         self.heat.merge(later.heat);
+        self.path = std::mem::take(&mut self.path).merged(later.path);
+        self.free = self.free.merged(later.free);
     }
 }
 
@@ -127,7 +137,12 @@ impl Task {
     pub fn has_large_outcomes(&self) -> bool {
         !matches!(
             self.job,
-            Job::Gain(_) | Job::Mends(..) | Job::Losses(..) | Job::Replay { phases: None, .. }
+            Job::Path(_)
+                | Job::FreeReplay(_)
+                | Job::Gain(_)
+                | Job::Mends(..)
+                | Job::Losses(..)
+                | Job::Replay { phases: None, .. }
         )
     }
 
@@ -148,7 +163,7 @@ impl Task {
                 Job::Mends(each.iter().enumerate().map(if_tried).collect(), places)
             }
             Job::Totals(sums) => Job::Totals(sums[wanted].to_vec()),
-            job @ (Job::Gain(_) | Job::Heat(_)) => job.clone(),
+            job @ (Job::Gain(_) | Job::Heat(_) | Job::Path(_) | Job::FreeReplay(_)) => job.clone(),
             Job::Replay { cuts, phases, overruns } => {
                 let held = plan.phases_in(parts.iter().cloned().flatten());
                 let meets = |own: &Phases| {
@@ -189,7 +204,7 @@ impl Task {
             windows.map(|it| it.weight()).max().unwrap_or(0) * DETAIL_BYTES_PER_EVENT;
         match self.job {
             Job::Losses(..) => (self.events(plan) * TABLE_BYTES_PER_EVENT).min(MOST_TABLE_BYTES),
-            _ => window_bytes / 2 * threads.min(self.parts.len()).min(4) as u64,
+            _ => window_bytes / 2 * threads.min(self.parts.len()).min(MOST_AT_ONCE) as u64,
         }
     }
 }
@@ -235,6 +250,8 @@ impl Run {
                 let gains = self.replayer.gains_in(&mends, parts, || self.go_on())?;
                 outcome.gains_ns = gains.into_iter().map(|own| own.0).collect();
             }
+            Job::Path(phases) => outcome.path = self.path_here(parts, &phases)?,
+            Job::FreeReplay(phases) => outcome.free = self.free_replay_here(parts, &phases)?,
             Job::Totals(sums) => outcome.totals = self.totals_here(sums)?,
             Job::Heat(map) => outcome.heat = self.heat_part(map, &parts, stored)?,
         }
@@ -294,6 +311,27 @@ impl Run {
         let job = Job::Replay { cuts: Arc::default(), phases: Some(phases), overruns };
         let outcome = self.start(Task { job, parts: self.joined(ranges) }, None);
         Box::new(|| Ok(outcome()?.account))
+    }
+
+    /// Sets off following some phases' critical path through consecutive ranges of windows.
+    pub(crate) fn start_path(
+        &self,
+        ranges: Vec<Range<u32>>,
+        phases: Phases,
+    ) -> Pending<'_, PathSums> {
+        let outcome = self.start(Task { job: Job::Path(phases), parts: self.joined(ranges) }, None);
+        Box::new(|| Ok(outcome()?.path))
+    }
+
+    /// The same for a replay in which communication is free.
+    pub(crate) fn start_free_replay(
+        &self,
+        ranges: Vec<Range<u32>>,
+        phases: Phases,
+    ) -> Pending<'_, FreeReplay> {
+        let outcome =
+            self.start(Task { job: Job::FreeReplay(phases), parts: self.joined(ranges) }, None);
+        Box::new(|| Ok(outcome()?.free))
     }
 
     /// Joins consecutive ranges of windows into parts.

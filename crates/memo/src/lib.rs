@@ -1,140 +1,218 @@
-//! A cache of bounded size in which concurrent requests for one key share one computation.
+//! A cache of bounded weight in which concurrent requests for one key share one computation, whether
+//! they come from threads or from tasks.
 //!
-//! A failure is never kept: the next thread that waits for the key computes it itself.
+//! The least recently used values go first, and the newest stays however heavy it is. A failure is never
+//! kept: the next request that waits for the key computes it itself, as it does if the first one leaves.
+//! `journal/one-cache.md` says why this is not `quick_cache`.
 
 use std::hash::Hash;
 use std::sync::Arc;
 
+use async_lock::OnceCell;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-struct Kept<V> {
-    value: Arc<Mutex<Option<Arc<V>>>>,
-    bytes: usize,
+struct Entry<V> {
+    cell: Arc<OnceCell<V>>,
+    /// Zero until it has its value.
+    weight: usize,
     used: u64,
 }
 
-struct Shelf<K, V> {
-    kept: FxHashMap<K, Kept<V>>,
-    bytes: usize,
+struct Entries<K, V> {
+    by_key: FxHashMap<K, Entry<V>>,
+    weight: usize,
     clock: u64,
 }
 
+/// Values are handed out as clones, so large ones should be in an [`Arc`]. Weights are mostly bytes.
 pub struct Memo<K, V> {
-    shelf: Mutex<Shelf<K, V>>,
-    limit_bytes: usize,
+    entries: Mutex<Entries<K, V>>,
+    limit: usize,
 }
 
-impl<K: Clone + Eq + Hash, V> Memo<K, V> {
-    pub fn new(limit_bytes: usize) -> Self {
-        let shelf = Shelf { kept: FxHashMap::default(), bytes: 0, clock: 0 };
-        Self { shelf: Mutex::new(shelf), limit_bytes }
+/// A [`Memo`] whose limit is part of its type, for state that is made by default.
+pub struct Bounded<K, V, const LIMIT: usize>(Memo<K, V>);
+
+impl<K: Clone + Eq + Hash, V: Clone, const LIMIT: usize> Default for Bounded<K, V, LIMIT> {
+    fn default() -> Self {
+        Self(Memo::new(LIMIT))
+    }
+}
+
+impl<K, V, const LIMIT: usize> std::ops::Deref for Bounded<K, V, LIMIT> {
+    type Target = Memo<K, V>;
+
+    fn deref(&self) -> &Memo<K, V> {
+        &self.0
+    }
+}
+
+/// A request for a key. The last to leave takes the key's entry along, if that has no value.
+struct Request<'a, K: Eq + Hash, V> {
+    memo: &'a Memo<K, V>,
+    key: &'a K,
+    /// Until it is dropped.
+    cell: Option<Arc<OnceCell<V>>>,
+}
+
+impl<K: Eq + Hash, V> Request<'_, K, V> {
+    fn cell(&self) -> &Arc<OnceCell<V>> {
+        self.cell.as_ref().expect("it has not been dropped")
     }
 
-    pub fn limit_bytes(&self) -> usize {
-        self.limit_bytes
+    /// Books the weight of the value that it has computed, unless its entry was replaced meanwhile.
+    fn weigh(&self, (value, weight): (V, usize)) -> V {
+        let mut entries = self.memo.entries.lock();
+        let is_its =
+            entries.by_key.get(self.key).is_some_and(|it| Arc::ptr_eq(&it.cell, self.cell()));
+        let evicted = is_its.then(|| entries.add_weight(self.key, weight, self.memo.limit));
+        drop((entries, evicted));
+        value
+    }
+}
+
+impl<K: Eq + Hash, V> Drop for Request<'_, K, V> {
+    fn drop(&mut self) {
+        if self.cell.take().is_some_and(|cell| !cell.is_initialized()) {
+            let by_key = &mut self.memo.entries.lock().by_key;
+            if by_key
+                .get(self.key)
+                .is_some_and(|it| it.weight == 0 && Arc::strong_count(&it.cell) == 1)
+            {
+                by_key.remove(self.key);
+            }
+        }
+    }
+}
+
+impl<K: Clone + Eq + Hash, V: Clone> Memo<K, V> {
+    pub fn new(limit: usize) -> Self {
+        let entries = Entries { by_key: FxHashMap::default(), weight: 0, clock: 0 };
+        Self { entries: Mutex::new(entries), limit }
     }
 
-    /// The value, if it is there and nobody is computing it.
-    pub fn peek(&self, key: &K) -> Option<Arc<V>> {
-        let shelf = &mut *self.shelf.lock();
-        let kept = shelf.kept.get_mut(key)?;
-        shelf.clock += 1;
-        kept.used = shelf.clock;
-        kept.value.try_lock()?.clone()
+    pub fn limit(&self) -> usize {
+        self.limit
+    }
+
+    /// The value, if it is there. It waits for none that is being computed.
+    pub fn peek(&self, key: &K) -> Option<V> {
+        self.entries.lock().touch(key)?.cell.get().cloned()
+    }
+
+    /// The value of `key`. `compute` gives it with its weight. It blocks while another computes it.
+    pub fn get<E>(&self, key: &K, compute: impl FnOnce() -> Result<(V, usize), E>) -> Result<V, E> {
+        let request = self.request(key);
+        request.cell().get_or_try_init_blocking(|| Ok(request.weigh(compute()?))).cloned()
+    }
+
+    /// The same for a task.
+    pub async fn load<E>(
+        &self,
+        key: &K,
+        compute: impl Future<Output = Result<(V, usize), E>>,
+    ) -> Result<V, E> {
+        let request = self.request(key);
+        request
+            .cell()
+            .get_or_try_init(|| async { Ok(request.weigh(compute.await?)) })
+            .await
+            .cloned()
+    }
+
+    /// Keeps a value that was computed without a request. It waits for nobody.
+    pub fn insert(&self, key: &K, value: V, weight: usize) {
+        let entry = Entry { cell: Arc::new(OnceCell::from(value)), weight: 0, used: 0 };
+        let mut entries = self.entries.lock();
+        let replaced = entries.by_key.insert(key.clone(), entry);
+        entries.weight -= replaced.as_ref().map_or(0, |it| it.weight);
+        let evicted = entries.add_weight(key, weight, self.limit);
+        drop((entries, replaced, evicted));
+    }
+
+    /// The keys whose values are being computed.
+    pub fn pending(&self) -> Vec<K> {
+        let entries = self.entries.lock();
+        entries.by_key.iter().filter(|it| it.1.weight == 0).map(|it| it.0.clone()).collect()
     }
 
     /// Drops the values whose keys are not wanted. Those that are being computed stay.
     pub fn retain(&self, is_wanted: impl Fn(&K) -> bool) {
-        let mut shelf = self.shelf.lock();
-        let gone =
-            Vec::from_iter(shelf.kept.extract_if(|key, kept| kept.bytes > 0 && !is_wanted(key)));
-        shelf.bytes -= gone.iter().map(|(_, kept)| kept.bytes).sum::<usize>();
-        drop(shelf);
+        let dropped = self.entries.lock().take(|key, _| !is_wanted(key));
+        drop(dropped);
     }
 
-    /// Takes the new sizes of those values that can grow.
-    pub fn measure(&self, bytes_of: impl Fn(&V) -> Option<usize>) {
-        let shelf = &mut *self.shelf.lock();
-        for kept in shelf.kept.values_mut().filter(|kept| kept.bytes > 0) {
-            let value = kept.value.try_lock();
-            if let Some(bytes) = value.and_then(|value| bytes_of(value.as_ref()?)) {
-                shelf.bytes = shelf.bytes - kept.bytes + bytes.max(1);
-                kept.bytes = bytes.max(1);
+    /// Takes the new weights of those values that can grow.
+    pub fn reweigh(&self, weight_of: impl Fn(&V) -> Option<usize>) {
+        let mut entries = self.entries.lock();
+        for entry in entries.by_key.values_mut() {
+            if let Some(weight) = entry.cell.get().and_then(&weight_of) {
+                entry.weight = weight.max(1);
             }
         }
-        shelf.evict(self.limit_bytes, shelf.clock);
+        entries.weight = entries.by_key.values().map(|entry| entry.weight).sum();
+        let evicted = entries.evict(self.limit);
+        drop((entries, evicted));
     }
 
-    /// The value of `key`. `compute` gives it with its size in bytes.
-    pub fn get<E>(
-        &self,
-        key: &K,
-        compute: impl FnOnce() -> Result<(V, usize), E>,
-    ) -> Result<Arc<V>, E> {
-        let cell = {
-            let mut shelf = self.shelf.lock();
-            shelf.clock += 1;
-            let used = shelf.clock;
-            let fresh = || Kept { value: Arc::default(), bytes: 0, used };
-            let kept = shelf.kept.entry(key.clone()).or_insert_with(fresh);
-            kept.used = used;
-            kept.value.clone()
-        };
-        let mut held = cell.lock();
-        if let Some(value) = &*held {
-            return Ok(value.clone());
-        }
-        let computed = compute();
-        let mut shelf = self.shelf.lock();
-        // Threads that wait on this cell still get the value, even if it is not on the shelf.
-        let ours = shelf.kept.get(key).is_some_and(|kept| Arc::ptr_eq(&kept.value, &cell));
-        let (value, bytes) = match computed {
-            Ok(sized) => sized,
-            Err(error) => {
-                if ours {
-                    shelf.kept.remove(key);
-                }
-                return Err(error);
-            }
-        };
-        if let Some(kept) = shelf.kept.get_mut(key).filter(|_| ours) {
-            kept.bytes = bytes.max(1);
-            let newest = kept.used;
-            shelf.bytes += bytes.max(1);
-            shelf.evict(self.limit_bytes, newest);
-        }
-        Ok(held.insert(Arc::new(value)).clone())
+    fn request<'a>(&'a self, key: &'a K) -> Request<'a, K, V> {
+        let mut entries = self.entries.lock();
+        let empty = || Entry { cell: Arc::default(), weight: 0, used: 0 };
+        let cell = entries.by_key.entry(key.clone()).or_insert_with(empty).cell.clone();
+        entries.touch(key);
+        Request { memo: self, key, cell: Some(cell) }
     }
 }
 
-impl<K: Eq + Hash, V> Shelf<K, V> {
-    /// Drops the least recently used down to seven eighths of the limit, so that it sorts rarely.
-    /// The one that was used at the time `spared` stays.
-    fn evict(&mut self, limit_bytes: usize, spared: u64) {
-        if self.bytes <= limit_bytes {
-            return;
+/// What goes is handed back, so that it is freed once the lock is released.
+impl<K: Eq + Hash, V> Entries<K, V> {
+    fn touch(&mut self, key: &K) -> Option<&mut Entry<V>> {
+        let entry = self.by_key.get_mut(key)?;
+        self.clock += 1;
+        entry.used = self.clock;
+        Some(entry)
+    }
+
+    fn add_weight(&mut self, key: &K, weight: usize, limit: usize) -> Vec<Entry<V>> {
+        let entry = self.touch(key).expect("its entry is there");
+        assert_eq!(std::mem::replace(&mut entry.weight, weight.max(1)), 0, "it gets one value");
+        self.weight += weight.max(1);
+        self.evict(limit)
+    }
+
+    /// Goes down to seven eighths of the limit, so that it sorts rarely.
+    fn evict(&mut self, limit: usize) -> Vec<Entry<V>> {
+        if self.weight <= limit {
+            return Vec::new();
         }
-        let droppable = |kept: &Kept<V>| kept.bytes > 0 && kept.used != spared;
-        let mut ages: Vec<_> = (self.kept.values().filter(|kept| droppable(kept)))
-            .map(|kept| (kept.used, kept.bytes))
-            .collect();
+        let filled = self.by_key.values().filter(|entry| entry.weight > 0);
+        let mut ages = Vec::from_iter(filled.map(|entry| (entry.used, entry.weight)));
         ages.sort_unstable();
-        let mut dropped_to = 0;
-        for (used, bytes) in ages {
-            if self.bytes <= limit_bytes / 8 * 7 {
-                break;
+        ages.pop();
+        let (mut left, mut newest_to_go) = (self.weight, 0);
+        for (used, weight) in ages {
+            if left > limit - limit / 8 {
+                (left, newest_to_go) = (left - weight, used);
             }
-            self.bytes -= bytes;
-            dropped_to = used;
         }
-        self.kept.retain(|_, kept| !droppable(kept) || kept.used > dropped_to);
+        self.take(|_, entry| entry.used <= newest_to_go)
+    }
+
+    fn take(&mut self, goes: impl Fn(&K, &Entry<V>) -> bool) -> Vec<Entry<V>> {
+        let taken = self.by_key.extract_if(|key, entry| entry.weight > 0 && goes(key, entry));
+        let taken = Vec::from_iter(taken.map(|(_, entry)| entry));
+        self.weight -= taken.iter().map(|entry| entry.weight).sum::<usize>();
+        taken
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::future::{pending, ready};
     use std::sync::atomic::{AtomicU32, Ordering};
+
+    use futures::FutureExt;
 
     use super::Memo;
 
@@ -145,7 +223,7 @@ mod tests {
             for _ in 0..8 {
                 scope.spawn(|| {
                     let count = || Ok::<_, ()>((computed.fetch_add(1, Ordering::SeqCst), 1));
-                    assert_eq!(*memo.get(&"key", count).unwrap(), 0);
+                    assert_eq!(memo.get(&"key", count), Ok(0));
                 });
             }
         });
@@ -155,10 +233,32 @@ mod tests {
     #[test]
     fn the_least_recently_used_goes_first_and_failures_are_not_kept() {
         let memo = Memo::new(100);
-        assert!(memo.get(&0, || Err(())).is_err());
+        assert!(memo.get(&9, || Err(())).is_err() && memo.pending().is_empty());
         for key in [0, 1, 2, 0, 3] {
             memo.get(&key, || Ok::<_, ()>((key, 30))).unwrap();
         }
         assert_eq!([0, 1, 2, 3].map(|key| memo.peek(&key).is_some()), [true, false, false, true]);
+    }
+
+    #[test]
+    fn the_newest_stays_however_heavy_it_is_or_grows() {
+        let memo = Memo::new(100);
+        (0..3).for_each(|key| memo.insert(&key, key, 10));
+        memo.reweigh(|&value| (value == 2).then_some(500));
+        assert_eq!([0, 1, 2].map(|key| memo.peek(&key)), [None, None, Some(2)]);
+        memo.insert(&3, 3, 200);
+        assert_eq!([2, 3].map(|key| memo.peek(&key)), [None, Some(3)]);
+    }
+
+    #[test]
+    fn a_task_that_leaves_hands_its_key_to_the_next_or_leaves_nothing_behind() {
+        let memo = Memo::<_, u32>::new(100);
+        let mut first = Box::pin(memo.load::<()>(&"key", pending()));
+        let mut second = Box::pin(memo.load::<()>(&"key", ready(Ok((7, 1)))));
+        assert!((&mut first).now_or_never().or((&mut second).now_or_never()).is_none());
+        assert!(memo.load::<()>(&"other", pending()).now_or_never().is_none());
+        assert_eq!(memo.pending(), ["key"]);
+        drop(first);
+        assert_eq!((second.now_or_never(), memo.pending().len()), (Some(Ok(7)), 0));
     }
 }

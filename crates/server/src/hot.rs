@@ -7,14 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use ripplecast_api::ApiError;
+use ripplecast_memo::Bounded;
 use ripplecast_net::{Lane, MAX_FRAME_BYTES, Payload, Request};
 use ripplecast_schedule::{Limits, Link};
 use ripplecast_store::BlobRef;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
-use tokio::sync::OnceCell;
 
 use crate::Server;
 use crate::calls::Until;
@@ -22,6 +21,7 @@ use crate::calls::Until;
 /// Up to so many servers all read from the holders.
 const MAX_DIRECT: usize = 64;
 const PROXIES: usize = 2;
+const KEPT_BYTES: usize = 256 << 20;
 const KEPT_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
@@ -34,8 +34,7 @@ impl Request for Read {
     type Reply = Result<Payload, ApiError>;
 }
 
-#[derive(Default)]
-struct Recent(Mutex<Vec<(BlobRef, Arc<OnceCell<Bytes>>)>>);
+type Recent = Bounded<BlobRef, Bytes, KEPT_BYTES>;
 
 pub(crate) fn register(server: &Arc<Server>) {
     server.handle_any_release(|server, Read(blob)| async move {
@@ -45,19 +44,15 @@ pub(crate) fn register(server: &Arc<Server>) {
 
 async fn read_once(server: &Server, blob: BlobRef) -> Result<Bytes, ApiError> {
     let recent = server.state::<Recent>();
-    let cell = {
-        let mut all = recent.0.lock();
-        all.iter().find(|it| it.0 == blob).map(|it| it.1.clone()).unwrap_or_else(|| {
-            let (cell, recent) = (Arc::<OnceCell<_>>::default(), recent.clone());
-            all.push((blob, cell.clone()));
-            server.spawn(async move {
-                tokio::time::sleep(KEPT_FOR).await;
-                recent.0.lock().retain(|it| it.0 != blob);
-            });
-            cell
-        })
+    let read = async {
+        let (bytes, recent) = (server.store.get(&blob).await?, recent.clone());
+        server.spawn(async move {
+            tokio::time::sleep(KEPT_FOR).await;
+            recent.retain(|kept| *kept != blob);
+        });
+        Ok((bytes, blob.bytes as usize))
     };
-    Ok(cell.get_or_try_init(|| server.store.get(&blob)).await?.clone())
+    recent.load(&blob, read).await
 }
 
 /// The first servers of this one's block. The three holders then serve as many as each of those does.

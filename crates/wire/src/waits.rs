@@ -16,8 +16,7 @@ pub struct WaitsQuery {
     /// Lists only these ranks and their nodes. Totals stay those of all ranks.
     #[param(value_type = Option<String>, example = "8..12")]
     pub ranks: Option<Interval>,
-    /// Follows the critical path, and every wait to where it began, through the whole range,
-    /// however much that must re-simulate.
+    /// Changes nothing, since the whole path is always followed.
     pub whole_path: Option<bool>,
     /// The step group to ask about, in a job that has several. Left out, the main one.
     pub group: Option<u32>,
@@ -102,7 +101,7 @@ pub struct PathRegion {
 /// The chain of work and transfers that set the elapsed time.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct CriticalPath {
-    /// How much of the elapsed time was followed. Less than all of it is a sample.
+    /// All of the elapsed time.
     pub length_ns: Nanos,
     pub compute_ns: Nanos,
     pub transfer_ns: Nanos,
@@ -134,6 +133,6 @@ pub struct Waits {
     /// Both are null with `no_path`, and for a run of an older model.
     pub critical_path: Option<CriticalPath>,
     pub efficiency: Option<Efficiency>,
-    /// Sentences on anything that was sampled or left out.
+    /// Sentences on anything that was left out.
     pub notes: Vec<String>,
 }

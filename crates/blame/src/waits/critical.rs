@@ -1,27 +1,29 @@
 //! The critical path over a range of steps, and the efficiencies that follow from it.
 //!
-//! A range too large to re-simulate at once is sampled at evenly spaced steps, and says so.
+//! A path ends at each cut, and a replay at each segment's end, so the servers that hold a long range
+//! follow its parts side by side.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
+use rayon::prelude::*;
+use ripplecast_sim::SimError;
 use ripplecast_tile::{Phase, RegionId, WindowId};
-use ripplecast_trace::words::time;
 use ripplecast_trace::{Nanos, RankId};
+use serde::{Deserialize, Serialize};
 
 use crate::answer::{CriticalPath, Efficiency, PathRank, PathRegion, Waits};
-use crate::path::{Leg, Path, Piece};
-use crate::{Result, Run, Summary};
+use crate::path::{Leg, Piece};
+use crate::tasks::MOST_AT_ONCE;
+use crate::{Pending, Result, Run, Summary};
 
-/// A range of up to this many events is followed whole.
-const WHOLE_EVENTS: u64 = 8_000_000;
-/// What a sample takes, and in how many places. Each may have to be reached from a checkpoint.
-const SAMPLE_EVENTS: u64 = 2_000_000;
-const MOST_PLACES: u64 = 6;
+/// The windows that all parts of a path on one server keep together.
+const CACHE_BYTES: u64 = 256 << 20;
 
-#[derive(Default)]
-struct Tally {
+/// Where some of a critical path went.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct PathSums {
     compute_ns: i64,
     transfer_ns: i64,
     hops: u64,
@@ -29,7 +31,7 @@ struct Tally {
     regions_ns: BTreeMap<RegionId, i64>,
 }
 
-impl Tally {
+impl PathSums {
     fn add(&mut self, leg: &Leg, piece: Piece) {
         let time_ns = piece.within_ns(&leg.span_ns);
         *if piece.is_compute() { &mut self.compute_ns } else { &mut self.transfer_ns } += time_ns;
@@ -38,58 +40,114 @@ impl Tally {
         *self.regions_ns.entry(piece.region).or_default() += time_ns;
     }
 
-    /// Follows a leg until it ends or has taken more than `most_events`.
-    fn sample(&mut self, run: &Run, leg: &Leg, most_events: u64) -> Result<()> {
-        let mut path = Path::new(run, leg.anchor)?;
-        let most_events = most_events.max(path.events);
-        while path.events <= most_events
-            && let Some(piece) = path.back_to(leg.span_ns.start)?
-        {
-            self.add(leg, piece);
+    pub fn merged(mut self, other: Self) -> Self {
+        self.compute_ns += other.compute_ns;
+        self.transfer_ns += other.transfer_ns;
+        self.hops += other.hops;
+        other
+            .ranks_ns
+            .into_iter()
+            .for_each(|(rank, ns)| *self.ranks_ns.entry(rank).or_default() += ns);
+        for (region, ns) in other.regions_ns {
+            *self.regions_ns.entry(region).or_default() += ns;
         }
-        Ok(())
+        self
+    }
+}
+
+/// Some consecutive windows if every call and transfer in them took no time.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct FreeReplay {
+    /// When the last rank leaves the phases before those that were asked about, and those themselves.
+    ends_ns: [Option<i64>; 2],
+    /// How much earlier all that follows begins.
+    gain_ns: i64,
+}
+
+impl FreeReplay {
+    pub fn merged(self, later: Self) -> Self {
+        let end_ns =
+            |at: usize| self.ends_ns[at].max(later.ends_ns[at].map(|ns| ns - self.gain_ns));
+        Self { ends_ns: [0, 1].map(end_ns), gain_ns: self.gain_ns + later.gain_ns }
     }
 }
 
 /// A critical path, with how long its span would take with free communication.
 pub(super) struct Followed {
-    tally: Tally,
-    free_ns: f64,
+    sums: PathSums,
+    free_ns: i64,
 }
 
-pub(super) fn follow(
-    run: &Run,
-    phases: &RangeInclusive<Phase>,
-    whole_path: bool,
-    notes: &mut Vec<String>,
-) -> Result<Followed> {
-    let span_ns = run.summary.span_ns(phases);
-    let summary = &*run.summary;
-    let (events, elapsed_ns) =
-        (summary.events_in(summary.windows_of(phases)), span_ns.end - span_ns.start);
-    let (legs, mut tally) = (Leg::of_phases(summary, phases), Tally::default());
-    let free_ns = if whole_path || events <= WHOLE_EVENTS {
-        let whole = || run.follow(&legs, |leg, piece| tally.add(leg, piece));
-        let (followed, free_ns) = rayon::join(whole, || free_elapsed_ns(run, phases));
-        followed.and(free_ns)? as f64
-    } else {
-        sample(&mut tally, run, phases, events)?;
-        let followed_ns = tally.compute_ns + tally.transfer_ns;
-        notes.push(format!(
-            "The critical path is a sample of {} out of {}, and serialisation and transfer \
-             efficiency are estimated from it. Ask for the whole path, or for fewer steps, to get \
-             them exactly.",
-            time(Nanos(followed_ns)),
-            time(Nanos(elapsed_ns))
-        ));
-        // Transfers take about as long in every step, also in one that stalled.
-        let usual_ns = (phases.start().0..=phases.end().0)
-            .filter_map(|phase| summary.group().step_index(Phase(phase)))
-            .map(|step| summary.lengths.usual_ns.min(summary.lengths.value_ns(step)));
-        let share = tally.transfer_ns as f64 / followed_ns.max(1) as f64;
-        elapsed_ns as f64 - share * usual_ns.sum::<i64>() as f64
+/// Sets off the work on some phases' path.
+pub(super) fn follow<'a>(run: &'a Run, phases: &RangeInclusive<Phase>) -> Pending<'a, Followed> {
+    let (summary, model) = (&*run.summary, run.replayer.model());
+    let (windows, start_ns) = (summary.windows_of(phases), summary.span_ns(phases).start);
+    let divided = |ends_part: &dyn Fn(u32) -> bool| {
+        let all = Vec::from_iter(windows.clone());
+        let parts = all.split_inclusive(|&window| ends_part(window));
+        Vec::from_iter(parts.map(|own| own[0]..own[own.len() - 1] + 1))
     };
-    Ok(Followed { tally, free_ns })
+    let sums = run.start_path(divided(&|window| summary.ends_at_cut(window)), phases.clone());
+    let segments = divided(&|window| model.segment_of(WindowId(window)).end == window + 1);
+    let free = run.start_free_replay(segments, phases.clone());
+    Box::new(move || {
+        let (sums, [before_ns, end_ns]) = (sums()?, free()?.ends_ns);
+        Ok(Followed { sums, free_ns: end_ns.unwrap_or(0) - before_ns.unwrap_or(start_ns) })
+    })
+}
+
+impl Run {
+    /// Follows the legs of some phases that end in each range of windows.
+    pub(crate) fn path_here(
+        &self,
+        parts: Vec<Range<u32>>,
+        phases: &RangeInclusive<Phase>,
+    ) -> Result<PathSums> {
+        let (summary, legs) = (&*self.summary, Leg::of_phases(&self.summary, phases));
+        let (windows, at_once) = (summary.windows_of(phases), parts.len().clamp(1, MOST_AT_ONCE));
+        let before = |window: u32| match window {
+            _ if window == windows.start => 0,
+            _ if window == windows.end => legs.len(),
+            _ => legs.partition_point(|leg| summary.window_at(leg.span_ns.end) < window),
+        };
+        let follow = |parts: &[Range<u32>]| {
+            let own = &legs[before(parts[0].start)..before(parts[parts.len() - 1].end)];
+            let mut sums = PathSums::default();
+            self.apart(CACHE_BYTES / at_once as u64)
+                .follow(own, |leg, piece| sums.add(leg, piece))?;
+            Ok(sums)
+        };
+        let each = parts.par_chunks(parts.len().div_ceil(at_once).max(1)).map(follow);
+        each.try_reduce(PathSums::default, |all, own| Ok(all.merged(own)))
+    }
+
+    /// All parts but the first must begin a segment.
+    pub(crate) fn free_replay_here(
+        &self,
+        parts: Vec<Range<u32>>,
+        phases: &RangeInclusive<Phase>,
+    ) -> Result<FreeReplay> {
+        let (summary, mut scenario) = (&*self.summary, self.replayer.scenario().clone());
+        scenario.add_flag("slow-comm", "by=-100%").map_err(SimError::from)?;
+        let start_up = summary.plan.groups[summary.plan.group_at(*phases.start())].start_up;
+        let replay = |parts: &[Range<u32>]| {
+            let mut walk = self.walk(WindowId(parts[0].start))?.under(&scenario)?;
+            let mut free = FreeReplay::default();
+            for window in parts.iter().cloned().flatten() {
+                let walked = self.step(&mut walk, false)?;
+                for (phase, part) in walked.phases {
+                    if (start_up..=*phases.end()).contains(&phase) {
+                        let end_ns = &mut free.ends_ns[usize::from(phases.contains(&phase))];
+                        *end_ns = Some(part.end.0).max(*end_ns);
+                    }
+                }
+                free.gain_ns = summary.window_end_ns(window) - walked.outline.end.0;
+            }
+            Ok(free)
+        };
+        let each = parts.par_chunks(parts.len().div_ceil(MOST_AT_ONCE).max(1)).map(replay);
+        each.try_reduce(FreeReplay::default, |all, later| Ok(all.merged(later)))
+    }
 }
 
 impl Followed {
@@ -99,11 +157,11 @@ impl Followed {
         (summary, phases): (&Summary, &RangeInclusive<Phase>),
         busiest: Nanos,
     ) {
-        let (Self { tally, free_ns }, elapsed_ns) = (self, waits.elapsed_ns.0);
+        let (Self { sums, free_ns }, elapsed_ns) = (self, waits.elapsed_ns.0);
         if elapsed_ns > 0 && busiest.0 > 0 {
             // A rank that runs behind the others can be busy for longer than the steps last.
             let elapsed_ns = (elapsed_ns as f64).max(busiest.0 as f64);
-            let free_ns = free_ns.clamp(busiest.0 as f64, elapsed_ns);
+            let free_ns = (free_ns as f64).clamp(busiest.0 as f64, elapsed_ns);
             let groups =
                 summary.plan.group_at(*phases.start())..=summary.plan.group_at(*phases.end());
             let ranks: usize = groups.map(|group| summary.plan.group_ranks(group).count()).sum();
@@ -122,12 +180,12 @@ impl Followed {
             time_ns: Nanos(ns),
         };
         waits.critical_path = Some(CriticalPath {
-            length_ns: Nanos(tally.compute_ns + tally.transfer_ns),
-            compute_ns: Nanos(tally.compute_ns),
-            transfer_ns: Nanos(tally.transfer_ns),
-            hops: tally.hops,
-            ranks: longest_first(tally.ranks_ns).map(rank).collect(),
-            regions: longest_first(tally.regions_ns).map(region).collect(),
+            length_ns: Nanos(sums.compute_ns + sums.transfer_ns),
+            compute_ns: Nanos(sums.compute_ns),
+            transfer_ns: Nanos(sums.transfer_ns),
+            hops: sums.hops,
+            ranks: longest_first(sums.ranks_ns).map(rank).collect(),
+            regions: longest_first(sums.regions_ns).map(region).collect(),
         });
     }
 }
@@ -136,77 +194,4 @@ fn longest_first<K>(times_ns: BTreeMap<K, i64>) -> impl Iterator<Item = (K, i64)
     let mut times_ns: Vec<_> = times_ns.into_iter().filter(|&(_, ns)| ns > 0).collect();
     times_ns.sort_by_key(|&(_, ns)| Reverse(ns));
     times_ns.into_iter()
-}
-
-/// Follows the longest legs of evenly spaced runs of steps, leaving out unusual ones if it can.
-///
-/// A window costs as much for one of its steps as for all, so a run is at least a window long.
-fn sample(tally: &mut Tally, run: &Run, phases: &RangeInclusive<Phase>, events: u64) -> Result<()> {
-    let summary = &*run.summary;
-    let all = || (phases.start().0..=phases.end().0).map(Phase);
-    let usual = |phase: &Phase| {
-        summary.group().step_index(*phase).is_some_and(|step| !summary.lengths.is_long(step))
-    };
-    let mut steps: Vec<_> = all().filter(usual).collect();
-    if steps.is_empty() {
-        steps.extend(all());
-    }
-    let budget = SAMPLE_EVENTS;
-    let window_events = events / summary.windows_of(phases).len().max(1) as u64;
-    let step_events = (events / all().count() as u64).max(1);
-    let count =
-        (budget / window_events.max(step_events)).clamp(1, MOST_PLACES.min(steps.len() as u64));
-    let run_steps = (budget / count / step_events).max(1) as usize;
-    let mut chosen = Vec::new();
-    for part in 0..count {
-        let first = ((2 * part + 1) * steps.len() as u64 / (2 * count)) as usize;
-        let own = (steps[first..].iter().zip(steps[first].0..))
-            .take(run_steps.min(steps.len() / count as usize));
-        let last = own
-            .take_while(|&(phase, number)| phase.0 == number)
-            .last()
-            .map_or(steps[first], |own| *own.0);
-        let (mut legs, mut spent) = (Leg::of_phases(summary, &(steps[first]..=last)), 0);
-        legs.sort_by_key(|leg| Reverse(leg.length_ns()));
-        for leg in legs {
-            spent += leg.events;
-            chosen.push(leg);
-            if spent >= budget / count {
-                break;
-            }
-        }
-    }
-    let most_events = 2 * budget / count;
-    let ahead = |leg: &Leg| {
-        summary.last_windows(0..summary.window_at(leg.span_ns.end) + 1, leg.events.min(most_events))
-    };
-    let mut windows = Vec::from_iter(chosen.iter().flat_map(ahead));
-    windows.sort_unstable();
-    windows.dedup();
-    if windows.iter().map(|&at| summary.events_in(at..at + 1)).sum::<u64>() <= run.prefetch_events()
-    {
-        run.prefetch(&super::runs(&windows))?;
-    }
-    chosen.iter().try_for_each(|leg| tally.sample(run, leg, most_events))
-}
-
-/// How long the phases would take if every call and transfer took no time.
-fn free_elapsed_ns(run: &Run, phases: &RangeInclusive<Phase>) -> Result<i64> {
-    let summary = &*run.summary;
-    let mut scenario = run.replayer.scenario().clone();
-    scenario.add_flag("slow-comm", "by=-100%").map_err(ripplecast_sim::SimError::from)?;
-    let windows = summary.windows_of(phases);
-    let mut walk = run.walk(WindowId(windows.start))?.under(&scenario)?;
-    let start_up = summary.plan.groups[summary.plan.group_at(*phases.start())].start_up;
-    let (mut start_ns, mut end_ns) = (None, 0);
-    for _ in windows {
-        for (phase, part) in run.step(&mut walk, false)?.phases {
-            if (start_up..*phases.start()).contains(&phase) {
-                start_ns = start_ns.max(Some(part.end.0));
-            } else if (start_up..=*phases.end()).contains(&phase) {
-                end_ns = part.end.0.max(end_ns);
-            }
-        }
-    }
-    Ok(end_ns - start_ns.unwrap_or(summary.span_ns(phases).start))
 }

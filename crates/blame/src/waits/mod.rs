@@ -15,6 +15,7 @@ use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::words::time;
 use ripplecast_trace::{Nanos, RankId};
 
+pub(crate) use self::critical::{FreeReplay, PathSums};
 use crate::answer::{NodeWaits, RankWaits, RegionWaits, Waiting, Waits, WaitsQuery};
 use crate::tasks::Sum;
 use crate::view::DETAIL_COST;
@@ -88,15 +89,12 @@ impl Summary {
         window.phases.iter().all(|own| phases.contains(own.start()) && phases.contains(own.end()))
     }
 
-    /// How many events `waits` must re-simulate in detail, or as much work, apart from a sample of
-    /// the critical path.
+    /// How many events `waits` must re-simulate in detail, or as much work.
     pub fn waits_events(&self, query: &WaitsQuery, stored: &dyn Stored) -> Result<u64> {
         let phases = self.phases(query.steps)?;
-        if query.whole_path == Some(true) {
-            return Ok(2 * self.events_in(self.windows_of(&phases)));
-        }
         let reruns = self.split(&phases, stored).1.into_iter();
-        let traced = self.events_in(roots::followed(self, &phases));
+        let passes = if query.no_path == Some(true) { 1 } else { 3 };
+        let traced = passes * self.events_in(roots::followed(self, &phases));
         Ok((traced + reruns.map(|rerun| self.events_in(rerun.windows)).sum::<u64>()) / DETAIL_COST)
     }
 
@@ -115,17 +113,15 @@ impl Summary {
         });
         let ((loads, reruns), add) =
             (self.split(&phases, stored), |own: Totals| sums.lock().add(&own));
-        // Other servers do their parts while this one follows the path.
-        let (is_whole, mut notes) = (query.whole_path == Some(true), Vec::new());
+        // Other servers do their parts while this one loads the totals.
+        let mut notes = Vec::new();
         let edges = (!reruns.is_empty())
             .then(|| run.map(|run| run.start_totals(&reruns)).ok_or(BlameError::NeedsDetail))
             .transpose()?;
         let moved_ns = roots::moved_ns(self, run, &phases, &mut notes)?;
+        let path =
+            run.filter(|_| query.no_path != Some(true)).map(|run| critical::follow(run, &phases));
         loads.iter().try_for_each(|stretches| stored.totals(stretches, false, &add))?;
-        let path = run
-            .filter(|_| query.no_path != Some(true))
-            .map(|run| critical::follow(run, &phases, is_whole, &mut notes))
-            .transpose()?;
         if let Some(edges) = edges {
             add(edges()?);
         }
@@ -158,7 +154,7 @@ impl Summary {
         };
         if let Some(path) = path {
             let busiest = sums.ranks.iter().map(|own| own.busy).max().unwrap_or_default();
-            path.add_to(&mut waits, (self, &phases), busiest);
+            path()?.add_to(&mut waits, (self, &phases), busiest);
         }
         Ok(waits)
     }

@@ -72,7 +72,7 @@ impl Target {
         is_whole_call: bool,
     ) -> Self {
         let anchor = if is_whole_call { Anchor::End(place) } else { Anchor::Wait(place) };
-        let legs = vec![Leg { anchor, span_ns: span_ns.clone(), events: 0 }];
+        let legs = vec![Leg { anchor, span_ns: span_ns.clone() }];
         let step = run.summary.step_index(phase);
         Self { phase, step, wait: Some(place), is_whole_call, span_ns, legs, usual_ns: 0 }
     }

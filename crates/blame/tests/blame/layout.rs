@@ -1,5 +1,6 @@
 //! Answers about random programs are the same wherever windows end and shards fall.
 
+use ripplecast_blame::answer::{Interval, WaitsQuery};
 use ripplecast_graph::Tuning;
 use ripplecast_judge::Case;
 use ripplecast_synth::{Pattern, Spec};
@@ -59,6 +60,29 @@ fn the_reach_of_a_stall_is_that_of_comparing_every_event() {
                 assert!(one.reach.is_some(), "{pattern:?}: {}", one.answer);
                 assert_eq!(one, other, "{pattern:?} {window_events:?} {flags:?}");
             }
+        }
+    }
+}
+
+/// One window is one part, and many make several.
+#[test]
+fn the_critical_path_of_waits_is_the_same_in_parts() {
+    for pattern in [Pattern::Ocean, Pattern::Coupled] {
+        let trace = Spec::new(pattern, 512, 40, 5).with_stall(77, 9, 300 * MS).in_memory();
+        let [whole, parted] =
+            [u64::from(u32::MAX), 30_000].map(|events| Built::windowed(&trace, Some(events)));
+        assert!(whole.graph.plan.events() > 3 * ripplecast_blame::PART_EVENTS.start);
+        for steps in [None, Some(Interval { first: 3, last: 37 })] {
+            let [one, other] = [&whole, &parted].map(|Built { run, local, .. }| {
+                let (query, stored) =
+                    (WaitsQuery { steps, ..WaitsQuery::default() }, (&*run.summary, &local.totals));
+                run.summary.waits(&query, &stored, Some(run)).unwrap()
+            });
+            assert_eq!(one.critical_path.as_ref().unwrap().length_ns, one.elapsed_ns);
+            assert_eq!(
+                (one.efficiency, one.critical_path),
+                (other.efficiency, other.critical_path)
+            );
         }
     }
 }

@@ -28,8 +28,8 @@ pub struct Waits {
     /// The step group, in a job whose parts step apart [default: 0, the main one]
     #[arg(long, value_name = "N")]
     group: Option<u32>,
-    /// Follow the critical path and every wait all the way, however much that must re-simulate
-    #[arg(long)]
+    /// Changes nothing, since the whole critical path is always followed
+    #[arg(long, hide = true)]
     whole_path: bool,
     /// Rows in each table. --json gives them all
     #[arg(long, value_name = "N", default_value_t = 8)]

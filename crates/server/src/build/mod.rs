@@ -30,19 +30,17 @@ mod teams;
 mod tiles;
 mod usage;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use ripplecast_api::{ApiError, ErrorKind, TraceId, TraceSummary};
 use ripplecast_control::{JobKind, Trace};
 use ripplecast_graph::{BuildError, Seam};
+use ripplecast_memo::Bounded;
 use ripplecast_store::{BlobRef, Owner, Seal};
 use ripplecast_tile::GraphPlan;
 use ripplecast_trace::ChunkHash;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::sync::OnceCell;
 
 use self::gather::Sliced;
 pub(crate) use self::leader::SERVER_EVENTS;
@@ -235,36 +233,22 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ApiError> {
     })
 }
 
-type Loading<T> = Arc<OnceCell<Arc<T>>>;
+/// Decoded blobs of one type.
+type Loaded<T> = Bounded<BlobRef, Arc<T>, REMEMBERED>;
 
-/// Decoded blobs, the one used last in front.
-struct Loaded<T>(Mutex<VecDeque<(BlobRef, Loading<T>)>>);
-
-impl<T> Default for Loaded<T> {
-    fn default() -> Self {
-        Self(Mutex::default())
-    }
-}
-
-fn remembered<T: Send + Sync + 'static>(server: &Server, blob: BlobRef) -> Loading<T> {
-    let loaded = server.state::<Loaded<T>>();
-    let mut loaded = loaded.0.lock();
-    let known =
-        loaded.iter().position(|(known, _)| *known == blob).and_then(|at| loaded.remove(at));
-    loaded.truncate(REMEMBERED - 1);
-    loaded.push_front(known.unwrap_or_else(|| (blob, Loading::default())));
-    loaded[0].1.clone()
+fn remember<T: Send + Sync + 'static>(server: &Server, blob: BlobRef, value: Arc<T>) {
+    server.state::<Loaded<T>>().insert(&blob, value, 1);
 }
 
 async fn load<T>(server: &Server, blob: BlobRef) -> Result<Arc<T>, ApiError>
 where
     T: DeserializeOwned + Send + Sync + 'static,
 {
-    let read = || async {
+    let read = async {
         let bytes = server.read_hot(blob).await?;
-        blocking(move || decode(&bytes)).await
+        Ok((blocking(move || decode(&bytes)).await?, 1))
     };
-    remembered(server, blob).get_or_try_init(read).await.cloned()
+    server.state::<Loaded<T>>().load(&blob, read).await
 }
 
 /// Makes `value` durable, and spares this server from reading it back.
@@ -282,7 +266,7 @@ where
 {
     let (bytes, value) = blocking(move || (encode(&(&value, seal.root.hash)), value)).await;
     let blob = server.store.put(Owner::Trace(trace.0), bytes).await?;
-    remembered(server, blob).set(value).ok();
+    remember(server, blob, value);
     Ok(blob)
 }
 

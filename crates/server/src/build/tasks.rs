@@ -26,7 +26,7 @@ use super::recall::{self, Kind, StageKey};
 use super::slices::{self, Basis};
 use super::stretches::{self, Parked, Windows};
 use super::usage::Meter;
-use super::{blocking, build_error, decode, encode, remembered, teams};
+use super::{blocking, build_error, decode, encode, remember, teams};
 use crate::Server;
 
 /// Surveys that take longer than this to collect may be made again elsewhere.
@@ -133,7 +133,7 @@ async fn fetch(
     stage.encoded.set(encoded.clone()).ok();
     let inputs: Arc<Inputs> = blocking(move || decode(&encoded.0)).await.map_err(build_error)?;
     if let Inputs::Slice { basis, recipe } = &*inputs {
-        remembered(server, basis.recipe).set(recipe.clone()).ok();
+        remember(server, basis.recipe, recipe.clone());
     }
     Ok(inputs)
 }

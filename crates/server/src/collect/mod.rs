@@ -11,11 +11,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use ripplecast_api::{ApiError, TraceId};
 use ripplecast_control::{Caller, Catalogue, Command, Trace};
+use ripplecast_memo::Bounded;
 use ripplecast_net::Net;
-use ripplecast_store::{Health, Owner, Seal, SealedTrace, Settings, Store};
+use ripplecast_store::{BlobRef, Health, Owner, Seal, SealedTrace, Settings, Store};
 
 pub(crate) use self::routes::parse_hash;
 pub use self::routes::routes;
@@ -28,8 +28,7 @@ const TALLY_PART: u64 = 3;
 const DRAIN_PERIOD: Duration = Duration::from_secs(1);
 
 /// The trace that was opened last, since one is usually opened many times in a row.
-#[derive(Default)]
-struct LastOpened(Mutex<Option<SealedTrace>>);
+type LastOpened = Bounded<BlobRef, SealedTrace, 1>;
 
 /// Indexes the data folder's packs, which blocks.
 pub(crate) fn open_store(config: &Config, folder: &Folder, net: Net) -> std::io::Result<Store> {
@@ -132,11 +131,12 @@ impl Server {
     /// A reader for a sealed trace's chunks.
     pub async fn open_trace(&self, trace: &Trace) -> Result<SealedTrace, ApiError> {
         let (seal, last) = (seal_of(trace)?, self.state::<LastOpened>());
-        if let Some(opened) = last.0.lock().as_ref().filter(|opened| *opened.seal() == seal) {
-            return Ok(opened.clone());
+        if let Some(opened) = last.peek(&seal.root).filter(|opened| *opened.seal() == seal) {
+            return Ok(opened);
         }
         let opened = self.store.open_trace_from(&seal, &self.read_hot(seal.root).await?)?;
-        Ok(last.0.lock().insert(opened).clone())
+        last.insert(&seal.root, opened.clone(), 1);
+        Ok(opened)
     }
 }
 

@@ -6,16 +6,15 @@
 
 use std::any::Any;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use futures::FutureExt;
 use ripplecast_api::{ApiError, Refusal};
-use ripplecast_blame::{BlameError, Cache, DETAIL_BYTES_PER_EVENT, Memo, Run, Summary};
+use ripplecast_blame::{BlameError, Cache, DETAIL_BYTES_PER_EVENT, Run, Summary};
+use ripplecast_memo::Memo;
 use ripplecast_net::claim;
 use ripplecast_schedule::Cost;
-use rustc_hash::FxHashMap;
-use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
 use super::opened::Opened;
@@ -80,12 +79,11 @@ type Kept = Arc<dyn Any + Send + Sync>;
 
 pub(super) struct Desk {
     /// By run, and by whether they have its results.
-    pub summaries: Memo<(u64, bool), Summary>,
+    pub summaries: Memo<(u64, bool), Arc<Summary>>,
     pub cache: Arc<Cache>,
     answers: Memo<Key, Kept>,
     /// The runs about which a question was answered lately.
     answered: Memo<u64, ()>,
-    asked: Mutex<FxHashMap<Key, Weak<OnceCell<Kept>>>>,
     quick: Queue,
     wide: Queue,
     tasks: Queue,
@@ -95,10 +93,7 @@ pub(super) struct Desk {
 /// Frees the windows of all runs but those that questions are being asked about.
 pub(crate) fn drop_cache(server: &Server) {
     let desk = Desk::of(server);
-    let asked = desk.asked.lock();
-    let in_use =
-        Vec::from_iter(asked.iter().filter(|it| it.1.strong_count() > 0).map(|((run, _), _)| *run));
-    drop(asked);
+    let in_use = Vec::from_iter(desk.answers.pending().into_iter().map(|(run, _)| run));
     desk.cache.retain(&in_use);
 }
 
@@ -118,7 +113,6 @@ impl Desk {
                 )),
                 answers: Memo::new(within(ANSWER_BYTES, KEPT_PART)),
                 answered: Memo::new(ANSWERED_RUNS),
-                asked: Mutex::default(),
                 quick: Queue::new("places for questions", share(8, 256)),
                 wide: Queue::new("places for questions over many steps", share(16, 256)),
                 tasks: Queue::new("places for shares of questions", share(4, 256)),
@@ -126,17 +120,6 @@ impl Desk {
             })
         };
         server.state::<OnceLock<Arc<Self>>>().get_or_init(new).clone()
-    }
-
-    /// The cell that all who are asking this question now wait on.
-    fn cell(&self, key: &Key) -> Arc<OnceCell<Kept>> {
-        let mut asked = self.asked.lock();
-        asked.retain(|_, cell| cell.strong_count() > 0);
-        asked.get(key).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let cell = Arc::default();
-            asked.insert(*key, Arc::downgrade(&cell));
-            cell
-        })
     }
 }
 
@@ -182,25 +165,19 @@ impl Opened {
         work: Work,
         make: impl FnOnce(&Self, MaybeRun) -> Result<(T, usize), BlameError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let key = (self.run.key, question);
-        let cell = self.desk.cell(&key);
-        let compute = async || {
-            if let Some(kept) = self.desk.answers.peek(&key) {
-                return Ok(Kept::clone(&kept));
-            }
+        let compute = async {
             let ticket = self.admit(work).await?;
-            let (done, _leaving) = self.clone().start(ticket, move |opened, run| {
-                let (made, bytes) = make(opened, run).map_err(opened.failure())?;
-                opened.desk.answers.get(&key, || Ok((Arc::new(made) as Kept, bytes)))
-            });
-            let kept = Kept::clone(&*done.await?);
+            let make =
+                move |opened: &Self, run: MaybeRun| make(opened, run).map_err(opened.failure());
+            let (done, _leaving) = self.clone().start(ticket, make);
+            let (made, bytes) = done.await?;
             if matches!(work, Work::Path { .. } | Work::Sweep { .. }) {
-                self.desk.answered.get(&self.run.key, || Ok::<_, ApiError>(((), 1)))?;
+                self.desk.answered.insert(&self.run.key, (), 1);
             }
-            Ok::<_, ApiError>(kept)
+            Ok::<_, ApiError>((Arc::new(made) as Kept, bytes))
         };
-        let kept = cell.get_or_try_init(compute).await?.downcast_ref::<T>();
-        Ok(kept.expect("a question has one type of answer").clone())
+        let kept = self.desk.answers.load(&(self.run.key, question), compute.boxed()).await?;
+        Ok(kept.downcast_ref::<T>().expect("a question has one type of answer").clone())
     }
 
     fn was_answered(&self) -> bool {

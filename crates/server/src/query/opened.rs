@@ -55,7 +55,7 @@ impl Opened {
             let plan = &run.graph.plan;
             let items = plan.ranks() as usize + plan.phases() + plan.windows.len();
             let summary = Summary::new(plan.clone(), run.outline.clone());
-            Ok::<_, Infallible>((summary, items * SUMMARY_BYTES_PER_ITEM))
+            Ok::<_, Infallible>((Arc::new(summary), items * SUMMARY_BYTES_PER_ITEM))
         });
         let (server, detail, runtime) =
             (server.clone(), run.check_detail(server), Handle::current());

@@ -165,8 +165,7 @@ impl Question for WaitsQuery {
 
     fn windows(&self, summary: &Arc<Summary>) -> Option<Range<u32>> {
         // Such an answer is larger than the few tiles that it needs.
-        let is_large = self.whole_path != Some(true)
-            && summary.plan.events() > LARGE_EVENTS
+        let is_large = summary.plan.events() > LARGE_EVENTS
             && summary.ranks(self.ranks).ok()?.len() > FORWARDED_RANKS;
         windows_of(summary, (self.group, 0..0), self.steps).filter(|_| !is_large)
     }
@@ -186,11 +185,8 @@ impl Question for WaitsQuery {
             let lines = waits.ranks.len() + waits.nodes.len() + waits.regions.len();
             Ok((waits, WAITS_BYTES_PER_LINE * lines))
         };
-        let work = match self.whole_path {
-            Some(true) => Work::Detail { events },
-            _ => Work::Path { events },
-        };
-        Arc::new(opened).once(key_of(&self), work, answer).await
+        let question = key_of(&Self { whole_path: None, ..self });
+        Arc::new(opened).once(question, Work::Path { events }, answer).await
     }
 }
 

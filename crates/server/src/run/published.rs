@@ -1,6 +1,6 @@
 //! A published run as queries see it: its summaries, and a way back to its detail.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,9 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{OptionFuture, try_join_all};
-use parking_lot::Mutex;
 use ripplecast_api::{ApiError, RunId, RunState, RunSummary};
 use ripplecast_control::{Catalogue, Run, Trace};
+use ripplecast_memo::Bounded;
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_schedule::Link;
 use ripplecast_sim::{
@@ -50,18 +50,8 @@ pub struct PublishedRun {
     pub(super) recorded: Vec<(Range<u32>, BlobRef)>,
 }
 
-#[derive(Default)]
-struct Recent(Mutex<VecDeque<Arc<PublishedRun>>>);
-
-impl Recent {
-    /// One that is in use stays open, however many others come and go.
-    fn get(&self, key: u64, is_former: bool) -> Option<Arc<PublishedRun>> {
-        let mut runs = self.0.lock();
-        let at = runs.iter().position(|run| run.key == key && run.is_former == is_former)?;
-        runs.make_contiguous()[..=at].rotate_right(1);
-        runs.front().cloned()
-    }
-}
+/// By their keys, and whether they are former ones.
+type Recent = Bounded<(u64, bool), Arc<PublishedRun>, RUNS_KEPT_OPEN>;
 
 /// Whether a published run's model or graph has been replaced.
 pub(crate) fn is_former(catalogue: &Catalogue, run: &Run) -> bool {
@@ -96,7 +86,7 @@ pub(crate) async fn open_with(
     let trace = catalogue.trace(run.trace)?;
     let is_former = is_former(&catalogue, run);
     let (recent, key) = (server.state::<Recent>(), catalogue.run_owner(id).id());
-    if let Some(run) = recent.get(key, is_former) {
+    if let Some(run) = recent.peek(&(key, is_former)) {
         return Ok(run);
     }
     let Publication { summary, manifest, .. } = record::publication(run)?;
@@ -130,9 +120,7 @@ pub(crate) async fn open_with(
         recorded,
     });
     if with_results {
-        let mut recent = recent.0.lock();
-        recent.push_front(run.clone());
-        recent.truncate(RUNS_KEPT_OPEN);
+        recent.insert(&(key, is_former), run.clone(), 1);
     }
     Ok(run)
 }

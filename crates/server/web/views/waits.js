@@ -2,7 +2,7 @@
 
 import { go, hereWith } from '../address.js';
 import { ask } from '../api.js';
-import { card, faint, form, h, link, meter, notes, table, terms } from '../dom.js';
+import { card, faint, form, h, meter, notes, table, terms } from '../dom.js';
 import { later } from '../loading.js';
 import { count, hostName, share, time } from '../words.js';
 
@@ -16,14 +16,14 @@ export function waitsView(visit) {
   const by = query.get('by') === 'waited' ? 'waiting_ns' : 'caused_ns';
   const steps = h('input', { id: 'steps', size: 12, pattern: String.raw`\s*(\d+|\d+\.\.\d*|\.\.\d+)\s*`, title: 'A step, or a range such as 8..12', value: settings.steps, placeholder: trace.steps ? `${trace.first_step}..${trace.last_step}` : null });
   const order = h('select', { id: 'order' }, h('option', { value: '' }, 'caused most waiting'), h('option', { value: 'waited', selected: by === 'waiting_ns' }, 'waited most'));
-  const apply = () => go(hereWith({ steps: steps.value.trim(), by: order.value, whole_path: null }));
+  const apply = () => go(hereWith({ steps: steps.value.trim(), by: order.value }));
   order.addEventListener('change', apply);
   return [
     form({ class: 'row' }, apply, h('label', {}, 'Steps', steps), h('button', { id: 'show' }, 'Show'),
       !settings.steps && faint('All ranks over the whole run, with start-up and shut-down.'), h('label', { class: 'end' }, 'List those that', order)),
     later(visit, 'Adding up the waits', async () => [
       totalCards(await ask(visit, 'top-waits', { ...settings, no_path: true }), settings.steps ? null : trace.ranks, by),
-      later(visit, 'Following the critical path', async () => pathCard(await ask(visit, 'top-waits', { ...settings, whole_path: query.get('whole_path') }))),
+      later(visit, 'Following the critical path', async () => pathCard(await ask(visit, 'top-waits', settings))),
     ], 'stack'),
   ];
 }
@@ -56,12 +56,11 @@ function totalCards({ total, elapsed_ns, compute_ns, ...lists }, ranks, by) {
 }
 
 /** @param {Waits} waits */
-function pathCard({ elapsed_ns, efficiency, critical_path: path, notes: sentences }) {
+function pathCard({ efficiency, critical_path: path, notes: sentences }) {
   if (!efficiency || !path) return notes(sentences);
   /** @template {{ time_ns: number }} Item @param {string} noun @param {Item[]} items @param {(item: Item) => Child} name */
   const parts = (noun, items, name) => table([noun, '>On the path', ''], items.map((item) => [name(item), time(item.time_ns), meter(item.time_ns, items[0].time_ns)]));
-  const sampled = path.length_ns < elapsed_ns && sentences.length > 0;
-  return card('Efficiency and the critical path', sampled && link(hereWith({ whole_path: true }), 'Follow the whole path'), h('div', { class: 'stack' },
+  return card('Efficiency and the critical path', null, h('div', { class: 'stack' },
     terms('figures', [
       ['Parallel efficiency of MPI', share(efficiency.parallel)], ['Load balance', share(efficiency.load_balance)],
       ['Serialisation', share(efficiency.serialisation)], ['Transfer', share(efficiency.transfer)],
