@@ -13,7 +13,7 @@ use ripplecast_tile::{Arrival, Lengths, Part, Phase, ShardId, Tile, WindowId};
 use ripplecast_trace::Nanos;
 
 use crate::engine::{Alone, Events, Log, Setting, Unreached};
-use crate::noise::{self, Detours};
+use crate::noise::{self, Detours, Pattern};
 use crate::priced::Pricing;
 use crate::vector::Single;
 use crate::{Model, Read, SimError, Source};
@@ -192,6 +192,34 @@ fn expand(
     Ok(ShardDetail { tile, began, start, end, edge_cost, slots })
 }
 
+/// One rank's time, with its noise.
+struct Clock<'a> {
+    now_ns: i64,
+    /// No detour begins before this.
+    quiet_ns: i64,
+    patterns: &'a [Pattern],
+    detours: &'a mut [Detours],
+}
+
+impl Clock<'_> {
+    /// Gives the end of some work, to which the `active` sources of noise apply.
+    #[inline(always)]
+    fn work(&mut self, work_ns: i64, active: u32, has_waited: bool) -> Nanos {
+        match self.now_ns + work_ns <= self.quiet_ns || work_ns == 0 && !has_waited {
+            true => self.now_ns += work_ns,
+            false => self.work_with_detours(work_ns, active),
+        }
+        Nanos(self.now_ns)
+    }
+
+    #[inline(never)]
+    fn work_with_detours(&mut self, work_ns: i64, active: u32) {
+        let work = [Single(self.now_ns), Single(self.now_ns + work_ns)];
+        self.now_ns = noise::finish((self.patterns, self.detours, 0), active, work, 1).0;
+        self.quiet_ns = noise::quiet_ns::<Single>(self.detours, 1).0;
+    }
+}
+
 /// Fills in the events between the waits of the tile that `alone` has just run.
 fn time_entries(
     Setting { model, rules, window, shard, .. }: Setting<'_>,
@@ -214,26 +242,18 @@ fn time_entries(
         detours.clear();
         let keys = keys.iter().map(|&key| rules.noise_keys::<Single<i32>>((plan, &[rank]), key));
         detours.extend(keys.map(|(key, noisy)| Detours::new(key, noisy)));
-        let (mut now_ns, mut readies) = (clock.0, readies.into_iter());
-        let mut quiet_ns = noise::quiet_ns::<Single>(&detours, 1).0;
-        let mut work = |now_ns: i64, work_ns: i64, active: u32, has_waited: bool| {
-            if now_ns + work_ns <= quiet_ns || work_ns == 0 && !has_waited {
-                return now_ns + work_ns;
-            }
-            let work = [now_ns, now_ns + work_ns].map(Single);
-            let end_ns = noise::finish((&rules.patterns, &mut detours, 0), active, work, 1).0;
-            quiet_ns = noise::quiet_ns::<Single>(&detours, 1).0;
-            end_ns
-        };
+        let quiet_ns = noise::quiet_ns::<Single>(&detours, 1).0;
+        let mut clock =
+            Clock { now_ns: clock.0, quiet_ns, patterns: &rules.patterns, detours: &mut detours };
+        let mut readies = readies.into_iter();
         for entry in entries.clone() {
             let (waits, active) = (tile.action_of(entry).edges > 0, pricing.noise[entry]);
-            now_ns = work(now_ns, gap_ns[entry], active, false);
-            start.push(base + Nanos(now_ns));
+            start.push(base + clock.work(gap_ns[entry], active, false));
             if waits {
-                now_ns = readies.next().ok_or(SimError::Inconsistent("a wait never ended"))?;
+                clock.now_ns =
+                    readies.next().ok_or(SimError::Inconsistent("a wait never ended"))?;
             }
-            now_ns = work(now_ns, residual_ns[entry], active, waits);
-            end.push(base + Nanos(now_ns));
+            end.push(base + clock.work(residual_ns[entry], active, waits));
         }
         if plan.windows[window.index()].cut && !entries.is_empty() {
             end[entries.end - 1] = alone.carry().next().expect("a cut is carried").time;

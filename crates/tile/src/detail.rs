@@ -173,6 +173,7 @@ impl Detail {
     }
 
     /// The program's number for one of the tile's slots.
+    #[inline]
     pub fn program_slot(&self, slot: u32) -> u32 {
         let post =
             slot.checked_sub(self.tile.carried).and_then(|post| self.posts.get(post as usize));

@@ -322,10 +322,12 @@ impl Tile {
         self.action.len()
     }
 
+    #[inline]
     pub fn action_of(&self, entry: usize) -> &Action {
         &self.actions[self.action[entry] as usize]
     }
 
+    #[inline]
     pub fn link_of(&self, edge: usize) -> &Link {
         &self.links[self.edge_link[edge] as usize]
     }

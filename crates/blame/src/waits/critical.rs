@@ -27,20 +27,30 @@ pub(crate) struct PathSums {
     compute_ns: i64,
     transfer_ns: i64,
     hops: u64,
+    /// The ranks that it comes from, and that it ends on. At a cut it may change ranks with no piece to show it.
+    ends: Option<[RankId; 2]>,
     ranks_ns: BTreeMap<RankId, i64>,
     regions_ns: BTreeMap<RegionId, i64>,
 }
 
 impl PathSums {
+    /// Takes the pieces from the last.
     fn add(&mut self, leg: &Leg, piece: Piece) {
         let time_ns = piece.within_ns(&leg.span_ns);
         *if piece.is_compute() { &mut self.compute_ns } else { &mut self.transfer_ns } += time_ns;
-        self.hops += u64::from(piece.hop.is_some());
+        let [next, last] = self.ends.unwrap_or([piece.rank(); 2]);
+        self.hops += u64::from(piece.hop.is_some()) + u64::from(piece.rank() != next);
+        self.ends = Some([piece.hop.map_or(piece.rank(), |hop| hop.cause), last]);
         *self.ranks_ns.entry(piece.rank()).or_default() += time_ns;
         *self.regions_ns.entry(piece.region).or_default() += time_ns;
     }
 
+    /// With the part that follows.
     pub fn merged(mut self, other: Self) -> Self {
+        if let (Some([_, last]), Some([next, end])) = (&mut self.ends, other.ends) {
+            self.hops += u64::from(std::mem::replace(last, end) != next);
+        }
+        self.ends = self.ends.or(other.ends);
         self.compute_ns += other.compute_ns;
         self.transfer_ns += other.transfer_ns;
         self.hops += other.hops;

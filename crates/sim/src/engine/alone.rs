@@ -216,6 +216,7 @@ impl Alone {
     }
 
     /// One of the program's slots, on the run's clock.
+    #[inline]
     pub(crate) fn slot(&self, slot: u32) -> Arrival {
         self.tile().memory.get(slot).later(self.base)
     }
