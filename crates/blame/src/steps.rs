@@ -1,13 +1,16 @@
 //! Step times: from when a group's last rank left the step before until it left this one.
 
-use std::ops::Range;
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
+use rayon::prelude::*;
 use ripplecast_tile::{Phase, WindowId};
 use ripplecast_trace::{Nanos, RankId};
 
 use crate::answer::{Interval, StepTime, Steps};
 use crate::rhythm::Rhythm;
+use crate::tasks::MOST_AT_ONCE;
 use crate::{Result, Run, Summary};
 
 impl Summary {
@@ -49,24 +52,12 @@ impl Run {
     pub fn steps_of(&self, steps: Option<Interval>, ranks: Range<u32>) -> Result<Steps> {
         let (summary, steps) = (&self.summary, self.summary.step_indices(steps)?);
         // These start with the phase before the first step.
-        let (group, before) = (summary.group(), summary.group().start_up.0 + steps.start as u32);
+        let before = summary.group().start_up.0 + steps.start as u32;
         let mut ends_ns = vec![0; steps.len() + 1];
-        let windows = summary.windows_of(&(Phase(before)..=Phase(before + steps.len() as u32)));
-        let mut walk = self.walk(WindowId(windows.start))?;
-        for window in windows.clone() {
-            let view = self.step_in_detail(&mut walk)?;
-            view.expand(ranks.clone())?;
-            let each = ranks.clone().map(|rank| view.calls(RankId(rank)));
-            let calls = each.collect::<Result<Vec<_>>>()?.into_iter().flatten();
-            for call in calls.filter(|call| group.phases().contains(&call.phase)) {
-                if window == windows.start && window > 0 && call.first {
-                    ends_ns[0] = ends_ns[0].max(call.before_ns);
-                }
-                if let Some(end_ns) = ends_ns.get_mut(call.phase.0.saturating_sub(before) as usize)
-                {
-                    *end_ns = call.end_ns.max(*end_ns);
-                }
-            }
+        let phases = Phase(before)..=Phase(before + steps.len() as u32);
+        for (phase, end_ns) in self.leavings(phases, ranks)? {
+            let known_ns = &mut ends_ns[(phase.0 - before) as usize];
+            *known_ns = end_ns.max(*known_ns);
         }
         (1..ends_ns.len()).for_each(|at| ends_ns[at] = ends_ns[at].max(ends_ns[at - 1]));
         let lengths = Rhythm::new(ends_ns.windows(2).map(|pair| pair[1] - pair[0]).collect());
@@ -77,5 +68,41 @@ impl Run {
             unusual: lengths.is_long(at),
         };
         Ok(summary.listed(steps.enumerate().map(time).collect()))
+    }
+
+    /// When the last of some ranks leaves each of some phases, in each range of windows. All that they did
+    /// before those counts as the first.
+    pub(crate) fn leavings_here(
+        &self,
+        parts: Vec<Range<u32>>,
+        phases: &RangeInclusive<Phase>,
+        ranks: &Range<u32>,
+    ) -> Result<Vec<(Phase, i64)>> {
+        let (plan, first_window) = (&self.summary.plan, self.summary.windows_of(phases).start);
+        let group = plan.groups[plan.group_at(*phases.start())].phases();
+        let of_parts = |parts: &[Range<u32>]| {
+            let (mut walk, mut ends_ns) = (self.walk(WindowId(parts[0].start))?, BTreeMap::new());
+            let mut leaves = |phase: Phase, end_ns: i64| {
+                let known_ns = ends_ns.entry(phase.max(*phases.start())).or_insert(end_ns);
+                *known_ns = end_ns.max(*known_ns);
+            };
+            for window in parts.iter().cloned().flatten() {
+                let view = self.step_in_detail(&mut walk)?;
+                view.expand(ranks.clone())?;
+                for rank in ranks.clone().map(RankId) {
+                    for call in view.calls(rank)?.filter(|call| group.contains(&call.phase)) {
+                        if window == first_window && window > 0 && call.first {
+                            leaves(*phases.start(), call.before_ns);
+                        }
+                        if call.phase <= *phases.end() {
+                            leaves(call.phase, call.end_ns);
+                        }
+                    }
+                }
+            }
+            Ok(Vec::from_iter(ends_ns))
+        };
+        let each = parts.par_chunks(parts.len().div_ceil(MOST_AT_ONCE).max(1)).map(of_parts);
+        Ok(each.collect::<Result<Vec<_>>>()?.concat())
     }
 }

@@ -73,6 +73,8 @@ enum Job {
     /// The critical path of some phases, and a replay of them in which communication is free.
     Path(Phases),
     FreeReplay(Phases),
+    /// When some ranks leave some phases.
+    Leavings(Phases, Range<u32>),
 }
 
 type Phases = RangeInclusive<Phase>;
@@ -99,6 +101,7 @@ pub struct Outcome {
     heat: HeatSums,
     path: PathSums,
     free: FreeReplay,
+    leavings_ns: Vec<(Phase, i64)>,
 }
 
 impl Outcome {
@@ -113,6 +116,7 @@ impl Outcome {
         self.totals = Totals::sum([std::mem::take(&mut self.totals), later.totals]);
         self.heat.merge(later.heat);
         self.path = std::mem::take(&mut self.path).merged(later.path);
+        self.leavings_ns.extend(later.leavings_ns);
         self.free = self.free.merged(later.free);
     }
 }
@@ -139,6 +143,7 @@ impl Task {
             self.job,
             Job::Path(_)
                 | Job::FreeReplay(_)
+                | Job::Leavings(..)
                 | Job::Gain(_)
                 | Job::Mends(..)
                 | Job::Losses(..)
@@ -163,7 +168,11 @@ impl Task {
                 Job::Mends(each.iter().enumerate().map(if_tried).collect(), places)
             }
             Job::Totals(sums) => Job::Totals(sums[wanted].to_vec()),
-            job @ (Job::Gain(_) | Job::Heat(_) | Job::Path(_) | Job::FreeReplay(_)) => job.clone(),
+            job @ (Job::Gain(_)
+            | Job::Heat(_)
+            | Job::Path(_)
+            | Job::FreeReplay(_)
+            | Job::Leavings(..)) => job.clone(),
             Job::Replay { cuts, phases, overruns } => {
                 let held = plan.phases_in(parts.iter().cloned().flatten());
                 let meets = |own: &Phases| {
@@ -252,6 +261,9 @@ impl Run {
             }
             Job::Path(phases) => outcome.path = self.path_here(parts, &phases)?,
             Job::FreeReplay(phases) => outcome.free = self.free_replay_here(parts, &phases)?,
+            Job::Leavings(phases, ranks) => {
+                outcome.leavings_ns = self.leavings_here(parts, &phases, &ranks)?
+            }
             Job::Totals(sums) => outcome.totals = self.totals_here(sums)?,
             Job::Heat(map) => outcome.heat = self.heat_part(map, &parts, stored)?,
         }
@@ -332,6 +344,12 @@ impl Run {
         let outcome =
             self.start(Task { job: Job::FreeReplay(phases), parts: self.joined(ranges) }, None);
         Box::new(|| Ok(outcome()?.free))
+    }
+
+    /// Times at which any of some ranks leaves each of some phases. The last of each phase is among them.
+    pub(crate) fn leavings(&self, phases: Phases, ranks: Range<u32>) -> Result<Vec<(Phase, i64)>> {
+        let parts = self.replayer.pieces(self.summary.windows_of(&phases), PART_EVENTS.start);
+        Ok(self.gather(Job::Leavings(phases, ranks), parts)?.leavings_ns)
     }
 
     /// Joins consecutive ranges of windows into parts.

@@ -66,13 +66,17 @@ fn the_reach_of_a_stall_is_that_of_comparing_every_event() {
 
 /// One window is one part, and many make several.
 #[test]
-fn the_critical_path_of_waits_is_the_same_in_parts() {
+fn the_critical_path_and_some_ranks_steps_are_the_same_in_parts() {
     for pattern in [Pattern::Ocean, Pattern::Coupled] {
         let trace = Spec::new(pattern, 512, 40, 5).with_stall(77, 9, 300 * MS).in_memory();
         let [whole, parted] =
             [u64::from(u32::MAX), 30_000].map(|events| Built::windowed(&trace, Some(events)));
         assert!(whole.graph.plan.events() > 3 * ripplecast_blame::PART_EVENTS.start);
         for steps in [None, Some(Interval { first: 3, last: 37 })] {
+            assert_eq!(
+                whole.run.steps_of(steps, 70..80).unwrap(),
+                parted.run.steps_of(steps, 70..80).unwrap()
+            );
             let [one, other] = [&whole, &parted].map(|Built { run, local, .. }| {
                 let (query, stored) =
                     (WaitsQuery { steps, ..WaitsQuery::default() }, (&*run.summary, &local.totals));
