@@ -3,6 +3,8 @@
 **Problem.** Periodic, coscheduled and measured noise [keep one clock](noise-restarts.md), so a run is one segment and its sweep is serial. The hour of `ocean`
 (65,536 ranks, 8,500 steps) took 30 s on 300 one-core machines with such noise everywhere. With noise on one node it ran as one chained difference, and was not done after 90 s.
 
+[Timetables](timetables.md) have since taken over most such runs.
+
 **Roofline.** Each machine has 135 million events: about 0.35 s to unpack and 0.25 s to simulate. 300 hand-overs take at least 0.3 s, and a run has a fixed 0.3 s. For a run of 2 s that
 leaves 0.8 s for whatever shortens the sweep and for the sweep itself, so under 100 us a step, where a full sweep takes 1,900.
 

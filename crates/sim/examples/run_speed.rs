@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use ripplecast_sim::{Checkpoint, Pruning, Source, Unpacker, partition, run_alone};
 use ripplecast_sim::{InstructionSet, Keeps, MemoryGraph, Model, Protocol, Scenario, Task};
+use ripplecast_sim::{Timetable, timetables};
 use ripplecast_tile::program::Code;
 use ripplecast_tile::{Decoder, ShardId, WindowId};
 
@@ -81,7 +82,25 @@ fn main() -> Result<(), Box<dyn Error>> {
             rates.push(format!("{:.0}", events / 1e6 / began.elapsed().as_secs_f64()));
         }
         println!("{flags}: {} M events per CPU second", rates.join(", "));
+        timetable(&model, &graph)?;
         sweep(&model, &graph)?;
+    }
+    Ok(())
+}
+
+/// Times the timetables of all windows up to the last cut.
+fn timetable(model: &Arc<Model>, graph: &MemoryGraph) -> Result<(), Box<dyn Error>> {
+    let end = model.fresh_start(WindowId(graph.plan.windows.len() as u32 - 1));
+    let events: f64 = graph.plan.windows[..end.index()].iter().map(|own| own.events as f64).sum();
+    for _ in (0..REPEATS).filter(|_| Timetable::suits(model) && end.0 > 0) {
+        let began = cpu_time::ThreadTime::now();
+        let all = run_alone(timetables(model, 0..end.0)?, graph)?.timetables;
+        println!(
+            "    timetables take {:.3} ns an event and {} bytes each, and lack {:.3}% of the starts",
+            began.elapsed().as_nanos() as f64 / events,
+            all.iter().map(Timetable::bytes).sum::<usize>() / all.len(),
+            100. * all.iter().map(|own| own.unknown).sum::<f32>() / all.len() as f32,
+        );
     }
     Ok(())
 }

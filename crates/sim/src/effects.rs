@@ -113,6 +113,11 @@ impl Effects {
         effects
     }
 
+    /// Whether all work has its recorded length, and the noise of its rank.
+    pub fn is_plain(&self) -> bool {
+        self.rules.is_empty()
+    }
+
     /// Where the effects for a rank in a phase begin.
     pub fn profile(
         &mut self,

@@ -39,9 +39,9 @@ pub use calibration::Calibration;
 pub use detail::{DETAIL_BYTES_PER_EVENT, ShardDetail, WindowDetail};
 pub use digest::Digest;
 pub use engine::{
-    Alone, Baseline, Checkpoint, Frame, Keeps, Output, Partition, Passage, Poll, Protocol, Pruning,
-    RARITY, Read, Scratch, Shift, SimError, Slab, Task, Traffic, Unpacker, Unreached, Workspace,
-    difference, partition, split_shards,
+    Alone, Baseline, Checkpoint, Frame, Keeps, OPEN_WINDOWS, Output, Partition, Passage, Poll,
+    Protocol, Pruning, RARITY, Read, Scratch, Shift, SimError, Slab, Task, Timetable, Traffic,
+    Unpacker, Unreached, Workspace, difference, partition, split_shards, timetables,
 };
 pub use local::{LocalRun, MemoryGraph, Workspaces, run_alone, run_task};
 pub use model::{MAX_VARIANTS, Model};

@@ -78,9 +78,9 @@ fn sweeps_that_overlap_give_the_same_digest_through_faults() {
 }
 
 #[test]
-fn pruned_sweeps_give_the_same_digest_through_faults() {
+fn timetables_give_the_same_digest_through_faults() {
     let mut site = Site::embedded();
-    // Only with so many cores does a run wait for its sweeps.
+    // Only with so many cores do timetables pay.
     let mut up = site.command("--json cluster up --servers 5 --threads 4 --dir cluster");
     let up = up.env("RIPPLECAST_TEST_DELAY_US", "2000").output().unwrap();
     site.cluster = Some(serde_json::from_slice(&up.stdout).unwrap());
@@ -88,6 +88,34 @@ fn pruned_sweeps_give_the_same_digest_through_faults() {
     let wait = |run: Value| site.json(&format!("wait {}", run["run"].as_str().unwrap()));
     for (ranks, server, signal) in [("node=17,", 3, Signal::STOP), ("", 4, Signal::KILL)] {
         let run = format!("run t --jitter {ranks}share=2%,pattern=periodic");
+        let (shared, alone) = (site.json(&run), site.json(&format!("{run} --partitions 1")));
+        // Several servers shared its one segment, and sent each other neither frames nor batons.
+        assert!(int(&shared["partitions"]) <= 4 && int(&shared["servers"]) > 2, "{shared}");
+        assert_eq!(shared["effort"]["frame_bytes"], 0);
+        let is_difference = 4 * int(&shared["simulated_events"]) < int(&shared["events"]);
+        assert_eq!(is_difference, !ranks.is_empty(), "{shared}");
+        assert_eq!(shared["digest"], alone["digest"]);
+        let again = site.json(&format!("{run} --fresh --detach"));
+        site.signal(server, signal);
+        assert_eq!(wait(again)["digest"], alone["digest"], "{signal:?}");
+        site.signal(3, Signal::CONT);
+    }
+}
+
+#[test]
+fn pruned_sweeps_give_the_same_digest_through_faults() {
+    let mut site = Site::embedded();
+    // Only with so many cores does a run wait for its sweeps.
+    let mut up = site.command("--json cluster up --servers 5 --threads 4 --dir cluster");
+    let up = up.env("RIPPLECAST_TEST_DELAY_US", "2000").output().unwrap();
+    site.cluster = Some(serde_json::from_slice(&up.stdout).unwrap());
+    site.json("generate ocean --name t --ranks 4096 --steps 60 --seed 8");
+    // So many detours have no timetables.
+    let detours = (0..10_000).map(|at| format!("{}ms,1ms\n", at * 50));
+    std::fs::write(site.path("detours.csv"), String::from_iter(detours)).unwrap();
+    let wait = |run: Value| site.json(&format!("wait {}", run["run"].as_str().unwrap()));
+    for (ranks, server, signal) in [("node=17,", 3, Signal::STOP), ("", 4, Signal::KILL)] {
+        let run = format!("run t --jitter {ranks}file=detours.csv,period=500s");
         let (relayed, alone) = (site.json(&run), site.json(&format!("{run} --partitions 1")));
         assert!(
             int(&relayed["partitions"]) <= 4 && int(&relayed["effort"]["frames"]) > 1,

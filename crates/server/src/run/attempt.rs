@@ -12,10 +12,10 @@ use ripplecast_store::Owner;
 
 use super::leader::{Leader, Role, Shared};
 use super::messages::Terms;
-use super::pass::Work;
 use super::planner::{Shape, check_room};
 use super::results::Results;
-use super::{Spec, earlier, resume, teams};
+use super::work::Work;
+use super::{Spec, earlier, resume, timetables};
 use crate::memory::{self, Reservation, User, room_bytes};
 use crate::{Server, build};
 
@@ -103,9 +103,9 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
         earlier::simulate_shared(&mut leader, &attempt, &passes[0]).await?;
     }
     let done = Vec::from_iter(leader.shared.lock().results.stretches().cloned());
-    let windows = 0..graph.plan.windows.len() as u32;
+    let all = Work { windows: 0..graph.plan.windows.len() as u32, ..Work::default() };
     if passes.len() > 1 {
-        let shape = Shape::of(&passes[0], &spec, &windows, false);
+        let shape = Shape::of(&passes[0], &spec, &all, false);
         let at_once = |planner: &super::planner::Planner<'_>| planner.passes_at_once();
         let at_once = leader.planning(&passes[0], &shape, &leader.workers(&shape)?, at_once)?;
         leader.passes_at_once = at_once.min(passes.len());
@@ -117,7 +117,7 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
         let done = done.iter().filter(|stretch| stretch.pass == pass).cloned().collect();
         let recorded =
             if has_baselines && model.is_local() { recorded.to_vec() } else { Vec::new() };
-        teams::simulate(&leader, model, Work { pass, windows: windows.clone(), done, recorded })
+        timetables::simulate(&leader, model, Work { pass, done, recorded, ..all.clone() })
     };
     leader.report("simulating".into());
     let simulating =

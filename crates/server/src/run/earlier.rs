@@ -13,8 +13,8 @@ use ripplecast_store::Owner;
 use ripplecast_tile::WindowId;
 
 use super::leader::Leader;
-use super::pass::Work;
 use super::record::{self, Finished, Stretch, Sums};
+use super::work::Work;
 use super::{resume, teams};
 use crate::Server;
 use crate::build::Graph;
@@ -66,7 +66,7 @@ pub(super) async fn simulate_shared(
     }
     done.push(Stretch::unsimulated(shared..windows.end, own, Sums::Simulated));
     leader.terms.owner = Owner::Trace(job.0);
-    let work = Work { pass: 0, windows, done, recorded: Vec::new() };
+    let work = Work { windows, done, ..Work::default() };
     tokio::select! {
         outcome = teams::simulate(leader, model, work) => outcome?,
         error = resume::keep_saving(leader, (attempt, own), known) => return Err(error),

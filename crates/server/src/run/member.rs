@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use crossbeam_channel::{Receiver, Sender};
 use futures::FutureExt;
-use futures::future::{select_all, try_join_all};
+use futures::future::{OptionFuture, select_all, try_join_all};
 use parking_lot::Mutex;
 use ripplecast_api::{ApiError, Effort};
 use ripplecast_control::{Fence, JobId};
@@ -17,7 +18,7 @@ use ripplecast_net::{FairQueue, NetError, Outlet, Payload, claim};
 use ripplecast_schedule::Health;
 use ripplecast_sim::{Baseline, Checkpoint, Frame, Keeps, MODEL_VERSION, Model, Output};
 use ripplecast_sim::{Tally, Task, stop};
-use ripplecast_store::{BlobRef, CacheKey};
+use ripplecast_store::{BlobRef, CacheKey, Owner};
 use ripplecast_trace::ServerId;
 use tokio::sync::{OnceCell, oneshot};
 use tokio_util::sync::CancellationToken;
@@ -29,6 +30,7 @@ use super::partition::{Driver, Mail};
 use super::planner::share_bytes;
 use super::record::{self, Stretch, Sums, TaskId};
 use super::relay::Batons;
+use super::state::State;
 use super::stopping::given_up;
 use super::tallies::Packed;
 use crate::Server;
@@ -181,7 +183,8 @@ async fn head(server: &Arc<Server>, assignment: Assignment) -> Result<Report, Fa
     let Assignment { terms, id, pass, task, servers, has_totals, recorded, .. } = assignment;
     let (mut output, owner) = (merged(server, outputs).await, terms.owner);
     let has_baseline = task.keeps == Keeps::Baseline;
-    let (mut blobs, windows, own) = (Vec::new(), task.windows.clone(), server.clone());
+    let ([mut baseline, mut end], windows, own) =
+        ([None, None], task.windows.clone(), server.clone());
     if has_totals || has_baseline || output.end.is_some() {
         let encode = move || {
             let (totals, shifts) = (take(&mut output.totals), take(&mut output.shifts));
@@ -194,35 +197,30 @@ async fn head(server: &Arc<Server>, assignment: Assignment) -> Result<Report, Fa
             }
             let baseline =
                 has_baseline.then(|| record::encode(&(&output.tallies[0], &output.baseline)));
-            (
-                Vec::from_iter(baseline.into_iter().chain(output.end.as_ref().map(record::encode))),
-                output,
-            )
+            ([baseline, output.end.as_ref().map(record::encode)], output)
         };
-        (blobs, output) = server.compute(encode).await;
+        ([baseline, end], output) = server.compute(encode).await;
     }
-    let saved = server.store.put_many(owner, blobs.clone()).await.map_err(ApiError::from)?;
-    if has_baseline {
-        let (own, blob) = (server.clone(), saved[0]);
-        server.compute(move || keep_baseline(&own, &blob, &blobs[0])).await;
-    }
+    let baseline = OptionFuture::from(baseline.map(|own| save_baseline(server, owner, own)));
+    let end = OptionFuture::from(end.map(|own| State::save(server, owner, own)));
+    let (baseline, end) = tokio::join!(baseline, end);
     let stretch = Stretch {
         windows: task.windows,
         pass,
         totals: Sums::Simulated,
-        baseline: has_baseline.then(|| saved[0]),
+        baseline: baseline.transpose()?,
         baton: None,
-        end: saved.last().copied().filter(|_| output.end.is_some()),
+        end: end.transpose()?,
         servers,
         task: id,
         owner,
     };
-    let Output { tallies, traffic, spared_events, .. } = output;
+    let Output { tallies, timetables, traffic, spared_events, .. } = output;
     let tallies = match (pass, tallies.len()) {
         (0, 1) => Packed::all(pass, tallies),
         _ => server.compute(move || Packed::all(pass, tallies)).await,
     };
-    Ok(Report { stretch, tallies, traffic, efforts, spared_events })
+    Ok(Report { stretch, tallies, timetables, traffic, efforts, spared_events })
 }
 
 async fn merged(server: &Server, outputs: Vec<Output>) -> Output {
@@ -378,6 +376,16 @@ fn keep_baseline(server: &Server, blob: &BlobRef, bytes: &[u8]) {
     server.store.cache().put(blob.owner, baseline_key(blob), bytes).ok();
 }
 
+async fn save_baseline(
+    server: &Arc<Server>,
+    owner: Owner,
+    bytes: Bytes,
+) -> Result<BlobRef, ApiError> {
+    let (own, blob) = (server.clone(), server.store.put(owner, bytes.clone()).await?);
+    server.compute(move || keep_baseline(&own, &blob, &bytes)).await;
+    Ok(blob)
+}
+
 async fn load_recorded(
     server: &Arc<Server>,
     assignment: &Assignment,
@@ -417,7 +425,7 @@ async fn run_partitions(
 ) -> Result<(Output, Effort), Failure> {
     let (server, assignment) = (shared.server.clone(), &shared.assignment);
     let start: Option<Checkpoint> = match &assignment.start {
-        Some(blob) => Some(record::load(&server, blob).await?),
+        Some(state) => Some(state.load(&server).await?),
         None => None,
     };
     let mut recorded = load_recorded(&server, assignment).await?;

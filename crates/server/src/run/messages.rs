@@ -7,12 +7,13 @@ use std::time::Duration;
 use ripplecast_api::{ApiError, Effort, RunId, TraceId};
 use ripplecast_net::{Lane, NetError, Payload, Request};
 use ripplecast_schedule::Limits;
-use ripplecast_sim::{Keeps, SimError, Task, Traffic};
+use ripplecast_sim::{Keeps, SimError, Task, Timetable, Traffic};
 use ripplecast_store::{BlobRef, Owner};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
 use super::record::{Stretch, TaskId};
+use super::state::State;
 use super::tallies::Packed;
 use crate::Server;
 
@@ -56,7 +57,7 @@ pub(super) struct Assignment {
     pub task: Task,
     /// For each partition.
     pub servers: Vec<ServerId>,
-    pub start: Option<BlobRef>,
+    pub start: Option<State>,
     /// If only what differs is to be simulated: the baselines of the recorded stretches
     /// that hold its windows.
     pub recorded: Vec<BlobRef>,
@@ -86,6 +87,8 @@ impl Assignment {
 pub(super) struct Report {
     pub stretch: Stretch,
     pub tallies: Vec<Packed>,
+    /// A task that was to make these has simulated nothing.
+    pub timetables: Vec<Timetable>,
     pub traffic: Traffic,
     pub efforts: Vec<(ServerId, Effort)>,
     pub spared_events: u64,

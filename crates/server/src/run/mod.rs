@@ -4,7 +4,7 @@
 //! ranges of windows. On a large cluster, the heads of `teams` each drive one. A group's head has
 //! every `member` simulate its partitions of the ranks, and reports a **stretch**. Doing a task twice
 //! gives the same result. Only the leader's fenced commit publishes anything. Where segments are few
-//! and long, a `relay` finds the tasks' starts ahead of them.
+//! and long, `timetables` or a `relay` find the tasks' starts ahead of them.
 
 mod attempt;
 mod calibration;
@@ -28,12 +28,15 @@ mod results;
 mod resume;
 mod spec;
 mod speeds;
+mod state;
 pub(crate) mod stopping;
 mod sums;
 mod tables;
 mod tallies;
 mod teams;
+mod timetables;
 mod totals;
+mod work;
 
 use std::sync::Arc;
 

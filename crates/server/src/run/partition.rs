@@ -14,7 +14,8 @@ use futures::future::try_join_all;
 use ripplecast_api::{ApiError, Effort};
 use ripplecast_net::{FairQueue, Permit, claim};
 use ripplecast_sim::{
-    Baseline, Checkpoint, Frame, Output, Partition, Poll, RARITY, Read, SimError, Tally,
+    Baseline, Checkpoint, Frame, Keeps, Output, Partition, Poll, RARITY, Read, SimError, Tally,
+    Timetable,
 };
 use ripplecast_tile::{Part, WindowId};
 use ripplecast_trace::Nanos;
@@ -83,6 +84,9 @@ impl Driver<'_> {
         let mut partition = match recorded {
             Some(recorded) => {
                 ripplecast_sim::difference(model, (task.windows.clone(), start), recorded, RARITY)?
+            }
+            None if task.keeps == Keeps::Timetables => {
+                ripplecast_sim::timetables(model, task.windows.clone())?
             }
             None => ripplecast_sim::partition(model, task, self.index, start)?,
         };
@@ -196,8 +200,9 @@ impl Driver<'_> {
             )
         };
         let tiles = ahead.remove(&window).unwrap_or_else(|| ask(reads));
-        let (most, mut events) =
-            (if assignment.recorded.is_empty() { AHEAD_WINDOWS } else { 0 }, 0);
+        let has_sleepers = !assignment.recorded.is_empty()
+            || task.keeps == Keeps::Timetables && Timetable::is_local(model);
+        let (most, mut events) = (if has_sleepers { 0 } else { AHEAD_WINDOWS }, 0);
         for next in (window.0 + 1..task.windows.end).take(most).map(WindowId) {
             let reads = task.reads(model, next, self.index);
             let weight =

@@ -1,7 +1,6 @@
 //! Drives the [`Scheduler`] for one pass over the graph: sends its tasks, and brings it their replies.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,10 +8,9 @@ use std::time::{Duration, Instant};
 use futures::future::{Fuse, FusedFuture, FutureExt, OptionFuture};
 use ripplecast_api::ApiError;
 use ripplecast_schedule::{Scheduler, Spread, Workers};
-use ripplecast_sim::{Keeps, Model, Task};
-use ripplecast_store::{BlobRef, Owner};
+use ripplecast_sim::{Keeps, Model, Task, Timetable};
+use ripplecast_store::Owner;
 use ripplecast_trace::ServerId;
-use serde::{Deserialize, Serialize};
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::leader::{Leader, Role};
@@ -22,6 +20,9 @@ use super::planner::{GroupPlan, Shape};
 use super::record::Stretch;
 use super::relay::{self, RelayPlan, Sweeps};
 use super::resume::until_saving_works;
+use super::state::State;
+use super::timetables::Allowance;
+use super::work::Work;
 use crate::Server;
 use crate::dispatch::Dispatcher;
 
@@ -35,37 +36,32 @@ const DOUBT_AFTER: u32 = 3;
 /// With this many events for each rank, a task's totals cost little beside it.
 const TOTALS_RANK_EVENTS: u64 = 4096;
 
-/// Some whole segments of one pass.
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Work {
-    pub pass: u32,
-    pub windows: Range<u32>,
-    pub done: Vec<Stretch>,
-    /// The stretches of the run as recorded, if simulating only what differs from them may pay.
-    pub recorded: Vec<Stretch>,
-}
-
-/// Simulates what is left of `work`, on the leader's own workers.
+/// Does what is left of `work`, on the leader's own workers.
 pub(super) async fn simulate(
     leader: &Leader<'_>,
     model: &Model,
-    work: Work,
+    mut work: Work,
 ) -> Result<(), ApiError> {
-    let Work { pass, windows, mut done, recorded } = work;
-    // A baton shows that the difference was given up. Its states could not be compared with one.
-    if !recorded.is_empty()
-        && done.iter().all(|stretch| stretch.baton.is_none())
-        && !relay::beats_a_difference(leader, model, &windows)?
+    // A difference's states can be compared with a baton only after a cut.
+    let has_swept_start =
+        |own: &Stretch| own.baton.as_ref().is_some_and(|it| it.cut_times().is_none());
+    if !work.recorded.is_empty()
+        && !work.done.iter().any(has_swept_start)
+        && !relay::beats_a_difference(leader, model, &work)?
     {
-        done = Pass::new(leader, (pass, &windows), (model, &recorded), done).await?.run().await?;
+        work.done = Pass::new(leader, model, &work).await?.run().await?;
     }
-    Pass::new(leader, (pass, &windows), (model, &[]), done).await?.run().await.map(drop)
+    work.recorded.clear();
+    if !work.is_done() {
+        Pass::new(leader, model, &work).await?.run().await?;
+    }
+    Ok(())
 }
 
 struct Sent {
     assignment: Arc<Assignment>,
-    /// Its start, if that came of a sweep.
-    baton: Option<BlobRef>,
+    /// Its start, if that came of a sweep or a timetable.
+    baton: Option<State>,
     events: u64,
     failures: u32,
 }
@@ -82,11 +78,10 @@ impl Sent {
 
 struct Pass<'a> {
     leader: &'a Leader<'a>,
-    number: u32,
+    work: &'a Work,
     model: &'a Model,
     shape: Shape,
-    /// The stretches of the run as recorded, if it simulates only what differs from them.
-    recorded: &'a [Stretch],
+    allowance: Allowance,
     tasks: Dispatcher<'static, Sent, Result<Report, Failure>>,
     sweeps: Option<Sweeps<'a>>,
     workers: Workers,
@@ -100,11 +95,11 @@ struct Pass<'a> {
 impl<'a> Pass<'a> {
     async fn new(
         leader: &'a Leader<'a>,
-        (number, windows): (u32, &Range<u32>),
-        (model, recorded): (&'a Model, &'a [Stretch]),
-        done: Vec<Stretch>,
+        model: &'a Model,
+        work: &'a Work,
     ) -> Result<Self, ApiError> {
-        let mut shape = Shape::of(model, leader.spec, windows, !recorded.is_empty());
+        let Work { pass, windows, done, recorded, starts, .. } = work;
+        let mut shape = Shape::of(model, leader.spec, work, !recorded.is_empty());
         let workers = leader.workers(&shape)?;
         let mut groups = leader.planning(model, &shape, &workers, |planner| planner.groups())?;
         let mut unwanted = vec![0..windows.start, windows.end..shape.windows.len() as u32];
@@ -120,16 +115,17 @@ impl<'a> Pass<'a> {
             shape.task_sizes(&groups),
             groups.iter().map(GroupPlan::group).collect(),
         );
-        let ends = done.iter().filter_map(|stretch| Some((stretch.windows.end, stretch.end?)));
-        let sweeps =
-            relay.map(|plan| Sweeps::new((leader, number), plan, ends.collect(), &workers));
-        let done = done.into_iter().map(|stretch| (stretch.windows.start, stretch)).collect();
+        let ends =
+            done.iter().filter_map(|stretch| Some((stretch.windows.end, stretch.end.clone()?)));
+        let known = || starts.clone().into_iter().chain(ends).collect();
+        let sweeps = relay.map(|plan| Sweeps::new((leader, *pass), plan, known(), &workers));
+        let done = done.iter().map(|stretch| (stretch.windows.start, stretch.clone())).collect();
         Ok(Self {
             leader,
-            number,
+            work,
             model,
             shape,
-            recorded,
+            allowance: Allowance::new(leader, windows),
             tasks: Dispatcher::new(scheduler),
             sweeps,
             workers,
@@ -145,7 +141,8 @@ impl<'a> Pass<'a> {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut unsaveable = pin!(Fuse::terminated());
-        while !self.tasks.scheduler.is_finished() {
+        let began = Instant::now();
+        while !self.tasks.scheduler.is_finished() && !self.allowance.is_spent() {
             let may_start = unsaveable.is_terminated();
             if may_start {
                 self.act()?;
@@ -179,7 +176,25 @@ impl<'a> Pass<'a> {
             }
         }
         self.tasks.notes().for_each(|sent| sent.give_up(server));
+        let Work { pass, windows, is_for_timetables, recorded, .. } = self.work;
+        let (run, tasks, is_whole) =
+            (self.leader.terms.run, self.done.len(), self.tasks.scheduler.is_finished());
+        let (is_difference, is_relayed) = (!recorded.is_empty(), self.sweeps.is_some());
+        tracing::debug!(%run, pass, ?windows, is_for_timetables, is_difference, is_relayed, is_whole, tasks, took = ?began.elapsed(), "tasks were scheduled");
+        if *is_for_timetables {
+            self.leave_unknown();
+        }
         Ok(self.done.into_values().collect())
+    }
+
+    /// Gives the windows that are not done timetables with no starts.
+    fn leave_unknown(&self) {
+        let (Work { pass, windows, .. }, done) = (self.work, self.done.values());
+        let starts = [windows.start].into_iter().chain(done.clone().map(|own| own.windows.end));
+        let gaps = starts.zip(done.map(|own| own.windows.start).chain([windows.end]));
+        let gaps = gaps.filter(|(start, end)| start < end);
+        let unknown = gaps.map(|(start, end)| (*pass, Timetable::unknown(start..end)));
+        self.leader.shared.lock().results.timetables.extend(unknown);
     }
 
     fn act(&mut self) -> Result<(), ApiError> {
@@ -222,21 +237,27 @@ impl<'a> Pass<'a> {
             }
         };
         let holding = self
+            .work
             .recorded
             .iter()
             .filter(|own| own.windows.start < windows.end && windows.start < own.windows.end);
         let recorded = Vec::from_iter(holding.filter_map(|own| own.baseline));
         let before = self.done.range(..windows.start).next_back().map(|(_, before)| before);
-        let start = before.filter(|it| it.windows.end == windows.start).and_then(|it| it.end);
+        let start =
+            before.filter(|it| it.windows.end == windows.start).and_then(|it| it.end.clone());
         let swept = self.sweeps.as_ref().and_then(|sweeps| sweeps.start_of(windows.start));
-        let (start, baton) = (start.or(swept), swept.filter(|_| start.is_none()));
+        let baton = swept
+            .or_else(|| self.work.starts.get(&windows.start).cloned())
+            .filter(|_| start.is_none());
+        let start = start.or(baton.clone());
         // Totals add up to half to a dense task, and most questions are about the run as recorded.
         // A difference has them for next to nothing, and would need a dense task to make them again.
         let is_cheap = self.workers.together.len() == 1
             || events >= TOTALS_RANK_EVENTS * u64::from(self.model.plan().ranks());
-        let has_totals = self.number == 0
+        let has_totals = self.work.pass == 0
             && (matches!(leader.terms.owner, Owner::Trace(_)) || is_cheap && !recorded.is_empty());
         let keeps = match leader.terms.keeps {
+            _ if self.work.is_for_timetables => Keeps::Timetables,
             Keeps::Summaries if !has_totals => Keeps::Tallies,
             keeps => keeps,
         };
@@ -244,7 +265,7 @@ impl<'a> Pass<'a> {
             terms: leader.terms.clone(),
             id: leader.next_task(),
             has_totals,
-            pass: self.number,
+            pass: self.work.pass,
             start,
             task: Task { windows, bounds, protocol: leader.spec.protocol(), in_flight, keeps },
             recorded,
@@ -262,12 +283,13 @@ impl<'a> Pass<'a> {
         let Some(Sent { assignment, baton, events, .. }) = self.tasks.succeed(id) else {
             return Ok(());
         };
-        if let Some((sweeps, end)) = self.sweeps.as_mut().zip(report.stretch.end) {
+        if let Some((sweeps, end)) = self.sweeps.as_mut().zip(report.stretch.end.clone()) {
             sweeps.handle_start(report.stretch.windows.end, end)?;
         }
         report.stretch.baton = baton;
+        report.timetables.iter().for_each(|own| self.allowance.take(self.leader, own));
         let mut shared = self.leader.shared.lock();
-        if self.recorded.is_empty() && assignment.members().len() > 1 {
+        if self.work.recorded.is_empty() && assignment.members().len() > 1 {
             shared.speeds.measure(self.model.plan(), &assignment, events, &report.efforts);
             self.knows_speeds = false;
         }

@@ -9,13 +9,17 @@ use std::ops::Range;
 use ripplecast_api::ApiError;
 use ripplecast_control::{Catalogue, Member};
 use ripplecast_schedule::{Sizes, Window, WorkerGroup};
-use ripplecast_sim::{Costs, Model, Protocol, Task, Variants, split_shards};
+use ripplecast_sim::{
+    Costs, Keeps, Model, OPEN_WINDOWS, Protocol, Task, Timetable, Variants, split_shards,
+};
 use ripplecast_tile::GraphPlan;
 use ripplecast_trace::ServerId;
 
 use super::Spec;
 use super::speeds::Speeds;
 use super::tallies::tally_bytes;
+use super::timetables::intervals;
+use super::work::Work;
 use crate::build::{CREW_SERVERS, Row, SERVER_RANKS};
 use crate::memory::{self, room_bytes};
 
@@ -61,6 +65,12 @@ pub(super) fn window_bytes(plan: &GraphPlan, by_timestamp: bool) -> u64 {
 
 /// What these partitions of a task hold at most.
 pub(super) fn share_bytes(model: &Model, task: &Task, own: impl Iterator<Item = usize>) -> u64 {
+    if task.keeps == Keeps::Timetables {
+        let longest = intervals(model, task.windows.clone()).map(|own| own.len()).max();
+        // Its dials and its search take about as much as one window more.
+        return (longest.unwrap_or(0).min(OPEN_WINDOWS) as u64 + 1)
+            * window_bytes(model.plan(), false);
+    }
     let own = Vec::from_iter(own.map(|index| task.bounds[index + 1] - task.bounds[index]));
     let (shards, partitions): (u32, _) = (own.iter().sum(), own.len());
     let open = (task.in_flight as usize).min(task.windows.len() * model.variants());
@@ -106,7 +116,9 @@ pub(super) struct Shape {
     pub least_bytes: u64,
     by_timestamp: bool,
     variants: u64,
+    /// Whether it reads only the shards that wake.
     is_difference: bool,
+    is_for_timetables: bool,
     is_as_recorded: bool,
     /// Whether a window hands on more values than any has events. A relay's slabs and routes keep
     /// those for each window, and their memory is reckoned by events.
@@ -120,19 +132,18 @@ pub(super) struct Shape {
 }
 
 impl Shape {
-    pub fn of(model: &Model, spec: &Spec, scope: &Range<u32>, is_difference: bool) -> Self {
+    pub fn of(model: &Model, spec: &Spec, work: &Work, is_difference: bool) -> Self {
         let (plan, by_timestamp) = (model.plan(), goes_by_timestamp(model, spec.protocol()));
-        let (mut windows, mut largest, mut in_scope) = (Vec::new(), 1, 0);
-        for segment in model.segments() {
-            let own = &plan.windows[segment.start as usize..segment.end as usize];
-            if scope.contains(&segment.start) {
-                let events = own.iter().map(|window| window.events).sum();
-                (largest, in_scope) = (largest.max(events), in_scope + events);
-            }
-            let own = own.iter().enumerate();
-            windows
-                .extend(own.map(|(at, it)| Window { events: it.events, starts_segment: at == 0 }));
-        }
+        let (scope, all) = (&work.windows, (0..).zip(&plan.windows));
+        let windows = Vec::from_iter(all.map(|(at, own)| Window {
+            events: own.events,
+            starts_segment: work.can_begin(model, at),
+        }));
+        let segments = windows[scope.start as usize..scope.end as usize]
+            .chunk_by(|_, next| !next.starts_segment);
+        let sizes = segments.map(|own| own.iter().map(|window| window.events).sum::<u64>());
+        let (largest, in_scope) = sizes.fold((1, 0), |(most, all), own| (own.max(most), all + own));
+        let is_difference = is_difference || work.is_for_timetables && Timetable::is_local(model);
         let (events, window_bytes) = (plan.events(), window_bytes(plan, by_timestamp));
         Self {
             windows,
@@ -144,6 +155,7 @@ impl Shape {
             by_timestamp,
             variants: model.variants() as u64,
             is_difference,
+            is_for_timetables: work.is_for_timetables,
             is_as_recorded: spec.scenario.is_as_recorded(),
             mostly_carries: plan.windows.iter().map(|it| it.carried).max()
                 > plan.windows.iter().map(|it| it.events).max(),
@@ -169,16 +181,23 @@ impl Shape {
         self.partitions.is_none()
             && !self.by_timestamp
             && !self.is_difference
+            && !self.is_for_timetables
             && !self.mostly_carries
     }
 
+    /// Whether each task is one partition.
+    fn is_single(&self) -> bool {
+        self.is_difference || self.is_for_timetables
+    }
+
     pub fn task_sizes(&self, groups: &[GroupPlan]) -> Sizes {
+        let unsplit = self.is_for_timetables.then_some(u64::MAX);
         let GroupPlan { servers, cores, .. } = &groups[0];
         let is_one_server = groups.iter().flat_map(|it| &it.servers).all(|it| *it == servers[0]);
         if self.is_difference {
             let (least, most) = (CORE_EVENTS * PACE_STEP, MAX_EVENTS.end);
             let least = if is_one_server || *cores > 1 { least } else { 2 * least };
-            return Sizes { least, most, longest_segment: most };
+            return Sizes { least, most, longest_segment: unsplit.unwrap_or(most) };
         }
         let threads = u64::from(*cores).min(servers.len() as u64);
         // On one server the scheduler makes equal tasks, of small pieces.
@@ -195,7 +214,7 @@ impl Shape {
         Sizes {
             least: (least * least_cores / pace / self.variants).min(most),
             most,
-            longest_segment: 2 * most,
+            longest_segment: unsplit.unwrap_or(2 * most),
         }
     }
 }
@@ -269,7 +288,7 @@ pub(super) struct Planner<'a> {
 impl Planner<'_> {
     pub fn groups(&self) -> Vec<GroupPlan> {
         match self.shape.partitions {
-            _ if self.shape.is_difference => self.singles(),
+            _ if self.shape.is_single() => self.singles(),
             _ if self.shape.is_relayed => self.lone_servers(),
             Some(partitions) => vec![self.fixed(partitions)],
             None => self.by_rows(),
@@ -390,7 +409,7 @@ impl Planner<'_> {
         }
     }
 
-    /// For following a difference: the servers that hold whole windows, or else the tiles where it
+    /// For a difference or timetables: the servers that hold whole windows, or else the tiles where it
     /// begins. Each is by itself, with one partition a task and a task for each core.
     fn singles(&self) -> Vec<GroupPlan> {
         let first = self.model.selected_shards().next().unwrap_or_default();
@@ -402,6 +421,8 @@ impl Planner<'_> {
             }
             whole => whole,
         };
+        let is_dense = !self.shape.is_difference && self.workers.len() > 1;
+        let spare = if is_dense { SPARE_SLOTS } else { 0 };
         let single = |member: &Member| GroupPlan {
             servers: vec![member.id],
             bounds: vec![0, self.model.plan().shards.len() as u32],
@@ -409,7 +430,7 @@ impl Planner<'_> {
             copies: Vec::new(),
             cores: member.cores,
             // The tiles that are awake run twice, and are whole.
-            slots: (2 * self.open_windows(&[member])).min(member.cores.into()) as usize,
+            slots: ((2 * self.open_windows(&[member])).min(member.cores.into()) + spare) as usize,
             in_flight: 1,
         };
         let mut groups = self.each_alone(single, holders);
@@ -422,7 +443,7 @@ impl Planner<'_> {
 
     /// One server by itself, which no fault between servers can stop.
     pub fn alone(&self, in_one_partition: bool) -> GroupPlan {
-        match self.shape.is_difference {
+        match self.shape.is_single() {
             true => self.singles().swap_remove(0),
             false if in_one_partition => self.fixed(1),
             false => self.mixed(&self.workers[..1], 0..0),

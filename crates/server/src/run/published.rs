@@ -201,7 +201,7 @@ impl ClusterSource {
         let at = stretches.partition_point(|stretch| stretch.windows.end < window.0);
         let Stretch { windows, end, servers, task, owner, .. } = stretches.get(at)?;
         if windows.end == window.0 {
-            return Some(vec![self.server.store.get(end.as_ref()?).await.ok()?]);
+            return Some(vec![end.as_ref()?.bytes(&self.server).await.ok()?]);
         }
         if !Task::is_checkpoint(&self.model, window) {
             return None;

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use ripplecast_api::{ApiError, Effort, PredictionRange, RunSummary, StepTimes, VariantSummary};
-use ripplecast_sim::{Costs, Digest, MODEL_VERSION, Model, Outline, Tally, Traffic};
+use ripplecast_sim::{Costs, Digest, MODEL_VERSION, Model, Outline, Tally, Timetable, Traffic};
 use ripplecast_store::Owner;
 use ripplecast_trace::{Nanos, ServerId};
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,8 @@ pub(super) struct Results {
     pub finished: Vec<Finished>,
     /// Those of `finished`.
     pub events: u64,
+    /// Each with its pass.
+    pub timetables: Vec<(u32, Timetable)>,
     traffic: Traffic,
     efforts: BTreeMap<ServerId, Effort>,
     simulated_events: u64,
@@ -41,19 +43,32 @@ impl Results {
     }
 
     pub fn add(&mut self, report: Report, events: u64) {
-        let Report { stretch, tallies, traffic, efforts, spared_events } = report;
-        let (finished, efforts) = (vec![(stretch, tallies)], efforts.into_iter().collect());
-        self.merge(Self {
-            finished,
-            events,
-            traffic,
-            efforts,
-            simulated_events: events - spared_events,
-        });
+        let Report { stretch, tallies, timetables, traffic, efforts, spared_events } = report;
+        efforts.into_iter().for_each(|(server, effort)| self.add_effort(server, effort));
+        if !timetables.is_empty() {
+            return self.timetables.extend(timetables.into_iter().map(|own| (stretch.pass, own)));
+        }
+        let (finished, simulated_events) = (vec![(stretch, tallies)], events - spared_events);
+        self.merge(Self { finished, events, traffic, simulated_events, ..Self::default() });
+    }
+
+    /// Those of a pass, in order.
+    pub fn take_timetables(&mut self, pass: u32) -> Vec<Timetable> {
+        let own = self.timetables.extract_if(.., |own| own.0 == pass);
+        let mut all = Vec::from_iter(own.map(|own| own.1));
+        all.sort_unstable_by_key(|own| own.windows.start);
+        all
+    }
+
+    /// That of all servers, and the busiest one's.
+    pub fn efforts(&self) -> (Effort, Option<(ServerId, Effort)>) {
+        let busiest = self.efforts.iter().max_by_key(|(_, own)| own.work_ns + own.reading_ns);
+        (self.efforts.values().copied().sum(), busiest.map(|(&server, &own)| (server, own)))
     }
 
     pub fn merge(&mut self, other: Self) {
         self.finished.extend(other.finished);
+        self.timetables.extend(other.timetables);
         self.events += other.events;
         self.traffic += other.traffic;
         self.simulated_events += other.simulated_events;
@@ -142,8 +157,7 @@ impl Results {
             ));
         }
         let widest = self.stretches().map(|stretch| stretch.servers.len() as u32).max();
-        let slowest =
-            self.efforts.iter().max_by_key(|(_, effort)| effort.work_ns + effort.reading_ns);
+        let (effort, busiest_server) = self.efforts();
         RunSummary {
             digest,
             total_ns,
@@ -159,8 +173,8 @@ impl Results {
             notes,
             variants,
             simulated_events: self.simulated_events,
-            effort: self.efforts.values().copied().sum(),
-            busiest_server: slowest.map(|(&server, &effort)| (server, effort)),
+            effort,
+            busiest_server,
         }
     }
 }

@@ -15,7 +15,6 @@ use ripplecast_api::{ApiError, RunId};
 use ripplecast_net::Request;
 use ripplecast_schedule::{Backoff, Limits, Link};
 use ripplecast_sim::Model;
-use ripplecast_tile::WindowId;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -24,10 +23,11 @@ use tokio_util::sync::CancellationToken;
 use super::leader::{Leader, Role};
 use super::member;
 use super::messages::{Failure, Terms};
-use super::pass::{self, Work};
+use super::pass;
 use super::planner::Shape;
-use super::record::{Stretch, TaskId};
+use super::record::{Stretch, Sums, TaskId};
 use super::results::Results;
+use super::work::Work;
 use crate::Server;
 use crate::calls::Until;
 
@@ -99,7 +99,7 @@ pub(super) async fn simulate(
     work: Work,
 ) -> Result<(), ApiError> {
     let (shape, size) =
-        (Shape::of(model, leader.spec, &work.windows, false), leader.server.config.team_size);
+        (Shape::of(model, leader.spec, &work, false), leader.server.config.team_size);
     let (fit, held) = (leader.fit(&shape)?, leader.graph.placement.teams(size));
     let holders: usize = held.iter().map(|(_, servers)| servers.len()).sum();
     if held.len() < 2 || !shape.keeps_busy(holders) {
@@ -110,21 +110,24 @@ pub(super) async fn simulate(
     let spare =
         catalogue.bulk_workers().map(|member| member.id).filter(|_| shape.outweighs_fetching());
     let fit = Vec::from_iter(spare.filter(|id| fit.binary_search(id).is_ok()));
-    let teams = form(held, &fit, size, |window| model.segment_of(WindowId(window)).start);
+    let Range { start, end } = work.windows;
+    let edge = |window: u32| {
+        let can_begin = |&at: &u32| at == end || shape.windows[at as usize].starts_segment;
+        (start..=window.min(end)).rfind(can_begin).unwrap_or(start)
+    };
+    let teams = form(held, &fit, size, edge);
     let each = teams.iter().map(|team| delegate(leader, &shape, team, work.within(&team.windows)));
     try_join_all(each).await.map(drop)
 }
 
-/// Moves the teams' edges to the starts of segments. Servers that hold no tiles fill the teams up,
+/// Moves the teams' edges to where tasks can begin. Servers that hold no tiles fill the teams up,
 /// in turn, to twice their `size` at most.
 fn form(
     held: Vec<(Range<u32>, Vec<ServerId>)>,
     fit: &[ServerId],
     size: usize,
-    segment_start: impl Fn(u32) -> u32,
+    edge: impl Fn(u32) -> u32,
 ) -> Vec<Team> {
-    let end = held.last().map_or(0, |(windows, _)| windows.end);
-    let edge = |window| if window == end { end } else { segment_start(window) };
     let team = |(windows, servers): (Range<u32>, _)| Team {
         windows: edge(windows.start)..edge(windows.end),
         servers,
@@ -164,6 +167,8 @@ async fn delegate(
             work: work.clone(),
         };
         let take = |results: Results| {
+            let stretch = |own| Stretch::unsimulated(own, leader.terms.owner, Sums::Simulated);
+            work.done.extend(results.timetables.iter().map(|own| stretch(own.1.windows.clone())));
             work.done.extend(results.stretches().cloned());
             leader.shared.lock().results.merge(results);
             leader.report("simulating".into());
@@ -258,29 +263,6 @@ async fn head(server: &Arc<Server>, leader_id: ServerId, lead: Lead) -> Result<R
     Ok(take())
 }
 
-impl Work {
-    /// The part in some whole segments.
-    fn within(&self, windows: &Range<u32>) -> Self {
-        let own = |all: &[Stretch]| {
-            let meets =
-                |it: &&Stretch| it.windows.start < windows.end && windows.start < it.windows.end;
-            all.iter().filter(meets).cloned().collect()
-        };
-        Self {
-            pass: self.pass,
-            windows: windows.clone(),
-            done: own(&self.done),
-            recorded: own(&self.recorded),
-        }
-    }
-
-    fn is_done(&self) -> bool {
-        let Range { start, end } = self.windows;
-        let inside = |own: &Stretch| (own.windows.start.max(start)..own.windows.end.min(end)).len();
-        self.done.iter().map(inside).sum::<usize>() == self.windows.len()
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -289,7 +271,9 @@ mod tests {
     fn teams_have_whole_segments_and_share_the_spare_servers() {
         let ids = |ids: &[u64]| Vec::from_iter(ids.iter().copied().map(ServerId));
         let held = vec![(0..10, ids(&[7, 1])), (10..14, ids(&[2, 3])), (14..30, ids(&[4, 5]))];
-        let teams = form(held, &ids(&[1, 2, 3, 4, 5, 7, 8, 9, 10]), 2, |window| window / 8 * 8);
+        let teams = form(held, &ids(&[1, 2, 3, 4, 5, 7, 8, 9, 10]), 2, |at| {
+            if at == 30 { at } else { at / 8 * 8 }
+        });
         let team = |windows, servers| Team { windows, servers: ids(servers) };
         assert_eq!(teams, [team(0..8, &[7, 1, 2, 8]), team(8..30, &[4, 5, 3, 9])]);
     }

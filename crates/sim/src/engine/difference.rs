@@ -41,7 +41,7 @@ pub struct Shift {
     pub by: Nanos,
 }
 
-/// One partition with every shard. Within a segment it can `start` only where another ended.
+/// One partition with every shard. Within a segment it can `start` only after a cut, or where another ended.
 /// `recorded` has the first tally and the baseline of the run as recorded. It gives up if over one
 /// in `rarity` of the tiles wake, and sooner where no cut holds the wave back.
 pub fn difference(
@@ -55,6 +55,10 @@ pub fn difference(
     let waves = match start {
         _ if !model.has_only_rules() => return Err(SimError::TooWide),
         Some(Checkpoint::Waves(waves)) if waves.len() == variants => waves.clone(),
+        Some(Checkpoint::AfterCut(times)) if times.len() == variants => {
+            let wave = |&time| Wave { offset: time - plan.window_start(window), ..Wave::default() };
+            times.iter().map(wave).collect()
+        }
         // The segment begins here, or was taken from the recording so far: nothing differs yet.
         _ if !model.touches(first..window.0) => {
             let offset = Nanos::ZERO - plan.window_start(WindowId(first));
@@ -394,7 +398,12 @@ impl Difference {
     }
 
     fn end(self) -> (Output, [Ledger; 2]) {
-        let end = self.goes_on().then_some(Checkpoint::Waves(self.waves));
+        let (next, goes_on) = (self.turn.window, self.goes_on());
+        let time = |wave: &Wave| self.model.plan().window_start(next) + wave.offset;
+        let end = goes_on.then(|| match self.model.fresh_start(next) == next {
+            true => Checkpoint::AfterCut(self.waves.iter().map(time).collect()),
+            false => Checkpoint::Waves(self.waves),
+        });
         let Self { tallies, shifts, budget, events, ledgers, .. } = self;
         (
             Output {

@@ -26,7 +26,7 @@ use crate::span::latest_ns;
 use crate::vector::{Lanes, Portable, Single, Vector, Vectorised, Word, prefetch};
 
 /// How many slots a row is taken to read and to post, for asking for their memory.
-const ROW_SLOTS: u32 = 4 * LANES as u32;
+pub(super) const ROW_SLOTS: u32 = 4 * LANES as u32;
 
 /// Runs the instructions from a cursor up to `until`, which is where a row or a join begins. If
 /// `PART`, they are one row, and only its `lane` runs.

@@ -112,6 +112,7 @@ impl Width {
 pub struct Workspace {
     pub(super) decoder: Decoder,
     pub(super) spares: Spares,
+    pub(super) timetables: Option<Box<super::timetable::Scratch>>,
 }
 
 /// The memory of tiles that are finished, for those to come. The last is likely still in the cache.

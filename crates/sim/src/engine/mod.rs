@@ -24,6 +24,7 @@ mod sweep;
 mod tape;
 mod tile_run;
 mod timestamps;
+mod timetable;
 
 use std::ops::{AddAssign, Range};
 use std::sync::Arc;
@@ -41,6 +42,7 @@ use slots::Batch;
 pub use state::Checkpoint;
 pub use sweep::{Pruning, Scratch, Slab, Unpacker};
 pub(crate) use tile_run::{Events, Setting};
+pub use timetable::{OPEN_WINDOWS, Timetable, timetables};
 
 use crate::{Costs, Model, ScenarioError, Tally, Totals};
 
@@ -95,6 +97,8 @@ pub enum Keeps {
     Baseline,
     /// Tallies, and what every entry's times follow from. Only for a task of one window.
     Detail,
+    /// Nothing but its [`timetables`].
+    Timetables,
 }
 
 /// Some tiles of one window.
@@ -229,6 +233,8 @@ pub struct Output {
     pub traffic: Traffic,
     /// The state after the last window, unless its segment ends there.
     pub end: Option<Checkpoint>,
+    /// All that [`timetables`] gives.
+    pub timetables: Vec<Timetable>,
     /// By shard, on the segment's clock.
     #[serde(skip)]
     pub detail: Vec<Log>,

@@ -141,6 +141,17 @@ impl Prices {
         ns
     }
 
+    /// Those of some lanes in which the first source of noise interrupts a class.
+    #[inline(always)]
+    pub fn noisy<N: Narrow, W>(&self, bundle: &Bundle<W>, class: u32, mut left: Mask) -> Mask {
+        let mut noisy = 0;
+        while left != 0 {
+            let (same, effect) = self.effect::<N, _>(bundle, class, left);
+            (noisy, left) = (noisy | if effect.noise & 1 == 1 { same } else { 0 }, left & !same);
+        }
+        noisy
+    }
+
     /// The effect on a class for the first of some lanes, after all of them that share it.
     #[inline(always)]
     pub fn effect<N: Narrow, W>(

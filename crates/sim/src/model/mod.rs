@@ -208,6 +208,16 @@ impl Rules {
         }
     }
 
+    /// That of its first source, if every rank has the same detours.
+    pub fn shared_phase(&self, plan: &GraphPlan) -> Option<u32> {
+        let Rule { selection, change, .. } = self.rules.first()?;
+        let is_shared = matches!(change, Change::Jitter { sharing: Sharing::All, .. });
+        (is_shared && !selection.limits()[0]).then(|| {
+            let source = (0, self.source_key(0, Nanos::ZERO));
+            self.noise_keys::<Single<i32>>((plan, &[RankId(0)]), source).0.get(0) as u32
+        })
+    }
+
     /// That source's key for each of a bundle's ranks, and the lanes of those that have its noise.
     #[inline(always)]
     pub fn noise_keys<N: Narrow>(
@@ -422,6 +432,12 @@ impl Model {
     /// The latest window, up to this one, that needs nothing from the past but the time.
     pub fn fresh_start(&self, window: WindowId) -> WindowId {
         WindowId(self.fresh_starts[self.fresh_starts.partition_point(|&at| at <= window.0) - 1])
+    }
+
+    /// The next such window after this one, or else the graph's end.
+    pub fn fresh_end(&self, window: WindowId) -> WindowId {
+        let next = self.fresh_starts.get(self.fresh_starts.partition_point(|&at| at <= window.0));
+        WindowId(next.copied().unwrap_or(self.plan.windows.len() as u32))
     }
 
     /// The last part of a tile that its rules need.

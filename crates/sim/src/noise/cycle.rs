@@ -31,6 +31,14 @@ pub(crate) struct Charges {
     pub every_ns: i64,
 }
 
+/// A function's value, and how it goes on for so many arguments: as it is, or rising as they do.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Ramp {
+    pub ns: i64,
+    pub rises: bool,
+    pub run_ns: i64,
+}
+
 impl Cycle {
     pub(super) fn new(detours: &[(i64, i64)], period_ns: i64) -> Result<Self, ScenarioError> {
         let end_ns = detours.last().map_or(0, |(at, ns)| at + ns);
@@ -82,6 +90,11 @@ impl Cycle {
         ((i128::from(phase) * i128::from(self.period_ns)) >> 32) as i64
     }
 
+    /// When in the period the first detour starts.
+    pub fn first_start_ns(&self) -> i64 {
+        self.starts_ns[0]
+    }
+
     /// What [`finish`](super::finish) gives for one rank and no other source, from time zero on.
     #[inline]
     pub fn finish_ns(&self, phase: u32, now_ns: i64, work_ns: i64) -> i64 {
@@ -100,6 +113,47 @@ impl Cycle {
         let passed = self.frees_ns.partition_point(|&ns| ns <= last_ns).checked_sub(1);
         let busy_ns = passed.map_or(0, |last| self.ends_ns[last] - self.frees_ns[last]);
         now_ns - into_ns + laps * self.period_ns + last_ns + busy_ns + 1
+    }
+
+    /// How much time is free of a rank's detours until then, counted from the start of a period.
+    #[inline(always)]
+    pub fn free_until(&self, phase: u32, time_ns: i64) -> Ramp {
+        self.locate(time_ns + self.offset_ns(phase)).0
+    }
+
+    /// The same at phase zero, and how much of a detour is over by then.
+    #[inline(always)]
+    fn locate(&self, time_ns: i64) -> (Ramp, i64) {
+        let (laps, into_ns) =
+            (time_ns.div_euclid(self.period_ns), time_ns.rem_euclid(self.period_ns));
+        let next = self.ends_ns.partition_point(|&end_ns| end_ns <= into_ns);
+        let (laps, into_ns, next) = match next < self.ends_ns.len() {
+            true => (laps, into_ns, next),
+            false => (laps + 1, into_ns - self.period_ns, 0),
+        };
+        let ahead_ns = self.starts_ns[next] - into_ns;
+        let ns = laps * (self.period_ns - self.busy_ns) + self.frees_ns[next] - ahead_ns.max(0);
+        let run_ns = if ahead_ns > 0 { ahead_ns } else { self.ends_ns[next] - into_ns };
+        (Ramp { ns, rises: ahead_ns > 0, run_ns }, (-ahead_ns).max(0))
+    }
+
+    /// The latest time from which [`finish`](super::finish) gives `end_ns` or less, for one rank and no other source.
+    #[inline(always)]
+    pub fn latest_start(&self, phase: u32, end_ns: i64, work_ns: i64) -> Ramp {
+        let (offset_ns, lap_ns) = (self.offset_ns(phase), self.period_ns - self.busy_ns);
+        let (free, over_ns) = self.locate(end_ns + offset_ns);
+        if work_ns == 0 {
+            return Ramp { ns: end_ns - over_ns, ..free };
+        }
+        let (laps, free_ns) =
+            ((free.ns - work_ns).div_euclid(lap_ns), (free.ns - work_ns).rem_euclid(lap_ns));
+        let next = self.frees_ns.partition_point(|&ns| ns <= free_ns);
+        let (next_ns, busy_ns) = match self.frees_ns.get(next) {
+            Some(&ns) => (ns, self.starts_ns[next] - ns),
+            None => (lap_ns + self.frees_ns[0], self.busy_ns),
+        };
+        let run_ns = if free.rises { free.run_ns.min(next_ns - free_ns) } else { free.run_ns };
+        Ramp { ns: laps * self.period_ns + free_ns + busy_ns - offset_ns, run_ns, ..free }
     }
 
     /// The least that some work takes, wherever it begins.

@@ -19,7 +19,7 @@ use std::sync::Arc;
 use ripplecast_tile::program::{Mask, lanes_of};
 use serde::Serialize;
 
-pub(crate) use self::cycle::{Charges, Cycle};
+pub(crate) use self::cycle::{Charges, Cycle, Ramp};
 use self::leap::{Lane, OWN_BITS, Reel};
 pub(crate) use self::stack::stack;
 use crate::digest::mix;

@@ -14,3 +14,4 @@ mod range;
 mod scenarios;
 mod support;
 mod sweep;
+mod timetable;

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Spec;
 use super::spec::MAX_PARTITIONS;
+use super::state::State;
 use super::tallies::Packed;
 use crate::Server;
 use crate::upgrade::layouts::Released;
@@ -68,10 +69,10 @@ pub struct Stretch {
     pub(super) totals: Sums,
     /// A `(Tally, Baseline)`, if this is the run as recorded and it has one.
     pub(super) baseline: Option<BlobRef>,
-    /// The state that it began from, if only a sweep vouched for that. The stretch before must end with it.
-    pub(super) baton: Option<BlobRef>,
+    /// The state that it began from, if only a sweep or a timetable vouched for that. The stretch before must end with it.
+    pub(super) baton: Option<State>,
     /// The state after the last window, if the segment goes on.
-    pub(super) end: Option<BlobRef>,
+    pub(super) end: Option<State>,
     /// Its checkpoints are in these servers' caches, one server for each partition.
     pub(super) servers: Vec<ServerId>,
     pub(super) task: TaskId,
@@ -88,7 +89,7 @@ impl Stretch {
 
     /// Of the run as recorded, for another run.
     pub(super) fn part(&self, windows: Range<u32>) -> Self {
-        let end = self.end.filter(|_| windows.end == self.windows.end);
+        let end = self.end.clone().filter(|_| windows.end == self.windows.end);
         Self { windows, totals: Sums::AsRecorded, end, baseline: None, baton: None, ..self.clone() }
     }
 
@@ -224,6 +225,7 @@ pub(crate) async fn blobs(server: &Server, run: &Run) -> Result<Vec<BlobRef>, Ap
             Sums::Relative(blob) => blob,
             Sums::Simulated | Sums::AsRecorded => None,
         };
+        let [baton, end] = [baton, end].map(|own| own?.blob());
         blobs.extend([totals, baseline, baton, end]);
     }
     Ok(blobs.into_iter().flatten().collect())

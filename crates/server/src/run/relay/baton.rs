@@ -14,7 +14,6 @@ use parking_lot::Mutex;
 use ripplecast_api::ApiError;
 use ripplecast_net::{Frame, Lane, Payload, Request};
 use ripplecast_sim::Slab;
-use ripplecast_store::BlobRef;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
@@ -24,6 +23,7 @@ use crate::Server;
 use crate::calls::NO_TIMEOUT;
 use crate::run::member::mailboxes;
 use crate::run::messages::Address;
+use crate::run::state::State;
 
 /// The start of a window in one pass of the attempt that a task belongs to.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -37,7 +37,7 @@ pub(super) struct Place {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Source {
     /// If it is saved already.
-    pub saved: Option<BlobRef>,
+    pub saved: Option<State>,
     /// Otherwise, whom to ask for it.
     pub after: Vec<ServerId>,
 }
@@ -49,7 +49,7 @@ pub(super) enum Baton {
     Part(Payload),
     /// It came in so many parts.
     Ended(usize),
-    Saved(BlobRef),
+    Saved(State),
 }
 
 /// It is answered once the server has that part of the baton.
@@ -64,7 +64,7 @@ impl Request for GetBaton {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Known(pub Place, pub BlobRef);
+pub(super) struct Known(pub Place, pub State);
 
 impl Frame for Known {
     const NAME: &'static str = "run.baton_saved";
@@ -98,9 +98,12 @@ impl Batons {
         self.until(place, |all| all.get(part).or(all.last().filter(is_last)).cloned()).await
     }
 
-    async fn saved(&self, place: Place) -> BlobRef {
-        self.until(place, |all| if let [Baton::Saved(blob)] = all { Some(*blob) } else { None })
-            .await
+    async fn saved(&self, place: Place) -> State {
+        self.until(
+            place,
+            |all| if let [Baton::Saved(state)] = all { Some(state.clone()) } else { None },
+        )
+        .await
     }
 
     /// Whether sweeps need all of so many cores. The whole run waits for them, so its other work
@@ -134,8 +137,8 @@ pub(super) fn register(server: &Arc<Server>) {
     server.handle(|server, _, GetBaton(place, part)| async move {
         mailboxes(&server, place.task).0.batons.get(place, part).await
     });
-    server.on_frame(|server, _, Known(place, blob)| {
-        mailboxes(server, place.task).0.batons.at(place).send_replace(vec![Baton::Saved(blob)]);
+    server.on_frame(|server, _, Known(place, state)| {
+        mailboxes(server, place.task).0.batons.at(place).send_replace(vec![Baton::Saved(state)]);
     });
 }
 
@@ -159,16 +162,16 @@ pub(super) async fn receive(
     let mut counts = BTreeMap::<ServerId, (usize, Option<usize>)>::new();
     let mut asked = FuturesUnordered::from_iter(each.map(ask));
     let mut saved = pin!(batons.saved(first));
-    let blob = loop {
-        let (from, baton) = match *start {
-            Some(blob) => break blob,
+    let state = loop {
+        let (from, baton) = match start {
+            Some(state) => break state.clone(),
             None => tokio::select! {
                 biased;
                 Some(reply) = asked.next() => match reply {
                     Some(reply) => reply,
                     None => continue,
                 },
-                blob = &mut saved => break blob,
+                state = &mut saved => break state,
             },
         };
         let (come, all) = counts.entry(from).or_default();
@@ -179,13 +182,13 @@ pub(super) async fn receive(
                 begun.cancel();
             }
             Baton::Ended(count) => *all = Some(count),
-            Baton::Saved(blob) => break blob,
+            Baton::Saved(state) => break state,
         }
         if *all == Some(*come) {
             return Ok(());
         }
     };
-    parts.send(server.store.get(&blob).await?).ok();
+    parts.send(state.bytes(server).await?).ok();
     begun.cancel();
     Ok(())
 }

@@ -10,7 +10,6 @@ use futures::stream::{self, StreamExt};
 use ripplecast_api::{ApiError, Effort};
 use ripplecast_net::{Payload, Request};
 use ripplecast_sim::{Checkpoint, Model, Pruning, Slab, Unpacker, stop};
-use ripplecast_store::BlobRef;
 use ripplecast_tile::WindowId;
 use ripplecast_trace::Nanos;
 use serde::{Deserialize, Serialize};
@@ -24,6 +23,7 @@ use crate::memory::{self, Reservation, User};
 use crate::run::member::{Prepared, mailboxes};
 use crate::run::messages::{Failure, Terms};
 use crate::run::planner::window_bytes;
+use crate::run::state::State;
 use crate::run::stopping::given_up;
 use crate::run::{failure, kept, record};
 
@@ -44,7 +44,7 @@ pub(super) struct SweepSlab {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Swept {
-    pub end: BlobRef,
+    pub end: State,
     /// Apart from waiting for the baton.
     pub took: Duration,
     /// The part of that which the next slab waited for.
@@ -209,8 +209,8 @@ impl Sweeper<'_> {
         };
         drop(held);
         effort.frame_bytes = state.len() as u64;
-        let end = self.server.store.put(terms.owner, state).await?;
-        baton.send_replace(vec![Baton::Saved(end)]);
+        let end = State::save(self.server, terms.owner, state).await?;
+        baton.send_replace(vec![Baton::Saved(end.clone())]);
         Ok(Swept { end, took: began.elapsed().saturating_sub(waited), sweeping_ns, lag, effort })
     }
 

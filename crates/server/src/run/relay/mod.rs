@@ -20,7 +20,6 @@ use futures::future::{AbortHandle, Abortable, BoxFuture, FutureExt};
 use futures::stream::FuturesUnordered;
 use ripplecast_api::ApiError;
 use ripplecast_schedule::{Limits, Relay, RelayAction, Sweep, Workers};
-use ripplecast_store::BlobRef;
 use tokio::time::sleep_until;
 
 pub(super) use self::baton::Batons;
@@ -33,6 +32,7 @@ use super::messages::Failure;
 use super::record::Stretch;
 use crate::Server;
 use crate::calls::Until;
+use crate::run::state::State;
 
 /// A sweep that straggles gets a backup, so silence need not end one soon.
 const LIMITS: Limits = Limits { leniency: 2 };
@@ -49,9 +49,9 @@ fn disagreement(window: u32) -> ApiError {
 pub(super) fn check_batons<'a>(
     all: impl Iterator<Item = &'a Stretch> + Clone,
 ) -> Result<(), ApiError> {
-    let ends = BTreeMap::from_iter(all.clone().map(|own| ((own.pass, own.windows.end), own.end)));
+    let ends = BTreeMap::from_iter(all.clone().map(|own| ((own.pass, own.windows.end), &own.end)));
     let is_unreached = |own: &&Stretch| {
-        own.baton.is_some() && ends.get(&(own.pass, own.windows.start)) != Some(&own.baton)
+        own.baton.is_some() && ends.get(&(own.pass, own.windows.start)) != Some(&&own.baton)
     };
     all.into_iter().find(is_unreached).map_or(Ok(()), |own| Err(disagreement(own.windows.start)))
 }
@@ -63,7 +63,7 @@ pub(super) struct Sweeps<'a> {
     plan: RelayPlan,
     relay: Relay,
     /// By window, the states that are saved.
-    starts: BTreeMap<u32, BlobRef>,
+    starts: BTreeMap<u32, State>,
     sent: BTreeMap<u32, AbortHandle>,
     replies: FuturesUnordered<Abortable<BoxFuture<'static, Reply>>>,
 }
@@ -73,7 +73,7 @@ impl<'a> Sweeps<'a> {
     pub fn new(
         (leader, pass): (&'a Leader<'a>, u32),
         plan: RelayPlan,
-        starts: BTreeMap<u32, BlobRef>,
+        starts: BTreeMap<u32, State>,
         workers: &Workers,
     ) -> Self {
         let relay = Relay::new(Instant::now(), plan.slabs.clone());
@@ -97,21 +97,21 @@ impl<'a> Sweeps<'a> {
         self.relay.handle_servers(members.map(|own| (own.id, self.plan.slots(own))).collect());
     }
 
-    pub fn start_of(&self, window: u32) -> Option<BlobRef> {
-        self.starts.get(&window).copied()
+    pub fn start_of(&self, window: u32) -> Option<State> {
+        self.starts.get(&window).cloned()
     }
 
     /// Takes the state at the start of a window, from a sweep or from the engine.
-    pub fn handle_start(&mut self, window: u32, state: BlobRef) -> Result<(), ApiError> {
+    pub fn handle_start(&mut self, window: u32, state: State) -> Result<(), ApiError> {
         match self.starts.entry(window) {
             Entry::Occupied(known) if *known.get() == state => return Ok(()),
             Entry::Occupied(_) => return Err(disagreement(window)),
-            Entry::Vacant(entry) => entry.insert(state),
+            Entry::Vacant(entry) => entry.insert(state.clone()),
         };
         for server in self.relay.handle_start(Instant::now(), window) {
             // One that hears neither this nor the server before it gets a backup.
             let outlet = self.leader.server.net.outlet(server);
-            outlet.and_then(|outlet| outlet.send(&Known(self.place(window), state))).ok();
+            outlet.and_then(|outlet| outlet.send(&Known(self.place(window), state.clone()))).ok();
         }
         Ok(())
     }

@@ -19,6 +19,7 @@ use ripplecast_trace::ServerId;
 use crate::build::Row;
 use crate::run::leader::Leader;
 use crate::run::planner::{GroupPlan, Shape};
+use crate::run::work::Work;
 
 /// What an instruction of a program takes, as `run_speed` measures it.
 const ENGINE_NS: f64 = 20.;
@@ -148,9 +149,9 @@ fn chains(windows: &[Window], unwanted: &[Range<u32>]) -> Vec<Range<u32>> {
 pub(in crate::run) fn beats_a_difference(
     leader: &Leader<'_>,
     model: &Model,
-    windows: &Range<u32>,
+    work: &Work,
 ) -> Result<bool, ApiError> {
-    let shape = Shape::of(model, leader.spec, windows, false);
+    let shape = Shape::of(model, leader.spec, work, false);
     let (catalogue, servers) = (leader.server.control.catalogue(), leader.fit(&shape)?);
     let members = servers.iter().filter_map(|id| catalogue.members.get(id));
     let cores: u64 = members.map(|member| u64::from(member.cores)).sum();

@@ -1,0 +1,162 @@
+//! Finds the starts of a pass's tasks ahead of them, where its noise repeats and so keeps one clock.
+//!
+//! The servers first work out a [`Timetable`] for each interval between cuts, side by side. The leader
+//! looks those up in turn, and the pass is then simulated like one of many segments. An interval whose
+//! timetable lacks its start is simulated at once, and what follows too many of those is left to a relay.
+//!
+//! Such a start counts as a baton: the engine must [reach it](super::relay::check_batons), or the run fails.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Instant;
+
+use ripplecast_api::ApiError;
+use ripplecast_sim::{Model, Timetable};
+use ripplecast_tile::WindowId;
+use ripplecast_trace::Nanos;
+
+use super::leader::Leader;
+use super::planner::Shape;
+use super::state::State;
+use super::teams;
+use super::work::Work;
+
+/// With fewer, any plan takes only milliseconds.
+const LEAST_EVENTS: u64 = 2_000_000;
+/// Timetables about double a run's CPU time, so they must put this many times more cores to work.
+const LEAST_GAIN: usize = 3;
+/// One core simulates this part of a run in about the time that a relay takes for all of it.
+const SERIAL_PART: f64 = 16.;
+/// A task that all others wait for takes as long as so many events, however few it has.
+const TASK_EVENTS: u64 = 2_000_000;
+/// The timetables of all runs take at most this part of a server's memory.
+const MEMORY_PART: f64 = 8.;
+
+/// What the timetables of some windows may lack, and take.
+pub(super) struct Allowance {
+    serial_events: f64,
+    bytes: f64,
+}
+
+impl Allowance {
+    pub fn new(leader: &Leader<'_>, windows: &Range<u32>) -> Self {
+        let (events, all) = (leader.events(windows.clone()) as f64, leader.graph.plan.events());
+        let bytes = leader.server.config.memory_bytes as f64 / MEMORY_PART;
+        let servers = leader.server.control.catalogue().workers().count().max(1) as u64;
+        let sharing = leader.runs().div_ceil(servers) * leader.passes_at_once as u64;
+        Self {
+            serial_events: events / SERIAL_PART,
+            bytes: bytes * events / all.max(1) as f64 / sharing as f64,
+        }
+    }
+
+    pub fn take(&mut self, leader: &Leader<'_>, timetable: &Timetable) {
+        self.serial_events -= f64::from(timetable.unknown) * serial_events(leader, timetable);
+        self.bytes -= timetable.bytes() as f64;
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.serial_events < 0. || self.bytes < 0.
+    }
+}
+
+fn serial_events(leader: &Leader<'_>, timetable: &Timetable) -> f64 {
+    leader.events(timetable.windows.clone()).max(TASK_EVENTS) as f64
+}
+
+/// Those that begin in some windows.
+pub(super) fn intervals(model: &Model, windows: Range<u32>) -> impl Iterator<Item = Range<u32>> {
+    let from =
+        move |start| (start < windows.end).then(|| start..model.fresh_end(WindowId(start)).0);
+    std::iter::successors(from(windows.start), move |last| from(last.end))
+}
+
+/// Simulates all that is left of a pass.
+pub(super) async fn simulate(
+    leader: &Leader<'_>,
+    model: &Model,
+    mut work: Work,
+) -> Result<(), ApiError> {
+    let (run, pass, began) = (leader.terms.run, work.pass, Instant::now());
+    // Nothing starts from the end of the last interval.
+    let windows = 0..model.fresh_start(WindowId(work.windows.end - 1)).0;
+    let ahead = Work { pass, windows, is_for_timetables: true, ..Work::default() };
+    if Timetable::suits(model) && !work.is_done() && pay(leader, model, (&work, &ahead))? {
+        teams::simulate(leader, model, ahead).await?;
+        let (timetables, made) =
+            (leader.shared.lock().results.take_timetables(pass), began.elapsed());
+        let bytes: usize = timetables.iter().map(Timetable::bytes).sum();
+        let unknown: f32 = timetables.iter().map(|own| own.unknown).sum();
+        let (effort, busiest) = leader.shared.lock().results.efforts();
+        tracing::debug!(%run, pass, count = timetables.len(), unknown, bytes, took = ?made, ?effort, ?busiest, "timetables were made");
+        let gaps = find_starts(leader, model, &mut work, timetables).await?;
+        tracing::debug!(%run, pass, starts = work.starts.len(), gaps, took = ?began.elapsed() - made, "starts were found");
+    }
+    let began = Instant::now();
+    teams::simulate(leader, model, work).await?;
+    tracing::debug!(%run, pass, took = ?began.elapsed(), "a pass was simulated");
+    Ok(())
+}
+
+fn pay(
+    leader: &Leader<'_>,
+    model: &Model,
+    (work, ahead): (&Work, &Work),
+) -> Result<bool, ApiError> {
+    let (events, shape) = (model.plan().events(), Shape::of(model, leader.spec, work, false));
+    let is_serial = |own: &Range<u32>| !Timetable::fits(model, own);
+    let serial = intervals(model, work.windows.clone()).filter(is_serial);
+    let serial: u64 = serial.map(|own| leader.events(own)).sum();
+    if !shape.may_be_relayed()
+        || events < LEAST_EVENTS
+        || serial as f64 > events as f64 / SERIAL_PART
+    {
+        return Ok(false);
+    }
+    let (workers, catalogue) = (leader.workers(&shape)?, leader.server.control.catalogue());
+    let members = workers.together.iter().filter_map(|id| catalogue.members.get(id));
+    let cores: usize = members.map(|member| member.cores as usize).sum();
+    // Partitions work well together only on one server, and a difference has one.
+    let group = leader.planning(model, &shape, &workers, |planner| planner.alone(false))?;
+    let partitions = if work.recorded.is_empty() { group.servers.len() } else { 1 };
+    Ok(cores.min(Shape::of(model, leader.spec, ahead, false).parallel_segments)
+        >= LEAST_GAIN * partitions)
+}
+
+/// Adds them to the work. Gives how many intervals it had to simulate for that.
+async fn find_starts(
+    leader: &Leader<'_>,
+    model: &Model,
+    work: &mut Work,
+    timetables: Vec<Timetable>,
+) -> Result<u32, ApiError> {
+    let mut allowance = Allowance::new(leader, &work.windows);
+    // The starts of one run may be unluckier than most.
+    let mut serial_left = 2. * allowance.serial_events;
+    timetables.iter().for_each(|own| allowance.take(leader, own));
+    let ends = |work: &Work| {
+        let all = work.done.iter().filter_map(|own| Some((own.windows.end, own.end.clone()?)));
+        BTreeMap::from_iter(all)
+    };
+    let (mut times, mut known, mut gaps) =
+        (Some(vec![Nanos::ZERO; model.variants()]), ends(work), 0);
+    for timetable in timetables {
+        let (windows, looked_up) = (&timetable.windows, times.and_then(|it| timetable.ends(&it)));
+        if looked_up.is_none() && !work.within(windows).is_done() {
+            serial_left -= serial_events(leader, &timetable);
+            if allowance.is_spent() || serial_left < 0. {
+                break;
+            }
+            teams::simulate(leader, model, work.within(windows)).await?;
+            let shared = leader.shared.lock();
+            work.done =
+                shared.results.stretches().filter(|own| own.pass == work.pass).cloned().collect();
+            (known, gaps) = (ends(work), gaps + 1);
+        }
+        // Within a stretch that an earlier attempt saved, it needs none.
+        times = looked_up.or_else(|| known.get(&windows.end)?.cut_times());
+        work.starts.extend(times.clone().map(|own| (windows.end, State::after_cut(own))));
+        tokio::task::coop::consume_budget().await;
+    }
+    Ok(gaps)
+}
