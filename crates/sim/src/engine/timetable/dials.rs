@@ -5,8 +5,6 @@
 //! starts, how far below its ceiling the leg is sure to end. A dial counts in *ticks*, of which a period has
 //! 2^16, so it is one vector whose lanes wrap as the period does. All rounding is towards the ceiling.
 
-use std::array::from_fn;
-
 use ripplecast_tile::program::{LANES, Mask, lanes_of};
 
 use super::ceilings::{Log, Track};
@@ -66,6 +64,16 @@ pub(super) struct Dials {
     ticks: u64,
 }
 
+/// Unlike [`std::array::from_fn`], it is always compiled with its caller's vector instructions.
+#[inline(always)]
+fn each<const N: usize>(of: impl Fn(usize) -> u16) -> [u16; N] {
+    let mut all = [0; N];
+    for (at, own) in all.iter_mut().enumerate() {
+        *own = of(at);
+    }
+    all
+}
+
 #[inline(always)]
 fn sector_end(sector: usize) -> u16 {
     (sector as u16 + 1).wrapping_mul(SECTOR_TICKS)
@@ -102,7 +110,10 @@ impl Dials {
             self.length(last_ns - first_ns).saturating_add(SECTOR_TICKS + 2 * ROUNDING_TICKS);
         let of =
             |at: usize| dial.0[at].max(sector_end(at).wrapping_sub(first).saturating_sub(near));
-        let ticks = from_fn::<_, SECTORS, _>(of).into_iter().fold(u16::MAX, u16::min);
+        let mut ticks = u16::MAX;
+        for own in &each::<SECTORS>(of) {
+            ticks = ticks.min(*own);
+        }
         if first_ns.abs().max(self.period_ns) < LATEST_NS {
             (i64::from(ticks) * self.period_ns) >> u16::BITS
         } else {
@@ -173,17 +184,28 @@ fn add<W: Word>(
 ) -> Lanes<W> {
     let mut starts = [Dial([u16::MAX; SECTORS]); LANES];
     for ([arrival, marks], own) in &log.causes {
-        let slacks: [u16; LANES] =
-            from_fn(|at| dials.length(start.get(at).wrapping_sub(arrival.0[at])));
+        let slacks: [u16; LANES] = each(
+            #[inline(always)]
+            |at| dials.length(start.get(at).wrapping_sub(arrival.0[at])),
+        );
         for lane in lanes_of(*own) {
             let (cause, own) = (log.get(marks.0[lane]), &mut starts[lane].0);
-            *own = from_fn(|at| own[at].min(cause.0[at].saturating_add(slacks[lane])));
+            *own = each(
+                #[inline(always)]
+                |at| own[at].min(cause.0[at].saturating_add(slacks[lane])),
+            );
         }
     }
     // A leg meets its last detour whole only if it starts at most this long before one.
     let free_ns = dials.period_ns - dials.detour_ns + shared_ns;
-    let leads: [u16; LANES] = from_fn(|at| dials.length(free_ns.wrapping_sub(to_go_ns.get(at))));
-    let ticks: [u16; LANES] = from_fn(|at| dials.tick(zero_ns.wrapping_add(start.get(at))));
+    let leads: [u16; LANES] = each(
+        #[inline(always)]
+        |at| dials.length(free_ns.wrapping_sub(to_go_ns.get(at))),
+    );
+    let ticks: [u16; LANES] = each(
+        #[inline(always)]
+        |at| dials.tick(zero_ns.wrapping_add(start.get(at))),
+    );
     let (detour, mut marks) = (dials.length(dials.detour_ns), Lanes::splat(UNMARKED));
     for lane in lanes_of(mask) {
         let has_ticks = (zero_ns + start.get(lane)).max(dials.period_ns) < LATEST_NS;
@@ -195,7 +217,10 @@ fn add<W: Word>(
         let missed =
             |at| sector_end(at).wrapping_add(into).wrapping_sub(own[at]).saturating_sub(whole);
         marks.0[lane] = W::cut(log.all.len() as i64);
-        log.all.push(Dial(from_fn(|at| own[at].saturating_add(missed(at).min(most)))));
+        log.all.push(Dial(each(
+            #[inline(always)]
+            |at| own[at].saturating_add(missed(at).min(most)),
+        )));
     }
     marks
 }
