@@ -55,3 +55,15 @@ put more in each.
 An empty scenario gives back the recording exactly, because residuals are defined so that it does.
 It therefore proves nothing about matching or costs. Only a perturbed run, checked against a program
 that was really perturbed, does.
+
+## Why the first what-if had become slower
+
+On a billion events, slower halos took 0.26 s where 0.4.0 took 0.17. The engine was not the cause: on 143 million events, alternating, both took 0.4 to 0.7 CPU seconds. That what-if merely comes first, and a trace's summary, which includes
+a whole `diagnose`, began as soon as its loss table was made. On 95 million events, CPU seconds of all servers:
+
+| | The first run | Later runs | The next 15 s, less an idle 15 s |
+|---|---|---|---|
+| 0.4.0 | 0.29 | 0.25 to 0.33 | 0 |
+| With summaries | 0.75 | 0.30 to 0.36 | 1.4 |
+
+A large trace's summary now waits until no job has run for 2 s, and for at most 30 s.

@@ -1,16 +1,23 @@
 //! Stores each job's summary, which `nodes` reads, and `diff` too once the events have expired.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use ripplecast_api::queries::DiagnosisQuery;
 use ripplecast_api::{ApiError, RunId, TraceId};
 use ripplecast_control::{Command, KeptSummary};
 use ripplecast_diff::{JobHosts, TraceSummary};
 use ripplecast_store::Owner;
+use tokio::time::timeout;
 
 use super::fingerprint::TakeFingerprint;
 use super::questions::{Summarise, ask};
 use crate::Server;
+
+/// A large trace's summary takes as much as several runs, so it lets the first what-ifs go ahead.
+const LARGE_EVENTS: u64 = 50_000_000;
+const LULL: Duration = Duration::from_secs(2);
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
 
 /// Gives a trace a summary, unless it has one. Its recording must have been published.
 pub(crate) async fn ensure(server: &Arc<Server>, id: TraceId) -> Result<KeptSummary, ApiError> {
@@ -27,9 +34,25 @@ pub(crate) async fn follow_recording(server: &Arc<Server>, run: RunId) -> Result
     let trace = catalogue.trace(catalogue.run(run)?.trace)?.clone();
     drop(catalogue);
     if trace.id == trace.chunks_of || trace.summary.is_some() {
+        if crate::build::graph(server, trace.id).await?.plan.events() >= LARGE_EVENTS {
+            timeout(LONGEST_WAIT, lull(server)).await.ok();
+        }
         make(server, trace.id).await?;
     }
     Ok(())
+}
+
+/// Ends once no job has run for a while.
+async fn lull(server: &Server) {
+    let until = |is_idle: bool| {
+        server.control.until(move |all| (all.jobs.is_empty() == is_idle).then_some(()))
+    };
+    loop {
+        until(true).await;
+        if timeout(LULL, until(false)).await.is_err() {
+            return;
+        }
+    }
 }
 
 async fn make(server: &Arc<Server>, id: TraceId) -> Result<KeptSummary, ApiError> {
