@@ -42,6 +42,8 @@ impl DialLog {
         self.all.clear();
         self.all.push(Dial::default());
         self.most = (bytes / size_of::<Dial>()).min(UNMARKED as usize - LANES);
+        // Growing would touch twice the pages.
+        self.all.reserve_exact(self.most + LANES);
     }
 
     /// Asks for so many from a mark's on.
