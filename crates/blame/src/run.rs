@@ -17,6 +17,7 @@ use ripplecast_sim::{
 use ripplecast_tile::{GraphPlan, Phase, ShardId, Tile, WindowId};
 use rustc_hash::FxHashMap;
 
+use crate::bounds::Bounds;
 use crate::view::View;
 use crate::{BlameError, Chunks, Cluster, Mend, Removal, Result, Summary};
 
@@ -31,6 +32,8 @@ const PATH_SHARDS: usize = 16;
 const LOG_BYTES_PER_EVENT: u64 = 6;
 
 const PLACES_BYTES: usize = 64 << 20;
+/// Keeps the parts few, since all are weighed again for each view.
+const LEAST_PART_BYTES: usize = 64 << 10;
 
 /// About what a window of so many events takes while a path is followed through it.
 pub fn path_bytes(plan: &GraphPlan, window_events: u64, threads: usize) -> u64 {
@@ -55,6 +58,8 @@ enum Part {
     Sheet(ShardId),
     /// What each phase of the whole run lost.
     Lost,
+    /// Those of a step group.
+    Bounds(usize),
 }
 
 type Kept = Arc<dyn Any + Send + Sync>;
@@ -217,7 +222,11 @@ impl Run {
         }
         let (made, bytes) = make()?;
         let made = Arc::new(made);
-        self.cache.parts.insert(&(self.key, window, part), made.clone(), bytes);
+        self.cache.parts.insert(
+            &(self.key, window, part),
+            made.clone(),
+            bytes.max(LEAST_PART_BYTES),
+        );
         Ok(made)
     }
 
@@ -353,6 +362,12 @@ impl Run {
         };
         let known = self.cache.losses.peek(&TableOf::Trace(tables.trace_key()));
         known.or_else(|| self.cache.losses.get(&TableOf::Mends(tables.trace_key()), load).ok())
+    }
+
+    /// Those of the run's own table.
+    pub(crate) fn bounds(&self, table: &LossTable) -> Result<Bounds> {
+        let make = || Ok((Bounds::new(&self.summary, table), size_of::<Bounds>()));
+        Ok(*self.kept(WindowId(0), Part::Bounds(self.summary.group_index), make)?)
     }
 
     /// By phase: how much shorter it is in a replay without the table's delays and slowdowns.

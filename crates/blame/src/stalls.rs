@@ -202,7 +202,7 @@ impl Run {
 impl<'a> Listing<'a> {
     /// With the steps and waits.
     fn new(run: &'a Run, table: &'a LossTable, steps: Range<usize>) -> Result<Self> {
-        let (bounds, lost_ns) = (Bounds::new(&run.summary, table), run.lost_by_phase()?);
+        let (bounds, lost_ns) = (run.bounds(table)?, run.lost_by_phase()?);
         let mut listing = Self {
             run,
             table,

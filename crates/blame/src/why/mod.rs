@@ -56,7 +56,7 @@ impl Run {
     pub fn why_at(&self, step: Step, rank: Option<RankId>, at: Option<Nanos>) -> Result<Why> {
         self.summary.phase(step)?;
         let table = self.losses()?;
-        self.explain_at((&table, Bounds::new(&self.summary, &table)), (step, rank, at), true)
+        self.explain_at((&table, self.bounds(&table)?), (step, rank, at), true)
     }
 
     /// Unless `whole`, it leaves out the chain and the reach, which cost one more simulation.

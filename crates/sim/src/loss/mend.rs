@@ -55,11 +55,13 @@ impl Selected<'_> {
 
     /// The share that a selected slowdown keeps of a stall's cell.
     fn kept_by_slowdown(&self, delay: &Delay) -> Option<f64> {
+        if delay.steps() > 1 || delay.excess_ns <= 0 {
+            return None;
+        }
         let (_, all) =
             self.slowdowns.iter().find(|set| set.0.binary_search(&delay.rank).is_ok())?;
         let at = all.binary_search_by_key(&(delay.phase, delay.column), |it| (it.phase, it.column));
-        let is_stall = delay.steps() == 1 && delay.excess_ns > 0;
-        at.ok().filter(|_| is_stall).map(|at| kept(all[at].median.ns, all[at].excess_ns))
+        at.ok().map(|at| kept(all[at].median.ns, all[at].excess_ns))
     }
 }
 
@@ -212,7 +214,7 @@ impl LossTable {
             let cuts = phases.iter().map(|it| cut(Layer::Level, level.column, it.clone(), by));
             ranks.entry(level.rank).or_default().extend(cuts);
         }
-        for whole in self.delays.iter().chain(selected.levels.iter().flat_map(|it| &it.0.lulls)) {
+        let add_cuts = |whole: &Delay, all: &mut Vec<Cut>| {
             let has_steps = self.peers_of(whole.rank).has_steps;
             let slowdown = selected.kept_by_slowdown(whole);
             let mut parts = self.mended_parts(plan, &selected, whole);
@@ -226,7 +228,7 @@ impl LossTable {
                 Some(_) => Layer::WholeCell,
             };
             for MendedPart { delay, is_selected, share } in parts {
-                let Delay { rank, column, phases, spent, excess_ns, trim, .. } = delay;
+                let Delay { column, phases, spent, excess_ns, trim, .. } = delay;
                 let stays_ns = if is_selected { 0 } else { whole.excess_ns };
                 let shared_ns = (spent.ns - excess_ns - stays_ns) as f64;
                 let taken_ns =
@@ -239,8 +241,20 @@ impl LossTable {
                 let trim = trim.map(|it| Shortening::Trim { over_ns: it.over_ns, to_ns: it.to_ns });
                 let both = trim.into_iter().chain(has_steps.then_some(rest));
                 let cuts = both.map(|by| cut(layer, column, phases.clone(), by));
-                ranks.entry(rank).or_default().extend(cuts);
+                all.extend(cuts);
             }
+        };
+        let of_rank = |delays: &[Delay]| {
+            let mut cuts = Vec::new();
+            delays.iter().for_each(|delay| add_cuts(delay, &mut cuts));
+            (delays[0].rank, cuts)
+        };
+        let by_rank = self.delays.par_chunk_by(|left, right| left.rank == right.rank);
+        for (rank, cuts) in by_rank.map(of_rank).collect::<Vec<_>>() {
+            ranks.entry(rank).or_default().extend(cuts);
+        }
+        for lull in selected.levels.iter().flat_map(|it| &it.0.lulls) {
+            add_cuts(lull, ranks.entry(lull.rank).or_default());
         }
         let slowdowns = selected.slowdowns.iter().map(|(ranks, slowdowns)| {
             let cuts = slowdowns.iter().map(|it| {

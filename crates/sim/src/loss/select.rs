@@ -182,12 +182,16 @@ impl LossTable {
         let mut sets = BTreeMap::<(u32, Vec<usize>), Vec<RankId>>::new();
         for rank in (0..plan.ranks()).map(RankId) {
             let places = mends.iter().positions(|mend| mend.selection.has_rank(rank)).collect_vec();
+            if places.is_empty() {
+                continue;
+            }
             let own = || places.iter().map(|&at| &mends[at]);
             let (delays, group) = (self.delays_of(rank), plan.group_of(rank));
-            let mut by_mend = own().map(|mend| mend.of_delays(delays).into_iter()).collect_vec();
-            for delay in delays {
-                let lists = by_mend.iter_mut().filter_map(Iterator::next).collect_vec();
-                if lists.iter().any(|list| !list.is_empty()) {
+            let mut by_mend = own().map(|mend| mend.of_delays(delays)).collect_vec();
+            for (at, delay) in delays.iter().enumerate() {
+                if by_mend.iter().any(|lists| !lists[at].is_empty()) {
+                    let lists =
+                        by_mend.iter_mut().map(|it| std::mem::take(&mut it[at])).collect_vec();
                     let key = (rank, *delay.phases.start(), delay.column);
                     selected.delay_ranges.insert(key, lists.concat());
                     selected.delays.push((delay, union(lists)));
