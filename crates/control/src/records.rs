@@ -18,6 +18,12 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("control values have known lengths")
 }
 
+/// For a value of up to about this size. Room that stays unused takes no memory, but growing would.
+pub(crate) fn encode_large(value: &impl Serialize, size_bytes: u64) -> Vec<u8> {
+    let room = Vec::with_capacity(size_bytes as usize);
+    postcard::to_io(value, room).expect("control values have known lengths")
+}
+
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
     postcard::from_bytes(bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }
@@ -61,13 +67,17 @@ impl RecordFile {
 
     /// Durably adds a record. After an error, the file has to be replaced.
     pub fn append(&mut self, record: &[u8]) -> io::Result<()> {
+        self.append_joined(&[], record)
+    }
+
+    pub fn append_joined(&mut self, start: &[u8], rest: &[u8]) -> io::Result<()> {
         let mut header = Vec::with_capacity(HEADER_BYTES);
         header.put_u32_le(FORMAT_VERSION);
         header.put_u32_le(self.next);
-        header.put_u32_le(u32::try_from(record.len()).map_err(io::Error::other)?);
-        header.put_u32_le(crc32c::crc32c(record));
+        header.put_u32_le(u32::try_from(start.len() + rest.len()).map_err(io::Error::other)?);
+        header.put_u32_le(crc32c::crc32c_append(crc32c::crc32c(start), rest));
         header.put_u32_le(crc32c::crc32c(&header));
-        self.file.append(&[&header, record, &header, record])?;
+        self.file.append(&[&header, start, rest, &header, start, rest])?;
         self.next += 1;
         self.file.sync()
     }

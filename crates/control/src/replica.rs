@@ -18,6 +18,8 @@ use crate::{Catalogue, Member};
 
 const RECENT_CHANGES: usize = 2048;
 const RECENT_BYTES: usize = 4 << 20;
+/// They travel in one frame.
+const MOST_RECENT_BYTES: usize = 64 << 20;
 /// So many more are kept for each such part of a catalogue, since they must outlast a fetch of it.
 const CATALOGUE_PART_BYTES: u64 = 32 << 20;
 
@@ -138,7 +140,7 @@ impl Replica {
         });
         let parts = 1 + (self.get().memory_bytes() / CATALOGUE_PART_BYTES) as usize;
         while recent.changes.len() > parts * RECENT_CHANGES
-            || recent.size_bytes > RECENT_BYTES.max(parts << 20)
+            || recent.size_bytes > MOST_RECENT_BYTES.min(parts * RECENT_BYTES)
         {
             recent.size_bytes -= recent.changes.pop_front().map_or(0, |change| change.len());
         }

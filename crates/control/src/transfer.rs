@@ -10,9 +10,9 @@ use bytes::Bytes;
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::control::Node;
+use crate::control::{Node, until};
 use crate::identity::ClusterId;
 use crate::records;
 use crate::replica::Delta;
@@ -20,6 +20,8 @@ use crate::replica::Delta;
 pub(crate) const PIECE_BYTES: usize = 256 << 10;
 /// Work on more than this would hold up heartbeats.
 pub(crate) const LARGE_BYTES: u64 = 1 << 20;
+/// About three times what reading a snapshot takes.
+const OWN_LOG_PER_MIB: Duration = Duration::from_millis(40);
 const PAUSE: Duration = Duration::from_millis(50);
 const TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -65,9 +67,10 @@ pub(crate) fn register(node: &Arc<Node>) {
                 node.net.spawn(Lane::Control, withdraw_when_unused(node.clone()));
             }
             let catalogue = node.replica.get();
-            let version = catalogue.version;
-            let bytes =
-                aside(catalogue.memory_bytes(), move || records::encode(&catalogue)).await.into();
+            let (version, size_bytes) = (catalogue.version, catalogue.memory_bytes());
+            let bytes = aside(size_bytes, move || records::encode_large(&catalogue, size_bytes))
+                .await
+                .into();
             *offered = Some(Offered { version, bytes, last_use: Instant::now() });
         }
         let copy =
@@ -117,7 +120,14 @@ impl Node {
     async fn fetch(&self, source: ServerId, wanted: u64) -> Option<()> {
         let mut request = Fetch { cluster: self.cluster(), version: None, offset: 0 };
         let mut whole = Vec::new();
-        // A voter may get there from its own log.
+        // A voter may get there from its own log, and should not hold a second copy meanwhile.
+        let own_mib = (self.log.snapshot_bytes() >> 20) as u32;
+        if own_mib > 0 {
+            let caught_up = until(self.replica.catalogue.subscribe(), |it| {
+                (it.version >= wanted).then_some(())
+            });
+            timeout(OWN_LOG_PER_MIB * own_mib, caught_up).await.ok();
+        }
         while self.replica.version() < wanted {
             let (version, size, piece) = self.net.call(source, &request, TIMEOUT).await.ok()??;
             whole.reserve_exact(size.saturating_sub(whole.len()));

@@ -180,6 +180,7 @@ impl Store {
         net.spawn_vital(Lane::Bulk, store.clone().sweep_forever());
         net.spawn_vital(Lane::Bulk, store.clone().renew_holds_forever());
         net.spawn_vital(Lane::Bulk, store.clone().scrub_forever());
+        net.spawn_vital(Lane::Bulk, store.clone().watch_folder_forever());
         Ok(store)
     }
 

@@ -15,6 +15,7 @@ use crate::{Owner, Store};
 const SWEEP_PERIOD: Duration = Duration::from_millis(500);
 /// How long data outlives its deletion, or the last word from a server that has it pinned.
 const GRACE: Duration = Duration::from_secs(3);
+const LISTING_PERIOD: Duration = Duration::from_secs(60);
 const MIN_SCRUB_PAUSE: Duration = Duration::from_secs(10);
 const MAX_SCRUB_PAUSE: Duration = Duration::from_secs(3600);
 /// The scrub rests this many times as long as it works.
@@ -178,6 +179,19 @@ impl Store {
             self.scrub_resting(SCRUB_REST).await;
             // A pass pushes tiles out of the page cache, so long ones are made rarely.
             sleep((begun.elapsed() * 10).clamp(MIN_SCRUB_PAUSE, MAX_SCRUB_PAUSE)).await;
+        }
+    }
+
+    /// A scrub of a large store takes days, and a pack that has been removed should not wait for it.
+    pub(crate) async fn watch_folder_forever(self) {
+        let mut pause = LISTING_PERIOD;
+        loop {
+            sleep(pause).await;
+            let (store, begun) = (self.clone(), Instant::now());
+            if let Err(error) = self.offload(move || store.0.packs.miss_packs()).await {
+                tracing::warn!(%error, "the packs could not be listed");
+            }
+            pause = (begun.elapsed() * 100).clamp(LISTING_PERIOD, 5 * LISTING_PERIOD);
         }
     }
 

@@ -24,9 +24,9 @@ impl Catalogue {
         self.traces.len() as u64 * ENTRY_BYTES + self.traces.value_bytes()
     }
 
-    /// Half the memory of the smallest server.
+    /// A third of the smallest server's memory. A voter also holds a snapshot, and at times two.
     pub fn limit_bytes(&self) -> u64 {
-        let least_bytes = self.keepers().map(|member| member.memory_bytes / 2).min();
+        let least_bytes = self.keepers().map(|member| member.memory_bytes / 3).min();
         least_bytes.unwrap_or(u64::MAX).clamp(LEAST_LIMIT_BYTES, MAX_CATALOGUE_BYTES)
     }
 

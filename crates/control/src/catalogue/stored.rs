@@ -56,7 +56,8 @@ impl Catalogue {
 
     /// A snapshot of the catalogue, and of whatever goes with it.
     pub(crate) fn snapshot(&self, heading: &impl Serialize, beside: &impl Serialize) -> Vec<u8> {
-        records::encode(&(SNAPSHOT_MARK, VERSION, records::encode(heading), self, beside))
+        let all = (SNAPSHOT_MARK, VERSION, records::encode(heading), self, beside);
+        records::encode_large(&all, self.memory_bytes())
     }
 
     /// The part of a snapshot that is read without the catalogue. Releases before 0.4.0 wrote none.

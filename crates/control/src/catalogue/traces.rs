@@ -19,7 +19,7 @@ use super::packing::{pack, unpack};
 use crate::records;
 
 /// So many are compressed together in a snapshot.
-const BATCH_TRACES: usize = 256;
+const BATCH_TRACES: usize = 64;
 
 impl Trace {
     /// None before it is sealed, and once its events have expired.
@@ -272,12 +272,20 @@ impl PartialEq for Traces {
 
 impl Eq for Traces {}
 
+/// Batches that are compressed one at a time, as they are written.
+struct Packed<'a>(&'a [[&'a Arc<Trace>; BATCH_TRACES]]);
+
+impl Serialize for Packed<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.iter().map(|batch| pack(&records::encode(&&batch[..]))))
+    }
+}
+
 impl Serialize for Traces {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let all = Vec::from_iter(self.by_id.values());
         let (batches, rest) = all.as_chunks::<BATCH_TRACES>();
-        let batches = batches.iter().map(|batch| pack(&records::encode(&&batch[..])));
-        (Vec::from_iter(batches), rest).serialize(serializer)
+        (Packed(batches), rest).serialize(serializer)
     }
 }
 

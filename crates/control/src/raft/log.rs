@@ -260,16 +260,24 @@ impl Log {
         let (Some(disk), Ok(turn)) = (disk, self.next_file.clone().try_lock_owned()) else {
             return;
         };
-        let (target, edits) = (disk.clone(), vec![Edit::Snapshot(meta.clone(), snapshot.clone())]);
+        // The record of that one edit ends with the snapshot's length and bytes, which need no copy.
+        let mut start = records::encode(&vec![Edit::Snapshot(meta.clone(), Bytes::new())]);
+        assert_eq!(start.pop(), Some(0));
+        start.extend(records::encode(&snapshot.len()));
+        let (target, rest) = (disk.clone(), snapshot.clone());
         let write = move || {
             let file = RecordFile::create(&*target, NEXT_FILE);
-            let written = file.and_then(|mut it| it.append(&records::encode(&edits)).map(|()| it));
+            let written = file.and_then(|mut it| it.append_joined(&start, &rest).map(|()| it));
             // The commit then writes it, and reports what fails.
             (written.inspect_err(|_| _ = target.remove(NEXT_FILE)), turn)
         };
         if let (Ok(file), turn) = offload(&disk, write).await {
             self.state.lock().ahead = Some((snapshot.clone(), file, turn));
         }
+    }
+
+    pub fn snapshot_bytes(&self) -> u64 {
+        self.state.lock().image.snapshot.as_ref().map_or(0, |(_, bytes)| bytes.len() as u64)
     }
 
     pub fn note_damage(&self) {

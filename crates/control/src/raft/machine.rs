@@ -160,7 +160,7 @@ impl RaftSnapshotBuilder<Types> for Machine {
         let State { catalogue, outcomes, lineage } = std::mem::take(&mut self.state);
         let encode =
             aside(catalogue.memory_bytes(), move || catalogue.snapshot(&lineage, &outcomes));
-        let snapshot = Bytes::from(encode.await.into_boxed_slice());
+        let snapshot = Bytes::from(encode.await);
         self.log.write_ahead(&self.meta, &snapshot).await;
         self.log.commit(Edit::Snapshot(self.meta.clone(), snapshot.clone())).await?;
         Ok(Snapshot { meta: self.meta.clone(), snapshot })
@@ -190,7 +190,7 @@ impl RaftStateMachine<Types> for Machine {
 
     /// The work on snapshots is then the same for each entry, however large the catalogue is.
     async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<Self> {
-        let size_bytes = self.log.snapshot().map_or(0, |(_, bytes)| bytes.len() as u64);
+        let size_bytes = self.log.snapshot_bytes();
         let freed_bytes =
             self.former_memory_bytes.saturating_sub(self.state.catalogue.memory_bytes());
         let is_due = size_bytes <= LARGE_BYTES

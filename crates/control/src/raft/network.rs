@@ -148,7 +148,7 @@ pub(crate) fn register(node: &Arc<Node>) {
         let incoming = incoming.clone();
         async move {
             let raft = node.wake_raft(from).await?;
-            let snapshot = incoming.add(piece, true)?.into_boxed_slice().into();
+            let snapshot = incoming.add(piece, true)?.into();
             raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.ok()
         }
     });

@@ -112,13 +112,36 @@ impl Packs {
 
     /// Indexes any pack that was missing at the start. It blocks.
     pub fn discover(&self) -> io::Result<()> {
-        let names = self.folder.disk.list()?.into_iter();
-        let mut files: Vec<_> = names.filter_map(|name| Owner::of_file(&name, EXTENSION)).collect();
+        let mut files = self.files()?;
         files.retain(|file| self.folder.known.lock().insert(*file));
         files.sort_unstable();
         for (owner, pack) in files {
             self.folder.next_pack.fetch_max(pack + 1, Relaxed);
             self.log_or_new(owner).adopt(pack)?;
+        }
+        Ok(())
+    }
+
+    fn files(&self) -> io::Result<Vec<(Owner, u32)>> {
+        let names = self.folder.disk.list()?.into_iter();
+        Ok(names.filter_map(|name| Owner::of_file(&name, EXTENSION)).collect())
+    }
+
+    /// Takes note of the packs that are no longer in the folder, without waiting for their scrub. It blocks.
+    pub fn miss_packs(&self) -> io::Result<()> {
+        let mut gone = Vec::from_iter(self.folder.known.lock().iter().copied());
+        let mut files = self.files()?;
+        files.sort_unstable();
+        gone.retain(|file| files.binary_search(file).is_err());
+        for (owner, pack) in gone {
+            let in_index =
+                |index: &Index| index.packs.get(&pack).is_some_and(|it| it.live_records > 0);
+            if self.peek(owner, in_index, |tally| tally.packs.iter().any(|it| it.number == pack))
+                && let Some(log) = self.log(owner)
+            {
+                // It fails for a pack that is gone, which is then known.
+                log.scrub(pack).ok();
+            }
         }
         Ok(())
     }

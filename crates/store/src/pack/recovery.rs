@@ -104,11 +104,14 @@ impl Log {
         let counted = roll.records(self.owner, pack)?;
         // Then its last frame is not torn, and bytes that fail their hash are damage.
         let is_all_counted = counted == Some(contents.records.len());
+        // Few packs are not whole, and only those need these as a set.
+        let mut listed = Vec::new();
         let (mut found, mut has_gap) = (Vec::new(), contents.has_gap || size_bytes == 0);
         for (position, (Entry { id, bytes, voteless }, offset)) in
             contents.records.into_iter().enumerate()
         {
-            let is_new = offset >= seen_below && !seen.contains(&(offset, id));
+            let is_unseen = !seen.contains(&(offset, id));
+            let is_new = offset >= seen_below && is_unseen;
             // Its fsync may have failed, after which the page cache shows bytes that the disk
             // lacks, and a further fsync succeeds without writing them.
             let is_synced = position < confirmed;
@@ -117,7 +120,7 @@ impl Log {
                 has_gap = true;
                 continue;
             }
-            seen.insert((offset, id));
+            listed.extend(is_unseen.then_some((offset, id)));
             let (offset, state) = (offset as u32, State::Readable);
             let place = Place { pack, offset, bytes, voteless, is_synced, state };
             found.extend(is_new.then_some((id, place)));
@@ -130,7 +133,8 @@ impl Log {
         // One that has been written off is off the roll.
         let is_written_off =
             counted.is_none() && matches!(self.readings.lock()[&pack], Reading::Partial(_));
-        let lacks_records = seen_below == 0 && expected.is_some_and(|count| seen.len() < count);
+        let lacks_records =
+            seen_below == 0 && expected.is_some_and(|count| seen.len() + listed.len() < count);
         let is_short = lacks_records && !is_written_off;
         if is_short && !matches!(self.readings.lock()[&pack], Reading::Short(_)) {
             tracing::warn!(file = self.name(pack), "a pack lacks records that it has had");
@@ -145,6 +149,9 @@ impl Log {
         index.packs.entry(pack).or_default().size_bytes = size_bytes;
         if !lacks_records {
             self.forgotten.lock().remove(&pack);
+        }
+        if has_gap || lacks_records {
+            seen.extend(listed);
         }
         let reading = if is_short {
             Reading::Short(seen)

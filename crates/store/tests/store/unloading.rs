@@ -107,3 +107,19 @@ fn a_chunk_whose_packs_go_while_it_is_unloaded_is_neither_absent_nor_free() {
         assert!(matches!(refusal, Err(StoreError::Conflict { .. })), "{refusal:?}");
     });
 }
+
+#[test]
+fn a_pack_that_is_removed_is_replaced_before_the_scrub_comes_to_it() {
+    simulate(async {
+        let (world, last) = (filled(1000).await, Owner::Trace(1000));
+        let packs = || {
+            let names = world.disk(3).list().unwrap().into_iter();
+            Vec::from_iter(
+                names.filter(|it| Owner::of_file(it, "pack").is_some_and(|it| it.0 == last)),
+            )
+        };
+        packs().iter().for_each(|name| world.disk(3).remove(name).unwrap());
+        pause_ms(70_000).await;
+        assert!(!packs().is_empty());
+    });
+}

@@ -1,0 +1,24 @@
+# A catalogue of a million runs
+
+The catalogue stopped at about 98,000 entries. With 34,000, what-ifs had fallen from 238 to 39 a second. Each change copied both maps if a reader held the last version,
+a submit scanned all runs four times, a voter applied each change to two copies, and every 500 changes it encoded everything on the thread that sends heartbeats.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Versions | Persistent maps (`imbl`), with indexes by name, family, key, identity and owner | A database on disk: every reader takes a whole version without waiting, and servers without a vote keep no catalogue on disk. One map under a lock: answers would no longer come from one version |
+| Runs | Pages of 32, compressed once all have ended | Plain structs: about 1.1 KB each by their fields, or 1.3 GB on every server. Pages by ranges of ids: watchers' snapshots would leave one run in each |
+| The limit | A third of the smallest server's memory, counted by a formula | The compressed size: two releases of the compressor could disagree on a refusal |
+| Snapshots | Renewed once the log has grown by a quarter of one. Encoded on another thread, written to the next file while entries go on, and sent in pieces | As they were: a frame holds 256 MiB, and a write of over 5 s counts as a failed disk |
+| Deletions | The store is told the difference between two versions, and also asks about 512 owners in each sweep | Asking about all, twice a second |
+| Lists | Whole and streamed, unless `limit` is given | A default page: a program written for 0.4.0 would take it for the whole |
+
+`cargo run --release -p ripplecast-control --example catalogue_speed`, with made-up entries, on one core of a loaded machine:
+
+| Traces; runs | An import | A what-if | Making and removing a snapshot | Reading an old run | Counted | Encoded | Decoding |
+|---|---|---|---|---|---|---|---|
+| 2,000; 12,000 | 71 us | 46 us | 325 us | 16 us | 6 MiB | 2 MiB | 0.01 s |
+| 20,000; 120,000 | 124 us | 79 us | 867 us | 64 us | 67 MiB | 23 MiB | 0.64 s |
+| 200,000; 1,200,000 | 113 us | 57 us | 369 us | 15 us | 679 MiB | 235 MiB | 3.13 s |
+
+These still visit every entry: `nodes`, a backup's plan, the leader's search for what has expired, a new era of copysets, and status while data is out of reach.
+A server without a vote fetches the whole catalogue at each start, so 300 that start at once would take 70 GB from the voters. That has not been tried.
