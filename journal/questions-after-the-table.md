@@ -35,7 +35,10 @@ anything. The what-if is jitter on one node.
 | `hotspot`, 65,536 ranks | 148 to 102 | | 3,729 to 2,351 | 1,486 to 2,634 |
 | FD4 | 239 to 127 | 7,393 to 1,636 | 14,214 to 9,004 | 355 to 1,715 |
 
-The rise in `diagnose` on `coupled` is not explained. On the small real traces every question takes under 0.2 s.
+`diagnose` on `coupled` is neither faster nor slower: timed alternately, three times each, it took 2,262 to 2,512 ms before and 2,380 to 2,552 after.
+In those runs `stalls` took 217 to 250 ms, so its 103 above did not repeat.
+
+On the small real traces every question takes under 0.2 s.
 
 On 300 machines a first `why` under jitter, another network or periodic noise then took 0.2 to 0.35 s.
 
