@@ -73,12 +73,12 @@ def measure(site: Cluster, folder: str, seed: int, digest: str) -> None:
     timed(site, "status", lambda: bool(http(site, "/v1/cluster")["healthy"]))
     timed(site, "what-if", lambda: what_if(site, "probe", seed) == digest)
     timed(site, "a page of runs", lambda: len(http(site, "/v1/runs?limit=100")["runs"]) == 100)
-    pid = site.pids[-1]
+    servers, pid = len(site.pids), site.pids.pop()
     os.kill(pid, signal.SIGKILL)
     while Path(f"/proc/{pid}/exe").exists():
         time.sleep(0.01)
     begun = time.perf_counter()
-    up = site.call(f"cluster up --servers {len(site.pids)} --threads 1 --dir {folder}")
+    up = site.call(f"cluster up --servers {servers} --threads 1 --dir {folder}")
     site.pids = [server["pid"] for server in up.reply["servers"]]
     await_rest(site)
     print(

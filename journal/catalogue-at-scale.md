@@ -20,5 +20,17 @@ a submit scanned all runs four times, a voter applied each change to two copies,
 | 20,000; 120,000 | 124 us | 79 us | 867 us | 64 us | 67 MiB | 23 MiB | 0.64 s |
 | 200,000; 1,200,000 | 113 us | 57 us | 369 us | 15 us | 679 MiB | 235 MiB | 3.13 s |
 
+`benches/service.py 0:0:0 0:2000:110000`, on five servers with one thread each, in memory-backed folders, at a load of over 100 on 32 cores:
+
+| | Status | A what-if | Its CPU | A page of 100 runs | A restart, to rest | Peak memory |
+|---|---|---|---|---|---|---|
+| Empty | 6.8 ms | 21.6 ms | 21.3 ms | 8.2 ms | 0.1 s | 60 MiB |
+| 2,000 traces and 110,000 what-ifs | 14.8 ms | 13.0 ms | 17.6 ms | 8.6 ms | 1.5 s | 407 MiB |
+
+Large snapshots were tried with 300 traces whose descriptions had 800 KB of random text, and one more made and deleted several times a second. One server or all six were killed while
+a snapshot was written, and no run was lost. A voter first peaked at 1,250 MiB with no fault, since buffers doubled and the snapshot was copied into its record. Without that it is 960 MiB,
+and the limit went from a half of the memory to a third. A returning server once took 26 s to catch up, probably because the kept changes did not outlast its fetch. Four times as many bytes
+of them are kept now, and that has not been timed.
+
 These still visit every entry: `nodes`, a backup's plan, the leader's search for what has expired, a new era of copysets, and status while data is out of reach.
 A server without a vote fetches the whole catalogue at each start, so 300 that start at once would take 70 GB from the voters. That has not been tried.

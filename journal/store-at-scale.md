@@ -32,6 +32,8 @@ Each of two holders had found the other ahead, and left the report to it. That c
 A server that has never restarted could vouch alone that a key was free, since its index named all that it had stored. An unloaded index names nothing
 if its pack goes. Such a server therefore grants no key of that trace and is no authority for it, until the pack is back.
 
+A scrub of a million packs takes hours or days, so the folder is also listed every one to five minutes, and a pack that is gone is missed then.
+
 Two timers kept loading open traces that nobody used: the steward's check for a whole trace, and building ahead. With 500 open traces the first took 21% of a core
 after a restart. Both now go by the tallies. Copying lost tiles ahead of need loaded every trace's graph after each start, and now takes only the newest and those in use.
 
