@@ -93,16 +93,20 @@ def follow(site: Cluster, options: argparse.Namespace, job: int, ranks: int) -> 
         why = json.loads(start(f"why {name} --step {hang}").communicate()[0])
         why_at = time.monotonic() if (why.get("origin") or {}).get("rank") == RANK else inf
         watching.result()
-    return judge(looks, why_at)
+    return judge(looks, hang, why_at)
 
 
-def judge(looks: list[Look], why_at: float) -> Seen:
-    """The upload of a job's past takes an unknown time, so its clock is read from its hang."""
+def judge(looks: list[Look], hang: int, why_at: float) -> Seen:
+    """The upload of a job's past takes an unknown time, so its clock is read from the looks."""
     stuck = [(look.at, look.reply["stuck"]) for look in looks if look.reply["stuck"]]
     named = [(at, it["for_ns"] / 1e9) for at, it in stuck if it["ranks"] == [RANK]]
     if not named:
         return Seen(inf, inf, inf, 0, [], 0, 0)
-    hang_at = min(at - for_s for at, for_s in named)
+    # A snapshot's last step ended up to a step before its age, and the earlier time is taken.
+    before = [it for it in looks if it.reply["step"] and it.reply["step"] < hang - 1][-1:]
+    ends = [(it.at - it.reply["age_ns"] / 1e9, hang - it.reply["step"] - 2) for it in before]
+    guesses = [at + steps * (STEP_S + SLOWER_S) for at, steps in ends]
+    hang_at = min(guesses + [at - for_s for at, for_s in named])
     slow_at = hang_at - SLOW_STEPS * (STEP_S + SLOWER_S)
     firsts = {look.reply["snapshot"]: look for look in reversed(looks)}
     new = sorted((it for it in firsts.values() if slow_at < it.at < hang_at), key=lambda it: it.at)

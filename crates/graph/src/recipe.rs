@@ -108,6 +108,8 @@ pub struct Reuse {
     pub lasting_windows: u32,
     /// The checkpoints from which slicing can go on, and the first block after them.
     pub slices: Option<(CheckpointId, u32)>,
+    /// The same as slicing saves them for the next build.
+    pub next_slices: Option<(CheckpointId, u32)>,
 }
 
 impl Recipe {

@@ -282,12 +282,12 @@ impl Store {
     }
 
     async fn seal_group(&self, request: SealGroup) -> Result<Sealing<GroupSeal>, StoreError> {
+        self.load(request.group.owner).await;
         if request.listed_under != request.group.owner {
             return self.seal_prefix_group(request).await.map(Sealing::Sealed);
         }
         let SealGroup { group, ranks, cut, .. } = request;
         let Group { owner, number } = group;
-        self.load(owner).await;
         // While ranks are still uploading, one key's listing is enough to tell.
         let key = |rank| Some(Key::Declaration { rank });
         let is_undeclared = |&rank: &_| self.0.packs.entries(group, key(rank)).is_empty();

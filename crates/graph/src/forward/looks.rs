@@ -10,12 +10,10 @@ use crate::fit::Sampling;
 use crate::survey::{CheckpointId, Forward};
 use crate::table::mix;
 use crate::trim::Trim;
-use crate::{BLOCK_WINDOWS, BuildError, Input, Survey, SurveySpec, Workers, windows};
+use crate::{BuildError, Input, Survey, SurveySpec, Workers};
 
-/// A checkpoint lies so many steps and windows before the end. Slicing goes on from the next whole
-/// block, matching needs a warm-up after that, and the last windows will end elsewhere next time.
+/// A checkpoint lies so many steps before anything that may be read otherwise next time.
 const MARGIN_STEPS: i64 = 3;
-const MARGIN_WINDOWS: u32 = BLOCK_WINDOWS + windows::UNSETTLED + 2;
 
 /// Every rank's state at about one time, and what the survey that saved them found.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,16 +70,17 @@ impl<'a, W: Workers> Resuming<'a, W> {
         }
     }
 
-    fn choose_save_time(&self, survey: &Survey, ends: &Ends) -> Option<i64> {
+    /// Moves the time for saving back, if it lies beyond what a survey has settled. Says whether it did.
+    fn choose_save_time(&mut self, survey: &Survey, ends: &Ends) -> bool {
         let earlier = self.earlier.map(|earlier| &earlier.checkpoint);
-        let step_ns = survey.ranks.iter().filter_map(|rank| rank.pace.median_ns()).max()?;
         let settled_ns = ends.likely_settled_ns(earlier.map(|earlier| &earlier.ends));
-        let settled_ns = settled_ns.saturating_sub(MARGIN_STEPS.saturating_mul(step_ns));
-        let warm_up = self.earlier.map_or(2, |earlier| earlier.recipe.warm_up_windows);
-        let calls = u64::from(MARGIN_WINDOWS + warm_up) * self.layout.window_calls;
-        let mark = survey.marks.partition_point(|&mark_ns| mark_ns < settled_ns);
-        let mark = mark.saturating_sub((calls / self.layout.spec.mark_calls) as usize);
-        survey.marks.get(mark).copied().max(earlier.map(|earlier| earlier.id.time_ns))
+        if self.save_at_ns.is_some_and(|time_ns| time_ns <= settled_ns) {
+            return false;
+        }
+        let step_ns = survey.ranks.iter().filter_map(|rank| rank.pace.median_ns()).max();
+        let time_ns = step_ns.map(|ns| settled_ns.saturating_sub(MARGIN_STEPS.saturating_mul(ns)));
+        let time_ns = time_ns.max(earlier.map(|earlier| earlier.id.time_ns));
+        std::mem::replace(&mut self.save_at_ns, time_ns) != time_ns
     }
 
     pub async fn survey(
@@ -159,8 +158,10 @@ impl<'a, W: Workers> Resuming<'a, W> {
         survey.meetings.retain(|_, meetings| !meetings.is_empty());
         if is_whole {
             self.age_ns = survey.age_ns();
-            self.save_at_ns = self.choose_save_time(&survey, &ends);
+            self.save_at_ns = None;
         }
+        let was_too_late = (is_whole || save.is_some()) && self.choose_save_time(&survey, &ends);
+        let save = save.filter(|_| !was_too_late);
         self.saved = save.map(|id| Checkpoint { id, ends, timeline: Timeline::of(&survey) });
         Ok(survey)
     }

@@ -21,7 +21,10 @@ use self::timeline::Ends;
 use crate::health::Findings;
 use crate::recipe::Reuse;
 use crate::steps::Rule;
-use crate::{BuildError, Built, Input, Partners, Recipe, Survey, SurveySpec, Workers};
+use crate::{
+    BLOCK_WINDOWS, BuildError, Built, CheckpointId, Input, Partners, Recipe, Survey, SurveySpec,
+    Workers,
+};
 use crate::{clock, driver, plan, windows};
 
 /// Why a try has built nothing.
@@ -156,9 +159,12 @@ impl<W: Workers> Try<'_, W> {
             return Err(Stop::StartOver("the earlier snapshot has other chunks, or a stale loop"));
         }
         let (spec, mut survey, findings) = settled?;
-        let lacks_checkpoint = input.is_running() && looks.saved.is_none();
-        if !spec.reading.limits.is_empty() || !looks.is_exact || lacks_checkpoint {
-            survey = looks.survey(&spec, true).await?;
+        let mut is_final = spec.reading.limits.is_empty() && looks.is_exact;
+        // Halves without partners show only in the final survey, and may call for an earlier checkpoint.
+        for _ in 0..2 {
+            if !is_final || input.is_running() && looks.saved.is_none() {
+                (survey, is_final) = (looks.survey(&spec, true).await?, true);
+            }
         }
         let Resuming { age_ns, saved, sampled: samples, .. } = looks;
         let is_in_doubt = |samples: &Survey| clock::is_in_doubt(samples, input.header.partial);
@@ -213,8 +219,15 @@ impl<W: Workers> Try<'_, W> {
         }
         let settled = recipe.windows_before(settled_ns).saturating_sub(windows::UNSETTLED);
         let saved = saved.filter(|_| has_passed_lead_in);
-        if saved.is_some() {
+        if let Some(Checkpoint { id, .. }) = &saved {
             reuse.lasting_windows = reuse.windows.max(settled);
+            // The next build slices whole blocks, and matching needs a warm-up after that.
+            let block =
+                reuse.lasting_windows.saturating_sub(recipe.warm_up_windows) / BLOCK_WINDOWS;
+            reuse.next_slices = (block * BLOCK_WINDOWS).checked_sub(2).map(|window| {
+                let time_ns = recipe.boundaries[window as usize].time_ns + recipe.plan.origin.0;
+                (CheckpointId { survey: !id.survey, time_ns, ..*id }, block)
+            });
         }
         recipe.reuse = Some(reuse).filter(|reuse| reuse.lasting_windows > 0);
         let recipe = Arc::new(recipe);

@@ -58,10 +58,11 @@ impl Progress {
         ends: &Ends,
         regions: &[(i64, RegionKey)],
     ) -> Reuse {
-        let (id, windows) = (self.checkpoint.id, self.same_windows(recipe, ends, regions));
-        let block = (recipe.windows_before(id.time_ns) + 1).div_ceil(BLOCK_WINDOWS);
-        let is_of_use = block * BLOCK_WINDOWS + recipe.warm_up_windows <= windows;
-        Reuse { windows, lasting_windows: windows, slices: is_of_use.then_some((id, block)) }
+        let windows = self.same_windows(recipe, ends, regions);
+        let is_of_use =
+            |&(_, block): &(_, u32)| block * BLOCK_WINDOWS + recipe.warm_up_windows <= windows;
+        let slices = self.recipe.reuse.and_then(|own| own.next_slices).filter(is_of_use);
+        Reuse { windows, lasting_windows: windows, slices, next_slices: None }
     }
 
     /// Whether the same samples would give `recipe` the same habits and costs.

@@ -8,6 +8,7 @@ mod block;
 mod cursor;
 mod lengths;
 mod lingering;
+mod past;
 mod pattern;
 mod times;
 

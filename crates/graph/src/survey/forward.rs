@@ -1,15 +1,15 @@
 //! Surveys ranks by rules that look at nothing ahead, so that each can go on from a checkpoint.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use ripplecast_trace::{ChunkHash, Op, RankId, RegionKey, Step};
+use ripplecast_trace::{ChunkHash, RankId, RegionKey};
 use serde::{Deserialize, Serialize};
 
 use super::lulls::Turns;
 use super::rank::{Shared, Surveyor};
 use super::{Survey, SurveySpec};
-use crate::read::{Batch, Counter, Reader, Role, Route, SPARSE, Source, is_mpi};
+use crate::read::{Counter, Reader, Role, Route, SPARSE, Source};
 use crate::{BuildError, Chunks};
 
 /// Names the states in which one build's ranks were before the chunks that reach a time.
@@ -46,43 +46,6 @@ pub(super) fn size_bit(route: &Route) -> u128 {
     }
 }
 
-/// What slicing must know of a rank's earlier calls.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Past {
-    pub events: u64,
-    /// The end and the step of the last.
-    pub last: Option<(i64, Step)>,
-    pub has_stepped: bool,
-    pub left_mpi_ns: Option<i64>,
-    pub worked_in: Option<RegionKey>,
-    /// The regions of those in the last step, each with whether it was compute.
-    pub seen: BTreeSet<(RegionKey, bool)>,
-}
-
-impl Past {
-    fn read(&mut self, batch: &Batch) {
-        let calls = || (0..batch.kind.len()).rev().map(|index| batch.call(index));
-        let Some(step) = batch.step.last() else { return };
-        let first =
-            batch.step.iter().rposition(|other| other != step).map_or(0, |before| before + 1);
-        if first > 0 || self.last.is_some_and(|(_, last)| last != *step) {
-            self.seen.clear();
-        }
-        let mut is_used = vec![false; batch.kinds.items.len()];
-        batch.kind[first..].iter().for_each(|&kind| is_used[kind as usize] = true);
-        let used = batch.kinds.items.iter().zip(is_used).filter(|it| it.1);
-        self.seen.extend(used.map(|(kind, _)| (kind.region, kind.op == Op::Compute)));
-        self.last = calls().next().map(|call| (call.end_ns, call.step)).or(self.last);
-        self.has_stepped = self.has_stepped || calls().any(|call| call.step != Step::NONE);
-        let left_ns = calls().find(|call| is_mpi(call.kind.op)).map(|call| call.end_ns);
-        self.left_mpi_ns = left_ns.or(self.left_mpi_ns);
-        if batch.kinds.items.iter().any(|kind| kind.op == Op::Compute) {
-            let block = calls().find(|call| call.kind.op == Op::Compute);
-            self.worked_in = block.map(|call| call.kind.region).or(self.worked_in);
-        }
-    }
-}
-
 pub(super) fn survey(
     (spec, forward): (&SurveySpec, &Forward),
     ranks: Range<u32>,
@@ -114,14 +77,14 @@ fn one_rank(
 ) -> Result<Option<Survey>, BuildError> {
     let (mut shared, prefix) = (Shared::default(), |most| chunks.prefix(RankId(rank), most));
     let mut surveyor = Surveyor::new(spec, rank, &mut shared);
-    let (mut past, mut turns) = (Past::default(), forward.lull_mask.map(Turns::every));
+    let mut turns = forward.lull_mask.map(Turns::every);
     if let Some(checkpoint) = checkpoint {
         let own = reader.resume(checkpoint).and_then(|rest| postcard::take_from_bytes(rest).ok());
         let Some((own, _)) = own.filter(|(_, rest)| surveyor.resume(rest, reader).is_some()) else {
             return Ok(None);
         };
         let saved_after: (u32, ChunkHash);
-        (past, turns, saved_after) = own;
+        (turns, saved_after) = own;
         if reader.has_stale_voids() && forward.is_exact
             || saved_after != prefix(reader.chunks_read())?
         {
@@ -133,9 +96,7 @@ fn one_rank(
         if let Some(id) = due
             && reader.is_about_to_reach(id.time_ns)?
         {
-            past.events = surveyor.events();
-            let own =
-                (&past, turns.as_ref().map(Turns::without_lulls), prefix(reader.chunks_read())?);
+            let own = (turns.as_ref().map(Turns::without_lulls), prefix(reader.chunks_read())?);
             let add = |bytes| postcard::to_extend(&own, bytes);
             let bytes = reader.save().map(|bytes| add(bytes).expect("both are plain data"));
             (due, saved) = (None, bytes.map(|bytes| (id, surveyor.save(bytes))));
@@ -144,9 +105,6 @@ fn one_rank(
             break;
         }
         surveyor.read_batch(&reader.batch);
-        if due.is_some() {
-            past.read(&reader.batch);
-        }
         turns.iter_mut().for_each(|turns| turns.read(&reader.batch, u64::MAX));
     }
     if checkpoint.is_some() && !reader.has_resumed_truly() {

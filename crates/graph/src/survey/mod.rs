@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use self::debts::Owing;
 pub(crate) use self::debts::{Debt, Debts};
 pub use self::forward::CheckpointId;
-pub(crate) use self::forward::{Forward, Past};
+pub(crate) use self::forward::Forward;
 pub(crate) use self::holding::{Holding, Series};
 pub(crate) use self::lulls::Lull;
 use self::lulls::Turns;

@@ -128,10 +128,6 @@ impl<'a> Surveyor<'a> {
         }
     }
 
-    pub fn events(&self) -> u64 {
-        self.rank.events
-    }
-
     /// Appends its state between two chunks, without samples and all that grows with the trace.
     pub fn save(&self, bytes: Vec<u8>) -> Vec<u8> {
         let (Shared { paths, regions, collectives, holding, .. }, found) =

@@ -24,7 +24,7 @@ use super::status::Known;
 use crate::{Server, snapshot, upgrade};
 
 const LISTEN_EVERY: Duration = Duration::from_secs(5);
-/// Snapshots are begun four times as far apart as one takes, within these limits.
+/// Snapshots are begun eight times as far apart as one takes, within these limits.
 const SNAPSHOT_EVERY: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(8)];
 /// A job that is stuck sends reports, and no new steps.
 const STUCK_SNAPSHOT_EVERY: Duration = Duration::from_secs(120);
@@ -142,7 +142,7 @@ impl Follower {
             let outcome = self.next_analysis(was_open).await;
             let usual = match &outcome {
                 Err(error) if error.is_transient() => RETRY_EVERY,
-                _ => (4 * began.elapsed()).clamp(SNAPSHOT_EVERY[0], SNAPSHOT_EVERY[1]),
+                _ => (8 * began.elapsed()).clamp(SNAPSHOT_EVERY[0], SNAPSHOT_EVERY[1]),
             };
             let may_rest = usual != RETRY_EVERY;
             self.known.send_modify(|known| known.take(outcome, was_open));
