@@ -32,3 +32,24 @@ From the seal, reading the ranks took 5 s, numbering 8, matching 33 and the firs
 
 **The question.** The table now goes by strips of ranks, periodic noise by timetables, and slices straight to their builders. Each trades a serial step for traffic among all servers.
 On one machine that traffic is nearly free, and 300 servers cannot each have a core. Which phases are left on the critical path when it crosses a real network?
+
+**The runs.** Commit 1c2a053b with timetables, and link-time optimisation, on two such clusters. The first one's logs were lost, so the build and four what-ifs were repeated on the second, with equal digests.
+
+| `ocean` | Run, s | First `why`, s | Both, before |
+|---|---|---|---|
+| Random jitter on one node; on all | 0.18 to 0.41; 0.56 to 0.73 | 0.21 to 0.30; 0.24 to 0.42 | 0.6 to 1.4; 1.0 to 1.6 |
+| A slower network | 0.85 to 1.36 | 0.27 to 0.28 | 1.3 to 1.6 |
+| Periodic jitter on one node; on all | 0.35 to 0.43; 1.41 to 2.04 | 0.16 to 0.24 | 5.2 to 6.0; 6.8 to 7.6 |
+| Slower halos | 0.50 to 0.83 | **5.6 to 9.9** | 4.8 to 5.0 |
+| Slower compute on all or one node, a delay, a mend | 0.15 to 0.81 | **7.7 to 10.7** | Not timed |
+| The recording, from its seal | 46 | 19 | 79 |
+
+Timetables did what was hoped. Strips made what-ifs' tables slower, though they had been quicker on local servers: here a byte costs about 40 ns to send and receive, and
+talking to 295 peers added 2.5 s to the slowest server. The largest server peaked at 900 MiB.
+
+`split` took about 54 s from its seal, and 19 for the first `why`. Its pairs took 5.7 s for jitter on one node, 9.3 on all, 16 for halos, and 33 for periodic jitter on all, which is still swept in turn.
+
+## The third run
+
+**The question.** A what-if's table now moves only the cells that it changes, and a snapshot costs only its new events. Local servers gave the wrong answer about traffic last time.
+Do both hold on a real network, for the hour with its end paced?

@@ -266,8 +266,8 @@ impl Findings {
         };
         let text = format!(
             "The ranks' clocks disagreed: {proof}. The clocks of {} were repaired by up to {} and \
-             {drift_ppm:.1} ppm of drift, as estimated from the messages. Waits as short as a \
-             message's latency are uncertain.",
+             {drift_ppm:.1} ppm of drift, as estimated from the messages. Each may still be off \
+             from its partners' by as long as their messages take, which adds up along a pipeline.",
             words::counted(moved, "rank"),
             duration(offset_ns as u128),
         );
