@@ -24,6 +24,8 @@ watching grew with the job's age, and the hour's first `why` came 73 s after its
   were to blame, and froze them. It was the snapshot's end: the coupler is up to three steps ahead, so it was trimmed to another step, and then no longer had the others' steps.
 - **One receive that is never matched,** such as a listener's, made every snapshot read all ranks from their start. Surveys that only look for the end now resume although they would read that half otherwise.
 - **Checkpoints stayed where they were saved,** and the next build dealt each group to that server. But idle servers take over tasks, and then read an hour of the group. They now ask the holders of its chunks.
+- **Surveys shared slicing's checkpoint,** 14 windows back, which is 43 s of a job of 512 ranks. Reading took 0.7 CPU s a snapshot there, and matching 0.2. Each now saves its own.
+- **The benchmark took a hang's start from the hang's own report,** which may be 5 s old. That showed as a `why` 2.3 s before the job's end.
 - **The lead-in was chosen by the trimmed length** when a build went on, and by all that had arrived when it did not. Two of the first 50 seeds of the cluster showed other costs for that.
 
 ## Found steps
