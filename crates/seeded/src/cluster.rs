@@ -1,7 +1,7 @@
 //! Real servers, each in a simulated process on a machine of its own, and what can befall them.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use ripplecast_net::{Dialer, Lane, Release, Stream};
 use ripplecast_server::{Config, Ended, Folder, Server};
 use ripplecast_store::disk::SimDisk;
 
-use crate::disk::{Disks, timed};
+use crate::disk::{Disks, Pace, timed};
 use crate::kernel::Process;
 use crate::network::{self, Links, Socket};
 use crate::{client, log};
@@ -26,7 +26,7 @@ pub struct Machine {
     pub joins: Range<usize>,
     /// What its server passes for, from its next start on.
     pub release: Release,
-    is_slow: Arc<AtomicBool>,
+    pub pace: Pace,
     process: Option<Running>,
 }
 
@@ -112,8 +112,8 @@ impl Cluster {
 
     /// Starts a server on a new machine that has these disks.
     pub fn add(&mut self, disks: Disks, joins: Range<usize>) -> usize {
-        let (index, is_slow) = (self.machines.len(), Arc::default());
-        let machine = Machine { disks, joins, release: Release::this(), is_slow, process: None };
+        let (index, pace) = (self.machines.len(), Pace::default());
+        let machine = Machine { disks, joins, release: Release::this(), pace, process: None };
         self.machines.push(machine);
         self.revive(index);
         index
@@ -147,10 +147,10 @@ impl Cluster {
             ..defaults
         };
         let roll = has_rolls.then(|| {
-            timed(machine.disks.roll.get_or_insert_with(|| SimDisk::new(0)), &machine.is_slow)
+            timed(machine.disks.roll.get_or_insert_with(|| SimDisk::new(0)), &machine.pace)
         });
         let folder =
-            Folder::on_disks(&config.data, machine.disks.timed(&machine.is_slow)).with_roll(roll);
+            Folder::on_disks(&config.data, machine.disks.timed(&machine.pace)).with_roll(roll);
         let (server, ended) = (Arc::new(OnceLock::new()), Arc::new(OnceLock::new()));
         let (started, how) = (server.clone(), ended.clone());
         let process = Process::spawn(move || {
@@ -207,14 +207,15 @@ impl Cluster {
     }
 
     pub fn slow_disk(&self, index: usize) {
-        self.machines[index].is_slow.store(true, Relaxed);
+        self.machines[index].pace.is_slow.store(true, Relaxed);
     }
 
     /// Undoes every fault but a server's death.
     pub fn heal(&self) {
         network::change_links(|links| *links = Links::default());
         for machine in &self.machines {
-            machine.is_slow.store(false, Relaxed);
+            machine.pace.is_slow.store(false, Relaxed);
+            machine.pace.is_frozen.store(false, Relaxed);
             machine.disks.set_full(false);
             machine.process.as_ref().inspect(|running| running.process.resume());
         }

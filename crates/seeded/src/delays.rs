@@ -21,7 +21,7 @@ use crate::{client, kernel};
 pub const MOST_LOST: Duration = Duration::from_secs(2);
 /// The fault is undone after this long, even if the client still waits.
 const LONGEST_FAULT: Duration = Duration::from_secs(60);
-const FAULTS: [Fault; 9] =
+pub const FAULTS: [Fault; 9] =
     [Kill, Destroy, Pause, Isolate, Deafen, Mute, CutPair, SlowLink, SlowDisk];
 /// The engine allocates little, so a run needs this to last about a second.
 const RUN_SLOWDOWN: u64 = 300;
@@ -43,13 +43,14 @@ pub fn settings(rng: &mut Rng, servers: Option<usize>) -> Settings {
 /// Says what it measured.
 pub fn run(
     settings: Settings,
+    faults: &[Fault],
     history: &Arc<History>,
     seed: u64,
     mut rng: Rng,
 ) -> anyhow::Result<String> {
     let seed = seed as usize;
     let work = [Work::Build, Work::Run, Work::Question][seed % 3];
-    let (fault, aim) = (FAULTS[seed / 3 % FAULTS.len()], Aim::ALL[seed / 3 / FAULTS.len() % 3]);
+    let (fault, aim) = (faults[seed / 3 % faults.len()], Aim::ALL[seed / 3 / faults.len() % 3]);
     let mut cluster = Cluster::start(settings);
     ensure!(cluster.expect_whole(history), "the cluster did not start");
     let contacts = 0..settings.servers.min(CONTACTS);

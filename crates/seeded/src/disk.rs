@@ -40,22 +40,24 @@ impl Disks {
     }
 
     /// As a server's folder takes them.
-    pub fn timed(&self, is_slow: &Arc<AtomicBool>) -> [Arc<dyn Disk>; 3] {
-        [&self.control, &self.packs, &self.cache].map(|disk| timed(disk, is_slow))
+    pub fn timed(&self, pace: &Pace) -> [Arc<dyn Disk>; 3] {
+        [&self.control, &self.packs, &self.cache].map(|disk| timed(disk, pace))
     }
 }
 
-pub fn timed(disk: &SimDisk, is_slow: &Arc<AtomicBool>) -> Arc<dyn Disk> {
-    Arc::new(Timed(disk.clone(), Pace(is_slow.clone())))
+pub fn timed(disk: &SimDisk, pace: &Pace) -> Arc<dyn Disk> {
+    Arc::new(Timed(disk.clone(), pace.clone()))
 }
 
-/// Whether the disk is slow.
-#[derive(Clone)]
-struct Pace(Arc<AtomicBool>);
+#[derive(Clone, Default)]
+pub struct Pace {
+    pub is_slow: Arc<AtomicBool>,
+    pub is_frozen: Arc<AtomicBool>,
+}
 
 impl Pace {
     fn access<T>(&self, work: impl FnOnce() -> T) -> T {
-        if self.0.load(Relaxed) {
+        if self.is_slow.load(Relaxed) {
             std::thread::sleep(SLOW_ACCESS)
         } else {
             kernel::spend(ACCESS)
@@ -63,9 +65,16 @@ impl Pace {
         instantly(work)
     }
 
+    fn write<T>(&self, work: impl FnOnce() -> T) -> T {
+        while self.is_frozen.load(Relaxed) {
+            std::thread::sleep(SLOW_ACCESS);
+        }
+        self.access(work)
+    }
+
     fn sync<T>(&self, work: impl FnOnce() -> T) -> T {
         let usual = Duration::from_micros(fastrand::u64(200..3000));
-        std::thread::sleep(if self.0.load(Relaxed) { SLOW_SYNC } else { usual });
+        std::thread::sleep(if self.is_slow.load(Relaxed) { SLOW_SYNC } else { usual });
         instantly(work)
     }
 }
@@ -118,7 +127,7 @@ impl DiskFile for Timed<Box<dyn DiskFile>> {
     }
 
     fn append(&self, parts: &[&[u8]]) -> io::Result<()> {
-        self.1.access(|| self.0.append(parts))
+        self.1.write(|| self.0.append(parts))
     }
 
     fn read_at(&self, offset: u64, bytes: usize) -> io::Result<Vec<u8>> {

@@ -1,5 +1,7 @@
 //! The faults, and whom they hit.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use fastrand::Rng;
 use ripplecast_store::disk::{Outage, SimDisk};
 
@@ -27,6 +29,8 @@ pub enum Fault {
     SlowLink,
     /// 450 ms for a sync, and 50 ms for a read or a write.
     SlowDisk,
+    /// Its writes hang, and its reads go on.
+    FrozenDisk,
     FullDisk,
     /// Of its packs.
     Outage(Outage),
@@ -82,6 +86,7 @@ impl Fault {
             Self::Reset => network::reset(hit),
             Self::SlowLink => network::change_links(|links| _ = links.slow.insert(hit)),
             Self::SlowDisk => cluster.slow_disk(hit),
+            Self::FrozenDisk => cluster.machines[hit].pace.is_frozen.store(true, Relaxed),
             Self::FullDisk => cluster.machines[hit].disks.set_full(true),
             Self::Outage(outage) => cluster.machines[hit].disks.packs.set_outage(Some(outage)),
             Self::SharedOutage(outage) => {

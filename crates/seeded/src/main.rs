@@ -81,6 +81,8 @@ enum Check {
     Unloading,
     /// One lasting fault costs a build, a run or a question at most 2 s
     Delays,
+    /// So does a disk whose writes hang
+    Frozen,
     /// So it does a call that goes to the very server that fails
     Calls,
     /// An export goes on elsewhere if its server is cut off
@@ -247,7 +249,14 @@ impl Cli {
                 promises::run(settings, menu, &history, rng)?;
                 format!("{} servers", settings.servers)
             }
-            Check::Delays => delays::run(delays::settings(&mut rng, servers), &history, seed, rng)?,
+            Check::Delays | Check::Frozen => {
+                let faults = if self.check == Check::Delays {
+                    &delays::FAULTS[..]
+                } else {
+                    &[fault::Fault::FrozenDisk]
+                };
+                delays::run(delays::settings(&mut rng, servers), faults, &history, seed, rng)?
+            }
             Check::Calls => calls::run(delays::settings(&mut rng, servers), &history, seed, rng)?,
             Check::Proxy => {
                 export::through_proxy(delays::settings(&mut rng, servers), &history, rng)?

@@ -96,11 +96,21 @@ fn a_wiped_first_server_that_has_left_the_list_founds_nothing_and_can_join() {
 #[test]
 fn the_next_of_three_may_go_the_moment_that_one_which_restarted_is_ready() {
     on_each_seed(&[0, 1, 2], async |world| {
-        for index in (0..3).cycle().take(30) {
-            world.kill(index, SimDisk::restart);
-            commit(world, (index + 1) % 3, "t").await;
-            world.start(index);
-            super::ready(world, index).await;
-        }
+        let leader = world.leader().unwrap();
+        let [restarted, other] = [1, 2].map(|step| (leader + step) % 3);
+        world.kill(restarted, SimDisk::restart);
+        // It joins through the leader, and its first greeting to the other voter times out.
+        super::cut_both_ways(world, restarted, other);
+        world.start(restarted);
+        let heal = async {
+            sleep(ms(2500)).await;
+            world.network.heal();
+        };
+        let stop_the_next = async {
+            super::ready(world, restarted).await;
+            world.kill(leader, SimDisk::restart);
+        };
+        tokio::join!(heal, stop_the_next);
+        commit(world, other, "t").await;
     });
 }
