@@ -10,8 +10,8 @@ build of a trace with no cuts gives the busiest server 107 to 192 peers, where t
 **Tried.** At most 24 servers for the tiles between two cuts. In the simulated cluster of 333, the busiest server then had 93 peers for 105, but the build took 12.9 s for 5.6.
 All tiles of a trace with no cuts would also have to fit on those servers' disks, however large the cluster. That is worse than the peers, so it was not kept. Nothing was tried for the elections.
 
-**Expected failure.** `tests/known_issues/cluster/large-clusters-grow-roughly.py` shows the peers: 113 in a simulated cluster of 333. It took two minutes
-on a busy machine.
+**Expected failure.** `tests/known_issues/cluster/large-clusters-grow-roughly.py` shows the peers: 113 in a simulated cluster of 333. It is deterministic, and takes two and a half
+minutes of one core.
 
 ## The elections
 

@@ -34,3 +34,14 @@ A client sends a change to a second server too, if the first is unfit and the se
 
 Two more were found later. A holder whose slow disk answered just after the next was asked was never passed over, which cost a question 4.1 s in `delays`. Being late now counts, whoever wins.
 And a voter that had restarted said "ready" before it could vote, so stopping the next of three at once left no leader. It now waits for that, up to 3 s: `the_next_of_three_may_go_…` in `crates/control`.
+
+## The other rows
+
+| Row | State |
+|---|---|
+| A disk on which only writes hang | `ripplecast-seeded frozen` showed it in 3 of 45 seeds: a question waited 3 s to cache totals that it already had. It now waits 0.1 s |
+| A slow Raft leader of 64 servers | It costs at most 1.0 s in `delays 48..54 --servers 64`, measured again |
+| Large runs and builds on real processes | Open. They have not been timed again on a quiet machine, and the simulation does not show it |
+| A server that is paused in the middle of an export | Open: 4 s, by the client's timeouts |
+
+**Expected failure.** None for those two.

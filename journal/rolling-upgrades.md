@@ -41,3 +41,4 @@ The guard sees encodings, and not a change of meaning.
 ## Checked
 
 `ripplecast-seeded upgrades` and a test of five real servers run the fault harness's load while this code, under the next number, replaces itself.
+A build with the model's version raised also replaced five servers under TLS, beside six clients. All 539 calls succeeded, 100 of them with no retry, and the slowest took 1.1 s. Its engine was the same, and no new layout of a graph was tried.

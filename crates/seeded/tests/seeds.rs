@@ -54,6 +54,11 @@ fn one_lasting_fault_costs_at_most_two_seconds() {
 }
 
 #[test]
+fn a_disk_whose_writes_hang_costs_at_most_two_seconds() {
+    run(&["frozen", "0..27"]);
+}
+
+#[test]
 fn a_fault_at_the_server_that_is_asked_costs_at_most_two_seconds() {
     run(&["calls", "0..40"]);
 }

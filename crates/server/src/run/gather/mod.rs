@@ -32,6 +32,8 @@ use crate::calls::Until;
 const KIND: u32 = u32::from_be_bytes(*b"totl");
 /// With more holders than this, some of them add up the others' sums.
 const FAN_IN: usize = 4;
+/// A question waits no longer for its totals to be cached, since that disk may hang.
+const PUT_WAIT: std::time::Duration = std::time::Duration::from_millis(100);
 
 /// A task's totals, as its head caches them.
 pub(super) enum Cached {
@@ -206,9 +208,14 @@ impl PublishedRun {
             }
             None if matches!(stretch.totals, Sums::AsRecorded) => Vec::new(),
             None => {
-                let totals = Cached::Whole(self.simulated(server, vec![(windows.clone(), false)])?);
-                totals.put(server, name, &windows);
-                let Cached::Whole(totals) = totals else { unreachable!("it was made whole") };
+                let totals = self.simulated(server, vec![(windows.clone(), false)])?;
+                let (own, entry) =
+                    (server.clone(), record::encode(&(Columns::of(&totals), None::<Vec<Shift>>)));
+                let runtime = Handle::current();
+                let put = runtime.spawn_blocking(move || {
+                    own.store.cache().put(name.0, key(name.1, &windows), &entry)
+                });
+                stopping::wait(&runtime, async { _ = tokio::time::timeout(PUT_WAIT, put).await });
                 return Ok(totals);
             }
         };
