@@ -26,3 +26,22 @@ A piece that starts beside others gets a thread pool of its own. In one rayon po
 
 - That queues were all of it. Beside 64 imports, a server of one core had ten threads ready to run, so a quick request got a tenth. Long work beyond the first pool, and long questions beside others, now run at a lower priority. A lone request's is unchanged.
 - That the builds' own limit kept memory free for others. By the code, a build reserved its memory first and then waited for that limit, so waiting builds could hold all of the room.
+
+## Figures
+
+From `benches/crowd.py`. Each is the slowest request of its run.
+
+| Request | Where | Took | Goal |
+|---|---|---|---|
+| Quick question, in a crowd | a quiet machine | 0.76 s | 1 s |
+| Quick run, in a crowd | a quiet machine | 0.84 s | 1 s |
+| Quick import, beside 64 imports | a quiet machine | 5.0 s | 1 s: missed |
+| Quick question, run and import, beside 200 snapshots | a busy machine, development build | 1.07, 1.35 and 4.5 s | |
+| 20 engineers without pause | 300 machines | 8.7 s | 10 s |
+
+A lone request was not compared with 0.4.0 on a quiet machine for this change.
+
+## Left
+
+The cause of the slow import is not proven. In a trace of one run, `store.seal` took up to 3.4 s. Each seal checks 128 groups at once (`check_each` in `store/src/seal.rs`), and nothing bounds the seals of different traces.
+A fair queue there is the next thing to try. Its places would be held across calls, so check it with a paused server too.
