@@ -46,3 +46,8 @@ At minute 60 the main job has 47 million chunks. Listing them on three holders f
 ## The run
 
 The stretches of shared windows are stored under the job's own trace, since a temporary snapshot's records go with it, and copying them would grow with the job. The run of a snapshot is two passes: the new shared windows, and then the last few.
+
+## Earlier releases
+
+Costs from a lead-in change a long trace's digests, and an earlier release's run gives detail only while its digest stays. So such a trace is still built as a whole, with the clock samples
+that were kept then. The release after this one must tell those from traces that were built forward.

@@ -269,6 +269,7 @@ pub(crate) fn first_spec(input: &Input) -> SurveySpec {
             partial,
             rule,
             is_running: input.is_running(),
+            was_accepted: input.accepted != Accepted::Nothing,
             library: Library::of(&input.header),
             ..Reading::default()
         },
@@ -298,7 +299,11 @@ pub(crate) async fn settle_end(
 
     let mut is_stale = false;
     if survey.ranks.iter().any(|rank| !rank.clock.is_empty()) {
-        let clock = |rank: &RankSurvey| Clock { samples: rank.clock.clone(), ..Clock::default() };
+        let clock = |rank: &RankSurvey| Clock {
+            samples: rank.clock.clone(),
+            is_as_released: spec.reading.was_accepted,
+            ..Clock::default()
+        };
         let clocks = Vec::from_iter(survey.ranks.iter().map(clock));
         is_stale = clocks != spec.reading.clocks && !clocks.iter().all(Clock::is_exact);
         spec.reading.clocks = clocks;

@@ -81,6 +81,8 @@ impl Line {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Clock {
+    /// Whether the drift before its first sample is that of all, as in releases before 0.5.
+    pub is_as_released: bool,
     /// Ascending by local time.
     pub samples: Vec<ClockSample>,
     pub estimated: Line,
@@ -88,13 +90,13 @@ pub(crate) struct Clock {
 
 impl Clock {
     fn along(line: Line) -> Self {
-        Self { samples: Vec::new(), estimated: line }
+        Self { samples: Vec::new(), estimated: line, ..Self::default() }
     }
 
     fn through(mut samples: Vec<ClockSample>) -> Self {
         samples.sort_by_key(|sample| sample.local);
         samples.dedup_by_key(|sample| sample.local);
-        Self { samples, estimated: Line::default() }
+        Self { samples, ..Self::default() }
     }
 
     /// Puts an estimate on top of recorded comparisons. It was made from times that those had converted.
@@ -169,7 +171,11 @@ impl Clock {
             let line = match self.samples.as_slice() {
                 [] => Line::default(),
                 all if next == 0 || next == all.len() => {
-                    let count = if next == 0 { all.len().min(FIRST_SAMPLES) } else { all.len() };
+                    let count = if next == 0 && !self.is_as_released {
+                        all.len().min(FIRST_SAMPLES)
+                    } else {
+                        all.len()
+                    };
                     let (first, last) = (&all[0], &all[count - 1]);
                     let end = if next == 0 { first } else { last };
                     Line { drift: Line::between(first, last).drift, ..Line::between(end, end) }
@@ -188,11 +194,15 @@ impl Clock {
 }
 
 /// Sorts a rank's samples and keeps a bounded number, the first and last among them.
-pub(crate) fn thin(samples: &mut Vec<ClockSample>) {
+pub(crate) fn thin(samples: &mut Vec<ClockSample>, is_as_released: bool) {
     samples.sort_by_key(|sample| sample.local);
     samples.dedup_by_key(|sample| sample.local);
     if samples.len() > MAX_SAMPLES {
         let last = samples.len() - 1;
+        if is_as_released {
+            let evenly = |kept| samples[kept * last / (MAX_SAMPLES - 1)];
+            return *samples = (0..MAX_SAMPLES).map(evenly).collect();
+        }
         // Half as many again for each doubling, so that later samples never displace earlier ones.
         let is_kept = |&at: &usize| at.is_multiple_of((at / MAX_SAMPLES + 1).next_power_of_two());
         *samples = (0..last).filter(is_kept).chain([last]).map(|kept| samples[kept]).collect();

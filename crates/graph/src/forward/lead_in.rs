@@ -6,7 +6,7 @@ use std::collections::btree_map::Entry;
 use ripplecast_trace::{ChunkBody, RankId, Step};
 use serde::{Deserialize, Serialize};
 
-use crate::{BuildError, Chunks, Input};
+use crate::{Accepted, BuildError, Chunks, Input};
 
 /// A lead-in lasts this long times a power of [`GROWTH`].
 const SHORTEST_NS: i64 = 5_000_000_000;
@@ -36,9 +36,11 @@ pub(super) struct LeadIns {
 }
 
 impl LeadIns {
-    /// Whether it is worth reading any chunk to find some.
+    /// Whether it is worth reading any chunk to find some. What an earlier release built as a whole
+    /// is built so again, since its runs give detail only if their digests stay.
     pub fn may_exist(input: &Input) -> bool {
-        input.tuning.lead_in_ns.is_some() || input.events >= 2 * FEWEST_EVENTS.0
+        input.accepted == Accepted::Nothing
+            && (input.tuning.lead_in_ns.is_some() || input.events >= 2 * FEWEST_EVENTS.0)
     }
 
     /// With a `shortest_ns` for tests, the second of any size is ample.

@@ -193,7 +193,7 @@ impl<'a> Surveyor<'a> {
         }
         self.rank.comms = counts.into_iter().collect();
         self.rank.clues = Some(Box::new(seeker.finish()));
-        clock::thin(&mut self.rank.clock);
+        clock::thin(&mut self.rank.clock, self.spec.reading.was_accepted);
         Ok(Some(Survey { ranks: vec![self.rank], is_glance: true, ..self.found }))
     }
 
@@ -461,7 +461,7 @@ impl<'a> Surveyor<'a> {
         if self.spec.forward.is_none() {
             self.rank.pace.forget_early_steps();
         }
-        clock::thin(&mut self.rank.clock);
+        clock::thin(&mut self.rank.clock, self.spec.reading.was_accepted);
         for meetings in self.found.meetings.values_mut().filter(|_| self.spec.forward.is_none()) {
             // An odd stride visits both collectives of a loop that has two.
             let stride = (meetings.len() as u64).div_ceil(self.spec.max_meetings) | 1;
