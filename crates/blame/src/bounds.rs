@@ -160,9 +160,9 @@ impl Summary {
             let mut columns = table
                 .peers
                 .iter()
-                .flat_map(|it| table.totals_of(it.ranks[0]))
-                .chain(table.totals_of(rank));
-            columns.any(|(column, _)| column.kind == TimeKind::Polling)
+                .flat_map(|it| table.columns_of(it.ranks[0]))
+                .chain(table.columns_of(rank));
+            columns.any(|column| column.kind == TimeKind::Polling)
                 || plan.unmodelled.iter().any(|what| what.contains("pauses between polls"))
         };
         let doubts = [

@@ -19,7 +19,7 @@ impl Run {
         if each.iter().all(|scenario| scenario.mend.is_empty()) {
             return self.gains_ns(each);
         }
-        let table = self.losses()?;
+        let table = self.entries()?;
         let cuts = each.iter().map(|mends| table.cuts(&self.summary.plan, mends).map(Into::into));
         self.gains_of_cuts(cuts.try_collect().map_err(SimError::from)?)
     }

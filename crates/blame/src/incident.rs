@@ -33,9 +33,8 @@ impl<'a> Entry<'a> {
     }
 
     pub fn of_slowdown(table: &LossTable, slowdown: &'a Slowdown) -> Self {
-        let runs_it = |rank: &&RankId| {
-            table.totals_of(**rank).iter().any(|(column, _)| *column == slowdown.column)
-        };
+        let runs_it =
+            |rank: &&RankId| table.columns_of(**rank).any(|column| column == slowdown.column);
         let peers = table.peers[slowdown.peers as usize].ranks.iter();
         let is_like = |other: &Slowdown| {
             other.ranks > 1

@@ -1,10 +1,11 @@
 //! Makes a run's loss table, on as many servers as hold its tiles.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use ripplecast_sim::loss::{
-    self, CellStore, CellsKey, Changes, Elsewhere, Homes, LossTable, Maker, PackedCells, Part,
-    Pass, Reading, Slice, Strip,
+    self, Band, CellStore, CellsKey, Changes, Cohort, Elsewhere, Homes, LossTable, Maker,
+    PackedCells, Part, Pass, Reading,
 };
 use ripplecast_sim::{SimError, Source};
 
@@ -20,14 +21,25 @@ impl Elsewhere for Run {
         })
     }
 
-    fn cells(&self, key: CellsKey, slices: &[&Slice], strip: &Strip) -> Vec<Option<PackedCells>> {
-        self.cluster.as_ref().map_or(Vec::new(), |cluster| cluster.cells(key, slices, strip))
+    fn cells(&self, key: CellsKey, bands: &[&Band], cohort: &Cohort) -> Vec<Option<PackedCells>> {
+        self.cluster.as_ref().map_or(Vec::new(), |cluster| cluster.cells(key, bands, cohort))
     }
 }
 
 impl Run {
+    /// The run's loss table. Every question reads it, so no two answers name different ranks for one loss.
+    pub fn losses(&self) -> Result<Arc<LossTable>> {
+        let table = self.own_table(true)?;
+        if table.lacks_sums() { self.summed_table(|| self.make_losses(true)) } else { Ok(table) }
+    }
+
+    /// The same for a question that reads no totals.
+    pub fn entries(&self) -> Result<Arc<LossTable>> {
+        self.own_table(false)
+    }
+
     /// Reads the run for its loss table, or only what it changes in the recording's.
-    pub fn make_losses(&self) -> Result<LossTable> {
+    pub(crate) fn make_losses(&self, with_sums: bool) -> Result<LossTable> {
         let homes = self.cluster.as_ref().map(|cluster| cluster.homes()).unwrap_or_default();
         let maker = Maker {
             plan: &self.summary.plan,
@@ -40,7 +52,11 @@ impl Run {
             true => Some(self.table(true, || maker.of_recording())?),
             false => self.table(true, || Err(BlameError::Abandoned)).ok(),
         };
-        recorded.map_or_else(|| maker.of_run(), |recorded| maker.of_what_if(&recorded, &changes))
+        match recorded {
+            None => maker.of_run(),
+            Some(recorded) if with_sums => maker.of_what_if(&recorded, &changes),
+            Some(recorded) => maker.entries_of_what_if(&recorded, &changes),
+        }
     }
 
     pub(crate) fn read_losses(&self, pass: &Pass, parts: &[Part]) -> Result<Reading> {

@@ -187,7 +187,7 @@ impl Replay {
 impl Run {
     /// What some clauses do to this run. [`ripplecast_sim::Walk::cut`] takes them.
     pub fn cuts(&self, mends: &[Mend]) -> Result<Arc<Cuts>> {
-        let cuts = self.losses()?.cuts(&self.summary.plan, &Mend::scenario(mends));
+        let cuts = self.entries()?.cuts(&self.summary.plan, &Mend::scenario(mends));
         Ok(Arc::new(cuts.map_err(SimError::from)?))
     }
 

@@ -71,6 +71,8 @@ enum TableOf {
     /// The part of that which mends need.
     Mends((u64, usize)),
     Run(u64),
+    /// The same with the sums that it lacks.
+    Summed(u64),
     /// Of a run that has no server to name its trace. The run's own table may be made from this one.
     RecordingOf(u64),
 }
@@ -101,7 +103,9 @@ impl Cache {
         self.cells.retain(|key| keys.contains(&key));
         self.losses.retain(|of| match of {
             TableOf::Trace(_) | TableOf::Mends(_) => !keys.is_empty(),
-            TableOf::Run(key) | TableOf::RecordingOf(key) => keys.contains(key),
+            TableOf::Run(key) | TableOf::Summed(key) | TableOf::RecordingOf(key) => {
+                keys.contains(key)
+            }
         });
     }
 }
@@ -313,14 +317,26 @@ impl Run {
         Sheet { priced: Priced::new(self.replayer.model(), place, &tile), tile }
     }
 
-    /// The run's loss table. Every question reads it, so no two answers name different ranks for one loss.
-    pub fn losses(&self) -> Result<Arc<LossTable>> {
+    /// One that was made earlier may lack its sums all the same.
+    pub(crate) fn own_table(&self, with_sums: bool) -> Result<Arc<LossTable>> {
         if let Some(table) = self.losses.get() {
             return Ok(table.clone());
         }
         let table =
-            self.table(self.replayer.model().has_recorded_table(), || self.make_losses())?;
+            self.table(self.replayer.model().has_recorded_table(), || self.make_losses(with_sums))?;
         Ok(self.losses.get_or_init(|| table).clone())
+    }
+
+    /// The whole of a table that is stored without its sums. Only this server keeps it.
+    pub(crate) fn summed_table(
+        &self,
+        make: impl FnOnce() -> Result<LossTable>,
+    ) -> Result<Arc<LossTable>> {
+        self.cache.losses.get(&TableOf::Summed(self.key), || {
+            let table = make()?;
+            let bytes = table.bytes();
+            Ok((Arc::new(table), bytes))
+        })
     }
 
     /// Its own table or the recording's, which is made only if nobody has it.
@@ -396,7 +412,7 @@ impl Run {
             mends.shorten.is_empty(),
             "a `--mend` after other changes needs a table of its own"
         );
-        let cuts = self.losses()?.cuts(&self.summary.plan, &mends).map_err(SimError::from)?;
+        let cuts = self.entries()?.cuts(&self.summary.plan, &mends).map_err(SimError::from)?;
         Ok(self.walk(window)?.cut(&Arc::new(cuts)))
     }
 

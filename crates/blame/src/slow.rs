@@ -86,26 +86,23 @@ impl Summary {
         // Ranks that wait for it spend longer in their calls and between polls, so only compute counts.
         let compute_ns = |peers: &PeerGroup| {
             let of_rank = |rank: &RankId| {
-                let columns = table.totals_of(*rank).iter().zip(table.in_steps_of(*rank));
-                let compute = columns.filter(|((column, _), _)| column.kind == TimeKind::Compute);
-                compute.map(|(_, in_steps)| in_steps.amount.ns).sum::<i64>()
+                table.compute_of(*rank).map(|(.., in_steps)| in_steps.amount.ns).sum::<i64>()
             };
             median_ns(peers.ranks.iter().map(of_rank)) / self.group().steps.len() as i64
         };
         let lone =
             roles.clone().filter(|it| it.ranks.len() == 1).max_by_key(|it| compute_ns(it))?;
-        let totals = |peers: &PeerGroup, kind: TimeKind| {
-            table.totals_of(peers.ranks[0]).iter().filter(move |(column, _)| column.kind == kind)
+        let calls = |peers: &PeerGroup| {
+            table.columns_of(peers.ranks[0]).filter(|column| column.kind == TimeKind::Calls)
         };
-        let is_alike = totals(lone, TimeKind::Calls)
-            .all(|own| totals(most, TimeKind::Calls).any(|it| it.0 == own.0));
-        let (column, _) = totals(lone, TimeKind::Compute).max_by_key(|(_, amount)| amount.ns)?;
+        let is_alike = calls(lone).all(|own| calls(most).any(|it| it == own));
+        let (region, ..) = table.compute_of(lone.ranks[0]).max_by_key(|(_, all, _)| all.ns)?;
         let [lone_ns, most_ns] = [lone, most].map(compute_ns);
         let excess_ns = lone_ns - most_ns;
         let stands_out = excess_ns as f64 >= 2. * LEAST_SHARE * most_ns as f64
             && roles.all(|it| compute_ns(it) <= lone_ns);
         (is_alike && stands_out).then(|| {
-            self.cause(CauseKind::Bottleneck, (lone.ranks[0], column.region), [lone_ns, excess_ns])
+            self.cause(CauseKind::Bottleneck, (lone.ranks[0], region), [lone_ns, excess_ns])
         })
     }
 }

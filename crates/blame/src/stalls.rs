@@ -175,7 +175,7 @@ impl Run {
     pub fn stalls(&self, query: &StallsQuery) -> Result<Stalls> {
         limit(query)?;
         let (summary, steps) = (&*self.summary, self.summary.step_indices(query.steps)?);
-        let table = self.losses()?;
+        let table = self.entries()?;
         let mut listing = Listing::new(self, &table, steps.clone())?;
         listing.add_others(steps.clone())?;
         let mut found =
@@ -194,7 +194,7 @@ impl Run {
 
     /// The steps that an entry of `stalls` is about, or stands for.
     pub(crate) fn stalled_steps(&self) -> Result<BTreeSet<usize>> {
-        let table = self.losses()?;
+        let table = self.entries()?;
         Ok(Listing::new(self, &table, 0..self.summary.group().steps.len())?.listed_steps())
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use ripplecast_sim::loss::{self, CellsKey, Cuts, Homes, PackedCells, Pass, Slice, Strip};
+use ripplecast_sim::loss::{self, Band, CellsKey, Cohort, Cuts, Homes, PackedCells, Pass};
 use ripplecast_sim::{
     DETAIL_BYTES_PER_EVENT, Probe, Rerun, Scenario, SegmentGain, SimError, Tally, Totals, Trials,
     WaitBatch, WorkSource,
@@ -39,7 +39,7 @@ pub trait Cluster: Send + Sync {
     fn server(&self) -> ServerId;
     fn homes(&self) -> Homes;
     /// As [`loss::Elsewhere::cells`].
-    fn cells(&self, key: CellsKey, slices: &[&Slice], strip: &Strip) -> Vec<Option<PackedCells>>;
+    fn cells(&self, key: CellsKey, bands: &[&Band], cohort: &Cohort) -> Vec<Option<PackedCells>>;
 }
 
 /// Work that may be under way elsewhere. Calling it blocks until that is done, and dropping it stops it.

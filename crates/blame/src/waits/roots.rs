@@ -36,7 +36,7 @@ pub(super) fn moved_ns<'a>(
         own.end = if is_fresh(next.start) { own.end } else { next.end };
         !is_fresh(next.start)
     });
-    let overruns = Overrun::all(summary, &*run.losses()?);
+    let overruns = Overrun::all(summary, &*run.entries()?);
     let account = run.start_account(parts, phases.clone(), overruns);
     let moved = |caused: &[i64], direct: &[i64], length: usize| {
         Vec::from_iter(

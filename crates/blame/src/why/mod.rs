@@ -55,7 +55,7 @@ impl Run {
     /// The same for the rank's wait that is nearest to a time, if one is given.
     pub fn why_at(&self, step: Step, rank: Option<RankId>, at: Option<Nanos>) -> Result<Why> {
         self.summary.phase(step)?;
-        let table = self.losses()?;
+        let table = self.entries()?;
         self.explain_at((&table, self.bounds(&table)?), (step, rank, at), true)
     }
 

@@ -90,6 +90,24 @@ fn assert_same(quick: &LossTable, plain: &LossTable, what: &str) {
     }
 }
 
+/// All that a table gives without its sums.
+fn entries<'a>(plan: &GraphPlan, table: &'a LossTable) -> impl PartialEq + use<'a> {
+    let references =
+        plan.all_phases().flat_map(|phase| table.references_in(plan, phase)).collect_vec();
+    let of_rank =
+        |rank| (table.columns_of(rank).collect_vec(), table.compute_of(rank).collect_vec());
+    let ranks = (0..plan.ranks()).map(RankId).map(of_rank).collect_vec();
+    (
+        table.for_mends(),
+        &table.peers,
+        &table.paces,
+        table.slow_ranks(),
+        table.bound,
+        references,
+        ranks,
+    )
+}
+
 /// Compares the recording's table, and those of so many scenarios. Some of those may be refused.
 fn compare(built: &Built, scenarios: usize, (name, rng): (&str, &mut Rng)) {
     let recorded = built.run.losses().unwrap();
@@ -107,6 +125,14 @@ fn compare(built: &Built, scenarios: usize, (name, rng): (&str, &mut Rng)) {
             let quick = local.replayer.with_work(|| Ok(()), derive).unwrap();
             assert!(count > 0 || quick == *recorded, "{name}");
             assert_same(&quick, &plain, &format!("{name}: {flags:?}"));
+            let derive = |work: &WorkSource<'_>| {
+                Maker::here(work, |maker| maker.entries_of_what_if(&recorded, &changes))
+            };
+            if changes.need_recorded_table() {
+                let (own, plan) =
+                    (local.replayer.with_work(|| Ok(()), derive).unwrap(), local.replayer.plan());
+                assert!(entries(plan, &own) == entries(plan, &plain), "{name}: {flags:?}");
+            }
         }
     }
 }
@@ -180,6 +206,8 @@ fn a_table_is_the_same_on_any_servers_and_whichever_cells_they_lose() {
 #[test]
 fn what_ifs_need_no_census_and_slower_halos_no_search_for_delays() {
     let built = Built::new(&Spec::new(Pattern::Ocean, 40, 20, 1).in_memory());
+    let halos = built.under(&[("slow-comm", "region=halo,by=20%")]).run;
+    assert!(halos.entries().unwrap().lacks_sums() && !halos.losses().unwrap().lacks_sums());
     let passes =
         |flag| made_in_parts(&built.under(&[flag]), &Homes::default(), &CellCache::new(1 << 20)).1;
     assert_eq!(passes(("slow-comm", "region=halo,by=20%")), [Sought::Medians, Sought::Scatters]);
@@ -204,7 +232,7 @@ impl Source for Counted {
 }
 
 #[test]
-fn a_growing_job_reads_only_the_slices_whose_tiles_have_changed() {
+fn a_growing_job_reads_only_the_bands_whose_tiles_have_changed() {
     let cache = CellCache::new(1 << 24);
     let share_read = |stalled: u32| {
         let trace = Job::run(4, 16_000, |job| {

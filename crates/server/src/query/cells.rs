@@ -1,119 +1,222 @@
 //! Takes the loss table's cells from the servers that read their steps to those that judge their ranks.
 //!
-//! Nothing here fails or waits for long, since cells that do not come are read from the tiles again.
+//! Every server needs cells from every other, but a first message between two is dear. So many holders form a
+//! square of teams. A server asks the one that has its own place in each team, which asks its team.
+//!
+//! Nothing here fails, since cells that do not come are read from the tiles again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use futures::{StreamExt, stream};
 use ripplecast_net::{Lane, Payload, Request};
-use ripplecast_sim::loss::{CellsKey, Homes, PackedCells, Slice, SliceKey, Strip};
+use ripplecast_sim::loss::{Band, BandKey, CellsKey, Cohort, Homes, PackedCells};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::desk::Desk;
 use super::{route, shares};
 use crate::Server;
 use crate::build::Graph;
 
-const FETCHES_AT_ONCE: usize = 32;
-const HOLDER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Up to so many holders ask each other directly.
+const MOST_PEERS: usize = 32;
+const READER_TIMEOUT: Duration = Duration::from_secs(10);
+/// Pings would open a second connection to every peer, so they begin only once its reply is late.
+const PING_DELAY: Duration = Duration::from_secs(1);
 
+/// Asks for a cohort's cells in some bands, each from the server that read it.
 #[derive(Serialize, Deserialize)]
 struct GetCells {
     key: CellsKey,
-    slices: Vec<SliceKey>,
-    strip: Strip,
+    bands: Vec<(BandKey, ServerId)>,
+    cohort: Cohort,
 }
+
+/// The chunks of each band.
+type Chunks = Vec<Option<Vec<Payload>>>;
 
 impl Request for GetCells {
     const NAME: &'static str = "table.get-cells";
     const LANE: Lane = Lane::Bulk;
     const CANCELLABLE: bool = true;
-    /// The chunks of each slice.
-    type Reply = Vec<Option<Vec<Payload>>>;
+    type Reply = Chunks;
 }
 
 /// The table of the run with this key has been made.
 #[derive(Serialize, Deserialize)]
-struct ForgetCells(u64);
+struct ForgetCells {
+    run: u64,
+    /// Those to tell as well.
+    others: Vec<ServerId>,
+}
 
 impl Request for ForgetCells {
     const NAME: &'static str = "table.forget-cells";
-    /// Fetching the cells has opened these connections.
+    /// Making the table has opened these connections.
     const LANE: Lane = Lane::Bulk;
     type Reply = ();
 }
 
 pub(super) fn register(server: &Arc<Server>) {
-    server.handle(|server, _, GetCells { key, slices, strip }| async move {
-        let cells = &Desk::of(&server).cache.cells;
-        let each = slices.iter().map(|slice| cells.get(key, slice, &strip));
-        each.map(|own| Some(own?.chunks.into_iter().map(Payload).collect())).collect()
-    });
-    server.handle(|server, _, ForgetCells(run)| async move {
+    server.handle(|server, _, request: GetCells| async move { request.ask_readers(&server).await });
+    server.handle(|server, _, ForgetCells { run, others }| async move {
         Desk::of(&server).cache.cells.retain(|key| key != run);
+        tell_teams(&server, run, others.chunks(1).collect()).await;
     });
+}
+
+async fn call<R: Request>(
+    server: &Server,
+    to: ServerId,
+    request: &R,
+    timeout: Duration,
+) -> Option<R::Reply> {
+    let silence = async {
+        if route::is_fit(server, to) {
+            sleep(PING_DELAY).await;
+            route::silence(server, to).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = silence => None,
+        reply = server.net.call(to, request, timeout) => reply.ok(),
+    }
+}
+
+impl GetCells {
+    /// Divides it among the servers that `through` gives for its readers, and joins what `ask` gets from each.
+    async fn divide<F: Future<Output = Chunks>>(
+        &self,
+        through: impl Fn(ServerId) -> ServerId,
+        ask: impl Fn(ServerId, Self) -> F,
+    ) -> Chunks {
+        let mut places = BTreeMap::<_, Vec<_>>::new();
+        for (at, &(_, reader)) in self.bands.iter().enumerate() {
+            places.entry(through(reader)).or_default().push(at);
+        }
+        let calls = Vec::from_iter(places.iter().map(|(&to, own)| {
+            let bands = own.iter().map(|&at| self.bands[at]).collect();
+            ask(to, Self { key: self.key, bands, cohort: self.cohort.clone() })
+        }));
+        let (replies, mut all) = (join_all(calls).await, vec![None; self.bands.len()]);
+        for (own, reply) in places.into_values().zip(replies) {
+            own.into_iter().zip(reply).for_each(|(at, chunks)| all[at] = chunks);
+        }
+        all
+    }
+
+    fn here(&self, server: &Server) -> Chunks {
+        let cells = &Desk::of(server).cache.cells;
+        let each = self.bands.iter().map(|(band, _)| cells.get(self.key, band, &self.cohort));
+        each.map(|own| Some(own?.chunks.into_iter().map(Payload).collect())).collect()
+    }
+
+    async fn ask_readers(&self, server: &Server) -> Chunks {
+        let ask = |reader, own: Self| async move {
+            match reader == server.id {
+                true => own.here(server),
+                false => call(server, reader, &own, READER_TIMEOUT).await.unwrap_or_default(),
+            }
+        };
+        self.divide(|reader| reader, ask).await
+    }
+}
+
+/// In the order of their windows.
+fn holders(graph: &Graph) -> Vec<ServerId> {
+    let firsts = graph.placement.rows.iter().map(|row| shares::holders(graph, &row.windows)[0]);
+    let mut seen = BTreeSet::new();
+    firsts.filter(|&id| seen.insert(id)).collect()
+}
+
+/// Their sizes differ by at most one.
+fn teams(holders: &[ServerId]) -> Vec<&[ServerId]> {
+    let all = holders.len();
+    let count = if all > MOST_PEERS { all.isqrt() } else { all };
+    (0..count).map(|at| &holders[all * at / count..all * (at + 1) / count]).collect()
+}
+
+/// For each holder, the one through which a server asks it.
+fn relays(holders: &[ServerId], own: ServerId) -> BTreeMap<ServerId, ServerId> {
+    let teams = teams(holders);
+    let mut places = teams.iter().map(|team| team.iter().position(|&id| id == own)).enumerate();
+    let (own_team, place) =
+        places.find_map(|(team, place)| Some((team, place?))).unwrap_or_default();
+    let relay = |team: &[ServerId]| *team.get(place).unwrap_or(&team[own_team % team.len()]);
+    teams.iter().flat_map(|team| team.iter().map(|&id| (id, relay(team)))).collect()
 }
 
 pub(super) fn homes(graph: &Graph) -> Homes {
-    let rows = graph.placement.rows.iter();
-    let servers = BTreeSet::from_iter(rows.clone().flat_map(|row| row.servers())).len();
-    Homes { starts: rows.map(|row| row.windows.start).collect(), servers, ..Homes::default() }
+    let starts = graph.placement.rows.iter().map(|row| row.windows.start).collect();
+    Homes { starts, servers: holders(graph).len(), ..Homes::default() }
 }
 
-/// A strip's cells in each of some slices, from the server that read it.
+/// A cohort's cells in each of some bands.
 pub(super) async fn fetch(
-    server: &Server,
+    (server, graph): (&Server, &Graph),
     key: CellsKey,
-    (slices, strip): (&[&Slice], &Strip),
+    (bands, cohort): (&[&Band], &Cohort),
 ) -> Vec<Option<PackedCells>> {
-    let (begun, mut all) = (Instant::now(), vec![None; slices.len()]);
-    let mut wanted = BTreeMap::<_, Vec<_>>::new();
-    for (at, slice) in slices.iter().enumerate() {
-        slice.reader.inspect(|&reader| wanted.entry(reader).or_default().push(at));
-    }
-    let mut wanted = Vec::from_iter(wanted);
-    wanted.retain(|&(holder, _)| holder != server.id && route::is_fit(server, holder));
-    // Each server begins with the one after it, so that not all ask the same at once.
-    wanted.sort_by_key(|&(holder, _)| (holder < server.id, holder));
-    let ask = async |(holder, places): (ServerId, Vec<usize>)| {
-        let slices = places.iter().map(|&at| slices[at].key).collect();
-        let request = GetCells { key, slices, strip: strip.clone() };
-        tokio::select! {
-            biased;
-            reply = server.net.call(holder, &request, HOLDER_TIMEOUT) => (places, reply.unwrap_or_default()),
-            () = route::silence(server, holder) => (places, Vec::new()),
+    let (begun, relays) = (Instant::now(), relays(&holders(graph), server.id));
+    let bands = bands.iter().map(|it| (it.key, it.reader.unwrap_or(server.id))).collect();
+    let ask = |relay, own: GetCells| async move {
+        let has_others = relay != server.id && own.bands.iter().any(|it| it.1 != relay);
+        if has_others && let Some(chunks) = call(server, relay, &own, 2 * READER_TIMEOUT).await {
+            return chunks;
         }
+        own.ask_readers(server).await
     };
-    let mut replies = stream::iter(wanted).map(ask).buffer_unordered(FETCHES_AT_ONCE);
-    while let Some((places, reply)) = replies.next().await {
-        for (at, chunks) in places.into_iter().zip(reply) {
-            all[at] =
-                chunks.map(|own| PackedCells { chunks: own.into_iter().map(|it| it.0).collect() });
-        }
-    }
-    let (bytes, lacking) = (
-        all.iter().flatten().map(PackedCells::bytes).sum::<usize>(),
-        all.iter().filter(|own| own.is_none()).count(),
-    );
-    tracing::debug!(target: "table", slices = all.len(), lacking, bytes, took = ?begun.elapsed(), "fetched cells");
+    let request = GetCells { key, bands, cohort: cohort.clone() };
+    let all = request.divide(|reader| *relays.get(&reader).unwrap_or(&reader), ask).await;
+    let cells =
+        |chunks: Vec<Payload>| PackedCells { chunks: chunks.into_iter().map(|it| it.0).collect() };
+    let all = Vec::from_iter(all.into_iter().map(|own| own.map(cells)));
+    let bytes = all.iter().flatten().map(PackedCells::bytes).sum::<usize>();
+    let (bands, lacking) = (all.len(), all.iter().filter(|own| own.is_none()).count());
+    tracing::debug!(target: "table", bands, lacking, bytes, took = ?begun.elapsed(), "fetched cells");
     all
+}
+
+async fn tell_teams(server: &Server, run: u64, teams: Vec<&[ServerId]>) {
+    let requests = Vec::from_iter(
+        teams.iter().map(|team| (team[0], ForgetCells { run, others: team[1..].to_vec() })),
+    );
+    join_all(requests.iter().map(|(to, request)| call(server, *to, request, READER_TIMEOUT))).await;
 }
 
 /// Frees a run's cells on its holders, in the background. Any that it misses go when their room is needed.
 pub(super) fn forget(server: &Arc<Server>, graph: &Graph, run: u64) {
-    let holders = graph.placement.rows.iter().flat_map(|row| shares::holders(graph, &row.windows));
-    let (own, holders) = (server.clone(), BTreeSet::from_iter(holders));
+    let (own, holders) = (server.clone(), holders(graph));
     // Those of a small trace are not worth a call to each.
     if graph.plan.events() >= holders.len() as u64 * Homes::default().least_events {
-        server.spawn(async move {
-            let (request, fit) =
-                (ForgetCells(run), holders.iter().filter(|&&id| route::is_fit(&own, id)));
-            join_all(fit.map(|&id| own.net.call(id, &request, HOLDER_TIMEOUT))).await;
-        });
+        server.spawn(async move { tell_teams(&own, run, teams(&holders)).await });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_server_has_few_peers_and_relays_about_as_much_as_any() {
+        for (count, most_peers) in [(20, 20), (290, 54), (295, 54), (995, 96)] {
+            let all = Vec::from_iter((0..count).map(ServerId));
+            let mut work = BTreeMap::<_, (BTreeSet<_>, u64)>::new();
+            for &own in &all {
+                for (reader, relay) in relays(&all, own) {
+                    let (peers, relayed) = work.entry(relay).or_default();
+                    peers.extend([own, reader]);
+                    *relayed += 1;
+                }
+            }
+            assert!(
+                work.values().all(|it| it.0.len() <= most_peers && it.1 <= count * 5 / 4),
+                "{count}"
+            );
+        }
     }
 }

@@ -14,7 +14,7 @@ use ripplecast_api::{ApiError, ErrorKind, RunId};
 use ripplecast_blame::{Cluster, Outcome, Pending, Task};
 use ripplecast_net::{Lane, Payload, Request, claim};
 use ripplecast_schedule::{Scheduler, Sizes, Spread, Window, WorkerGroup};
-use ripplecast_sim::loss::{CellsKey, Homes, PackedCells, Slice, Strip};
+use ripplecast_sim::loss::{Band, CellsKey, Cohort, Homes, PackedCells};
 use ripplecast_trace::ServerId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -98,9 +98,9 @@ impl Cluster for Holders {
         cells::homes(&self.0.run.graph)
     }
 
-    fn cells(&self, key: CellsKey, slices: &[&Slice], strip: &Strip) -> Vec<Option<PackedCells>> {
-        let Opened { server, runtime, .. } = &*self.0;
-        stopping::wait(runtime, cells::fetch(server, key, (slices, strip)))
+    fn cells(&self, key: CellsKey, bands: &[&Band], cohort: &Cohort) -> Vec<Option<PackedCells>> {
+        let Opened { server, run, runtime, .. } = &*self.0;
+        stopping::wait(runtime, cells::fetch((server, &run.graph), key, (bands, cohort)))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Keeps cells from the pass that reads them until the passes that judge them are over.
 //!
-//! A running job's slices stay, so that its next snapshot reads only the new ones.
+//! A running job's bands stay, so that its next snapshot reads only the new ones.
 //!
 //! It only saves time. Cells that nobody has are read from the tiles again.
 
@@ -12,7 +12,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::layout::{Slice, SliceKey, Strip};
+use super::layout::{Band, BandKey, Cohort};
 use super::levels::EpochLevels;
 use super::packing::PackedCells;
 use super::passes::Reading;
@@ -28,13 +28,13 @@ pub struct CellsKey {
 
 impl CellsKey {
     /// Those of a growing job belong to none of its runs.
-    fn of_slices(self) -> Self {
+    fn of_bands(self) -> Self {
         Self { run: if self.job.is_some() { u64::MAX } else { self.run }, ..self }
     }
 }
 
-struct OfSlice {
-    key: SliceKey,
+struct OfBand {
+    key: BandKey,
     first_shard: u32,
     /// The one that it was read for.
     run: u64,
@@ -44,7 +44,7 @@ struct OfSlice {
     reading: Option<Reading>,
 }
 
-impl OfSlice {
+impl OfBand {
     fn bytes(&self) -> usize {
         let medians = self.reading.iter().flat_map(|reading| reading.medians.values());
         self.cells.bytes() + medians.map(|series| size_of_val(&series[..])).sum::<usize>()
@@ -57,8 +57,8 @@ pub type ReadAhead<'a> = Box<dyn Fn(&Read) -> Result<Vec<Bytes>, SimError> + Syn
 pub trait Elsewhere: Sync {
     /// For one who reads the programs of some windows shard by shard.
     fn tiles(&self, windows: Range<u32>) -> ReadAhead<'_>;
-    /// For each slice, what [`CellCache::get`] gives on a server that has read it.
-    fn cells(&self, key: CellsKey, slices: &[&Slice], strip: &Strip) -> Vec<Option<PackedCells>>;
+    /// For each band, what [`CellCache::get`] gives on a server that has read it.
+    fn cells(&self, key: CellsKey, bands: &[&Band], cohort: &Cohort) -> Vec<Option<PackedCells>>;
 }
 
 #[derive(Default)]
@@ -66,15 +66,15 @@ struct Making {
     key: CellsKey,
     bytes: usize,
     /// By their places.
-    slices: FxHashMap<(usize, u32), Arc<OfSlice>>,
-    strips: FxHashMap<Strip, OfStrip>,
+    bands: FxHashMap<(usize, u32), Arc<OfBand>>,
+    cohorts: FxHashMap<Cohort, OfCohort>,
 }
 
 #[derive(Default)]
-struct OfStrip {
+struct OfCohort {
     bytes: usize,
-    /// Its part of the slices that are not here.
-    cells: FxHashMap<SliceKey, PackedCells>,
+    /// Its part of the bands that are not here.
+    cells: FxHashMap<BandKey, PackedCells>,
     /// By bundle.
     levels: Option<Arc<Vec<EpochLevels>>>,
 }
@@ -119,71 +119,64 @@ impl CellCache {
         all.extend(Some(own).filter(|own| own.bytes > 0));
     }
 
-    fn slice(&self, key: CellsKey, slice: &SliceKey) -> Option<Arc<OfSlice>> {
-        let known = self.with(key.of_slices(), |own| own.slices.get(&slice.place).cloned());
-        known.filter(|known| {
-            known.key == *slice && (known.run == key.run || known.reading.is_some())
-        })
+    fn band(&self, key: CellsKey, band: &BandKey) -> Option<Arc<OfBand>> {
+        let known = self.with(key.of_bands(), |own| own.bands.get(&band.place).cloned());
+        known
+            .filter(|known| known.key == *band && (known.run == key.run || known.reading.is_some()))
     }
 
-    pub(super) fn reading(&self, key: CellsKey, slice: &SliceKey) -> Option<Reading> {
-        self.slice(key, slice)?.reading.clone()
+    pub(super) fn reading(&self, key: CellsKey, band: &BandKey) -> Option<Reading> {
+        self.band(key, band)?.reading.clone()
     }
 
-    /// A strip's cells in a slice, as far as that has its shards.
-    pub fn get(&self, key: CellsKey, slice: &SliceKey, strip: &Strip) -> Option<PackedCells> {
-        let Some(whole) = self.slice(key, slice) else {
-            return self.with(key, |own| own.strips.get(strip)?.cells.get(slice).cloned());
+    /// A cohort's cells in a band, as far as that has its shards.
+    pub fn get(&self, key: CellsKey, band: &BandKey, cohort: &Cohort) -> Option<PackedCells> {
+        let Some(whole) = self.band(key, band) else {
+            return self.with(key, |own| own.cohorts.get(cohort)?.cells.get(band).cloned());
         };
         let of_shard = |shard: u32| {
             let chunks = vec![
                 whole.cells.chunks.get(shard.checked_sub(whole.first_shard)? as usize)?.clone(),
             ];
-            Some(PackedCells { chunks }.only(strip.bundles_in(shard)).chunks)
+            Some(PackedCells { chunks }.only(cohort.bundles_in(shard)).chunks)
         };
-        Some(PackedCells { chunks: strip.shards().filter_map(of_shard).flatten().collect() })
+        Some(PackedCells { chunks: cohort.shards().filter_map(of_shard).flatten().collect() })
     }
 
-    pub(super) fn keep_slice(
+    pub(super) fn keep_band(
         &self,
         key: CellsKey,
-        slice: &Slice,
+        band: &Band,
         (cells, reading): (PackedCells, Option<Reading>),
     ) {
-        let new = OfSlice {
-            key: slice.key,
-            run: key.run,
-            first_shard: slice.shards.start,
-            cells,
-            reading,
-        };
-        self.add(key.of_slices(), new.bytes(), |own| {
-            own.bytes -=
-                own.slices.insert(slice.key.place, new.into()).map_or(0, |old| old.bytes());
+        let new =
+            OfBand { key: band.key, run: key.run, first_shard: band.shards.start, cells, reading };
+        self.add(key.of_bands(), new.bytes(), |own| {
+            own.bytes -= own.bands.insert(band.key.place, new.into()).map_or(0, |old| old.bytes());
         });
     }
 
-    pub(super) fn keep_part(&self, key: CellsKey, place: (&Slice, &Strip), cells: &PackedCells) {
+    pub(super) fn keep_part(&self, key: CellsKey, place: (&Band, &Cohort), cells: &PackedCells) {
         self.add(key, cells.bytes(), |own| {
-            let strip = own.strips.entry(place.1.clone()).or_default();
-            strip.bytes += cells.bytes();
-            strip.cells.insert(place.0.key, cells.clone());
+            let cohort = own.cohorts.entry(place.1.clone()).or_default();
+            cohort.bytes += cells.bytes();
+            cohort.cells.insert(place.0.key, cells.clone());
         });
     }
 
-    pub(super) fn keep_levels(&self, key: CellsKey, strip: &Strip, levels: Vec<EpochLevels>) {
+    pub(super) fn keep_levels(&self, key: CellsKey, cohort: &Cohort, levels: Vec<EpochLevels>) {
         let bytes = levels.iter().map(EpochLevels::bytes).sum();
         self.add(key, bytes, |own| {
-            let strip = own.strips.entry(strip.clone()).or_default();
-            (strip.bytes, strip.levels) = (strip.bytes + bytes, Some(levels.into()));
+            let cohort = own.cohorts.entry(cohort.clone()).or_default();
+            (cohort.bytes, cohort.levels) = (cohort.bytes + bytes, Some(levels.into()));
         });
     }
 
-    pub(super) fn levels(&self, key: CellsKey, strip: &Strip) -> Option<Arc<Vec<EpochLevels>>> {
-        self.with(key, |own| own.strips.get(strip)?.levels.clone())
+    pub(super) fn levels(&self, key: CellsKey, cohort: &Cohort) -> Option<Arc<Vec<EpochLevels>>> {
+        self.with(key, |own| own.cohorts.get(cohort)?.levels.clone())
     }
 
-    pub(super) fn forget_strip(&self, key: CellsKey, strip: &Strip) {
-        self.with(key, |own| own.strips.remove(strip).inspect(|gone| own.bytes -= gone.bytes));
+    pub(super) fn forget_cohort(&self, key: CellsKey, cohort: &Cohort) {
+        self.with(key, |own| own.cohorts.remove(cohort).inspect(|gone| own.bytes -= gone.bytes));
     }
 }

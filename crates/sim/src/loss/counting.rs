@@ -1,4 +1,4 @@
-//! Counts the cells of a slice as they are read, for the medians in its rows.
+//! Counts the cells of a band as they are read, for the medians in its rows.
 
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;

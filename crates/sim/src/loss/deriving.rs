@@ -74,6 +74,17 @@ impl LossTable {
 }
 
 impl<E> Maker<'_, E> {
+    /// A what-if's table, which may [lack its sums](LossTable::lacks_sums). If the medians of slower calls show that
+    /// none of their cells is an entry, no cell has to leave its server.
+    pub fn entries_of_what_if(
+        &self,
+        recorded: &LossTable,
+        changes: &Changes,
+    ) -> Result<LossTable, E> {
+        let table = self.with_slight_calls((recorded, changes), false)?;
+        table.map_or_else(|| self.of_what_if(recorded, changes), Ok)
+    }
+
     pub fn of_what_if(&self, recorded: &LossTable, changes: &Changes) -> Result<LossTable, E> {
         let least = if changes.calls.is_some() { &recorded.peers[..] } else { &[] };
         let judged = judged_columns(&recorded.peers, &recorded.medians, &recorded.most_over_ns);
@@ -81,11 +92,7 @@ impl<E> Maker<'_, E> {
         if !recorded.have_all_steps() {
             return self.afresh(Pass::default(), least);
         }
-        if let Some(columns) = changes.calls.clone()
-            && !has_polls
-            && judged.iter().all(|&column| changes.keep(column))
-            && let Some(table) = self.with_slight_calls(recorded, columns)?
-        {
+        if let Some(table) = self.with_slight_calls((recorded, changes), true)? {
             return Ok(table);
         }
         let are_known = changes.keeps_first_epoch || changes.calls.is_some() && !has_polls;
@@ -127,28 +134,42 @@ impl<E> Maker<'_, E> {
         table.map_or_else(|| self.afresh(Pass::default(), least), Ok)
     }
 
-    /// Reads just some columns, which were slight. `None` if they no longer are.
+    /// Reads just the columns that have changed, if those were slight. `None` unless they still are.
     fn with_slight_calls(
         &self,
-        recorded: &LossTable,
-        columns: Vec<Column>,
+        (recorded, changes): (&LossTable, &Changes),
+        with_sums: bool,
     ) -> Result<Option<LossTable>, E> {
+        let judged = judged_columns(&recorded.peers, &recorded.medians, &recorded.most_over_ns);
+        let were_slight =
+            changes.calls.is_some() && judged.iter().all(|&column| changes.keep(column));
+        if !were_slight || recorded.shape.has_polls || !recorded.have_all_steps() {
+            return Ok(None);
+        }
         let (plan, layout) = (self.plan, Layout::new(self.plan));
-        let rank_peers = recorded.rank_peers.clone();
-        let mut pass = Pass { columns: Some(columns), rank_peers, ..Pass::default() };
+        let (columns, rank_peers) = (changes.calls.clone(), recorded.rank_peers.clone());
+        let mut pass = Pass { columns, rank_peers, is_last: !with_sums, ..Pass::default() };
         pass.set_peers(&recorded.peers);
-        let changed = self.read_slices(&mut pass, &layout)?.medians;
+        let Reading { medians: changed, mut most_over_ns, .. } =
+            self.read_bands(&mut pass, &layout)?;
         let (mut groups, mut medians) = (recorded.peers.clone(), recorded.medians.clone());
         medians.extend(changed.clone());
         measure_steps(plan, &mut groups, &medians, &recorded.peers);
         if groups.iter().zip(&recorded.peers).any(|(new, old)| new.least_ns != old.least_ns) {
             return Ok(None);
         }
-        pass.medians = Arc::new(changed);
-        let strips = layout.by_strips(&self.homes, &pass.slices, &pass.medians);
-        let Reading { totals, most_over_ns, .. } = self.seek(&pass, Sought::Scatters, strips)?;
+        let mut totals = None;
+        if with_sums {
+            pass.medians = Arc::new(changed);
+            let cohorts = layout.by_cohorts(&self.homes, &pass.bands, &pass.medians);
+            let reading = self.seek(&pass, Sought::Scatters, cohorts)?;
+            (totals, most_over_ns) = (Some(reading.totals), reading.most_over_ns);
+        } else if most_over_ns.values().any(|&ns| recorded.may_have_level_in_calls(plan, ns)) {
+            return Ok(None);
+        }
         let are_slight = judged_columns(&groups, &medians, &most_over_ns).is_empty();
-        Ok(are_slight
-            .then(|| recorded.with_slight_columns(plan, (groups, medians), (totals, most_over_ns))))
+        let table =
+            || recorded.with_slight_columns(plan, (groups, medians), (totals, most_over_ns));
+        Ok(are_slight.then(table))
     }
 }

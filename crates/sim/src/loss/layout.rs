@@ -1,7 +1,7 @@
 //! Divides a run into the parts of the table's passes.
 //!
 //! An epoch is a fixed number of steps, which does not depend on how long the run is. Parts merge in order,
-//! but in any grouping. The table does not depend on where slices and strips begin, so those follow the servers.
+//! but in any grouping. The table does not depend on where bands and cohorts begin, so those follow the servers.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -20,12 +20,12 @@ const EPOCH_CELLS: usize = 1 << 18;
 const EPOCH_ROWS: [usize; 2] = [64, 2_048];
 /// A part has about so many events, unless one shard has more in an epoch.
 const PART_EVENTS: u64 = 16_000_000;
-/// A slice has up to so many events, unless that leaves it fewer rows than this. It also reads the
+/// A band has up to so many events, unless that leaves it fewer rows than this. It also reads the
 /// window that it shares with the next.
-const SLICE_EVENTS: u64 = 48_000_000;
-const SLICE_ROWS: u64 = 12;
-/// A strip has up to so many cells, unless one bundle has more.
-const STRIP_CELLS: u64 = 20_000_000;
+const BAND_EVENTS: u64 = 48_000_000;
+const BAND_ROWS: u64 = 12;
+/// A cohort has up to so many cells, unless one bundle has more.
+const COHORT_CELLS: u64 = 20_000_000;
 /// Judging a cell takes about as long as reading so many events.
 const CELL_EVENTS: u64 = 4;
 /// Step groups of up to so many different lengths are read apart, since their steps come at other times.
@@ -39,7 +39,7 @@ pub struct Homes {
     pub servers: usize,
     /// Less work is not worth another server's while.
     pub least_events: u64,
-    /// If it is one, its slices begin where those of its earlier snapshots did.
+    /// If it is one, its bands begin where those of its earlier snapshots did.
     pub job: Option<GrowingJob>,
 }
 
@@ -65,9 +65,9 @@ pub(super) enum Extent {
     /// Some of a shard's ranks, ascending.
     Ranks(ShardId, Vec<RankId>),
     Shards(Range<u32>),
-    Slice(Slice),
-    Strip {
-        strip: Strip,
+    Band(Band),
+    Cohort {
+        cohort: Cohort,
         batch_rows: u32,
     },
     Delays(Vec<Uneven>),
@@ -75,8 +75,8 @@ pub(super) enum Extent {
 
 /// All peers in a few steps.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Slice {
-    pub key: SliceKey,
+pub struct Band {
+    pub key: BandKey,
     /// Its phases, counted from each group's start-up.
     pub(super) rows: Range<u32>,
     /// Its ranks have so many steps. `None` is all ranks.
@@ -89,7 +89,7 @@ pub struct Slice {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct SliceKey {
+pub struct BandKey {
     /// Its first step group and its first row.
     pub(super) place: (usize, u32),
     /// In a job that grows: that of all that its cells and medians depend on.
@@ -106,13 +106,13 @@ pub struct GrowingJob {
 
 /// Some consecutive bundles in all steps.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Strip {
+pub struct Cohort {
     /// Each is a shard and one of its bundles.
     first: (u32, usize),
     last: (u32, usize),
 }
 
-impl Strip {
+impl Cohort {
     pub(super) fn shards(&self) -> Range<u32> {
         self.first.0..self.last.0 + 1
     }
@@ -255,7 +255,7 @@ impl<'a> Layout<'a> {
         };
         let ranges = self.first_ranges().into_iter();
         let held = ranges.flat_map(|all| all.map(|at| at..at + 1).coalesce(join));
-        held.flat_map(|windows| self.parts(&shards, windows, 2 * SLICE_EVENTS)).collect()
+        held.flat_map(|windows| self.parts(&shards, windows, 2 * BAND_EVENTS)).collect()
     }
 
     /// The parts that read the first epoch of some ranks.
@@ -276,7 +276,7 @@ impl<'a> Layout<'a> {
     }
 
     /// Each lies with one holder, as far as its steps do.
-    pub fn slices(&self, homes: &Homes, has_steps: impl Fn(RankId) -> bool) -> Vec<Slice> {
+    pub fn bands(&self, homes: &Homes, has_steps: impl Fn(RankId) -> bool) -> Vec<Band> {
         let plan = self.plan;
         let groups = Vec::from_iter(plan.shards.iter().map(|shard| {
             let ranks = shard.ranks.iter().filter(|&&rank| has_steps(rank));
@@ -286,7 +286,7 @@ impl<'a> Layout<'a> {
         }));
         let length = |group: &usize| Some(plan.groups[*group].steps.len());
         let lengths = groups.iter().flatten().map(length).sorted().dedup().collect_vec();
-        let (by_row, mut slices) = (Self::with_rows(plan, 1).windows, Vec::new());
+        let (by_row, mut bands) = (Self::with_rows(plan, 1).windows, Vec::new());
         for steps in if lengths.len() > MOST_LENGTHS { vec![None] } else { lengths } {
             let is_wanted = |group: &usize| steps.is_none() || length(group) == steps;
             let shards = groups.iter().positions(|groups| groups.iter().any(is_wanted));
@@ -316,7 +316,7 @@ impl<'a> Layout<'a> {
                     false => Err((last, next)),
                 }
             });
-            let most = (SLICE_EVENTS / row_events).max(SLICE_ROWS).min(self.epoch_rows.into());
+            let most = (BAND_EVENTS / row_events).max(BAND_ROWS).min(self.epoch_rows.into());
             for (held, _) in held {
                 let count = steps_in(&held).div_ceil(most).max(1) as usize;
                 let fixed = 1 << most.ilog2();
@@ -328,30 +328,30 @@ impl<'a> Layout<'a> {
                         .collect(),
                     None => (0..count).map(|at| share(&held, at, count)).collect(),
                 };
-                slices.extend(each.into_iter().filter_map(|rows| {
+                bands.extend(each.into_iter().filter_map(|rows| {
                     let (windows, shards) = (windows(rows.clone())?, shards.clone());
-                    let key = SliceKey { place: (*wanted.first()?, rows.start), hash: None };
-                    Some(Slice { key, rows, steps, windows, shards, reader: None })
+                    let key = BandKey { place: (*wanted.first()?, rows.start), hash: None };
+                    Some(Band { key, rows, steps, windows, shards, reader: None })
                 }));
             }
         }
-        slices.sort_by_key(|slice| slice.windows.start + slice.windows.end);
-        slices
+        bands.sort_by_key(|band| band.windows.start + band.windows.end);
+        bands
     }
 
-    pub fn by_slices(&self, slices: &[Slice]) -> Vec<Part> {
-        let part = |slice: &Slice| Part {
-            windows: slice.windows.clone(),
-            events: slice.shards.clone().map(|at| self.events_in(at, &slice.windows)).sum(),
-            home: slice.windows.clone(),
-            extent: Extent::Slice(slice.clone()),
+    pub fn by_bands(&self, bands: &[Band]) -> Vec<Part> {
+        let part = |band: &Band| Part {
+            windows: band.windows.clone(),
+            events: band.shards.clone().map(|at| self.events_in(at, &band.windows)).sum(),
+            home: band.windows.clone(),
+            extent: Extent::Band(band.clone()),
         };
-        slices.iter().map(part).collect()
+        bands.iter().map(part).collect()
     }
 
-    /// Strips of all bundles, as many for each server.
-    pub fn by_strips(&self, homes: &Homes, slices: &[Slice], medians: &Medians) -> Vec<Part> {
-        let Some(rows) = slices.iter().map(|slice| slice.rows.end).max() else {
+    /// Cohorts of all bundles, as many for each server.
+    pub fn by_cohorts(&self, homes: &Homes, bands: &[Band], medians: &Medians) -> Vec<Part> {
+        let Some(rows) = bands.iter().map(|band| band.rows.end).max() else {
             return Vec::new();
         };
         let of_shard = |(at, shard): (u32, &ripplecast_tile::Shard)| {
@@ -360,10 +360,10 @@ impl<'a> Layout<'a> {
         let bundles = (0..).zip(&self.plan.shards).flat_map(of_shard).collect_vec();
         let cells = medians.values().flatten().map(|it| u64::from(it.ranks).max(LANES as u64));
         let (cells, servers) = (cells.sum::<u64>(), homes.servers as u64);
-        let count = cells.div_ceil(STRIP_CELLS).next_multiple_of(servers);
+        let count = cells.div_ceil(COHORT_CELLS).next_multiple_of(servers);
         let count = (count.min(cells * CELL_EVENTS / homes.least_events.max(1)) as usize)
             .clamp(1, bundles.len());
-        let batches = (cells / count as u64).div_ceil(2 * STRIP_CELLS).max(1) as u32;
+        let batches = (cells / count as u64).div_ceil(2 * COHORT_CELLS).max(1) as u32;
         let batch_rows = rows.div_ceil(batches).next_multiple_of(self.epoch_rows);
         let part = |at: usize| {
             let own = share(&(0..bundles.len() as u32), at, count);
@@ -372,28 +372,28 @@ impl<'a> Layout<'a> {
                 windows: 0..0,
                 events: cells / count as u64 * CELL_EVENTS,
                 home: share(&self.all_windows(), at, count),
-                extent: Extent::Strip { strip: Strip { first, last }, batch_rows },
+                extent: Extent::Cohort { cohort: Cohort { first, last }, batch_rows },
             }
         };
         (0..count).map(part).collect()
     }
 
-    /// One part for each slice that has any of some delays.
-    pub fn by_delays(&self, slices: &[Slice], delays: impl Iterator<Item = Uneven>) -> Vec<Part> {
-        let place = |slice: &Slice| (slice.steps, slice.rows.start);
-        let sorted = (0..slices.len()).sorted_by_key(|&at| place(&slices[at])).collect_vec();
-        let by_slice = delays.into_group_map_by(|&Uneven { cell: (.., phase), .. }| {
+    /// One part for each band that has any of some delays.
+    pub fn by_delays(&self, bands: &[Band], delays: impl Iterator<Item = Uneven>) -> Vec<Part> {
+        let place = |band: &Band| (band.steps, band.rows.start);
+        let sorted = (0..bands.len()).sorted_by_key(|&at| place(&bands[at])).collect_vec();
+        let by_band = delays.into_group_map_by(|&Uneven { cell: (.., phase), .. }| {
             let group = &self.plan.groups[self.plan.group_at(phase)];
-            let own = (slices[0].steps.and(Some(group.steps.len())), phase.0 - group.start_up.0);
-            sorted[sorted.partition_point(|&at| place(&slices[at]) <= own) - 1]
+            let own = (bands[0].steps.and(Some(group.steps.len())), phase.0 - group.start_up.0);
+            sorted[sorted.partition_point(|&at| place(&bands[at]) <= own) - 1]
         });
         let part = |(at, delays): (usize, Vec<Uneven>)| {
             let (windows, shards) =
-                (&slices[at].windows, delays.iter().map(|it| it.shard.0).unique());
+                (&bands[at].windows, delays.iter().map(|it| it.shard.0).unique());
             let events = shards.map(|shard| self.events_in(shard, windows)).sum();
             let (windows, home) = (windows.clone(), windows.clone());
             Part { windows, events, home, extent: Extent::Delays(delays) }
         };
-        by_slice.into_iter().sorted_by_key(|own| own.0).map(part).collect()
+        by_band.into_iter().sorted_by_key(|own| own.0).map(part).collect()
     }
 }

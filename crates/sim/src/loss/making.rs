@@ -12,7 +12,7 @@ use super::census::Census;
 use super::column::{Column, TimeKind};
 use super::delays::{CELL_PARTS, Found};
 use super::deriving::Changes;
-use super::layout::{GrowingJob, Homes, Layout, Part, Slice};
+use super::layout::{Band, GrowingJob, Homes, Layout, Part};
 use super::outline::Outline;
 use super::passes::{CellStore, Pass, Reading, Sought, hash};
 use super::peers::{self, PeerGroup};
@@ -132,7 +132,7 @@ impl<E> Maker<'_, E> {
         }
         let mut pass = Pass { sought, ..pass.clone() };
         if !matches!(sought, Sought::Scatters | Sought::Delays) {
-            (pass.slices, pass.medians) = Default::default();
+            (pass.bands, pass.medians) = Default::default();
         }
         let mut reading = (self.read)(&pass, parts)?;
         reading.medians.values_mut().for_each(|series| series.sort_by_key(|median| median.row));
@@ -169,33 +169,32 @@ impl<E> Maker<'_, E> {
         Ok(Peers { groups, shape, polled, whole })
     }
 
-    fn hash_slices(&self, (pass, job): (&Pass, &GrowingJob), slices: &mut [Slice]) {
+    fn hash_bands(&self, (pass, job): (&Pass, &GrowingJob), bands: &mut [Band]) {
         let (plan, mut of_ranks) = (self.plan, FxHashMap::default());
-        for slice in slices {
-            let ranks = of_ranks.entry(slice.steps).or_insert_with(|| {
+        for band in bands {
+            let ranks = of_ranks.entry(band.steps).or_insert_with(|| {
                 let each = plan.shards.iter().flat_map(|shard| &shard.ranks);
-                let each = each.map(|&rank| {
-                    (pass.peers_in((plan, slice), rank), plan.group_of(rank).start_up)
-                });
+                let each = each
+                    .map(|&rank| (pass.peers_in((plan, band), rank), plan.group_of(rank).start_up));
                 hash(&Vec::from_iter(each))
             });
-            let tiles = &job.hashes[slice.windows.start as usize..slice.windows.end as usize];
-            let is_last = slice.windows.end as usize == plan.windows.len();
-            slice.key.hash = Some(hash(&(&*ranks, tiles, is_last, [&slice.rows, &slice.windows])));
+            let tiles = &job.hashes[band.windows.start as usize..band.windows.end as usize];
+            let is_last = band.windows.end as usize == plan.windows.len();
+            band.key.hash = Some(hash(&(&*ranks, tiles, is_last, [&band.rows, &band.windows])));
         }
     }
 
-    /// Reads the slices, and tells the pass who did.
-    pub(super) fn read_slices(&self, pass: &mut Pass, layout: &Layout) -> Result<Reading, E> {
-        let mut slices = layout.slices(&self.homes, |rank| pass.stepping_peers(rank).is_some());
+    /// Reads the bands, and tells the pass who did.
+    pub(super) fn read_bands(&self, pass: &mut Pass, layout: &Layout) -> Result<Reading, E> {
+        let mut bands = layout.bands(&self.homes, |rank| pass.stepping_peers(rank).is_some());
         if let Some(job) = self.homes.job.as_ref().filter(|_| pass.is_of_recording) {
             pass.job = Some(job.id);
-            self.hash_slices((pass, job), &mut slices);
+            self.hash_bands((pass, job), &mut bands);
         }
-        let mut reading = self.seek(pass, Sought::Medians, layout.by_slices(&slices))?;
+        let mut reading = self.seek(pass, Sought::Medians, layout.by_bands(&bands))?;
         let readers = FxHashMap::from_iter(reading.readers.drain(..));
-        slices.iter_mut().for_each(|slice| slice.reader = readers.get(&slice.key).copied());
-        pass.slices = slices.into();
+        bands.iter_mut().for_each(|band| band.reader = readers.get(&band.key).copied());
+        pass.bands = bands.into();
         Ok(reading)
     }
 
@@ -216,7 +215,7 @@ impl<E> Maker<'_, E> {
         pass.set_peers(&groups);
 
         let Reading { mut medians, most_over_ns, mut found, .. } =
-            self.read_slices(&mut pass, &layout)?;
+            self.read_bands(&mut pass, &layout)?;
         let columns = pass.columns.clone();
         let is_kept =
             |column| columns.as_ref().is_some_and(|all| all.binary_search(&column).is_err());
@@ -245,11 +244,11 @@ impl<E> Maker<'_, E> {
         };
         pass.medians = Arc::new(medians.extract_if(.., |key, _| !is_kept(key.1)).collect());
 
-        let strips = layout.by_strips(&self.homes, &pass.slices, &pass.medians);
+        let cohorts = layout.by_cohorts(&self.homes, &pass.bands, &pass.medians);
         let Reading { mut totals, scatters, mut most_over_ns, .. } =
-            self.seek(&pass, Sought::Scatters, strips.clone())?;
+            self.seek(&pass, Sought::Scatters, cohorts.clone())?;
         pass.scatters = scatters.medians();
-        found.merge(self.seek(&pass, Sought::Delays, strips)?.found);
+        found.merge(self.seek(&pass, Sought::Delays, cohorts)?.found);
         self.find_trims((&pass, &layout), &mut found)?;
 
         pass.bars = Arc::new(Bars::new(plan, &groups, &whole));
@@ -276,7 +275,7 @@ impl<E> Maker<'_, E> {
             let cell = (track as usize, delay.column, delay.phase);
             Uneven { place, shard, cell, excess_ns: delay.excess_ns, piece_ns }
         });
-        let parts = layout.by_delays(&pass.slices, uneven);
+        let parts = layout.by_delays(&pass.bands, uneven);
         for (place, trim) in self.seek(pass, Sought::Trims, parts)?.trims {
             found.delays[place].trim = Some(trim);
         }

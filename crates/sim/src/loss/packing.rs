@@ -17,7 +17,7 @@ use crate::InstructionSet;
 use crate::vector::{Vector, Vectorised, in_lanes, unpack};
 use crate::work::lanes_where;
 
-/// The cells of some consecutive bundles in one slice of steps.
+/// The cells of some consecutive bundles in one band of steps.
 #[derive(Clone, Debug, Default)]
 pub struct PackedCells {
     /// Each has some bundles, and then as many bytes as [`PADDING`].
@@ -179,7 +179,7 @@ impl Vectorised for Unpacking<'_, '_> {
                 let [pieces, ns, rest_ns, windows] = figures;
                 let (pieces, windows) =
                     (pieces.to_narrow(), (windows + V::splat(row.into())).to_narrow());
-                // Another slice may have the cells of other lanes, but never of these.
+                // Another band may have the cells of other lanes, but never of these.
                 let has = V::Narrow::splat(0).less(pieces, mask);
                 let (longest_ns, ns) = ((ns - rest_ns).only(has).lanes().0, ns.only(has).lanes().0);
                 let (pieces, windows) = (pieces.lanes().0, windows.only(has).lanes().0);

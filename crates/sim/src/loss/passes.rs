@@ -1,10 +1,10 @@
 //! The passes over a run's work that make its table, in parts that any server can do.
 //!
 //! 1. A census of the first epoch says who is whose peer.
-//! 2. Each *slice* of a few steps is read where its tiles lie. That gives the medians, and the cells stay there.
-//! 3. Each *strip* of a few ranks fetches its cells from all slices. That gives each rank's sums and its levels
+//! 2. Each *band* of a few steps is read where its tiles lie. That gives the medians, and the cells stay there.
+//! 3. Each *cohort* of a few ranks fetches its cells from all bands. That gives each rank's sums and its levels
 //!    by epoch, and each column's scatter.
-//! 4. The strips then find each rank's level in the whole run. What lies above is a delay.
+//! 4. The cohorts then find each rank's level in the whole run. What lies above is a delay.
 //! 5. The tiles of a delay that lies in only some of its pieces are read again.
 //!
 //! So no outcome has a line for every rank. Passes 3 and 4 do not judge the columns of calls in which no
@@ -22,17 +22,17 @@ use serde::{Deserialize, Serialize};
 use super::cell_cache::{CellCache, CellsKey, Elsewhere};
 use super::cells::{self, Cells};
 use super::census::Census;
+use super::cohorts::CohortReader;
 use super::column::Column;
 use super::counting::Counting;
 use super::delays::Found;
 use super::entries::Trim;
-use super::layout::{Extent, Part, Slice, SliceKey};
+use super::layout::{Band, BandKey, Extent, Part};
 use super::levels::{ScatterCounts, Scatters};
 use super::outline::Outline;
 use super::packing::{PackedCells, numbers, pack};
 use super::peers::PeerGroup;
 use super::references::{Medians, packed_medians};
-use super::strips::StripReader;
 use super::totals::Totals;
 use super::trims;
 use super::unstepped::Bars;
@@ -65,7 +65,9 @@ pub struct Pass {
     pub(super) job: Option<u64>,
     /// Whether it judges every cell, and skips none that it knows to be no entry.
     pub(super) is_plain: bool,
-    /// Those that slices read, ascending. `None` is all.
+    /// Whether no later pass wants the cells.
+    pub(super) is_last: bool,
+    /// Those that bands read, ascending. `None` is all.
     pub(super) columns: Option<Vec<Column>>,
     /// Those of them in which delays are sought.
     pub(super) judged: Vec<Column>,
@@ -73,7 +75,7 @@ pub struct Pass {
     pub(super) peers: Arc<[PeerGroup]>,
     #[serde(with = "numbers")]
     pub(super) rank_peers: Arc<[u32]>,
-    pub(super) slices: Arc<[Slice]>,
+    pub(super) bands: Arc<[Band]>,
     #[serde(with = "packed_medians")]
     pub(super) medians: Arc<Medians>,
     pub(super) scatters: Scatters,
@@ -110,11 +112,11 @@ impl CellStore<'_> {
 pub struct Reading {
     pub(super) outline: Outline,
     pub(super) census: Census,
-    pub(super) readers: Vec<(SliceKey, ServerId)>,
+    pub(super) readers: Vec<(BandKey, ServerId)>,
     /// In any order of their rows.
     #[serde(with = "packed_medians")]
     pub(super) medians: Medians,
-    /// For each column: no cell passes what is expected by more. Only strips give the least such time.
+    /// For each column: no cell passes what is expected by more. Only cohorts give the least such time.
     pub(super) most_over_ns: BTreeMap<Column, i64>,
     pub(super) totals: Totals,
     pub(super) scatters: ScatterCounts,
@@ -161,8 +163,8 @@ impl Pass {
     /// Without what has no bearing on its outcome.
     #[must_use]
     pub fn without_readers(&self) -> Self {
-        let slices = self.slices.iter().map(|slice| Slice { reader: None, ..slice.clone() });
-        Self { slices: slices.collect(), ..self.clone() }
+        let bands = self.bands.iter().map(|band| Band { reader: None, ..band.clone() });
+        Self { bands: bands.collect(), ..self.clone() }
     }
 
     /// Does some of its parts on rayon's current pool.
@@ -185,9 +187,10 @@ impl Pass {
                     let read = |at| self.read_shard(ahead, (ShardId(at), part.windows.clone()));
                     Reading::of_all(shards.clone().into_par_iter().map(read))
                 }
-                Extent::Slice(slice) => self.read_slice(ahead, slice, store),
-                Extent::Strip { strip, batch_rows } => {
-                    StripReader { pass: self, source, store, strip, batch_rows: *batch_rows }.read()
+                Extent::Band(band) => self.read_band(ahead, band, store),
+                Extent::Cohort { cohort, batch_rows } => {
+                    CohortReader { pass: self, source, store, cohort, batch_rows: *batch_rows }
+                        .read()
                 }
                 Extent::Delays(uneven) => {
                     let trims = trims::find(ahead, part.windows.clone(), uneven)?;
@@ -208,48 +211,43 @@ impl Pass {
         Some(self.rank_peers[rank.index()]).filter(|&index| self.peers[index as usize].has_steps)
     }
 
-    /// The same, if a slice has the rank.
-    pub(super) fn peers_in(
-        &self,
-        (plan, slice): (&GraphPlan, &Slice),
-        rank: RankId,
-    ) -> Option<u32> {
-        let is_wanted = slice.steps.is_none_or(|it| it == plan.group_of(rank).steps.len());
+    /// The same, if a band has the rank.
+    pub(super) fn peers_in(&self, (plan, band): (&GraphPlan, &Band), rank: RankId) -> Option<u32> {
+        let is_wanted = band.steps.is_none_or(|it| it == plan.group_of(rank).steps.len());
         self.stepping_peers(rank).filter(|_| is_wanted)
     }
 
     pub(super) fn cells<'a>(
         &self,
         source: &'a WorkSource<'_>,
-        slice: &Slice,
+        band: &Band,
         shard: ShardId,
     ) -> Result<Cells<'a>, SimError> {
         let plan = source.plan();
-        let peers_of = |rank| self.peers_in((plan, slice), rank);
+        let peers_of = |rank| self.peers_in((plan, band), rank);
         let has_any = plan.shards[shard.index()].ranks.iter().any(|&rank| peers_of(rank).is_some());
-        let windows = if has_any { slice.windows.clone() } else { Range::default() };
-        cells::read(source, (shard, windows), (&slice.rows, self.columns.as_deref()), &peers_of)
+        let windows = if has_any { band.windows.clone() } else { Range::default() };
+        cells::read(source, (shard, windows), (&band.rows, self.columns.as_deref()), &peers_of)
     }
 
-    fn read_slice(
+    fn read_band(
         &self,
         source: &WorkSource<'_>,
-        slice: &Slice,
+        band: &Band,
         store: CellStore<'_>,
     ) -> Result<Reading, SimError> {
         let key = self.cells_key(store);
-        let readers = Vec::from_iter(store.server.map(|server| (slice.key, server)));
-        if let Some(known) = store.cache.reading(key, &slice.key) {
+        let readers = Vec::from_iter(store.server.map(|server| (band.key, server)));
+        if let Some(known) = store.cache.reading(key, &band.key) {
             return Ok(Reading { readers, ..known });
         }
-        let new = || (Counting::new(slice.rows.clone()), Vec::new());
-        let fewest = slice.shards.len() / (2 * rayon::current_num_threads() - 1);
-        let shards = slice.shards.clone().into_par_iter().with_min_len(fewest.max(1));
+        let new = || (Counting::new(band.rows.clone()), Vec::new());
+        let fewest = band.shards.len() / (2 * rayon::current_num_threads() - 1);
+        let shards = band.shards.clone().into_par_iter().with_min_len(fewest.max(1));
         let each = shards.try_fold(new, |(mut counting, mut shards), shard| {
-            let Cells { bundles, paused, is_widened } =
-                self.cells(source, slice, ShardId(shard))?;
+            let Cells { bundles, paused, is_widened } = self.cells(source, band, ShardId(shard))?;
             bundles.iter().for_each(|bundle| counting.add(bundle));
-            shards.push((pack(&bundles), paused, is_widened));
+            shards.push((pack(if self.is_last { &[] } else { &bundles }), paused, is_widened));
             Ok::<_, SimError>((counting, shards))
         });
         let (counting, shards) = each.try_reduce(new, |mut all, later| {
@@ -263,8 +261,10 @@ impl Pass {
         let reading = Reading { medians, most_over_ns, found, readers, ..Reading::default() };
         // Its hash has only its own windows.
         let lasting =
-            (slice.key.hash.is_some() && !widened.contains(&true)).then(|| reading.clone());
-        store.cache.keep_slice(key, slice, (PackedCells { chunks }, lasting));
+            (band.key.hash.is_some() && !widened.contains(&true)).then(|| reading.clone());
+        if !self.is_last {
+            store.cache.keep_band(key, band, (PackedCells { chunks }, lasting));
+        }
         Ok(reading)
     }
 

@@ -62,10 +62,11 @@ impl RankSums {
     }
 
     /// With other totals in some columns, none of whose cells lie apart.
-    pub fn with(&self, totals: Totals) -> Self {
+    pub fn with(&self, totals: Option<Totals>) -> Self {
         let (places, apart, unstepped) =
             (self.places.clone(), self.apart.clone(), self.unstepped.clone());
-        let totals = totals.with(&self.totals, |_| true);
+        let totals =
+            totals.map_or_else(|| self.totals.clone(), |own| own.with(&self.totals, |_| true));
         Self { places, totals, apart, unstepped, unpacked: Unpacked::default() }
     }
 

@@ -44,6 +44,8 @@ pub struct LossTable {
     /// By rank.
     pub paces: Vec<Pace>,
     pub(super) sums: RankSums,
+    /// Whether some of those of calls are the recording's.
+    lacks_sums: bool,
     pub bound: Bound,
     /// Ascending: the regions in which ranks poll. A loop that pauses ends some time after its message
     /// came, and that time is in its calls.
@@ -214,12 +216,13 @@ impl LossTable {
         all
     }
 
-    /// With other sums and medians in some columns, which were slight and still are.
+    /// With other sums and medians in some columns, which were slight and still are. Without sums, those must be
+    /// [unable to give a level](Self::may_have_level_in_calls).
     pub(super) fn with_slight_columns(
         &self,
         plan: &GraphPlan,
         (peers, medians): (Vec<PeerGroup>, Medians),
-        (totals, most_over_ns): (Totals, BTreeMap<Column, i64>),
+        (totals, most_over_ns): (Option<Totals>, BTreeMap<Column, i64>),
     ) -> Self {
         let mut table = Self {
             peers,
@@ -228,6 +231,7 @@ impl LossTable {
             delays: self.delays.clone(),
             slowdowns: Vec::new(),
             paces: self.paces.clone(),
+            lacks_sums: totals.is_none(),
             sums: self.sums.with(totals),
             bound: self.bound,
             polled: self.polled.clone(),
@@ -244,7 +248,7 @@ impl LossTable {
         };
         table.levels.retain(|level| !most_over_ns.contains_key(&level.column));
         let mut in_calls = Vec::new();
-        for &rank in &table.slow {
+        for &rank in table.slow.iter().filter(|_| !table.lacks_sums) {
             let changed =
                 table.sums.of(rank).into_iter().filter(|it| most_over_ns.contains_key(&it.0));
             let long = changed.filter(|(column, sums)| is_long_in_calls(*column, sums));
@@ -256,12 +260,22 @@ impl LossTable {
         table
     }
 
+    /// In a column in which no cell passes what is expected by more than some time.
+    pub(super) fn may_have_level_in_calls(&self, plan: &GraphPlan, most_over_ns: i64) -> bool {
+        let most_ns = |rank| most_over_ns * plan.group_of(rank).steps.len() as i64;
+        self.slow.iter().any(|&rank| self.counts_beside_pace(rank, most_ns(rank)))
+    }
+
+    fn counts_beside_pace(&self, rank: RankId, excess_ns: i64) -> bool {
+        let pace = self.paces[rank.index()];
+        USUAL_PARTS as i64 * excess_ns >= pace.spent_ns - pace.expected_ns
+    }
+
     /// Ranks differ in their calls by design. One that shares its core loses time there too.
     fn add_levels_in_calls(&mut self, mut in_calls: Vec<Level>) {
         in_calls.retain(|level| {
-            let pace = self.paces[level.rank.index()];
             self.slow.binary_search(&level.rank).is_ok()
-                && USUAL_PARTS as i64 * level.excess_ns >= pace.spent_ns - pace.expected_ns
+                && self.counts_beside_pace(level.rank, level.excess_ns)
         });
         self.levels.extend(in_calls);
         self.levels.sort_by_key(|level| (level.rank, level.column));
@@ -416,8 +430,26 @@ impl LossTable {
         }
     }
 
+    /// Whether it has only [its entries](super::Maker::entries_of_what_if), and gives no totals.
+    pub fn lacks_sums(&self) -> bool {
+        self.lacks_sums
+    }
+
+    /// Those in which a rank has any time.
+    pub fn columns_of(&self, rank: RankId) -> impl Iterator<Item = Column> {
+        self.sums.lines(rank).0.iter().map(|total| total.0)
+    }
+
+    /// A rank's compute by region: in all, and in the steps.
+    pub fn compute_of(&self, rank: RankId) -> impl Iterator<Item = (RegionId, Amount, InSteps)> {
+        let (totals, in_steps) = self.sums.lines(rank);
+        let compute = totals.iter().zip(in_steps).filter(|it| it.0.0.kind == TimeKind::Compute);
+        compute.map(|(&(column, all), &in_steps)| (column.region, all, in_steps))
+    }
+
     /// All of a rank's time in each column.
     pub fn totals_of(&self, rank: RankId) -> &[(Column, Amount)] {
+        assert!(!self.lacks_sums, "only a whole table has totals");
         &self.sums.lines(rank).0
     }
 
@@ -428,6 +460,7 @@ impl LossTable {
 
     /// Indexed like its totals. The trace's summary is made of it.
     pub fn in_steps_of(&self, rank: RankId) -> &[InSteps] {
+        assert!(!self.lacks_sums, "only a whole table has totals");
         &self.sums.lines(rank).1
     }
 

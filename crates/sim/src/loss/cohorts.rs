@@ -1,4 +1,4 @@
-//! Judges the cells of a strip, a bundle and an epoch at a time.
+//! Judges the cells of a cohort, a bundle and an epoch at a time.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use ripplecast_tile::program::{LANES, Mask, lanes_of};
 use super::cells::{Block, Bundle};
 use super::column::{Column, TimeKind};
 use super::delays::{Found, Judge, Series, Sums};
-use super::layout::{Slice, Strip, epoch_rows};
+use super::layout::{Band, Cohort, epoch_rows};
 use super::levels::{BundleLevels, EpochLevels, Paired, ScatterCounts, Survey};
 use super::packing::{PackedCells, Unpacking, pack};
 use super::passes::{CellStore, Pass, Reading};
@@ -22,11 +22,11 @@ use crate::SimError;
 use crate::vector::in_lanes;
 use crate::work::WorkSource;
 
-pub(super) struct StripReader<'a> {
+pub(super) struct CohortReader<'a> {
     pub pass: &'a Pass,
     pub source: &'a WorkSource<'a>,
     pub store: CellStore<'a>,
-    pub strip: &'a Strip,
+    pub cohort: &'a Cohort,
     /// It holds the cells of so many rows at once, which are whole epochs.
     pub batch_rows: u32,
 }
@@ -35,18 +35,18 @@ fn meet(one: &Range<u32>, other: &Range<u32>) -> bool {
     one.start < other.end && other.start < one.end
 }
 
-impl StripReader<'_> {
+impl CohortReader<'_> {
     pub fn read(&self) -> Result<Reading, SimError> {
         let (key, cache) = (self.pass.cells_key(self.store), self.store.cache);
         if self.pass.sought == super::Sought::Scatters {
             let (reading, levels) = self.survey()?;
             match self.pass.judged.is_empty() {
-                true => cache.forget_strip(key, self.strip),
-                false => cache.keep_levels(key, self.strip, levels),
+                true => cache.forget_cohort(key, self.cohort),
+                false => cache.keep_levels(key, self.cohort, levels),
             }
             return Ok(reading);
         }
-        let epochs = cache.levels(key, self.strip);
+        let epochs = cache.levels(key, self.cohort);
         let epochs = epochs.map_or_else(|| self.survey().map(|both| Arc::new(both.1)), Ok)?;
         let levels = epochs.par_iter().zip(self.bundles());
         let levels: Vec<_> = levels
@@ -62,7 +62,7 @@ impl StripReader<'_> {
             .into_iter()
             .for_each(|own| found.merge(own));
         found.levels = levels;
-        cache.forget_strip(key, self.strip);
+        cache.forget_cohort(key, self.cohort);
         Ok(Reading { found, ..Reading::default() })
     }
 
@@ -70,40 +70,40 @@ impl StripReader<'_> {
     fn bundles(&self) -> Vec<(u32, Bundle<'_>)> {
         let of_shard = |shard: u32| {
             let peers_of = &|rank| self.pass.stepping_peers(rank);
-            let wanted = self.strip.bundles_in(shard);
+            let wanted = self.cohort.bundles_in(shard);
             let all = Bundle::all(self.source.plan(), ShardId(shard), peers_of).into_iter();
             all.take(wanted.end).skip(wanted.start).map(move |bundle| (shard, bundle))
         };
-        self.strip.shards().flat_map(of_shard).collect()
+        self.cohort.shards().flat_map(of_shard).collect()
     }
 
-    /// Its part of each of some slices: from this server's cache, from another's, or else from the tiles.
-    fn fetch(&self, slices: &[&Slice]) -> Result<Vec<PackedCells>, SimError> {
+    /// Its part of each of some bands: from this server's cache, from another's, or else from the tiles.
+    fn fetch(&self, bands: &[&Band]) -> Result<Vec<PackedCells>, SimError> {
         let (key, CellStore { cache, elsewhere, .. }) =
             (self.pass.cells_key(self.store), self.store);
-        let here = Vec::from_iter(slices.iter().map(|it| cache.get(key, &it.key, self.strip)));
-        let lacking = slices.iter().zip(&here).filter(|it| it.1.is_none()).map(|it| *it.0);
+        let here = Vec::from_iter(bands.iter().map(|it| cache.get(key, &it.key, self.cohort)));
+        let lacking = bands.iter().zip(&here).filter(|it| it.1.is_none()).map(|it| *it.0);
         let lacking = Vec::from_iter(lacking);
-        let mut fetched = elsewhere.map_or(Vec::new(), |it| it.cells(key, &lacking, self.strip));
+        let mut fetched = elsewhere.map_or(Vec::new(), |it| it.cells(key, &lacking, self.cohort));
         fetched.resize(lacking.len(), None);
-        let others = lacking.into_par_iter().zip(fetched).map(|(slice, cells)| {
-            let cells = cells.map_or_else(|| self.read_again(slice), Ok)?;
-            cache.keep_part(key, (slice, self.strip), &cells);
+        let others = lacking.into_par_iter().zip(fetched).map(|(band, cells)| {
+            let cells = cells.map_or_else(|| self.read_again(band), Ok)?;
+            cache.keep_part(key, (band, self.cohort), &cells);
             Ok(cells)
         });
         let mut others = others.collect::<Result<Vec<_>, SimError>>()?.into_iter();
         Ok(here.into_iter().filter_map(|cells| cells.or_else(|| others.next())).collect())
     }
 
-    fn read_again(&self, slice: &Slice) -> Result<PackedCells, SimError> {
+    fn read_again(&self, band: &Band) -> Result<PackedCells, SimError> {
         let of_shard = |shard: u32| {
-            self.store.reading_ahead((self.source, &slice.windows), |source| {
-                let all = self.pass.cells(source, slice, ShardId(shard))?.bundles;
-                let wanted = self.strip.bundles_in(shard);
+            self.store.reading_ahead((self.source, &band.windows), |source| {
+                let all = self.pass.cells(source, band, ShardId(shard))?.bundles;
+                let wanted = self.cohort.bundles_in(shard);
                 Ok(pack(&all[wanted.start..wanted.end.min(all.len())]))
             })
         };
-        let shards = self.strip.shards().filter(|shard| slice.shards.contains(shard));
+        let shards = self.cohort.shards().filter(|shard| band.shards.contains(shard));
         Ok(PackedCells { chunks: shards.map(of_shard).collect::<Result<_, SimError>>()? })
     }
 
@@ -116,31 +116,31 @@ impl StripReader<'_> {
     ) -> Result<Vec<T>, SimError> {
         let (bundles, epoch_rows) = (self.bundles(), epoch_rows(self.source.plan()));
         let mut all = Vec::from_iter(bundles.iter().map(|_| T::default()));
-        let slices = self.pass.slices.iter().filter(|it| meet(&it.shards, &self.strip.shards()));
-        let end = slices.clone().map(|slice| slice.rows.end).max().unwrap_or(0);
+        let bands = self.pass.bands.iter().filter(|it| meet(&it.shards, &self.cohort.shards()));
+        let end = bands.clone().map(|band| band.rows.end).max().unwrap_or(0);
         for first in (0..end).step_by(self.batch_rows as usize) {
             let batch = first..end.min(first + self.batch_rows);
-            let slices = Vec::from_iter(slices.clone().filter(|it| meet(&it.rows, &batch)));
-            let cells = self.fetch(&slices)?;
-            // By epoch: each slice's first bundle, and the bytes of that and the following ones.
+            let bands = Vec::from_iter(bands.clone().filter(|it| meet(&it.rows, &batch)));
+            let cells = self.fetch(&bands)?;
+            // By epoch: each band's first bundle, and the bytes of that and the following ones.
             let mut epochs = vec![Vec::new(); batch.len().div_ceil(epoch_rows as usize)];
-            for (slice, cells) in slices.iter().zip(&cells) {
-                let [begin, end] = [slice.shards.start, slice.shards.end]
+            for (band, cells) in bands.iter().zip(&cells) {
+                let [begin, end] = [band.shards.start, band.shards.end]
                     .map(|shard| bundles.partition_point(|own| own.0 < shard));
                 let packed = Vec::from_iter(cells.bundles());
-                assert_eq!(packed.len(), end - begin, "a slice has all bundles of its shards");
-                let [low, high] = [slice.rows.start, slice.rows.end - 1]
+                assert_eq!(packed.len(), end - begin, "a band has all bundles of its shards");
+                let [low, high] = [band.rows.start, band.rows.end - 1]
                     .map(|row| ((row.clamp(first, batch.end - 1) - first) / epoch_rows) as usize);
                 epochs[low..=high].iter_mut().for_each(|own| own.push((begin, packed.clone())));
             }
             all.par_iter_mut().zip(&bundles).enumerate().for_each(|(at, (sum, (_, empty)))| {
                 let each =
-                    epochs.par_iter().enumerate().fold(T::default, |mut own, (epoch, slices)| {
+                    epochs.par_iter().enumerate().fold(T::default, |mut own, (epoch, bands)| {
                         crate::stop::check();
                         let (first, mut bundle) =
                             (first + epoch as u32 * epoch_rows, empty.clone());
                         let rows = &(first..batch.end.min(first + epoch_rows));
-                        for packed in slices.iter().filter_map(|it| it.1.get(at.checked_sub(it.0)?))
+                        for packed in bands.iter().filter_map(|it| it.1.get(at.checked_sub(it.0)?))
                         {
                             Unpacking { packed, rows, columns, bundle: &mut bundle }.unpack();
                         }
