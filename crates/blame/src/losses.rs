@@ -60,9 +60,15 @@ impl Run {
     }
 
     pub(crate) fn read_losses(&self, pass: &Pass, parts: &[Part]) -> Result<Reading> {
+        let graph = self.tables.as_ref().map(|tables| tables.trace_key());
         let server = self.cluster.as_ref().map(|cluster| cluster.server());
-        let store =
-            CellStore { cache: &self.cache.cells, run: self.key, server, elsewhere: Some(self) };
+        let store = CellStore {
+            cache: &self.cache.cells,
+            run: self.key,
+            graph,
+            server,
+            elsewhere: Some(self),
+        };
         self.with_work(|source| pass.read(source, parts, store))
     }
 }

@@ -3,6 +3,7 @@
 //! `RIPPLECAST_TABLES=1000..1999` tries those seeds instead of the usual ones.
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,9 +13,12 @@ use fastrand::Rng;
 use itertools::Itertools;
 use ripplecast_judge::Mixed;
 use ripplecast_sim::loss::{
-    CellCache, CellStore, Changes, GrowingJob, Homes, LossTable, Maker, Part, Pass, Reading, Sought,
+    Band, CellCache, CellStore, CellsKey, Changes, Cohort, Elsewhere, GrowingJob, Homes, LossTable,
+    Maker, PackedCells, Part, Pass, ReadAhead, Reading, Sought,
 };
-use ripplecast_sim::{Checkpoint, Protocol, Read, Scenario, SimError, Source, WorkSource};
+use ripplecast_sim::{
+    Checkpoint, LocalRun, Protocol, Read, Scenario, SimError, Source, WorkSource,
+};
 use ripplecast_synth::{Pattern, Spec, Stall};
 use ripplecast_tile::{GraphPlan, WindowId};
 use ripplecast_trace::{ChunkHash, Nanos, RankId, Step};
@@ -168,8 +172,10 @@ fn made_in_parts(built: &Built, homes: &Homes, cache: &CellCache) -> (LossTable,
     let make = |work: &WorkSource<'_>| {
         let read = &|pass: &Pass, parts: Vec<Part>| {
             passes.borrow_mut().push(pass.sought);
-            let (mut all, store) =
-                (Reading::default(), CellStore { cache, run: 0, server: None, elsewhere: None });
+            let (mut all, store) = (
+                Reading::default(),
+                CellStore { cache, run: 0, graph: None, server: None, elsewhere: None },
+            );
             for part in parts {
                 let (pass, part) = sent(&(pass.clone(), part));
                 all.merge(sent(&pass.read(work, &[part], store)?));
@@ -261,4 +267,72 @@ fn a_growing_job_reads_only_the_bands_whose_tiles_have_changed() {
     // The first of eight epochs is always read.
     assert!(share_read(5_000) < 0.2);
     assert!((0.3..0.5).contains(&share_read(9_000)));
+}
+
+/// One server reads all bands, and another judges all cohorts.
+struct TwoServers<'a> {
+    reader: CellCache,
+    tiles: &'a dyn Source,
+    fetched: AtomicUsize,
+}
+
+impl Elsewhere for TwoServers<'_> {
+    fn tiles(&self, _: Range<u32>) -> ReadAhead<'_> {
+        Box::new(|read| self.tiles.read(read))
+    }
+
+    fn cells(&self, key: CellsKey, bands: &[&Band], cohort: &Cohort) -> Vec<Option<PackedCells>> {
+        self.fetched.fetch_add(bands.len(), Relaxed);
+        bands.iter().map(|band| self.reader.get(key, &band.key, cohort)).collect()
+    }
+}
+
+#[test]
+fn what_ifs_fetch_only_the_cells_that_they_change_and_get_the_plain_table() {
+    let saved = AtomicUsize::new(0);
+    for_each_seed(&seeds("24..34"), |seed| {
+        let rng = &mut Rng::with_seed(seed);
+        let (built, judge) = (any_job(seed, rng), CellCache::new(1 << 26));
+        let plan = &*built.run.summary.plan;
+        let starts = rng.choose_multiple(1..plan.windows.len() as u32, 9).into_iter().sorted();
+        let homes = Homes { starts: starts.collect(), servers: 4, least_events: 0, job: None };
+        let mut recorded = None::<(LossTable, usize)>;
+        for run in 0..5 {
+            let ((flag, text), mut scenario) = (any_clause(plan, rng), Scenario::default());
+            if run > 0 && scenario.add_flag(flag, &text).is_err() {
+                continue;
+            }
+            let Ok(LocalRun { replayer, .. }) = built.graph.run(&scenario, 1, Protocol::Ahead)
+            else {
+                continue;
+            };
+            let (reader, tiles) = (CellCache::new(1 << 26), &**replayer.source());
+            let both = TwoServers { reader, tiles, fetched: AtomicUsize::new(0) };
+            let make = |work: &WorkSource<'_>| {
+                let read = &|pass: &Pass, parts: Vec<Part>| {
+                    let cache = if pass.sought == Sought::Medians { &both.reader } else { &judge };
+                    let graph = Some((0, 0));
+                    pass.read(
+                        work,
+                        &parts,
+                        CellStore { cache, run, graph, server: None, elsewhere: Some(&both) },
+                    )
+                };
+                let maker = Maker { plan, homes: homes.clone(), read };
+                match &recorded {
+                    Some((table, _)) => maker.of_what_if(table, &Changes::of(replayer.model())),
+                    None => maker.of_recording(),
+                }
+            };
+            let table = replayer.with_work(|| Ok(()), make).unwrap();
+            let plain = replayer.with_work(|| Ok(()), LossTable::read_plainly).unwrap();
+            assert_same(&table, &plain, &format!("seed {seed}: {flag} {text}"));
+            let fetched = both.fetched.into_inner();
+            saved.fetch_add(
+                usize::from(fetched < recorded.get_or_insert((table, fetched)).1),
+                Relaxed,
+            );
+        }
+    });
+    assert!(saved.into_inner() > 0, "every what-if fetched all cells");
 }

@@ -24,6 +24,7 @@ use crate::{Server, memory};
 /// After this long the second holder is asked too, in case the first has a slow disk. Behind a slow
 /// link it is asked sooner.
 const HEDGE_DELAY: Duration = Duration::from_millis(1_500);
+const HEDGED_TABLE_EVENTS: u64 = 500_000_000;
 
 /// Asks for a reply in JSON.
 #[derive(Serialize, Deserialize)]
@@ -76,7 +77,10 @@ pub async fn answer<Q: Question>(
             }
         }
     };
-    let hedged = if Q::MAY_HEDGE { holders.len().saturating_sub(1) } else { 0 };
+    // A large what-if's table outlasts the hedge's delay, and a second server would only ask for it again.
+    let makes_table = opened.summary.plan.events() > HEDGED_TABLE_EVENTS
+        && opened.replayer().is_ok_and(|it| !it.model().has_recorded_table());
+    let hedged = if Q::MAY_HEDGE && !makes_table { holders.len().saturating_sub(1) } else { 0 };
     holders.extend((!holders.contains(&server.id)).then_some(server.id));
     let outcome = ask_in_turn(
         (&holders, hedged),

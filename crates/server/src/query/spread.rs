@@ -205,6 +205,10 @@ impl Gathering {
         let mut failed = BTreeSet::new();
         let mut workers = groups(&failed);
         let mut tasks = Dispatcher::new(Scheduler::new(&windows, &[], ONE_SHARE, workers.clone()));
+        if task.table_pass().is_some() {
+            // Sending a band's tiles takes its holder several times as long as reading them.
+            tasks.scheduler.handle_company(u32::MAX - 1);
+        }
         let (mut all, mut merged, mut early) = (Outcome::default(), 0, BTreeMap::new());
         while merged < shares.len() {
             while let Some(own) = tasks.poll_start(drop) {

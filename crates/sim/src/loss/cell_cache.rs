@@ -26,10 +26,16 @@ pub struct CellsKey {
     pub(super) reading: [u8; 16],
 }
 
+const NO_RUN: u64 = u64::MAX;
+
 impl CellsKey {
+    pub(super) fn lasting(reading: [u8; 16]) -> Self {
+        Self { run: NO_RUN, job: None, reading }
+    }
+
     /// Those of a growing job belong to none of its runs.
     fn of_bands(self) -> Self {
-        Self { run: if self.job.is_some() { u64::MAX } else { self.run }, ..self }
+        Self { run: if self.job.is_some() { NO_RUN } else { self.run }, ..self }
     }
 }
 

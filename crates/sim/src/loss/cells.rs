@@ -1,11 +1,13 @@
 //! Reads a shard's work into cells, a bundle of ranks at a time.
 
+use std::collections::BTreeSet;
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use ripplecast_tile::program::{LANES, Mask, lanes_of};
-use ripplecast_tile::{GraphPlan, ShardId, WindowId};
+use ripplecast_tile::{GraphPlan, Phase, ShardId, WindowId, WorkKind};
 use ripplecast_trace::RankId;
+use serde::{Deserialize, Serialize};
 
 use super::column::{Amount, Column, TimeKind};
 use super::sinks::{ByColumn, Sink, read_into, widened};
@@ -67,6 +69,8 @@ impl Row {
 #[derive(Clone, Default)]
 pub(super) struct Block {
     pub first: u32,
+    /// Whether it has work in a closing phase.
+    is_closing: bool,
     pub rows: Vec<Row>,
 }
 
@@ -135,7 +139,39 @@ impl<'a> Bundle<'a> {
     }
 }
 
+/// What reading the recording showed about where its work lies. It only saves its what-ifs time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Hints {
+    pub has_polls: bool,
+    /// The columns with any work in the [closing phase](closing_phase) of a window.
+    pub closing: BTreeSet<Column>,
+}
+
+/// Tables with other hints are the same.
+impl PartialEq for Hints {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Hints {
+    pub fn merge(&mut self, other: Self) {
+        self.has_polls |= other.has_polls;
+        self.closing.extend(other.closing);
+    }
+}
+
+/// The first phase of a window that follows a cut. It often has only the end of that collective there.
+pub(super) fn closing_phase(plan: &GraphPlan, window: u32) -> Option<Phase> {
+    let follows_cut = plan.windows[window.checked_sub(1)? as usize].cut;
+    match &plan.windows[window as usize].phases[..] {
+        [phases] if follows_cut => Some(*phases.start()),
+        _ => None,
+    }
+}
+
 pub(super) struct Cells<'a> {
+    pub hints: Hints,
     pub bundles: Vec<Bundle<'a>>,
     /// Whether it took more windows than it was given.
     pub is_widened: bool,
@@ -149,6 +185,9 @@ struct Summing<'a> {
     lanes: &'a [(Mask, [u32; LANES])],
     blocks: ByColumn<Block>,
     wants_transfers: bool,
+    /// The first window, and the closing phase of each from that on.
+    closing: (u32, Vec<Option<Phase>>),
+    has_polls: bool,
     divided: Vec<(usize, Range<u32>)>,
 }
 
@@ -162,6 +201,7 @@ impl Sink for Summing<'_> {
     #[inline(always)]
     fn add(&mut self, kind: TimeKind, work: Work<'_>) {
         let Work { bundle, mask, class, window, ns, phases, .. } = work;
+        self.has_polls |= class.kind == WorkKind::Poll;
         let Some(block) = self.blocks.get(bundle, Column { region: class.region, kind }) else {
             return;
         };
@@ -176,6 +216,8 @@ impl Sink for Summing<'_> {
                 }
                 block.cover(&(row..row + 1), self.rows.end);
             }
+            block.is_closing |=
+                self.closing.1[(window.0 - self.closing.0) as usize] == Some(phases[first]);
             block.rows[(row - block.first) as usize].add(same, *ns, window);
         }
     }
@@ -213,20 +255,28 @@ pub(super) fn read<'a>(
             lanes: &lanes,
             blocks,
             wants_transfers,
+            closing: (windows.start, windows.clone().map(|at| closing_phase(plan, at)).collect()),
+            has_polls: false,
             divided: Vec::new(),
         };
-        let Summing { mut blocks, divided, .. } =
+        let Summing { mut blocks, divided, has_polls, .. } =
             read_into(source, (shard, windows.clone()), Pieces::Whole, sink)?;
         if let Some(wider) = widened(plan, &windows, divided.iter().map(|it| &it.1)) {
             (windows, is_widened) = (wider, true);
             continue;
         }
+        let closing = blocks.all.iter().filter(|it| it.2.is_closing).map(|it| it.1).collect();
         blocks.all.sort_by_key(|block| block.1);
         for (bundle, column, block) in blocks.all.into_iter().filter(|it| !it.2.rows.is_empty()) {
             bundles[bundle].blocks.push((column, block));
         }
         let paused =
             divided.into_iter().filter(|it| !it.1.is_empty()).map(|it| (ranks[it.0], it.1));
-        return Ok(Cells { bundles, is_widened, paused: paused.collect() });
+        return Ok(Cells {
+            hints: Hints { has_polls, closing },
+            bundles,
+            is_widened,
+            paused: paused.collect(),
+        });
     }
 }

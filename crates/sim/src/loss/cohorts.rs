@@ -4,16 +4,17 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use ripplecast_tile::ShardId;
 use ripplecast_tile::program::{LANES, Mask, lanes_of};
+use ripplecast_tile::{ShardId, WindowId};
 
+use super::cell_cache::CellsKey;
 use super::cells::{Block, Bundle};
 use super::column::{Column, TimeKind};
 use super::delays::{Found, Judge, Series, Sums};
 use super::layout::{Band, Cohort, epoch_rows};
 use super::levels::{BundleLevels, EpochLevels, Paired, ScatterCounts, Survey};
 use super::packing::{PackedCells, Unpacking, pack};
-use super::passes::{CellStore, Pass, Reading};
+use super::passes::{CellStore, Pass, Reading, hash};
 use super::references::{self, Median, SeriesKey};
 use super::screen::Screen;
 use super::sorted_ratios::SortedRatios;
@@ -77,18 +78,36 @@ impl CohortReader<'_> {
         self.cohort.shards().flat_map(of_shard).collect()
     }
 
+    /// Those under which the recording's cells outlast this table: in the pass's columns, and in all. So a
+    /// what-if of a few ranks or steps fetches only theirs.
+    fn shared_keys(&self) -> Option<[CellsKey; 2]> {
+        let graph = self.store.graph.filter(|_| self.pass.shares_cells)?;
+        Some([&self.pass.columns, &None].map(|columns| CellsKey::lasting(hash(&(graph, columns)))))
+    }
+
+    fn is_as_recorded(&self, band: &Band) -> bool {
+        let WorkSource { rules, .. } = self.source;
+        let mut tiles = itertools::iproduct!(band.windows.clone(), self.cohort.shards());
+        !tiles.any(|it| rules.changes_work(self.source.plan(), WindowId(it.0), ShardId(it.1)))
+    }
+
     /// Its part of each of some bands: from this server's cache, from another's, or else from the tiles.
     fn fetch(&self, bands: &[&Band]) -> Result<Vec<PackedCells>, SimError> {
         let (key, CellStore { cache, elsewhere, .. }) =
             (self.pass.cells_key(self.store), self.store);
-        let here = Vec::from_iter(bands.iter().map(|it| cache.get(key, &it.key, self.cohort)));
+        let shared_keys = self.shared_keys();
+        let shared = |band: &Band| shared_keys.filter(|_| self.is_as_recorded(band));
+        let here = Vec::from_iter(bands.iter().map(|band| {
+            let mut keys = shared(band).into_iter().flatten().chain([key]);
+            keys.find_map(|key| cache.get(key, &band.key, self.cohort))
+        }));
         let lacking = bands.iter().zip(&here).filter(|it| it.1.is_none()).map(|it| *it.0);
         let lacking = Vec::from_iter(lacking);
         let mut fetched = elsewhere.map_or(Vec::new(), |it| it.cells(key, &lacking, self.cohort));
         fetched.resize(lacking.len(), None);
         let others = lacking.into_par_iter().zip(fetched).map(|(band, cells)| {
             let cells = cells.map_or_else(|| self.read_again(band), Ok)?;
-            cache.keep_part(key, (band, self.cohort), &cells);
+            cache.keep_part(shared(band).map_or(key, |keys| keys[0]), (band, self.cohort), &cells);
             Ok(cells)
         });
         let mut others = others.collect::<Result<Vec<_>, SimError>>()?.into_iter();
@@ -170,7 +189,7 @@ impl CohortReader<'_> {
                 self.survey_block(survey, bundle, (*column, block));
             }
         };
-        let each = self.fold(None, add, |all, later| {
+        let each = self.fold(self.pass.columns.as_deref(), add, |all, later| {
             all.0.merge(later.0);
             all.1.merge(later.1);
             all.2.merge(later.2);

@@ -20,6 +20,9 @@ pub struct Changes {
     calls: Option<Vec<Column>>,
     keeps_calls: bool,
     keeps_first_epoch: bool,
+    /// Whether it changes only the tiles that its rules reach.
+    has_only_rules: bool,
+    adds_no_pieces: bool,
     /// Whether pieces of compute can only vanish or only appear, so that their number tells if any has.
     pieces_go_one_way: bool,
 }
@@ -39,14 +42,17 @@ impl Changes {
         let has = |is_one: fn(&Change) -> bool| rules.rules.iter().any(|rule| is_one(&rule.change));
         let mut tiles =
             itertools::iproduct!(Layout::new(plan).first_epoch(), 0..plan.shards.len() as u32);
+        let adds_no_pieces = !has(|it| matches!(it, Change::Delay { .. } | Change::Balance));
         Self {
+            has_only_rules: true,
+            adds_no_pieces,
             calls: model.calls_changed_by(rules),
             keeps_calls: !has(|it| {
                 matches!(it, Change::SlowComm { .. } | Change::Shorten { .. } | Change::Trim { .. })
             }) && !rules.cuts().any(|cuts| cuts.change_calls()),
             keeps_first_epoch: !tiles
                 .any(|it| rules.changes_work(plan, WindowId(it.0), ShardId(it.1))),
-            pieces_go_one_way: !has(|it| matches!(it, Change::Delay { .. } | Change::Balance))
+            pieces_go_one_way: adds_no_pieces
                 || rules.rules.iter().all(|rule| match rule.change {
                     Change::Delay { .. } => rule.has_compute,
                     _ => rule.pattern().is_some(),
@@ -57,6 +63,15 @@ impl Changes {
     /// A run that changes only calls keeps the recording's least delay. For any other, that table only saves time.
     pub fn need_recorded_table(&self) -> bool {
         self.calls.is_some()
+    }
+
+    /// One that reads some ascending columns.
+    fn pass(&self, recorded: &LossTable, columns: Vec<Column>) -> Pass {
+        let is_read = |column| columns.binary_search(column).is_ok();
+        let shares_cells = self.has_only_rules && !recorded.hints.has_polls;
+        let skips_closing =
+            shares_cells && self.adds_no_pieces && !recorded.hints.closing.iter().any(is_read);
+        Pass { shares_cells, skips_closing, columns: Some(columns), ..Pass::default() }
     }
 
     fn keep(&self, column: Column) -> bool {
@@ -123,10 +138,9 @@ impl<E> Maker<'_, E> {
         };
         let regions = (0..self.plan.regions.len() as u32).map(RegionId);
         let all = regions.flat_map(|region| TimeKind::ALL.map(|kind| Column { region, kind }));
-        let pass = Pass {
-            columns: Some(all.filter(|it| !is_kept(it) && !stays_empty(it)).collect()),
-            ..Pass::default()
-        };
+        let mut pass =
+            changes.pass(recorded, all.filter(|it| !is_kept(it) && !stays_empty(it)).collect());
+        pass.shares_cells &= have_not_changed;
         // The peers were right unless a piece has vanished or appeared.
         let is_right =
             |table: &LossTable| are_known || !are_likely || table.pieces == recorded.pieces;
@@ -147,8 +161,8 @@ impl<E> Maker<'_, E> {
             return Ok(None);
         }
         let (plan, layout) = (self.plan, Layout::new(self.plan));
-        let (columns, rank_peers) = (changes.calls.clone(), recorded.rank_peers.clone());
-        let mut pass = Pass { columns, rank_peers, is_last: !with_sums, ..Pass::default() };
+        let mut pass = changes.pass(recorded, changes.calls.clone().unwrap_or_default());
+        (pass.rank_peers, pass.is_last) = (recorded.rank_peers.clone(), !with_sums);
         pass.set_peers(&recorded.peers);
         let Reading { medians: changed, mut most_over_ns, .. } =
             self.read_bands(&mut pass, &layout)?;

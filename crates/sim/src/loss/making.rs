@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ripplecast_tile::{GraphPlan, RegionId};
+use ripplecast_tile::{GraphPlan, Phase, RegionId};
 use ripplecast_trace::RankId;
 use rustc_hash::FxHashMap;
 
 use super::cell_cache::CellCache;
+use super::cells::closing_phase;
 use super::census::Census;
 use super::column::{Column, TimeKind};
 use super::delays::{CELL_PARTS, Found};
@@ -107,6 +108,7 @@ impl Maker<'_, SimError> {
         let store = CellStore {
             cache: &CellCache::new(LOCAL_CELL_BYTES),
             run: 0,
+            graph: None,
             server: None,
             elsewhere: None,
         };
@@ -123,7 +125,14 @@ impl<E> Maker<'_, E> {
 
     /// That of the recording, from any run's tiles.
     pub fn of_recording(&self) -> Result<LossTable, E> {
-        self.afresh(Pass { is_of_recording: true, ..Pass::default() }, &[])
+        self.afresh(
+            Pass {
+                is_of_recording: true,
+                shares_cells: self.homes.job.is_none(),
+                ..Pass::default()
+            },
+            &[],
+        )
     }
 
     pub(super) fn seek(&self, pass: &Pass, sought: Sought, parts: Vec<Part>) -> Result<Reading, E> {
@@ -187,6 +196,13 @@ impl<E> Maker<'_, E> {
     /// Reads the bands, and tells the pass who did.
     pub(super) fn read_bands(&self, pass: &mut Pass, layout: &Layout) -> Result<Reading, E> {
         let mut bands = layout.bands(&self.homes, |rank| pass.stepping_peers(rank).is_some());
+        // That window may well lie on the next server.
+        for Band { rows, windows, .. } in bands.iter_mut().filter(|_| pass.skips_closing) {
+            let row =
+                |phase: Phase| phase.0 - self.plan.groups[self.plan.group_at(phase)].start_up.0;
+            let closes = closing_phase(self.plan, windows.end - 1).map(row) == Some(rows.end - 1);
+            windows.end -= u32::from(closes && windows.end - 1 > windows.start);
+        }
         if let Some(job) = self.homes.job.as_ref().filter(|_| pass.is_of_recording) {
             pass.job = Some(job.id);
             self.hash_bands((pass, job), &mut bands);
@@ -214,7 +230,7 @@ impl<E> Maker<'_, E> {
         pass.rank_peers = rank_peers.into();
         pass.set_peers(&groups);
 
-        let Reading { mut medians, most_over_ns, mut found, .. } =
+        let Reading { mut medians, most_over_ns, mut found, hints, .. } =
             self.read_bands(&mut pass, &layout)?;
         let columns = pass.columns.clone();
         let is_kept =
@@ -264,6 +280,7 @@ impl<E> Maker<'_, E> {
         let (peers, references) = ((groups, pass.rank_peers), (medians, &pass.scatters));
         let mut table = LossTable::new(plan, peers, references, (totals, found));
         (table.polled, table.shape, table.most_over_ns) = (polled, shape, most_over_ns);
+        table.hints = hints;
         Ok(Some(table))
     }
 

@@ -20,7 +20,7 @@ use ripplecast_trace::{RankId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::cell_cache::{CellCache, CellsKey, Elsewhere};
-use super::cells::{self, Cells};
+use super::cells::{self, Cells, Hints};
 use super::census::Census;
 use super::cohorts::CohortReader;
 use super::column::Column;
@@ -65,6 +65,10 @@ pub struct Pass {
     pub(super) job: Option<u64>,
     /// Whether it judges every cell, and skips none that it knows to be no entry.
     pub(super) is_plain: bool,
+    /// Whether none of its columns has work in a closing phase.
+    pub(super) skips_closing: bool,
+    /// Whether tiles that the run leaves alone give the recording's cells, as they do unless ranks poll.
+    pub(super) shares_cells: bool,
     /// Whether no later pass wants the cells.
     pub(super) is_last: bool,
     /// Those that bands read, ascending. `None` is all.
@@ -88,6 +92,8 @@ pub struct CellStore<'a> {
     pub cache: &'a CellCache,
     /// Tells the run from the others in the cache.
     pub run: u64,
+    /// The same for its graph. Without one, no cells are kept for other runs.
+    pub graph: Option<(u64, usize)>,
     /// Whose cache it is.
     pub server: Option<ServerId>,
     pub elsewhere: Option<&'a dyn Elsewhere>,
@@ -112,6 +118,7 @@ impl CellStore<'_> {
 pub struct Reading {
     pub(super) outline: Outline,
     pub(super) census: Census,
+    pub(super) hints: Hints,
     pub(super) readers: Vec<(BandKey, ServerId)>,
     /// In any order of their rows.
     #[serde(with = "packed_medians")]
@@ -130,6 +137,7 @@ impl Reading {
     pub fn merge(&mut self, later: Self) {
         self.outline.merge(later.outline);
         self.census.merge(later.census);
+        self.hints.merge(later.hints);
         self.readers.extend(later.readers);
         for (key, series) in later.medians {
             self.medians.entry(key).or_default().extend(series);
@@ -245,9 +253,15 @@ impl Pass {
         let fewest = band.shards.len() / (2 * rayon::current_num_threads() - 1);
         let shards = band.shards.clone().into_par_iter().with_min_len(fewest.max(1));
         let each = shards.try_fold(new, |(mut counting, mut shards), shard| {
-            let Cells { bundles, paused, is_widened } = self.cells(source, band, ShardId(shard))?;
+            let Cells { bundles, paused, is_widened, hints } =
+                self.cells(source, band, ShardId(shard))?;
             bundles.iter().for_each(|bundle| counting.add(bundle));
-            shards.push((pack(if self.is_last { &[] } else { &bundles }), paused, is_widened));
+            shards.push((
+                pack(if self.is_last { &[] } else { &bundles }),
+                paused,
+                is_widened,
+                hints,
+            ));
             Ok::<_, SimError>((counting, shards))
         });
         let (counting, shards) = each.try_reduce(new, |mut all, later| {
@@ -255,10 +269,14 @@ impl Pass {
             all.1.extend(later.1);
             Ok(all)
         })?;
-        let (chunks, paused, widened): (_, Vec<_>, Vec<_>) = shards.into_iter().collect();
+        let (chunks, paused, widened, each): (_, Vec<_>, Vec<_>, Vec<_>) =
+            shards.into_iter().collect();
         let (medians, most_over_ns) = counting.finish();
         let found = Found { paused: paused.concat(), ..Found::default() };
-        let reading = Reading { medians, most_over_ns, found, readers, ..Reading::default() };
+        let mut hints = Hints::default();
+        each.into_iter().for_each(|own| hints.merge(own));
+        let reading =
+            Reading { hints, medians, most_over_ns, found, readers, ..Reading::default() };
         // Its hash has only its own windows.
         let lasting =
             (band.key.hash.is_some() && !widened.contains(&true)).then(|| reading.clone());

@@ -12,6 +12,7 @@ use ripplecast_trace::RankId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::cells::Hints;
 use super::column::{Amount, Column, TimeKind};
 use super::cuts::Paused;
 use super::delays::{CELL_PARTS, Found, Sums};
@@ -53,6 +54,7 @@ pub struct LossTable {
     slow: Vec<RankId>,
     pub(super) paused: Paused,
     pub(super) shape: Shape,
+    pub(super) hints: Hints,
     /// Of all ranks' compute.
     pub(super) pieces: u64,
     /// For each column of the ranks with steps: no cell passes what is expected by more.
@@ -238,6 +240,7 @@ impl LossTable {
             slow: self.slow.clone(),
             paused: self.paused.clone(),
             shape: self.shape,
+            hints: self.hints.clone(),
             pieces: self.pieces,
             most_over_ns: self.most_over_ns.clone(),
             with_pauses: self.with_pauses.clone(),
