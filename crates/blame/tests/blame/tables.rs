@@ -29,6 +29,9 @@ use crate::job::Job;
 use crate::judged::for_each_seed;
 use crate::support::{Built, MS, real};
 
+/// The seed whose job has enough cells to outweigh their packs' heads.
+const LARGE_OCEAN: u64 = 24;
+
 fn seeds(usual: &str) -> String {
     std::env::var("RIPPLECAST_TABLES").unwrap_or(usual.into())
 }
@@ -36,6 +39,7 @@ fn seeds(usual: &str) -> String {
 /// Generated jobs, some with several shards or epochs, and the judge's random programs.
 fn any_job(seed: u64, rng: &mut Rng) -> Built {
     let (pattern, ranks, steps) = match seed % 12 {
+        _ if seed == LARGE_OCEAN => (Pattern::Ocean, 512..513, 120..121),
         0 => (Pattern::Ocean, 17..70, 5..90),
         2 => (Pattern::Ocean, 257..600, 4..12),
         4 => (Pattern::Solver, 7..40, 4..12),
@@ -203,7 +207,7 @@ fn a_table_is_the_same_on_any_servers_and_whichever_cells_they_lose() {
         let built = any_job(seed, rng);
         let windows = 1..built.run.summary.plan.windows.len() as u32;
         let starts = rng.choose_multiple(windows, 9).into_iter().sorted().collect();
-        let homes = Homes { starts, servers: rng.usize(1..9), least_events: 0, job: None };
+        let homes = Homes { starts, servers: rng.usize(1..9), least_events: 0, ..Homes::default() };
         let table = made_in_parts(&built, &homes, &CellCache::new(1 << rng.u32(10..22))).0;
         assert_same(&table, &built.run.losses().unwrap(), &format!("seed {seed}"));
     });
@@ -282,8 +286,8 @@ impl Elsewhere for TwoServers<'_> {
     }
 
     fn cells(&self, key: CellsKey, bands: &[&Band], cohort: &Cohort) -> Vec<Option<PackedCells>> {
-        self.fetched.fetch_add(bands.len(), Relaxed);
-        bands.iter().map(|band| self.reader.get(key, &band.key, cohort)).collect()
+        let all = bands.iter().map(|band| self.reader.get(key, &band.key, cohort).unwrap());
+        all.inspect(|cells| _ = self.fetched.fetch_add(cells.bytes(), Relaxed)).map(Some).collect()
     }
 }
 
@@ -295,10 +299,22 @@ fn what_ifs_fetch_only_the_cells_that_they_change_and_get_the_plain_table() {
         let (built, judge) = (any_job(seed, rng), CellCache::new(1 << 26));
         let plan = &*built.run.summary.plan;
         let starts = rng.choose_multiple(1..plan.windows.len() as u32, 9).into_iter().sorted();
-        let homes = Homes { starts: starts.collect(), servers: 4, least_events: 0, job: None };
+        let homes = Homes {
+            starts: starts.collect(),
+            servers: 4,
+            least_events: 0,
+            are_far_apart: true,
+            job: None,
+        };
         let mut recorded = None::<(LossTable, usize)>;
         for run in 0..5 {
-            let ((flag, text), mut scenario) = (any_clause(plan, rng), Scenario::default());
+            let is_slower_ocean = (seed, run) == (LARGE_OCEAN, 1);
+            let (flag, text) = if is_slower_ocean {
+                ("slow-compute", "by=10%".into())
+            } else {
+                any_clause(plan, rng)
+            };
+            let mut scenario = Scenario::default();
             if run > 0 && scenario.add_flag(flag, &text).is_err() {
                 continue;
             }
@@ -328,11 +344,10 @@ fn what_ifs_fetch_only_the_cells_that_they_change_and_get_the_plain_table() {
             let plain = replayer.with_work(|| Ok(()), LossTable::read_plainly).unwrap();
             assert_same(&table, &plain, &format!("seed {seed}: {flag} {text}"));
             let fetched = both.fetched.into_inner();
-            saved.fetch_add(
-                usize::from(fetched < recorded.get_or_insert((table, fetched)).1),
-                Relaxed,
-            );
+            let all = recorded.get_or_insert((table, fetched)).1;
+            assert!(!is_slower_ocean || 3 * fetched < all, "{fetched} bytes of {all}");
+            saved.fetch_add(usize::from(!is_slower_ocean && 3 * fetched < all), Relaxed);
         }
     });
-    assert!(saved.into_inner() > 0, "every what-if fetched all cells");
+    assert!(saved.into_inner() > 0, "every what-if fetched most cells");
 }

@@ -152,7 +152,8 @@ fn relays(holders: &[ServerId], own: ServerId) -> BTreeMap<ServerId, ServerId> {
 
 pub(super) fn homes(graph: &Graph) -> Homes {
     let starts = graph.placement.rows.iter().map(|row| row.windows.start).collect();
-    Homes { starts, servers: holders(graph).len(), ..Homes::default() }
+    let servers = holders(graph).len();
+    Homes { starts, servers, are_far_apart: servers > MOST_PEERS, ..Homes::default() }
 }
 
 /// A cohort's cells in each of some bands.

@@ -33,6 +33,10 @@ use crate::run::{source_failure, stopping};
 /// Each of the scheduler's tasks is one share.
 const ONE_SHARE: Sizes = Sizes { least: 1, most: 1, longest_segment: u64::MAX };
 
+/// Sending a band's tiles takes its holder several times as long as reading them. So the loss table waits
+/// so many times as long before it gives one to a server that lacks them.
+const TABLE_PATIENCE: u32 = 4;
+
 /// Asks for the encoded [`Outcome`] of an encoded [`Task`].
 #[derive(Serialize, Deserialize)]
 struct Perform {
@@ -206,8 +210,7 @@ impl Gathering {
         let mut workers = groups(&failed);
         let mut tasks = Dispatcher::new(Scheduler::new(&windows, &[], ONE_SHARE, workers.clone()));
         if task.table_pass().is_some() {
-            // Sending a band's tiles takes its holder several times as long as reading them.
-            tasks.scheduler.handle_company(u32::MAX - 1);
+            tasks.scheduler.handle_company(TABLE_PATIENCE - 1);
         }
         let (mut all, mut merged, mut early) = (Outcome::default(), 0, BTreeMap::new());
         while merged < shares.len() {

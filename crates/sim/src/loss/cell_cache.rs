@@ -33,6 +33,11 @@ impl CellsKey {
         Self { run: NO_RUN, job: None, reading }
     }
 
+    /// That of the same cells' differences from the recording's.
+    pub(super) fn of_differences(self) -> Self {
+        Self { reading: self.reading.map(|byte| !byte), ..self }
+    }
+
     /// Those of a growing job belong to none of its runs.
     fn of_bands(self) -> Self {
         Self { run: if self.job.is_some() { NO_RUN } else { self.run }, ..self }

@@ -71,6 +71,8 @@ pub(super) struct Block {
     pub first: u32,
     /// Whether it has work in a closing phase.
     is_closing: bool,
+    /// Zero unless it holds [differences](super::differences).
+    pub factor: i64,
     pub rows: Vec<Row>,
 }
 

@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use itertools::izip;
 use rayon::prelude::*;
+use ripplecast_tile::ShardId;
 use ripplecast_tile::program::{LANES, Mask, lanes_of};
-use ripplecast_tile::{ShardId, WindowId};
 
 use super::cell_cache::CellsKey;
 use super::cells::{Block, Bundle};
@@ -14,7 +15,7 @@ use super::delays::{Found, Judge, Series, Sums};
 use super::layout::{Band, Cohort, epoch_rows};
 use super::levels::{BundleLevels, EpochLevels, Paired, ScatterCounts, Survey};
 use super::packing::{PackedCells, Unpacking, pack};
-use super::passes::{CellStore, Pass, Reading, hash};
+use super::passes::{CellStore, Pass, Reading, hash, is_as_recorded};
 use super::references::{self, Median, SeriesKey};
 use super::screen::Screen;
 use super::sorted_ratios::SortedRatios;
@@ -85,10 +86,36 @@ impl CohortReader<'_> {
         Some([&self.pass.columns, &None].map(|columns| CellsKey::lasting(hash(&(graph, columns)))))
     }
 
-    fn is_as_recorded(&self, band: &Band) -> bool {
-        let WorkSource { rules, .. } = self.source;
-        let mut tiles = itertools::iproduct!(band.windows.clone(), self.cohort.shards());
-        !tiles.any(|it| rules.changes_work(self.source.plan(), WindowId(it.0), ShardId(it.1)))
+    /// Its part of each band that it has the recording's cells of, if the differences can be had.
+    fn restore(&self, bands: &[&Band]) -> Vec<Option<PackedCells>> {
+        let CellStore { cache, elsewhere, .. } = self.store;
+        let keys = self.shared_keys().filter(|_| self.pass.sends_differences);
+        let recorded =
+            |band: &&Band| keys?.into_iter().find_map(|key| cache.get(key, &band.key, self.cohort));
+        let known =
+            bands.iter().enumerate().filter_map(|(at, band)| Some((*band, (at, recorded(band)?))));
+        let (wanted, known): (Vec<_>, Vec<_>) = known.unzip();
+        let mut all = vec![None; bands.len()];
+        let Some(elsewhere) = elsewhere.filter(|_| !wanted.is_empty()) else { return all };
+        let (key, bundles) = (self.pass.cells_key(self.store).of_differences(), self.bundles());
+        let fetched = elsewhere.cells(key, &wanted, self.cohort).into_par_iter().zip(known);
+        let each = fetched.filter_map(|(differences, (at, recorded))| {
+            let (Band { rows, shards, .. }, differences) = (bands[at], differences?);
+            let empty = bundles.iter().filter(|own| shards.contains(&own.0));
+            let each =
+                izip!(empty, differences.bundles(), recorded.bundles()).map(|(empty, own, old)| {
+                    let [mut own, old] = [own, old].map(|packed| {
+                        let (mut bundle, columns) = (empty.1.clone(), self.pass.columns.as_deref());
+                        Unpacking { packed, rows, columns, bundle: &mut bundle }.unpack();
+                        bundle
+                    });
+                    own.add(&old);
+                    own
+                });
+            Some((at, PackedCells { chunks: vec![pack(&Vec::from_iter(each))] }))
+        });
+        each.collect::<Vec<_>>().into_iter().for_each(|(at, cells)| all[at] = Some(cells));
+        all
     }
 
     /// Its part of each of some bands: from this server's cache, from another's, or else from the tiles.
@@ -96,15 +123,22 @@ impl CohortReader<'_> {
         let (key, CellStore { cache, elsewhere, .. }) =
             (self.pass.cells_key(self.store), self.store);
         let shared_keys = self.shared_keys();
-        let shared = |band: &Band| shared_keys.filter(|_| self.is_as_recorded(band));
+        let shared = |band: &Band| {
+            shared_keys.filter(|_| is_as_recorded(self.source, band, self.cohort.shards()))
+        };
         let here = Vec::from_iter(bands.iter().map(|band| {
             let mut keys = shared(band).into_iter().flatten().chain([key]);
             keys.find_map(|key| cache.get(key, &band.key, self.cohort))
         }));
         let lacking = bands.iter().zip(&here).filter(|it| it.1.is_none()).map(|it| *it.0);
         let lacking = Vec::from_iter(lacking);
-        let mut fetched = elsewhere.map_or(Vec::new(), |it| it.cells(key, &lacking, self.cohort));
-        fetched.resize(lacking.len(), None);
+        let restored = self.restore(&lacking);
+        let left = Vec::from_iter(
+            lacking.iter().zip(&restored).filter(|it| it.1.is_none()).map(|it| *it.0),
+        );
+        let mut whole = elsewhere.into_iter().flat_map(|it| it.cells(key, &left, self.cohort));
+        let fetched =
+            Vec::from_iter(restored.into_iter().map(|cells| cells.or_else(|| whole.next()?)));
         let others = lacking.into_par_iter().zip(fetched).map(|(band, cells)| {
             let cells = cells.map_or_else(|| self.read_again(band), Ok)?;
             cache.keep_part(shared(band).map_or(key, |keys| keys[0]), (band, self.cohort), &cells);

@@ -39,13 +39,21 @@ pub struct Homes {
     pub servers: usize,
     /// Less work is not worth another server's while.
     pub least_events: u64,
+    /// Whether sending cells costs more than reading their tiles once more.
+    pub are_far_apart: bool,
     /// If it is one, its bands begin where those of its earlier snapshots did.
     pub job: Option<GrowingJob>,
 }
 
 impl Default for Homes {
     fn default() -> Self {
-        Self { starts: Vec::new(), servers: 1, least_events: 2_000_000, job: None }
+        Self {
+            starts: Vec::new(),
+            servers: 1,
+            least_events: 2_000_000,
+            are_far_apart: false,
+            job: None,
+        }
     }
 }
 

@@ -203,6 +203,8 @@ impl<E> Maker<'_, E> {
             let closes = closing_phase(self.plan, windows.end - 1).map(row) == Some(rows.end - 1);
             windows.end -= u32::from(closes && windows.end - 1 > windows.start);
         }
+        pass.sends_differences =
+            self.homes.are_far_apart && pass.shares_cells && !pass.is_of_recording && !pass.is_last;
         if let Some(job) = self.homes.job.as_ref().filter(|_| pass.is_of_recording) {
             pass.job = Some(job.id);
             self.hash_bands((pass, job), &mut bands);

@@ -20,6 +20,7 @@ mod counting;
 mod cuts;
 mod delays;
 mod deriving;
+mod differences;
 mod entries;
 mod layout;
 mod levels;

@@ -1,7 +1,7 @@
 //! Cells as they are kept between passes and sent between servers, in about three bytes each.
 //!
 //! A bundle is its size in bytes and then its blocks. A block is a [pack](ripplecast_tile::packed) of its
-//! column and rows, a byte for each row, and then packs. The byte says which of the row's four figures have
+//! column and rows, one of its factor, a byte for each row, and then packs. The byte says which of the row's four figures have
 //! one. The others are those of the row before.
 
 use std::ops::Range;
@@ -89,6 +89,7 @@ pub(super) fn pack(bundles: &[Bundle]) -> Bytes {
         push_sized(&mut out, |out| {
             for (column, block) in &bundle.blocks {
                 push(&[column.number(), block.first.into(), block.rows.len() as i64], out);
+                push(&[block.factor], out);
                 figures.clear();
                 in_lanes(
                     #[inline(always)]
@@ -153,7 +154,7 @@ impl Vectorised for Unpacking<'_, '_> {
         let (count, blocks) = (bundle.ranks.len(), &mut bundle.blocks);
         let mask = Mask::MAX >> (LANES - count);
         while packed.len() > PADDING.len() {
-            let head = Pack::take(&mut packed, 3);
+            let (head, factor) = (Pack::take(&mut packed, 3), Pack::take(&mut packed, 1).get(0));
             let (column, first) = (Column::of_number(head.get(0)), head.get(1) as u32);
             let all = first..first + head.get(2) as u32;
             let wanted = all.start.max(rows.start)..all.end.min(rows.end);
@@ -163,6 +164,7 @@ impl Vectorised for Unpacking<'_, '_> {
                 let place = place.inspect_err(|&at| blocks.insert(at, (column, Block::default())));
                 let own = &mut blocks[place.unwrap_or_else(|at| at)].1;
                 own.cover(&wanted, rows.end);
+                own.factor = factor;
                 block = Some(own);
             }
             let (heads, mut figures) =

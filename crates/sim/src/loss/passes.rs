@@ -14,13 +14,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use rayon::prelude::*;
-use ripplecast_tile::{GraphPlan, ShardId};
+use ripplecast_tile::{GraphPlan, ShardId, WindowId};
 use ripplecast_trace::{RankId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::cell_cache::{CellCache, CellsKey, Elsewhere};
-use super::cells::{self, Cells, Hints};
+use super::cells::{self, Bundle, Cells, Hints};
 use super::census::Census;
 use super::cohorts::CohortReader;
 use super::column::Column;
@@ -69,6 +70,8 @@ pub struct Pass {
     pub(super) skips_closing: bool,
     /// Whether tiles that the run leaves alone give the recording's cells, as they do unless ranks poll.
     pub(super) shares_cells: bool,
+    /// Whether bands also keep their cells as differences from those.
+    pub(super) sends_differences: bool,
     /// Whether no later pass wants the cells.
     pub(super) is_last: bool,
     /// Those that bands read, ascending. `None` is all.
@@ -162,6 +165,11 @@ impl Reading {
     }
 }
 
+pub(super) fn is_as_recorded(source: &WorkSource<'_>, band: &Band, shards: Range<u32>) -> bool {
+    let mut tiles = itertools::iproduct!(band.windows.clone(), shards);
+    !tiles.any(|it| source.rules.changes_work(source.plan(), WindowId(it.0), ShardId(it.1)))
+}
+
 pub(super) fn hash(value: &impl Serialize) -> [u8; 16] {
     let hash = blake3::hash(&postcard::to_stdvec(value).expect("it is plain data"));
     *hash.as_bytes().first_chunk().expect("a hash is longer")
@@ -238,6 +246,22 @@ impl Pass {
         cells::read(source, (shard, windows), (&band.rows, self.columns.as_deref()), &peers_of)
     }
 
+    /// Packs those of a shard's cells, if they are wanted and it has any.
+    fn differences(
+        &self,
+        source: &WorkSource<'_>,
+        (band, shard): (&Band, ShardId),
+        mut bundles: Vec<Bundle>,
+    ) -> Result<Option<Bytes>, SimError> {
+        if !self.sends_differences || is_as_recorded(source, band, shard.0..shard.0 + 1) {
+            return Ok(None);
+        }
+        let source = &WorkSource { rules: &Rules::none(source.plan()), ..*source };
+        let recorded = self.cells(source, band, shard)?.bundles;
+        bundles.iter_mut().zip(&recorded).for_each(|(own, recorded)| own.subtract(recorded));
+        Ok(Some(pack(&bundles)))
+    }
+
     fn read_band(
         &self,
         source: &WorkSource<'_>,
@@ -256,8 +280,11 @@ impl Pass {
             let Cells { bundles, paused, is_widened, hints } =
                 self.cells(source, band, ShardId(shard))?;
             bundles.iter().for_each(|bundle| counting.add(bundle));
+            let chunk = pack(if self.is_last { &[] } else { &bundles });
+            let differences = self.differences(source, (band, ShardId(shard)), bundles)?;
             shards.push((
-                pack(if self.is_last { &[] } else { &bundles }),
+                differences.unwrap_or_else(|| chunk.clone()),
+                chunk,
                 paused,
                 is_widened,
                 hints,
@@ -269,7 +296,7 @@ impl Pass {
             all.1.extend(later.1);
             Ok(all)
         })?;
-        let (chunks, paused, widened, each): (_, Vec<_>, Vec<_>, Vec<_>) =
+        let (differences, chunks, paused, widened, each): (_, _, Vec<_>, Vec<_>, Vec<_>) =
             shards.into_iter().collect();
         let (medians, most_over_ns) = counting.finish();
         let found = Found { paused: paused.concat(), ..Found::default() };
@@ -280,6 +307,13 @@ impl Pass {
         // Its hash has only its own windows.
         let lasting =
             (band.key.hash.is_some() && !widened.contains(&true)).then(|| reading.clone());
+        if self.sends_differences {
+            store.cache.keep_band(
+                key.of_differences(),
+                band,
+                (PackedCells { chunks: differences }, None),
+            );
+        }
         if !self.is_last {
             store.cache.keep_band(key, band, (PackedCells { chunks }, lasting));
         }
