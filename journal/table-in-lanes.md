@@ -58,6 +58,4 @@ It takes other seeds from `RIPPLECAST_TABLES`, and held on 240 fresh jobs with u
 - A full table is at twice my estimate of its roofline, and that of calls at twice the probe. Most of what is left waits for memory: a row of cells has 384 bytes.
 - The quick way is refused if the job polls, has ranks without steps, has 3 to 6 peers, or has any call that lies a sixteenth of the least delay above its peers.
   That holds for `split` and for the real traces here. They get a full table.
-- Every server sends sums for every rank, and one server gathers every rank's level in every epoch. Both merges should go by ranges of ranks.
-- The last two passes fetch most of their tiles from other servers, since an epoch is longer than a holder's share.
-- A snapshot of a running job makes its whole table. The medians and sums of earlier steps could be kept, but a new epoch can move a level, and so any earlier delay.
+- The merges and the fetching of tiles were [redesigned](table-by-cohorts.md).

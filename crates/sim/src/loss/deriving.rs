@@ -175,7 +175,7 @@ impl<E> Maker<'_, E> {
         let mut totals = None;
         if with_sums {
             pass.medians = Arc::new(changed);
-            let cohorts = layout.by_cohorts(&self.homes, &pass.bands, &pass.medians);
+            let cohorts = layout.by_cohorts(&self.homes, &pass.bands, &medians);
             let reading = self.seek(&pass, Sought::Scatters, cohorts)?;
             (totals, most_over_ns) = (Some(reading.totals), reading.most_over_ns);
         } else if most_over_ns.values().any(|&ns| recorded.may_have_level_in_calls(plan, ns)) {

@@ -260,9 +260,10 @@ impl<E> Maker<'_, E> {
             true => most_over_ns.keys().copied().collect(),
             false => judged_columns(&groups, &medians, &most_over_ns),
         };
+        // With all columns, these are the recording's cohorts, whose servers may still have its cells.
+        let cohorts = layout.by_cohorts(&self.homes, &pass.bands, &medians);
         pass.medians = Arc::new(medians.extract_if(.., |key, _| !is_kept(key.1)).collect());
 
-        let cohorts = layout.by_cohorts(&self.homes, &pass.bands, &pass.medians);
         let Reading { mut totals, scatters, mut most_over_ns, .. } =
             self.seek(&pass, Sought::Scatters, cohorts.clone())?;
         pass.scatters = scatters.medians();
