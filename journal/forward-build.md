@@ -51,3 +51,33 @@ The stretches of shared windows are stored under the job's own trace, since a te
 
 Costs from a lead-in change a long trace's digests, and an earlier release's run gives detail only while its digest stays. So such a trace is still built as a whole, with the clock samples
 that were kept then. The release after this one must tell those from traces that were built forward.
+
+## Measured
+
+One run each. The first table is `ocean` with 256 ranks on two servers, in the test profile on a busy machine: the servers' CPU seconds, as medians of seven or eight snapshots.
+They leave out the first snapshot at each age, and one rebuild of 2.5 s when the lead-in grew.
+
+| | Minute 5 | Minute 60 | Ratio |
+|---|---|---|---|
+| Sealing, building and running a snapshot | 0.66 | 0.70 | 1.1 |
+| Its loss table and `diagnose` of the last 70 steps | 0.35 | 2.65 | 7.6 |
+| Both | 1.0 | 3.4 | **3.3, for a target of 1.2** |
+
+`benches/watching.py` with 100 jobs, 60,000 ranks and `--kill` took 25 cores. That run may predate the fix to the hang's start, so its times may be up to 5 s too short.
+
+| | Measured | Target |
+|---|---|---|
+| A snapshot's age, median and 95% | 12.5 s and **35 s** | 20 s |
+| A slow rank named, 95% | **61 s** | 60 s |
+| A hang named | 18 s | 60 s |
+| From the job's end to `why` | **12 s** | 10 s |
+
+On a machine with a load of 150 to 400, a slow rank at minute 60 took 114 s. Nothing was measured on 300 machines.
+
+## What is left
+
+1. The exact loss table still scans every cell of the job.
+2. Built whole at the end: a trace without marks, one with estimated clocks, and one whose listener is matched or cancelled last. A rank with buffered sends is read again from its start.
+3. Slicing goes on only from the start of a block.
+4. About 240 runs of `ripplecast-seeded forward` have passed, 89 of them with today's checkpoints. The aim is 1,000 seeds.
+5. Building ahead for unwatched jobs, and freeing spent generations of tiles, have no tests of their own. Stretches that a later run replaced stay until the job is deleted.
