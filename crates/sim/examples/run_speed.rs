@@ -94,7 +94,7 @@ fn timetable(model: &Arc<Model>, graph: &MemoryGraph) -> Result<(), Box<dyn Erro
     let events: f64 = graph.plan.windows[..end.index()].iter().map(|own| own.events as f64).sum();
     for _ in (0..REPEATS).filter(|_| Timetable::suits(model) && end.0 > 0) {
         let began = cpu_time::ThreadTime::now();
-        let all = run_alone(timetables(model, 0..end.0)?, graph)?.timetables;
+        let all = run_alone(timetables(model, 0..end.0, 300)?, graph)?.timetables;
         println!(
             "    timetables take {:.3} ns an event and {} bytes each, and lack {:.3}% of the starts",
             began.elapsed().as_nanos() as f64 / events,

@@ -142,7 +142,7 @@ impl Replayer {
         // The recording's state before any window is in that window's tiles.
         let is_recorded = fresh < window && !self.model.touches(self.model.segment_of(window));
         let recorded = is_recorded
-            .then(|| (window.0, Checkpoint::recorded(self.model.recorded_start(window))));
+            .then(|| (window.0, Checkpoint::recorded(self.model.recorded_start(window), 1)));
         let kept = recorded
             .or_else(|| earlier.find_map(|at| Some((at, self.source.checkpoint(WindowId(at))?))));
         let after_cut =

@@ -128,3 +128,33 @@ fn pruned_sweeps_give_the_same_digest_through_faults() {
         site.signal(3, Signal::CONT);
     }
 }
+
+#[test]
+fn rehearsals_give_the_same_results_through_faults() {
+    let mut site = Site::embedded();
+    // Only with so many cores do rehearsals pay.
+    let mut up = site.command("--json cluster up --servers 6 --threads 5 --dir cluster");
+    let up = up.env("RIPPLECAST_TEST_DELAY_US", "2000").output().unwrap();
+    site.cluster = Some(serde_json::from_slice(&up.stdout).unwrap());
+    site.json("generate coupled --name t --ranks 512 --steps 700 --seed 9");
+    let wait = |run: Value| site.json(&format!("wait {}", run["run"].as_str().unwrap()));
+    for (flags, server, signal) in [
+        ("--slow-comm region=halo --sweep slow-comm.by=13%,900%", 3, Signal::STOP),
+        ("--slow-compute node=2,by=7%", 4, Signal::KILL),
+    ] {
+        let runs = ["", "--partitions 1"].map(|how| site.json(&format!("run t {flags} {how}")));
+        // Several servers shared its one segment, and sent each other neither frames nor batons.
+        assert!(int(&runs[0]["servers"]) > 3 && runs[0]["effort"]["frames"] == 0, "{}", runs[0]);
+        assert_eq!(runs[0]["variants"], runs[1]["variants"], "{flags}");
+        for (question, field) in [("steps {}", "steps"), ("waits {} --steps 311..347", "ranks")] {
+            let [shared, alone] = (runs.each_ref())
+                .map(|run| site.json(&question.replace("{}", run["run"].as_str().unwrap())));
+            assert!(!alone[field].is_null());
+            assert_eq!(shared[field], alone[field], "{question} after {flags}");
+        }
+        let again = site.json(&format!("run t {flags} --fresh --detach"));
+        site.signal(server, signal);
+        assert_eq!(wait(again)["variants"], runs[1]["variants"], "{signal:?}");
+        site.signal(3, Signal::CONT);
+    }
+}

@@ -15,7 +15,7 @@ use super::messages::Terms;
 use super::planner::{Shape, check_room};
 use super::results::Results;
 use super::work::Work;
-use super::{Spec, earlier, resume, timetables};
+use super::{Spec, earlier, resume, starts};
 use crate::memory::{self, Reservation, User, room_bytes};
 use crate::{Server, build};
 
@@ -117,7 +117,7 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
         let done = done.iter().filter(|stretch| stretch.pass == pass).cloned().collect();
         let recorded =
             if has_baselines && model.is_local() { recorded.to_vec() } else { Vec::new() };
-        timetables::simulate(&leader, model, Work { pass, done, recorded, ..all.clone() })
+        starts::simulate(&leader, model, Work { pass, done, recorded, ..all.clone() })
     };
     leader.report("simulating".into());
     let simulating =

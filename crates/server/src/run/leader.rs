@@ -93,6 +93,14 @@ impl Leader<'_> {
         Ok(workers)
     }
 
+    /// The cores that should work now, and the partitions of a task that has one server to itself.
+    pub fn cores(&self, model: &Model, shape: &Shape) -> Result<(usize, usize), ApiError> {
+        self.planning(model, shape, &self.workers(shape)?, |planner| {
+            let cores = planner.workers.iter().map(|member| member.cores as usize).sum();
+            (cores, planner.alone(false).servers.len())
+        })
+    }
+
     /// How many runs are going, which share the servers' memory.
     pub fn runs(&self) -> u64 {
         let is_going = |job: &&Arc<Job>| job.admitted && matches!(job.id, JobId::Run(_));

@@ -183,9 +183,8 @@ async fn head(server: &Arc<Server>, assignment: Assignment) -> Result<Report, Fa
     let Assignment { terms, id, pass, task, servers, has_totals, recorded, .. } = assignment;
     let (mut output, owner) = (merged(server, outputs).await, terms.owner);
     let has_baseline = task.keeps == Keeps::Baseline;
-    let ([mut baseline, mut end], windows, own) =
-        ([None, None], task.windows.clone(), server.clone());
-    if has_totals || has_baseline || output.end.is_some() {
+    let (mut baseline, windows, own) = (None, task.windows.clone(), server.clone());
+    if has_totals || has_baseline {
         let encode = move || {
             let (totals, shifts) = (take(&mut output.totals), take(&mut output.shifts));
             match (has_totals, recorded.is_empty()) {
@@ -197,12 +196,12 @@ async fn head(server: &Arc<Server>, assignment: Assignment) -> Result<Report, Fa
             }
             let baseline =
                 has_baseline.then(|| record::encode(&(&output.tallies[0], &output.baseline)));
-            ([baseline, output.end.as_ref().map(record::encode)], output)
+            (baseline, output)
         };
-        ([baseline, end], output) = server.compute(encode).await;
+        (baseline, output) = server.compute(encode).await;
     }
     let baseline = OptionFuture::from(baseline.map(|own| save_baseline(server, owner, own)));
-    let end = OptionFuture::from(end.map(|own| State::save(server, owner, own)));
+    let end = OptionFuture::from(output.end.take().map(|own| State::save(server, owner, own)));
     let (baseline, end) = tokio::join!(baseline, end);
     let stretch = Stretch {
         windows: task.windows,

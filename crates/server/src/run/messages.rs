@@ -63,6 +63,8 @@ pub(super) struct Assignment {
     pub recorded: Vec<BlobRef>,
     /// Whether its head is to cache its totals.
     pub has_totals: bool,
+    /// Whether questions are answered from it, so that its checkpoints are kept.
+    pub is_timeline: bool,
     /// How long a partition waits for a frame.
     pub timeout: Duration,
     /// Of its [`Limits`].
@@ -87,7 +89,6 @@ impl Assignment {
 pub(super) struct Report {
     pub stretch: Stretch,
     pub tallies: Vec<Packed>,
-    /// A task that was to make these has simulated nothing.
     pub timetables: Vec<Timetable>,
     pub traffic: Traffic,
     pub efforts: Vec<(ServerId, Effort)>,

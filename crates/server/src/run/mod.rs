@@ -4,7 +4,7 @@
 //! ranges of windows. On a large cluster, the heads of `teams` each drive one. A group's head has
 //! every `member` simulate its partitions of the ranks, and reports a **stretch**. Doing a task twice
 //! gives the same result. Only the leader's fenced commit publishes anything. Where segments are few
-//! and long, `timetables` or a `relay` find the tasks' starts ahead of them.
+//! and long, `timetables`, `rehearsals` or a `relay` find the tasks' starts ahead of them.
 
 mod attempt;
 mod calibration;
@@ -21,6 +21,7 @@ mod pass;
 mod planner;
 mod published;
 mod record;
+mod rehearsals;
 mod relay;
 mod removals;
 mod renew;
@@ -28,6 +29,7 @@ mod results;
 mod resume;
 mod spec;
 mod speeds;
+mod starts;
 mod state;
 pub(crate) mod stopping;
 mod sums;

@@ -86,7 +86,8 @@ impl Driver<'_> {
                 ripplecast_sim::difference(model, (task.windows.clone(), start), recorded, RARITY)?
             }
             None if task.keeps == Keeps::Timetables => {
-                ripplecast_sim::timetables(model, task.windows.clone())?
+                let cores = server.control.catalogue().workers().map(|member| member.cores).sum();
+                ripplecast_sim::timetables(model, task.windows.clone(), cores)?
             }
             None => ripplecast_sim::partition(model, task, self.index, start)?,
         };
@@ -108,7 +109,7 @@ impl Driver<'_> {
             let poll = partition.advance()?;
             self.send(&mut *partition, false, &mut effort)?;
             while let Some((window, state)) = partition.poll_checkpoint() {
-                if assignment.pass == 0 {
+                if assignment.is_timeline {
                     // A checkpoint only saves a query time, so a full disk is no reason to stop.
                     let key = assignment.id.checkpoint_key(window, self.index);
                     server

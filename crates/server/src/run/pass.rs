@@ -22,7 +22,7 @@ use super::relay::{self, RelayPlan, Sweeps};
 use super::resume::until_saving_works;
 use super::state::State;
 use super::timetables::Allowance;
-use super::work::Work;
+use super::work::{Goal, Work, gaps};
 use crate::Server;
 use crate::dispatch::Dispatcher;
 
@@ -42,20 +42,38 @@ pub(super) async fn simulate(
     model: &Model,
     mut work: Work,
 ) -> Result<(), ApiError> {
-    // A difference's states can be compared with a baton only after a cut.
-    let has_swept_start =
-        |own: &Stretch| own.baton.as_ref().is_some_and(|it| it.cut_times().is_none());
-    if !work.recorded.is_empty()
-        && !work.done.iter().any(has_swept_start)
-        && !relay::beats_a_difference(leader, model, &work)?
-    {
-        work.done = Pass::new(leader, model, &work).await?.run().await?;
-    }
-    work.recorded.clear();
+    follow_difference(leader, model, &mut work).await?;
     if !work.is_done() {
         Pass::new(leader, model, &work).await?.run().await?;
     }
     Ok(())
+}
+
+/// Does as much of it as can be done by simulating only what differs, if that may pay.
+pub(super) async fn follow_difference(
+    leader: &Leader<'_>,
+    model: &Model,
+    work: &mut Work,
+) -> Result<(), ApiError> {
+    // A difference's states can be compared with a baton only after a cut.
+    let mut batons = work.done.iter().filter_map(|stretch| stretch.baton.as_ref());
+    if !work.recorded.is_empty()
+        && batons.all(|baton| baton.rest.is_none())
+        && !relay::beats_a_difference(leader, model, work)?
+    {
+        work.done = Pass::new(leader, model, work).await?.run().await?;
+    }
+    work.recorded.clear();
+    Ok(())
+}
+
+/// Gives the stretches of work whose goal is their ends.
+pub(super) async fn rehearse(
+    leader: &Leader<'_>,
+    model: &Model,
+    work: &Work,
+) -> Result<Vec<Stretch>, ApiError> {
+    Pass::new(leader, model, work).await?.run().await
 }
 
 struct Sent {
@@ -176,12 +194,12 @@ impl<'a> Pass<'a> {
             }
         }
         self.tasks.notes().for_each(|sent| sent.give_up(server));
-        let Work { pass, windows, is_for_timetables, recorded, .. } = self.work;
+        let Work { pass, windows, goal, recorded, .. } = self.work;
         let (run, tasks, is_whole) =
             (self.leader.terms.run, self.done.len(), self.tasks.scheduler.is_finished());
         let (is_difference, is_relayed) = (!recorded.is_empty(), self.sweeps.is_some());
-        tracing::debug!(%run, pass, ?windows, is_for_timetables, is_difference, is_relayed, is_whole, tasks, took = ?began.elapsed(), "tasks were scheduled");
-        if *is_for_timetables {
+        tracing::debug!(%run, pass, ?windows, ?goal, is_difference, is_relayed, is_whole, tasks, took = ?began.elapsed(), "tasks were scheduled");
+        if *goal == Goal::Timetables {
             self.leave_unknown();
         }
         Ok(self.done.into_values().collect())
@@ -189,11 +207,8 @@ impl<'a> Pass<'a> {
 
     /// Gives the windows that are not done timetables with no starts.
     fn leave_unknown(&self) {
-        let (Work { pass, windows, .. }, done) = (self.work, self.done.values());
-        let starts = [windows.start].into_iter().chain(done.clone().map(|own| own.windows.end));
-        let gaps = starts.zip(done.map(|own| own.windows.start).chain([windows.end]));
-        let gaps = gaps.filter(|(start, end)| start < end);
-        let unknown = gaps.map(|(start, end)| (*pass, Timetable::unknown(start..end)));
+        let left = gaps(self.done.values().map(|own| own.windows.clone()), &self.work.windows);
+        let unknown = left.map(|own| (self.work.pass, Timetable::unknown(own)));
         self.leader.shared.lock().results.timetables.extend(unknown);
     }
 
@@ -254,10 +269,12 @@ impl<'a> Pass<'a> {
         // A difference has them for next to nothing, and would need a dense task to make them again.
         let is_cheap = self.workers.together.len() == 1
             || events >= TOTALS_RANK_EVENTS * u64::from(self.model.plan().ranks());
-        let has_totals = self.work.pass == 0
+        let is_timeline = self.work.pass == 0 && self.work.goal == Goal::Results;
+        let has_totals = is_timeline
             && (matches!(leader.terms.owner, Owner::Trace(_)) || is_cheap && !recorded.is_empty());
         let keeps = match leader.terms.keeps {
-            _ if self.work.is_for_timetables => Keeps::Timetables,
+            _ if self.work.goal == Goal::Timetables => Keeps::Timetables,
+            _ if self.work.goal == Goal::Ends => Keeps::Tallies,
             Keeps::Summaries if !has_totals => Keeps::Tallies,
             keeps => keeps,
         };
@@ -265,6 +282,7 @@ impl<'a> Pass<'a> {
             terms: leader.terms.clone(),
             id: leader.next_task(),
             has_totals,
+            is_timeline,
             pass: self.work.pass,
             start,
             task: Task { windows, bounds, protocol: leader.spec.protocol(), in_flight, keeps },
@@ -294,7 +312,7 @@ impl<'a> Pass<'a> {
             self.knows_speeds = false;
         }
         self.done.insert(report.stretch.windows.start, report.stretch.clone());
-        shared.results.add(report, events);
+        shared.results.add(self.work.goal, report, events);
         Ok(())
     }
 

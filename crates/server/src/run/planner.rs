@@ -19,7 +19,7 @@ use super::Spec;
 use super::speeds::Speeds;
 use super::tallies::tally_bytes;
 use super::timetables::intervals;
-use super::work::Work;
+use super::work::{Goal, Work};
 use crate::build::{CREW_SERVERS, Row, SERVER_RANKS};
 use crate::memory::{self, room_bytes};
 
@@ -118,7 +118,9 @@ pub(super) struct Shape {
     variants: u64,
     /// Whether it reads only the shards that wake.
     is_difference: bool,
-    is_for_timetables: bool,
+    goal: Goal,
+    /// Whether tasks within a segment have had their starts found.
+    has_starts: bool,
     is_as_recorded: bool,
     /// Whether a window hands on more values than any has events. A relay's slabs and routes keep
     /// those for each window, and their memory is reckoned by events.
@@ -143,7 +145,8 @@ impl Shape {
             .chunk_by(|_, next| !next.starts_segment);
         let sizes = segments.map(|own| own.iter().map(|window| window.events).sum::<u64>());
         let (largest, in_scope) = sizes.fold((1, 0), |(most, all), own| (own.max(most), all + own));
-        let is_difference = is_difference || work.is_for_timetables && Timetable::is_local(model);
+        let is_difference =
+            is_difference || work.goal == Goal::Timetables && Timetable::is_local(model);
         let (events, window_bytes) = (plan.events(), window_bytes(plan, by_timestamp));
         Self {
             windows,
@@ -155,7 +158,8 @@ impl Shape {
             by_timestamp,
             variants: model.variants() as u64,
             is_difference,
-            is_for_timetables: work.is_for_timetables,
+            goal: work.goal,
+            has_starts: !work.starts.is_empty(),
             is_as_recorded: spec.scenario.is_as_recorded(),
             mostly_carries: plan.windows.iter().map(|it| it.carried).max()
                 > plan.windows.iter().map(|it| it.events).max(),
@@ -181,17 +185,20 @@ impl Shape {
         self.partitions.is_none()
             && !self.by_timestamp
             && !self.is_difference
-            && !self.is_for_timetables
+            && self.goal == Goal::Results
             && !self.mostly_carries
     }
 
     /// Whether each task is one partition.
     fn is_single(&self) -> bool {
-        self.is_difference || self.is_for_timetables
+        self.is_difference || self.goal == Goal::Timetables
     }
 
     pub fn task_sizes(&self, groups: &[GroupPlan]) -> Sizes {
-        let unsplit = self.is_for_timetables.then_some(u64::MAX);
+        if self.goal == Goal::Ends {
+            return Sizes { least: 0, most: 0, longest_segment: u64::MAX };
+        }
+        let unsplit = (self.goal == Goal::Timetables).then_some(u64::MAX);
         let GroupPlan { servers, cores, .. } = &groups[0];
         let is_one_server = groups.iter().flat_map(|it| &it.servers).all(|it| *it == servers[0]);
         if self.is_difference {
@@ -287,9 +294,11 @@ pub(super) struct Planner<'a> {
 
 impl Planner<'_> {
     pub fn groups(&self) -> Vec<GroupPlan> {
+        let has_crews = self.rows.iter().any(|row| row.cells.len() > 1);
         match self.shape.partitions {
             _ if self.shape.is_single() => self.singles(),
-            _ if self.shape.is_relayed => self.lone_servers(),
+            _ if self.shape.goal == Goal::Ends => self.lone_servers(),
+            _ if self.shape.is_relayed || self.shape.has_starts && has_crews => self.lone_servers(),
             Some(partitions) => vec![self.fixed(partitions)],
             None => self.by_rows(),
         }

@@ -196,12 +196,12 @@ struct ClusterSource {
 }
 
 impl ClusterSource {
-    async fn checkpoint_parts(&self, window: WindowId) -> Option<Vec<Bytes>> {
+    async fn checkpoint_parts(&self, window: WindowId) -> Option<Vec<Checkpoint>> {
         let stretches = &self.run.stretches;
         let at = stretches.partition_point(|stretch| stretch.windows.end < window.0);
         let Stretch { windows, end, servers, task, owner, .. } = stretches.get(at)?;
         if windows.end == window.0 {
-            return Some(vec![end.as_ref()?.bytes(&self.server).await.ok()?]);
+            return Some(vec![end.as_ref()?.load(&self.server).await.ok()?]);
         }
         if !Task::is_checkpoint(&self.model, window) {
             return None;
@@ -222,7 +222,7 @@ impl ClusterSource {
                 .inspect_err(|_| net.check_on(holder))
         };
         let parts = try_join_all(holders.into_iter().map(ask)).await.ok()?;
-        Some(parts.into_iter().flatten().map(|Payload(bytes)| bytes).collect())
+        parts.into_iter().flatten().map(|Payload(bytes)| record::decode(&bytes).ok()).collect()
     }
 }
 
@@ -234,10 +234,8 @@ impl Source for ClusterSource {
 
     fn checkpoint(&self, window: WindowId) -> Option<Checkpoint> {
         let mut parts = stopping::wait(&self.runtime, self.checkpoint_parts(window))?.into_iter();
-        let mut whole: Checkpoint = record::decode(&parts.next()?).ok()?;
-        for bytes in parts {
-            whole.merge(record::decode(&bytes).ok()?);
-        }
+        let mut whole = parts.next()?;
+        parts.for_each(|part| whole.merge(part));
         whole.is_whole(&self.run.graph.plan).then_some(whole)
     }
 }

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::messages::Report;
 use super::record::{self, AS_SUBMITTED, Finished, Manifest, Publication, Stretch};
+use super::work::Goal;
 use super::{Spec, failure, notes, resume};
 use crate::Server;
 
@@ -42,10 +43,10 @@ impl Results {
         Self { finished, events, ..Self::default() }
     }
 
-    pub fn add(&mut self, report: Report, events: u64) {
+    pub fn add(&mut self, goal: Goal, report: Report, events: u64) {
         let Report { stretch, tallies, timetables, traffic, efforts, spared_events } = report;
         efforts.into_iter().for_each(|(server, effort)| self.add_effort(server, effort));
-        if !timetables.is_empty() {
+        if goal != Goal::Results {
             return self.timetables.extend(timetables.into_iter().map(|own| (stretch.pass, own)));
         }
         let (finished, simulated_events) = (vec![(stretch, tallies)], events - spared_events);

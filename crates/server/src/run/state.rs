@@ -1,6 +1,5 @@
 //! The state between two windows, as tasks hand it on and a run keeps it.
 
-use bytes::Bytes;
 use ripplecast_api::ApiError;
 use ripplecast_sim::Checkpoint;
 use ripplecast_store::{BlobRef, Owner};
@@ -10,51 +9,33 @@ use serde::{Deserialize, Serialize};
 use super::record;
 use crate::Server;
 
-/// Enough for the time of a cut in each variant.
-const INLINE_BYTES: usize = 96;
-
-/// An encoded [`Checkpoint`]. Two are equal if their bytes are.
+/// A [`Checkpoint`]. Two are equal if its bytes are.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum State {
-    Saved(BlobRef),
-    Inline(Bytes),
+pub(super) struct State {
+    /// One for each variant.
+    pub times: Vec<Nanos>,
+    /// All the rest, counted from those. After a cut there is none.
+    pub rest: Option<BlobRef>,
 }
 
 impl State {
-    pub async fn save(server: &Server, owner: Owner, bytes: Bytes) -> Result<Self, ApiError> {
-        match bytes.len() {
-            ..=INLINE_BYTES => Ok(Self::Inline(bytes)),
-            _ => Ok(Self::Saved(server.store.put(owner, bytes).await?)),
+    pub async fn save(
+        server: &Server,
+        owner: Owner,
+        mut all: Checkpoint,
+    ) -> Result<Self, ApiError> {
+        if let Checkpoint::AfterCut(times) = all {
+            return Ok(Self { times, rest: None });
         }
-    }
-
-    pub fn after_cut(times: Vec<Nanos>) -> Self {
-        let bytes = record::encode(&Checkpoint::AfterCut(times));
-        assert!(bytes.len() <= INLINE_BYTES, "the state after a cut is never saved");
-        Self::Inline(bytes)
-    }
-
-    /// For each variant, if it follows a cut.
-    pub fn cut_times(&self) -> Option<Vec<Nanos>> {
-        let Self::Inline(bytes) = self else { return None };
-        if let Ok(Checkpoint::AfterCut(times)) = record::decode(bytes) { Some(times) } else { None }
-    }
-
-    pub fn blob(&self) -> Option<BlobRef> {
-        if let Self::Saved(blob) = self { Some(*blob) } else { None }
-    }
-
-    pub async fn bytes(&self, server: &Server) -> Result<Bytes, ApiError> {
-        match self {
-            Self::Saved(blob) => Ok(server.store.get(blob).await?),
-            Self::Inline(bytes) => Ok(bytes.clone()),
-        }
+        let (times, rest) = server.compute(move || (all.take_times(), record::encode(&all))).await;
+        Ok(Self { times, rest: Some(server.store.put(owner, rest).await?) })
     }
 
     pub async fn load(&self, server: &Server) -> Result<Checkpoint, ApiError> {
-        match self {
-            Self::Saved(blob) => record::load(server, blob).await,
-            Self::Inline(bytes) => record::decode(bytes),
-        }
+        let Self { times, rest: Some(rest) } = self.clone() else {
+            return Ok(Checkpoint::AfterCut(self.times.clone()));
+        };
+        let bytes = server.store.get(&rest).await?;
+        server.compute(move || Ok(record::decode::<Checkpoint>(&bytes)?.later(&times))).await
     }
 }

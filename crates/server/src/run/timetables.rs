@@ -6,7 +6,6 @@
 //!
 //! Such a start counts as a baton: the engine must [reach it](super::relay::check_batons), or the run fails.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Instant;
 
@@ -19,7 +18,7 @@ use super::leader::Leader;
 use super::planner::Shape;
 use super::state::State;
 use super::teams;
-use super::work::Work;
+use super::work::{Goal, Work};
 
 /// With fewer, any plan takes only milliseconds.
 const LEAST_EVENTS: u64 = 2_000_000;
@@ -71,31 +70,27 @@ pub(super) fn intervals(model: &Model, windows: Range<u32>) -> impl Iterator<Ite
     std::iter::successors(from(windows.start), move |last| from(last.end))
 }
 
-/// Simulates all that is left of a pass.
-pub(super) async fn simulate(
+/// Those of a pass, in order, if they pay.
+pub(super) async fn make(
     leader: &Leader<'_>,
     model: &Model,
-    mut work: Work,
-) -> Result<(), ApiError> {
+    work: &Work,
+) -> Result<Option<Vec<Timetable>>, ApiError> {
     let (run, pass, began) = (leader.terms.run, work.pass, Instant::now());
     // Nothing starts from the end of the last interval.
     let windows = 0..model.fresh_start(WindowId(work.windows.end - 1)).0;
-    let ahead = Work { pass, windows, is_for_timetables: true, ..Work::default() };
-    if Timetable::suits(model) && !work.is_done() && pay(leader, model, (&work, &ahead))? {
-        teams::simulate(leader, model, ahead).await?;
-        let (timetables, made) =
-            (leader.shared.lock().results.take_timetables(pass), began.elapsed());
-        let bytes: usize = timetables.iter().map(Timetable::bytes).sum();
-        let unknown: f32 = timetables.iter().map(|own| own.unknown).sum();
-        let (effort, busiest) = leader.shared.lock().results.efforts();
-        tracing::debug!(%run, pass, count = timetables.len(), unknown, bytes, took = ?made, ?effort, ?busiest, "timetables were made");
-        let gaps = find_starts(leader, model, &mut work, timetables).await?;
-        tracing::debug!(%run, pass, starts = work.starts.len(), gaps, took = ?began.elapsed() - made, "starts were found");
+    let ahead = Work { pass, windows, goal: Goal::Timetables, ..Work::default() };
+    if !Timetable::suits(model) || !pay(leader, model, (work, &ahead))? {
+        return Ok(None);
     }
-    let began = Instant::now();
-    teams::simulate(leader, model, work).await?;
-    tracing::debug!(%run, pass, took = ?began.elapsed(), "a pass was simulated");
-    Ok(())
+    teams::simulate(leader, model, ahead).await?;
+    let results = &mut leader.shared.lock().results;
+    let (timetables, (effort, busiest)) = (results.take_timetables(pass), results.efforts());
+    let (count, took) = (timetables.len(), began.elapsed());
+    let bytes: usize = timetables.iter().map(Timetable::bytes).sum();
+    let unknown: f32 = timetables.iter().map(|own| own.unknown).sum();
+    tracing::debug!(%run, pass, count, unknown, bytes, ?took, ?effort, ?busiest, "timetables were made");
+    Ok(Some(timetables))
 }
 
 fn pay(
@@ -104,8 +99,7 @@ fn pay(
     (work, ahead): (&Work, &Work),
 ) -> Result<bool, ApiError> {
     let (events, shape) = (model.plan().events(), Shape::of(model, leader.spec, work, false));
-    let is_serial = |own: &Range<u32>| !Timetable::fits(model, own);
-    let serial = intervals(model, work.windows.clone()).filter(is_serial);
+    let serial = intervals(model, work.windows.clone()).filter(|own| !Timetable::fits(model, own));
     let serial: u64 = serial.map(|own| leader.events(own)).sum();
     if !shape.may_be_relayed()
         || events < LEAST_EVENTS
@@ -113,18 +107,15 @@ fn pay(
     {
         return Ok(false);
     }
-    let (workers, catalogue) = (leader.workers(&shape)?, leader.server.control.catalogue());
-    let members = workers.together.iter().filter_map(|id| catalogue.members.get(id));
-    let cores: usize = members.map(|member| member.cores as usize).sum();
     // Partitions work well together only on one server, and a difference has one.
-    let group = leader.planning(model, &shape, &workers, |planner| planner.alone(false))?;
-    let partitions = if work.recorded.is_empty() { group.servers.len() } else { 1 };
-    Ok(cores.min(Shape::of(model, leader.spec, ahead, false).parallel_segments)
-        >= LEAST_GAIN * partitions)
+    let (cores, partitions) = leader.cores(model, &shape)?;
+    let partitions = if work.recorded.is_empty() { partitions } else { 1 };
+    let intervals = Shape::of(model, leader.spec, ahead, false).parallel_segments;
+    Ok(cores.min(intervals) >= LEAST_GAIN * partitions)
 }
 
 /// Adds them to the work. Gives how many intervals it had to simulate for that.
-async fn find_starts(
+pub(super) async fn find_starts(
     leader: &Leader<'_>,
     model: &Model,
     work: &mut Work,
@@ -134,12 +125,8 @@ async fn find_starts(
     // The starts of one run may be unluckier than most.
     let mut serial_left = 2. * allowance.serial_events;
     timetables.iter().for_each(|own| allowance.take(leader, own));
-    let ends = |work: &Work| {
-        let all = work.done.iter().filter_map(|own| Some((own.windows.end, own.end.clone()?)));
-        BTreeMap::from_iter(all)
-    };
     let (mut times, mut known, mut gaps) =
-        (Some(vec![Nanos::ZERO; model.variants()]), ends(work), 0);
+        (Some(vec![Nanos::ZERO; model.variants()]), work.ends(), 0);
     for timetable in timetables {
         let (windows, looked_up) = (&timetable.windows, times.and_then(|it| timetable.ends(&it)));
         if looked_up.is_none() && !work.within(windows).is_done() {
@@ -151,11 +138,11 @@ async fn find_starts(
             let shared = leader.shared.lock();
             work.done =
                 shared.results.stretches().filter(|own| own.pass == work.pass).cloned().collect();
-            (known, gaps) = (ends(work), gaps + 1);
+            (known, gaps) = (work.ends(), gaps + 1);
         }
         // Within a stretch that an earlier attempt saved, it needs none.
-        times = looked_up.or_else(|| known.get(&windows.end)?.cut_times());
-        work.starts.extend(times.clone().map(|own| (windows.end, State::after_cut(own))));
+        times = looked_up.or_else(|| Some(known.get(&windows.end)?.times.clone()));
+        work.starts.extend(times.clone().map(|times| (windows.end, State { times, rest: None })));
         tokio::task::coop::consume_budget().await;
     }
     Ok(gaps)

@@ -10,6 +10,27 @@ use serde::{Deserialize, Serialize};
 use super::record::Stretch;
 use super::state::State;
 
+/// What tasks are for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Goal {
+    #[default]
+    Results,
+    /// See [`super::timetables`].
+    Timetables,
+    /// Only the state after each, as [`super::rehearsals`] need it.
+    Ends,
+}
+
+/// The windows that lie in none of some ascending parts of them.
+pub(super) fn gaps(
+    parts: impl Iterator<Item = Range<u32>> + Clone,
+    all: &Range<u32>,
+) -> impl Iterator<Item = Range<u32>> {
+    let starts = [all.start].into_iter().chain(parts.clone().map(|own| own.end));
+    let bounds = starts.zip(parts.map(|own| own.start).chain([all.end]));
+    bounds.map(|(start, end)| start..end).filter(|gap| !gap.is_empty())
+}
+
 /// Some windows of one pass. A task can begin at the first.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Work {
@@ -18,18 +39,17 @@ pub(super) struct Work {
     pub done: Vec<Stretch>,
     /// The stretches of the run as recorded, if simulating only what differs from them may pay.
     pub recorded: Vec<Stretch>,
-    /// Whether the windows are not to be simulated, but to get [timetables](super::timetables).
-    pub is_for_timetables: bool,
-    /// By window, the states that those have given.
+    pub goal: Goal,
+    /// By window, the states that have been found ahead of the tasks.
     pub starts: BTreeMap<u32, State>,
 }
 
 impl Work {
     /// Whether a task can begin at a window without waiting for those before it.
     pub fn can_begin(&self, model: &Model, window: u32) -> bool {
-        match self.is_for_timetables {
-            true => model.fresh_start(WindowId(window)).0 == window,
-            false => {
+        match self.goal {
+            Goal::Timetables => model.fresh_start(WindowId(window)).0 == window,
+            Goal::Results | Goal::Ends => {
                 model.segment_of(WindowId(window)).start == window
                     || self.starts.contains_key(&window)
             }
@@ -53,6 +73,11 @@ impl Work {
                 .collect(),
             ..*self
         }
+    }
+
+    /// By window, the states that the stretches which are done have left.
+    pub fn ends(&self) -> BTreeMap<u32, State> {
+        self.done.iter().filter_map(|own| Some((own.windows.end, own.end.clone()?))).collect()
     }
 
     pub fn is_done(&self) -> bool {

@@ -82,8 +82,8 @@ pub struct Alone {
 
 impl Checkpoint {
     /// That of a segment that goes as it was recorded, from `start` on.
-    pub(crate) fn recorded(start: Nanos) -> Self {
-        Self::Waves(vec![Wave { offset: Nanos::ZERO - start, ..Wave::default() }])
+    pub fn recorded(start: Nanos, variants: usize) -> Self {
+        Self::Waves(vec![Wave { offset: Nanos::ZERO - start, ..Wave::default() }; variants])
     }
 }
 

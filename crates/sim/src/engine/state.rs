@@ -53,6 +53,12 @@ impl ShardState {
         fractions
     }
 
+    fn delay(&mut self, by: Nanos) {
+        self.clocks.iter_mut().for_each(|clock| *clock += by);
+        self.carried.iter_mut().for_each(|value| *value = value.later(by));
+        self.detours.clear();
+    }
+
     /// The earliest of its times, and the latest.
     pub(super) fn bounds_ns(&self) -> (i64, i64) {
         let widen = |(first, last): (i64, i64), time: Nanos| (first.min(time.0), last.max(time.0));
@@ -143,6 +149,43 @@ impl Checkpoint {
                 all
             }
             (all, part) => all.insert(part),
+        }
+    }
+
+    /// Takes one time off all those of each variant, so that states which differ only by such an offset
+    /// become equal. [`Self::later`] undoes it.
+    pub fn take_times(&mut self) -> Vec<Nanos> {
+        let times = match self {
+            Self::AfterCut(times) => times.clone(),
+            Self::Waves(waves) => waves.iter().map(|wave| wave.offset).collect(),
+            Self::Shards(shards) => {
+                let first = shards.values().take(1).flatten();
+                first.map(|own| own.clocks.first().copied().unwrap_or_default()).collect()
+            }
+        };
+        self.delay(&Vec::from_iter(times.iter().map(|&time| Nanos::ZERO - time)));
+        times
+    }
+
+    /// By so much in each variant. It leaves the bookings of NICs alone.
+    pub fn later(mut self, by: &[Nanos]) -> Self {
+        self.delay(by);
+        self
+    }
+
+    fn delay(&mut self, by: &[Nanos]) {
+        match self {
+            Self::AfterCut(times) => times.iter_mut().zip(by).for_each(|(time, &by)| *time += by),
+            Self::Shards(shards) => {
+                let all = shards.values_mut().flat_map(|own| own.iter_mut().zip(by));
+                all.for_each(|(own, &by)| own.delay(by));
+            }
+            Self::Waves(waves) => {
+                for (wave, &by) in waves.iter_mut().zip(by) {
+                    wave.offset += by;
+                    wave.states.values_mut().for_each(|own| own.delay(by));
+                }
+            }
         }
     }
 

@@ -394,6 +394,10 @@ impl Model {
         self.variants.len()
     }
 
+    pub fn has_noise(&self) -> bool {
+        self.variants.iter().any(|own| !own.patterns.is_empty())
+    }
+
     /// What a reader of the result needs to know about the assumptions made in its first variant.
     pub fn notes(&self) -> &[String] {
         &self.notes[0]
@@ -425,7 +429,7 @@ impl Model {
     }
 
     /// Where the segment that holds a window began on the recorded clock.
-    pub(crate) fn recorded_start(&self, window: WindowId) -> Nanos {
+    pub fn recorded_start(&self, window: WindowId) -> Nanos {
         self.plan.window_start(WindowId(self.segment_of(window).start))
     }
 

@@ -47,8 +47,9 @@ fn compare(graph: &MemoryGraph, flags: &str, (rng, counts): (&mut Rng, &mut Coun
         model.measure(&|read| graph.read(read)).unwrap();
         let end = model.fresh_start(WindowId(graph.plan.windows.len() as u32 - 1)).0;
         let (mut times, model) = (vec![Nanos::ZERO; model.variants()], Arc::new(model));
-        let all =
-            run_alone(timetables(&model, 0..end).expect(flags), graph).expect(flags).timetables;
+        let all = run_alone(timetables(&model, 0..end, 1 << 20).expect(flags), graph)
+            .expect(flags)
+            .timetables;
         assert!(all.iter().flat_map(|own| own.windows.clone()).eq(0..end));
         for timetable in all {
             let other = |_| times.iter().map(|_| Nanos(rng.i64(0..1 << 40))).collect();

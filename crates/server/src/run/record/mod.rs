@@ -225,7 +225,7 @@ pub(crate) async fn blobs(server: &Server, run: &Run) -> Result<Vec<BlobRef>, Ap
             Sums::Relative(blob) => blob,
             Sums::Simulated | Sums::AsRecorded => None,
         };
-        let [baton, end] = [baton, end].map(|own| own?.blob());
+        let [baton, end] = [baton, end].map(|own| own?.rest);
         blobs.extend([totals, baseline, baton, end]);
     }
     Ok(blobs.into_iter().flatten().collect())

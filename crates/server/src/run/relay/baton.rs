@@ -23,6 +23,7 @@ use crate::Server;
 use crate::calls::NO_TIMEOUT;
 use crate::run::member::mailboxes;
 use crate::run::messages::Address;
+use crate::run::record;
 use crate::run::state::State;
 
 /// The start of a window in one pass of the attempt that a task belongs to.
@@ -188,7 +189,7 @@ pub(super) async fn receive(
             return Ok(());
         }
     };
-    parts.send(state.bytes(server).await?).ok();
+    parts.send(record::encode(&state.load(server).await?)).ok();
     begun.cancel();
     Ok(())
 }

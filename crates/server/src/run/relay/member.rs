@@ -209,6 +209,7 @@ impl Sweeper<'_> {
         };
         drop(held);
         effort.frame_bytes = state.len() as u64;
+        let state = self.server.compute(move || record::decode(&state)).await?;
         let end = State::save(self.server, terms.owner, state).await?;
         baton.send_replace(vec![Baton::Saved(end.clone())]);
         Ok(Swept { end, took: began.elapsed().saturating_sub(waited), sweeping_ns, lag, effort })

@@ -40,6 +40,9 @@ const OPEN_EVENTS: u64 = 1_000_000;
 /// A search may take about four times as long as the engine, and as much memory as it does.
 const EFFORT_AN_EVENT: u64 = 2;
 const BYTES_AN_EVENT: u64 = 12;
+/// One core sweeps so many events in the time of a unit of effort. Searches may get ahead of that by a few intervals' share.
+const SWEPT_EVENTS: u64 = 24;
+const CREDIT_INTERVALS: i64 = 2;
 /// More would take longer to send and to look up than they save.
 const MOST_PIECES: usize = 1 << 13;
 
@@ -79,8 +82,12 @@ fn fits(model: &Model, windows: &Range<u32>, awake: usize) -> bool {
 }
 
 /// One partition with every shard, whose output is a timetable for each of some intervals. None of
-/// them may end its segment.
-pub fn timetables(model: &Arc<Model>, windows: Range<u32>) -> Result<Box<dyn Partition>, SimError> {
+/// them may end its segment. They lack every start from where a sweep would be faster than so many cores.
+pub fn timetables(
+    model: &Arc<Model>,
+    windows: Range<u32>,
+    cores: u32,
+) -> Result<Box<dyn Partition>, SimError> {
     let is_bound = |window| {
         window < model.plan().windows.len() as u32
             && model.fresh_start(WindowId(window)).0 == window
@@ -98,6 +105,8 @@ pub fn timetables(model: &Arc<Model>, windows: Range<u32>) -> Result<Box<dyn Par
         awake: selected.clone(),
         selected,
         is_wide: false,
+        cores,
+        credit: None,
         tiles: BTreeMap::new(),
         workspace: Workspace::default(),
         timetables: Vec::new(),
@@ -113,6 +122,9 @@ struct Tabulation {
     awake: Vec<ShardId>,
     /// Whether a ceiling has outgrown lanes of 32 bits.
     is_wide: bool,
+    cores: u32,
+    /// The effort that its searches may yet take beyond their share.
+    credit: Option<i64>,
     /// Those of the next interval that have been read.
     tiles: BTreeMap<(WindowId, ShardId), Bytes>,
     workspace: Workspace,
@@ -124,10 +136,14 @@ impl Tabulation {
         self.windows.start..self.model.fresh_end(WindowId(self.windows.start)).0
     }
 
+    fn may_search(&self, windows: &Range<u32>) -> bool {
+        self.credit.is_none_or(|own| own > 0) && fits(&self.model, windows, self.awake.len())
+    }
+
     /// What it lacks of the first window of which it lacks anything.
     fn unread(&self) -> Option<Vec<Read>> {
         let (model, windows) = (&self.model, self.interval());
-        let is_read = model.touches(windows.clone()) && fits(model, &windows, self.awake.len());
+        let is_read = model.touches(windows.clone()) && self.may_search(&windows);
         windows.filter(|_| is_read).map(WindowId).find_map(|window| {
             let mut lacking =
                 self.awake.iter().filter(|&&it| !self.tiles.contains_key(&(window, it))).peekable();
@@ -156,7 +172,7 @@ impl Tabulation {
                 timetable
                     .push(cycle.period_ns, &[Piece::before(0..cycle.period_ns, (end - start).0)]);
                 continue;
-            } else if timetable.unknown == 1. || !fits(&model, &windows, self.awake.len()) {
+            } else if timetable.unknown == 1. || !self.may_search(&windows) {
                 timetable.push(cycle.period_ns, &[]);
                 continue;
             }
@@ -189,7 +205,14 @@ impl Tabulation {
                 self.wake(reached);
                 return Ok(None);
             }
-            timetable.push(cycle.period_ns, &scratch.deadlines(terms, events(&model, &windows))?);
+            let events = events(&model, &windows);
+            let share = (events.max(1) * u64::from(self.cores) / SWEPT_EVENTS) as i64;
+            let (credit, events) =
+                (self.credit.unwrap_or(CREDIT_INTERVALS * share) + share, events.max(OPEN_EVENTS));
+            let effort = (EFFORT_AN_EVENT * events).min(credit as u64);
+            let mut budget = Budget { effort, bytes: (BYTES_AN_EVENT * events) as usize };
+            timetable.push(cycle.period_ns, &scratch.deadlines(terms, &mut budget)?);
+            self.credit = Some(credit - (effort - budget.effort) as i64);
         }
         self.wake(reached);
         Ok(Some(timetable))
@@ -207,14 +230,9 @@ impl Tabulation {
 
 impl Scratch {
     /// Those for the start of all the sections that have ceilings.
-    fn deadlines(&mut self, terms: Terms<'_>, events: u64) -> Result<Vec<Piece>, SimError> {
+    fn deadlines(&mut self, terms: Terms<'_>, budget: &mut Budget) -> Result<Vec<Piece>, SimError> {
         let (sections, period_ns) =
             (std::mem::take(&mut self.ceilings.sections), terms.cycle.period_ns);
-        let events = events.max(OPEN_EVENTS);
-        let budget = &mut Budget {
-            effort: EFFORT_AN_EVENT * events,
-            bytes: (BYTES_AN_EVENT * events) as usize,
-        };
         let mut all = vec![Piece::before(0..period_ns, 0)];
         for section in &sections {
             let own =
