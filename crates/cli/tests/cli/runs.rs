@@ -158,3 +158,26 @@ fn a_run_submitted_before_the_as_recorded_one_has_ended_is_a_difference_with_all
     assert!(!run["against_recording"].is_null(), "{run}");
     assert!(int(&run["simulated_events"]) * 7 < int(&run["events"]), "{run}");
 }
+
+#[test]
+fn servers_that_join_later_take_part_in_a_stored_traces_runs() {
+    let mut site = Site::cluster(3);
+    site.json("generate ocean --name t --ranks 1024 --steps 400 --seed 4");
+    let each = ["--jitter share=2%", "--jitter node=3,share=2%", "--slow-comm by=9%"];
+    let before = each.map(|flags| site.json(&format!("run t {flags}")));
+    site.cluster = Some(site.json("cluster up --servers 6 --dir cluster"));
+    let run = |flags: &str| site.json(&format!("run t {flags} --fresh"));
+    let is_spread = || {
+        run(each[0]);
+        let logs = (0..6).map(|at| site.data(at).with_extension("log"));
+        logs.flat_map(std::fs::read_to_string).any(|log| log.contains("build::spread"))
+    };
+    eventually("the trace was spread", is_spread);
+    eventually("all servers took part", || run(each[0])["servers"] == 6);
+    for fault in [None, Some((4, Signal::STOP)), Some((4, Signal::KILL)), Some((1, Signal::KILL))] {
+        fault.inspect(|&(server, signal)| site.signal(server, signal));
+        for (flags, before) in each.iter().zip(&before) {
+            assert_eq!(run(flags)["digest"], before["digest"], "{flags} after {fault:?}");
+        }
+    }
+}

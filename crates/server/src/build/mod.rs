@@ -23,6 +23,7 @@ mod replenish;
 mod room;
 mod slices;
 mod spill;
+mod spread;
 mod stages;
 mod stretches;
 mod tasks;
@@ -121,6 +122,7 @@ pub(crate) fn register(server: &Arc<Server>) {
     server.handle(|server, _, request| slices::serve(server, request));
     server.handle(|server, _, request| finish::finish(server, request));
     checkpoints::register(server);
+    spread::register(server);
     server.handle_any_release(tiles::keep);
     server.handle_any_release(tiles::serve);
     server.handle(|server, _, request| rebuild::serve(server, request));

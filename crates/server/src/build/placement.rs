@@ -20,7 +20,7 @@ pub(crate) const CREW_SERVERS: usize = 4;
 /// A crew has one server for this many ranks.
 pub(crate) const SERVER_RANKS: usize = 2048;
 /// With this many cuts for each server, whole windows can be shared out evenly enough.
-const SERVER_CUTS: usize = 4;
+pub(super) const SERVER_CUTS: usize = 4;
 /// So many others can each take over a part of a server's work, if that has some windows.
 const SERVER_ROWS: usize = 3;
 pub(super) const ROW_WINDOWS: usize = 4;
@@ -70,7 +70,7 @@ impl Placement {
     }
 
     /// None if the windows that follow cuts, `starts`, are too few or lie too unevenly.
-    fn of_whole_windows(
+    pub(super) fn of_whole_windows(
         (windows, starts): (u32, &[u32]),
         shards: Range<u32>,
         servers: &[(ServerId, &str)],
@@ -170,8 +170,12 @@ impl Placement {
     }
 
     /// Only those rows.
-    pub(super) fn around(&self, windows: &Range<u32>) -> Self {
+    pub(crate) fn around(&self, windows: &Range<u32>) -> Self {
         Self { rows: self.rows_in(windows).to_vec() }
+    }
+
+    pub(super) fn first_holders(&self) -> BTreeSet<ServerId> {
+        self.rows.iter().flat_map(Row::servers).collect()
     }
 
     /// The first holders in even teams of about `size`, each with the windows that it holds.

@@ -118,7 +118,7 @@ impl Graph {
     }
 
     /// A copy that is not urgent gives way to jobs, and is left out if the disk is getting full.
-    async fn copy(
+    pub(super) async fn copy(
         &self,
         server: &Arc<Server>,
         read: Read,

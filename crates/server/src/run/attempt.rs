@@ -77,6 +77,11 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     done.extend(resume::skipped(&passes, owner));
     let is_worth_a_baseline = is_recorded && passes[0].is_worth_a_baseline();
     let (text, generation) = (&run.submission.spec, catalogue.trace(run.trace)?.generation());
+    // Servers that joined since the build have no detail.
+    let wider = match passes.iter().any(|model| model.reads_much_detail()) {
+        true => None,
+        false => graph.wider_placement(&server).await,
+    };
     let mut leader = Leader {
         server: &server,
         role: Role::Run(&attempt, graph.plan.events() * passes.len() as u64),
@@ -93,6 +98,7 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
         },
         spec: &spec,
         graph: &graph,
+        placement: wider.as_ref().unwrap_or(&graph.placement),
         passes_at_once: 1,
         shared: Mutex::default(),
     };

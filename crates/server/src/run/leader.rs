@@ -18,7 +18,7 @@ use super::record::TaskId;
 use super::results::Results;
 use super::speeds::Speeds;
 use crate::Server;
-use crate::build::Graph;
+use crate::build::{Graph, Placement};
 use crate::memory::room_bytes;
 
 pub(super) struct Leader<'a> {
@@ -27,6 +27,8 @@ pub(super) struct Leader<'a> {
     pub terms: Terms,
     pub spec: &'a Spec,
     pub graph: &'a Graph,
+    /// The one to plan by. A team's has only its own rows.
+    pub placement: &'a Placement,
     pub passes_at_once: usize,
     pub shared: Mutex<Shared>,
 }
@@ -125,7 +127,7 @@ impl Leader<'_> {
         Ok(plan(&Planner {
             model,
             shape,
-            rows: self.graph.placement.rows_in(&shape.scope),
+            rows: self.placement.rows_in(&shape.scope),
             speeds: &shared.speeds,
             workers: &together,
             apart: &apart,

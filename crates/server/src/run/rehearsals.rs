@@ -48,7 +48,7 @@ pub(super) fn slabs(
     }
     let most = (model.plan().events() / (cores / partitions).max(1) as u64).max(SLAB_EVENTS);
     let (mut slabs, mut first) = (Vec::new(), 0);
-    for row in &leader.graph.placement.rows {
+    for row in &leader.placement.rows {
         let (own, count) =
             (&row.windows, ((leader.events(row.windows.clone()) + most / 2) / most).max(1));
         for end in (1..=count).map(|at| own.start + (own.len() as u64 * at / count) as u32) {

@@ -29,6 +29,7 @@ use super::record::{Stretch, Sums, TaskId};
 use super::results::Results;
 use super::work::Work;
 use crate::Server;
+use crate::build::Placement;
 use crate::calls::Until;
 
 /// What a head has not yet sent is lost with it.
@@ -44,6 +45,7 @@ struct Lead {
     terms: Terms,
     id: TaskId,
     servers: Vec<ServerId>,
+    placement: Placement,
     passes_at_once: usize,
     work: Work,
 }
@@ -100,7 +102,7 @@ pub(super) async fn simulate(
 ) -> Result<(), ApiError> {
     let (shape, size) =
         (Shape::of(model, leader.spec, &work, false), leader.server.config.team_size);
-    let (fit, held) = (leader.fit(&shape)?, leader.graph.placement.teams(size));
+    let (fit, held) = (leader.fit(&shape)?, leader.placement.teams(size));
     let holders: usize = held.iter().map(|(_, servers)| servers.len()).sum();
     if held.len() < 2 || !shape.keeps_busy(holders) {
         return pass::simulate(leader, model, work).await;
@@ -163,6 +165,7 @@ async fn delegate(
             terms: leader.terms.clone(),
             id: leader.next_task(),
             servers: if servers.is_empty() { leader.fit(shape)? } else { servers },
+            placement: leader.placement.around(&work.windows),
             passes_at_once: leader.passes_at_once,
             work: work.clone(),
         };
@@ -233,13 +236,14 @@ async fn follow(
 }
 
 async fn head(server: &Arc<Server>, leader_id: ServerId, lead: Lead) -> Result<Results, Failure> {
-    let Lead { terms, id, servers, passes_at_once, work } = lead;
+    let Lead { terms, id, servers, placement, passes_at_once, work } = lead;
     let (attempt, mailboxes) = member::mailboxes(server, terms.address(id));
     let prepared = attempt.prepare(server, &terms).await?;
     let (spec, graph, model) =
         (&prepared.spec, &prepared.graph, &prepared.passes[work.pass as usize]);
     let (role, shared) = (Role::Team(id.number, &servers), Mutex::default());
-    let leader = Leader { server, role, terms, spec, graph, passes_at_once, shared };
+    let leader =
+        Leader { server, role, terms, spec, graph, placement: &placement, passes_at_once, shared };
     let (take, done) =
         (|| std::mem::take(&mut leader.shared.lock().results), CancellationToken::new());
     let simulating = async {

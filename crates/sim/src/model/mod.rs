@@ -454,6 +454,13 @@ impl Model {
         }
     }
 
+    /// Whether it needs the single events of more than a few shards.
+    pub fn reads_much_detail(&self) -> bool {
+        let mut rules = self.variants.iter().flat_map(|own| &own.rules);
+        let needs_events = |rule: &Rule| rule.edits() && rule.program_trim().is_none();
+        self.costs == Costs::Model || rules.any(needs_events) && !self.is_local()
+    }
+
     fn end_in(&self, window: WindowId) -> Option<End> {
         self.edges.filter(|&end| self.plan.windows[window.index()].has_end(end))
     }

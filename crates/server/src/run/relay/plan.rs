@@ -193,7 +193,7 @@ pub(in crate::run) async fn plan(
     let setting = Setting {
         windows: &shape.windows,
         chains,
-        rows: &leader.graph.placement.rows,
+        rows: &leader.placement.rows,
         ranks: model.plan().ranks(),
         cores,
         budget_bytes: members.iter().map(|member| budget_bytes(member, sharing)).min()?,
