@@ -219,6 +219,10 @@ impl Cache {
         self.disk.space().is_ok_and(|space| space.free_bytes >= space.total_bytes / 3)
     }
 
+    pub fn free_bytes(&self) -> u64 {
+        self.disk.space().map_or(0, |space| space.free_bytes)
+    }
+
     pub fn owners(&self) -> Vec<Owner> {
         self.first_owners(Owner::FIRST.., usize::MAX)
     }

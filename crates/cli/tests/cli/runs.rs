@@ -162,10 +162,10 @@ fn a_run_submitted_before_the_as_recorded_one_has_ended_is_a_difference_with_all
 #[test]
 fn servers_that_join_later_take_part_in_a_stored_traces_runs() {
     let mut site = Site::cluster(3);
-    site.json("generate ocean --name t --ranks 1024 --steps 400 --seed 4");
+    site.json("generate ocean --name t --ranks 512 --steps 400 --seed 4");
     let each = ["--jitter share=2%", "--jitter node=3,share=2%", "--slow-comm by=9%"];
     let before = each.map(|flags| site.json(&format!("run t {flags}")));
-    site.cluster = Some(site.json("cluster up --servers 6 --dir cluster"));
+    site.up(6);
     let run = |flags: &str| site.json(&format!("run t {flags} --fresh"));
     let is_spread = || {
         run(each[0]);

@@ -118,7 +118,7 @@ impl Graph {
     }
 
     /// A copy that is not urgent gives way to jobs, and is left out if the disk is getting full.
-    pub(super) async fn copy(
+    async fn copy(
         &self,
         server: &Arc<Server>,
         read: Read,
@@ -134,6 +134,17 @@ impl Graph {
         if !blocking(is_wanted).await {
             return Ok(());
         }
+        self.copy_anyway(server, read, sources, is_urgent).await
+    }
+
+    pub(super) async fn copy_anyway(
+        &self,
+        server: &Arc<Server>,
+        read: Read,
+        sources: &[ServerId],
+        is_urgent: bool,
+    ) -> Result<(), ApiError> {
+        let (shelf, part) = (self.shelf(read.window), read.part);
         let is_idle = |it: &Arc<Catalogue>| (is_urgent || it.jobs.is_empty()).then_some(());
         timeout(BUSY_PAUSE, server.control.until(is_idle)).await.ok();
         let begun = Instant::now();

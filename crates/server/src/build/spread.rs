@@ -23,13 +23,15 @@ use serde::{Deserialize, Serialize};
 use super::peers::{self, PATIENT};
 use super::placement::SERVER_CUTS;
 use super::replenish::SPARE_PART;
-use super::{Graph, Placement, SERVER_EVENTS};
+use super::{Graph, Placement, SERVER_EVENTS, blocking};
 use crate::Server;
 
 /// A placement is outgrown once a trace could use this many times its servers.
 const GROWTH: f64 = 1.25;
 /// A run does without the wider placement rather than wait longer.
 const ASK_TIMEOUT: Duration = Duration::from_millis(200);
+/// The copies then take about a quarter of what a disk has free, at most.
+const FREE_BYTES_AN_EVENT: u64 = 16;
 const COPYING_SERVERS: usize = 256;
 /// It leaves out the servers that failed and tries again so often, and then rests.
 const TRIES: usize = 3;
@@ -194,16 +196,21 @@ impl Graph {
         server: &Arc<Server>,
         windows: Vec<Range<u32>>,
     ) -> Result<(), ApiError> {
-        for window in windows.into_iter().flatten().map(WindowId) {
+        let windows = windows.into_iter().flatten().map(WindowId);
+        let events: u64 = windows.clone().map(|at| self.plan.windows[at.index()].events).sum();
+        let own = server.clone();
+        if blocking(move || own.store.cache().free_bytes()).await < FREE_BYTES_AN_EVENT * events {
+            return Err(ApiError::unavailable(format!(
+                "server {} has little disk free",
+                server.id
+            )));
+        }
+        for window in windows {
             for cell in &self.placement.row(window).cells {
-                let sources = self.placement.sources(&server.control.catalogue(), window, cell);
-                let read = Read { window, shards: cell.shards.clone(), part: SPARE_PART };
-                self.copy(server, read, &sources, false).await?;
                 if !self.shelf(window).is_here(server, &cell.shards, SPARE_PART) {
-                    return Err(ApiError::unavailable(format!(
-                        "server {} has no room for more tiles",
-                        server.id
-                    )));
+                    let sources = self.placement.sources(&server.control.catalogue(), window, cell);
+                    let read = Read { window, shards: cell.shards.clone(), part: SPARE_PART };
+                    self.copy_anyway(server, read, &sources, false).await?;
                 }
             }
         }

@@ -26,7 +26,7 @@ use super::work::{Goal, Work, gaps};
 /// Rehearsals take about as much CPU time as a relay, whose sweeps hold up more cores than this for each segment.
 const LEAST_CORES: usize = 24;
 /// A job needs some time to forget its start.
-const SLAB_WINDOWS: usize = 8;
+const RANK_EVENTS: u64 = 500;
 const SLAB_EVENTS: u64 = 250_000;
 /// After the second, each round must leave at most this share of the last one's slabs to the next.
 const LEFT_SHARE: f64 = 0.75;
@@ -46,7 +46,9 @@ pub(super) fn slabs(
     {
         return Ok(Vec::new());
     }
-    let most = (model.plan().events() / (cores / partitions).max(1) as u64).max(SLAB_EVENTS);
+    let most = (model.plan().events() / (cores / partitions).max(1) as u64)
+        .max(SLAB_EVENTS)
+        .max(RANK_EVENTS * u64::from(model.plan().ranks()));
     let (mut slabs, mut first) = (Vec::new(), 0);
     for row in &leader.placement.rows {
         let (own, count) =
@@ -55,10 +57,7 @@ pub(super) fn slabs(
             let segment = model.segment_of(WindowId(end.max(1) - 1));
             let done = work.done.iter().map(|own| &own.windows).filter(|own| own.start < end);
             first = done.map(|own| own.end).fold(first.max(segment.start), u32::max);
-            if (first..end).len() >= SLAB_WINDOWS
-                && leader.events(first..end) >= most / 2
-                && end < segment.end
-            {
+            if leader.events(first..end) >= most / 2 && end < segment.end {
                 slabs.push(std::mem::replace(&mut first, end)..end);
             }
         }
