@@ -98,8 +98,7 @@ impl Leader<'_> {
     /// The cores that should work now, and the partitions of a task that has one server to itself.
     pub fn cores(&self, model: &Model, shape: &Shape) -> Result<(usize, usize), ApiError> {
         self.planning(model, shape, &self.workers(shape)?, |planner| {
-            let cores = planner.workers.iter().map(|member| member.cores as usize).sum();
-            (cores, planner.alone(false).servers.len())
+            (planner.cores(), planner.alone(false).servers.len())
         })
     }
 

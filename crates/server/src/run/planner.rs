@@ -33,6 +33,8 @@ const SPARE_SLOTS: u64 = 1;
 /// The same in a relay. All of a server's slabs get their starts at about the same time, and one that it
 /// had no slot for would go to a server that must fetch the tiles.
 const RELAYED_SLOTS: usize = 6;
+/// With so many segments for each core, tasks of one partition end at about the same time.
+const CORE_SEGMENTS: usize = 2;
 /// A team can relay its own segments if each takes no more servers than this.
 const RELAY_SERVERS: usize = 8;
 /// What one run may hold in open windows on one server, or for each core if that is more.
@@ -294,14 +296,23 @@ pub(super) struct Planner<'a> {
 
 impl Planner<'_> {
     pub fn groups(&self) -> Vec<GroupPlan> {
+        let cores = self.cores();
         let has_crews = self.rows.iter().any(|row| row.cells.len() > 1);
         match self.shape.partitions {
             _ if self.shape.is_single() => self.singles(),
             _ if self.shape.goal == Goal::Ends => self.lone_servers(),
             _ if self.shape.is_relayed || self.shape.has_starts && has_crews => self.lone_servers(),
+            // Partitions would have no other segment to turn to while they wait for each other.
+            _ if self.shape.has_starts && self.shape.parallel_segments >= CORE_SEGMENTS * cores => {
+                self.singles()
+            }
             Some(partitions) => vec![self.fixed(partitions)],
             None => self.by_rows(),
         }
+    }
+
+    pub fn cores(&self) -> usize {
+        self.workers.iter().map(|member| member.cores as usize).sum()
     }
 
     /// As many groups as the graph can keep busy.
@@ -418,7 +429,7 @@ impl Planner<'_> {
         }
     }
 
-    /// For a difference or timetables: the servers that hold whole windows, or else the tiles where it
+    /// The servers that hold whole windows, or else the tiles where it
     /// begins. Each is by itself, with one partition a task and a task for each core.
     fn singles(&self) -> Vec<GroupPlan> {
         let first = self.model.selected_shards().next().unwrap_or_default();
