@@ -57,7 +57,17 @@ A dial tells it at once, and it visits about 4,000. Dials cost about 1 ns an eve
 
 `solver` takes 0.2 on one node, and 10 to 13 on all, where unpacking and pruning took 12 and left 2 s of serial search. FD4, a real trace of 1,024 ranks, takes 23 to 30 where its engine takes 19, and lacks no start.
 
+## On 300 machines
+
+The hour of `ocean`, with link-time optimisation: the run takes **0.4 s** on node 417 and **1.4 to 2.0 s** on all ranks, where random jitter took 0.3 and 0.6. On eight local servers and 334 million events, one node took 0.22 CPU seconds
+where the same build's random jitter took 0.11, and the build before 4.2. A billion events on quiet cores were not timed.
+
+Without link-time optimisation, dials first made a run six times dearer, most likely since the standard library's `from_fn` was then compiled apart, without the caller's vector instructions. They now use a loop of their own.
+
+A search's budget was first two units of effort an event, for any cluster. With 300 cores waiting, an interval that is left out costs far more than that, and `solver` at 1% lost one in 47. It now grows with the cores, up to six.
+
 ## What it does not cover
 
+- **`solver` with rare or long detours on all ranks.** At 0.5% it lacks 60% of the starts, and is relayed. With detours of 10 ms each step's section of three legs fails, which the leader must have simulated.
 - **`hotspot`.** Its hot ranks have 40 legs of 0.5 ms, a third of a sector. On one node dials bring the ceiling from 107 ms down to 74 for a step of 67, but all of the 130,000 hot legs lie within that.
 - **Measured noise with many detours.** Pieces grow with their number. On one node 20 a period take 0.8 ns an event, 250 take 10, and 1,000 fail. A skeleton does not depend on that number, so the pruned sweep stays for these.

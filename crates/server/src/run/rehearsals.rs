@@ -81,6 +81,8 @@ pub(super) async fn find_starts(
     slabs: &[Range<u32>],
 ) -> Result<Vec<usize>, ApiError> {
     let (owner, mut rounds) = (leader.terms.owner, Vec::new());
+    // The starts of the first round are then the true ones.
+    let is_recorded = !model.touches(work.windows.clone());
     let known = work.ends();
     // By the window after the slab.
     let mut rehearsed = BTreeMap::<u32, Rehearsal>::new();
@@ -110,7 +112,11 @@ pub(super) async fn find_starts(
             }
         }
         let is_slow = matches!(rounds[..], [_, .., last] if due.len() as f64 > (LEFT_SHARE * last as f64).ceil());
-        if due.is_empty() || is_slow || rounds.len() == MOST_ROUNDS {
+        if due.is_empty()
+            || is_recorded && !rounds.is_empty()
+            || is_slow
+            || rounds.len() == MOST_ROUNDS
+        {
             break;
         }
         rounds.push(due.len());
@@ -126,6 +132,7 @@ pub(super) async fn find_starts(
             rehearsed.remove(&slab.end).expect("the first round has all");
         match (start, known.get(&slab.start).or(work.starts.get(&slab.start))) {
             (None, _) => {}
+            _ if is_recorded => {}
             (Some(tried), Some(start)) if tried.rest == start.rest => {
                 let offsets = start.times.iter().zip(tried.times).map(|(&own, tried)| own - tried);
                 end.times.iter_mut().zip(offsets).for_each(|(time, offset)| *time += offset);

@@ -37,8 +37,9 @@ use crate::noise::Pattern;
 /// An interval's tiles stay open until its end. It may have those of so many windows, or so many events.
 pub const OPEN_WINDOWS: usize = 3;
 const OPEN_EVENTS: u64 = 1_000_000;
-/// A search may take about four times as long as the engine, and as much memory as it does.
-const EFFORT_AN_EVENT: u64 = 2;
+/// However many cores wait for it, an interval's search takes at most about 20 times as long as the engine,
+/// and as much memory.
+const EFFORT_AN_EVENT: u64 = 6;
 const BYTES_AN_EVENT: u64 = 12;
 /// One core sweeps so many events in the time of a unit of effort. Searches may get ahead of that by a few intervals' share.
 const SWEPT_EVENTS: u64 = 24;
