@@ -33,4 +33,5 @@ since only one server holds a slab's whole windows.
 ## Limits
 
 - Noise lies on the predicted clock, so an offset changes the end. Jitter on `coupled` is still swept: 15 to 50 s for the hour, by extrapolation.
-- A job with no wide collective may remember its start for longer than a slab. It then loses two or three rounds before it is relayed. That was not timed.
+- A job with no collective remembers its start for longer than a slab. On 16,384 ranks, `coupled` forgot it within one window in five scenarios of five. `split-uncut` took 16 and 21 windows with one slow rank or node, and had not after 29
+  with slower halos, compute or network. So a job is rehearsed only if one of eight sampled tiles has a collective. One that fails all the same loses two rounds or more before it is relayed. That was not timed.

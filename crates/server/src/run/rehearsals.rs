@@ -1,7 +1,7 @@
 //! Finds the starts of a pass's tasks ahead of them, where it has few cuts and no noise.
 //!
-//! Without noise, a start that is later for all ranks alike gives an end that is as much later. And most
-//! jobs soon forget how their ranks stood towards each other. So each *slab* of windows is rehearsed
+//! Without noise, a start that is later for all ranks alike gives an end that is as much later. And
+//! collectives soon make a job forget how its ranks stood towards each other. So each *slab* of windows is rehearsed
 //! from its recorded start, side by side, and then from the end of the slab before it, until each has
 //! begun as that one ends but for such an offset. Adding the offsets up then gives every true start.
 //!
@@ -11,17 +11,18 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use futures::future::join_all;
 use ripplecast_api::ApiError;
 use ripplecast_sim::{Checkpoint, Model};
 use ripplecast_tile::WindowId;
 use ripplecast_trace::Nanos;
 
 use super::leader::Leader;
-use super::pass;
 use super::planner::Shape;
 use super::record::{Stretch, Sums};
 use super::state::State;
 use super::work::{Goal, Work, gaps};
+use super::{pass, relay};
 
 /// Rehearsals take about as much CPU time as a relay, whose sweeps hold up more cores than this for each segment.
 const LEAST_CORES: usize = 24;
@@ -31,6 +32,7 @@ const SLAB_EVENTS: u64 = 250_000;
 /// After the second, each round must leave at most this share of the last one's slabs to the next.
 const LEFT_SHARE: f64 = 0.75;
 const MOST_ROUNDS: usize = 8;
+const SAMPLED_TILES: u32 = 8;
 
 /// Those to rehearse, or none if that does not pay. Nothing starts from the end of a segment's last.
 pub(super) fn slabs(
@@ -64,6 +66,17 @@ pub(super) fn slabs(
     }
     let has_gain = slabs.len() * partitions >= cores / 3 && cores >= 4 * partitions;
     Ok(if has_gain { slabs } else { Vec::new() })
+}
+
+/// Whether a few tiles of the middle slab show a collective. A grid that has none remembers its start for long.
+pub(super) async fn may_settle(leader: &Leader<'_>, slabs: &[Range<u32>]) -> bool {
+    let shards = leader.graph.plan.shards.len() as u32;
+    let windows = slabs.get(slabs.len() / 2).cloned().unwrap_or_default().cycle();
+    let tile = |(at, window)| relay::wiring(leader, WindowId(window), at * shards / SAMPLED_TILES);
+    join_all((0..SAMPLED_TILES).zip(windows).map(tile))
+        .await
+        .iter()
+        .any(|own| own.as_ref().is_none_or(|it| it.joins > 0))
 }
 
 /// A slab's last rehearsal.

@@ -25,7 +25,7 @@ pub(super) async fn simulate(
     } else if !rehearsals::slabs(leader, model, &work)?.is_empty() {
         pass::follow_difference(leader, model, &mut work).await?;
         let slabs = rehearsals::slabs(leader, model, &work)?;
-        if !slabs.is_empty() {
+        if rehearsals::may_settle(leader, &slabs).await {
             let rounds = rehearsals::find_starts(leader, model, &mut work, &slabs).await?;
             tracing::debug!(%run, pass, starts = work.starts.len(), ?rounds, took = ?began.elapsed(), "starts were found");
         }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -13,7 +14,7 @@ use ripplecast_api::ApiError;
 use ripplecast_control::Member;
 use ripplecast_schedule::{Slab, Window};
 use ripplecast_sim::{Model, Read, Unpacker};
-use ripplecast_tile::{Decoder, Part, ShardId, WindowId};
+use ripplecast_tile::{Decoder, Part, ShardId, WindowId, Wiring};
 use ripplecast_trace::ServerId;
 
 use crate::build::Row;
@@ -216,15 +217,24 @@ pub(in crate::run) async fn plan(
     (slab_bytes <= 2 * setting.budget_bytes && relay_ns * LEAST_GAIN < groups_ns).then_some(plan)
 }
 
+/// That of one tile, if it can be had at once.
+pub(in crate::run) async fn wiring(
+    leader: &Leader<'_>,
+    window: WindowId,
+    shard: u32,
+) -> Option<Arc<Wiring>> {
+    let read = Read { window, shards: shard..shard + 1, part: Part::Program };
+    let tiles = tokio::time::timeout(SAMPLE_TIMEOUT, leader.graph.fetch(leader.server, &read));
+    let tile = tiles.await.ok()?.ok()?.pop()?;
+    Some(Decoder::default().program(ShardId(shard), &tile).ok()?.wiring)
+}
+
 /// Tiles that cannot be had at once are left out. With none, it is that of a typical halo exchange.
 async fn sample(leader: &Leader<'_>, model: &Model, window: WindowId) -> Sample {
     let (plan, shards) = (model.plan(), model.plan().shards.len() as u32);
     let tile = async |at: u32| {
         let shard = (2 * at + 1) * shards / (2 * SAMPLED_TILES);
-        let read = Read { window, shards: shard..shard + 1, part: Part::Program };
-        let tiles = tokio::time::timeout(SAMPLE_TIMEOUT, leader.graph.fetch(leader.server, &read));
-        let tile = tiles.await.ok()?.ok()?.pop()?;
-        let wiring = Decoder::default().program(ShardId(shard), &tile).ok()?.wiring;
+        let wiring = wiring(leader, window, shard).await?;
         Some((plan.shards[shard as usize].events, wiring.instructions.len(), wiring.stages.len()))
     };
     let tiles = Vec::from_iter(join_all((0..SAMPLED_TILES).map(tile)).await.into_iter().flatten());
