@@ -101,7 +101,8 @@ impl Server {
 
     /// Runs a task with the current claim, until it ends or the server stops.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.net.spawn(Lane::Fast, claim::inherit(task));
+        // Each wrapper would copy a large task on the stack.
+        self.net.spawn(Lane::Fast, claim::inherit(Box::pin(task)));
     }
 
     /// Runs `work` on the compute pool, unless the caller has left by its turn.
