@@ -30,6 +30,11 @@ from a rehearsal, and the run's own tasks must still reach every start.
 With slower halos, all 29 slabs of 20 steps settled in the second round. So this size shows only the price, a third more CPU time: its sweeps take 0.04 s. **The gain on the hour is extrapolated:** three passes of 0.4 s on the mean server, and twice that on the slowest,
 since only one server holds a slab's whole windows.
 
+## A mistake that the check caught
+
+A task that went out late began from the end that its neighbour had just reported, as the run's own tasks do, and so passed for one with a true start. Where the rounds then stopped unsettled, the run failed on its batons.
+A second reader found it on a ring. It had also shown as rounds of a single slab, which we had taken for a delay that outlasts its slab.
+
 ## Limits
 
 - Noise lies on the predicted clock, so an offset changes the end. Jitter on `coupled` is still swept: 15 to 50 s for the hour, by extrapolation.

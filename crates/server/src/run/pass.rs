@@ -258,6 +258,8 @@ impl<'a> Pass<'a> {
             .filter(|own| own.windows.start < windows.end && windows.start < own.windows.end);
         let recorded = Vec::from_iter(holding.filter_map(|own| own.baseline));
         let before = self.done.range(..windows.start).next_back().map(|(_, before)| before);
+        // A rehearsal's end is no true start.
+        let before = before.filter(|_| self.work.goal == Goal::Results);
         let start =
             before.filter(|it| it.windows.end == windows.start).and_then(|it| it.end.clone());
         let swept = self.sweeps.as_ref().and_then(|sweeps| sweeps.start_of(windows.start));

@@ -137,6 +137,11 @@ pub(super) async fn find_starts(
             .map(|own| Stretch::unsimulated(own, owner, Sums::Simulated))
             .collect();
         for Stretch { windows, baton, end, .. } in pass::rehearse(leader, model, &round).await? {
+            assert_eq!(
+                baton.as_ref(),
+                round.starts.get(&windows.start),
+                "a rehearsal begins as it is told"
+            );
             rehearsed.extend(end.map(|end| (windows.end, Rehearsal { start: baton, end })));
         }
     }
