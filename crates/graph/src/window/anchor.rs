@@ -119,6 +119,9 @@ impl<'a> Drafter<'a> {
     /// Adds a rank's entries. If it `checks` that the rank is causal and it is not, the draft is void.
     pub fn add(&mut self, rank: u32, checks: bool) -> bool {
         let track = &self.window.tracks[rank as usize];
+        if self.window.recipe.habits.may_have_moves() && self.window.end != Some(End::Low) {
+            self.window.prefetch_partners(track);
+        }
         record(rank, track, &mut self.draft.recorded);
         let spans = if track.is_idle() { &[] } else { track.spans.as_slice() };
         if checks && !track.is_in_order

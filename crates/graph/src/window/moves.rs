@@ -5,7 +5,7 @@
 //! that its rank is in, which may turn out to be one. So the choice is the same wherever windows end.
 
 use ripplecast_tile::RegionId;
-use ripplecast_trace::{Collective, Op};
+use ripplecast_trace::{Collective, Op, prefetch};
 
 use super::Matched;
 use super::collectives::Entry;
@@ -15,6 +15,9 @@ use crate::habits::{Habits, Moment, Reach, Side, makes_progress};
 use crate::read::{Role, SPARSE};
 use crate::survey::synchronises;
 use crate::table::gallop;
+
+/// Longer tracks come of few ranks, whose halves are then read in order.
+const PREFETCHED_PARTNERS: usize = 512;
 
 #[derive(Clone, Copy, Debug, Hash)]
 pub(super) struct Move {
@@ -112,11 +115,24 @@ impl Matched<'_> {
     fn found_move(&self, rank: u32, half: usize) -> Option<Found> {
         let track = self.recipe.habits.may_have_moves().then_some(&self.tracks[rank as usize])?;
         let find_all = || {
+            self.prefetch_partners(track);
             let calls = self.progressing_calls(track);
             let mut later = calls.as_slice();
             (0..track.halves.len()).map(|half| self.find_move(rank, half, &mut later)).collect()
         };
         track.moves.get_or_init(find_all)[half]
+    }
+
+    /// Starts to fetch the other halves of a track's large messages, and their moves.
+    pub(super) fn prefetch_partners(&self, track: &Track) {
+        let is_large =
+            |it: &&Half| matches!(it.role, Role::Send | Role::Recv) && !self.is_eager(it);
+        for half in track.halves.iter().take(PREFETCHED_PARTNERS).filter(is_large) {
+            let Some(at) = half.partner() else { continue };
+            let peer = &self.tracks[half.peer as usize];
+            prefetch(&peer.halves[at..=at]);
+            peer.moves.get().inspect(|moves| prefetch(&moves[at..=at]));
+        }
     }
 
     /// The indices of the calls that start in this window and make progress.
