@@ -74,10 +74,10 @@ def measure(site: Cluster, command: str) -> str:
 def explain(folder: Path) -> None:
     """Prints the median and the largest server's totals for each part of the logged builds."""
     totals: dict[str, dict[str, dict[Path, int]]] = defaultdict(lambda: defaultdict(dict))
-    parts = r"(cost of .*?:(?= )|done [a-z ]+(?= job)|a window is matched|a task has ended)(.*)"
+    parts = r"(cost of .*?:(?= )|done \w+ing|a window is matched|a task has ended)(.*)"
     for log in folder.rglob("*.log"):
         for part, rest in re.findall(parts, log.read_text(errors="replace")):
-            for name, count in [("times", "1"), *re.findall(r"(\w+_\w+|started)=(\d+)", rest)]:
+            for name, count in [("times", "1"), *re.findall(r'(\w+_\w+)(?:=|":)(\d+)', rest)]:
                 totals[part][name][log] = totals[part][name].get(log, 0) + int(count)
     for part, columns in totals.items():
         cells = (

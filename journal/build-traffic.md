@@ -14,12 +14,37 @@
 | Option | Measured | Verdict |
 |---|---|---|
 | Slices go straight to their builders, if each pair of servers has those of 100,000 events | 76 local servers, 4,096 ranks, 1,000 steps, one run each: the median one sent 26 MB while matching against 35, and took 0.40 CPU s against 0.54. Teams have only three members there | Chosen |
-| Second copies wait for the first run | Not yet measured | A switch, off |
+| Second copies wait for the first run | 300 machines, one run each: matching took 19 s against 26, and the first `why` then 24 s against 19. The cause of that is not known; the copies are made meanwhile | A switch, off. It gained the user a second, and costs slack |
+| Compress the patterns in slices | `ocean`: 2.35 bytes an event for 2.49. Each four windows sent carry a pattern, so by calculation a tenth less is sent | Kept |
+| Store lengths less their kind's least, in place of differences | Not built. A slice's lengths took 2,386 bytes, and fixed widths for each kind would need 2,190 before any overhead | |
 
 A builder makes as many calls either way, since it was also a proxy for others. Only the connections are more. They are opened during slicing,
 and 16 calls are open at a time, so that none lasts long enough to need pings. With 1,000 servers the hour still takes proxies.
 
 **The question for 300 machines.** What does a byte cost there, and so what does each option gain? Loopback cannot tell.
+
+## On 300 machines
+
+One build of the hour at a1cf1a8b, with direct slices and both copies. Seconds, from the servers' debug logs:
+
+| Stage | Wall | Median server: its process | The tunnel and the host | Idle |
+|---|---|---|---|---|
+| Two surveys, their collection and the plan | 7.4 | 1.8 | 0.3 | 5.4 |
+| Slicing | 9.6 | 4.8 | 2.5 | 2.4 |
+| Matching | 26.4 | 9.3 | 12.2 | 4.8 |
+
+The median server sent 787 MB while matching, so a byte sent and one received cost 15 ns outside the process. The 330 MB of slices alone
+are then 5 s, and with 16 s in the process, a build of 15 s is out of this design's reach there.
+
+| Found | Change | Not yet measured; expected |
+|---|---|---|
+| 98% of the survey's tasks had ended after 2 s, and the rest took until 4.5. Those had been dealt to or taken by servers without the chunks, and took up to 2.9 s for 0.1 s of work. One holder sent 277 MB. Slicing had the same tail | In a large cluster a holder takes up to twice its share, and others wait for as long as a move costs | 3 s |
+| Opening the connections held up the first slicing tasks for over 2 s | They open while the leader collects the surveys | 1.5 s |
+| The lead-in's 4,096 tasks of 3 ms kept the leader busy for 0.9 s | A few tasks a server, and compressed inputs | 0.6 s |
+| Each block of 22 kB was a write of its own | The blocks of a bin are written together | Under 0.5 s |
+
+**Left.** A task of matching that is taken over takes 4 s, since it sends both copies. Preferring the second holder would halve that.
+The leader takes 1.2 s to collect the surveys. And a tile's detail, which is over half of its bytes, could stay with the ranks' holders and never be sent.
 
 ## Starting a stretch
 

@@ -245,6 +245,11 @@ impl SurveySpec {
         self.forward.as_ref()?.resume
     }
 
+    /// Whether it reads only the first seconds of each rank.
+    pub fn is_of_lead_in(&self) -> bool {
+        matches!(self.reading.trims.first(), Some(Trim::Elapsed(_)))
+    }
+
     /// Spaces its marks and meetings for so many events.
     pub(crate) fn scale(&mut self, events: u64) {
         let ranks = self.reading.ranks;

@@ -346,7 +346,7 @@ impl Survey {
         self
     }
 
-    pub(crate) fn events(&self) -> u64 {
+    pub fn events(&self) -> u64 {
         self.ranks.iter().map(|rank| rank.events).sum()
     }
 

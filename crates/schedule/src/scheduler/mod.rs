@@ -103,8 +103,12 @@ pub struct Scheduler {
     /// By group.
     held: Vec<Held>,
     parts: Vec<Part>,
-    /// The pieces that are in no home and no copy, and those in a home that has no copies.
+    /// The homes that have no copies.
     unshared: Vec<Range<usize>>,
+    /// The pieces that are in no home and no copy.
+    homeless: Vec<Range<usize>>,
+    /// Whether a home with no copies is left to its group too, unless that is far behind.
+    has_costly_moves: bool,
     /// By head: since when a group has had no task.
     idle: BTreeMap<ServerId, Instant>,
     /// By head.
@@ -156,6 +160,8 @@ impl Scheduler {
             held: Vec::new(),
             parts: Vec::new(),
             unshared: Vec::new(),
+            homeless: Vec::new(),
+            has_costly_moves: false,
             idle: BTreeMap::new(),
             records: BTreeMap::new(),
             is_one_server: false,
@@ -199,6 +205,12 @@ impl Scheduler {
     /// So many other jobs share the servers, so a group with no task of this one is seldom idle.
     pub fn handle_company(&mut self, others: u32) {
         self.patience = (others + 1).min(MOST_PATIENCE);
+    }
+
+    /// A task takes about this much longer on a group that lacks its data, so it goes there only that much later.
+    pub fn handle_cost_of_moves(&mut self, cost: Duration) {
+        self.patience = (cost.div_duration_f64(LEAST_STRAGGLE) as u32).max(1);
+        self.has_costly_moves = self.patience > 1;
     }
 
     /// For a while, tasks put up with slow peers and with longer silences.

@@ -89,7 +89,7 @@ impl Scheduler {
             }
         }
         let held = self.held.iter().flat_map(|own| own.copies.iter().chain([&own.home]));
-        self.unshared.extend(gaps(held.cloned().collect(), 0..self.queue.pieces.len()));
+        self.homeless = gaps(held.cloned().collect(), 0..self.queue.pieces.len());
         parts.sort_by_key(|it| it.0.start);
         self.parts.clear();
         for (pieces, holders) in parts {

@@ -138,7 +138,8 @@ impl Scheduler {
             is_bored || pace * each as f64 > (LEAST_BACKLOG * self.patience).as_secs_f64()
         };
         let behind = self.held.iter().zip(&self.groups).filter(is_far_behind);
-        let part = self.fullest(self.unshared.iter().chain(behind.map(|(held, _)| &held.home)));
+        let free = self.unshared.iter().filter(|_| !self.has_costly_moves).chain(&self.homeless);
+        let part = self.fullest(free.chain(behind.map(|(held, _)| &held.home)));
         let part = part.or(is_bored.then_some(0..self.queue.pieces.len()))?;
         self.queue.take_last(part, events)
     }

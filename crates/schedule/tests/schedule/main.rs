@@ -1,6 +1,7 @@
 //! Whole runs by seed, in virtual time. `RIPPLECAST_TEST_SEEDS` sets how many seeds each test takes.
 
 mod copies;
+mod moves;
 mod relay;
 mod world;
 

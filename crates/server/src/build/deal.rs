@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use super::gather::SPAN_WINDOWS;
 use super::pass::Seat;
 use super::placement::share;
+use super::teams;
 
 /// A slot's groups are divided into about so many tasks, so that others can take the last ones.
 const TASKS_PER_SLOT: usize = 4;
@@ -18,10 +19,11 @@ const TASKS_PER_SLOT: usize = 4;
 const MANY_TASKS: u32 = 16;
 
 /// Deals groups evenly, each to one of its `holders` if that has room, and else to one of the first
-/// `count` servers. Gives the groups of each task.
+/// `count` servers. Gives the groups of each task. A stage that `is_brief` gets few tasks.
 pub(super) fn groups(
     holders: impl ExactSizeIterator<Item = Vec<ServerId>>,
     (servers, count): (&[Arc<Member>], usize),
+    is_brief: bool,
 ) -> (Vec<Vec<u32>>, Vec<Seat>) {
     let places = FxHashMap::from_iter((0..servers.len()).map(|at| (servers[at].id, at)));
     let cores: u64 = servers[..count].iter().map(|member| u64::from(member.cores)).sum();
@@ -29,12 +31,14 @@ pub(super) fn groups(
     let load = |loads: &[u64], at: usize| {
         loads[at] * 1024 / (total * u64::from(servers[at].cores)).div_ceil(cores).max(1)
     };
+    // Sending a group takes its holder as long as reading it, where dozens ask for one at once.
+    let most_load = if count > teams::MAX_DIRECT { 2 * 1024 } else { 1024 };
     // By the server that a group is meant for, and the holder that may take it over.
     let mut dealt = BTreeMap::<(usize, Option<usize>), Vec<u32>>::new();
     let (mut loads, mut rest) = (vec![0; servers.len()], Vec::new());
     for (group, holders) in (0..).zip(holders) {
         let holders = Vec::from_iter(holders.iter().filter_map(|id| places.get(id).copied()));
-        let with_room = holders.iter().copied().filter(|&at| load(&loads, at) < 1024);
+        let with_room = holders.iter().copied().filter(|&at| load(&loads, at) < most_load);
         let Some(first) = with_room.min_by_key(|&at| load(&loads, at)) else {
             rest.push(group);
             continue;
@@ -57,7 +61,10 @@ pub(super) fn groups(
     };
     let (mut tasks, mut seats) = (Vec::new(), Vec::from_iter(servers.iter().map(seat)));
     for ((first, second), groups) in dealt {
-        let size = (loads[first] as usize / (seats[first].slots * TASKS_PER_SLOT)).max(1);
+        let size = match (loads[first] as usize, seats[first].slots) {
+            (groups, slots) if is_brief => groups.div_ceil(slots),
+            (groups, slots) => (groups / (slots * TASKS_PER_SLOT)).max(1),
+        };
         let start = tasks.len() as u32;
         tasks.extend(groups.chunks(size).map(<[_]>::to_vec));
         let (home, end) = (&mut seats[first].home, tasks.len() as u32);

@@ -14,6 +14,7 @@ use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use ripplecast_api::TraceId;
+use ripplecast_control::JobId;
 use ripplecast_graph::{BLOCK_WINDOWS, BuildError, Recipe};
 use ripplecast_net::{Lane, Request, hedge};
 use ripplecast_trace::ServerId;
@@ -34,7 +35,7 @@ pub(super) const SPAN_WINDOWS: u32 = BLOCK_WINDOWS / 2;
 const GROUPS_AT_ONCE: usize = 256;
 /// Of more slicers than [`teams::MAX_DIRECT`], so many are asked at a time. Calls then end before they need pings.
 const CALLS_AT_ONCE: usize = 16;
-const CONNECT_EVERY: Duration = Duration::from_millis(5);
+const CONNECT_EVERY: Duration = Duration::from_millis(4);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const LEAST_TIMEOUT: Duration = Duration::from_millis(400);
 const REPLACED_FOR: Duration = Duration::from_secs(120);
@@ -51,10 +52,19 @@ pub(super) struct Sliced {
 
 /// Whether a build's slices go straight from each slicer to each builder, however many those are.
 pub(super) fn goes_direct(server: &Server, recipe: &Recipe) -> bool {
-    let servers = server.control.catalogue().bulk_workers().count() as u64;
     let events: u64 = recipe.plan().shards.iter().map(|shard| shard.events).sum();
     let events = events / u64::from(recipe.windows()) * recipe.new_windows().len() as u64;
-    servers > teams::MAX_DIRECT as u64 && events / servers.pow(2) >= server.config.pair_events
+    is_worth_connecting(server, events / workers(server))
+}
+
+/// The same for a slicer of so many events.
+pub(super) fn is_worth_connecting(server: &Server, own_events: u64) -> bool {
+    let workers = workers(server);
+    workers > teams::MAX_DIRECT as u64 && own_events / workers >= server.config.pair_events
+}
+
+fn workers(server: &Server) -> u64 {
+    server.control.catalogue().bulk_workers().count().max(1) as u64
 }
 
 /// Only opens a connection.
@@ -67,9 +77,11 @@ impl Request for Connect {
     type Reply = ();
 }
 
-/// Connects to one worker after another while they slice, so that matching meets no rush of handshakes.
-pub(super) async fn connect_ahead(server: Arc<Server>) {
-    for id in peers::usable_workers(&server, server.id.0) {
+/// Connects to one worker after another ahead of time, so that matching meets no rush of handshakes.
+pub(super) async fn connect_ahead(server: Arc<Server>, job: JobId) {
+    let leader = server.control.catalogue().jobs.get(&job).and_then(|job| job.leader);
+    let workers = peers::usable_workers(&server, server.id.0).into_iter();
+    for id in workers.filter(|&id| Some(id) != leader) {
         let net = server.net.clone();
         server.spawn(async move { _ = net.call(id, &Connect, CONNECT_TIMEOUT).await });
         tokio::time::sleep(CONNECT_EVERY).await;

@@ -231,7 +231,9 @@ impl Leader {
             (self.roster(Roster::Readers)?, Groups::of(self.sealed.seal().ranks));
         let holders = self.sealed.holders_if_up(servers.iter().map(|member| member.id));
         let holders = |group| holders(RankId(groups.ranks(group).start));
-        let (tasks, seats) = deal::groups((0..groups.count()).map(holders), (&servers, count));
+        let is_brief = matches!(&inputs, Inputs::Survey { spec, .. } if spec.is_of_lead_in());
+        let (tasks, seats) =
+            deal::groups((0..groups.count()).map(holders), (&servers, count), is_brief);
         self.begin(StageKey::of(&(&inputs, &tasks)), inputs)?;
         Ok((Reading::new(tasks), seats))
     }
@@ -251,8 +253,8 @@ impl Leader {
     ) -> Result<(), BuildError> {
         let mut spares = Vec::from_iter(able.iter().map(|member| member.id));
         spares.retain(|&id| seats.iter().all(|seat| seat.server != id));
-        let Self { server, attempt, stage, set_aside, .. } = self;
-        Pass { server, attempt, stage: *stage, doing, seats, spares, set_aside }
+        let Self { server, attempt, stage, events, set_aside, .. } = self;
+        Pass { server, attempt, stage: *stage, doing, events: *events, seats, spares, set_aside }
             .run(tasks, done)
             .await
     }

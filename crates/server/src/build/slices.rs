@@ -250,21 +250,47 @@ async fn ensure(
     if key.is_some_and(|key| server.store.cache().contains(basis.owner(), key) || is_spilled(key)) {
         return Ok(Partners::default());
     }
-    let (sealed, keyed_by) = (ranks::open(&server, basis.trace).await?, recipe.clone());
-    let keep = move |block, bytes: &[u8]| {
-        let (cache, key) = (holder.store.cache(), basis.block_key(&keyed_by, block, group));
-        if cache.has_whole(basis.owner(), key) {
-            return Ok(());
-        }
-        let Err(error) = cache.put(basis.owner(), key, bytes) else { return Ok(()) };
-        let is_kept =
-            place == Keep::Anywhere && spill::put_slice(&holder, (basis.owner(), key), bytes);
-        is_kept.then_some(()).ok_or_else(|| unwritable(&holder, &error))
-    };
+    let sealed = ranks::open(&server, basis.trace).await?;
+    let mut batch = Batch { server: holder, owner: basis.owner(), place, blocks: Vec::new() };
     let (own, wanted) = (recipe.groups().ranks(group), enough.unwrap_or(recipe.first_new_block()));
     let resume = recipe.reuse.and_then(|reuse| reuse.slices).map(|(id, _)| id);
     ranks::read(&server, &sealed, (own, resume), move |chunks| {
-        ripplecast_graph::slice(&recipe, (group, wanted), chunks, keep)
+        let keep = |block, bytes: &[u8]| batch.add(basis.block_key(&recipe, block, group), bytes);
+        let partners = ripplecast_graph::slice(&recipe, (group, wanted), chunks, keep)?;
+        batch.write().map(|()| partners)
     })
     .await
+}
+
+/// Blocks of one bin, which are written together.
+struct Batch {
+    server: Arc<Server>,
+    owner: Owner,
+    place: Keep,
+    blocks: Vec<(CacheKey, Vec<u8>)>,
+}
+
+impl Batch {
+    const MOST_BYTES: usize = 256 << 10;
+
+    fn add(&mut self, key: CacheKey, block: &[u8]) -> Result<(), BuildError> {
+        let bytes: usize = self.blocks.iter().map(|(_, block)| block.len()).sum();
+        if bytes >= Self::MOST_BYTES || self.blocks.first().is_some_and(|it| it.0.kind != key.kind)
+        {
+            self.write()?;
+        }
+        if !self.server.store.cache().has_whole(self.owner, key) {
+            self.blocks.push((key, block.to_vec()));
+        }
+        Ok(())
+    }
+
+    fn write(&mut self) -> Result<(), BuildError> {
+        let (server, owner, blocks) = (&self.server, self.owner, std::mem::take(&mut self.blocks));
+        let blocks = Vec::from_iter(blocks.iter().map(|(key, block)| (*key, block.as_slice())));
+        let Err(error) = server.store.cache().put_many(owner, &blocks) else { return Ok(()) };
+        let is_kept = self.place == Keep::Anywhere
+            && blocks.iter().all(|&(key, block)| spill::put_slice(server, (owner, key), block));
+        is_kept.then_some(()).ok_or_else(|| unwritable(server, &error))
+    }
 }

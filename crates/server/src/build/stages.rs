@@ -37,6 +37,10 @@ impl Reading {
 }
 
 impl Tasks for Reading {
+    fn reads_chunks(&self) -> bool {
+        true
+    }
+
     fn sizes(&self) -> Vec<u32> {
         self.groups.iter().map(|groups| groups.len() as u32).collect()
     }
@@ -81,6 +85,10 @@ impl Matching {
 }
 
 impl Tasks for Matching {
+    fn reads_chunks(&self) -> bool {
+        false
+    }
+
     fn sizes(&self) -> Vec<u32> {
         self.specs.iter().map(|spec| spec.windows.len() as u32).collect()
     }

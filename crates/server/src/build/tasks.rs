@@ -7,13 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
-use ripplecast_api::TraceId;
+use ripplecast_api::{ApiError, TraceId};
 use ripplecast_control::Fence;
 use ripplecast_graph::{BuildError, Partners, Recipe, StretchReport, Survey, SurveySpec};
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_schedule::Limits;
-use ripplecast_tile::Network;
+use ripplecast_tile::{Network, compress_lightly, decompress_lightly};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
@@ -31,6 +32,7 @@ use crate::Server;
 
 /// Surveys that take longer than this to collect may be made again elsewhere.
 const LEAST_COLLECTION: Duration = Duration::from_secs(1);
+const REPLY_HEAD_START: Duration = Duration::from_millis(300);
 
 /// Stages count up within an attempt, and a server keeps only the latest.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -50,12 +52,12 @@ pub(super) enum Inputs {
 
 impl Inputs {
     /// What a server does once, before its first task of the stage.
-    fn prepare(&self, server: &Arc<Server>) -> Meter {
+    fn prepare(&self, server: &Arc<Server>, id: StageId) -> Meter {
         let doing = match self {
             Self::Survey { .. } => "a survey",
             Self::Slice { recipe, .. } => {
                 if gather::goes_direct(server, recipe) {
-                    server.spawn(gather::connect_ahead(server.clone()));
+                    server.spawn(gather::connect_ahead(server.clone(), id.fence.job));
                 }
                 "slicing"
             }
@@ -119,7 +121,13 @@ pub(super) async fn share(
 ) -> Result<Payload, BuildError> {
     let stage = stage(&server, id)?;
     let inputs = stage.inputs.get().ok_or_else(abandoned)?.clone();
-    Ok(stage.encoded.get_or_init(|| blocking(move || Payload(encode(&inputs)))).await.clone())
+    // They have lists by rank, and the leader sends them to every team.
+    let compressed = move || {
+        let mut frame = Vec::new();
+        compress_lightly(&encode(&inputs), &mut frame);
+        Payload(frame.into())
+    };
+    Ok(stage.encoded.get_or_init(|| blocking(compressed)).await.clone())
 }
 
 async fn fetch(
@@ -131,7 +139,8 @@ async fn fetch(
     let _meter = Meter::start(&server.net, "fetching a stage's inputs");
     let encoded = peers::call(server, from, &GetInputs(id), PATIENT).await?;
     stage.encoded.set(encoded.clone()).ok();
-    let inputs: Arc<Inputs> = blocking(move || decode(&encoded.0)).await.map_err(build_error)?;
+    let read = move || decode(&decompress_lightly(&mut &*encoded.0).map_err(ApiError::internal)?);
+    let inputs: Arc<Inputs> = blocking(read).await.map_err(build_error)?;
     if let Inputs::Slice { basis, recipe } = &*inputs {
         remember(server, basis.recipe, recipe.clone());
     }
@@ -179,7 +188,7 @@ pub(super) async fn run(
             return peers::call(&server, task.worker, &task, Limits { leniency: task.leniency })
                 .await;
         }
-        stage.meter.get_or_init(|| inputs.prepare(&server));
+        stage.meter.get_or_init(|| inputs.prepare(&server, id));
         let began = Instant::now();
         let done = match (&**inputs, task.work) {
             (Inputs::Survey { trace, spec }, Work::Groups(groups)) => {
@@ -259,17 +268,25 @@ async fn take_surveys(
     id: StageId,
     tasks: Vec<u32>,
 ) -> Result<Collected, BuildError> {
-    let (stage, server) = (stage(server, id)?, server.clone());
+    let (stage, own) = (stage(server, id)?, server.clone());
+    let inputs = stage.inputs.get().map(Arc::as_ref);
+    let is_whole = matches!(inputs, Some(Inputs::Survey { spec, .. }) if spec.resumes().is_none());
     let merged = move || {
         let (mut all, mut surveys) =
             (Collected::default(), std::mem::take(&mut *stage.surveys.lock()));
         for task in tasks {
-            let earlier = || recall::kept(&server, id.fence.job, (id.key, Kind::Survey, task));
+            let earlier = || recall::kept(&own, id.fence.job, (id.key, Kind::Survey, task));
             if let Some(survey) = surveys.remove(&task).or_else(earlier) {
                 all.merge(Collected { tasks: vec![task], survey });
             }
         }
         all
     };
-    Ok(blocking(merged).await)
+    let all = blocking(merged).await;
+    // The server is idle from now until the leader has made its plan.
+    if is_whole && gather::is_worth_connecting(server, all.survey.events()) {
+        let connect = gather::connect_ahead(server.clone(), id.fence.job);
+        server.spawn(tokio::time::sleep(REPLY_HEAD_START).then(|()| connect));
+    }
+    Ok(all)
 }
