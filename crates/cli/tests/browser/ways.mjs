@@ -45,8 +45,9 @@ test('a zoom reaches one rank, however many events a step has', async () => {
 
 test('a refusal to cancel stays while the queue moves', async () => {
   let done = 0;
-  const going = ({ runs }) => Object.assign(runs[0], { state: 'running', progress: { doing: `window ${++done}`, done, total: 1000 } });
-  await withReplies(/v1\/runs$/, going, async () => {
+  const [first] = (await command('runs')).runs;
+  const going = ({ runs }) => runs.push({ ...first, state: 'running', progress: { doing: `window ${++done}`, done, total: 1000 } });
+  await withReplies(/v1\/runs\?unfinished=true$/, going, async () => {
     await page.route(/cancel$/, (route) => route.fulfill({ status: 403, json: { kind: 'forbidden', cause: 'it belongs to kim', cure: null } }));
     await open('/runs');
     await page.getByRole('button', { name: 'Cancel' }).click();
