@@ -35,6 +35,8 @@ A client sends a change to a second server too, if the first is unfit and the se
 Two more were found later. A holder whose slow disk answered just after the next was asked was never passed over, which cost a question 4.1 s in `delays`. Being late now counts, whoever wins.
 And a voter that had restarted said "ready" before it could vote, so stopping the next of three at once left no leader. It now waits for that, up to 3 s: `the_next_of_three_may_go_…` in `crates/control`.
 
+A tester then found that `unpin`, `retention` and `snapshot` could still take 4.1 s. The second server refuses such a call as late if the client has no version yet, and the client ignored that refusal. It now sends the call there again.
+
 ## The other rows
 
 | Row | State |

@@ -149,9 +149,10 @@ impl Transport {
         self.backups.lock().handle_request();
         match self.send(server, backup.as_deref_mut(), call, take) {
             // The refusal has brought this client up to date.
-            Err(Failure::Error(error)) if error == ApiError::overtaken() => {
-                self.send(server, backup, call, take)
-            }
+            Err(Failure::Error(error)) if error == ApiError::overtaken() => match backup {
+                Some(second) if second.has_won => self.send(second.server, None, call, take),
+                backup => self.send(server, backup, call, take),
+            },
             outcome => outcome,
         }
     }
@@ -192,7 +193,10 @@ impl Transport {
             let wait = due.map_or(SOCKET_TIMEOUT, |due| due - Instant::now().min(due));
             match news.recv_timeout(wait) {
                 Ok(News::Reply { is_backup, piece }) if chosen.is_none_or(|it| it == is_backup) => {
-                    let is_final = |failure: &Failure| matches!(failure, Failure::Error(error) if !error.is_transient());
+                    let is_final = |failure: &Failure| match failure {
+                        Failure::Error(it) => !it.is_transient() || *it == ApiError::overtaken(),
+                        Failure::Silent { .. } => false,
+                    };
                     if is_backup
                         && chosen.is_none()
                         && matches!(&piece, Piece::End(Err(it)) if !is_final(it))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use ripplecast_api::{CLUSTER_HEADER, maybe_elsewhere};
+use ripplecast_api::{ApiError, CLUSTER_HEADER, maybe_elsewhere};
 
 use crate::{client, failure, reply, server};
 
@@ -55,4 +55,20 @@ fn keeps_to_its_cluster_while_that_is_silent_and_follows_one_that_has_all_its_ad
         let answer = client.with_patience(patience).get::<u32>("/v1/x", &());
         assert_eq!(answer.ok(), is_replaced.then_some(2));
     }
+}
+
+#[test]
+fn a_change_that_the_second_server_finds_late_goes_to_it_again_at_once() {
+    let unfit = server(|head, _| match head {
+        _ if head.contains("/fitz") => reply(200, "false"),
+        _ if head.contains("/healthz") => reply(200, "true"),
+        _ => (std::thread::sleep(Duration::from_secs(20)), reply(200, "0")).1,
+    });
+    let is_repeat = AtomicBool::new(false);
+    let other = server(move |head, _| match head {
+        _ if !head.contains("/v1/") => reply(200, "true"),
+        _ if is_repeat.swap(true, Relaxed) => reply(200, "1"),
+        _ => failure(&ApiError::overtaken()),
+    });
+    assert_eq!(client(&[&unfit, &other]).delete::<u32>("/v1/x"), Ok(1));
 }
