@@ -60,7 +60,10 @@ A dial tells it at once, and it visits about 4,000. Dials cost about 1 ns an eve
 ## On 300 machines
 
 The hour of `ocean`, with link-time optimisation: the run takes **0.4 s** on node 417 and **1.4 to 2.0 s** on all ranks, where random jitter took 0.3 and 0.6. On eight local servers and 334 million events, one node took 0.22 CPU seconds
-where the same build's random jitter took 0.11, and the build before 4.2. A billion events on quiet cores were not timed.
+where the same build's random jitter took 0.11, and the build before 4.2.
+
+**On 32 cores it gained nothing.** A billion events on eight servers took 0.67 to 0.73 s with noise on all ranks, as the relay had, against a target of 0.4. That is 16 CPU seconds, three times what one thread takes. The likely causes, not separated, are the
+45 MB that each core touches for a window, and fresh pages, which were 15% of a profile. The run itself now has one partition a core, so that both phases keep the same buffers. That has not been timed on quiet cores.
 
 Without link-time optimisation, dials first made a run six times dearer, most likely since the standard library's `from_fn` was then compiled apart, without the caller's vector instructions. They now use a loop of their own.
 
