@@ -211,7 +211,8 @@ impl Client {
         let call = Call { method, path, content_type, body };
         let mut reply = Vec::new();
         // Two servers must not both found or recover a cluster.
-        let may_overlap = call.method == Method::GET || !call.path.starts_with("/v1/cluster");
+        let may_overlap = (call.method == Method::GET || !call.path.starts_with("/v1/cluster"))
+            && call.body.len() as u64 <= crate::BULK_BYTES;
         let is_change = call.method != Method::GET && call.path != "/v1/runs";
         // Everyone has the same list, so a client's questions begin anywhere in it.
         let is_question = call.method == Method::GET

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::extract::{Request, State};
+use axum::http::header::CONTENT_LENGTH;
 use axum::middleware::Next;
 use axum::response::Response;
 
@@ -19,9 +20,11 @@ pub(super) async fn refuse(
 ) -> Result<Response, Failure> {
     let path = request.uri().path();
     let needs_majority = path.starts_with("/v1/") && !EXEMPT.iter().any(|it| path.starts_with(it));
+    let length = request.headers().get(CONTENT_LENGTH).and_then(|it| it.to_str().ok());
+    let is_bulk = length.and_then(|it| it.parse().ok()) > Some(ripplecast_api::BULK_BYTES);
     tokio::select! {
         biased;
         reply = next.run(request) => Ok(reply),
-        error = server.control.unheard(), if needs_majority => Err(error.into()),
+        error = server.control.unheard(), if needs_majority && !is_bulk => Err(error.into()),
     }
 }
