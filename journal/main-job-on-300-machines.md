@@ -5,7 +5,7 @@ hour lies on 300 one-core machines: which parts are serial in 65,536 ranks times
 The hour's 40 billion events do not fit one machine's disk, and the targets are for this size, so no smaller cluster answers it.
 
 **The run.** Commit 1c07739a without link-time optimisation, TLS, defaults, `ocean` with seed 7, and the client on a machine of its own. Round trips were at least 2 ms,
-through tunnels that use the servers' cores, and processors differ by up to a factor of two. [The manual](../docs/performance.md#the-main-job) has the seconds.
+through tunnels that use the servers' cores, and processors differ by up to a factor of two. [The manual](../docs/performance.md) has later figures.
 Each try had another seed or share, so none was answered from a cache. Every `why` named the planted rank. Digests were not compared with another build's.
 
 | Run | Mean server's work, s | Busiest server's, s |
@@ -53,3 +53,10 @@ talking to 295 peers added 2.5 s to the slowest server. The largest server peake
 
 **The question.** A what-if's table now moves only the cells that it changes, and a snapshot costs only its new events. Local servers gave the wrong answer about traffic last time.
 Do both hold on a real network, for the hour with its end paced?
+
+**The upload failed twice,** paced and at once. The voters elected a leader every few seconds, and in the first try 280 of 300 clients gave up. To make a fault cost under 2 s, a server that seemed cut off now ended its calls, and clients
+sent their changes to a second server. Holders that are jammed by uploads seem cut off, so the batches probably moved on to the voters. With large uploads left out of both rules, the next try took 37 s, with no election.
+That failed the simulation's `calls`, so the exception was then narrowed to clusters with copysets. The narrower form has not run on many machines, and no test reproduces the storm. The paced end was not tried again.
+
+[The manual](../docs/performance.md) has that try's figures. Its digests were those of the second run. Reading took 4 s, numbering 8, matching 25, and the recording's first `why` 6.9.
+What-ifs were slower for the first minute, probably while the summary and spare tiles were made. Slower compute was not timed after idle servers had dropped the recording's cells.

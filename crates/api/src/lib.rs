@@ -56,6 +56,6 @@ pub fn maybe_elsewhere() -> ApiError {
         .cure("check that those addresses lead to one cluster, and name it in Ripplecast-Cluster")
 }
 
-/// A request with a larger body stays with a server that only seems cut off. Such uploads jam their holders, and
-/// would otherwise move on to the idle voters and jam those too.
+/// In a cluster with copysets, a larger upload stays with a holder that only seems cut off. Such uploads jam
+/// their holders, and would otherwise move on to the idle voters and jam those too.
 pub const BULK_BYTES: u64 = 64 << 10;

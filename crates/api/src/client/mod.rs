@@ -79,6 +79,8 @@ pub struct Client {
     silent: Arc<Mutex<BTreeMap<String, Instant>>>,
     /// Why no call can succeed any more.
     ended: Arc<OnceLock<ApiError>>,
+    /// Its first servers hold the chunks that it uploads.
+    pub(crate) is_for_holders: bool,
     patience: Duration,
 }
 
@@ -96,6 +98,7 @@ impl Client {
             answered: Arc::new(AtomicUsize::new(usize::MAX)),
             silent: Arc::default(),
             ended: Arc::default(),
+            is_for_holders: false,
             patience: config.patience,
         })
     }
@@ -212,7 +215,7 @@ impl Client {
         let mut reply = Vec::new();
         // Two servers must not both found or recover a cluster.
         let may_overlap = (call.method == Method::GET || !call.path.starts_with("/v1/cluster"))
-            && call.body.len() as u64 <= crate::BULK_BYTES;
+            && !(self.is_for_holders && call.body.len() as u64 > crate::BULK_BYTES);
         let is_change = call.method != Method::GET && call.path != "/v1/runs";
         // Everyone has the same list, so a client's questions begin anywhere in it.
         let is_question = call.method == Method::GET

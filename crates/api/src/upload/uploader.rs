@@ -321,7 +321,9 @@ fn holders_of(contact: &Client, id: TraceId, rank: RankId, lane: &Client) -> Opt
     let path = format!("/v1/uploads/{id}/holders/{}", rank.0);
     let mut urls: Vec<String> = contact.get(&path, &()).unwrap_or_default();
     urls.extend(Vec::from_iter(lane.servers().iter().filter(|url| !urls.contains(url)).cloned()));
-    lane.at(urls).ok()
+    let mut client = lane.at(urls).ok()?;
+    client.is_for_holders = true;
+    Some(client)
 }
 
 fn send(client: &Client, id: TraceId, batch: BatchWriter) -> Result<(), ApiError> {

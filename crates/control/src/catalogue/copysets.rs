@@ -20,6 +20,10 @@ const LOOSE_PART: usize = 20;
 const FREE_DISK_PART: u64 = 4;
 
 impl Catalogue {
+    pub fn is_large_enough_for_copysets(&self) -> bool {
+        self.members.len() >= MIN_SERVERS
+    }
+
     /// The workers among the [bulk keepers](Self::bulk_keepers).
     pub fn bulk_workers(&self) -> impl Iterator<Item = &Arc<Member>> + Clone {
         self.bulk_keepers().filter(|member| member.release == self.working_release)

@@ -21,7 +21,8 @@ pub(super) async fn refuse(
     let path = request.uri().path();
     let needs_majority = path.starts_with("/v1/") && !EXEMPT.iter().any(|it| path.starts_with(it));
     let length = request.headers().get(CONTENT_LENGTH).and_then(|it| it.to_str().ok());
-    let is_bulk = length.and_then(|it| it.parse().ok()) > Some(ripplecast_api::BULK_BYTES);
+    let is_bulk = length.and_then(|it| it.parse().ok()) > Some(ripplecast_api::BULK_BYTES)
+        && server.control.catalogue().is_large_enough_for_copysets();
     tokio::select! {
         biased;
         reply = next.run(request) => Ok(reply),
