@@ -17,6 +17,7 @@ mod extras;
 mod kernel;
 mod levels;
 mod memory;
+mod packed_state;
 mod prices;
 mod slots;
 mod state;

@@ -20,9 +20,11 @@ pub(super) type Calendar = (u32, Option<i64>, Vec<[i64; 2]>);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ShardState {
     /// For each track.
+    #[serde(with = "super::packed_state::times")]
     pub(super) clocks: Vec<Nanos>,
     /// The same, or empty if no slow-down has left any.
     pub(super) fractions: Vec<i64>,
+    #[serde(with = "super::packed_state::arrivals")]
     pub(super) carried: Vec<Arrival>,
     /// Under model costs, for each node that has its first rank here.
     pub(super) nics: Vec<Calendar>,
