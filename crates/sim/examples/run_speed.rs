@@ -1,6 +1,6 @@
 //! Times the engine alone, on one thread, with the graph in memory:
 //! `run_speed PATTERN RANKS STEPS FLAGS...`, or a trace's path in place of the first three.
-//! Each of the flags is a scenario, such as `"--jitter share=2%"`.
+//! Each of the flags is a scenario, such as `"--jitter share=2%"`. `SLAB_WINDOWS` sets the size of the slab that it sweeps.
 
 mod common;
 
@@ -111,6 +111,7 @@ fn sweep(model: &Arc<Model>, graph: &MemoryGraph) -> Result<(), Box<dyn Error>> 
     if segment.len() < 3 || !Unpacker::suits(model) {
         return Ok(());
     }
+    let slab_windows = std::env::var("SLAB_WINDOWS").map_or(Ok(SLAB_WINDOWS), |own| own.parse())?;
     let scratch = Arc::default();
     let unpack = |windows: Range<u32>| {
         let mut own = Unpacker::new((model, Arc::clone(&scratch)), WindowId(windows.start), None)?;
@@ -121,7 +122,7 @@ fn sweep(model: &Arc<Model>, graph: &MemoryGraph) -> Result<(), Box<dyn Error>> 
         }
         Ok::<_, Box<dyn Error>>(own)
     };
-    let windows = segment.start + 1..(segment.end - 1).min(segment.start + 1 + SLAB_WINDOWS);
+    let windows = segment.start + 1..(segment.end - 1).min(segment.start + 1 + slab_windows);
     let start: Checkpoint =
         unpack(segment.start..windows.start)?.finish(None).poll_part()?.ok_or("no start")?;
     let events: f64 = windows.clone().map(|at| graph.plan.windows[at as usize].events as f64).sum();
@@ -131,14 +132,26 @@ fn sweep(model: &Arc<Model>, graph: &MemoryGraph) -> Result<(), Box<dyn Error>> 
         let mut slab = unpacker.finish(urgent);
         slab.handle_start(start.clone());
         let (bytes, lag, pruned) = (slab.bytes() as f64 / events, slab.lag(), began.elapsed());
-        while slab.poll_part()?.is_some() {}
+        let mut parts = Vec::new();
+        while let Some(part) = slab.poll_part()? {
+            parts.push(part);
+        }
         let [unpack_ns, prune_ns, sweep_ns] =
             [unpacked, pruned - unpacked, began.elapsed() - pruned]
                 .map(|took| took.as_nanos() as f64 / events);
         println!(
             "    an event takes {bytes:.2} bytes, and {unpack_ns:.2} ns to unpack, {prune_ns:.2} to prepare \
-             and {sweep_ns:.4} to sweep, with a lag of {lag:.2} and {} cuts passed over",
-            slab.cuts_passed_over()
+             and {sweep_ns:.4} to sweep, with a lag of {lag:.2}, {} cuts passed over and {} windows followed",
+            slab.cuts_passed_over(),
+            slab.windows_followed()
+        );
+        let (swept, baton) = (began.elapsed(), postcard::to_stdvec(&parts)?);
+        postcard::from_bytes::<Vec<Checkpoint>>(&baton)?;
+        println!(
+            "        in all {:.1?}, and {:.1?} for a baton of {} kB",
+            swept - pruned,
+            began.elapsed() - swept,
+            baton.len() / 1000
         );
         slab.recycle(&scratch, u64::MAX);
     }

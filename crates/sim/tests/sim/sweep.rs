@@ -36,8 +36,10 @@ struct Counts {
     slabs: usize,
     overlapped: usize,
     passed: usize,
-    /// How many more were passed over with pruning than without.
+    /// How many more were passed over with pruning than without, in slabs that followed no delay graph.
     pruned: isize,
+    /// How many windows went by a delay graph.
+    followed: usize,
     /// All slabs of one graph share it, whatever their scenario.
     scratch: Arc<Scratch>,
 }
@@ -68,6 +70,7 @@ fn sweep(mut slab: Slab, start: Option<Checkpoint>, counts: &mut Counts) -> Chec
     assert!(count <= Slab::PARTS);
     counts.overlapped += usize::from(overlaps);
     counts.passed += slab.cuts_passed_over();
+    counts.followed += slab.windows_followed();
     slab.recycle(&counts.scratch, u64::MAX);
     end.unwrap()
 }
@@ -111,12 +114,15 @@ fn relay(
             let task = Task::new(model, windows.clone(), 1);
             let (mut output, _) = run_task(model, task, start, graph).expect(place);
             if let Some(end) = output.end.take() {
+                let mut passed = 0;
                 let swept = [false, true].map(|in_strips| {
                     let own = (windows.clone(), in_strips);
-                    let before = counts.passed;
+                    let (before, followed) = (counts.passed, counts.followed);
                     let swept = swept((model, graph), own, start.cloned(), counts);
+                    let own = (counts.passed - before) as isize;
+                    let more = own - std::mem::replace(&mut passed, own);
                     counts.pruned +=
-                        (counts.passed - before) as isize * if in_strips { 1 } else { -1 };
+                        if in_strips && counts.followed == followed { more } else { 0 };
                     let [own, engines] = [&swept, &end].map(|it| postcard::to_stdvec(it).unwrap());
                     assert!(own == engines, "{place}, windows {windows:?}, {in_strips}");
                     swept
@@ -232,6 +238,45 @@ fn pruned_sections_match_the_oracle() {
         passed += matches_the_oracle(&graph, &cases, &format!("seed {seed}")).pruned;
     }
     assert!(passed > 500, "{passed}");
+}
+
+#[test]
+fn delay_graphs_match_the_oracle() {
+    let mut followed = [0; 4];
+    for seed in 0..seeds(8) {
+        let (rng, kind) = (&mut fastrand::Rng::with_seed(seed), seed as usize % followed.len());
+        let spec =
+            |pattern, steps| Spec { ranks_per_node: 8, ..Spec::new(pattern, 72, steps, seed) };
+        // The longest detours turn the races of `coupled` round, so that guards fail.
+        let (trace, window_events, most_us) = match kind {
+            0 => (spec(Pattern::Coupled, 40).in_memory(), 3_000, 60_000),
+            1 => (spec(Pattern::Solver, 1).in_memory(), 2_000, 300),
+            2 => (spec(Pattern::Hotspot, 12).in_memory(), 2_000, 900),
+            _ => (random_program(seed), 100, 200),
+        };
+        let graph = laid_out(&trace, Some(window_events), rng.usize(1..6));
+        let case = |at: usize| {
+            let mut source = || {
+                let (rank, pattern) =
+                    (rng.u32(..graph.plan.ranks()), ["random", "periodic"][rng.usize(..2)]);
+                let (share, detour) = (rng.u32(1..40), rng.u32(most_us / 60..most_us));
+                &*format!("rank={rank},share={share}%,detour={detour}us,pattern={pattern}").leak()
+            };
+            let jitter = Vec::from_iter((0..at % 3).map(|_| source()));
+            let slow_compute = (jitter.is_empty() || rng.bool()).then_some((1, 13));
+            Case { jitter, slow_compute, exact_clock: true, ..Case::default() }
+        };
+        for case in Vec::from_iter((0..5).map(case)) {
+            let model = Arc::new(Model::new(graph.plan.clone(), &case.scenario()).unwrap());
+            let (place, mut counts) = (format!("seed {seed}: {case:?}"), Counts::default());
+            let size = graph.plan.windows.len() * 2 / 5 + 1;
+            let tallies = relay(&graph, &model, (size, &mut counts), &place).0.tallies;
+            let digest = Outline::join(&model, &tallies[0]).unwrap().digest();
+            assert_eq!(digest, oracle::replay(&graph, &case).digest, "{place}");
+            followed[kind] += counts.followed;
+        }
+    }
+    assert!(followed[..3].iter().all(|&windows| windows > 40), "{followed:?}");
 }
 
 /// Ranks in a line swap messages with those near them, with no collective. Some `are_open` over a step.

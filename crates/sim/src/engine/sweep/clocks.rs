@@ -9,6 +9,7 @@ use ripplecast_tile::program::{LANES, Mask};
 use ripplecast_trace::Nanos;
 
 use super::boundary::{Boundary, lanes};
+use super::delays::Follower;
 use super::kernel::{self, Bundle, Noise, Operations, Ring};
 use super::route::{Column, Mark};
 use super::skeleton::skim;
@@ -42,6 +43,7 @@ pub(super) fn prepare(model: &Model, course: &mut Course) {
 pub(super) fn sweep(model: &Model, patterns: &[Pattern], course: &mut Course) -> Vec<ShardState> {
     let swept = model.instructions.run(Sweep { patterns, course, is_rehearsal: false });
     course.passed += swept.passed;
+    course.followed += swept.followed;
     swept.ends
 }
 
@@ -95,6 +97,39 @@ impl<W: Word> Memory<W> {
         let value = |at| course.origins.arrival(at, on_clock(self.carried[first + at]), known);
         let values = Vec::from_iter(lanes(&boundary.leaving[shard]).map(value));
         course.take_end(shard, bundles.iter().flat_map(|own| own.clock.0.map(on_clock)), &values)
+    }
+
+    /// The ranks' clocks and then the carried values, on the segment's clock.
+    #[inline(always)]
+    fn list_times(&self, lanes: &[Mask], all_ns: &mut Vec<i64>) {
+        let zero_ns = self.zero_ns;
+        all_ns.clear();
+        all_ns.reserve(self.bundles.len() * LANES + self.carried.len());
+        for (bundle, lanes) in self.bundles.iter().zip(lanes) {
+            all_ns.extend_from_slice(&bundle.clock.map::<i64>(|ns| zero_ns.wrapping_add(ns)).0);
+            all_ns.truncate(all_ns.len() - lanes.count_zeros() as usize);
+        }
+        all_ns.extend(self.carried.iter().map(|&ns| zero_ns.wrapping_add(ns.into())));
+    }
+
+    /// The reverse. `None` if they do not fit the lanes.
+    #[inline(always)]
+    fn set_times<V: Vector<Word = W>>(&mut self, lanes: &[Mask], mut all_ns: &[i64]) -> Option<()> {
+        let (mut first_ns, mut last_ns) = (i64::MAX, i64::MIN);
+        for &ns in all_ns {
+            (first_ns, last_ns) = (first_ns.min(ns), last_ns.max(ns));
+        }
+        let zero_ns = first_ns - FIRST_NS;
+        span::holds::<W>(last_ns - zero_ns).then_some(())?;
+        self.move_zero::<V>(zero_ns - self.zero_ns);
+        for (bundle, lanes) in self.bundles.iter_mut().zip(lanes) {
+            let own_ns =
+                all_ns.split_off(..lanes.count_ones() as usize).expect("each rank has one");
+            bundle.clock = Lanes::of_first(own_ns, |ns| ns - zero_ns);
+        }
+        self.carried.clear();
+        self.carried.extend(all_ns.iter().map(|ns| W::cut(ns - zero_ns)));
+        Some(())
     }
 
     /// Moves the zero under the detours. The times are for the caller to move.
@@ -164,6 +199,7 @@ struct Swept {
     /// Of the cuts that it did not pass over, on the segment's clock.
     cuts_ns: Vec<i64>,
     passed: usize,
+    followed: usize,
 }
 
 impl Vectorised for Sweep<'_> {
@@ -213,8 +249,25 @@ impl Sweep<'_> {
         if let Some((cut, time_ns)) = course.skimmed {
             (next, leap) = (cut, Some(time_ns));
         }
-        for window @ Window { route, cuts, .. } in &course.windows {
+        let follower = Follower::new(&course.delays, self.patterns, &course.detours);
+        let (mut followed_until, mut times_ns) = (0, Vec::new());
+        for (at, window @ Window { route, cuts, is_noted, .. }) in course.windows.iter().enumerate()
+        {
             stop::check();
+            // Where it has just left the graph, it would only fail again.
+            if leap.is_none() && (at == 0 || at > followed_until) && course.delays.has_gate(at) {
+                memory.list_times(&course.lanes, &mut times_ns);
+                if let Some(end) = follower.follow(at, &mut times_ns) {
+                    memory.set_times::<V>(&course.lanes, &times_ns)?;
+                    followed_until = end;
+                }
+            }
+            if at < followed_until {
+                (first, next) = (first + cuts.len(), next + cuts.len());
+                (swept.followed, swept.passed) = (swept.followed + 1, swept.passed + cuts.len());
+                continue;
+            }
+            let to_note = if *is_noted { &route.noted[..] } else { &[] };
             if leap.is_none() && V::Word::BITS < 64 {
                 memory.follow::<V>(&course.lanes);
             }
@@ -244,7 +297,7 @@ impl Sweep<'_> {
                 )?;
                 let time = |place: &u32| zero_ns.wrapping_add(ring.get(*place).into());
                 let Some(cut) = cut else {
-                    noted.extend(route.noted.iter().map(time).map(Nanos));
+                    noted.extend(to_note.iter().map(time).map(Nanos));
                     carried.clear();
                     carried.extend(route.carry.iter().map(|&place| ring.get(place)));
                     break;
@@ -262,7 +315,7 @@ impl Sweep<'_> {
             }
             if leap.is_some() {
                 // Nothing that is handed on comes from before a cut.
-                noted.resize(noted.len() + route.noted.len(), Nanos::ZERO);
+                noted.resize(noted.len() + to_note.len(), Nanos::ZERO);
             }
             first += cuts.len();
         }

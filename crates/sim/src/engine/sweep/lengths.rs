@@ -30,7 +30,7 @@ macro_rules! by_width {
                 $body
             })*
             _ => {
-                const $name: usize = super::lengths::EXACT;
+                const $name: usize = $crate::engine::sweep::lengths::EXACT;
                 $body
             }
         }

@@ -8,6 +8,7 @@
 mod boundary;
 mod ceilings;
 mod clocks;
+mod delays;
 mod kernel;
 mod lengths;
 mod origins;
@@ -31,6 +32,7 @@ use bytes::Bytes;
 use ripplecast_tile::{ShardId, WindowId};
 use ripplecast_trace::Nanos;
 
+use self::delays::Follower;
 pub use self::prune::Pruning;
 pub use self::scratch::Scratch;
 use self::scratch::Tools;
@@ -142,7 +144,7 @@ impl Unpacker {
     }
 
     /// If others will wait for its sweep, it is `urgent`. It then works more now, so that the sweep
-    /// goes in strips or is pruned to the paths that can be the longest.
+    /// goes in strips, is pruned to the paths that can be the longest, or follows only the delays.
     pub fn finish(self, urgent: Option<Pruning>) -> Slab {
         let Self { model, windows, scratch, mut tools, variants } = self;
         let mut variants = Vec::from_iter(variants.into_iter().map(Unpacking::finish));
@@ -165,6 +167,9 @@ impl Unpacker {
             for (course, rules) in variants.iter_mut().zip(&model.variants) {
                 if let Some(pruning) = urgent {
                     tools.pruner.prune((&model, rules), course, pruning);
+                    if course.skeletons.iter().all(Option::is_none) {
+                        course.delays = delays::find(&model, course, pruning);
+                    }
                 }
                 clocks::prepare(&model, course);
             }
@@ -271,7 +276,7 @@ impl Slab {
         Ok(None)
     }
 
-    /// Follows the skeletons from a start after a cut. If they lead to its end, it gives all of that and is over.
+    /// Follows the skeletons or the delays from a start after a cut. If they lead to its end, it gives all of that and is over.
     /// It looks at no rank, and so takes a small part of a sweep's time.
     pub fn skim(&mut self) -> Option<Checkpoint> {
         let Some(Checkpoint::AfterCut(starts)) = &self.start else { return None };
@@ -279,15 +284,22 @@ impl Slab {
             return None;
         }
         let (end, mut ends) = (WindowId(self.windows.end), Vec::new());
+        let ends_at_cut = self.model.fresh_start(end) == end;
         for ((course, rules), start) in
             self.variants.iter_mut().zip(&self.model.variants).zip(starts)
         {
+            let follower = Follower::new(&course.delays, &rules.patterns, &course.detours);
+            if ends_at_cut && let Some(time_ns) = follower.skim(start.0, course.windows.len()) {
+                (course.passed, course.followed) = (course.cuts(), course.windows.len());
+                ends.push(Nanos(time_ns));
+                continue;
+            }
             let (count, time_ns) = skeleton::skim(&mut course.skeletons, &rules.patterns, start.0);
             (course.skimmed, course.passed) =
                 (count.checked_sub(1).map(|cut| (cut, time_ns)), count);
             ends.extend((count > 0 && count == course.skeletons.len()).then_some(Nanos(time_ns)));
         }
-        let is_whole = ends.len() == self.variants.len() && self.model.fresh_start(end) == end;
+        let is_whole = ends.len() == self.variants.len() && ends_at_cut;
         is_whole.then(|| {
             self.done = self.strips.len();
             Checkpoint::AfterCut(ends)
@@ -297,6 +309,11 @@ impl Slab {
     /// How many cuts it has reached without running the events before them, in all variants.
     pub fn cuts_passed_over(&self) -> usize {
         self.variants.iter().map(|own| own.passed).sum()
+    }
+
+    /// How many windows it has followed only the delays of, in all variants.
+    pub fn windows_followed(&self) -> usize {
+        self.variants.iter().map(|own| own.followed).sum()
     }
 
     /// Leaves its memory to later slabs, unless they have `most_bytes` already.

@@ -45,6 +45,8 @@ pub(super) struct Origins {
     inputs: Vec<Origin>,
     /// Each has a part of those, and comes after the joins that are among them.
     joins: Vec<Range<usize>>,
+    /// So many of the first inputs lead to nothing that is handed on, and go unnoted.
+    skipped: usize,
 }
 
 impl Origins {
@@ -126,11 +128,36 @@ impl Origins {
         self.carried.iter().any(|own| matches!(own, Origin::Noted(_)))
     }
 
+    /// Takes how many times each window notes. Gives how many of the first need not.
+    pub fn skip_unneeded(&mut self, noted: impl Iterator<Item = usize>) -> usize {
+        let earliest = |all: &[Origin]| {
+            all.iter()
+                .filter_map(
+                    |own| if let Origin::Noted(at) = own { Some(*at as usize) } else { None },
+                )
+                .min()
+        };
+        let (mut first, mut next) = (self.inputs.len(), earliest(&self.carried));
+        while let Some(start) = next.map(|at| self.joins[at].start).filter(|&start| start < first) {
+            (next, first) = (earliest(&self.inputs[start..first]), start);
+        }
+        let skips = |count: &usize| {
+            let is_unneeded = self.skipped + count <= first;
+            self.skipped += if is_unneeded { *count } else { 0 };
+            is_unneeded
+        };
+        noted.take_while(skips).count()
+    }
+
     /// The noted joins' values, given those that the slab began with and the sweep's times.
     pub fn joins(&self, entered: &[Arrival], noted: &[Nanos]) -> Vec<Arrival> {
         let mut joins = Vec::with_capacity(self.joins.len());
         for own in &self.joins {
-            let inputs = self.inputs[own.clone()].iter().zip(&noted[own.clone()]);
+            let times = own
+                .start
+                .checked_sub(self.skipped)
+                .map_or(&[][..], |first| &noted[first..][..own.len()]);
+            let inputs = self.inputs[own.clone()].iter().zip(times);
             let latest = inputs.map(|(origin, &time)| origin.at(time, [entered, &joins])).max();
             joins.push(latest.unwrap_or_default());
         }

@@ -30,6 +30,9 @@ const HOPS_A_ROOT: usize = 40;
 /// A hop costs as much to find as 80 operations do to sweep, and pruning may take 40% of what it saves.
 const OPERATIONS_A_HOP: usize = 200;
 
+/// A node takes about the time and the memory of an operation, and may add a quarter to the latter.
+const OPERATIONS_A_NODE: usize = 4;
+
 /// How much of each section is kept. It never changes a result.
 #[derive(Clone, Copy, Debug)]
 pub enum Pruning {
@@ -39,6 +42,14 @@ pub enum Pruning {
 }
 
 impl Pruning {
+    /// For a [delay graph](super::delays) of so many operations.
+    pub(super) fn most_nodes(self, operations: usize) -> usize {
+        match self {
+            Self::Hops(hops) => operations.saturating_mul(hops as usize) / HOPS_A_ROOT,
+            Self::Cores(_) => operations / OPERATIONS_A_NODE,
+        }
+    }
+
     fn most_hops(self, operations: usize) -> usize {
         match self {
             Self::Hops(hops) => hops as usize,

@@ -10,6 +10,7 @@ use ripplecast_trace::{Nanos, RankId};
 
 use super::boundary::{Boundary, rows};
 use super::clocks::Memory as Clocks;
+use super::delays::DelayGraph;
 use super::lengths::Lengths;
 use super::origins::Origins;
 use super::pricing::Price;
@@ -36,6 +37,8 @@ pub(super) struct Window {
     pub cuts: Vec<usize>,
     /// Whether the one before it ended at a cut.
     pub follows_cut: bool,
+    /// Whether the slab's end needs the times that its route notes.
+    pub is_noted: bool,
 }
 
 /// One variant of a slab. Bundles are counted through all shards.
@@ -56,6 +59,9 @@ pub(super) struct Course {
     pub skimmed: Option<(usize, i64)>,
     /// How many cuts its sweep has passed over.
     pub passed: usize,
+    pub delays: DelayGraph,
+    /// Through how many windows its sweep has followed that.
+    pub followed: usize,
     /// For a sweep in narrow lanes, which should not have to wait for the system to find it.
     pub memory: Clocks<i32>,
     pub origins: Origins,
@@ -83,6 +89,7 @@ impl Course {
         let rest = self.pieces.iter().map(|own| size_of_val(&**own)).sum::<usize>()
             + 2 * size_of_val(&*self.detours)
             + self.skeletons.iter().flatten().map(|own| size_of_val(&*own.hops)).sum::<usize>()
+            + self.delays.bytes()
             + self.route_bytes;
         (states.chain(windows).sum::<usize>() + rest) as u64
     }
@@ -130,7 +137,10 @@ impl Unpacking {
         self.course.bytes()
     }
 
-    pub fn finish(self) -> Course {
+    pub fn finish(mut self) -> Course {
+        let Course { windows, origins, .. } = &mut self.course;
+        let first = origins.skip_unneeded(windows.iter().map(|own| own.route.noted.len()));
+        windows[first..].iter_mut().for_each(|own| own.is_noted = !own.route.noted.is_empty());
         Course {
             boundary: Boundary::new(&self.course.entering, &self.course.states),
             ..self.course
@@ -219,7 +229,7 @@ impl Unpacking {
             course.route_bytes += route.bytes();
         }
         let follows_cut = turn.window.0 > 0 && model.fresh_start(turn.window) == turn.window;
-        course.windows.push(Window { route, lengths, cuts, follows_cut });
+        course.windows.push(Window { route, lengths, cuts, follows_cut, is_noted: false });
         let plan = model.plan();
         course.recorded_ns +=
             (plan.windows[turn.window.index()].end - plan.window_start(turn.window)).0;

@@ -174,7 +174,12 @@ impl Phases<'_> {
 }
 
 impl Order {
-    fn new(Course { windows, boundary, .. }: &Course, strips: &[Vec<usize>], shares: bool) -> Self {
+    /// `None` if the last strip holds up the first within half of the slab.
+    fn new(
+        Course { windows, boundary, .. }: &Course,
+        strips: &[Vec<usize>],
+        shares: bool,
+    ) -> Option<Self> {
         let (mut values, mut carried, mut rows) =
             (vec![0], vec![0, boundary.entered.len() / LANES], 0);
         for (at, Window { route, .. }) in windows.iter().enumerate() {
@@ -206,6 +211,9 @@ impl Order {
             };
             let spread =
                 bundles(&strips[0]).into_iter().map(|it| own.clocks[it]).max().unwrap_or(0);
+            if usize::from(spread) >= last.max(1) && 2 * at < windows.len() {
+                return None;
+            }
             let least = (last + usize::from(spread.saturating_sub(1))).min(strips.len() - 1) as u8;
             bundles(&strips[last])
                 .into_iter()
@@ -226,7 +234,7 @@ impl Order {
         let lags = shards()
             .map(|(at, shard)| done[usize::from(order.ends[shard]) + 1] - done[usize::from(at)]);
         order.lag = lags.fold(0., f64::max) / done[strips.len()].max(1.);
-        order
+        Some(order)
     }
 }
 
@@ -245,14 +253,11 @@ pub(super) struct Wavefront {
 impl Wavefront {
     /// `None` if the last strips hold up too much, as behind any collective of many ranks.
     pub fn new(course: &Course, strips: &[Vec<usize>]) -> Option<Self> {
-        let mut order = Order::new(course, strips, true);
-        if order.lag > GOOD_LAG {
-            let apart = Order::new(course, strips, false);
-            order = if apart.lag < 0.9 * order.lag { apart } else { order };
-        }
-        if order.lag > MOST_LAG {
-            return None;
-        }
+        let shared = Order::new(course, strips, true);
+        let lag = shared.as_ref().map_or(1., |own| own.lag);
+        let apart = (lag > GOOD_LAG).then(|| Order::new(course, strips, false)).flatten();
+        let order =
+            apart.filter(|own| own.lag < 0.9 * lag).or(shared).filter(|own| own.lag <= MOST_LAG)?;
         // Its zero cannot follow the times, and noise may make them several times as long.
         let memory = match course.is_narrow && course.recorded_ns < EDGE_NS {
             true => Width::Narrow(order.memory(course)),
