@@ -25,9 +25,9 @@ pub(super) const SERVER_CUTS: usize = 4;
 const SERVER_ROWS: usize = 3;
 pub(super) const ROW_WINDOWS: usize = 4;
 /// A relay through more servers than this waits for its sweeps, which overlap only if slabs are short
-/// and neighbours lie on different servers. So these take their whole windows in several rounds,
-/// unless most slabs would have a wide collective, behind which none overlap.
-const LONG_CREW: usize = 12;
+/// and neighbours lie on different servers. Repeating noise makes one relay of all crews. So they take
+/// their whole windows in several rounds, unless most slabs would have a wide collective, behind which none overlap.
+const LONG_RELAY: usize = 12;
 const ROUNDS: usize = 4;
 const ROUND_WINDOWS: usize = 8;
 
@@ -142,7 +142,7 @@ impl Placement {
             let cuts = recipe.shard_bounds(crew.len());
             let rounds =
                 ((pair[1] - pair[0]) as usize / crew.len() / ROUND_WINDOWS).clamp(1, ROUNDS);
-            let turns = crew.len() * if crew.len() > LONG_CREW && may_overlap { rounds } else { 1 };
+            let turns = crew.len() * if count > LONG_RELAY && may_overlap { rounds } else { 1 };
             for (at, member) in crew.clone().cycle().take(turns).enumerate() {
                 let own = share(pair[1] - pair[0], turns, at);
                 let cell = |(shards, index): (&[u32], usize)| Cell {

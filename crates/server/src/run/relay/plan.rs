@@ -32,6 +32,8 @@ const LONG_SWEEP_NS: f64 = 7.;
 /// In a loop. A slab whose wiring never repeats, or has few ranks in a row, may take this many times more.
 const UNPACKED_BYTES: f64 = 12.;
 const OVERSIZE: u64 = 3;
+/// A few tiles may say little of the rest, and the whole run waits for a slab that is unpacked in parts. So any may take this much.
+const OVERSIZE_BYTES_AN_EVENT: u64 = 7;
 /// An exchange between partitions, beyond its trip: on one server, and between two.
 const THREAD_ROUND_NS: f64 = 10e3;
 const SERVER_ROUND_NS: f64 = 100e3;
@@ -49,7 +51,7 @@ const LEAST_EVENTS: u64 = 500_000;
 /// A slab may take in a row with fewer events from another server. Fetching costs more than unpacking.
 const FETCHED_EVENTS: f64 = 4e6;
 /// What one pass's slabs may hold on one server, or for each core if that is more.
-const SERVER_BYTES: u64 = 640 << 20;
+const SERVER_BYTES: u64 = 1 << 30;
 const CORE_BYTES: u64 = 64 << 20;
 /// Beyond a slab for each core.
 const SPARE_SLOTS: u64 = 3;
@@ -63,6 +65,7 @@ pub(in crate::run) struct RelayPlan {
     pub(super) waiting_cores: Option<u32>,
     /// What each is expected to hold, if no more runs begin.
     slab_bytes: u64,
+    oversize_bytes: u64,
     /// Among how many passes a server's memory is shared now.
     pub(super) sharing: u64,
 }
@@ -80,8 +83,7 @@ impl RelayPlan {
 
     /// What one slab may hold on this server.
     pub(super) fn most_bytes(&self, member: Option<&Member>) -> u64 {
-        (OVERSIZE * self.slab_bytes)
-            .min(member.map_or(u64::MAX, |own| budget_bytes(own, self.sharing)))
+        self.oversize_bytes.min(member.map_or(u64::MAX, |own| budget_bytes(own, self.sharing)))
     }
 }
 
@@ -209,6 +211,7 @@ pub(in crate::run) async fn plan(
         slabs,
         waiting_cores,
         slab_bytes: slab_bytes.min(setting.budget_bytes),
+        oversize_bytes: (OVERSIZE * slab_bytes).max(OVERSIZE_BYTES_AN_EVENT * largest),
         sharing,
     };
     let slots = members.iter().map(|member| plan.slots(member).min(member.cores as usize)).sum();
