@@ -60,3 +60,8 @@ That failed the simulation's `calls`, so the exception was then narrowed to clus
 
 [The manual](../docs/performance.md) has that try's figures. Its digests were those of the second run. Reading took 4 s, numbering 8, matching 25, and the recording's first `why` 6.9.
 What-ifs were slower for the first minute, probably while the summary and spare tiles were made. Slower compute was not timed after idle servers had dropped the recording's cells.
+
+## The fourth run
+
+**The question.** Does the narrower exception keep the upload calm, and how long after a paced end does the first `why` come? And where do `solver`, `coupled` and `hotspot`, which have never run at this size, lose their time?
+The storm never showed on one machine, and crews and relays there have no real network to cross.
