@@ -15,9 +15,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
 use crate::Control;
-use crate::control::Node;
 use crate::gate::Card;
 use crate::identity::{ClusterId, Contact, FolderOrigin, Identity};
+use crate::node::Node;
 use crate::raft::{History, Standing, Vote};
 use crate::startup::Obstacle;
 

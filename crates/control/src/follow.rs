@@ -15,9 +15,10 @@ use tokio::time::{sleep, timeout};
 
 use crate::Catalogue;
 use crate::catalogue::JOB_LEADERS;
-use crate::control::{Node, until};
+use crate::control::until;
 use crate::discovery::Lead;
 use crate::identity::ClusterId;
+use crate::node::Node;
 use crate::replica::Delta;
 
 /// How long a source waits for there to be news.

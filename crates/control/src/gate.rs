@@ -13,8 +13,8 @@ use ripplecast_net::{Gate, NetError};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::control::Node;
 use crate::identity::{ClusterId, Contact, FolderOrigin};
+use crate::node::Node;
 use crate::raft::History;
 use crate::{Ended, records};
 

@@ -18,6 +18,7 @@ mod jobs;
 mod leader;
 mod life;
 mod losses;
+mod node;
 mod raft;
 mod records;
 mod replica;

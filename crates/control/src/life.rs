@@ -15,10 +15,11 @@ use ripplecast_schedule::Backoff;
 use ripplecast_store::disk::{is_full, offload};
 use tokio::time::{sleep, timeout};
 
-use crate::control::{Node, until};
+use crate::control::until;
 use crate::discovery::{Purpose, TWIN, View};
 use crate::founding::{self, Orders, Sequel};
 use crate::identity::{Contact, FolderOrigin, Identity};
+use crate::node::Node;
 use crate::startup::Obstacle;
 use crate::{Catalogue, Command, Ended, Entrant, follow, leader, raft, scrub};
 

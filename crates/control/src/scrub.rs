@@ -8,7 +8,7 @@ use std::time::Duration;
 use ripplecast_store::disk::offload;
 use tokio::time::{Instant, sleep};
 
-use crate::control::Node;
+use crate::node::Node;
 use crate::{Identity, raft, records};
 
 const PERIOD: Duration = Duration::from_secs(10);

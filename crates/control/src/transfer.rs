@@ -12,8 +12,9 @@ use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::control::{Node, until};
+use crate::control::until;
 use crate::identity::ClusterId;
+use crate::node::Node;
 use crate::records;
 use crate::replica::Delta;
 

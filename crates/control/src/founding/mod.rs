@@ -20,9 +20,9 @@ use self::orders::{Act, Charter, Done, Order};
 pub(crate) use self::orders::{Orders, Sequel, register};
 use self::survey::Found;
 use crate::catalogue::Founding;
-use crate::control::Node;
 use crate::identity::ClusterId;
 use crate::leader::choose_voters;
+use crate::node::Node;
 use crate::{Catalogue, Command, Control, Entrant, records};
 
 /// Long enough to send the largest catalogue.

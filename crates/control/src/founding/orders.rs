@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::control::Node;
 use crate::identity::{ClusterId, Contact, Identity};
+use crate::node::Node;
 use crate::raft::{self, Log, LogId};
 use crate::{Catalogue, Entrant, records};
 

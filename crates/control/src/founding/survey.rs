@@ -9,9 +9,9 @@ use ripplecast_common::ApiError;
 use ripplecast_net::{Lane, NetError, Request};
 use serde::{Deserialize, Serialize};
 
-use crate::control::Node;
 use crate::gate::Card;
 use crate::identity::{Contact, FolderOrigin};
+use crate::node::Node;
 use crate::raft::{History, logged_catalogue};
 
 /// It outlasts a server's search for a leader.

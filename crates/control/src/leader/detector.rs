@@ -20,9 +20,9 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until};
 
 use super::suspicion::Suspicion;
 use super::{commit, confirm};
-use crate::control::Node;
 use crate::discovery::{Lead, Purpose};
 use crate::identity::ClusterId;
+use crate::node::Node;
 use crate::raft::{Echo, Raft};
 use crate::{Command, Control, Member};
 

@@ -19,10 +19,11 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::detector::{Suspect, Unanswered};
 pub(crate) use self::voters::choose as choose_voters;
-use crate::control::{Node, until};
+use crate::control::until;
 use crate::discovery::Lead;
 use crate::gate::Card;
 use crate::identity::ClusterId;
+use crate::node::Node;
 use crate::raft::{Proposal, Raft};
 use crate::replica::Delta;
 use crate::{Change, Command, Outcome};

@@ -11,7 +11,7 @@ use ripplecast_common::{ApiError, Refusal};
 use ripplecast_store::disk::offload;
 use tokio::time::Instant;
 
-use crate::control::Node;
+use crate::node::Node;
 use crate::raft::Room;
 use crate::{Command, records};
 

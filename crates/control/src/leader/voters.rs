@@ -13,7 +13,7 @@ use openraft::async_runtime::WatchReceiver;
 use ripplecast_trace::ServerId;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::control::Node;
+use crate::node::Node;
 use crate::raft::Raft;
 use crate::{Catalogue, spread_voters};
 

@@ -11,7 +11,7 @@ use openraft::errors::Fatal;
 use tokio::time::{Instant, sleep};
 
 use super::{LEASE_MS, Raft, Types};
-use crate::control::Node;
+use crate::node::Node;
 
 const CHECK_EVERY: Duration = Duration::from_millis(50);
 const SPREAD_MS: u64 = 350;

@@ -9,7 +9,7 @@ use ripplecast_trace::ServerId;
 
 use super::Vote;
 use super::log::Edit;
-use crate::control::Node;
+use crate::node::Node;
 
 /// A candidate needs a majority's consent for each term that it tries, and then tells them of it.
 const TERMS_AHEAD: u64 = 1000;

@@ -19,9 +19,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{LogId, Raft, Snapshot, SnapshotMeta, Types, Vote};
-use crate::control::Node;
 use crate::gate::Card;
 use crate::identity::Contact;
+use crate::node::Node;
 use crate::transfer::LARGE_BYTES;
 
 /// Long enough for a slow disk. See [`Link::call_while_alive`].

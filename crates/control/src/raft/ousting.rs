@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{LogId, Raft, Vote};
-use crate::control::Node;
+use crate::node::Node;
 
 /// A leader is slow if its control lane takes longer over a round trip.
 const SLOW_TRIP: Duration = Duration::from_millis(150);

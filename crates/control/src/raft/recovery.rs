@@ -19,9 +19,9 @@ use super::machine::{Machine, first_snapshot};
 use super::network::Link;
 use super::{Log, Membership, Raft, Standing, Vote};
 use crate::Catalogue;
-use crate::control::Node;
 use crate::discovery::{Lead, Purpose};
 use crate::identity::{Contact, FolderOrigin};
+use crate::node::Node;
 use crate::startup::{Startup, Step};
 
 const RETRY: Duration = Duration::from_millis(100);

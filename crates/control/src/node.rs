@@ -1,0 +1,194 @@
+//! The state that the control plane's tasks share, and how they reach the leader.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use ripplecast_common::ApiError;
+use ripplecast_net::memory::Dice;
+use ripplecast_net::{Coalescer, Net, NetError, Pacer, Request};
+use ripplecast_schedule::Backoff;
+use ripplecast_store::disk::{Disk, offload};
+use ripplecast_trace::ServerId;
+use tokio::sync::{Notify, Semaphore, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::control::{Ended, Settings};
+use crate::discovery::{self, Known, Lead};
+use crate::gate::Card;
+use crate::identity::Contact;
+use crate::leader::{Answer, Ask, Unanswered};
+use crate::raft::{Log, LogId, Raft, Vote};
+use crate::replica::Replica;
+use crate::transfer::Offered;
+use crate::{Command, Outcome};
+
+/// How long a read or a proposal looks for a leader. It outlasts an election or two.
+pub(crate) const LEADER_TIMEOUT: Duration = Duration::from_secs(8);
+pub(crate) const PROMPT: Duration = Duration::from_millis(250);
+/// A call to the leader that takes longer may not be getting there.
+const OVERDUE: Duration = Duration::from_secs(1);
+
+pub(crate) struct Node {
+    pub settings: Settings,
+    pub contact: Contact,
+    pub net: Net,
+    pub disk: Arc<dyn Disk>,
+    pub dice: Dice,
+    pub started: Instant,
+    pub log: Log,
+    pub replica: Arc<Replica>,
+    pub known: Mutex<Known>,
+    /// Held over each write of a file other than the log.
+    pub saving: Arc<tokio::sync::Mutex<()>>,
+    pub leader: watch::Sender<Option<Lead>>,
+    /// The leader before that one.
+    pub ousted: Mutex<Option<ServerId>>,
+    pub raft: watch::Sender<Option<Raft>>,
+    /// Held while Raft starts, and by whoever would otherwise change its vote behind its back.
+    pub raft_starting: tokio::sync::Mutex<()>,
+    pub has_failed_disk: AtomicBool,
+    /// As of this server's last count of the copies.
+    pub losses: Mutex<crate::losses::Losses>,
+    /// The vote of a leader that this voter's last call did not reach.
+    pub unreached_leader: Mutex<Option<Vote>>,
+    pub unanswered: Mutex<Unanswered>,
+    pub offered_copy: tokio::sync::Mutex<Option<Offered>>,
+    /// Held over a fetch of the catalogue. When the last one ended.
+    pub fetching: Arc<tokio::sync::Mutex<Instant>>,
+    /// The shortest log that this server may vote for.
+    pub floor: Mutex<Option<LogId>>,
+    /// When a leader last called, or a candidate that this server may vote for.
+    pub last_courted: Mutex<Instant>,
+    pub last_trouble: Mutex<Option<NetError>>,
+    /// Servers that the leader should probe out of turn.
+    pub suspects: Mutex<Vec<ServerId>>,
+    pub suspected: Notify,
+    pub confirmations: Coalescer<bool>,
+    /// One permit for each server without a catalogue whose call the leader is working on.
+    pub newcomers: Semaphore,
+    pub touches: Coalescer<bool>,
+    pub reads: Coalescer<Result<(), ApiError>>,
+    /// When the next of those may begin.
+    pub next_read: Mutex<Instant>,
+    /// The local copy has all that was committed before this.
+    pub confirmed: Mutex<Option<Instant>>,
+    /// When the leader or most voters last answered an echo.
+    pub heard: Mutex<Option<Instant>>,
+    /// The addresses whose answers to a repeated greeting are awaited, by those who hold a clone.
+    pub greeted: Mutex<Vec<Arc<(String, discovery::Purpose)>>>,
+    pub joins: Pacer,
+    pub raft_wanted: Notify,
+    pub lost_touch: Notify,
+    pub ready: watch::Sender<bool>,
+    pub ended: watch::Sender<Option<Ended>>,
+}
+
+impl Node {
+    pub fn handle<R: Request, F>(
+        self: &Arc<Self>,
+        handler: impl Fn(Arc<Self>, R) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = R::Reply> + Send + 'static,
+    {
+        let node = self.clone();
+        self.net.handle(move |_, request| handler(node.clone(), request));
+    }
+
+    pub fn raft(&self) -> Option<Raft> {
+        self.raft.borrow().clone()
+    }
+
+    pub fn unix_ms(&self) -> u64 {
+        self.settings.unix_ms + self.started.elapsed().as_millis() as u64
+    }
+
+    /// Writes to the disk. It goes on if this is dropped, and never meets or overtakes the next.
+    pub async fn write<T: Send + 'static>(
+        &self,
+        write: impl FnOnce(&dyn Disk) -> T + Send + 'static,
+    ) -> T {
+        let (disk, turn) = (self.disk.clone(), self.saving.clone().lock_owned().await);
+        offload(&self.disk, move || (write(&*disk), turn).0).await
+    }
+
+    /// Has the leader commit a command, or with none confirm that it still leads, and catches up.
+    pub async fn ask_leader(
+        self: &Arc<Self>,
+        command: Option<Command>,
+    ) -> Result<Outcome, ApiError> {
+        self.ask_leader_as(command, None).await
+    }
+
+    /// With a card, the leader first checks that this start displaces no other.
+    pub async fn ask_leader_as(
+        self: &Arc<Self>,
+        command: Option<Command>,
+        card: Option<Card>,
+    ) -> Result<Outcome, ApiError> {
+        let mut ask = Ask { id: self.dice.roll(), command, card, cluster: self.cluster(), have: 0 };
+        let (mut leader, asked) = (self.leader.subscribe(), Instant::now());
+        let tries = async {
+            let mut backoff = Backoff::from_millis(2, 250);
+            loop {
+                let target = leader.borrow_and_update().as_ref().map(|lead| lead.contact.id);
+                ask.have = self.replica.version();
+                let pause = backoff.next_pause();
+                let attempt = async {
+                    if let Some(target) = target
+                        && let Some(answer) = self.call_leader(target, &ask).await
+                    {
+                        return Some((target, answer));
+                    }
+                    self.lost_touch.notify_one();
+                    sleep(pause).await;
+                    None
+                };
+                let begun = Instant::now();
+                let answer = tokio::select! {
+                    biased;
+                    answer = attempt => answer,
+                    _ = leader.changed() => {
+                        // What waited for the election should not then wait for the same server.
+                        let is_slow = |&it: &_| it != self.contact.id && begun.elapsed() > PROMPT;
+                        if let Some(slow) = target.filter(is_slow) {
+                            self.net.health(|health, now| health.handle_failure(now, slow));
+                        }
+                        None
+                    }
+                };
+                if let Some((leader, (outcome, delta))) = answer
+                    && self.cluster() == ask.cluster
+                    && self.catch_up(leader, ask.have, delta).await
+                {
+                    let mut confirmed = self.confirmed.lock();
+                    *confirmed = confirmed.max(Some(asked));
+                    return outcome;
+                }
+            }
+        };
+        timeout(LEADER_TIMEOUT, tries).await.unwrap_or_else(|_| Err(self.no_majority()))
+    }
+
+    async fn call_leader(&self, leader: ServerId, ask: &Ask) -> Option<Answer> {
+        let mut call = std::pin::pin!(self.net.call(leader, ask, LEADER_TIMEOUT));
+        let reply = match timeout(OVERDUE, &mut call).await {
+            Ok(reply) => reply,
+            Err(_) => {
+                self.unanswered.lock().leader = Some(leader);
+                call.await
+            }
+        };
+        self.unanswered.lock().leader = reply.is_err().then_some(leader);
+        reply.transpose()?.flatten().inspect_err(|refusal| self.note_refusal(refusal)).ok()
+    }
+
+    pub fn no_majority(&self) -> ApiError {
+        if let Some(mismatch) = self.net.mismatch() {
+            return mismatch.into();
+        }
+        ApiError::unavailable("this server cannot reach a majority of the cluster's voters")
+        .cure("start the other servers; if most voters are gone for good, run `ripplecast cluster recover`")
+    }
+}
