@@ -200,6 +200,8 @@ fn a_refused_import_evicts_nothing_and_lost_tiles_are_answered_from_memory() {
             ripplecast generate ocean --name $t --ranks 256 --steps 12 --stall rank=7,step=8,for=300ms
             ripplecast export $t --steps 3 --ranks 0..7 --output $t.csv
         done
+        # A summary or a third copy that a full disk had refused would be repaired, which may evict.
+        ripplecast nodes; until ripplecast cluster status | grep -q ^Healthy; do sleep 0.1; done
         tiles=$(find c -name 'trace-*.cache'); test -n "$tiles"
         # Just over the 5% that chunks must leave.
         fill c/server-0 3400K; fill c/server-1 3400K
