@@ -21,6 +21,7 @@ mod tokens;
 mod tolerance;
 mod traces;
 mod unknown;
+mod unread;
 mod what_if;
 
 use std::sync::{Arc, LazyLock};
@@ -76,6 +77,7 @@ pub fn router(server: Arc<Server>) -> Router {
         .layer(middleware::from_fn_with_state(server.clone(), arrival::stamp))
         .layer(middleware::from_fn_with_state(server.clone(), addressee::stamp))
         .layer(middleware::from_fn_with_state(server.clone(), forward::to_working_release))
+        .layer(middleware::from_fn(unread::discard))
         .with_state(server)
 }
 

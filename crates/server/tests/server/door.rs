@@ -1,6 +1,6 @@
 //! What a server refuses before it stores, allocates or logs anything.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 
 use ripplecast_api::upload::{BatchWriter, SealReply, UploadInfo, Uploader};
@@ -148,6 +148,30 @@ async fn a_body_that_only_crawls_is_ended() {
             socket.read_exact(&mut status).is_ok()
         });
         assert!(is_answered && status.ends_with(b"503"));
+    });
+    futures::future::join_all(servers.iter().map(|server| server.stop())).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_refusal_keeps_its_connection_or_says_that_it_closes() {
+    let folder = tempfile::tempdir().unwrap();
+    let servers = cluster(folder.path(), 2).await;
+    let closes = |socket: &mut TcpStream, body: &str| {
+        let request =
+            format!("POST /v1/uploads/1/none HTTP/1.1\r\nContent-Length: 4\r\n\r\n{body}");
+        socket.write_all(request.as_bytes()).unwrap();
+        let mut reply = BufReader::new(socket);
+        let lines = reply.by_ref().lines().map(Result::unwrap);
+        let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+        assert!(head[0].starts_with("HTTP/1.1 4"), "{head:?}");
+        let length = head.iter().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
+        reply.read_exact(&mut vec![0; length.unwrap()]).unwrap();
+        head.iter().any(|line| line == "connection: close")
+    };
+    block_in_place(|| {
+        let mut socket = TcpStream::connect(&servers[0].address).unwrap();
+        assert!(!closes(&mut socket, "null") && !closes(&mut socket, "null"));
+        assert!(closes(&mut socket, "nu"));
     });
     futures::future::join_all(servers.iter().map(|server| server.stop())).await;
 }
