@@ -16,3 +16,5 @@ Trying again in the old layout after a conflict was rejected: by then the first 
 
 **Cost.** One more call for each import, and one for each chunk of such a trace. With a missing or changed fingerprint, each part reads the whole input first. An unfinished trace whose
 fingerprint has changed must be finished without `--part`, since its other parts would not compare their input.
+
+**Since 0.5.0** this code and its tests are gone, since they served only imports of 0.1 and 0.2 that are given again. Such an import is refused, and the changelog has the step.

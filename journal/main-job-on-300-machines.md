@@ -59,9 +59,22 @@ sent their changes to a second server. Holders that are jammed by uploads seem c
 That failed the simulation's `calls`, so the exception was then narrowed to clusters with copysets. The narrower form has not run on many machines, and no test reproduces the storm. The paced end was not tried again.
 
 [The manual](../docs/performance.md) has that try's figures. Its digests were those of the second run. Reading took 4 s, numbering 8, matching 25, and the recording's first `why` 6.9.
-What-ifs were slower for the first minute, probably while the summary and spare tiles were made. Slower compute was not timed after idle servers had dropped the recording's cells.
+What-ifs were slower for the first minute. We blamed the summary and spare tiles, wrongly: the logs show a second benchmark client, left over from the failed uploads. Slower compute was not timed after idle servers had dropped the recording's cells.
 
 ## The fourth run
 
 **The question.** Does the narrower exception keep the upload calm, and how long after a paced end does the first `why` come? And where do `solver`, `coupled` and `hotspot`, which have never run at this size, lose their time?
 The storm never showed on one machine, and crews and relays there have no real network to cross.
+
+**The run.** Commit 72d2a609, one try each. Four uploads caused no election. The paced hour had a snapshot every 21 to 27 s, 29 to 34 s old when it came. From the seal it was ready in 11 s, and the first `why` took 11 more. A cold `diagnose` took 4.9.
+
+| Run + first `why`, s | `coupled` | `hotspot` | `solver` |
+|---|---|---|---|
+| From the seal to ready | 109 | 138 | 64 |
+| Random jitter on one node, with the recording's table | Under half done in 40 | 5.3 + 15.3 | 2.6 + 15.8 |
+| On all | Under half done in 40 | 11.3 + 0.6 | 1.4 + 4.5 |
+| Slower calls | 9.8 + 9.2 | 4.0 + 33.8 | 0.9 + 7.0 |
+| Periodic jitter on one node | Two thirds done in 40 | A tenth done in 20 | 1.3 + 1.4 |
+| On all | Half done in 40 | A seventh done in 20 | 3.9 + 1.9 |
+
+The largest server peaked at 2,473 MiB.
