@@ -5,9 +5,13 @@ Each job is --minutes old when it is first watched. One rank then turns slow by 
 later hangs for 45 s. `why` is asked about that once the job has ended. --ranks is the sum, and a
 rank makes 167 events a second. With RIPPLECAST_URL it uses that cluster, and has no CPU times.
 
+Each wait counts from the time of day at which its cause lies in the finished trace, so it also has
+any lag of the generator or the upload.
+
     watching.py --jobs 1 --ranks 4096 --minutes 60    # against --minutes 5
     watching.py --jobs 100 --ranks 60000 --servers 4 --kill
-    watching.py --jobs 200 --ranks 720000 --share 0/8  # on each of 8 clients
+    watching.py --jobs 200 --ranks 720000 --share 0/8 --save 0.json  # on each of 8 clients
+    watching.py --report ?.json
 """
 
 import argparse
@@ -17,12 +21,16 @@ import random
 import signal
 import subprocess
 import time
+from bisect import bisect
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, nullcontext
-from dataclasses import dataclass
-from math import inf
+from contextlib import AbstractContextManager, contextmanager, nullcontext
+from dataclasses import asdict, dataclass, field
+from math import ceil, inf
+from pathlib import Path
+from threading import Timer
 
-from cluster import Cluster, Json, arguments, cluster
+from cluster import Cluster, Json, arguments, children_cpu_seconds, cluster
 
 STEP_S = 0.4218
 # Rank 0 is among the busiest, and early by up to 2 ms. Others have up to 17 ms to spare.
@@ -44,21 +52,43 @@ class Look:
         kinds = ("slow", "recurring", "stall")
         return [it["ranks"] for it in self.reply["findings"] if it["kind"] in kinds]
 
+    def hung(self) -> list[list[int]]:
+        return [self.reply["stuck"]["ranks"]] if self.reply["stuck"] else []
+
 
 @dataclass
 class Seen:
-    slow_s: float
-    hang_s: float
-    why_s: float
-    false_alarms: int
-    ages_s: list[float]
-    # Of all servers, while its rank was slow.
-    cores: float
-    snapshot_cpu_s: float
+    """One job's waits. What never came took for ever."""
+
+    ranks: int
+    slow_s: float = inf
+    hang_s: float = inf
+    why_s: float = inf
+    false_alarms: int = 0
+    # Each second while its rank was slow: how long ago the last step in the answer had ended.
+    ages_s: list[float] = field(default_factory=lambda: [inf] * round(SLOW_STEPS * STEP_S))
+    # In that time too. The cores are those of all servers.
+    snapshots_per_s: float = 0
+    cores: float = 0
+
+
+@contextmanager
+def command(site: Cluster, line: str, deadline: float) -> Iterator[subprocess.Popen[str]]:
+    words, pipe = [str(site.binary), "--json", *line.split()], subprocess.PIPE
+    with subprocess.Popen(
+        words, env=site.environment, stdout=pipe, stderr=subprocess.STDOUT, text=True
+    ) as child:
+        timer = Timer(deadline - time.time(), child.kill)
+        timer.start()
+        try:
+            yield child
+        finally:
+            timer.cancel()
 
 
 def follow(site: Cluster, options: argparse.Namespace, job: int, ranks: int) -> Seen:
     draw, name = random.Random(options.seed + job), f"job{options.seed}-{job}"
+    deadline = time.time() + options.limit
     time.sleep(draw.uniform(0, 10) if options.jobs > 1 else 0)
     calm = round(options.calm / STEP_S * draw.uniform(1, 1.5))
     slow = round(60 * options.minutes / STEP_S) + calm
@@ -69,59 +99,107 @@ def follow(site: Cluster, options: argparse.Namespace, job: int, ranks: int) -> 
     line += f" --pace-last {(calm + SLOW_STEPS + LAST_STEPS) * STEP_S:.0f}s"
     line += "".join(f" --stall rank={RANK},step={step},for={s * 1e3:.0f}ms" for step, s in stalls)
 
-    def start(line: str) -> subprocess.Popen[str]:
-        return subprocess.Popen(
-            [str(site.binary), "--json", *line.split()],
-            env=site.environment,
-            stdout=subprocess.PIPE,
-            stderr=subprocess.DEVNULL,
-            text=True,
-        )
+    def replies(line: str) -> Iterator[Json]:
+        with command(site, line, deadline) as child:
+            yield from (json.loads(text) for text in child.stdout or [] if text.startswith("{"))
 
-    def watch() -> None:
-        while not looks and generator.poll() is None:
-            time.sleep(3)
-            for text in start(f"watch {name}").stdout or []:
-                if "state" in (reply := json.loads(text)):
-                    looks.append(Look(time.monotonic(), site.cpu_seconds(), reply))
+    def watch() -> list[Look]:
+        each = replies(f"watch {name}")
+        return [Look(time.time(), site.cpu_seconds(), it) for it in each if "state" in it]
 
-    generator = start(line)
-    looks: list[Look] = []
-    with ThreadPoolExecutor(1) as pool:
-        watching = pool.submit(watch)
-        generator.communicate()
-        why = json.loads(start(f"why {name} --step {hang}").communicate()[0])
-        why_at = time.monotonic() if (why.get("origin") or {}).get("rank") == RANK else inf
-        watching.result()
-    return judge(looks, hang, why_at)
+    with ThreadPoolExecutor(1) as pool, command(site, line, deadline) as generator:
+        said = generator.stdout or []
+        epoch = next((float(text.split()[-1]) for text in said if "Unix time" in text), None)
+        if epoch is None:
+            return Seen(ranks)
+        looks = pool.submit(watch)
+        list(said)
+        origins = [it.get("origin") or {} for it in replies(f"why {name} --step {hang}")]
+        why_at = time.time() if [it.get("rank") for it in origins] == [RANK] else inf
+        steps = [step for it in replies(f"steps {name}") for step in it.get("steps", [])]
+    ends = [epoch + (step["start_ns"] + step["duration_ns"]) / 1e9 for step in steps]
+    return judge(ranks, looks.result(), ends, why_at) if ends else Seen(ranks)
 
 
-def judge(looks: list[Look], hang: int, why_at: float) -> Seen:
-    """The upload of a job's past takes an unknown time, so its clock is read from the looks."""
-    stuck = [(look.at, look.reply["stuck"]) for look in looks if look.reply["stuck"]]
-    named = [(at, it["for_ns"] / 1e9) for at, it in stuck if it["ranks"] == [RANK]]
-    if not named:
-        return Seen(inf, inf, inf, 0, [], 0, 0)
-    # A snapshot's last step ended up to a step before its age, and the earlier time is taken.
-    before = [it for it in looks if it.reply["step"] and it.reply["step"] < hang - 1][-1:]
-    ends = [(it.at - it.reply["age_ns"] / 1e9, hang - it.reply["step"] - 2) for it in before]
-    guesses = [at + steps * (STEP_S + SLOWER_S) for at, steps in ends]
-    hang_at = min(guesses + [at - for_s for at, for_s in named])
-    slow_at = hang_at - SLOW_STEPS * (STEP_S + SLOWER_S)
-    firsts = {look.reply["snapshot"]: look for look in reversed(looks)}
-    new = sorted((it for it in firsts.values() if slow_at < it.at < hang_at), key=lambda it: it.at)
-    new = [look for look in new if look.reply["snapshot"]]
-    cpu_s = new[-1].cpu_s - new[0].cpu_s if new else 0
-    blamed = [ranks for look in looks for ranks in look.faults()] + [it["ranks"] for _, it in stuck]
-    return Seen(
+def judge(ranks: int, looks: list[Look], ends: list[float], why_at: float) -> Seen:
+    """`ends` has the time of day at which each step ended."""
+    slow_at, hang_at = ends[-1 - LAST_STEPS - SLOW_STEPS], ends[-1 - LAST_STEPS]
+    firsts = {look.reply["snapshot"]: look for look in reversed(looks) if look.reply["step"]}
+    answers = sorted(firsts.values(), key=lambda look: look.at)
+
+    def age_s(at: float) -> float:
+        shown = answers[: bisect(answers, at, key=lambda look: look.at)]
+        return at - ends[shown[-1].reply["step"]] if shown else inf
+
+    blamed = [ranks for look in looks for ranks in look.faults() + look.hung()]
+    seen = Seen(
+        ranks,
         slow_s=min((it.at for it in looks if [RANK] in it.faults()), default=inf) - slow_at,
-        hang_s=named[0][0] - hang_at,
-        why_s=why_at - (hang_at + HANG_S + (LAST_STEPS - 1) * STEP_S),
+        hang_s=min((it.at for it in looks if [RANK] in it.hung()), default=inf) - hang_at,
+        why_s=why_at - ends[-1],
         false_alarms=sum(ranks != [RANK] for ranks in blamed),
-        ages_s=[look.reply["age_ns"] / 1e9 for look in new] or [inf],
-        cores=cpu_s and cpu_s / (new[-1].at - new[0].at),
-        snapshot_cpu_s=cpu_s and cpu_s / (len(new) - 1),
+        ages_s=[round(age_s(at), 2) for at in range(ceil(slow_at), ceil(hang_at))],
     )
+    new = [look for look in answers if slow_at < look.at < hang_at]
+    if len(new) > 1:
+        seen.snapshots_per_s = (len(new) - 1) / (new[-1].at - new[0].at)
+        seen.cores = (new[-1].cpu_s - new[0].cpu_s) / (new[-1].at - new[0].at)
+    return seen
+
+
+def job_sizes(jobs: int, ranks: int) -> list[int]:
+    weights = [1 / (job + 1) for job in range(jobs)]
+    sizes: list[int] = []
+    for job, weight in enumerate(weights):
+        fair = round((ranks - sum(sizes)) * weight / sum(weights[job:]))
+        sizes.append(min(max(8, fair), LARGEST))
+    return sizes
+
+
+def share_of(sizes: list[int], client: int, clients: int) -> list[int]:
+    """The jobs of one client. Each has about as many ranks."""
+    shares: list[list[int]] = [[] for _ in range(clients)]
+    for job in range(len(sizes)):
+        min(shares, key=lambda share: sum(sizes[it] for it in share)).append(job)
+    return shares[client]
+
+
+def play(options: argparse.Namespace) -> list[Seen]:
+    sizes = job_sizes(options.jobs, options.ranks)
+    client, clients = map(int, options.share.split("/"))
+    servers: AbstractContextManager[Cluster] = cluster(options, options.servers, options.threads)
+    if os.environ.get("RIPPLECAST_URL"):
+        servers = nullcontext(Cluster(options.binary, dict(os.environ), []))
+    with servers as site, ThreadPoolExecutor(options.jobs) as pool:
+        own = share_of(sizes, client, clients)
+        jobs = [pool.submit(follow, site, options, job, sizes[job]) for job in own]
+        if options.kill:
+            time.sleep(options.calm + 20)
+            victim = random.Random(options.seed).randrange(len(site.pids))
+            os.kill(site.pids.pop(victim), signal.SIGKILL)
+        seen = [job.result() for job in jobs]
+    print(f"Seed {options.seed}. The clients took {children_cpu_seconds():.0f} CPU s.")
+    return seen
+
+
+def report(seen: list[Seen]) -> None:
+    sizes = [it.ranks for it in seen]
+    print(f"{len(seen)} jobs of {min(sizes)} to {max(sizes)} ranks, {sum(sizes)} in all")
+    for what, waits in [
+        ("Slow rank named after", [(it.slow_s, it.ranks) for it in seen]),
+        ("Hang named after", [(it.hang_s, it.ranks) for it in seen]),
+        ("Age of the answer", [(age, it.ranks) for it in seen for age in it.ages_s]),
+        ("From the end to a right `why`", [(it.why_s, it.ranks) for it in seen]),
+    ]:
+        middle, high, worst = (sorted(waits)[ceil(len(waits) * at) - 1] for at in (0.5, 0.95, 1))
+        print(
+            f"{what}: median {middle[0]:.1f} s, 95% {high[0]:.1f} s, "
+            f"worst {worst[0]:.1f} s with {worst[1]} ranks"
+        )
+    print(f"Findings and alarms that named another rank: {sum(it.false_alarms for it in seen)}")
+    if cores := max(it.cores for it in seen):
+        each = f", {cores / seen[0].snapshots_per_s:.2f} CPU s a snapshot" if len(seen) == 1 else ""
+        print(f"Servers: {cores:.2f} cores{each}")
 
 
 def main() -> None:
@@ -129,41 +207,21 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=200)
     parser.add_argument("--minutes", type=float, default=0)
     parser.add_argument("--calm", type=float, default=40, help="paced seconds before the fault")
-    parser.add_argument("--share", default="0/1", help="play only one in so many of the jobs")
+    parser.add_argument("--limit", type=float, default=1800, help="seconds until it gives up")
+    parser.add_argument("--share", default="0/1", help="play only one of so many shares")
+    parser.add_argument("--save", type=Path, help="a file for this share's waits")
+    parser.add_argument("--report", type=Path, nargs="+", help="only combine such files")
     parser.add_argument("--servers", type=int, default=4)
     parser.add_argument("--threads", type=int)
     parser.add_argument("--kill", action="store_true", help="a local server, as the faults begin")
     options = parser.parse_args()
-    weights = [1 / (job + 1) for job in range(options.jobs)]
-    sizes: list[int] = []
-    for job, weight in enumerate(weights):
-        fair = round((options.ranks - sum(sizes)) * weight / sum(weights[job:]))
-        sizes.append(min(max(8, fair), LARGEST))
-    first, clients = map(int, options.share.split("/"))
-    servers: AbstractContextManager[Cluster] = cluster(options, options.servers, options.threads)
-    if os.environ.get("RIPPLECAST_URL"):
-        servers = nullcontext(Cluster(options.binary, dict(os.environ), []))
-    with servers as site, ThreadPoolExecutor(options.jobs) as pool:
-        own = range(first, options.jobs, clients)
-        jobs = [pool.submit(follow, site, options, job, sizes[job]) for job in own]
-        if options.kill:
-            time.sleep(options.calm + 20)
-            victim = random.Random(options.seed).randrange(len(site.pids))
-            os.kill(site.pids.pop(victim), signal.SIGKILL)
-        seen = [job.result() for job in jobs]
-    print(f"{options.jobs} jobs of {min(sizes)} to {max(sizes)} ranks, seed {options.seed}")
-    for what, seconds in [
-        ("Slow rank named after", sorted(it.slow_s for it in seen)),
-        ("Hang named after", sorted(it.hang_s for it in seen)),
-        ("Age of a new answer", sorted(age for it in seen for age in it.ages_s)),
-        ("From the end to a right `why`", sorted(it.why_s for it in seen)),
-    ]:
-        middle, high = seconds[len(seconds) // 2], seconds[len(seconds) * 95 // 100]
-        print(f"{what}: median {middle:.1f} s, 95% {high:.1f} s, worst {seconds[-1]:.1f} s")
-    print(f"Findings and alarms that named another rank: {sum(it.false_alarms for it in seen)}")
-    if cores := max(it.cores for it in seen):
-        each = f", {seen[0].snapshot_cpu_s:.2f} CPU s a snapshot" if options.jobs == 1 else ""
-        print(f"Servers: {cores:.2f} cores{each}")
+    if options.report:
+        seen = [Seen(**job) for file in options.report for job in json.loads(file.read_text())]
+    else:
+        seen = play(options)
+    if options.save:
+        options.save.write_text(json.dumps([asdict(job) for job in seen]))
+    report(seen)
 
 
 if __name__ == "__main__":

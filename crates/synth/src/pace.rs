@@ -14,7 +14,8 @@ use ripplecast_trace::{
 
 /// Real time, and the way to the cluster.
 pub trait JobClock: Sync {
-    fn time_of_day(&self) -> Nanos;
+    /// The time of day at which a job began whose own clock now reads `now`.
+    fn epoch(&self, now: Nanos) -> Nanos;
     /// Returns once so much time has passed since its first call.
     fn wait_until(&self, elapsed: Nanos);
     /// Sends all that the sink has been given.
@@ -51,7 +52,7 @@ impl<'a> Player<'a> {
             clock: pace.clock,
             sink,
             start,
-            epoch: pace.clock.time_of_day() - start,
+            epoch: pace.clock.epoch(start),
             next_save: RankReport::next_after(start),
         })
     }

@@ -7,6 +7,8 @@ use ripplecast_api::upload::Uploader;
 use ripplecast_synth::JobClock;
 use ripplecast_trace::{Nanos, SinkError};
 
+use crate::output::note;
+
 pub struct RealTime<'a> {
     uploader: &'a Uploader,
     began: OnceLock<Instant>,
@@ -19,8 +21,11 @@ impl<'a> RealTime<'a> {
 }
 
 impl JobClock for RealTime<'_> {
-    fn time_of_day(&self) -> Nanos {
-        Nanos(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as i64)
+    fn epoch(&self, now: Nanos) -> Nanos {
+        let time_of_day = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let epoch = Nanos(time_of_day.as_nanos() as i64) - now;
+        note(format!("Playing a job that began at Unix time {:.3}", epoch.0 as f64 / 1e9));
+        epoch
     }
 
     fn wait_until(&self, elapsed: Nanos) {

@@ -18,8 +18,8 @@ struct Cluster {
 }
 
 impl JobClock for Cluster {
-    fn time_of_day(&self) -> Nanos {
-        NOON
+    fn epoch(&self, now: Nanos) -> Nanos {
+        NOON - now
     }
 
     fn wait_until(&self, elapsed: Nanos) {

@@ -112,8 +112,8 @@ fn a_paced_job_that_died_long_ago_is_stuck_at_the_first_look() {
     struct Past<'a>(&'a Uploader);
 
     impl JobClock for Past<'_> {
-        fn time_of_day(&self) -> Nanos {
-            Nanos(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos() as i64 - 3600 * SECOND)
+        fn epoch(&self, now: Nanos) -> Nanos {
+            Nanos(SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos() as i64 - 3600 * SECOND) - now
         }
 
         fn wait_until(&self, _: Nanos) {}
