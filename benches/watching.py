@@ -108,7 +108,8 @@ def follow(site: Cluster, options: argparse.Namespace, job: int, ranks: int) -> 
         return [Look(time.time(), site.cpu_seconds(), it) for it in each if "state" in it]
 
     with ThreadPoolExecutor(1) as pool, command(site, line, deadline) as generator:
-        said = generator.stdout or []
+        said = generator.stdout
+        assert said
         epoch = next((float(text.split()[-1]) for text in said if "Unix time" in text), None)
         if epoch is None:
             return Seen(ranks)

@@ -6,4 +6,4 @@ Its chunks have a gap until the call returns, so snapshots end there. Blocking r
 A snapshot cannot take the empty chunk that stands in for the gap: without the blocked call's post, later messages on its channel would be matched with the wrong receives.
 The cure is for the agent to fill the place early, from the thread's slot in shared memory, and to write the call as a completion once it returns. The slot has no sizes yet, and a post needs them.
 
-**Expected failure.** None.
+**Expected failure.** `tests/known_issues/cluster/blocked-thread-stops-snapshots.py`: a snapshot has 50 of 300 steps.

@@ -1,0 +1,73 @@
+"""A thread of rank 0 stays in MPI_Ssend from step 50 on, and a snapshot lacks the steps since.
+
+The job stands still after its 300 steps. In the control, rank 1 receives the message at once.
+"""
+
+import subprocess
+from pathlib import Path
+
+import kit
+
+STEPS = 300
+PROGRAM = """
+#include <mpi.h>
+#include <pthread.h>
+#include <ripplecast.h>
+#include <unistd.h>
+
+static void *offer(void *unused) {
+  MPI_Ssend(0, 0, MPI_INT, 1, 9, MPI_COMM_WORLD);
+  return 0;
+}
+
+static void take(void) { MPI_Recv(0, 0, MPI_INT, 0, 9, MPI_COMM_WORLD, MPI_STATUS_IGNORE); }
+
+int main(int argc, char **argv) {
+  int rank, level;
+  pthread_t helper;
+  MPI_Init_thread(&argc, &argv, MPI_THREAD_MULTIPLE, &level);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  for (int step = 0; step < STEPS; step++) {
+    ripplecast_next_step();
+    if (step == 50 && rank == 0) pthread_create(&helper, 0, offer, 0);
+    if (step == 50 && rank == 1 && CONTROL) take();
+    usleep(20000);
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+  ripplecast_next_step();
+  MPI_Barrier(MPI_COMM_WORLD);
+  while (rank == 1 && access("run", F_OK) == 0) usleep(100000);
+  MPI_Allreduce(MPI_IN_PLACE, &level, 1, MPI_INT, MPI_MIN, MPI_COMM_WORLD);
+  if (rank == 1 && !CONTROL) take();
+  if (rank == 0) pthread_join(helper, 0);
+  MPI_Finalize();
+}
+"""
+INCLUDE = Path(__file__).resolve().parents[3] / "crates/recorder/include"
+LAUNCH = (
+    "mpirun.openmpi --allow-run-as-root --oversubscribe --bind-to none --mca pml ob1 "
+    "--mca btl self,vader --mca mpi_yield_when_idle 1 -n 2 ./job"
+)
+
+
+def has_reached_its_end():
+    look = kit.cli("watch t --once").json
+    return "MPI_Allreduce" in str(look.get("pause") or look.get("stuck"))
+
+
+def check():
+    defines = [f"-DSTEPS={STEPS}", f"-DCONTROL={int(kit.CONTROL)}"]
+    compiler = ["mpicc.openmpi", "-pthread", f"-I{INCLUDE}", *defines, "-xc", "-", "-o", "job"]
+    subprocess.run(compiler, input=PROGRAM, text=True, check=True)
+    Path("run").touch()
+    words = [kit.BINARY, "record", "--name", "t", "--", *LAUNCH.split()]
+    kit.AT_END.enter_context(
+        subprocess.Popen(words, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    )
+    kit.AT_END.callback(Path("run").unlink)
+    assert kit.until(has_reached_its_end, 200, pause=1), "the job was not seen to stand still"
+    last = kit.cli("snapshot t").must()["last_step"]
+    return last >= STEPS - 1, f"a snapshot of all {STEPS} steps", f"one up to step {last}"
+
+
+kit.main(check)
