@@ -250,7 +250,8 @@ where
         let bytes = server.read_hot(blob).await?;
         Ok((blocking(move || decode(&bytes)).await?, 1))
     };
-    server.state::<Loaded<T>>().load(&blob, read).await
+    // Unboxed, each caller's future would hold copies of it, and some took over half of a stack.
+    server.state::<Loaded<T>>().load(&blob, Box::pin(read)).await
 }
 
 /// Makes `value` durable, and spares this server from reading it back.

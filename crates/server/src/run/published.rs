@@ -96,8 +96,9 @@ pub(crate) async fn open_with(
             false => build::graph(server, run.trace).await,
         }
     };
-    let manifest = OptionFuture::from(with_results.then(|| record::manifest(server, manifest)));
-    let (graph, manifest) = tokio::try_join!(graph, manifest.map(Option::transpose))?;
+    let manifest =
+        OptionFuture::from(with_results.then(|| record::manifest(server, manifest).boxed()));
+    let (graph, manifest) = tokio::try_join!(graph.boxed(), manifest.map(Option::transpose))?;
     let Manifest { mut outline, stretches, variant_steps, tally, recorded } =
         manifest.unwrap_or_default();
     if !with_results {
