@@ -6,6 +6,7 @@ mod decoys;
 mod diagnosed;
 mod doctored;
 mod frequent;
+mod growing;
 mod in_memory;
 mod job;
 mod judged;

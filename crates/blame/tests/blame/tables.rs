@@ -32,7 +32,7 @@ use crate::support::{Built, MS, real};
 /// The seed whose job has enough cells to outweigh their packs' heads.
 const LARGE_OCEAN: u64 = 24;
 
-fn seeds(usual: &str) -> String {
+pub fn seeds(usual: &str) -> String {
     std::env::var("RIPPLECAST_TABLES").unwrap_or(usual.into())
 }
 
@@ -88,7 +88,7 @@ fn any_clause(plan: &GraphPlan, rng: &mut Rng) -> (&'static str, String) {
 }
 
 /// Says where two tables differ first.
-fn assert_same(quick: &LossTable, plain: &LossTable, what: &str) {
+pub fn assert_same(quick: &LossTable, plain: &LossTable, what: &str) {
     if quick != plain {
         let [quick, plain] = [quick, plain].map(|table| format!("{table:?}"));
         let same = quick.bytes().zip(plain.bytes()).take_while(|(one, other)| one == other).count();
@@ -260,7 +260,9 @@ fn a_growing_job_reads_only_the_bands_whose_tiles_have_changed() {
             let tiles = replayer.source().read(&Read { window: WindowId(at), shards, part });
             ChunkHash::of(&tiles.unwrap().concat())
         };
-        let job = GrowingJob { id: 1, hashes: (0..plan.windows.len() as u32).map(hash).collect() };
+        let lasting_windows = plan.windows.len() as u32;
+        let job =
+            GrowingJob { id: 1, hashes: (0..lasting_windows).map(hash).collect(), lasting_windows };
         let counted = replayer.through(|source| Arc::new(Counted(source, count.clone())));
         built.run = Arc::new(ripplecast_blame::Run::alone(counted));
         let table = made_in_parts(&built, &Homes { job: Some(job), ..Homes::default() }, &cache).0;
@@ -268,9 +270,8 @@ fn a_growing_job_reads_only_the_bands_whose_tiles_have_changed() {
         count.load(Relaxed) as f64 / (plan.windows.len() * plan.shards.len()) as f64
     };
     assert!(share_read(5_000) > 1.);
-    // The first of eight epochs is always read.
-    assert!(share_read(5_000) < 0.2);
-    assert!((0.3..0.5).contains(&share_read(9_000)));
+    assert_eq!(share_read(5_000), 0.);
+    assert!((0.2..0.3).contains(&share_read(9_000)));
 }
 
 /// One server reads all bands, and another judges all cohorts.
@@ -304,7 +305,7 @@ fn what_ifs_fetch_only_the_cells_that_they_change_and_get_the_plain_table() {
             servers: 4,
             least_events: 0,
             are_far_apart: true,
-            job: None,
+            ..Homes::default()
         };
         let mut recorded = None::<(LossTable, usize)>;
         for run in 0..5 {

@@ -126,11 +126,15 @@ impl GetCells {
     }
 }
 
-/// In the order of their windows.
+/// Each with its first window, in their order.
+fn holders_since(graph: &Graph) -> impl Iterator<Item = (ServerId, u32)> {
+    let (rows, mut seen) = (graph.placement.rows.iter(), BTreeSet::new());
+    let each = rows.map(|row| (shares::holders(graph, &row.windows)[0], row.windows.start));
+    each.filter(move |&(id, _)| seen.insert(id))
+}
+
 fn holders(graph: &Graph) -> Vec<ServerId> {
-    let firsts = graph.placement.rows.iter().map(|row| shares::holders(graph, &row.windows)[0]);
-    let mut seen = BTreeSet::new();
-    firsts.filter(|&id| seen.insert(id)).collect()
+    holders_since(graph).map(|(id, _)| id).collect()
 }
 
 /// Their sizes differ by at most one.
@@ -152,8 +156,9 @@ fn relays(holders: &[ServerId], own: ServerId) -> BTreeMap<ServerId, ServerId> {
 
 pub(super) fn homes(graph: &Graph) -> Homes {
     let starts = graph.placement.rows.iter().map(|row| row.windows.start).collect();
-    let servers = holders(graph).len();
-    Homes { starts, servers, are_far_apart: servers > MOST_PEERS, ..Homes::default() }
+    let firsts = Vec::from_iter(holders_since(graph).map(|(_, window)| window));
+    let servers = firsts.len();
+    Homes { starts, servers, firsts, are_far_apart: servers > MOST_PEERS, ..Homes::default() }
 }
 
 /// A cohort's cells in each of some bands.

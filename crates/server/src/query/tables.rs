@@ -30,10 +30,10 @@ impl Tables for Opened {
     }
 
     fn growing_job(&self) -> Option<GrowingJob> {
-        let (graph, (job, _)) = (&self.run.graph, self.run.graph.shared_windows()?);
+        let (graph, (job, lasting_windows)) = (&self.run.graph, self.run.graph.shared_windows()?);
         let hashes = (0..graph.plan.windows.len() as u32).map(|at| graph.hash_of(at..at + 1));
         let has_snapshots = job != graph.trace || graph.earlier.is_some();
-        has_snapshots.then(|| GrowingJob { id: job.0, hashes: hashes.collect() })
+        has_snapshots.then(|| GrowingJob { id: job.0, hashes: hashes.collect(), lasting_windows })
     }
 
     fn load(&self, of_recording: bool) -> Option<LossTable> {

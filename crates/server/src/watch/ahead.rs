@@ -13,7 +13,7 @@ use ripplecast_trace::{Nanos, RankId, RankReport};
 use tokio::time::sleep;
 
 use super::reports;
-use crate::{Server, build, snapshot};
+use crate::{Server, build, query, snapshot};
 
 const PERIOD: Duration = Duration::from_secs(20);
 /// A job whose last report is this old has died.
@@ -75,6 +75,8 @@ impl Job {
                 self.next_turn = 4 * self.turns;
                 return Ok(());
             }
+            // The sealed trace's loss table goes on from this one.
+            latest.recorded_run.inspect(|&run| query::make_table_of(server, run));
         }
         let request = SnapshotRequest { temporary: true, ..SnapshotRequest::default() };
         self.latest = Some(snapshot::take(server, Caller::admin(), trace, request).await?);

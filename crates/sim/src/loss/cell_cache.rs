@@ -12,10 +12,10 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::growing::Lasting;
 use super::layout::{Band, BandKey, Cohort};
 use super::levels::EpochLevels;
 use super::packing::PackedCells;
-use super::passes::Reading;
 use crate::{Read, SimError};
 
 /// Stands for one run's cells in some columns.
@@ -51,15 +51,8 @@ struct OfBand {
     run: u64,
     /// A chunk for each shard.
     cells: PackedCells,
-    /// If a later snapshot can use it.
-    reading: Option<Reading>,
-}
-
-impl OfBand {
-    fn bytes(&self) -> usize {
-        let medians = self.reading.iter().flat_map(|reading| reading.medians.values());
-        self.cells.bytes() + medians.map(|series| size_of_val(&series[..])).sum::<usize>()
-    }
+    /// Whether a later snapshot can use it.
+    is_lasting: bool,
 }
 
 pub type ReadAhead<'a> = Box<dyn Fn(&Read) -> Result<Vec<Bytes>, SimError> + Sync + 'a>;
@@ -96,11 +89,13 @@ pub struct CellCache {
     limit_bytes: usize,
     /// The latest comes last.
     makings: Mutex<VecDeque<Making>>,
+    /// It has a quarter as much room, beside the limit.
+    pub(super) lasting: Lasting,
 }
 
 impl CellCache {
     pub fn new(limit_bytes: usize) -> Self {
-        Self { limit_bytes, makings: Mutex::default() }
+        Self { limit_bytes, makings: Mutex::default(), lasting: Lasting::new(limit_bytes / 4) }
     }
 
     fn lock(&self) -> MutexGuard<'_, VecDeque<Making>> {
@@ -109,6 +104,9 @@ impl CellCache {
 
     pub fn retain(&self, is_wanted: impl Fn(u64) -> bool) {
         self.lock().retain(|making| is_wanted(making.key.run));
+        if !is_wanted(NO_RUN) {
+            self.lasting.clear();
+        }
     }
 
     fn with<T>(&self, key: CellsKey, take: impl FnOnce(&mut Making) -> Option<T>) -> Option<T> {
@@ -132,12 +130,7 @@ impl CellCache {
 
     fn band(&self, key: CellsKey, band: &BandKey) -> Option<Arc<OfBand>> {
         let known = self.with(key.of_bands(), |own| own.bands.get(&band.place).cloned());
-        known
-            .filter(|known| known.key == *band && (known.run == key.run || known.reading.is_some()))
-    }
-
-    pub(super) fn reading(&self, key: CellsKey, band: &BandKey) -> Option<Reading> {
-        self.band(key, band)?.reading.clone()
+        known.filter(|known| known.key == *band && (known.run == key.run || known.is_lasting))
     }
 
     /// A cohort's cells in a band, as far as that has its shards.
@@ -158,12 +151,26 @@ impl CellCache {
         &self,
         key: CellsKey,
         band: &Band,
-        (cells, reading): (PackedCells, Option<Reading>),
+        (cells, is_lasting): (PackedCells, bool),
     ) {
-        let new =
-            OfBand { key: band.key, run: key.run, first_shard: band.shards.start, cells, reading };
-        self.add(key.of_bands(), new.bytes(), |own| {
-            own.bytes -= own.bands.insert(band.key.place, new.into()).map_or(0, |old| old.bytes());
+        let new = OfBand {
+            key: band.key,
+            run: key.run,
+            first_shard: band.shards.start,
+            cells,
+            is_lasting,
+        };
+        // A growing job's earlier cells are seldom wanted again, so they make way for its new ones.
+        let is_full = |own: &Making| own.bytes + new.cells.bytes() > self.limit_bytes;
+        self.with(key.of_bands(), |own| {
+            key.job.filter(|_| is_full(own))?;
+            own.bands.retain(|_, old| old.run == key.run);
+            own.bytes = own.bands.values().map(|kept| kept.cells.bytes()).sum();
+            Some(())
+        });
+        self.add(key.of_bands(), new.cells.bytes(), |own| {
+            own.bytes -=
+                own.bands.insert(band.key.place, new.into()).map_or(0, |old| old.cells.bytes());
         });
     }
 

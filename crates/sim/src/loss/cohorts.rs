@@ -3,23 +3,25 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use itertools::izip;
+use itertools::{iproduct, izip};
 use rayon::prelude::*;
 use ripplecast_tile::ShardId;
 use ripplecast_tile::program::{LANES, Mask, lanes_of};
+use rustc_hash::FxHashMap;
 
 use super::cell_cache::CellsKey;
 use super::cells::{Block, Bundle};
 use super::column::{Column, TimeKind};
 use super::delays::{Found, Judge, Series, Sums};
+use super::growing::{Screened, Summed};
 use super::layout::{Band, Cohort, epoch_rows};
-use super::levels::{BundleLevels, EpochLevels, Paired, ScatterCounts, Survey};
+use super::levels::{BundleLevels, EpochLevels, Paired, ScatterCounts, Scatters, Survey};
 use super::packing::{PackedCells, Unpacking, pack};
-use super::passes::{CellStore, Pass, Reading, hash, is_as_recorded};
+use super::passes::{CellStore, Pass, Reading, hash, is_as_recorded, raise};
 use super::references::{self, Median, SeriesKey};
-use super::screen::Screen;
+use super::screen::{Screen, Suspects};
 use super::sorted_ratios::SortedRatios;
-use super::totals::{BundleTotals, Totals};
+use super::totals::Totals;
 use crate::SimError;
 use crate::vector::in_lanes;
 use crate::work::WorkSource;
@@ -54,15 +56,7 @@ impl CohortReader<'_> {
         let levels: Vec<_> = levels
             .map(|(own, (_, bundle))| own.in_whole_run(&bundle, &self.pass.scatters))
             .collect();
-        let judge = |found: &mut Found, at: usize, bundle: &Bundle| {
-            let mut own = Found::default();
-            self.find_delays(bundle, &levels[at], &mut own);
-            found.merge(own);
-        };
-        let mut found = Found::default();
-        self.fold(Some(&self.pass.judged), judge, Found::merge)?
-            .into_iter()
-            .for_each(|own| found.merge(own));
+        let mut found = self.judge(&levels)?;
         found.levels = levels;
         cache.forget_cohort(key, self.cohort);
         Ok(Reading { found, ..Reading::default() })
@@ -160,11 +154,13 @@ impl CohortReader<'_> {
         Ok(PackedCells { chunks: shards.map(of_shard).collect::<Result<_, SimError>>()? })
     }
 
-    /// For each bundle, what `add` makes of its cells in each epoch, in their order. That also takes its place.
+    /// For each bundle, what `add` makes of its cells in each epoch that is wanted, in their order. Both
+    /// take the bundle's place and the epoch.
     fn fold<T: Default + Send>(
         &self,
         columns: Option<&[Column]>,
-        add: impl Fn(&mut T, usize, &Bundle) + Sync,
+        is_wanted: impl Fn(usize, usize) -> bool + Sync,
+        add: impl Fn(&mut T, (usize, usize), &Bundle) + Sync,
         merge: fn(&mut T, T),
     ) -> Result<Vec<T>, SimError> {
         let (bundles, epoch_rows) = (self.bundles(), epoch_rows(self.source.plan()));
@@ -173,22 +169,35 @@ impl CohortReader<'_> {
         let end = bands.clone().map(|band| band.rows.end).max().unwrap_or(0);
         for first in (0..end).step_by(self.batch_rows as usize) {
             let batch = first..end.min(first + self.batch_rows);
-            let bands = Vec::from_iter(bands.clone().filter(|it| meet(&it.rows, &batch)));
+            let (before, count) =
+                ((first / epoch_rows) as usize, batch.len().div_ceil(epoch_rows as usize));
+            let has_any = |epoch| (0..bundles.len()).any(|at| is_wanted(at, epoch));
+            let wanted = Vec::from_iter((before..before + count).map(has_any));
+            let epochs_of = |band: &Band| {
+                let [low, high] = [band.rows.start, band.rows.end - 1]
+                    .map(|row| ((row.clamp(first, batch.end - 1) - first) / epoch_rows) as usize);
+                low..=high
+            };
+            let is_read =
+                |it: &&Band| meet(&it.rows, &batch) && wanted[epochs_of(it)].contains(&true);
+            let bands = Vec::from_iter(bands.clone().filter(is_read));
             let cells = self.fetch(&bands)?;
             // By epoch: each band's first bundle, and the bytes of that and the following ones.
-            let mut epochs = vec![Vec::new(); batch.len().div_ceil(epoch_rows as usize)];
+            let mut epochs = vec![Vec::new(); count];
             for (band, cells) in bands.iter().zip(&cells) {
                 let [begin, end] = [band.shards.start, band.shards.end]
                     .map(|shard| bundles.partition_point(|own| own.0 < shard));
                 let packed = Vec::from_iter(cells.bundles());
                 assert_eq!(packed.len(), end - begin, "a band has all bundles of its shards");
-                let [low, high] = [band.rows.start, band.rows.end - 1]
-                    .map(|row| ((row.clamp(first, batch.end - 1) - first) / epoch_rows) as usize);
-                epochs[low..=high].iter_mut().for_each(|own| own.push((begin, packed.clone())));
+                epochs[epochs_of(band)]
+                    .iter_mut()
+                    .for_each(|own| own.push((begin, packed.clone())));
             }
             all.par_iter_mut().zip(&bundles).enumerate().for_each(|(at, (sum, (_, empty)))| {
-                let each =
-                    epochs.par_iter().enumerate().fold(T::default, |mut own, (epoch, bands)| {
+                let own = epochs.iter().enumerate().filter(|it| is_wanted(at, before + it.0));
+                let each = Vec::from_iter(own).into_par_iter().fold(
+                    T::default,
+                    |mut own, (epoch, bands)| {
                         crate::stop::check();
                         let (first, mut bundle) =
                             (first + epoch as u32 * epoch_rows, empty.clone());
@@ -197,9 +206,10 @@ impl CohortReader<'_> {
                         {
                             Unpacking { packed, rows, columns, bundle: &mut bundle }.unpack();
                         }
-                        add(&mut own, at, &bundle);
+                        add(&mut own, (at, before + epoch), &bundle);
                         own
-                    });
+                    },
+                );
                 each.collect::<Vec<_>>().into_iter().for_each(|own| merge(sum, own));
             });
         }
@@ -212,27 +222,84 @@ impl CohortReader<'_> {
 
     /// The totals and the scatters, and each bundle's levels.
     fn survey(&self) -> Result<(Reading, Vec<EpochLevels>), SimError> {
-        let plan = self.source.plan();
-        let add = |(totals, survey, reading): &mut (BundleTotals, Survey, Reading),
-                   _,
-                   bundle: &Bundle| {
-            totals.add((plan, &self.pass.medians), bundle, &mut reading.most_over_ns);
+        let (pass, bundles, kept) = (self.pass, self.bundles(), &self.store.cache.lasting.summed);
+        let known = Vec::from_iter(bundles.iter().map(|own| kept.get(pass, &own.1)));
+        let known_epochs = |at: usize| known[at].as_ref().map_or(0, |known| known.epochs);
+        // Those of the lasting epochs, and of the others.
+        let add = |both: &mut [Summed; 2], (_, epoch), bundle: &Bundle| {
+            let Summed { totals, survey, most_over_ns } =
+                &mut both[usize::from(epoch >= pass.lasting_epochs(bundle))];
+            totals.add((self.source.plan(), &pass.medians), bundle, most_over_ns);
             let blocks = bundle.blocks.iter();
-            for (column, block) in blocks.filter(|it| self.pass.judged.binary_search(&it.0).is_ok())
-            {
+            for (column, block) in blocks.filter(|it| pass.judged.binary_search(&it.0).is_ok()) {
                 self.survey_block(survey, bundle, (*column, block));
             }
         };
-        let each = self.fold(self.pass.columns.as_deref(), add, |all, later| {
-            all.0.merge(later.0);
-            all.1.merge(later.1);
-            all.2.merge(later.2);
+        let is_new = |at, epoch| epoch >= known_epochs(at);
+        let each = self.fold(pass.columns.as_deref(), is_new, add, |all, later| {
+            all.iter_mut().zip(later).for_each(|(all, later)| all.merge(later));
         })?;
-        let (totals, surveys, readings): (Vec<_>, Vec<_>, Vec<_>) = each.into_iter().collect();
-        let (scatters, levels) = ScatterCounts::of(surveys);
-        let mut all = Reading { totals: Totals::of(&totals), scatters, ..Reading::default() };
-        readings.into_iter().for_each(|own| all.merge(own));
-        Ok((all, levels))
+        let (mut totals, mut surveys, mut most_over_ns) = <(Vec<_>, Vec<_>, _)>::default();
+        for (at, [lasting, rest]) in each.into_iter().enumerate() {
+            let (bundle, epochs) = (&bundles[at].1, pass.lasting_epochs(&bundles[at].1));
+            let mut all = known[at].as_ref().map(|known| known.found.clone()).unwrap_or_default();
+            all.merge(lasting);
+            if epochs > known_epochs(at) {
+                let bytes = all.totals.bytes() + all.survey.bytes();
+                kept.keep((pass, bundle), epochs, || (all.clone(), bytes));
+            }
+            all.merge(rest);
+            totals.push(all.totals);
+            surveys.push(all.survey);
+            raise(&mut most_over_ns, all.most_over_ns);
+        }
+        let ((scatters, levels), totals) = (ScatterCounts::of(surveys), Totals::of(&totals));
+        Ok((Reading { totals, scatters, most_over_ns, ..Reading::default() }, levels))
+    }
+
+    /// What lies above each bundle's levels, in the epochs that are not known to be calm.
+    fn judge(&self, levels: &[BundleLevels]) -> Result<Found, SimError> {
+        let (pass, bundles, kept) = (self.pass, self.bundles(), &self.store.cache.lasting.screened);
+        let screened = Vec::from_iter(bundles.iter().zip(levels).map(|((_, bundle), levels)| {
+            let holds = |it: &Screened| {
+                levels.are_near(&it.levels) && pass.scatters.are_at_least(&it.scatters)
+            };
+            let new = || Screened {
+                levels: levels.clone(),
+                scatters: pass.scatters.lowered(),
+                is_calm: Vec::new(),
+            };
+            let known = kept.get(pass, bundle).map(|known| known.found.clone()).filter(holds);
+            known.or_else(|| (pass.lasting_epochs(bundle) > 0).then(new))
+        }));
+        let is_calm = |at: usize, epoch: usize| screened[at].as_ref()?.is_calm.get(epoch).copied();
+        let judge = |(found, verdicts): &mut (Found, Vec<bool>), (at, epoch), bundle: &Bundle| {
+            if is_calm(at, epoch).is_none() && epoch < pass.lasting_epochs(bundle) {
+                verdicts.extend(screened[at].as_ref().map(|terms| self.stays_calm(bundle, terms)));
+                if verdicts.last() == Some(&true) {
+                    return;
+                }
+            }
+            let mut own = Found::default();
+            self.find_delays(bundle, &levels[at], &mut own);
+            found.merge(own);
+        };
+        let is_open = |at, epoch| is_calm(at, epoch) != Some(true);
+        let each = self.fold(Some(&pass.judged), is_open, judge, |all, later| {
+            all.0.merge(later.0);
+            all.1.extend(later.1);
+        })?;
+        let mut all = Found::default();
+        for ((found, verdicts), screened, (_, bundle)) in izip!(each, screened, &bundles) {
+            all.merge(found);
+            if let Some(mut own) = screened.filter(|_| !verdicts.is_empty()) {
+                own.is_calm.extend(verdicts);
+                let epochs = own.is_calm.len();
+                let bytes = own.levels.bytes() + own.scatters.bytes() + epochs;
+                kept.keep((pass, bundle), epochs, || (own, bytes));
+            }
+        }
+        Ok(all)
     }
 
     fn survey_block(
@@ -262,6 +329,49 @@ impl CohortReader<'_> {
         }
     }
 
+    /// Takes each lane's lowest and highest level.
+    fn screen(
+        &self,
+        (key, block, lanes): (SeriesKey, &Block, Mask),
+        (scatters, levels): (&Scatters, [[f64; 2]; LANES]),
+    ) -> (Screen<'_>, Suspects) {
+        let peers = &self.pass.peers[key.0 as usize];
+        let screen = Screen {
+            kind: key.1.kind,
+            medians: self.medians_of(key),
+            steps: self.source.plan().groups[peers.group].steps.len() as u32,
+            least_ns: peers.least_ns,
+            scatter: scatters.of(key),
+            levels: levels.map(|[lowest, _]| lowest),
+            ceilings: levels.map(|[_, highest]| highest),
+            bound: scatters.widest_bar(),
+        };
+        let suspects = in_lanes(
+            #[inline(always)]
+            || screen.suspects(block, lanes),
+        );
+        (screen, suspects)
+    }
+
+    /// Whether an epoch adds nothing to the table, for as long as some terms hold.
+    fn stays_calm(&self, bundle: &Bundle, Screened { levels, scatters, .. }: &Screened) -> bool {
+        let mut lost_ns = FxHashMap::<(usize, u32), i64>::default();
+        iproduct!(&bundle.peers, &bundle.blocks).all(|(&(index, lanes), (column, block))| {
+            let terms = (scatters, std::array::from_fn(|lane| levels.leeway(*column, lane)));
+            let (screen, suspects) = self.screen(((index, *column), block, lanes), terms);
+            let may_move_bound = column.kind == TimeKind::Compute
+                && lanes_of(lanes).any(|lane| suspects.over_ns[lane] >= screen.least_ns);
+            let may_have_delay = |lane| {
+                screen.most_excesses_ns(block, &suspects, lane).into_iter().any(|(row, ns)| {
+                    let sum_ns = lost_ns.entry((lane, row)).or_default();
+                    *sum_ns += ns;
+                    *sum_ns >= screen.least_ns
+                })
+            };
+            suspects.low == 0 && !may_move_bound && !lanes_of(suspects.high).any(may_have_delay)
+        })
+    }
+
     /// Those of some peers' lanes that may have a delay or a lull in a column.
     fn suspects(
         &self,
@@ -272,22 +382,14 @@ impl CohortReader<'_> {
         if self.pass.is_plain {
             return lanes;
         }
-        let (key, peers) = ((index, *column), &self.pass.peers[index as usize]);
-        let screen = Screen {
-            kind: column.kind,
-            medians: self.medians_of(key),
-            steps: self.source.plan().groups[peers.group].steps.len() as u32,
-            least_ns: peers.least_ns,
-            scatter: self.pass.scatters.of(key),
-            levels: std::array::from_fn(|lane| levels.of_lane(*column, lane)),
-            bound: self.pass.scatters.widest_bar(),
-        };
-        let (suspects, over_ns): (_, [f64; LANES]) = in_lanes(
-            #[inline(always)]
-            || screen.suspects(block, lanes),
-        );
+        let (peers, level) =
+            (&self.pass.peers[index as usize], |lane| levels.of_lane(*column, lane));
+        let terms = (&self.pass.scatters, std::array::from_fn(|lane| [level(lane); 2]));
+        let Suspects { high, low, over_ns, .. } =
+            self.screen(((index, *column), block, lanes), terms).1;
+        let suspects = high | low;
         for lane in lanes_of(lanes & !suspects).filter(|_| column.kind == TimeKind::Compute) {
-            let over_level_ns = over_ns[lane] as i64 + 1;
+            let over_level_ns = over_ns[lane];
             if over_level_ns >= peers.least_ns {
                 let sums = Sums { over_level_ns, ..Sums::default() };
                 found.apart.insert((bundle.ranks[lane], *column), sums);

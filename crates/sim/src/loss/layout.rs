@@ -9,9 +9,11 @@ use std::ops::Range;
 use itertools::Itertools;
 use ripplecast_tile::program::LANES;
 use ripplecast_tile::{GraphPlan, ShardId};
-use ripplecast_trace::{ChunkHash, RankId, ServerId};
+use ripplecast_trace::{RankId, ServerId};
 use serde::{Deserialize, Serialize};
 
+use super::growing::GrowingJob;
+use super::passes::Hash;
 use super::references::Medians;
 use super::trims::Uneven;
 
@@ -37,11 +39,13 @@ pub struct Homes {
     /// Ascending: the windows that have other holders than the one before.
     pub starts: Vec<u32>,
     pub servers: usize,
+    /// The first window of each of those. A growing job only adds to them.
+    pub firsts: Vec<u32>,
     /// Less work is not worth another server's while.
     pub least_events: u64,
     /// Whether sending cells costs more than reading their tiles once more.
     pub are_far_apart: bool,
-    /// If it is one, its bands begin where those of its earlier snapshots did.
+    /// If it is one, its bands and cohorts lie where those of its earlier snapshots did.
     pub job: Option<GrowingJob>,
 }
 
@@ -50,6 +54,7 @@ impl Default for Homes {
         Self {
             starts: Vec::new(),
             servers: 1,
+            firsts: vec![0],
             least_events: 2_000_000,
             are_far_apart: false,
             job: None,
@@ -101,15 +106,7 @@ pub struct BandKey {
     /// Its first step group and its first row.
     pub(super) place: (usize, u32),
     /// In a job that grows: that of all that its cells and medians depend on.
-    pub(super) hash: Option<[u8; 16]>,
-}
-
-/// A running job, whose snapshots have most of their tiles in common.
-#[derive(Clone, Debug)]
-pub struct GrowingJob {
-    pub id: u64,
-    /// By window: that of its tiles.
-    pub hashes: Vec<ChunkHash>,
+    pub(super) hash: Option<Hash>,
 }
 
 /// Some consecutive bundles in all steps.
@@ -168,7 +165,7 @@ impl<'a> Layout<'a> {
         Self::with_rows(plan, epoch_rows(plan))
     }
 
-    fn with_rows(plan: &'a GraphPlan, epoch_rows: u32) -> Self {
+    pub fn with_rows(plan: &'a GraphPlan, epoch_rows: u32) -> Self {
         let epochs = |steps: usize| vec![None; (steps + 2).div_ceil(epoch_rows as usize)];
         let mut windows = Vec::from_iter(plan.groups.iter().map(|group| epochs(group.steps.len())));
         let mut events = vec![0];
@@ -197,6 +194,17 @@ impl<'a> Layout<'a> {
         let firsts = (0..).step_by(self.epoch_rows as usize).zip(&self.windows[group]);
         firsts
             .filter_map(|(first, windows)| Some((first..first + self.epoch_rows, windows.clone()?)))
+    }
+
+    /// For a layout of single rows. After every so many, the end of the windows that hold those and the next
+    /// step, in the groups that have so many steps. That step tells whether their last piece is a pause.
+    pub fn ends_every(&self, rows: u32, steps: usize) -> Vec<u32> {
+        let groups = Vec::from_iter(self.windows.iter().filter(|own| own.len() == steps + 2));
+        let ends = (0..=steps).scan(0, |end, row| {
+            *end = groups.iter().flat_map(|own| &own[row]).fold(*end, |end, it| end.max(it.end));
+            Some(*end)
+        });
+        ends.step_by(rows as usize).skip(1).collect()
     }
 
     pub fn all_windows(&self) -> Range<u32> {
@@ -251,12 +259,12 @@ impl<'a> Layout<'a> {
         self.ranges(&Vec::from_iter(0..self.plan.shards.len() as u32), &self.first_epoch())
     }
 
-    /// No piece crosses a cut, so there they can be divided further among their holders.
+    /// No piece crosses a cut, so there they can be divided further among their holders or snapshots.
     pub fn for_outline(&self, homes: &Homes) -> Vec<Part> {
         let shards = Vec::from_iter(0..self.plan.shards.len() as u32);
         let join = |last: Range<u32>, next: Range<u32>| {
             let is_apart = self.plan.windows[next.start as usize - 1].cut
-                && homes.starts.binary_search(&next.start).is_ok()
+                && (homes.job.is_some() || homes.starts.binary_search(&next.start).is_ok())
                 && self.events[last.end as usize] - self.events[last.start as usize]
                     >= homes.least_events;
             if is_apart { Err((last, next)) } else { Ok(last.start..next.end) }
@@ -371,6 +379,9 @@ impl<'a> Layout<'a> {
         let count = cells.div_ceil(COHORT_CELLS).next_multiple_of(servers);
         let count = (count.min(cells * CELL_EVENTS / homes.least_events.max(1)) as usize)
             .clamp(1, bundles.len());
+        // A bundle stays with the server that has its earlier epochs, until the cohorts double.
+        let is_growing = homes.job.is_some();
+        let count = if is_growing { 1 << count.min(homes.firsts.len()).ilog2() } else { count };
         let batches = (cells / count as u64).div_ceil(2 * COHORT_CELLS).max(1) as u32;
         let batch_rows = rows.div_ceil(batches).next_multiple_of(self.epoch_rows);
         let part = |at: usize| {
@@ -379,7 +390,10 @@ impl<'a> Layout<'a> {
             Part {
                 windows: 0..0,
                 events: cells / count as u64 * CELL_EVENTS,
-                home: share(&self.all_windows(), at, count),
+                home: match is_growing {
+                    true => homes.firsts[at]..homes.firsts[at] + 1,
+                    false => share(&self.all_windows(), at, count),
+                },
                 extent: Extent::Cohort { cohort: Cohort { first, last }, batch_rows },
             }
         };

@@ -19,6 +19,9 @@ use crate::work::lanes_where;
 const UNIT: f64 = 1e-4;
 /// Of two peers only the longer tells, and its ratios scatter by this share of their difference.
 const ONE_SIDED: f64 = 0.6;
+/// Between snapshots a level may move by one part in so many of the least share, and a scatter fall by as
+/// much of itself, before the earlier epochs are screened again.
+const LEEWAY_PARTS: u64 = 8;
 
 /// Up to so many values, in one allocation.
 fn collected<T>(most: usize, values: impl Iterator<Item = T>) -> Vec<T> {
@@ -55,7 +58,7 @@ impl<'a> Paired<'a> {
 type EpochLevel = ([u32; 2], u32);
 
 /// The levels of a bundle's ranks in each epoch.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct EpochLevels(BTreeMap<Column, Vec<[EpochLevel; LANES]>>);
 
 /// Those in the whole run, by column. Zero unless it is above the peers.
@@ -63,7 +66,7 @@ pub(super) struct EpochLevels(BTreeMap<Column, Vec<[EpochLevel; LANES]>>);
 pub(super) struct BundleLevels(Vec<(Column, [u32; LANES])>);
 
 /// What a bundle's ranks keep in some epochs, and how they scatter. That of later epochs merges into it.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Survey {
     levels: EpochLevels,
     scatters: BTreeMap<SeriesKey, Vec<u32>>,
@@ -159,6 +162,10 @@ impl Survey {
             self.scatters.entry(key).or_default().extend(later);
         }
     }
+
+    pub fn bytes(&self) -> usize {
+        self.levels.bytes() + self.scatters.values().map(|own| size_of_val(&own[..])).sum::<usize>()
+    }
 }
 
 /// The usual one of a rank's levels in its epochs, or zero unless that is above the peers.
@@ -218,6 +225,25 @@ impl BundleLevels {
         let found = self.0.binary_search_by_key(&column, |own| own.0);
         found.map_or(1., |at| (f64::from(self.0[at].1[lane]) * UNIT).max(1.))
     }
+
+    /// The lowest and the highest level that are near a lane's.
+    pub fn leeway(&self, column: Column, lane: usize) -> [f64; 2] {
+        let (level, least) = (self.of_lane(column, lane), column.kind.least_share());
+        let reach = least / LEEWAY_PARTS as f64;
+        [(level - reach).max(1.), (level + reach).max(1. + least)]
+    }
+
+    pub fn are_near(&self, earlier: &Self) -> bool {
+        let columns = self.0.iter().chain(&earlier.0).map(|own| own.0);
+        itertools::iproduct!(columns, 0..LANES).all(|(column, lane)| {
+            let [lowest, highest] = earlier.leeway(column, lane);
+            (lowest..=highest).contains(&self.of_lane(column, lane))
+        })
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.0[..])
+    }
 }
 
 impl ScatterCounts {
@@ -242,6 +268,20 @@ impl ScatterCounts {
 }
 
 impl Scatters {
+    /// A little less than each.
+    pub fn lowered(&self) -> Self {
+        let lowered = |(&key, &scatter): (_, &u64)| (key, scatter - scatter.div_ceil(LEEWAY_PARTS));
+        Self(self.0.iter().map(lowered).collect())
+    }
+
+    pub fn are_at_least(&self, others: &Self) -> bool {
+        others.0.keys().all(|&key| self.of(key) >= others.of(key))
+    }
+
+    pub fn bytes(&self) -> usize {
+        2 * self.0.len() * size_of::<(SeriesKey, u64)>()
+    }
+
     /// Only those that are wide enough to have a bearing on slowdowns.
     pub fn wide(&self, groups: &[PeerGroup]) -> Self {
         let mut scatters = self.0.clone();

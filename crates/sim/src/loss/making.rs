@@ -1,8 +1,10 @@
 //! Orders the passes that make a table.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use ripplecast_tile::{GraphPlan, Phase, RegionId};
 use ripplecast_trace::RankId;
 use rustc_hash::FxHashMap;
@@ -13,7 +15,8 @@ use super::census::Census;
 use super::column::{Column, TimeKind};
 use super::delays::{CELL_PARTS, Found};
 use super::deriving::Changes;
-use super::layout::{Band, GrowingJob, Homes, Layout, Part};
+use super::growing::GrowingJob;
+use super::layout::{Band, Homes, Layout, Part, epoch_rows};
 use super::outline::Outline;
 use super::passes::{CellStore, Pass, Reading, Sought, hash};
 use super::peers::{self, PeerGroup};
@@ -29,6 +32,9 @@ use crate::work::WorkSource;
 /// A what-if that changes only calls keeps the recording's least delay, while its own is within one part in
 /// so many of that. Its entries of compute are then the recording's.
 const KEPT_PARTS: i64 = 8;
+
+/// Once a job has a whole epoch, its least delay has so many leading bits, and so stays as the job grows.
+const LEAST_BITS: u32 = 5;
 
 /// A table that is made in one place keeps so many cells between its passes.
 const LOCAL_CELL_BYTES: usize = 256 << 20;
@@ -143,6 +149,14 @@ impl<E> Maker<'_, E> {
         if !matches!(sought, Sought::Scatters | Sought::Delays) {
             (pass.bands, pass.medians) = Default::default();
         }
+        if let Some(job) = self.homes.job.as_ref().filter(|_| pass.is_of_recording)
+            && matches!(sought, Sought::Outline | Sought::Census)
+        {
+            let ranges = parts.iter().map(|part| &part.windows).dedup();
+            let hashed =
+                |own: &Range<u32>| Some(((own.start, own.end), job.lasting_hash(self.plan, own)?));
+            (pass.job, pass.lasting_ranges) = (Some(job.id), ranges.filter_map(hashed).collect());
+        }
         let mut reading = (self.read)(&pass, parts)?;
         reading.medians.values_mut().for_each(|series| series.sort_by_key(|median| median.row));
         Ok(reading)
@@ -187,9 +201,9 @@ impl<E> Maker<'_, E> {
                     .map(|&rank| (pass.peers_in((plan, band), rank), plan.group_of(rank).start_up));
                 hash(&Vec::from_iter(each))
             });
-            let tiles = &job.hashes[band.windows.start as usize..band.windows.end as usize];
+            let tiles = job.lasting_hash(plan, &band.windows);
             let is_last = band.windows.end as usize == plan.windows.len();
-            band.key.hash = Some(hash(&(&*ranks, tiles, is_last, [&band.rows, &band.windows])));
+            band.key.hash = tiles.map(|tiles| hash(&(&*ranks, tiles, is_last, &band.rows)));
         }
     }
 
@@ -263,6 +277,10 @@ impl<E> Maker<'_, E> {
         // With all columns, these are the recording's cohorts, whose servers may still have its cells.
         let cohorts = layout.by_cohorts(&self.homes, &pass.bands, &medians);
         pass.medians = Arc::new(medians.extract_if(.., |key, _| !is_kept(key.1)).collect());
+        if let Some(job) = self.homes.job.as_ref().filter(|_| pass.is_of_recording) {
+            assert_eq!(pass.columns, None, "the recording is read in all columns");
+            pass.whole_epochs = job.whole_epochs(plan, &pass);
+        }
 
         let Reading { mut totals, scatters, mut most_over_ns, .. } =
             self.seek(&pass, Sought::Scatters, cohorts.clone())?;
@@ -320,9 +338,14 @@ pub(super) fn measure_steps(
             }
         }
     }
+    let epoch_rows = epoch_rows(plan) as usize;
     for (peers, steps) in groups.iter_mut().zip(work) {
-        peers.step_ns = median(steps.into_iter().map(|ns| ns as f64)) as i64;
-        peers.least_ns = (peers.step_ns / STEP_PARTS).max(LEAST_NS);
+        peers.step_ns = median(steps.iter().map(|&ns| ns as f64)) as i64;
+        let mut least_ns = (peers.step_ns / STEP_PARTS).max(LEAST_NS);
+        if steps.len() >= epoch_rows {
+            least_ns &= -1 << (least_ns.ilog2() + 1 - LEAST_BITS);
+        }
+        peers.least_ns = least_ns.max(LEAST_NS);
     }
     for (peers, recorded) in groups.iter_mut().zip(recorded) {
         if KEPT_PARTS * (peers.least_ns - recorded.least_ns).abs() <= recorded.least_ns {

@@ -28,6 +28,7 @@ use super::column::Column;
 use super::counting::Counting;
 use super::delays::Found;
 use super::entries::Trim;
+use super::growing::WholeEpochs;
 use super::layout::{Band, BandKey, Extent, Part};
 use super::levels::{ScatterCounts, Scatters};
 use super::outline::Outline;
@@ -64,6 +65,10 @@ pub struct Pass {
     pub(super) is_of_recording: bool,
     /// The growing job, if it reads the recording of one.
     pub(super) job: Option<u64>,
+    /// Of such a job, by peers.
+    pub(super) whole_epochs: Arc<[WholeEpochs]>,
+    /// And by its ends, the hash of each lasting range of windows in a census.
+    pub(super) lasting_ranges: BTreeMap<(u32, u32), Hash>,
     /// Whether it judges every cell, and skips none that it knows to be no entry.
     pub(super) is_plain: bool,
     /// Whether none of its columns has work in a closing phase.
@@ -145,9 +150,7 @@ impl Reading {
         for (key, series) in later.medians {
             self.medians.entry(key).or_default().extend(series);
         }
-        for (column, ns) in later.most_over_ns {
-            self.most_over_ns.entry(column).and_modify(|most| *most = ns.max(*most)).or_insert(ns);
-        }
+        raise(&mut self.most_over_ns, later.most_over_ns);
         self.totals.merge(later.totals);
         self.scatters.merge(later.scatters);
         self.found.merge(later.found);
@@ -170,7 +173,15 @@ pub(super) fn is_as_recorded(source: &WorkSource<'_>, band: &Band, shards: Range
     !tiles.any(|it| source.rules.changes_work(source.plan(), WindowId(it.0), ShardId(it.1)))
 }
 
-pub(super) fn hash(value: &impl Serialize) -> [u8; 16] {
+pub(super) fn raise(most_ns: &mut BTreeMap<Column, i64>, others_ns: BTreeMap<Column, i64>) {
+    for (column, ns) in others_ns {
+        most_ns.entry(column).and_modify(|most| *most = ns.max(*most)).or_insert(ns);
+    }
+}
+
+pub(super) type Hash = [u8; 16];
+
+pub(super) fn hash(value: &impl Serialize) -> Hash {
     let hash = blake3::hash(&postcard::to_stdvec(value).expect("it is plain data"));
     *hash.as_bytes().first_chunk().expect("a hash is longer")
 }
@@ -195,12 +206,18 @@ impl Pass {
         Reading::of_all(parts.par_iter().with_max_len(1).map(|part| {
             store.reading_ahead((source, &part.windows), |ahead| match &part.extent {
                 Extent::Ranks(shard, ranks) => {
-                    let census =
-                        Census::read_compute(ahead, (*shard, part.windows.clone()), ranks)?;
-                    Ok(Reading { census, ..Reading::default() })
+                    self.once((ahead, store), (*shard, &part.windows, ranks), || {
+                        let census =
+                            Census::read_compute(ahead, (*shard, part.windows.clone()), ranks)?;
+                        Ok(Reading { census, ..Reading::default() })
+                    })
                 }
                 Extent::Shards(shards) => {
-                    let read = |at| self.read_shard(ahead, (ShardId(at), part.windows.clone()));
+                    let read = |at| {
+                        self.once((ahead, store), (ShardId(at), &part.windows, &[]), || {
+                            self.read_shard(ahead, (ShardId(at), part.windows.clone()))
+                        })
+                    };
                     Reading::of_all(shards.clone().into_par_iter().map(read))
                 }
                 Extent::Band(band) => self.read_band(ahead, band, store),
@@ -214,6 +231,20 @@ impl Pass {
                 }
             })
         }))
+    }
+
+    /// A census of a shard or of some of its ranks, unless an earlier snapshot has had the same.
+    fn once(
+        &self,
+        (source, store): (&WorkSource<'_>, CellStore<'_>),
+        (shard, windows, wanted): (ShardId, &Range<u32>, &[RankId]),
+        read: impl FnOnce() -> Result<Reading, SimError>,
+    ) -> Result<Reading, SimError> {
+        let (lasting, ranks) = (&store.cache.lasting, &source.plan().shards[shard.index()].ranks);
+        let tiles = self.lasting_ranges.get(&(windows.start, windows.end));
+        let key = tiles.map(|tiles| hash(&(self.job, self.sought, tiles, shard, ranks, wanted)));
+        let read = || read().inspect(|reading| lasting.keep_reading(key, reading));
+        lasting.reading(key).map_or_else(read, Ok)
     }
 
     /// The run and these settle all else that cells depend on.
@@ -270,7 +301,8 @@ impl Pass {
     ) -> Result<Reading, SimError> {
         let key = self.cells_key(store);
         let readers = Vec::from_iter(store.server.map(|server| (band.key, server)));
-        if let Some(known) = store.cache.reading(key, &band.key) {
+        let lasting_key = band.key.hash.map(|own| hash(&(key.job, key.reading, own)));
+        if let Some(known) = store.cache.lasting.reading(lasting_key) {
             return Ok(Reading { readers, ..known });
         }
         let new = || (Counting::new(band.rows.clone()), Vec::new());
@@ -305,17 +337,17 @@ impl Pass {
         let reading =
             Reading { hints, medians, most_over_ns, found, readers, ..Reading::default() };
         // Its hash has only its own windows.
-        let lasting =
-            (band.key.hash.is_some() && !widened.contains(&true)).then(|| reading.clone());
+        let lasting_key = lasting_key.filter(|_| !widened.contains(&true));
+        store.cache.lasting.keep_reading(lasting_key, &reading);
         if self.sends_differences {
             store.cache.keep_band(
                 key.of_differences(),
                 band,
-                (PackedCells { chunks: differences }, None),
+                (PackedCells { chunks: differences }, false),
             );
         }
         if !self.is_last {
-            store.cache.keep_band(key, band, (PackedCells { chunks }, lasting));
+            store.cache.keep_band(key, band, (PackedCells { chunks }, lasting_key.is_some()));
         }
         Ok(reading)
     }

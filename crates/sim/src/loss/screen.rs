@@ -4,7 +4,7 @@
 
 use ripplecast_tile::program::{LANES, Mask};
 
-use super::cells::Block;
+use super::cells::{Block, Cell};
 use super::column::TimeKind;
 use super::delays::CELL_PARTS;
 use super::references::{Median, median_in};
@@ -20,19 +20,32 @@ pub(super) struct Screen<'a> {
     pub medians: &'a [Median],
     pub steps: u32,
     pub least_ns: i64,
+    /// What it rules out has no entry at any wider scatter either, nor at a level up to its ceiling.
     pub scatter: f64,
     pub levels: [f64; LANES],
+    pub ceilings: [f64; LANES],
     /// The ratio from which the table's bound is measured.
     pub bound: f64,
 }
 
+/// The lanes that need a closer look.
+#[derive(Default)]
+pub(super) struct Suspects {
+    /// With a cell that may stand out, and those of them in which a stretch may.
+    pub high: Mask,
+    stretched: Mask,
+    /// With one that may be a lull.
+    pub low: Mask,
+    /// By how much the steps of each lane pass the bound, rounded up.
+    pub over_ns: [i64; LANES],
+}
+
 impl Screen<'_> {
-    /// The lanes that need a closer look, and by how much the steps of each other one pass the bound.
     #[inline(always)]
-    pub fn suspects(&self, block: &Block, lanes: Mask) -> (Mask, [f64; LANES]) {
-        let &Self { kind, medians, steps, scatter, levels, bound, .. } = self;
+    pub fn suspects(&self, block: &Block, lanes: Mask) -> Suspects {
+        let &Self { kind, medians, steps, scatter, levels, ceilings, bound, .. } = self;
         if kind.is_away() {
-            return (lanes, [0.; LANES]);
+            return Suspects { high: lanes, ..Suspects::default() };
         }
         let (least_ns, least) = (self.least_ns as f64, kind.least_share());
         let (bar, margin, slight_ns) =
@@ -71,12 +84,12 @@ impl Screen<'_> {
                 (large, marked) = (large | long, marked | long);
                 continue;
             }
-            let spike_ns = (NEARLY * (SPIKE * median.piece_ns as f64 + least_ns)) as i64;
+            let spike_ns = spike_ns(median, least_ns);
             large |= mask & lanes_where(|lane| ns[lane] + least_ns - due_ns[lane] >= slight_ns);
             marked |= mask & lanes_where(|lane| ratios[lane] > NEARLY * bar);
             marked |= mask & lanes_where(|lane| cells.longest_ns[lane] > spike_ns);
             low |= mask
-                & lanes_where(|lane| expected_ns[lane] * levels[lane] - ns[lane] > lull_ns[lane]);
+                & lanes_where(|lane| expected_ns[lane] * ceilings[lane] - ns[lane] > lull_ns[lane]);
             let (median_ns, pieces) = (median.amount.ns as f64, median.amount.pieces.max(1) as f64);
             for lane in 0..LANES {
                 let above = ratios[lane] - 1.;
@@ -89,7 +102,42 @@ impl Screen<'_> {
             }
         }
         let enough = least_stretch_sum(scatter, least, block.rows().count()) - (1. - NEARLY);
-        marked |= lanes_where(|lane| best[lane] >= enough);
-        (large & marked | low & lanes_where(|lane| levels[lane] > 1. + least), over_ns)
+        let stretched = large & lanes_where(|lane| best[lane] >= enough);
+        Suspects {
+            high: large & marked | stretched,
+            stretched,
+            low: low & lanes_where(|lane| ceilings[lane] > 1. + least),
+            over_ns: over_ns.map(|ns| ns as i64 + 1),
+        }
     }
+
+    /// By row, the most that each cell of a high lane may add to a delay.
+    pub fn most_excesses_ns(
+        &self,
+        block: &Block,
+        suspects: &Suspects,
+        lane: usize,
+    ) -> Vec<(u32, i64)> {
+        let &Self { kind, medians, steps, .. } = self;
+        let (least_ns, bar) = (self.least_ns as f64, bar(self.scatter, kind.least_share()));
+        let excess_ns = |cell: &Cell| {
+            if kind.is_away() {
+                return Some(cell.amount.ns);
+            }
+            let (median, ns) = (median_in(medians, cell.row)?, cell.amount.ns as f64 + least_ns);
+            let due_ns = (median.expected_ns(kind, cell) + least_ns) * self.levels[lane];
+            let may_stand_out = suspects.stretched >> lane & 1 == 1
+                || !(1..=steps).contains(&cell.row)
+                || ns / due_ns > NEARLY * bar
+                || cell.longest_ns > spike_ns(median, least_ns);
+            may_stand_out.then(|| ((ns - due_ns) as i64 + 2).max(0))
+        };
+        block.cells(lane).iter().filter_map(|cell| Some((cell.row, excess_ns(cell)?))).collect()
+    }
+}
+
+/// No shorter piece is a spike.
+#[inline(always)]
+fn spike_ns(median: &Median, least_ns: f64) -> i64 {
+    (NEARLY * (SPIKE * median.piece_ns as f64 + least_ns)) as i64
 }

@@ -34,7 +34,7 @@ const FIGURES: usize = 12;
 
 type Figures = [[i64; LANES]; FIGURES];
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct BundleTotals(BTreeMap<Column, Box<Figures>>);
 
 /// Those of some consecutive bundles. Each has its columns in order, and then padding. A column is its size,
@@ -150,6 +150,10 @@ impl BundleTotals {
             };
             (all.pieces > 0).then_some((column, sums))
         })
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.len() * size_of::<Figures>()
     }
 
     fn packed(&self) -> Bytes {
