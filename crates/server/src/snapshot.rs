@@ -22,7 +22,7 @@ pub(crate) fn register(server: &Arc<Server>) {
 ///
 /// Those who ask for a temporary one share it: while one is being built, or if no chunk has come since.
 pub async fn take(
-    server: &Server,
+    server: &Arc<Server>,
     by: Caller,
     source: &Trace,
     SnapshotRequest { name, temporary, key }: SnapshotRequest,

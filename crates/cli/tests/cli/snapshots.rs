@@ -55,6 +55,7 @@ fn a_snapshot_ends_before_a_gap_and_outlives_its_trace_also_in_a_backup() {
     }
     job.send(|rank, number| rank != 33 && number < 20);
     assert!(site.error("snapshot job --name early").contains("rank 33"));
+    assert!(site.error("snapshot job").contains("rank 33"));
 
     job.send(|rank, number| rank == 33 && number != 10 && number < 20);
     let early = site.json("snapshot job --name early");

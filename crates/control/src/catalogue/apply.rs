@@ -328,6 +328,7 @@ impl Catalogue {
 
     pub(super) fn remove_trace(&mut self, trace: TraceId) {
         self.note_deleted_name(trace);
+        self.give_back_number(trace);
         self.traces.remove(trace);
         self.remove_runs(&self.runs.of_trace(trace));
         self.jobs.retain(|_, job| job.trace != trace);

@@ -1,6 +1,6 @@
 //! Admission: which queued jobs start, in what order, and who leads them.
 //!
-//! Users and sizes of job get equal [`Shares`] of the slots. Small and large jobs have separate ones,
+//! Users and sizes of job get equal [`Shares`] of the slots. Small jobs, large ones and watching have separate ones,
 //! and no job waits for a much longer one to end unless memory or disk is short.
 //! Jobs that run together never reserve more than
 //! the live servers have. A job whose data is away is *parked*: it holds nothing, and is passed over.
@@ -24,6 +24,9 @@ const LARGE_SLOTS: usize = 2;
 const SMALL_SLOTS: usize = 8;
 /// A large cluster has a slot for a small job on this many cores, up to [`JOB_LEADERS`] in all.
 const CORES_PER_SMALL_SLOT: u64 = 8;
+/// A watched job's snapshot spends much of its time on round trips and commits, so many must overlap.
+const WATCHING_SLOTS: [usize; 2] = [SMALL_SLOTS, 4 * JOB_LEADERS];
+const CORES_PER_WATCHING_SLOT: u64 = 2;
 pub(crate) const JOB_LEADERS: usize = 24;
 /// What the leader of a build holds.
 pub const LEADER_BYTES_PER_RANK: u64 = 1024;
@@ -75,6 +78,15 @@ pub struct Waiting {
     /// From 1, among the jobs that compete for the same slots.
     pub position: u32,
     pub reason: Reason,
+}
+
+/// Jobs of one class compete for the same slots.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Class {
+    Large,
+    Small,
+    /// The small ones that follow running jobs.
+    Watching,
 }
 
 /// The jobs that have been found unable to start, of those that compete for the same slots.
@@ -147,6 +159,14 @@ impl Catalogue {
         job.needs.events <= capacity(self.workers()).events
     }
 
+    fn class(&self, job: &Job, limit: Needs) -> Class {
+        match job.needs.events <= limit.events {
+            false => Class::Large,
+            true if self.sharer(job) == WATCHING => Class::Watching,
+            true => Class::Small,
+        }
+    }
+
     /// Whose work a job is, and how large.
     pub fn claim(&self, job: &Job) -> Claim {
         let user = self.sharer(job);
@@ -207,7 +227,7 @@ impl Catalogue {
 
         let mut held: Vec<&Arc<Job>> = running;
         let (mut starting, mut waiting) = (Vec::new(), Vec::new());
-        let mut blocked: [Blocked; 2] = Default::default();
+        let mut blocked: [Blocked; 3] = Default::default();
         for job in queued {
             let rival = held.iter().find(|it| it.crashes.is_suspect()).map(|it| it.id);
             let rival =
@@ -220,7 +240,7 @@ impl Catalogue {
                 });
                 continue;
             }
-            let blocked = &mut blocked[usize::from(is_small(job))];
+            let blocked = &mut blocked[self.class(job, limit) as usize];
             let reason = match blocked.last {
                 _ if self.workers().next().is_none() => {
                     Some(blocked.last.map_or(Reason::NoServer, |(ahead, _)| Reason::Behind(ahead)))
@@ -375,13 +395,18 @@ impl Catalogue {
         if held.is_empty() {
             return None;
         }
-        let (small, mut slots) = (job.needs.events <= limit.events, Shares::default());
-        for other in held.iter().filter(|other| (other.needs.events <= limit.events) == small) {
+        let (class, mut slots) = (self.class(job, limit), Shares::default());
+        let small = class != Class::Large;
+        for other in held.iter().filter(|other| self.class(other, limit) == class) {
             slots.take(self.claim(other), 1);
         }
-        let capacity = match small {
-            true => Capacity::of(self.small_slots(limit) as u64),
-            false => Capacity { usual: LARGE_SLOTS as u64, stretched: LARGE_SLOTS as u64 },
+        let capacity = match class {
+            Class::Small => Capacity::of(self.small_slots(limit) as u64),
+            Class::Watching => {
+                let slots = limit.events / SMALL_EVENTS_PER_CORE / CORES_PER_WATCHING_SLOT;
+                Capacity::of((slots as usize).clamp(WATCHING_SLOTS[0], WATCHING_SLOTS[1]) as u64)
+            }
+            Class::Large => Capacity { usual: LARGE_SLOTS as u64, stretched: LARGE_SLOTS as u64 },
         };
         let has_slot = match self.rules >= Rules::V5 {
             true => slots.admits(self.claim(job), 1, capacity, is_first),

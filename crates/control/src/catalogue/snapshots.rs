@@ -172,6 +172,18 @@ impl Catalogue {
         }
     }
 
+    /// A snapshot that was refused has answered nothing, so the next one may have its number.
+    pub(super) fn give_back_number(&mut self, id: TraceId) {
+        if let Some(trace) = self.traces.get(&id).filter(|it| it.state == TraceState::Failed)
+            && let Some(Snapshot { source, .. }) = trace.snapshot
+            && let Some(count @ 1..) = self.traces.get(&source).map(|job| job.snapshot_counts.kept)
+            && trace.name.ends_with(&format!("@{count}"))
+            && trace.former.is_empty()
+        {
+            self.trace_mut(source).snapshot_counts.kept = count - 1;
+        }
+    }
+
     /// The temporary snapshots that are due to be removed.
     pub fn expired_snapshots(&self, unix_ms: u64) -> Vec<TraceId> {
         let built_ms = |trace: &Trace| trace.snapshot.as_ref()?.built_unix_ms;

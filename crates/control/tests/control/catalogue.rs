@@ -144,7 +144,7 @@ fn quick_runs_take_no_memory_that_a_build_waits_for() {
 }
 
 #[test]
-fn the_snapshots_of_all_watched_jobs_take_one_users_turns() {
+fn the_snapshots_of_all_watched_jobs_leave_users_all_their_slots() {
     let mut catalogue = catalogue();
     for at in 0..200 {
         let (by, name) = (|| user(&format!("user{at}")), format!("job{at}"));
@@ -155,8 +155,8 @@ fn the_snapshots_of_all_watched_jobs_take_one_users_turns() {
         apply(&mut catalogue, seal(snapshot.unwrap().trace())).unwrap();
     }
     let needs = catalogue.queue()[0].job.needs;
-    let starts = [(); 6].map(|()| starts_at_once(&mut catalogue, "user7", needs));
-    assert_eq!(starts, [true, true, true, true, false, false]);
+    let starts = [(); 9].map(|()| starts_at_once(&mut catalogue, "user7", needs));
+    assert_eq!(starts.iter().position(|starts| !starts), Some(8));
 }
 
 #[test]

@@ -13,7 +13,7 @@ const SHORTEST_NS: i64 = 5_000_000_000;
 /// A job is at least so many times as long as its lead-in.
 pub(super) const GROWTH: u64 = 4;
 /// It has at least so many events, and so many for each rank. A smaller trace is soon built whole.
-const FEWEST_EVENTS: (u64, u64) = (1 << 20, 512);
+const FEWEST_EVENTS: (u64, u64) = (1 << 18, 512);
 /// A smaller lead-in gives way to the next as the job grows, and the job is built again. From this
 /// size on, that would hold up its snapshots, so the lead-in stays while the job is like it.
 const AMPLE_EVENTS: u64 = 1 << 22;

@@ -104,7 +104,9 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     let built = built.map_err(|error| upgrade::word_failure(api_error(error), input.accepted))?;
     let (summary, sliced) = (summarise(&built), leader.sliced.expect("a build slices"));
     let (plan, placement, seams) = (Arc::new(built.plan), leader.placement, built.seams);
-    let then = Some(crate::run::as_recorded(&plan));
+    let mut run = crate::run::as_recorded(&plan);
+    let taken_over = plan.windows[..built.recipe.new_windows().start as usize].iter();
+    run.needs.events = run.needs.events.saturating_sub(taken_over.map(|it| it.events).sum());
     let progress = match built.progress {
         Some(progress) => {
             let bytes = super::blocking(move || encode(&progress)).await;
@@ -129,7 +131,7 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     let basis = graph.sliced.basis;
     let graph = save(&server, seal, trace, Arc::new(graph)).await?;
     tell(basis);
-    Ok(Finished { result: encode(&Published { summary, graph }), then })
+    Ok(Finished { result: encode(&Published { summary, graph }), then: Some(run) })
 }
 
 async fn input(sealed: &SealedTrace, trace: &ripplecast_control::Trace) -> Result<Input, ApiError> {
@@ -231,7 +233,11 @@ impl Leader {
             (self.roster(Roster::Readers)?, Groups::of(self.sealed.seal().ranks));
         let holders = self.sealed.holders_if_up(servers.iter().map(|member| member.id));
         let holders = |group| holders(RankId(groups.ranks(group).start));
-        let is_brief = matches!(&inputs, Inputs::Survey { spec, .. } if spec.is_of_lead_in());
+        let is_brief = match &inputs {
+            Inputs::Survey { spec, .. } => spec.is_of_lead_in() || spec.resumes().is_some(),
+            Inputs::Slice { recipe, .. } => recipe.first_new_block() > 0,
+            Inputs::Match { .. } => false,
+        };
         let (tasks, seats) =
             deal::groups((0..groups.count()).map(holders), (&servers, count), is_brief);
         self.begin(StageKey::of(&(&inputs, &tasks)), inputs)?;

@@ -27,8 +27,10 @@ const INDEX_PART: u64 = 8;
 const TALLY_PART: u64 = 3;
 const DRAIN_PERIOD: Duration = Duration::from_secs(1);
 
-/// The trace that was opened last, since one is usually opened many times in a row.
-type LastOpened = Bounded<BlobRef, SealedTrace, 1>;
+/// The trace that was opened last, since one is usually opened many times in a row. Snapshots list
+/// few chunks, and are built side by side, so there is room for so many of them.
+type LastOpened = Bounded<BlobRef, SealedTrace, OPEN_SNAPSHOTS>;
+const OPEN_SNAPSHOTS: usize = 64;
 
 /// Indexes the data folder's packs, which blocks.
 pub(crate) fn open_store(config: &Config, folder: &Folder, net: Net) -> std::io::Result<Store> {
@@ -135,7 +137,8 @@ impl Server {
             return Ok(opened);
         }
         let opened = self.store.open_trace_from(&seal, &self.read_hot(seal.root).await?)?;
-        last.insert(&seal.root, opened.clone(), 1);
+        let weight = if trace.is_temporary() { 1 } else { OPEN_SNAPSHOTS / 2 + 1 };
+        last.insert(&seal.root, opened.clone(), weight);
         Ok(opened)
     }
 }

@@ -12,7 +12,7 @@ use ripplecast_api::upload::{SealReply, SealRequest};
 use ripplecast_api::{ApiError, TraceId, TraceState};
 use ripplecast_control::{Caller, Command, Needs, Trace};
 use ripplecast_store::{Owner, Seal, SealedTrace, Sealing};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::{Server, build};
 
@@ -21,7 +21,7 @@ const UNLIKELY_PAUSE: Duration = Duration::from_secs(600);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 
 pub(crate) async fn seal(
-    server: &Server,
+    server: &Arc<Server>,
     by: Caller,
     trace: &Trace,
     SealRequest { cut, keep_failure }: SealRequest,
@@ -65,7 +65,7 @@ pub(crate) async fn seal(
             trace: trace.id,
             seal: postcard::to_stdvec(&seal).expect("a seal serialises").into(),
             stored_bytes: seal.bytes,
-            needs: build_needs(server, &seal),
+            needs: needs_beyond(server, &seal, built_bytes(server, trace).await.unwrap_or(0)),
         };
         server.control.propose(command).await?;
     }
@@ -76,13 +76,34 @@ async fn earlier_prefix(server: &Server, snapshot: &Trace) -> Option<SealedTrace
     let catalogue = server.control.catalogue();
     let earlier =
         catalogue.snapshots_of(snapshot.chunks_of).rfind(|it| !it.seal.is_empty())?.clone();
-    tokio::time::timeout(WATCH_PERIOD, server.open_trace(&earlier)).await.ok()?.ok()
+    timeout(WATCH_PERIOD, server.open_trace(&earlier)).await.ok()?.ok()
+}
+
+/// About how much of its chunks a trace's build will take over from its job's latest snapshot.
+async fn built_bytes(server: &Arc<Server>, trace: &Trace) -> Option<u64> {
+    let catalogue = server.control.catalogue();
+    let earlier = catalogue.snapshots_of(trace.chunks_of).rfind(|it| !it.graph.is_empty())?.clone();
+    let graph = timeout(WATCH_PERIOD, build::graph(server, earlier.id)).await.ok()?.ok()?;
+    // A sealed trace finds its own steps.
+    let goes_on = trace.snapshot.is_some() || !graph.plan.steps_are_found;
+    let (_, windows) = graph.shared_windows().filter(|_| goes_on)?;
+    let events: u64 = graph.plan.windows[..windows as usize].iter().map(|it| it.events).sum();
+    Some(scaled(earlier.sealed()?.bytes, events, graph.plan.events()))
+}
+
+fn scaled(amount: u64, part: u64, whole: u64) -> u64 {
+    (u128::from(amount) * u128::from(part.min(whole)) / u128::from(whole.max(1))) as u64
 }
 
 /// Tiles take about as much disk as one copy of the chunks.
 pub(crate) fn build_needs(server: &Server, seal: &Seal) -> Needs {
+    needs_beyond(server, seal, 0)
+}
+
+fn needs_beyond(server: &Server, seal: &Seal, built_bytes: u64) -> Needs {
     // Ranks that were cut off declared no events, and an event takes about 4 bytes.
-    let events = seal.events.max(seal.bytes / 4);
+    let all = seal.events.max(seal.bytes / 4);
+    let events = all - scaled(all, built_bytes, seal.bytes);
     // Slices take about 6 bytes an event, and one copy of the tiles about 4.
     Needs {
         events,
