@@ -41,7 +41,10 @@ pub(super) async fn keep_building(server: Arc<Server>) {
         let is_own =
             |it: &&Arc<Trace>| it.is_open() && server.store.is_steward(Owner::Trace(it.id.0));
         for trace in Vec::from_iter(catalogue.traces.uploading().filter(is_own).cloned()) {
-            let mut job = known.get(&trace.id).copied().unwrap_or_default();
+            let mut job = known.get(&trace.id).copied().unwrap_or_else(|| Job {
+                records: server.store.written_records(Owner::Trace(trace.id.0)),
+                ..Job::default()
+            });
             if let Err(error) = job.take_turn(&server, &trace).await {
                 tracing::debug!(trace = trace.name, %error, "a job could not be built ahead");
             }
