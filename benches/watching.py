@@ -26,6 +26,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from dataclasses import asdict, dataclass, field
+from itertools import accumulate
 from math import ceil, inf
 from pathlib import Path
 from threading import Timer
@@ -118,8 +119,11 @@ def follow(site: Cluster, options: argparse.Namespace, job: int, ranks: int) -> 
         origins = [it.get("origin") or {} for it in replies(f"why {name} --step {hang}")]
         why_at = time.time() if [it.get("rank") for it in origins] == [RANK] else inf
         steps = [step for it in replies(f"steps {name}") for step in it.get("steps", [])]
-    ends = [epoch + (step["start_ns"] + step["duration_ns"]) / 1e9 for step in steps]
-    return judge(ranks, looks.result(), ends, why_at) if ends else Seen(ranks)
+    ends = [(step["start_ns"] + step["duration_ns"]) / 1e9 for step in steps]
+    # If the trace was not built in time, its plan is within half a second.
+    extra_s = dict(stalls)
+    planned = accumulate(STEP_S + extra_s.get(step, 0) for step in range(hang + LAST_STEPS))
+    return judge(ranks, looks.result(), [epoch + it for it in ends or planned], why_at)
 
 
 def judge(ranks: int, looks: list[Look], ends: list[float], why_at: float) -> Seen:

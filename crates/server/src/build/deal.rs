@@ -45,6 +45,8 @@ pub(super) fn groups(
         };
         let shared = |&at: &usize| dealt.get(&(first, Some(at))).map_or(0, Vec::len);
         let second = holders.into_iter().filter(|&at| at != first).min_by_key(shared);
+        // Among many servers, each group would have another second holder, and so a task of its own.
+        let second = second.filter(|_| !is_brief || servers.len() <= teams::MAX_DIRECT);
         dealt.entry((first, second)).or_default().push(group);
         loads[first] += 1;
     }

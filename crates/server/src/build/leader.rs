@@ -142,6 +142,10 @@ async fn input(sealed: &SealedTrace, trace: &ripplecast_control::Trace) -> Resul
         return Ok(Input { header, events, undeclared: Vec::new(), steps, ..Input::default() });
     }
     let if_undeclared = |rank| async move {
+        // Reading every manifest of a running job would take seconds.
+        if seal.missing_ranks == seal.ranks {
+            return Ok(Some(rank));
+        }
         sealed.count(rank).await.map(|(_, is_declared)| (!is_declared).then_some(rank))
     };
     let ranks = stream::iter(0..seal.ranks).map(RankId).map(if_undeclared).buffered(1024);
