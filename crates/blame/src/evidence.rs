@@ -10,7 +10,7 @@ use ripplecast_tile::{GraphPlan, Phase};
 use ripplecast_trace::{Nanos, RankId};
 
 use crate::answer::{Evidence, Outside, Reference, TimeSpent};
-use crate::mended::{joined, runs};
+use crate::ranges::{joined, runs};
 
 /// The steps among some phases of one group.
 pub(crate) fn steps_of(

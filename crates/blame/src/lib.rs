@@ -17,6 +17,7 @@ mod incident;
 mod losses;
 mod mended;
 mod path;
+mod ranges;
 mod read_ahead;
 mod retime;
 mod rhythm;

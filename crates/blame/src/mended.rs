@@ -13,37 +13,12 @@ use ripplecast_tile::{GraphPlan, Phase, RegionId};
 use ripplecast_trace::RankId;
 
 use crate::account::Account;
+use crate::ranges::{joined, listed, runs};
 use crate::{Result, Run};
 
 /// One `--mend` clause.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Mend(Clause);
-
-/// Joins ascending numbers into ranges.
-pub(crate) fn runs(numbers: impl IntoIterator<Item = u32>) -> Vec<RangeInclusive<u32>> {
-    joined(numbers.into_iter().map(|number| number..=number))
-}
-
-/// Joins ranges that touch. They ascend by their starts.
-pub(crate) fn joined(
-    ranges: impl Iterator<Item = RangeInclusive<u32>>,
-) -> Vec<RangeInclusive<u32>> {
-    let join = |last: RangeInclusive<u32>, next: RangeInclusive<u32>| match *next.start()
-        <= last.end() + 1
-    {
-        true => Ok(*last.start()..=*last.end().max(next.end())),
-        false => Err((last, next)),
-    };
-    ranges.coalesce(join).collect()
-}
-
-pub(crate) fn listed(ranges: impl IntoIterator<Item = RangeInclusive<u32>>) -> String {
-    let text = |range: RangeInclusive<u32>| match range.into_inner() {
-        (first, last) if first == last => first.to_string(),
-        (first, last) => format!("{first}..{last}"),
-    };
-    ranges.into_iter().map(text).join(",")
-}
 
 impl Mend {
     fn with(mut self, key: &str, value: impl Into<String>) -> Self {
@@ -191,17 +166,8 @@ impl Run {
         Ok(Arc::new(cuts.map_err(SimError::from)?))
     }
 
-    /// Without its account, only the segments that the mends touch are simulated.
-    pub fn mended(&self, mends: &[Mend], with_account: bool) -> Result<Replay> {
-        self.mended_with(mends, with_account.then(|| self.summary.phases(None)).transpose()?)
-    }
-
-    /// The same with the account of some phases.
-    pub(crate) fn mended_with(
-        &self,
-        mends: &[Mend],
-        phases: Option<RangeInclusive<Phase>>,
-    ) -> Result<Replay> {
+    /// With the account of some phases. Without one, only the segments that the mends touch are simulated.
+    pub fn mended(&self, mends: &[Mend], phases: Option<RangeInclusive<Phase>>) -> Result<Replay> {
         let with_account = phases.is_some();
         let (cuts, segments) = (self.cuts(mends)?, self.replayer.model().segments().collect_vec());
         let each = segments.iter().zip(cuts.fingerprints(&self.summary.plan, &segments));

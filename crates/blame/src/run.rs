@@ -389,7 +389,7 @@ impl Run {
     /// By phase: how much shorter it is in a replay without the table's delays and slowdowns.
     pub(crate) fn lost_by_phase(&self) -> Result<Arc<Vec<i64>>> {
         self.kept(WindowId(0), Part::Lost, || {
-            let replay = self.mended(&[Mend::delays(), Mend::slowdowns()], false)?;
+            let replay = self.mended(&[Mend::delays(), Mend::slowdowns()], None)?;
             let mut lost_ns = vec![0; self.summary.plan.phases()];
             for phase in self.summary.plan.all_phases() {
                 lost_ns[phase.index()] = replay.lost_ns(self, phase);

@@ -503,9 +503,11 @@ impl<'a> Listing<'a> {
     fn explain(&self, what: &What<'a>) -> Result<Option<Why>> {
         let (losses, steps) = ((self.table, self.bounds), &self.run.summary.group().steps);
         match what {
-            What::Step(step, _) => self.run.explain(losses, (steps[*step], None), false).map(Some),
+            What::Step(step, _) => {
+                self.run.explain(losses, (steps[*step], None, None), false).map(Some)
+            }
             What::Wait(step, rank) => {
-                self.run.explain(losses, (steps[*step], Some(*rank)), false).map(Some)
+                self.run.explain(losses, (steps[*step], Some(*rank), None), false).map(Some)
             }
             What::Work(incident) => self.run.explain_incident(losses, incident),
         }

@@ -11,10 +11,10 @@ use ripplecast_sim::loss::{Delay, Stage, TimeKind};
 use ripplecast_tile::Phase;
 use ripplecast_trace::RankId;
 
-use super::Case;
+use super::case::Case;
 use super::lines::{Line, Span, divide};
 use super::thresholds::{DENSE_SHARE, FEWEST};
-use crate::mended::joined;
+use crate::ranges::joined;
 
 /// A wait is passed on within so many steps.
 const ECHO_STEPS: u32 = 2;

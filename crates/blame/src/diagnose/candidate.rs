@@ -11,12 +11,14 @@ use ripplecast_sim::{Scenario, SimError};
 use ripplecast_tile::Phase;
 use ripplecast_trace::{Nanos, RankId};
 
+use super::case::Case;
 use super::lines::Line;
 use super::suspects::{Entries, Spared, Suspect};
 use super::thresholds::{FEWEST, ONE_REGION, OWN_WORK};
-use super::{Case, farm, words};
+use super::{farm, words};
 use crate::answer::{Evidence, Finding, FindingKind, LeastEvidence, TimeSpent};
-use crate::mended::runs;
+use crate::ranges::runs;
+use crate::stats::period;
 use crate::{Mend, Result, evidence};
 
 /// A clause lists up to so many ranges of steps. Otherwise it selects by the size of the loss.
@@ -70,13 +72,6 @@ pub(super) fn most<K: Ord>(parts: impl Iterator<Item = (K, i64)>, share: f64) ->
         .max_by_key(|sum| sum.1)
         .filter(|sum| sum.1 as f64 > share * all_ns)
         .map(|sum| sum.0)
-}
-
-/// The one distance between all of some steps, if there are enough of them to tell.
-fn period(steps: &[[u32; 2]]) -> Option<u32> {
-    let distances = steps.windows(2).map(|pair| pair[1][0] - pair[0][0]);
-    let is_regular = steps.len() > FEWEST && steps.iter().all(|[first, last]| first == last);
-    distances.dedup().exactly_one().ok().filter(|_| is_regular)
 }
 
 impl Case<'_> {
@@ -295,7 +290,8 @@ impl Case<'_> {
         phases: impl Iterator<Item = RangeInclusive<Phase>>,
     ) {
         finding.set_steps(evidence::steps_of(self.plan, phases));
-        finding.period = period(&finding.steps);
+        finding.period =
+            period(&finding.steps.iter().flat_map(|&[first, last]| first..=last).collect_vec());
     }
 
     /// The kind that a loss's shape gives it.

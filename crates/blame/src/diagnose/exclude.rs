@@ -7,8 +7,8 @@ use ripplecast_sim::SimError;
 use ripplecast_sim::loss::{Column, TimeKind};
 use ripplecast_trace::RankId;
 
-use super::Case;
 use super::candidate::Candidate;
+use super::case::Case;
 use super::thresholds::{DENSE_SHARE, SICK_NODE};
 use crate::Result;
 use crate::answer::{FindingKind, OffCpuCause};

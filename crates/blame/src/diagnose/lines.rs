@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use itertools::Itertools;
 
 use super::thresholds::{ALIKE, DENSE_SHARE, FEWEST, OTHER_KIND, WIDEST_LINE};
-use crate::mended::joined;
+use crate::ranges::joined;
 
 /// So much was lost in each of some phases in a row.
 #[derive(Clone, Debug, PartialEq, Eq)]

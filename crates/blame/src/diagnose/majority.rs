@@ -10,11 +10,12 @@ use ripplecast_sim::loss::thresholds::DEVIATIONS;
 use ripplecast_trace::Nanos;
 
 use super::candidate::Candidate;
+use super::case::Case;
 use super::thresholds::OTHER_KIND;
-use super::{Case, farm, words};
+use super::{farm, words};
 use crate::Result;
 use crate::answer::{FindingKind, LeastEvidence};
-use crate::mended::{listed, runs};
+use crate::ranges::{listed, runs};
 
 /// The quicker ranks are at least one in so many, and the others take this share longer.
 const QUICK_PARTS: usize = 8;

@@ -6,6 +6,7 @@
 
 mod calls;
 mod candidate;
+mod case;
 mod cause;
 mod exclude;
 mod farm;
@@ -22,16 +23,16 @@ mod wake;
 mod words;
 
 use std::cmp::Reverse;
-use std::ops::RangeInclusive;
 
 use itertools::Itertools;
 use ripplecast_sim::Scenario;
+use ripplecast_sim::loss::Stage;
 use ripplecast_sim::loss::thresholds::RARE_STEPS;
-use ripplecast_sim::loss::{LossTable, Stage};
-use ripplecast_tile::{GraphPlan, Phase, RegionId};
-use ripplecast_trace::{Nanos, Step};
+use ripplecast_tile::{Phase, RegionId};
+use ripplecast_trace::Nanos;
 
 use self::candidate::Candidate;
+use self::case::Case;
 use self::price::{Priced, Pricer, together};
 use self::suspects::{Entries, Suspect, Suspects};
 use self::thresholds::{
@@ -46,43 +47,7 @@ const MOST_PRICED: usize = 16;
 /// The answer leads with a fault unless another loss is so many times as large.
 const FAULT_WEIGHT: i64 = 4;
 
-/// A run, its table, and the steps that are judged.
-#[derive(Clone)]
-struct Case<'a> {
-    run: &'a Run,
-    plan: &'a GraphPlan,
-    table: &'a LossTable,
-    /// `None` is the whole run.
-    steps: Option<Interval>,
-    /// By step group.
-    phases: Vec<Option<RangeInclusive<Phase>>>,
-    judged_ns: i64,
-    /// By node, how many ranks it has.
-    node_sizes: Vec<usize>,
-}
-
-impl<'a> Case<'a> {
-    fn new(run: &'a Run, table: &'a LossTable, steps: Option<Interval>) -> Result<Self> {
-        let (summary, plan) = (&*run.summary, &*run.summary.plan);
-        let judged_ns = match steps {
-            Some(_) => summary
-                .phases_in_all_groups(steps)?
-                .iter()
-                .map(|it| summary.span_ns(it))
-                .map(|ns| ns.end - ns.start)
-                .max(),
-            None => None,
-        };
-        let phases = plan.groups.iter().map(|group| match steps {
-            Some(steps) => group.phases_of(Step(steps.first), Step(steps.last)),
-            None => Some(group.phases()),
-        });
-        let mut node_sizes = vec![0; plan.nodes.len()];
-        plan.rank_node.iter().for_each(|&node| node_sizes[node as usize] += 1);
-        let judged_ns = judged_ns.unwrap_or(summary.outline.total().0);
-        Ok(Self { run, plan, table, steps, phases: phases.collect(), judged_ns, node_sizes })
-    }
-
+impl Case<'_> {
     /// The least gain that is worth a line. A stall that shows in any plot of the steps needs less, and a
     /// loss that still lasts at the end goes by what it costs now.
     fn least_ns(&self, Suspect { line, ranks, entries, is_stretch, .. }: &Suspect) -> i64 {
@@ -160,7 +125,7 @@ impl<'a> Case<'a> {
         let awaitable = self.awaitable();
         let accounted = self.phases.iter().flatten().next().filter(|_| self.steps.is_some());
         let accounted = accounted.cloned().map_or_else(|| self.run.summary.phases(None), Ok)?;
-        let replay = self.run.mended_with(&ideal, (!awaitable.is_empty()).then_some(accounted))?;
+        let replay = self.run.mended(&ideal, (!awaitable.is_empty()).then_some(accounted))?;
         let mut bottlenecks = self.bottlenecks(awaitable, &replay.account);
         let ideal = Mend::scenario(&ideal);
         pricer.remember(ideal.clone(), replay.gain_ns);

@@ -10,15 +10,16 @@ use ripplecast_tile::RegionId;
 use ripplecast_trace::{Nanos, RankId};
 
 use super::candidate::{Candidate, just_above, most};
+use super::case::Case;
 use super::price::{Pricer, together};
 use super::suspects::{Entries, Spared, Suspect, stretches_of};
 use super::thresholds::{
     HEADROOM, LEAST_PARTS, ONE_REGION, SERIAL_PARTS, SLIGHT_PARTS, WIDE_SCATTER,
 };
-use super::{Case, words};
+use super::words;
 use crate::account::Account;
 use crate::answer::{Finding, FindingKind};
-use crate::mended::{listed, runs};
+use crate::ranges::{listed, runs};
 use crate::{Mend, Result};
 
 const MOST_BOTTLENECKS: usize = 3;

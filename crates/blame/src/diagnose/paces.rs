@@ -9,7 +9,7 @@ use itertools::Itertools;
 use ripplecast_sim::loss::{Amount, Column, Delay, Stage};
 use ripplecast_trace::RankId;
 
-use super::Case;
+use super::case::Case;
 use super::lines::{Line, Span, sum};
 use super::thresholds::{DENSE_SHARE, FEWEST};
 

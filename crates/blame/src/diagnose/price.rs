@@ -4,8 +4,8 @@ use rayon::prelude::*;
 use ripplecast_sim::{Scenario, SimError};
 use ripplecast_trace::Nanos;
 
-use super::Case;
 use super::candidate::Candidate;
+use super::case::Case;
 use super::thresholds::OTHER_KIND;
 use crate::Result;
 use crate::answer::TimeSpent;

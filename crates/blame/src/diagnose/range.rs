@@ -12,7 +12,7 @@ use ripplecast_sim::loss::TimeKind;
 use ripplecast_tile::Phase;
 use ripplecast_trace::Nanos;
 
-use super::Case;
+use super::case::Case;
 use super::lines::Line;
 use super::price::{Priced, Pricer, together};
 use crate::answer::FindingKind;

@@ -13,14 +13,15 @@ use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::RankId;
 
 use super::calls::Calls;
+use super::case::Case;
 use super::lines::{Line, Span, divide, sum};
 use super::paces::Paces;
+use super::stretches;
 use super::thresholds::{
     ALIKE, DENSE_SHARE, FEW_RANKS, FEWEST, MOVING_STEPS, ONE_MOVER, OTHER_KIND, SLIGHT_PARTS,
     WIDEST_LINE,
 };
-use super::{Case, stretches};
-use crate::mended::joined;
+use crate::ranges::joined;
 
 /// No more suspects are told apart. The smaller ones are folded, and lose nothing by that.
 const MOST_SUSPECTS: usize = 256;
@@ -150,18 +151,6 @@ pub(super) struct Suspects {
 }
 
 impl Case<'_> {
-    /// The part of some phases that is judged.
-    fn judged(&self, phases: &RangeInclusive<Phase>) -> Option<RangeInclusive<u32>> {
-        let all = &self.phases[self.plan.group_at(*phases.start())];
-        let all = all.as_ref()?;
-        Some(phases.start().max(all.start()).0..=phases.end().min(all.end()).0)
-            .filter(|it| !it.is_empty())
-    }
-
-    pub fn judges(&self, phase: u32) -> bool {
-        self.judged(&(Phase(phase)..=Phase(phase))).is_some()
-    }
-
     pub fn spans<'a>(&self, delays: impl Iterator<Item = &'a Delay>) -> Vec<Span> {
         sum(delays.filter_map(|it| {
             Some(Span { phases: self.judged(&it.phases)?, step_ns: it.step_ns() })

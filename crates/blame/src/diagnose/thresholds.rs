@@ -2,11 +2,11 @@
 
 pub use ripplecast_sim::loss::thresholds::FEWEST;
 
+pub(super) use crate::bounds::OTHER_KIND;
+
 /// Two losses are alike if neither is so many times the other. One cause slows ranks by the same time or
 /// share, give or take their loads.
 pub const ALIKE: f64 = 1.5;
-/// They are of one kind unless one is so many times the other.
-pub const OTHER_KIND: f64 = 2.5;
 /// The losses of one line lie within this factor, even if there is no gap between them.
 pub const WIDEST_LINE: f64 = 16.;
 /// Nearly all: of a stretch's steps, or of the steps of two ranks that lose together.

@@ -10,7 +10,7 @@ use ripplecast_sim::loss::thresholds::{PAUSE_NS, USUAL_PARTS};
 use ripplecast_sim::loss::{Column, TimeKind};
 use ripplecast_tile::Phase;
 
-use super::Case;
+use super::case::Case;
 use super::lines::{Line, Span};
 use super::suspects::{Entries, Suspect};
 use super::thresholds::{DENSE_SHARE, FEWEST};

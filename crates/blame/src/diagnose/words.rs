@@ -5,7 +5,7 @@ use ripplecast_tile::RegionId;
 use ripplecast_trace::Nanos;
 use ripplecast_trace::words::{count, counted, ranks, time};
 
-use super::Case;
+use super::case::Case;
 use super::thresholds::LEAST_PARTS;
 use crate::answer::{Diagnosis, Evidence, Finding, FindingKind, Outside, Reference, TimeSpent};
 

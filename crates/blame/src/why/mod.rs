@@ -56,20 +56,11 @@ impl Run {
     pub fn why_at(&self, step: Step, rank: Option<RankId>, at: Option<Nanos>) -> Result<Why> {
         self.summary.phase(step)?;
         let table = self.entries()?;
-        self.explain_at((&table, self.bounds(&table)?), (step, rank, at), true)
+        self.explain((&table, self.bounds(&table)?), (step, rank, at), true)
     }
 
     /// Unless `whole`, it leaves out the chain and the reach, which cost one more simulation.
     pub(crate) fn explain(
-        &self,
-        losses: Losses,
-        (step, rank): (Step, Option<RankId>),
-        whole: bool,
-    ) -> Result<Why> {
-        self.explain_at(losses, (step, rank, None), whole)
-    }
-
-    fn explain_at(
         &self,
         losses: Losses,
         (step, rank, at): (Step, Option<RankId>, Option<Nanos>),

@@ -1,8 +1,6 @@
 //! A finding as users see it.
 
-use std::collections::BTreeSet;
-
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ripplecast_sim::loss::thresholds::FEWEST;
 use ripplecast_tile::Phase;

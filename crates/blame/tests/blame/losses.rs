@@ -69,13 +69,13 @@ fn a_mend_takes_off_its_own_entries_and_no_others() {
             (vec![Mend::all()], (built.total_ns() - 3_000 * MS) / MS - 1),
         ];
         for (mends, ms) in expected_ms {
-            let gain_ns = built.run.mended(&mends, false).unwrap().gain_ns;
+            let gain_ns = built.run.mended(&mends, None).unwrap().gain_ns;
             assert!((gain_ns - ms * MS).abs() < 4 * MS, "{mends:?} gives {gain_ns} ns");
             let run = Built::of(built.graph.clone(), &Mend::scenario(&mends));
             assert_eq!(built.total_ns() - run.total_ns(), gain_ns);
             // The single events agree with the programs, or a window would come back with another digest.
             run.why(20);
-            let left = run.run.mended(&[Mend::all()], false).unwrap().gain_ns;
+            let left = run.run.mended(&[Mend::all()], None).unwrap().gain_ns;
             assert_near(run.total_ns() - left, 3_001 * MS, 6 * MS);
         }
     }
@@ -131,7 +131,7 @@ fn mends_come_after_a_runs_other_changes_and_after_earlier_rounds() {
     let flags = [("delay", "rank=1,step=70,for=90ms"), ("mend", "of=delays,rank=5")];
     let built = Built::new(&job()).under(&flags);
     let mends = [Mend::delays().losing(Some(60 * MS), None)];
-    let gain_ns = built.run.mended(&mends, false).unwrap().gain_ns;
+    let gain_ns = built.run.mended(&mends, None).unwrap().gain_ns;
     assert_near(gain_ns, 87 * MS, MS);
     let both = built.run.replayer().scenario().then(&Mend::scenario(&mends));
     assert_eq!(built.total_ns() - Built::of(built.graph.clone(), &both).total_ns(), gain_ns);
