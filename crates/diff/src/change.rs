@@ -7,7 +7,7 @@ use ripplecast_wire::DiffCause;
 use crate::cut::{Cut, Taken};
 use crate::factors::Pair;
 use crate::summary::SeriesKey;
-use crate::thresholds::MAIN_SHARE;
+use crate::thresholds::{LISTED_SHARE, MAIN_SHARE, PRICED_SHARE};
 use crate::{NEW, OLD, SIDES};
 
 /// What tells changes of one region apart.
@@ -18,11 +18,13 @@ pub struct Label {
     pub slower: Option<usize>,
     /// For nodes, whether they are slower only in single steps.
     pub is_brief: bool,
+    /// Whether it is only that ranks poll more often, as they do when they wait longer.
+    pub is_waiting: bool,
 }
 
 impl From<DiffCause> for Label {
     fn from(cause: DiffCause) -> Self {
-        Self { cause, slower: None, is_brief: false }
+        Self { cause, slower: None, is_brief: false, is_waiting: false }
     }
 }
 
@@ -122,6 +124,14 @@ impl Change {
 
     pub fn size_ns(&self) -> f64 {
         self.sizes_ns.values().sum()
+    }
+
+    /// Whether it may cost enough for a finding without the other changes of its cause.
+    pub fn may_be_listed_alone(&self, step_ns: f64) -> bool {
+        let is_of_calls = matches!(self.label.cause, DiffCause::Transfers | DiffCause::Links);
+        let least_share =
+            if is_of_calls || self.label.is_brief { PRICED_SHARE } else { LISTED_SHARE };
+        !self.label.is_waiting && self.size_ns() >= least_share * step_ns
     }
 
     pub fn is_mostly_delays(&self) -> bool {

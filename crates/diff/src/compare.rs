@@ -168,6 +168,8 @@ impl Comparison {
         };
         for pair in &factors.pairs {
             add(Verdict::Change, of_counts.into(), part(pair, pair.count, false));
+            let waiting = Label { is_waiting: true, ..DiffCause::Iterations.into() };
+            add(Verdict::Change, waiting, part(pair, pair.polls, false));
         }
         if kind.is_computing() {
             return self.sort_compute(factors, delayed, add);
@@ -184,7 +186,7 @@ impl Comparison {
                 None if kind.is_call() => DiffCause::Transfers,
                 None => of_counts,
             };
-            add(verdict, Label { cause, slower, is_brief: false }, part(pair, pair.pace(), true));
+            add(verdict, Label { slower, ..cause.into() }, part(pair, pair.pace(), true));
         }
     }
 
@@ -202,7 +204,7 @@ impl Comparison {
         let outliers = factors.pairs.iter().filter(|pair| stands_out(pair)).map(own_ns);
         let most_ns = outliers.fold([0f64; 2], |[old, new], ns| [old.max(-ns), new.max(ns)]);
         let nodes =
-            |slower, is_brief| Label { cause: DiffCause::Nodes, slower: Some(slower), is_brief };
+            |slower, is_brief| Label { slower: Some(slower), is_brief, ..DiffCause::Nodes.into() };
         let are_brief =
             factors.pairs.iter().filter(|pair| stands_out(pair)).all(|pair| pair.is_brief);
         let (shared, uneven) = match factors.key.1 {

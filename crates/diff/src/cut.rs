@@ -110,6 +110,15 @@ fn clause<'a>(settings: impl IntoIterator<Item = (&'a str, Option<String>)>) -> 
     Clause(settings.into_iter().filter_map(|(key, value)| Some((key.to_owned(), value?))).collect())
 }
 
+/// The most that some cuts can take off a step, but for transfers that pass their time on to each other.
+pub fn most_ns(run: &TraceSummary, cuts: &[Cut]) -> f64 {
+    let of_cut = |cut: &Cut| {
+        let each_ns = cut.measured_ns(run).map(|(_, ns)| ns);
+        if cut.taken == Taken::Delays { each_ns.sum() } else { each_ns.fold(0., f64::max) }
+    };
+    cuts.iter().map(of_cut).sum()
+}
+
 /// As few `--mend` clauses as make these cuts.
 pub fn mends(run: &TraceSummary, cuts: &[Cut]) -> Scenario {
     let mut alike = BTreeMap::<_, Vec<String>>::new();

@@ -64,6 +64,8 @@ pub struct Pair {
     pub ranks: [Option<u32>; 2],
     pub times: [PerStep; 2],
     pub count: f64,
+    /// That of the polls that it makes while it waits, which are no work.
+    pub polls: f64,
     pub shared: f64,
     pub own: f64,
     /// In a farm, that of its share of the tasks.
@@ -419,13 +421,13 @@ impl Factors {
             let is_usual = factor([usual_ns, pair.times[slower].steady_ns]).abs() < ALIKE_SHARE;
             (pair.shared, pair.own) = if is_within(shared, ERRORS, LEAST_SHARE) {
                 (shared, 0.)
-            } else if self.is_farm {
-                // Its tasks would go to the others, so no replay can leave it out of their change.
+            } else if self.is_farm || is_usual {
+                // A replay that left it out of the others' change would have them all wait for it.
                 (shared, pace - shared)
             } else if is_within(0., ERRORS, LEAST_SHARE) {
                 (0., 0.)
             } else {
-                let shared = if is_usual { shared } else { toward_zero(shared, pace) };
+                let shared = toward_zero(shared, pace);
                 (shared, pace - shared)
             };
             pair.stands_out = pair.own.abs() > (RANK_ERRORS * error.max(scatter)).max(least_own);
@@ -487,7 +489,7 @@ impl Factors {
                 pair.count = factor(mean_pieces);
             }
             if is_waiting {
-                pair.count = 0.;
+                pair.polls = std::mem::take(&mut pair.count);
             } else if pair.is_in_both() && pair.pieces().abs() <= chance.max(LEAST_COUNT_SHARE) {
                 self.chance_ns += pair.ns(pair.count) / ranks;
                 pair.count = 0.;

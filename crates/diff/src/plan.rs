@@ -29,7 +29,7 @@ struct Pricing {
     /// For each scenario, its changes, ascending.
     sets: Vec<Vec<usize>>,
     orders: [Vec<usize>; 2],
-    /// Where each [`Turn`] but the last ends in the orders.
+    /// Where each [`Turn`] but the first and the last ends in the orders.
     ends: [usize; 3],
     /// By change: what no replay can price.
     measured_ns: Vec<f64>,
@@ -57,7 +57,9 @@ pub(crate) struct Price {
 /// When a change is taken back.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Turn {
-    /// First, or a share that is cut from a region would take its share of a stall there.
+    /// A replay keeps the pauses between polls, which would hide the gain of whatever they waited for.
+    Waiting,
+    /// Early, or a share that is cut from a region would take its share of a stall there.
     Delays,
     Steady,
     /// They stay while the steady changes are priced, since they give the other ranks slack in both runs.
@@ -74,6 +76,7 @@ impl Turn {
         });
         let is_in_both = 2. * old_ns.min(new_ns) > old_ns.max(new_ns);
         match change.is_mostly_delays() {
+            _ if change.label.is_waiting => Self::Waiting,
             true if is_in_both => Self::DelaysOfBoth,
             false if is_in_both => Self::Moved,
             true => Self::Delays,
@@ -100,12 +103,18 @@ impl Pricing {
                 _ => cut::lengthenings([&runs[side], &nothing], &change.cuts[side]),
             })
             .unzip();
-        let forward =
-            Vec::from_iter((0..changes.len()).filter(|&at| clauses[at] != Scenario::default()));
+        let step_ns = shorter_step_ns(runs);
+        let is_worth_a_replay = |&at: &usize| {
+            let cut_ns = cut::most_ns(&runs[side], &changes[at].cuts[side]);
+            clauses[at] != Scenario::default() && cut_ns >= PRICED_TRANSFER_SHARE * step_ns
+        };
+        let forward = Vec::from_iter((0..changes.len()).filter(is_worth_a_replay));
         let mut reverse = forward.clone();
         let ends @ [first, end, _] = [Turn::Delays, Turn::Steady, Turn::DelaysOfBoth]
             .map(|turn| forward.partition_point(|&at| Turn::of(&changes[at], runs) <= turn));
-        reverse[first..end.min(first + MOST_REORDERED)].reverse();
+        let is_large = |&at: &usize| changes[at].may_be_listed_alone(step_ns);
+        let large = forward[first..end].iter().rposition(is_large).map_or(0, |last| last + 1);
+        reverse[first..first + large.min(MOST_REORDERED)].reverse();
         let orders = [forward, reverse];
         let mut sets = Vec::from_iter(orders.iter().flat_map(|order| beginnings(order)));
         sets.extend(Some(all_delays(&orders[0], ends)).filter(|set| !set.is_empty()));
@@ -146,6 +155,10 @@ impl Pricing {
     }
 }
 
+fn shorter_step_ns(runs: &[TraceSummary; 2]) -> f64 {
+    runs[OLD].mean_step_ns().min(runs[NEW].mean_step_ns())
+}
+
 fn all_delays(forward: &[usize], [first, end, last]: [usize; 3]) -> Vec<usize> {
     [&forward[..first], &forward[end..last]].concat()
 }
@@ -166,15 +179,18 @@ impl Plan {
         chance: Chance,
         has_events: [bool; 2],
     ) -> Self {
-        let step_ns = runs[OLD].mean_step_ns().min(runs[NEW].mean_step_ns());
+        let step_ns = shorter_step_ns(&runs);
         let may_matter = |change: &Change| match change.label.cause {
             DiffCause::Transfers => change.size_ns() >= PRICED_TRANSFER_SHARE * step_ns,
             _ => change.size_ns() >= PRICED_SHARE * step_ns,
         };
         let by_size = |a: &Change, b: &Change| b.size_ns().total_cmp(&a.size_ns());
         changes.sort_by(by_size);
-        let apart = changes.partition_point(|it| it.size_ns() >= PRICED_SHARE * step_ns);
-        let rest = joined(changes.split_off(apart.min(MOST_PRICED)), |change| change.label);
+        // Each replay reads a whole run, so what is too slight to be listed alone is priced with its like.
+        let (mut changes, mut rest): (Vec<_>, Vec<_>) =
+            changes.into_iter().partition(|change| change.may_be_listed_alone(step_ns));
+        rest.extend(changes.split_off(changes.len().min(MOST_PRICED)));
+        let rest = joined(rest, |change| change.label);
         changes.extend(rest.into_iter().filter(may_matter));
         changes.sort_by(by_size);
         changes.sort_by_cached_key(|change| Turn::of(change, &runs));
@@ -201,6 +217,19 @@ impl Plan {
                 price.measured_ns += ns;
             }
         }
+        if let Some(waiting) = self.changes.iter().position(|change| change.label.is_waiting) {
+            share_out(std::mem::take(&mut prices[waiting]), &mut prices);
+        }
         prices
+    }
+}
+
+/// Gives the price of more polls to the changes that ranks waited for, which it at most doubles. Unless it was
+/// replayed, most of it is slack.
+fn share_out(polls: Price, prices: &mut [Price]) {
+    let is_alike = |price: &Price| price.step_ns * polls.step_ns > 0. && polls.measured_ns == 0.;
+    let alike_ns = prices.iter().filter(|it| is_alike(it)).map(|it| it.step_ns).sum::<f64>();
+    for price in prices.iter_mut().filter(|it| is_alike(it)) {
+        price.step_ns *= 1. + (polls.step_ns / alike_ns).min(1.);
     }
 }

@@ -122,6 +122,8 @@ fn pairs(product: &Product, seeds: Range<u64>) -> Result<ExitCode> {
             100. * right / count as f64
         );
     }
+    let apart = scores.iter().filter(|it| it.right_share.is_some() && it.holds_apart());
+    println!("With each run's changes made apart from the other's, {} hold", apart.count());
     let named = Vec::from_iter(scores.iter().filter_map(|score| score.names_links));
     println!("Links named in {} of {}", named.iter().filter(|&&it| it).count(), named.len());
     let others = scores.iter().filter(|score| score.names_links.is_none());

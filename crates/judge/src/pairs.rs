@@ -3,6 +3,9 @@
 //! The runs have other noise, other hosts and other numbers of steps. A change is in the new run, in the old
 //! one, or in both. Its true part is its Shapley value: what it adds to the mean step under the executor, as
 //! a mean over all orders in which the changes could be made.
+//!
+//! Some of those orders pass through a job that has both runs' changes at once, which `diff` does not price. So
+//! there is a second score, in which each run's changes are made without the other run's.
 
 use std::fmt;
 
@@ -219,6 +222,8 @@ pub struct Pair {
     description: String,
     /// Each with its true part of the change, as a share of the old step.
     changes: Vec<(Change, f64)>,
+    /// Their parts without the other run's changes.
+    parts_apart: Vec<f64>,
 }
 
 /// How a `diff` did.
@@ -226,6 +231,8 @@ pub struct PairScore {
     /// The share of the true parts that it put on the right causes, or of its own parts if those are more.
     /// None if nothing differs.
     pub right_share: Option<f64>,
+    /// The same where each run's changes are made without the other run's.
+    pub right_share_apart: Option<f64>,
     pub kinds: Vec<&'static str>,
     pub findings: Vec<String>,
     pub causes: Vec<String>,
@@ -237,8 +244,15 @@ pub struct PairScore {
 
 impl PairScore {
     pub fn holds(&self) -> bool {
-        self.contradictions == 0
-            && self.right_share.map_or(self.findings.is_empty(), |share| share >= 0.9)
+        self.holds_at(self.right_share)
+    }
+
+    pub fn holds_apart(&self) -> bool {
+        self.holds_at(self.right_share_apart)
+    }
+
+    fn holds_at(&self, right_share: Option<f64>) -> bool {
+        self.contradictions == 0 && right_share.map_or(self.findings.is_empty(), |it| it >= 0.9)
     }
 }
 
@@ -274,6 +288,14 @@ impl Pair {
                 .map(|job| Vec::from_iter((0..sets).map(|set| job.mean_step_ns(&run(job, set)))));
             // A stall counts by the length of the run that has it.
             let part = |at| shapley(&steps_ns[usize::from(is_new[at])], at) / steps_ns[0][0];
+            let part_apart = |at: usize| {
+                let others = (0..drawn.len()).filter(|&other| is_new[other] != is_new[at]);
+                let others = others.map(|other| 1 << other).sum::<usize>();
+                let without = |set: usize| if is_new[at] { set | others } else { set & !others };
+                let own_ns = (0..sets).map(|set| steps_ns[usize::from(is_new[at])][without(set)]);
+                shapley(&Vec::from_iter(own_ns), at) / steps_ns[0][0]
+            };
+            let parts_apart = (0..drawn.len()).map(part_apart).collect();
             let changes = Vec::from_iter(drawn.iter().cloned().zip((0..drawn.len()).map(part)));
             if count == 0 || changes.iter().map(|it| it.1.abs()).sum::<f64>() >= LEAST_SHARE {
                 let Program { shape, features, .. } = &new.program;
@@ -283,7 +305,8 @@ impl Pair {
                     new.machine.ranks_per_node,
                     features.join(" ")
                 );
-                return Self { runs: [run(&old, 0), run(&new, sets - 1)], description, changes };
+                let runs = [run(&old, 0), run(&new, sets - 1)];
+                return Self { runs, description, changes, parts_apart };
             }
         }
     }
@@ -319,14 +342,16 @@ impl Pair {
                 None => wrong += part.abs(),
             }
         }
-        let truths = self.changes.iter().map(|change| change.1);
         let overlap = |(truth, told): (f64, &f64)| told.clamp(truth.min(0.), truth.max(0.)).abs();
-        let right = truths.clone().zip(&told).map(overlap).sum::<f64>();
         let claimed = wrong + told.iter().map(|part| part.abs()).sum::<f64>();
+        let right_share = |truths: &[f64]| {
+            let right = truths.iter().copied().zip(&told).map(overlap).sum::<f64>();
+            (!told.is_empty()).then(|| right / claimed.max(truths.iter().map(|it| it.abs()).sum()))
+        };
         let kinds = Vec::from_iter(self.changes.iter().map(|change| change.0.name()));
         Ok(PairScore {
-            right_share: (!told.is_empty())
-                .then(|| right / claimed.max(truths.map(f64::abs).sum())),
+            right_share: right_share(&Vec::from_iter(self.changes.iter().map(|change| change.1))),
+            right_share_apart: right_share(&self.parts_apart),
             names_links: kinds.contains(&"links").then_some(names_links),
             contradictions: all.iter().filter(|finding| opposes_its_price(finding)).count(),
             causes: all.iter().filter_map(|it| Some(it["cause"].as_str()?.to_owned())).collect(),

@@ -2,6 +2,7 @@
 
 mod expired;
 mod farms;
+mod hidden;
 mod links;
 mod noise;
 
