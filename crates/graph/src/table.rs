@@ -17,7 +17,7 @@ pub(crate) trait Keyed: Eq {
 
 /// Every event passes through several of these. Hashing a few chosen fields, at a load where the
 /// first probe nearly always hits, takes half the time of a general map.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Table<T> {
     pub items: Vec<T>,
     slots: Vec<u32>,

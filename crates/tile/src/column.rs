@@ -54,6 +54,25 @@ impl Durations {
         }
     }
 
+    /// # Panics
+    /// If the duration is negative.
+    #[inline]
+    pub fn set_ns(&mut self, index: usize, ns: i64) {
+        assert!(ns >= 0, "a duration of {ns} ns");
+        let short = u32::try_from(ns).unwrap_or(u32::MAX);
+        let was_long = std::mem::replace(&mut self.short[index], short) == u32::MAX;
+        if was_long || short == u32::MAX {
+            let at = self.long.partition_point(|&(at, _)| (at as usize) < index);
+            let long = (short == u32::MAX).then_some((index as u32, ns));
+            self.long.splice(at..at + usize::from(was_long), long);
+        }
+    }
+
+    pub fn truncate(&mut self, count: usize) {
+        self.short.truncate(count);
+        while self.long.pop_if(|(at, _)| *at as usize >= count).is_some() {}
+    }
+
     /// Each duration, or `u32::MAX` where only [`Durations::get_ns`] can give it.
     #[inline]
     pub(crate) fn short_ns(&self) -> &[u32] {

@@ -1,6 +1,6 @@
 //! A window's tiles for the two [`End`]s of a prediction's range, stored within its likeliest ones.
 //!
-//! Where a trace leaves edges open, its window is anchored up to twice more: without the edges that
+//! Where a trace leaves edges open, its window has up to two more readings: without the edges that
 //! are only likely, and with all that are possible. Each reading gives back the recording, and
 //! carries the same slots, so a run can take an end's tile in one window and the likeliest in the next.
 //!

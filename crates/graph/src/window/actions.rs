@@ -14,7 +14,7 @@ pub(super) struct Linked {
 }
 
 /// None of them posts, since that is not known yet.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Actions {
     pub items: Vec<Action>,
     words: Table<Words>,
@@ -23,7 +23,7 @@ pub(super) struct Actions {
 }
 
 /// All of an [`Action`], in a form that is quick to compare.
-#[derive(Eq)]
+#[derive(Clone, Eq)]
 struct Words([u64; 4]);
 
 impl PartialEq for Words {
@@ -114,9 +114,21 @@ impl Actions {
         self.latest[index].1
     }
 
+    /// The number of an action that is like another but for its edges.
+    #[inline]
+    pub fn with_edges(&mut self, other: u32, edges: u32) -> u32 {
+        let op_code = self.words.items[other as usize].0[1] as u8;
+        self.number_coded(Action { edges, ..self.items[other as usize] }, op_code)
+    }
+
     #[inline(always)]
     pub fn number(&mut self, action: Action, kind: &Kind) -> u32 {
-        let number = self.words.number(Words::of(&action, kind.op_code));
+        self.number_coded(action, kind.op_code)
+    }
+
+    #[inline(always)]
+    fn number_coded(&mut self, action: Action, op_code: u8) -> u32 {
+        let number = self.words.number(Words::of(&action, op_code));
         if number as usize == self.items.len() {
             std::hint::cold_path();
             self.items.push(action);

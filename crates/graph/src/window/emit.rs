@@ -12,9 +12,9 @@ use ripplecast_tile::{End, GraphPlan, Tile, Window};
 use ripplecast_trace::{Collective, Nanos};
 use rustc_hash::FxHashMap;
 
-use super::anchor::Draft;
 use super::collectives::{Instance, Member};
 use super::deal::Line;
+use super::draft::Draft;
 use super::reach::Awaited;
 use super::track::Track;
 use super::wait::Source;
@@ -55,6 +55,8 @@ pub(super) struct Layout {
     /// By shard.
     carried: Vec<u32>,
     joins: Vec<Vec<Join>>,
+    /// By shard, how many of them all graphs have. Only the high end has the rest.
+    common_joins: Vec<usize>,
     /// By collective: the last entry, if it is needed.
     last_entries: Vec<Option<Slot>>,
     /// By scan and rank: the last entry of the members before.
@@ -96,6 +98,7 @@ impl Layout {
             places,
             carried,
             joins,
+            common_joins: Vec::new(),
             last_entries,
             prefixes,
             entered,
@@ -125,7 +128,10 @@ impl Layout {
             if instance.closing && (!synchronises(kind) || window.recipe.habits.has_moves) {
                 Awaited::ALL.into_iter().for_each(|it| layout.awaited_joins(window, number, it));
             }
-            if instance.closing && window.end == Some(End::High) {
+        }
+        layout.common_joins = layout.joins.iter().map(Vec::len).collect();
+        for (number, instance) in window.collectives.all.iter().enumerate() {
+            if instance.closing && !window.recipe.habits.is_exact() {
                 Moment::ALL.into_iter().for_each(|it| layout.holder_joins(window, number, it));
             }
         }
@@ -357,7 +363,7 @@ pub(super) fn phase_ranges(
 /// The tiles by shard, and all about the window but its end.
 pub(super) fn tiles(
     window: &Matched,
-    layout: &Layout,
+    layout: (&Layout, Option<End>),
     drafts: Vec<Draft>,
     carry: &Carry,
     tally: &mut Tally,
@@ -388,10 +394,22 @@ pub(super) fn tiles(
     )
 }
 
-fn name(window: &Matched, layout: &Layout, carry: &Carry, id: u32, mut draft: Draft) -> Named {
+fn name(
+    window: &Matched,
+    (layout, end): (&Layout, Option<End>),
+    carry: &Carry,
+    id: u32,
+    mut draft: Draft,
+) -> Named {
+    draft.hand_on_off_cpu();
+    draft.drop_unused_links();
     let mut slots = std::mem::take(&mut draft.edge_slot);
     let edges = slots.len();
-    for join in 0..layout.joins[id as usize].len() as u32 {
+    let joins = match end {
+        Some(End::High) => layout.joins[id as usize].len(),
+        _ => layout.common_joins[id as usize],
+    };
+    for join in 0..joins as u32 {
         let inputs = layout.inputs(window, Slot { shard: id, id: JOIN | join });
         draft.tile.join_inputs.push(inputs.len() as u32);
         slots.extend(inputs);
@@ -428,7 +446,7 @@ fn number(
     named: Named,
     exports: Vec<(ShardId, Vec<u32>)>,
 ) -> (Tile, Recorded) {
-    let Named { draft: Draft { mut tile, actions, links, mut recorded, .. }, imports } = named;
+    let Named { draft: Draft { mut tile, actions, mut recorded, .. }, imports } = named;
     let actions = actions.items;
     for (to, ids) in exports {
         tile.outlets.push(Outlet { to, values: ids.len() as u32 });
@@ -477,7 +495,6 @@ fn number(
     }
     let inlet = |same: &[Slot]| Inlet { from: ShardId(same[0].shard), values: same.len() as u32 };
     tile.inlets = imports.chunk_by(|a, b| a.shard == b.shard).map(inlet).collect();
-    tile.links = links.items;
     (tile, recorded)
 }
 

@@ -1,19 +1,20 @@
-//! Anchors a window again for an [`End`] of the range, if the trace leaves any of its edges open.
+//! Makes a window's tiles for each [`End`] of the range, if the trace leaves any of its edges open.
 //!
-//! A call first finds its likeliest edges, as it would for the likeliest tile. The low end then
-//! leaves out those that are not certain, unless the call was seen to wait for them, and takes work
-//! between polls for waiting. The high end adds all that are [possible](super::possible), and takes
-//! the pauses of a polling loop for work.
+//! An end is the likeliest draft with some [`Changes`]. The low end leaves out the edges that are not
+//! certain, unless the call was seen to wait for them, and takes work between polls for waiting. The
+//! high end adds all that are [possible](super::possible), and takes the pauses of a polling loop for work.
 //! Either way the residual is what gives the recorded end, so every end gives back the recording.
+//!
+//! Neither has a cycle: the low end's edges follow from the likeliest ones, and no possible edge is a tie.
 
 use bytes::Bytes;
 use rayon::prelude::*;
 use ripplecast_tile::{Action, Durations, End, Tile, encode_window, with_ends};
 use rustc_hash::FxHashMap;
 
-use super::anchor::{Draft, Drafter};
+use super::draft::{Draft, Edge};
 use super::emit::{self, Layout};
-use super::ties::{self, Bans};
+use super::track::Track;
 use super::{Carry, Matched};
 use crate::BuildError;
 use crate::health::Tally;
@@ -21,25 +22,110 @@ use crate::health::Tally;
 /// By end, its encoded tiles if it has its own.
 pub(super) type EndTiles = [Option<Vec<Bytes>>; 2];
 
-/// Which ends differ from the likeliest drafts.
-pub(super) fn of_drafts(drafts: &[Draft]) -> [bool; 2] {
-    End::ALL.map(|end| drafts.iter().any(|draft| draft.has_ends[end as usize]))
+/// How an end differs from a draft.
+#[derive(Default)]
+pub(super) struct Changes {
+    /// The edges that it lacks, ascending.
+    pub dropped: Vec<u32>,
+    /// Those that it has besides, each with how many of the draft's come before it.
+    added: Vec<(u32, Edge)>,
+    /// Entries, each with its number of edges and its residual.
+    entries: Vec<(u32, u32, i64)>,
+    /// The entries that have no gap.
+    gapless: Vec<usize>,
+    /// The entries that are polling loops whose pauses count as work, ascending.
+    pub worked: Vec<usize>,
 }
 
-/// The encoded tiles of the window's end.
+impl Changes {
+    pub fn has_any(&self) -> bool {
+        !self.entries.is_empty() || !self.gapless.is_empty()
+    }
+
+    #[inline(always)]
+    pub fn add_edge(&mut self, after: usize, edge: Edge) {
+        self.added.push((after as u32, edge));
+    }
+
+    #[inline(always)]
+    pub fn set_entry(&mut self, entry: usize, edges: usize, residual_ns: i64) {
+        self.entries.push((entry as u32, edges as u32, residual_ns));
+    }
+
+    /// Work that may have been waiting takes no time. The test that ends it waits instead.
+    pub fn leave_out_idle(&mut self, track: &Track, first_entry: usize) {
+        for (entry, (_, kind)) in (first_entry..).zip(track.each_call()) {
+            self.gapless.extend(kind.idle_ns.map(|_| entry));
+            if kind.idle_ns.is_some() && kind.closes == 0 {
+                self.set_entry(entry, 0, 0);
+            }
+        }
+    }
+
+    fn applied_to(&self, likeliest: &Draft) -> Draft {
+        let Draft { tile, actions, recorded, carry, off_cpu_ns, .. } = likeliest;
+        let is_waiting = |(entry, _): &(usize, i64)| self.worked.binary_search(entry).is_err();
+        let mut draft = Draft {
+            tile: Tile {
+                links: tile.links.clone(),
+                seen: tile.seen.clone(),
+                tracks: tile.tracks.clone(),
+                spans: tile.spans.clone(),
+                action: tile.action.clone(),
+                gap: tile.gap.clone(),
+                residual: tile.residual.clone(),
+                ..Tile::default()
+            },
+            actions: actions.clone(),
+            recorded: recorded.clone(),
+            carry: carry.clone(),
+            off_cpu_ns: off_cpu_ns.iter().copied().filter(is_waiting).collect(),
+            ..Draft::default()
+        };
+        self.gapless.iter().for_each(|&entry| draft.tile.gap.set_ns(entry, 0));
+        for &(entry, edges, residual_ns) in &self.entries {
+            let action = &mut draft.tile.action[entry as usize];
+            *action = draft.actions.with_edges(*action, edges);
+            draft.tile.residual.set_ns(entry as usize, residual_ns);
+        }
+        let edges = likeliest.edge_slot.len();
+        draft.reserve_edges(edges - self.dropped.len() + self.added.len());
+        let (mut dropped, mut next) = (self.dropped.as_slice(), 0);
+        let mut copy_until = |end: u32, draft: &mut Draft| {
+            for edge in std::mem::replace(&mut next, end)..end {
+                match dropped {
+                    [first, rest @ ..] if *first == edge => dropped = rest,
+                    _ => draft.push_edge(likeliest.edge(edge as usize)),
+                }
+            }
+        };
+        for &(after, edge) in &self.added {
+            copy_until(after, &mut draft);
+            draft.push_edge(edge);
+        }
+        copy_until(edges as u32, &mut draft);
+        draft
+    }
+}
+
+/// The encoded tiles of an end, unless it has the likeliest.
 pub(super) fn tiles(
-    window: &Matched,
-    layout: &Layout,
-    carry: &Carry,
-) -> Result<Vec<Bytes>, BuildError> {
-    let (bans, shards) = (Bans::default(), window.recipe.plan.shards.par_iter());
-    let draft = |shard| Drafter::draft_again(window, layout, &bans, (shard, carry));
-    let mut drafts: Vec<_> = shards.map(draft).collect();
-    ties::break_cycles(window, layout, carry, &mut drafts);
-    let worked = Vec::from_iter(drafts.iter_mut().map(|draft| std::mem::take(&mut draft.worked)));
-    let (mut tiles, about) = emit::tiles(window, layout, drafts, carry, &mut Tally::default());
+    end: End,
+    (window, layout, carry): (&Matched, &Layout, &Carry),
+    likeliest: &mut [Draft],
+) -> Result<Option<Vec<Bytes>>, BuildError> {
+    if !likeliest.iter().any(|draft| draft.ends[end as usize].has_any()) {
+        return Ok(None);
+    }
+    let changed = |draft: &mut Draft| {
+        let changes = std::mem::take(&mut draft.ends[end as usize]);
+        (changes.applied_to(draft), changes.worked)
+    };
+    let (drafts, worked): (Vec<_>, Vec<_>) = likeliest.par_iter_mut().map(changed).unzip();
+    let (mut tiles, about) =
+        emit::tiles(window, (layout, Some(end)), drafts, carry, &mut Tally::default());
     tiles.iter_mut().zip(worked).for_each(|((tile, _), worked)| divide_loops(tile, &worked));
-    Ok(encode_window(tiles, about.cut, false).map_err(failed)?.0)
+    Ok(Some(encode_window(tiles, about.cut, false).map_err(failed)?.0))
 }
 
 /// The likeliest tiles, each with those of the ends within it.

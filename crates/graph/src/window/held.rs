@@ -40,47 +40,10 @@ pub(super) enum Lag {
     Long,
 }
 
-impl Suspect {
-    /// Ranks that run in step often enter MPI just before another's slow call ends. An edge carries
-    /// any delay, so it must not come of that.
-    pub fn is_beyond_chance(&self, wait: &Wait) -> bool {
-        let habits = &wait.window.recipe.habits;
-        self.entry.start_ns - wait.latest_ns
-            >= habits.least_hold_ns(self.link.bytes, self.is_unlikely)
-    }
-}
-
-/// The suspects of a track's calls, in order. Only its first draft, which has no bans, searches for them.
-pub(super) enum Suspects<'a> {
-    Sought(Vec<(usize, (Suspect, Source))>),
-    Known(&'a [(usize, (Suspect, Source))]),
-}
-
-impl<'a> Suspects<'a> {
-    pub fn of(track: &'a Track) -> Self {
-        track.suspects.get().map_or(Self::Sought(Vec::new()), |known| Self::Known(known))
-    }
-
-    #[inline]
-    pub fn of_call(&mut self, wait: &Wait) -> Option<(Suspect, Source)> {
-        match self {
-            _ if wait.has_bans() => wait.suspect(),
-            Self::Sought(all) => wait.suspect().inspect(|&found| all.push((wait.index, found))),
-            Self::Known(rest) => {
-                *rest = &rest[rest.iter().take_while(|it| it.0 < wait.index).count()..];
-                let known = rest.first().filter(|it| it.0 == wait.index).map(|it| it.1);
-                debug_assert_eq!(known, wait.suspect(), "every draft has the same suspects");
-                known
-            }
-        }
-    }
-
-    pub fn keep_in(self, track: &Track) {
-        if let Self::Sought(mut all) = self {
-            all.shrink_to_fit();
-            track.suspects.get_or_init(|| all);
-        }
-    }
+/// Whether a call that went on so long after its latest cause can have a [holder](Wait::holder).
+#[inline(always)]
+pub(super) fn may_be_held(lasted_ns: i64) -> bool {
+    lasted_ns >= TELLING_NS
 }
 
 /// A rank's entry into MPI.
@@ -165,9 +128,21 @@ impl<'a> Wait<'a> {
         self.closes.clone().filter_map(|close| Some(&track.halves[track.closed_half(close)?]))
     }
 
+    /// Its suspect, if that is beyond chance. Ranks that run in step often enter MPI just before
+    /// another's slow call ends. An edge carries any delay, so it must not come of that.
+    #[inline]
+    pub fn holder(&self) -> Option<(Suspect, Source)> {
+        may_be_held(self.call.end_ns - self.latest_ns).then_some(())?;
+        self.suspect().filter(|(it, _)| {
+            let least_ns = self.window.recipe.habits.least_hold_ns(it.link.bytes, it.is_unlikely);
+            debug_assert!(may_be_held(least_ns));
+            it.entry.start_ns - self.latest_ns >= least_ns
+        })
+    }
+
     /// The partner whose absence explains most of the call's excess, if it has any and any does.
     #[inline]
-    pub fn suspect(&self) -> Option<(Suspect, Source)> {
+    fn suspect(&self) -> Option<(Suspect, Source)> {
         self.is_far_over().then_some(())?;
         self.best_suspect(Lag::Short).or_else(|| {
             (!self.window.recipe.habits.is_exact() && self.excess_ns() > TELLING_NS)

@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 
-use ripplecast_tile::{End, Network};
+use ripplecast_tile::Network;
 use ripplecast_trace::Collective;
 
 use super::Trust;
@@ -24,8 +24,6 @@ pub(super) struct Matched<'a> {
     pub network: &'a Network,
     pub tracks: &'a [Track],
     pub collectives: &'a Collectives,
-    /// The end of the range that it is anchored for, or else it gets its likeliest edges.
-    pub end: Option<End>,
 }
 
 /// What must have started before a half can be closed, if the clocks are right.

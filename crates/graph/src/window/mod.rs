@@ -9,6 +9,7 @@ mod call;
 mod collectives;
 mod cut;
 mod deal;
+mod draft;
 mod emit;
 mod ends;
 mod held;
@@ -16,6 +17,7 @@ mod link;
 mod matched;
 mod moves;
 mod possible;
+mod prices;
 mod reach;
 mod repair;
 mod skim;
@@ -33,9 +35,9 @@ use rayon::prelude::*;
 use ripplecast_tile::{Network, Shard, ShardId, Window, encode_window};
 use ripplecast_trace::RankId;
 
-use self::anchor::Drafter;
 use self::collectives::Collectives;
 use self::cut::Cut;
+use self::draft::Drafter;
 use self::emit::Layout;
 use self::link::{Seeker, link_again, link_far};
 use self::matched::{Carry, Live, Matched, Need};
@@ -246,7 +248,6 @@ impl Frontier {
                 network: &self.network,
                 tracks: &self.tracks,
                 collectives: &collectives,
-                end: None,
             };
             let layout = with_tiles.then(|| Layout::new(&matched, &self.places, boundary));
             let bans = Bans::default();
@@ -275,19 +276,19 @@ impl Frontier {
             if let Some(examined) = examined {
                 let (live, drafts): (Vec<_>, Vec<_>) = examined.into_iter().unzip();
                 let carry = matched.carry(live, boundary);
-                let built = layout.map(|layout| {
-                    let mut drafts: Vec<_> = drafts.into_iter().flatten().collect();
-                    ties::break_cycles(&matched, &layout, &carry, &mut drafts);
-                    is_usual = !repaired && !drafts.iter().any(|draft| draft.rests_on_times);
-                    let has_ends = ends::of_drafts(&drafts);
-                    let (tiles, mut about) =
-                        emit::tiles(&matched, &layout, drafts, &carry, &mut tally);
-                    about.has_ends = has_ends;
-                    about.end.0 = matched.end_ns(boundary);
-                    about.fixed = boundary.is_some_and(|boundary| boundary.fixed);
-                    (tiles, about)
-                });
-                break (collectives, carry, built);
+                let Some(layout) = layout else { break (collectives, carry, None) };
+                let mut drafts: Vec<_> = drafts.into_iter().flatten().collect();
+                ties::break_cycles(&matched, &layout, &carry, &mut drafts);
+                is_usual = !repaired && !drafts.iter().any(|draft| draft.rests_on_times);
+                let [low, high] = ripplecast_tile::End::ALL
+                    .map(|end| ends::tiles(end, (&matched, &layout, &carry), &mut drafts));
+                let end_tiles = [low?, high?];
+                let (tiles, mut about) =
+                    emit::tiles(&matched, (&layout, None), drafts, &carry, &mut tally);
+                about.has_ends = end_tiles.each_ref().map(Option::is_some);
+                about.end.0 = matched.end_ns(boundary);
+                about.fixed = boundary.is_some_and(|boundary| boundary.fixed);
+                break (collectives, carry, Some((tiles, end_tiles, about)));
             }
             match repair::repair(
                 (&recipe, &self.network),
@@ -308,7 +309,7 @@ impl Frontier {
         };
         let is_closed = || carry.cut.is_some() || self.tracks.iter().zip(&carry.ranks).all(rests);
         let key = key.filter(|_| is_usual && is_closed());
-        let Some((tiles, about)) = built else {
+        let Some((tiles, end_tiles, about)) = built else {
             self.carry_over(carry, &collectives);
             return Ok(Outcome::WarmedUp);
         };
@@ -319,14 +320,7 @@ impl Frontier {
             network: &self.network,
             tracks: &self.tracks,
             collectives: &collectives,
-            end: None,
         };
-        let mut end_tiles = ends::EndTiles::default();
-        for end in ripplecast_tile::End::ALL.into_iter().filter(|&end| about.has_end(end)) {
-            let matched = Matched { end: Some(end), ..matched };
-            let layout = Layout::new(&matched, &self.places, boundary);
-            end_tiles[end as usize] = Some(ends::tiles(&matched, &layout, &carry)?);
-        }
         let rules = |(shard, (tile, _)): (&Shard, &(_, _))| {
             key.and_then(|_| ShardTemplate::of(&matched, shard, tile, &patterns))
         };

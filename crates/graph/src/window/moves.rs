@@ -92,6 +92,7 @@ impl Matched<'_> {
     }
 
     /// The move of a rank's half, unless it needs none or has not had it yet.
+    #[inline(always)]
     pub(super) fn move_of(&self, rank: u32, half: usize) -> Option<(Source, Entry)> {
         Some(self.found_move(rank, half).filter(|found| !found.is_post)?.cause(rank))
     }
@@ -111,7 +112,7 @@ impl Matched<'_> {
         Some((Move { half, entry, end_ns, origin: call.origin, is_post }, source))
     }
 
-    #[inline]
+    #[inline(always)]
     fn found_move(&self, rank: u32, half: usize) -> Option<Found> {
         let track = self.recipe.habits.may_have_moves().then_some(&self.tracks[rank as usize])?;
         let find_all = || {

@@ -3,11 +3,10 @@
 //! As with any edge, only a cause that came before the call's end counts, so the choice is the same
 //! wherever windows end.
 
-use ripplecast_tile::{End, Link, LinkKind};
+use ripplecast_tile::{Link, LinkKind};
 use ripplecast_trace::Collective;
 
 use super::Matched;
-use super::call::Kind;
 use super::collectives::{Entry, Instance, Member};
 use super::track::{Half, Standing};
 use super::wait::{Source, Wait};
@@ -34,12 +33,6 @@ impl Matched<'_> {
         let call = self.call_of(half).filter(|_| takes_part);
         let holders = |call| self.recipe.habits.holders(call, moment, half.is_root(rank));
         call.map(holders).unwrap_or_default()
-    }
-
-    /// Whether such a call is a polling loop whose pauses count as work.
-    #[inline]
-    pub(super) fn takes_for_work(&self, kind: &Kind) -> bool {
-        kind.may_be_work && self.end == Some(End::High)
     }
 
     /// Whether a send may wait for its receive or not, for all that the trace shows.

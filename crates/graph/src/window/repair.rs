@@ -173,7 +173,6 @@ impl Replay<'_> {
             network: self.network,
             tracks: self.tracks,
             collectives: self.collectives,
-            end: None,
         };
         let call = &track.calls[place.call];
         let closes = place.close..place.close + track.kind(place.call).closes as usize;

@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use ripplecast_tile::Action;
 use rustc_hash::FxHashMap;
 
-use super::anchor::{Draft, Drafter};
+use super::draft::{Draft, Drafter};
 use super::emit::{Layout, Slot};
 use super::wait::{Source, Wait};
 use super::{Carry, Matched};

@@ -202,8 +202,6 @@ pub(super) struct Track {
     pub earlier_moves: Vec<Move>,
     /// By half.
     pub moves: OnceLock<Vec<Option<Found>>>,
-    /// Those that the first draft found, each after its call's index, for the drafts of the ends.
-    pub suspects: OnceLock<Vec<(usize, (Suspect, Source))>>,
     /// Only needed if another rank's call took too long.
     pub returns: OnceLock<Vec<Return>>,
     /// In a warm-up, a send to it that starts later and has no partner is still undelivered.
@@ -284,7 +282,6 @@ impl Track {
     pub fn join_halves(&mut self) -> i64 {
         self.returns.take();
         self.moves.take();
-        self.suspects.take();
         let (mut half, mut closes, mut wait_end_ns) = (self.carried as usize, 0, i64::MIN);
         let mut end_ns = self.previous_end_ns;
         (self.is_in_order, self.events, self.has_off_cpu) = (true, 0, false);
@@ -434,7 +431,6 @@ impl Track {
         let last_call = self.each_call().rfind(|(_, kind)| kind.is_mpi);
         self.left_mpi_ns = last_call.map_or(self.left_mpi_ns, |(call, _)| call.end_ns);
         (self.suspect, self.returns) = (suspect.map(|(suspect, _)| suspect), OnceLock::new());
-        self.suspects.take();
         let (carried, done) = (self.carried, self.done);
         let posted = self.halves.len() as u32 - carried;
         for (to, &from) in live.iter().enumerate() {

@@ -174,10 +174,6 @@ impl<'a> Wait<'a> {
         }
     }
 
-    pub fn has_bans(&self) -> bool {
-        self.banned.is_some()
-    }
-
     pub fn excess_ns(&self) -> i64 {
         self.call.end_ns - self.ready_ns
     }
@@ -243,7 +239,7 @@ impl<'a> Wait<'a> {
     }
 
     /// Adds an edge, and gives its cost in the model.
-    #[inline]
+    #[inline(always)]
     pub fn edge(
         &mut self,
         edges: &mut impl Edges,
@@ -256,7 +252,7 @@ impl<'a> Wait<'a> {
     }
 
     /// The same. If the edge is in `doubt`, that has the one call which sets the source's time.
-    #[inline]
+    #[inline(always)]
     pub fn doubtful_edge(
         &mut self,
         edges: &mut impl Edges,

@@ -1,0 +1,109 @@
+//! Numbers and prices the links of a draft. A loop's messages come again and again, so what the
+//! library and the model say of each is worked out once.
+
+use ripplecast_tile::{Link, LinkKind};
+use ripplecast_trace::Op;
+
+use super::Matched;
+use super::track::Half;
+use crate::read::Role;
+use crate::table::Table;
+
+const REMEMBERED: usize = 256;
+
+/// A link's number, and its cost in the model.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Price {
+    pub link: u32,
+    pub model_ns: i64,
+}
+
+/// Which graphs have an edge.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Certainty {
+    #[default]
+    RuledOut,
+    /// Only the high end.
+    Possible,
+    /// All but the low end.
+    Likely,
+    Certain,
+}
+
+/// What a call waits for that closes a plain send or receive of one size, on one path.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Terms {
+    bytes: u64,
+    /// Its side and its path. It is never 0.
+    way: u8,
+    /// The edges from its partner's post, its own, and its partner's move.
+    pub certainties: [Certainty; 3],
+    pub prices: [Price; 3],
+}
+
+pub(super) struct Prices {
+    links: Table<Link>,
+    model_ns: Vec<i64>,
+    /// Those used last, by a hash.
+    terms: Box<[Terms; REMEMBERED]>,
+}
+
+impl Default for Prices {
+    fn default() -> Self {
+        let terms = Box::new([Terms::default(); REMEMBERED]);
+        Self { links: Table::default(), model_ns: Vec::new(), terms }
+    }
+}
+
+impl Prices {
+    #[inline(always)]
+    pub fn of(&mut self, window: &Matched, link: Link) -> Price {
+        let number = self.links.number(link);
+        if number as usize == self.model_ns.len() {
+            self.model_ns.push(window.network.anchored_ns(&link));
+        }
+        Price { link: number, model_ns: self.model_ns[number as usize] }
+    }
+
+    /// For a receive, or a send that may wait for its receive.
+    #[inline(always)]
+    pub fn terms(&mut self, window: &Matched, half: &Half) -> &Terms {
+        let way = 4 + u8::from(matches!(half.role, Role::Recv)) * 2 + u8::from(half.off_node);
+        let at = (half.bytes.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as usize ^ usize::from(way);
+        if self.terms[at].bytes != half.bytes || self.terms[at].way != way {
+            self.work_out(window, half, (at, way));
+        }
+        &self.terms[at]
+    }
+
+    #[inline(never)]
+    fn work_out(&mut self, window: &Matched, half: &Half, (at, way): (usize, u8)) {
+        use Certainty::{Certain, Likely, Possible, RuledOut};
+        let (kind, of_partner, of_own) = match window.message_link(half, Op::Wait) {
+            None => (LinkKind::Rendezvous, Possible, Possible),
+            Some((link, _, pulls)) => (
+                link.kind,
+                if window.doubts_handshake(half) { Likely } else { Certain },
+                if pulls { Certain } else { RuledOut },
+            ),
+        };
+        let of_move = match window.awaits_move(half) {
+            true if window.surely_awaits_move(half) => of_partner,
+            true => Likely,
+            false if window.may_await_move(half) => Possible,
+            false => RuledOut,
+        };
+        let certainties = [of_partner, of_own, of_move];
+        (self.terms[at].bytes, self.terms[at].way) = (half.bytes, way);
+        self.terms[at].certainties = certainties;
+        for (edge, kind) in [kind, LinkKind::Pull, LinkKind::Progress].into_iter().enumerate() {
+            if certainties[edge] != RuledOut {
+                self.terms[at].prices[edge] = self.of(window, half.link(kind));
+            }
+        }
+    }
+
+    pub fn into_links(self) -> Vec<Link> {
+        self.links.items
+    }
+}
