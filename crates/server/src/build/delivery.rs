@@ -3,27 +3,32 @@
 //! Every cell waits for one holder to have it, and only for a moment for the others. One that lags
 //! gets a few windows in the background and goes without the rest, since it can fetch them later.
 //! One whose link is bad gets none, unless all are so. It then gets them through a third server.
+//!
+//! A large cluster's build is limited by what it sends. There, a first holder that has built and kept
+//! a window sends only what runs read, and the second [fetches the rest later](super::replenish).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use ripplecast_graph::{BuildError, WindowTiles};
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_schedule::Link;
-use ripplecast_tile::WindowId;
+use ripplecast_tile::{Part, WindowId};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::peers::{self, PATIENT};
+use super::replenish::SPARE_PART;
 use super::slices::Basis;
-use super::tiles::KeepTiles;
-use super::{Cell, Placement};
+use super::tiles::{KeepTiles, keep};
+use super::{Cell, Placement, teams};
 use crate::Server;
 
 /// A holder lags if it takes this long, beyond 20 MB/s.
@@ -62,6 +67,11 @@ pub(super) async fn deliver(
 ) -> Result<(), BuildError> {
     let (shelf, cells) = (basis.shelf(window, seam, hash), &placement.row(WindowId(window)).cells);
     let (backlogs, catalogue) = (server.state::<Backlogs>(), server.control.catalogue());
+    let is_kept_here = matches!(&cells[..], [only] if only.holders.first() == Some(&server.id))
+        && catalogue.members.len() > teams::MAX_DIRECT
+        && keep_here(server, KeepTiles::new(shelf, 0, tiles.clone())).await;
+    let part = if is_kept_here { SPARE_PART } else { Part::Detail };
+    let front = |tile: &Bytes| tile.slice(..part.end(tile).expect("a new tile has all its parts"));
     let mut parcels = BTreeMap::<ServerId, Vec<_>>::new();
     for Cell { shards, holders } in cells {
         let mut holders = holders.clone();
@@ -79,17 +89,18 @@ pub(super) async fn deliver(
         if server.config.copies_tiles_later && cells.len() == 1 {
             holders.truncate(1);
         }
+        holders.retain(|&holder| !is_kept_here || holder != server.id);
         for holder in holders {
-            let own = shards.clone().map(|shard| (shard, Payload(tiles[shard as usize].clone())));
+            let own = shards.clone().map(|shard| (shard, Payload(front(&tiles[shard as usize]))));
             parcels.entry(holder).or_default().extend(own);
         }
     }
     let bytes: u64 = parcels.values().flatten().map(|(_, tile)| tile.0.len() as u64).sum();
-    let due = Instant::now() + GRACE + Duration::from_nanos(bytes * GRACE_NS_PER_BYTE);
+    let due = Instant::now() + grace(bytes);
     let mut awaited = Vec::from_iter(parcels.keys().copied().filter(|&it| !backlogs.lags(it)));
     let send = |(holder, tiles)| send(server, holder, KeepTiles { shelf, tiles }, due);
     let mut sent = FuturesUnordered::from_iter(parcels.into_iter().map(send));
-    let mut replies = BTreeMap::new();
+    let mut replies = BTreeMap::from_iter(is_kept_here.then_some((server.id, Ok(()))));
     loop {
         let has_kept = |holder| matches!(replies.get(holder), Some(Ok(())));
         let is_kept = cells.iter().all(|cell| cell.holders.iter().any(has_kept));
@@ -115,6 +126,17 @@ pub(super) async fn deliver(
     homeless.map_or(Ok(()), |cell| replies[&cell.holders[0]].clone())
 }
 
+fn grace(bytes: u64) -> Duration {
+    GRACE + Duration::from_nanos(bytes * GRACE_NS_PER_BYTE)
+}
+
+/// Whether this server's own disk took the parcel in time.
+async fn keep_here(server: &Arc<Server>, parcel: KeepTiles) -> bool {
+    let limit = grace(parcel.bytes());
+    !server.state::<Backlogs>().lags(server.id)
+        && matches!(timeout(limit, keep(server.clone(), parcel)).await, Ok(Ok(())))
+}
+
 /// The parcel goes on its way whether or not anybody waits for the reply.
 fn send(
     server: &Arc<Server>,
@@ -123,7 +145,7 @@ fn send(
     due: Instant,
 ) -> impl Future<Output = (ServerId, Option<Result<(), BuildError>>)> + use<> {
     let ((sender, reply), own) = (oneshot::channel(), server.clone());
-    let bytes: u64 = parcel.tiles.iter().map(|(_, tile)| tile.0.len() as u64).sum();
+    let bytes = parcel.bytes();
     let backlogs = server.state::<Backlogs>();
     backlogs.of(holder, |backlog| backlog.bytes += bytes);
     server.spawn(async move {

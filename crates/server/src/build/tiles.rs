@@ -120,6 +120,10 @@ impl KeepTiles {
     pub fn new(shelf: Shelf, first_shard: u32, tiles: impl IntoIterator<Item = Bytes>) -> Self {
         Self { shelf, tiles: (first_shard..).zip(tiles.into_iter().map(Payload)).collect() }
     }
+
+    pub fn bytes(&self) -> u64 {
+        self.tiles.iter().map(|(_, tile)| tile.0.len() as u64).sum()
+    }
 }
 
 impl Request for KeepTiles {
