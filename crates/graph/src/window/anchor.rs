@@ -12,7 +12,7 @@ use super::call::{BLIND_WAIT_NS, Call, Kind};
 use super::collectives::Entry;
 use super::draft::{Draft, Edge};
 use super::emit::{Layout, Slot};
-use super::held::{Lag, may_be_held};
+use super::held::Lag;
 use super::prices::{Certainty, Price, Prices, Terms};
 use super::ties::{Bans, Firmness, Tie};
 use super::track::{Half, Standing, Track};
@@ -165,8 +165,13 @@ impl<'a> Anchor<'a> {
         first_close: usize,
     ) -> Option<(i64, Linked)> {
         self.current.begin(index, call, self.draft);
-        let unlinked = match self.close_plainly((call, kind), first_close) {
-            Some(()) => false,
+        let unlinked = match self.close_plainly((call, kind), first_close, 0) {
+            Some((latest_ns, hop_ns)) => {
+                if is_far_over(call.end_ns - self.current.ready_ns, hop_ns) {
+                    self.explain_excess(first_close, (latest_ns, hop_ns));
+                }
+                false
+            }
             None => self.close_otherwise(index, first_close)?,
         };
         let edges = self.draft.edge_slot.len() - self.current.first_edge;
@@ -191,8 +196,7 @@ impl<'a> Anchor<'a> {
             self.draft.rests_on_times |= kind.op == Op::Wait;
             return Some(true);
         }
-        self.draft.keep_edges(self.current.first_edge);
-        self.current.begin(index, call, self.draft);
+        self.begin_again(index);
         self.current.certain_ns -= kind.idle_ns.unwrap_or(0);
         let (window, banned) = (self.window, self.bans.of(self.rank, index));
         let wait = Wait::new(window, self.rank, index, first_close, banned);
@@ -200,16 +204,20 @@ impl<'a> Anchor<'a> {
         (!self.checks || wait.closed().all(is_in_time)).then(|| self.wait(wait))
     }
 
-    /// Does what [`Self::wait`] would, for the usual call: it closes only plain messages and
-    /// collectives, whose causes all start before it ends, and nothing else can have held it.
-    /// Otherwise it gives up.
+    /// Adds the edges that [`Wait::add_edges`] and [`Wait::possible_edges`] would, for the usual call: it
+    /// closes only plain messages and collectives, whose causes all start before it ends. Otherwise it
+    /// gives up. Gives the `latest_ns` and `hop_ns` of a [`Wait`].
     #[inline(always)]
-    fn close_plainly(&mut self, (call, kind): (&Call, &Kind), first_close: usize) -> Option<()> {
+    fn close_plainly(
+        &mut self,
+        (call, kind): (&Call, &Kind),
+        first_close: usize,
+        queued_bytes: u64,
+    ) -> Option<(i64, i64)> {
         let Self { window, layout, rank, track, .. } = *self;
         let Self { draft, prices, current, .. } = self;
-        let may_queue = window.network.off_node.crowding_fs > 0 && kind.closes > 1;
         let is_in_doubt = kind.may_be_work || kind.idle_ns.is_some();
-        (kind.closes > 0 && !may_queue && !is_in_doubt).then_some(())?;
+        (kind.closes > 0 && !is_in_doubt).then_some(())?;
         let (mut latest_ns, mut hop_ns) = (call.start_ns, 0);
         let is_in_time = |(_, entry): &(Source, Entry)| entry.start_ns < call.end_ns;
         let cause = |(source, Entry { start_ns, .. }), price| Cause {
@@ -242,8 +250,16 @@ impl<'a> Anchor<'a> {
                 }
                 _ => return None,
             }
-            let &Terms { certainties: [of_partner, of_own, of_move], ref prices, .. } =
+            let &Terms { certainties: [of_partner, of_own, of_move], prices: mut own, .. } =
                 prices.terms(window, half);
+            if queued_bytes > 0 {
+                for (price, _) in
+                    own.iter_mut().zip([of_partner, of_own]).filter(|it| it.1 >= Certainty::Likely)
+                {
+                    *price = prices.queued(window, *price, queued_bytes);
+                }
+            }
+            let prices = own;
             let is_awaited = of_partner >= Certainty::Likely;
             draft.rests_on_times |=
                 of_partner != Certainty::Certain || of_move != Certainty::RuledOut;
@@ -274,11 +290,31 @@ impl<'a> Anchor<'a> {
                 }
             }
         }
-        if is_far_over(call.end_ns - current.ready_ns, hop_ns) {
-            (!may_be_held(call.end_ns - latest_ns)).then_some(())?;
-            self.note_far_over(kind);
+        Some((latest_ns, hop_ns))
+    }
+
+    /// Takes a usual call that its edges leave far over its cost.
+    #[inline(never)]
+    fn explain_excess(&mut self, first_close: usize, (latest_ns, hop_ns): (i64, i64)) {
+        let (window, Current { index, ready_ns, .. }) = (self.window, &self.current);
+        let mut wait =
+            Wait::new(window, self.rank, *index, first_close, self.bans.of(self.rank, *index));
+        (wait.ready_ns, wait.latest_ns, wait.hop_ns) = (*ready_ns, latest_ns, hop_ns);
+        if let queued_bytes @ 1.. = wait.excess_as_queued_bytes() {
+            self.begin_again(wait.index);
+            let closed = self.close_plainly((wait.call, wait.kind), first_close, queued_bytes);
+            let (_, hop_ns) = closed.expect("it is as usual as before");
+            let queued_ns = window.network.off_node.transfer_ns(queued_bytes);
+            (wait.ready_ns, wait.hop_ns) = (self.current.ready_ns, (hop_ns - queued_ns).max(0));
         }
-        Some(())
+        self.draft.rests_on_times = true;
+        self.add_holder(&mut wait);
+    }
+
+    /// Takes back the edges of the call at `index`.
+    fn begin_again(&mut self, index: usize) {
+        self.draft.keep_edges(self.current.first_edge);
+        self.current.begin(index, &self.track.calls[index], self.draft);
     }
 
     /// Adds the edges into any call, and says whether it may lack one.
@@ -288,6 +324,20 @@ impl<'a> Anchor<'a> {
         if wait.for_nothing_ns > 0 {
             self.draft.tally.held_for_nothing.add(wait.for_nothing_ns);
         }
+        self.draft.tally.dropped += wait.dropped;
+        if wait.closed().any(|half| wait.window.is_in_doubt(wait.rank, half)) {
+            self.draft.rests_on_times = true;
+            wait.possible_edges(&mut |source, entry, link| {
+                let cause = self.cause(source, entry, link);
+                self.current.possible.push(cause);
+            });
+        }
+        self.add_holder(&mut wait);
+        wait.lacks_partner || wait.dropped > 0 && wait.is_far_over()
+    }
+
+    /// Adds the edge from a partner that [held](super::held) the call, and counts what is still unexplained.
+    fn add_holder(&mut self, wait: &mut Wait) {
         let (mut possible, off_cpu_ns) = (wait.holder(), self.track.off_cpu_ns(wait.index));
         if let Some((suspect, source)) =
             possible.take_if(|(it, _)| it.lag == Lag::Short && it.explains_ns >= off_cpu_ns / 2)
@@ -303,39 +353,20 @@ impl<'a> Anchor<'a> {
             wait.edge(self, source, suspect.entry, suspect.link, Firmness::Guessed);
             self.draft.tally.held += 1;
         }
-        wait.possible_suspect = possible.filter(|(it, _)| it.entry.start_ns < wait.call.end_ns);
-        self.draft.tally.dropped += wait.dropped;
-        if wait.is_far_over() {
-            self.note_far_over(wait.kind);
-        }
-        let is_in_doubt = |half| wait.window.is_in_doubt(wait.rank, half);
-        if wait.kind.may_be_work
-            || wait.possible_suspect.is_some()
-            || wait.closed().any(is_in_doubt)
+        if let Some((it, source)) = possible.filter(|(it, _)| it.entry.start_ns < wait.call.end_ns)
         {
-            self.draft.rests_on_times = true;
-            wait.possible_edges(&mut |source, entry, link| {
-                let cause = self.cause(source, entry, link);
-                self.current.possible.push(cause);
-            });
+            let cause = self.cause(source, it.entry, it.link);
+            self.current.possible.insert(0, cause);
         }
-        wait.lacks_partner || wait.dropped > 0 && wait.is_far_over()
-    }
-
-    /// Takes a call that its edges leave far over its cost.
-    #[inline(never)]
-    fn note_far_over(&mut self, kind: &Kind) {
-        let Current { index, end_ns, ready_ns, .. } = self.current;
-        let (tally, residual_ns) = (&mut self.draft.tally, end_ns - ready_ns);
+        let (tally, kind, residual_ns) = (&mut self.draft.tally, wait.kind, wait.excess_ns());
         // Copying into a buffer, and writing a file, are no transfers between ranks.
         let transfers = !matches!(kind.op, Op::Bsend | Op::Ibsend | Op::Named(_))
             && !kind.op.is_file_call()
             && kind.closes > 0;
-        if transfers && self.track.off_cpu_ns(index) < residual_ns / 2 {
+        if transfers && wait.is_far_over() && off_cpu_ns < residual_ns / 2 {
             tally.unexplained += 1;
             *tally.unexplained_ns.entry((kind.region, kind.op)).or_default() += residual_ns as u128;
         }
-        self.draft.rests_on_times = true;
     }
 
     /// Of the call's `edges` that are only likely, it keeps the latest if the call was seen to wait for it.

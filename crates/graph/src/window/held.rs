@@ -40,12 +40,6 @@ pub(super) enum Lag {
     Long,
 }
 
-/// Whether a call that went on so long after its latest cause can have a [holder](Wait::holder).
-#[inline(always)]
-pub(super) fn may_be_held(lasted_ns: i64) -> bool {
-    lasted_ns >= TELLING_NS
-}
-
 /// A rank's entry into MPI.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Return {
@@ -132,10 +126,10 @@ impl<'a> Wait<'a> {
     /// another's slow call ends. An edge carries any delay, so it must not come of that.
     #[inline]
     pub fn holder(&self) -> Option<(Suspect, Source)> {
-        may_be_held(self.call.end_ns - self.latest_ns).then_some(())?;
+        (self.call.end_ns - self.latest_ns >= TELLING_NS).then_some(())?;
         self.suspect().filter(|(it, _)| {
             let least_ns = self.window.recipe.habits.least_hold_ns(it.link.bytes, it.is_unlikely);
-            debug_assert!(may_be_held(least_ns));
+            debug_assert!(least_ns >= TELLING_NS);
             it.entry.start_ns - self.latest_ns >= least_ns
         })
     }

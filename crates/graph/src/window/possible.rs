@@ -102,9 +102,6 @@ impl Matched<'_> {
 impl Wait<'_> {
     /// Gives each such edge to `add`.
     pub(super) fn possible_edges(&self, add: &mut impl FnMut(Source, Entry, Link)) {
-        if let Some((suspect, source)) = self.possible_suspect {
-            add(source, suspect.entry, suspect.link);
-        }
         for index in self.closes.clone().filter_map(|close| self.track.closed_half(close)) {
             match self.track.halves[index].role {
                 Role::Collective(kind) => self.possible_members(index, kind, add),

@@ -65,6 +65,11 @@ impl Prices {
         Price { link: number, model_ns: self.model_ns[number as usize] }
     }
 
+    /// That of a message which lost so many bytes' time to others.
+    pub fn queued(&mut self, window: &Matched, alone: Price, queued_bytes: u64) -> Price {
+        self.of(window, Link { queued_bytes, ..self.links.items[alone.link as usize] })
+    }
+
     /// For a receive, or a send that may wait for its receive.
     #[inline(always)]
     pub fn terms(&mut self, window: &Matched, half: &Half) -> &Terms {

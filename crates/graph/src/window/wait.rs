@@ -10,7 +10,6 @@ use ripplecast_trace::{Collective, Op, RankId};
 
 use super::call::{Call, Kind};
 use super::collectives::{Entry, Instance};
-use super::held::Suspect;
 use super::reach::Awaited;
 use super::ties::Firmness;
 use super::track::{Half, Track};
@@ -85,8 +84,6 @@ pub(super) struct Wait<'a> {
     pub for_nothing_ns: i64,
     /// Whether it closes a half that has no partner in the trace.
     pub lacks_partner: bool,
-    /// A partner that may have held it, though the likeliest replay has no edge from that one.
-    pub possible_suspect: Option<(Suspect, Source)>,
     /// What each of its messages lost to the others.
     queued_bytes: u64,
 }
@@ -169,7 +166,6 @@ impl<'a> Wait<'a> {
             refused,
             for_nothing_ns: 0,
             lacks_partner,
-            possible_suspect: None,
             queued_bytes,
         }
     }
@@ -195,29 +191,28 @@ impl<'a> Wait<'a> {
     #[inline]
     pub fn add_edges(&mut self, edges: &mut impl Edges) {
         if self.window.network.off_node.crowding_fs > 0 {
-            self.queued_bytes = self.queued_bytes();
+            let (mut alone, mut prices) = (self.clone(), self.window);
+            alone.close_all(&mut prices);
+            self.queued_bytes = alone.excess_as_queued_bytes();
         }
         self.close_all(edges);
     }
 
     /// As much of the call's excess as is usual on a crowded network. All its edges share that, so
     /// that it keeps their slack. Few values are used, so that calls share their links.
-    #[cold]
-    fn queued_bytes(&self) -> u64 {
+    pub fn excess_as_queued_bytes(&self) -> u64 {
         let path = &self.window.network.off_node;
+        if path.crowding_fs == 0 || !self.is_far_over() {
+            return 0;
+        }
         let is_message = |half: &&Half| half.role == Role::Recv || half.role.sends();
         let leaves = |half: &&Half| half.off_node;
         let sizes = self.closed().filter(is_message).filter(leaves).map(|half| half.bytes);
         let usual_fs = i128::from(crowd_bytes(sizes, path)) * i128::from(path.crowding_fs);
-        if usual_fs == 0 {
-            return 0;
-        }
-        let (mut alone, mut prices) = (self.clone(), self.window);
-        alone.close_all(&mut prices);
-        let excess_fs = i128::from(alone.excess_ns()) * 1_000_000;
+        let excess_fs = i128::from(self.excess_ns()) * 1_000_000;
         let bytes = (usual_fs.min(excess_fs) / i128::from(path.per_byte_fs.max(1))) as u64;
         let dropped_bits = bytes.checked_ilog2().unwrap_or(0).saturating_sub(QUEUE_BITS);
-        if alone.is_far_over() { bytes >> dropped_bits << dropped_bits } else { 0 }
+        bytes >> dropped_bits << dropped_bits
     }
 
     #[inline]
