@@ -3,6 +3,7 @@
 //! Which message came last depends on the costs, and the costs on which came last. So the two are
 //! improved in turn from a few starts, and the result that best predicts the calls' lengths wins.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 use ripplecast_tile::{LinkKind, LogGps};
@@ -46,6 +47,7 @@ struct Cause {
     charged: f64,
 }
 
+#[derive(Clone)]
 struct Wait {
     length_ns: f64,
     /// Among those of all waits.
@@ -59,6 +61,8 @@ struct Wait {
 pub(super) struct Waits {
     all: Vec<Wait>,
     causes: Vec<Cause>,
+    /// Those of `all` with any cause whose flight would [show](Self::shows).
+    telling: Vec<Wait>,
     /// On a node and between nodes, with S and o fitted.
     pub paths: [LogGps; 2],
     /// What a call takes after its last message has arrived. It is no part of any edge.
@@ -144,15 +148,18 @@ impl Wait {
 }
 
 impl Waits {
-    pub fn of(calls: &[Vec<Message>], paths: [LogGps; 2]) -> Self {
-        let (mut all, mut causes) = (Vec::with_capacity(calls.len()), Vec::new());
+    pub fn of(calls: &[&[Message]], paths: [LogGps; 2]) -> Self {
+        let (mut all, mut causes) =
+            (Vec::with_capacity(calls.len()), Vec::with_capacity(2 * calls.len()));
         all.extend(calls.iter().filter_map(|call| Wait::of(call, &paths, &mut causes)));
         // Nearly every call may wait, so it is taken to be o, unless some call was quicker still.
         let least = |wait: &Wait| {
             wait.length_ns.min(paths[causes[wait.causes.start].path].overhead_ns as f64)
         };
         let own_ns = all.iter().map(least).fold(f64::INFINITY, f64::min);
-        Self { all, causes, paths, own_ns }
+        let waits = Self { all, causes, telling: Vec::new(), paths, own_ns };
+        let may_show = |wait: &&Wait| waits.causes(wait).iter().any(|it| waits.shows(wait, it));
+        Self { telling: waits.all.iter().filter(may_show).cloned().collect(), ..waits }
     }
 
     fn causes(&self, wait: &Wait) -> &[Cause] {
@@ -166,7 +173,7 @@ impl Waits {
         for (index, cause) in causes.iter().enumerate() {
             let crossings = cause.point(protocol, 0.).crossings as f64;
             let late_ns = lines[cause.path].cost_of_ns(crossings, cause.charged) - cause.age_ns;
-            last = if late_ns >= last.1 { (index, late_ns) } else { last };
+            last = select_unpredictable(late_ns >= last.1, (index, late_ns), last);
         }
         (&causes[last.0], last.1)
     }
@@ -283,13 +290,13 @@ impl Waits {
 
     /// A flight shows only if the call, and in a rendezvous its partner too, was there for most of it.
     fn shows(&self, wait: &Wait, cause: &Cause) -> bool {
-        let waited = cause.age_ns <= wait.length_ns || wait.length_ns > 2. * self.own_ns;
-        waited && cause.age_ns <= 2. * wait.length_ns.min(wait.joined_ns)
+        let waited = (cause.age_ns <= wait.length_ns) | (wait.length_ns > 2. * self.own_ns);
+        waited & (cause.age_ns <= 2. * wait.length_ns.min(wait.joined_ns))
     }
 
     fn points_under(&self, lines: &[Line; 2], protocol: Protocol) -> [Vec<Point>; 2] {
         let mut points = [Vec::new(), Vec::new()];
-        for wait in &self.all {
+        for wait in &self.telling {
             let (cause, _) = self.last(wait, lines, protocol);
             if self.shows(wait, cause) {
                 points[cause.path].push(cause.point(protocol, self.own_ns));

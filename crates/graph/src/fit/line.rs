@@ -4,9 +4,9 @@
 //! given the other's default.
 
 use ripplecast_tile::LogGps;
-use rustc_hash::FxHashMap;
 
 use super::{ENOUGH, misfit};
+use crate::table::{Keyed, Table};
 
 /// A message that takes longer to start arriving was waiting for something else.
 const MAX_LATENCY_NS: f64 = 1e8;
@@ -25,6 +25,12 @@ impl Point {
     /// Equal for points that cross the wire as often, and are within half an octave in size.
     pub fn class(&self) -> (u32, i64) {
         (u128::from(self.bytes.max(1)).pow(2).ilog2(), self.crossings)
+    }
+}
+
+impl Keyed for (u32, i64) {
+    fn key(&self) -> u64 {
+        u64::from(self.0) ^ (self.1 as u64) << 8
     }
 }
 
@@ -117,13 +123,18 @@ impl Line {
 
     fn classes(&self, points: &[Point]) -> Vec<Class> {
         // An excess, in bits that are in its order, above the index of its point.
-        let mut classes = FxHashMap::<_, Vec<u128>>::default();
+        let (mut names, mut classes) = (Table::default(), Vec::<Vec<u128>>::new());
         let flip = |bits: u64| bits ^ ((bits as i64 >> 63) as u64 >> 1);
         for (index, point) in (0..).zip(points) {
             let excess = flip((point.flight_ns - self.cost_ns(point)).to_bits()) ^ 1 << 63;
-            classes.entry(point.class()).or_default().push(u128::from(excess) << 64 | index);
+            let class = names.number(point.class()) as usize;
+            if class == classes.len() {
+                classes.push(Vec::new());
+            }
+            classes[class].push(u128::from(excess) << 64 | index);
         }
-        let mut classes: Vec<_> = classes.into_iter().filter(|it| it.1.len() >= ENOUGH).collect();
+        let mut classes: Vec<_> =
+            names.items.into_iter().zip(classes).filter(|it| it.1.len() >= ENOUGH).collect();
         classes.sort_unstable_by_key(|&(class, _)| class);
         let excess_ns = |member: u128| f64::from_bits(flip((member >> 64) as u64 ^ 1 << 63));
         let class = |(_, mut members): (_, Vec<u128>)| {

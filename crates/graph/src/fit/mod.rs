@@ -10,8 +10,6 @@ mod rivals;
 mod sample;
 mod sends;
 
-use std::collections::BTreeSet;
-
 use rayon::prelude::*;
 use ripplecast_tile::{Algorithm, Evidence, Group, LogGps, Network, Parameter};
 
@@ -50,8 +48,11 @@ pub(crate) fn network(
     comms: &[Communicator],
     library: Library,
 ) -> (Network, Vec<Evidence>, Vec<Network>) {
-    let mut calls = sample::calls(&survey.fit_samples, &survey.partners, rank_node);
-    calls.extend(sample::exchanges(&survey.samples, rank_node));
+    let messages = [
+        sample::messages(&survey.fit_samples, &survey.partners, rank_node),
+        sample::exchanges(&survey.samples, rank_node),
+    ];
+    let calls = Vec::from_iter(messages.iter().flat_map(|it| it.chunk_by(Message::has_same_call)));
     let eager_bytes =
         library.on_node_eager_bytes(&survey.samples, rank_node).unwrap_or(ON_NODE.eager_bytes);
     let mut paths = [LogGps { eager_bytes, ..ON_NODE }, OFF_NODE];
@@ -131,7 +132,7 @@ pub(crate) fn network(
 /// Tries the eager limits in `paths`, and each lower power of two that would make more messages large.
 /// Gives the best fit and then those as good, and for each path the least and greatest of their limits.
 fn best_fits(
-    calls: &[Vec<Message>],
+    calls: &[&[Message]],
     paths: [LogGps; 2],
     lowest_limits: [u64; 2],
 ) -> (Vec<(Waits, Fit)>, [Doubt; 2]) {
@@ -140,14 +141,16 @@ fn best_fits(
         let fit = waits.fit();
         (waits, fit)
     };
-    let limit_below = |&Message { own, off_node, .. }: &Message| {
+    let limit_below = |&Message { ref own, off_node, .. }: &Message| {
         let path = usize::from(off_node);
         let in_doubt =
             lowest_limits[path].max(LOWEST_LIMIT).saturating_add(1)..=paths[path].eager_bytes;
         in_doubt.contains(&own.bytes).then(|| 1 << (own.bytes - 1).ilog2())
     };
-    let limits: BTreeSet<u64> = calls.iter().flatten().filter_map(limit_below).collect();
-    let lowered = limits.into_iter().rev().map(|limit| {
+    let messages = || calls.iter().copied().flatten();
+    let limits: u64 = messages().filter_map(limit_below).fold(0, |all, limit: u64| all | limit);
+    let limits = (0..u64::BITS).rev().map(|bit| 1 << bit).filter(|limit| limits & limit != 0);
+    let lowered = limits.map(|limit: u64| {
         [0, 1].map(|path| {
             let eager_bytes = limit.max(lowest_limits[path]).min(paths[path].eager_bytes);
             LogGps { eager_bytes, ..paths[path] }
@@ -166,7 +169,7 @@ fn best_fits(
         let is_between = |it: &Message| {
             usize::from(it.off_node) == path && least < it.own.bytes && it.own.bytes <= most
         };
-        calls.iter().flatten().any(is_between).then_some([least, most])
+        (least < most && messages().any(is_between)).then_some([least, most])
     });
     (all, doubts)
 }

@@ -109,11 +109,18 @@ impl Sampling {
         move |peer| filter[place(peer).0] & place(peer).1 != 0
     }
 
+    /// It is seldom true of a key that is not [wanted](Self::wants).
     #[inline]
-    pub fn has_key(&self, key: u64) -> bool {
-        let Self::Partners { keys, filter, .. } = self else { return false };
+    pub fn may_have_key(&self, key: u64) -> bool {
+        let Self::Partners { filter, .. } = self else { return false };
         let (word, bit) = filter_bit(key, filter.len());
-        filter[word] & bit == bit && keys.get(place_of(keys, key, |&key| key)) == Some(&key)
+        filter[word] & bit == bit
+    }
+
+    #[inline]
+    fn has_key(&self, key: u64) -> bool {
+        let Self::Partners { keys, .. } = self else { return false };
+        self.may_have_key(key) && keys.get(place_of(keys, key, |&key| key)) == Some(&key)
     }
 
     pub fn wants(&self, half: &Sample) -> bool {
@@ -123,52 +130,78 @@ impl Sampling {
     }
 }
 
-/// A half that a sampled call closes, and the other side of its message.
+/// A half that a sampled call closes, and the other side of its message. Samples lie in the order of
+/// their keys, and the fit goes through the calls many times, so it has copies.
 #[derive(Clone, Copy)]
-pub(super) struct Message<'a> {
-    pub own: &'a Sample,
-    pub other: &'a Sample,
+pub(super) struct Message {
+    pub own: Sample,
+    pub other: Partner,
     pub off_node: bool,
 }
 
-/// For each call of which everything is known, its messages with other ranks. Both lists are sorted.
-pub(super) fn calls<'a>(
-    halves: &'a [Sample],
-    partners: &'a [Sample],
-    rank_node: &[u32],
-) -> Vec<Vec<Message<'a>>> {
-    let message = |own: &'a Sample| {
-        let other = [halves, partners].into_iter().find_map(|list| {
-            let from = &list[place_of(list, own.key, |half| half.key)..];
-            from.iter().take(2).find(|half| half.key == own.key && half.role != own.role)
-        })?;
+/// As in its [`Sample`].
+#[derive(Clone, Copy)]
+pub(super) struct Partner {
+    pub posted_ns: i64,
+    pub moved_ns: i64,
+    pub start_ns: i64,
+    pub has_request: bool,
+}
+
+impl Message {
+    fn new((own, other): (&Sample, &Sample), rank_node: &[u32]) -> Self {
+        let &Sample { posted_ns, moved_ns, start_ns, has_request, .. } = other;
         let off_node = rank_node[own.rank as usize] != rank_node[other.rank as usize];
-        Some(Message { own, other, off_node })
+        Self { own: *own, other: Partner { posted_ns, moved_ns, start_ns, has_request }, off_node }
+    }
+
+    pub fn has_same_call(&self, other: &Self) -> bool {
+        call_of(&self.own) == call_of(&other.own)
+    }
+}
+
+fn call_of(half: &Sample) -> (u32, u64) {
+    (half.rank, half.call)
+}
+
+/// Call after call of which everything is known, its messages with other ranks. Both lists are sorted.
+pub(super) fn messages(halves: &[Sample], partners: &[Sample], rank_node: &[u32]) -> Vec<Message> {
+    let (mut later, mut pairs) = ([halves, partners], Vec::with_capacity(halves.len()));
+    for own in halves {
+        let other = later.iter_mut().find_map(|list| {
+            *list = &list[list.iter().take_while(|half| half.key < own.key).count()..];
+            list.iter().take(2).find(|half| half.key == own.key && half.role != own.role)
+        });
+        pairs.extend(other.map(|other| (own, other)));
+    }
+    let place = |(index, (own, _)): (u32, &(&Sample, _))| {
+        u128::from(own.rank) << 96 | u128::from(own.call) << 32 | u128::from(index)
     };
-    let mut messages: Vec<_> = halves.iter().filter_map(message).collect();
-    messages.sort_by_cached_key(|message| (message.own.rank, message.own.call));
-    (messages.chunk_by(|a, b| (a.own.rank, a.own.call) == (b.own.rank, b.own.call)))
-        .filter(|call| call.len() == call[0].own.closes as usize)
-        .map(|call| call.iter().filter(|it| it.own.rank != it.other.rank).copied().collect())
-        .filter(|call: &Vec<_>| !call.is_empty())
-        .collect()
+    let mut order = Vec::from_iter((0..).zip(&pairs).map(place));
+    order.sort_unstable();
+    let (pair, mut all) =
+        (|&place: &u128| pairs[place as u32 as usize], Vec::with_capacity(pairs.len()));
+    for call in order.chunk_by(|a, b| a >> 32 == b >> 32) {
+        if call.len() == pair(&call[0]).0.closes as usize {
+            let far = call.iter().map(pair).filter(|(own, other)| own.rank != other.rank);
+            all.extend(far.map(|pair| Message::new(pair, rank_node)));
+        }
+    }
+    all
 }
 
 /// The same for the sparse all-to-alls among `samples`, which are sorted and have all their members.
-pub(super) fn exchanges<'a>(samples: &'a [Sample], rank_node: &[u32]) -> Vec<Vec<Message<'a>>> {
+pub(super) fn exchanges(samples: &[Sample], rank_node: &[u32]) -> Vec<Message> {
     let mut messages = Vec::new();
     for halves in samples.chunk_by(|a, b| a.key == b.key) {
         let (members, peers) = halves.split_at(halves.partition_point(|it| it.role < Role::From));
         messages.extend(peers.iter().filter(|own| own.peer != own.rank).filter_map(|own| {
             let other = &members[members.binary_search_by_key(&own.peer, |it| it.rank).ok()?];
-            let off_node = rank_node[own.rank as usize] != rank_node[other.rank as usize];
-            Some(Message { own, other, off_node })
+            Some(Message::new((own, other), rank_node))
         }));
     }
-    messages.sort_by_key(|message| (message.own.rank, message.own.call));
-    (messages.chunk_by(|a, b| (a.own.rank, a.own.call) == (b.own.rank, b.own.call)))
-        .map(<[_]>::to_vec)
-        .collect()
+    messages.sort_by_cached_key(|message| call_of(&message.own));
+    messages
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use ripplecast_tile::{Evidence, Parameter};
+use rustc_hash::FxHashMap;
 
 use super::sample::Message;
 use super::{ENOUGH, checked, quantile, relative_error};
@@ -23,21 +24,22 @@ struct Outcomes {
 }
 
 /// The limit, and the largest size that was seen to be eager.
-pub(super) fn eager_limit(calls: &[Vec<Message>], off_node: bool, default: u64) -> (Evidence, u64) {
-    let mut sizes = BTreeMap::<u64, Outcomes>::new();
+pub(super) fn eager_limit(calls: &[&[Message]], off_node: bool, default: u64) -> (Evidence, u64) {
+    let mut sizes = FxHashMap::<u64, Outcomes>::default();
     for call in calls {
         // Whatever else the call closes is eager if this one is.
         let largest = call.iter().map(|it| it.own.bytes).max();
         let only_sends = call.iter().all(|it| !it.own.receives && it.own.role != Role::SyncSend);
         for Message { own, other, .. } in call.iter().filter(|it| it.off_node == off_node) {
-            let outcomes = sizes.entry(own.bytes).or_default();
             if own.role == Role::Send && own.start_ns < other.posted_ns {
-                let is_early = own.end_ns < other.posted_ns;
+                let (outcomes, is_early) =
+                    (sizes.entry(own.bytes).or_default(), own.end_ns < other.posted_ns);
                 outcomes.early += i64::from(is_early);
                 outcomes.held += i64::from(!is_early && only_sends && Some(own.bytes) == largest);
             }
         }
     }
+    let sizes = BTreeMap::from_iter(sizes);
     let (mut score, mut best, mut largest_eager) = (0, 0, 0);
     for (&bytes, outcomes) in &sizes {
         score += EARLY_WEIGHT * outcomes.early - outcomes.held;
@@ -71,12 +73,12 @@ pub(super) fn eager_limit(calls: &[Vec<Message>], off_node: bool, default: u64) 
 
 /// From the calls that post one send and cannot have waited for its receive.
 pub(super) fn overhead(
-    calls: &[Vec<Message>],
+    calls: &[&[Message]],
     off_node: bool,
     largest_eager: u64,
     default_ns: i64,
 ) -> Evidence {
-    let messages = calls.iter().flatten().filter(|it| it.off_node == off_node);
+    let messages = calls.iter().copied().flatten().filter(|it| it.off_node == off_node);
     let posts = messages.filter_map(|Message { own: send, .. }| {
         let took_ns = send.post_took_ns.filter(|_| send.role == Role::Send)?;
         let blocks = send.posted_ns + took_ns > send.start_ns;

@@ -40,7 +40,7 @@ impl<'a> Watcher<'a> {
         self.channels.extend(routes.map(|it| seeks(it.peer).then(|| Keys::of(it.channel))));
         for (index, half) in batch.halves.iter().enumerate() {
             if self.channels[half.route as usize]
-                .is_some_and(|it| sampling.has_key(it.key(half.number)))
+                .is_some_and(|it| sampling.may_have_key(it.key(half.number)))
             {
                 self.samples.want(index);
             }
