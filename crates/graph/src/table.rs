@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 
 use ripplecast_tile::{Link, Seen};
-use ripplecast_trace::Op;
+use ripplecast_trace::{Op, prefetch};
 use rustc_hash::FxBuildHasher;
 
 const NONE: u32 = u32::MAX;
@@ -36,6 +36,10 @@ impl<T: Keyed> Table<T> {
         if self.slots[at] == NONE { self.add(at, value) } else { self.slots[at] }
     }
 
+    pub fn has(&self, value: &T) -> bool {
+        self.slots[self.find(value)] != NONE
+    }
+
     /// Keeps its memory.
     pub fn clear(&mut self) {
         if !self.items.is_empty() {
@@ -44,30 +48,62 @@ impl<T: Keyed> Table<T> {
         }
     }
 
+    /// Makes room for so many in all.
+    pub fn reserve(&mut self, count: usize) {
+        self.items.reserve(count.saturating_sub(self.items.len()));
+        if least_slots(count) > self.slots.len() {
+            self.spread_over(least_slots(count).next_power_of_two());
+        }
+    }
+
+    /// Starts to fetch what [`Self::number`] reads first.
+    #[inline(always)]
+    pub fn prefetch(&self, value: &T) {
+        prefetch(&self.slots[self.home(value)..][..1]);
+    }
+
+    #[inline(always)]
+    fn home(&self, value: &T) -> usize {
+        let mixed = value.key().wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        (mixed >> (self.slots.len() as u64 - 1).leading_zeros()) as usize
+    }
+
     #[inline(always)]
     fn find(&self, value: &T) -> usize {
-        let mask = self.slots.len() - 1;
-        let mixed = value.key().wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let mut at = (mixed >> (mask as u64).leading_zeros()) as usize;
+        let (mask, mut at) = (self.slots.len() - 1, self.home(value));
         while self.items.get(self.slots[at] as usize).is_some_and(|item| item != value) {
             at = (at + 1) & mask;
         }
         at
     }
 
-    #[cold]
+    #[inline(always)]
     fn add(&mut self, at: usize, value: T) -> u32 {
         self.slots[at] = self.items.len() as u32;
         self.items.push(value);
-        if self.items.len() * 8 > self.slots.len() {
-            self.slots = vec![NONE; self.slots.len() * 4];
-            for index in 0..self.items.len() {
-                let at = self.find(&self.items[index]);
-                self.slots[at] = index as u32;
-            }
+        if least_slots(self.items.len()) > self.slots.len() {
+            self.spread_over(4 * self.slots.len());
         }
         self.items.len() as u32 - 1
     }
+
+    #[cold]
+    fn spread_over(&mut self, slots: usize) {
+        self.slots = vec![NONE; slots];
+        for (index, item) in (0..).zip(&self.items) {
+            let mut at = self.home(item);
+            while self.slots[at] != NONE {
+                at = (at + 1) & (slots - 1);
+            }
+            self.slots[at] = index;
+        }
+    }
+}
+
+/// A large table is fuller, so that it stays in the cache.
+#[inline(always)]
+fn least_slots(items: usize) -> usize {
+    (8 * items).min(3 * items + 4096)
 }
 
 impl Keyed for u64 {

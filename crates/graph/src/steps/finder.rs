@@ -5,14 +5,13 @@
 //! scatter of one that comes very often is measured in some spans, and taken to hold in the spans
 //! that follow at the same pace.
 
-use std::collections::hash_map::Entry;
-
 use ripplecast_trace::{ChunkBody, Nanos, Op, Unmodelled, with_newer_instructions};
 use rustc_hash::FxHashMap;
 
 use super::marks::{Ending, KIND_COUNT, Marks};
 use super::period::{self, RankPattern};
 use super::recurrences::{Debut, Place, Recurrences, Sums};
+use crate::table::Table;
 
 const MAX_MARKS: usize = 1 << 14;
 const SPAN_CALLS: usize = 4096;
@@ -73,7 +72,7 @@ struct Span {
     calls: Vec<(Place, u32)>,
     /// In the order of their first calls.
     contexts: Vec<Context>,
-    context_of: FxHashMap<u64, u32>,
+    keys: Table<u64>,
     /// It ends when it has so many calls.
     room: usize,
 }
@@ -87,7 +86,7 @@ impl Span {
             counts.make_room();
         }
         let (key, new) = (ending.context(), self.contexts.len() as u32);
-        let index = *self.context_of.entry(key).or_insert(new);
+        let index = self.keys.number(key);
         if let Some(before) = self.contexts.get_mut(before as usize) {
             before.next = index;
         }
@@ -121,7 +120,9 @@ pub(crate) struct Finder {
 
 #[derive(Debug, Default)]
 struct Counts {
-    known: FxHashMap<u64, Known>,
+    marks: Table<u64>,
+    /// For each of those.
+    known: Vec<Known>,
     debuts: Vec<Debut>,
     /// Marks that have come again, and all that are single calls.
     seen: Vec<Recurrences>,
@@ -145,8 +146,8 @@ impl Finder {
         if self.events == 0 {
             // Growing them step by step would take a short, irregular rank a fifth of its time.
             let shapes = body.shapes.len();
-            self.counts.known.reserve((KIND_COUNT * shapes).min(MAX_MARKS));
-            self.span.context_of.reserve((4 * shapes).min(SPAN_CALLS));
+            self.counts.marks.reserve((KIND_COUNT * shapes).min(MAX_MARKS));
+            self.span.keys.reserve((4 * shapes).min(SPAN_CALLS));
             self.span.calls.reserve(body.len().min(SPAN_CALLS));
         }
         let (mut work_ns, mut before) = (self.work_ns, self.end.unwrap_or(first));
@@ -210,14 +211,18 @@ impl Counts {
     /// Counts a span, and empties it.
     #[inline(never)]
     fn add(&mut self, span: &mut Span) {
-        let mut frequent = FxHashMap::<u32, Turns>::default();
+        let (mut marks, mut frequent) = (Table::default(), Vec::new());
         // Where few calls share a context, skimming would cost more than it saves.
         let may_skim = 2 * span.contexts.len() <= span.calls.len();
         for &Context { ref followed, turns, carried_ns, .. } in &span.contexts {
             self.seen[followed.marks[0] as usize].carried_ns += carried_ns as f64;
             for &at in followed.marks().iter().filter(|_| may_skim) {
                 if self.seen[at as usize].count >= FREQUENT.0 {
-                    let all = frequent.entry(at).or_insert(Turns { count: 0, ..turns });
+                    let number = marks.number(u64::from(at)) as usize;
+                    if number == frequent.len() {
+                        frequent.push((at, Turns { count: 0, ..turns }));
+                    }
+                    let (_, all) = &mut frequent[number];
                     (all.count, all.last) = (all.count + turns.count, all.last.max(turns.last));
                 }
             }
@@ -239,12 +244,12 @@ impl Counts {
         }
         span.calls.clear();
         span.contexts.clear();
-        span.context_of.clear();
+        span.keys.clear();
     }
 
     /// Takes the span at once for those frequent marks that keep their pace, and no longer follows
     /// them. Gives the others, each with its sums as of its first call in the span.
-    fn skim(&mut self, span: &mut Span, frequent: FxHashMap<u32, Turns>) -> Vec<(u32, Sums)> {
+    fn skim(&mut self, span: &mut Span, frequent: Vec<(u32, Turns)>) -> Vec<(u32, Sums)> {
         let (mut measured, place) = (Vec::new(), |call: u32| &span.calls[call as usize].0);
         for (at, turns) in frequent.into_iter().filter(|(_, turns)| turns.count >= FREQUENT.1) {
             let mark = &mut self.seen[at as usize];
@@ -270,29 +275,28 @@ impl Counts {
     /// Notes the marks that end at a call, and lists those that have come before or are single calls.
     #[inline(always)]
     fn follow(&mut self, ending: Ending, call: &Debut, followed: &mut Followed) {
-        let debut = self.debuts.len();
+        let (debut, marks) = (self.debuts.len(), ending.all());
+        marks.iter().for_each(|mark| self.marks.prefetch(mark));
         followed.count = 0;
-        for (kind, mark) in ending.all().into_iter().enumerate() {
+        for (kind, mark) in marks.into_iter().enumerate() {
             let mut recur = |first: &Debut| {
                 self.seen.push(Recurrences::new(mark, kind, first));
                 self.seen.len() as u32 - 1
             };
-            let at = match self.known.entry(mark) {
-                Entry::Occupied(mut known) => match *known.get() {
-                    Known::Recurrences(at) => at,
-                    Known::Debut(first) => {
-                        let at = recur(&self.debuts[first as usize]);
-                        known.insert(Known::Recurrences(at));
-                        at
-                    }
-                },
-                Entry::Vacant(place) if kind == 0 => {
-                    let at = recur(call);
-                    place.insert(Known::Recurrences(at));
+            let at = match self.known.get_mut(self.marks.number(mark) as usize) {
+                Some(&mut Known::Recurrences(at)) => at,
+                Some(known @ &mut Known::Debut(first)) => {
+                    let at = recur(&self.debuts[first as usize]);
+                    *known = Known::Recurrences(at);
                     at
                 }
-                Entry::Vacant(place) => {
-                    place.insert(Known::Debut(debut as u32));
+                None if kind == 0 => {
+                    let at = recur(call);
+                    self.known.push(Known::Recurrences(at));
+                    at
+                }
+                None => {
+                    self.known.push(Known::Debut(debut as u32));
                     self.debuts.resize(debut + 1, *call);
                     continue;
                 }
@@ -312,7 +316,7 @@ impl Counts {
         }
         let sampled = loop {
             let sampled = u64::MAX >> self.halvings;
-            if self.known.keys().filter(|&&mark| mark < sampled).count() <= MAX_MARKS / 4 {
+            if self.marks.items.iter().filter(|&&mark| mark < sampled).count() <= MAX_MARKS / 4 {
                 break sampled;
             }
             self.halvings += 1;
@@ -323,32 +327,38 @@ impl Counts {
         };
         let of_seen =
             |it: &Recurrences| worth(it.mark, it.is_call, (it.first.event, it.last.event));
-        let once = self.known.drain().filter_map(|(mark, known)| {
-            let Known::Debut(at) = known else { return None };
-            let event = self.debuts[at as usize].place.event;
-            Some((worth(mark, false, (event, event)), mark, at))
-        });
+        let once =
+            self.marks.items.iter().zip(self.known.drain(..)).filter_map(|(&mark, known)| {
+                let Known::Debut(at) = known else { return None };
+                let event = self.debuts[at as usize].place.event;
+                Some((worth(mark, false, (event, event)), mark, at))
+            });
         let once = Vec::from_iter(once);
         let mut all = Vec::from_iter(self.seen.iter().map(of_seen));
         all.extend(once.iter().map(|it| it.0));
         let least = *all.select_nth_unstable(MAX_MARKS / 2).1;
 
+        self.marks.clear();
+        let mut keep = |mark, known| {
+            self.marks.number(mark);
+            self.known.push(known);
+        };
         let mut at = 0;
         while let Some(mark) = self.seen.get(at) {
             if of_seen(mark) < least {
                 self.seen.swap_remove(at);
             } else {
-                self.known.insert(mark.mark, Known::Recurrences(at as u32));
+                keep(mark.mark, Known::Recurrences(at as u32));
                 at += 1;
             }
         }
         let mut debuts = Vec::with_capacity(self.debuts.capacity());
         for (_, mark, at) in once.into_iter().filter(|it| it.0 >= least) {
-            self.known.insert(mark, Known::Debut(debuts.len() as u32));
+            keep(mark, Known::Debut(debuts.len() as u32));
             debuts.push(self.debuts[at as usize]);
         }
         self.debuts = debuts;
-        self.usual.retain(|mark, _| self.known.contains_key(mark));
+        self.usual.retain(|mark, _| self.marks.has(mark));
     }
 }
 

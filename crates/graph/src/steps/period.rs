@@ -199,9 +199,12 @@ pub(super) fn pattern(
         rest.sort_by_key(|it| Reverse(u64::from(it.shape.marks) * u64::from(it.shape.steadiness)));
     }
     periods.truncate(3 * KEPT);
-    let last_events = Vec::from_iter(seen.iter().map(|it| it.last.event));
+    let first_end = periods.iter().map(|period| period.cut.last_event).min().unwrap_or(u64::MAX);
+    let late = seen.iter().filter(|it| it.count > 2 && it.last.event > first_end);
+    let mut late = Vec::from_iter(late.map(|&it| (it.last.event, it)));
+    late.sort_unstable_by_key(|&(event, _)| event);
     for period in &mut periods {
-        period.loop_end = loop_end(period.cut, (seen, &last_events), new_calls);
+        period.loop_end = loop_end(period.cut, (seen, &late), new_calls);
     }
     let regions: BTreeSet<_> = calls.iter().copied().filter(is_main).map(|it| it.region).collect();
     let program = regions.into_iter().fold(0, |hash, region| mix(hash, region.0));
@@ -209,23 +212,24 @@ pub(super) fn pattern(
 }
 
 /// The last event up to which a rank goes on after its last step as it did after earlier ones.
+/// `late` has the marks that came over twice, in the order of their last events.
 fn loop_end(
     cut: Cut,
-    (seen, last_events): (&[&Recurrences], &[u64]),
+    (seen, late): (&[&Recurrences], &[(u64, &Recurrences)]),
     new_calls: &BTreeSet<u64>,
 ) -> Option<u64> {
     let mark = seen[seen.binary_search_by_key(&cut.mark, |it| it.mark).ok()?];
     let shut_down = new_calls.range(cut.last_event + 1..).next().copied().unwrap_or(u64::MAX);
+    let calls_later = |it: &Recurrences| it.last.call.saturating_sub(mark.last.call);
     let goes_on = |it: &Recurrences| {
-        let (calls, run) = (it.last.call.saturating_sub(mark.last.call), u64::from(it.run));
-        it.count > 2
-            && it.first.event <= cut.last_event
-            && (calls < run && it.count < mark.count || run == LONGEST_RUN)
-            && calls < u64::from(mark.gaps.1)
+        let run = u64::from(it.run);
+        it.first.event <= cut.last_event
+            && (calls_later(it) < run && it.count < mark.count || run == LONGEST_RUN)
     };
-    let later =
-        last_events.iter().zip(seen).filter(|it| (cut.last_event + 1..shut_down).contains(it.0));
-    later.filter(|it| goes_on(it.1)).map(|it| *it.0).max()
+    let later = &late[late.partition_point(|it| it.0 <= cut.last_event)..];
+    let near =
+        later.partition_point(|it| it.0 < shut_down && calls_later(it.1) < mark.gaps.1.into());
+    later[..near].iter().rfind(|it| goes_on(it.1)).map(|it| it.0)
 }
 
 /// Much comes twice by chance, so two rounds count only if every call in them comes as often in both.

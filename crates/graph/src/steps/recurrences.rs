@@ -16,6 +16,17 @@ fn root(ns: f64) -> f64 {
     (ns as f32).sqrt().into()
 }
 
+/// These two take one instruction each, since they do not look for a NaN.
+#[inline(always)]
+fn greater<T: PartialOrd>(a: T, b: T) -> T {
+    if a > b { a } else { b }
+}
+
+#[inline(always)]
+fn lesser<T: PartialOrd>(a: T, b: T) -> T {
+    if a < b { a } else { b }
+}
+
 /// Whether one of many periods has most of their calls. Such a mark comes in two bursts, far apart.
 pub(super) fn is_broken(count: u32, most_calls: u32, all_calls: u64) -> bool {
     count > 4 && 2 * u64::from(most_calls) > all_calls
@@ -163,20 +174,23 @@ impl Recurrences {
             return;
         }
         let gap = (place.call - self.last.call).try_into().unwrap_or(u32::MAX);
-        let (fewest, most) = if self.count > 2 { self.gaps } else { (gap, gap) };
-        self.gaps = (fewest.min(gap), most.max(gap));
         let elapsed_ns = (place.end - self.last.end).0 as f32;
-        self.slowest_ns = if self.count > 2 { self.slowest_ns.max(elapsed_ns) } else { elapsed_ns };
+        if self.count <= 2 {
+            std::hint::cold_path();
+            (self.gaps, self.slowest_ns) = ((gap, gap), elapsed_ns);
+        }
+        self.gaps = (self.gaps.0.min(gap), self.gaps.1.max(gap));
+        self.slowest_ns = greater(elapsed_ns, self.slowest_ns);
         self.alike_calls += u64::from(gap.min(std::mem::replace(&mut self.last_gap, gap)));
         let period_ns = place.work_ns - self.last.work_ns;
         let (now, before) =
             (period_ns as f32, std::mem::replace(&mut self.last_ns, period_ns as f32));
         self.alike_periods +=
-            u32::from(self.count > 1 && ALIKE * now.max(before) <= now.min(before));
+            u32::from((self.count > 1) & (ALIKE * greater(now, before) <= lesser(now, before)));
         self.count = self.count.saturating_add(1);
         self.roots += root(period_ns);
         self.squares += period_ns * period_ns;
-        self.longest_ns = if period_ns > self.longest_ns { period_ns } else { self.longest_ns };
+        self.longest_ns = greater(period_ns, self.longest_ns);
         self.last = *place;
     }
 
