@@ -87,6 +87,13 @@ mod avx2 {
         let used_high = _mm256_cmpgt_epi32(all, _mm256_setr_epi32(8, 9, 10, 11, 12, 13, 14, 15));
         let low = _mm256_blendv_epi8(first, load(0), used_low);
         let high = _mm256_blendv_epi8(first, load(8), used_high);
+        // Most packs of waits and of edges have one value in all lanes.
+        let unlike = _mm256_or_si256(_mm256_xor_si256(low, first), _mm256_xor_si256(high, first));
+        if _mm256_testz_si256(unlike, unlike) == 1 && lanes[0] < 256 {
+            let has_base = u8::from(lanes[0] > 0);
+            bytes[..2].copy_from_slice(&[has_base, lanes[0] as u8]);
+            return 1 + usize::from(has_base);
+        }
 
         // The least is found in one half of a vector, and the complement of the greatest in the other.
         let least = _mm256_min_epu32(low, high);
