@@ -12,7 +12,9 @@ use fastrand::Rng;
 use ripplecast_api::{Client, ErrorKind, RunInfo, RunRequest, Scenario, TraceState};
 use ripplecast_faults::{History, LIMIT, User};
 use ripplecast_server::build;
+use ripplecast_sim::Read;
 use ripplecast_synth::{Pattern, Ring, Spec};
+use ripplecast_tile::{Part, WindowId};
 use serde_json::Value;
 
 use crate::cluster::{CONTACTS, Cluster, Settings};
@@ -92,6 +94,28 @@ impl Site {
         self.build(name, &self.long());
         self.cluster.client.wait_for_trace(name, |_| {})?;
         sleep(SETTLING);
+        self.expect_two_copies(&*self.graph(name)?)
+    }
+
+    fn graph(&self, name: &str) -> anyhow::Result<Arc<build::Graph>> {
+        let server = self.cluster.server(0).expect("it has started");
+        let ((sender, graph), own) = (std::sync::mpsc::channel(), server.clone());
+        let trace = server.control.catalogue().trace_named(name).expect("it was imported").id;
+        server.spawn(async move { _ = sender.send(build::graph(&own, trace).await) });
+        Ok(graph.recv()??)
+    }
+
+    /// A large cluster's build leaves part of the second copies for later.
+    fn expect_two_copies(&self, graph: &build::Graph) -> anyhow::Result<()> {
+        let servers = Vec::from_iter(self.cluster.all().filter_map(|at| self.cluster.server(at)));
+        for window in (0..graph.plan.windows.len() as u32).map(WindowId) {
+            for cell in &graph.placement.row(window).cells {
+                let read = Read { window, shards: cell.shards.clone(), part: Part::Detail };
+                let holders = servers.iter().filter(|it| cell.holders.contains(&it.id));
+                let copies = holders.filter_map(|holder| graph.local(holder, &read)).count();
+                ensure!(copies == 2, "window {} has {copies} whole copies", window.0);
+            }
+        }
         Ok(())
     }
 
@@ -289,10 +313,7 @@ pub fn stoppage(
     let ids = match hits_voters {
         true => rng.choose_multiple(catalogue.voters.iter().copied(), 3),
         false => {
-            let ((sender, graph), own) = (std::sync::mpsc::channel(), server.clone());
-            let trace = catalogue.trace_named("long").expect("it was imported").id;
-            server.spawn(async move { _ = sender.send(build::graph(&own, trace).await) });
-            let graph = graph.recv()??;
+            let graph = site.graph("long")?;
             let cell = &rng.choice(&graph.placement.rows).expect("it has windows").cells[0];
             [cell.holders.clone(), graph.spares(server, cell)].concat()
         }
