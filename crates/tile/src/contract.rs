@@ -7,7 +7,7 @@ use crate::edges::{Edges, count_of};
 use crate::program::{Code, Cut, Instruction, LANES, Mask, Prefix, Stage, lanes_of};
 use crate::schedule::Schedule;
 use crate::times::Order;
-use crate::tracks::{END, Item, Tracks, each_lane, extend_lanes};
+use crate::tracks::{END, Item, Tracks, each_lane};
 use crate::wiring::Links;
 use crate::{Tile, Wiring};
 
@@ -171,9 +171,10 @@ fn number_slots(
     (tracks, schedule): (&Tracks, &Schedule),
     units: &[Unit],
 ) -> (Vec<u32>, Edges, Order, Vec<u32>) {
-    let (mut edges, mut values) = (Edges::default(), Order::new(&tracks.starts));
-    edges.slots.reserve(tile.edge_slot.len() + units.len());
-    edges.links.reserve(tile.edge_slot.len() + units.len());
+    let mut values = Order::new(&tracks.starts, wiring.instructions.len());
+    // For each of the program's edges, the tile's. Those of cuts follow the tile's own.
+    let mut edge_order = Vec::with_capacity(tile.edge_slot.len() + units.len() + LANES);
+    let mut cut_slots = Vec::new();
     let mut keys = Vec::new();
     let mut sort_by_level = |slots: &mut [u32]| {
         let key =
@@ -195,23 +196,20 @@ fn number_slots(
     let (first_join, mut joins) = (tile.first_join_slot(), Vec::new());
     let Wiring { instructions, join_slot, .. } = &mut *wiring;
     let mut slots = units.iter().map(|unit| unit.slot).filter(|&slot| slot != NO_SLOT);
+    let starts = values.among_values(&tracks.starts);
+    let first_edge = starts[0][Code::Edge as usize];
     each_lane(
         instructions,
-        &tracks.starts,
+        &starts,
         #[inline(always)]
-        |instruction, indices| {
-            let count = instruction.mask.count_ones() as usize;
-            values.push(instruction, indices);
+        |instruction, lanes| {
+            values.push(instruction, lanes);
             match instruction.code {
-                Code::Post => extend_lanes(&mut order, &indices.map(|it| it + tile.carried), count),
-                Code::Edge => {
-                    let own = indices[..count].iter();
-                    edges.slots.extend(own.clone().map(|&edge| tile.edge_slot[edge as usize]));
-                    edges.links.extend(own.map(|&edge| tile.edge_link[edge as usize]));
-                }
+                Code::Post => lanes.append_to(&mut order),
+                Code::Edge => lanes.append_to(&mut edge_order),
                 Code::Cut => {
-                    edges.slots.extend(slots.next());
-                    edges.links.push(0);
+                    edge_order.push(first_edge + (tile.edge_slot.len() + cut_slots.len()) as u32);
+                    cut_slots.extend(slots.next());
                 }
                 Code::Join => {
                     let slot = slots.next().expect("a join fills a slot");
@@ -223,6 +221,8 @@ fn number_slots(
             }
         },
     );
+    order[tile.carried as usize..].iter_mut().for_each(|post| *post += tile.carried);
+    edge_order.iter_mut().for_each(|edge| *edge -= first_edge);
     for inlet in &tile.inlets {
         let first = order.len();
         order.extend((first as u32..).take(inlet.values as usize));
@@ -240,7 +240,16 @@ fn number_slots(
     (0..).zip(order).for_each(|(number, slot)| slot_of[slot as usize] = number);
     wiring.carry.clone_from(&tile.carry);
     let Wiring { join_slot, outlet_slot, carry, .. } = wiring;
-    for column in [&mut edges.slots, join_slot, outlet_slot, carry] {
+    let slot = |&edge: &u32| match tile.edge_slot.get(edge as usize) {
+        Some(&slot) => slot_of[slot as usize],
+        None => slot_of[cut_slots[edge as usize - tile.edge_slot.len()] as usize],
+    };
+    let mut edges = Edges { slots: edge_order.iter().map(slot).collect(), links: edge_order };
+    edges
+        .links
+        .iter_mut()
+        .for_each(|it| *it = tile.edge_link.get(*it as usize).map_or(0, |&link| link));
+    for column in [join_slot, outlet_slot, carry] {
         column.iter_mut().for_each(|slot| *slot = slot_of[*slot as usize]);
     }
     let renumber = |cut: &Cut| {

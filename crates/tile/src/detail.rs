@@ -10,7 +10,7 @@ use crate::codec::{compress, decompress};
 use crate::column::{narrow, widen};
 use crate::edges::Edges;
 use crate::packed::{PADDING, push_all, take_all};
-use crate::program::{Code, Instruction};
+use crate::program::Code;
 use crate::times::{Order, Pieces, Values};
 use crate::tracks::{self, FLAG_BITS, Start, each_lane};
 use crate::{Action, Durations, Phase, Program, Seen, Span, Tile, TileError, Track};
@@ -206,21 +206,20 @@ fn rewire(tile: &mut Tile, (program, all): (&Program, &Edges), starts: &[Start])
     let mut slot_of: Vec<u32> = (0..wiring.slots()).collect();
     (tile.edge_slot, tile.edge_link) = (vec![0; edges], vec![0; edges]);
     let (mut post, mut edge) = (wiring.carried, 0);
-    let own = |instruction: &Instruction| ..instruction.mask.count_ones() as usize;
     each_lane(
         &wiring.instructions,
         starts,
         #[inline(always)]
-        |instruction, indices| match instruction.code {
+        |instruction, lanes| match instruction.code {
             Code::Post => {
-                for &index in &indices[own(instruction)] {
+                for index in lanes.iter() {
                     posts[index as usize] = post;
                     slot_of[post as usize] = wiring.carried + index;
                     post += 1;
                 }
             }
             Code::Edge => {
-                for &index in &indices[own(instruction)] {
+                for index in lanes.iter() {
                     tile.edge_slot[index as usize] = all.slots[edge];
                     tile.edge_link[index as usize] = all.links[edge];
                     edge += 1;

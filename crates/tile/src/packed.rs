@@ -3,7 +3,7 @@
 //! A pack is a byte with its width and the size of its base, the base, and then each value less the
 //! base in that many bits. A stream of packs ends with [`PADDING`], so any pack can be read in vectors.
 
-use std::hint::{cold_path, select_unpredictable};
+use std::hint::cold_path;
 
 use crate::packer::{BATCH, push_batch};
 use crate::program::{LANES, Mask};
@@ -14,7 +14,6 @@ const MAX_PACKED_BITS: u32 = 56;
 pub const SHORT_BITS: u32 = 32;
 /// The bytes that a [`Short`] pack needs to have before the stream's end.
 const SHORT_REACH: usize = 5 + 72;
-const BASE_BYTES: [usize; 4] = [0, 1, 2, 4];
 const MAX_PACK_BYTES: usize = 16 + 8 * LANES;
 
 /// Appends one pack.
@@ -35,13 +34,16 @@ pub(crate) fn are_short(values: &[i64]) -> bool {
 /// A pack's head with its size, its base and its width.
 #[inline(always)]
 pub(crate) fn head_of(least: i64, most: i64, count: usize) -> ((u64, usize), i64, u32) {
-    let size = [0, 1, 2, 3, 3, 0, 0, 0, 0][bits(least).div_ceil(8) as usize];
+    // By the bytes that the least needs, four bits each: the code of the base's size, and that size.
+    let nibble = |all: u64| (all >> (4 * bits(least).div_ceil(8)) & 15) as usize;
+    let (size, base_bytes) = (nibble(0x3_3210), nibble(0x4_4210));
     let saved_bits = (bits(most) - bits(most - least)) as usize * count;
-    let pays = (size > 0) & (saved_bits + 8 > 8 * BASE_BYTES[size]);
-    let (size, base) = select_unpredictable(pays, (size, least), (0, 0));
+    let pays = (size > 0) & (saved_bits + 8 > 8 * base_bytes);
+    let keep = usize::from(pays).wrapping_neg();
+    let (size, base_bytes, base) = (size & keep, base_bytes & keep, least & keep as i64);
     let width = width_for(most - base);
     let head = u64::from(width.min(MAX_PACKED_BITS + 1)) << 2 | size as u64 | (base as u64) << 8;
-    ((head, 1 + BASE_BYTES[size]), base, width)
+    ((head, 1 + base_bytes), base, width)
 }
 
 #[inline(always)]

@@ -70,7 +70,9 @@ impl Code {
     }
 }
 
+/// Its fields lie in this order, so that one load reads them all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(C)]
 pub struct Instruction {
     pub code: Code,
     /// For an edge or a cut.

@@ -4,6 +4,8 @@
 //! Irregular jobs have new shapes in every tile, so each loop over them is one that the compiler
 //! makes vectors of, or has no branch.
 
+use std::hash::{Hash, Hasher};
+
 use ripplecast_trace::with_newer_instructions;
 use rustc_hash::FxHashMap;
 
@@ -27,20 +29,43 @@ fn head_of(instruction: &Instruction) -> u8 {
     (instruction.kind as u8) << 3 | instruction.code as u8
 }
 
+/// A row or a join. Its first operand is no part of its shape.
+#[derive(Clone, Copy, Eq)]
+struct Shape<'a>(&'a [Instruction]);
+
+#[inline(always)]
+fn word_of(it: &Instruction) -> u64 {
+    it.code as u64 | (it.kind as u64) << 8 | u64::from(it.mask) << 16 | u64::from(it.operand) << 32
+}
+
+impl PartialEq for Shape<'_> {
+    #[inline(always)]
+    fn eq(&self, other: &Self) -> bool {
+        let first = u64::from((word_of(&self.0[0]) ^ word_of(&other.0[0])) as u32);
+        let rest = self.0[1..].iter().zip(&other.0[1..]).map(|(a, b)| word_of(a) ^ word_of(b));
+        self.0.len() == other.0.len() && rest.fold(first, |any, unlike| any | unlike) == 0
+    }
+}
+
+impl Hash for Shape<'_> {
+    #[inline(always)]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        let words = self.0[1..].iter().map(word_of);
+        state.write_u64(
+            words.fold(self.0[0].mask.into(), |all: u64, it| all.rotate_left(5).wrapping_add(it)),
+        );
+    }
+}
+
 pub(crate) fn write(instructions: &[Instruction], out: &mut Vec<u8>) {
-    let word = |it: &Instruction| {
-        u64::from(it.operand) << 32 | u64::from(it.mask) << 8 | u64::from(head_of(it))
-    };
-    let mut words: Vec<u64> = instructions.iter().map(word).collect();
-    let (mut rest, mut known) = (words.as_mut_slice(), FxHashMap::<&[u64], u32>::default());
+    let mut known = FxHashMap::<Shape, u32>::default();
     let [mut operands, mut lengths, mut shapes, mut firsts] = [const { Vec::new() }; 4];
     let (mut heads, mut masks) = (Vec::new(), Vec::new());
     for unit in instructions.chunk_by(|_, next| !matches!(next.code, Code::Row | Code::Join)) {
-        let own = rest.split_off_mut(..unit.len()).expect("each has its word");
-        own[0] &= u64::from(u32::MAX);
         firsts.push(unit[0].operand);
-        shapes.push(*known.entry(own).or_insert_with_key(|own| {
-            operands.extend(own.iter().map(|word| (word >> 32) as u32));
+        shapes.push(*known.entry(Shape(unit)).or_insert_with(|| {
+            operands.push(0);
+            operands.extend(unit[1..].iter().map(|it| it.operand));
             heads.extend(unit.iter().map(head_of));
             masks.extend(unit.iter().map(|it| it.mask.to_le_bytes()));
             lengths.push(unit.len() as u32);

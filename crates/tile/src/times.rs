@@ -10,7 +10,7 @@ use crate::packed::{self, Pack, are_short, push_all, take_all};
 use crate::packer::{BATCH, push_batch};
 use crate::program::{Code, Instruction, LANES};
 use crate::tracks::{GAP_BEGINS, HAS_GAP, RESIDUAL_BEGINS, Start};
-use crate::tracks::{Indices, each_lane, extend_lanes, list_of};
+use crate::tracks::{Lanes, each_lane};
 use crate::{Lengths, Program, Tile};
 
 const HAS_RESIDUAL: u8 = 2;
@@ -148,38 +148,38 @@ pub(crate) struct Order {
 impl Order {
     #[inline(always)]
     pub fn of(instructions: &[Instruction], starts: &[Start]) -> Self {
-        let mut all = Self::new(starts);
+        let mut all = Self::new(starts, instructions.len());
         each_lane(
             instructions,
-            starts,
+            &all.among_values(starts),
             #[inline(always)]
             |instruction, own| all.push(instruction, own),
         );
         all
     }
 
-    /// With no packs yet. The last of `starts` follows the tracks.
-    pub fn new(starts: &[Start]) -> Self {
+    /// With room for so many packs. The last of `starts` follows the tracks.
+    pub fn new(starts: &[Start], packs: usize) -> Self {
         let mut firsts = [0; 7];
         for (list, &count) in starts[starts.len() - 1].iter().enumerate() {
             firsts[list + 1] = firsts[list] + if Code::ALL[list].has_pack() { count } else { 0 };
         }
-        let (packs, indices) = (firsts[6] as usize / 4, firsts[6] as usize + LANES);
+        let indices = firsts[6] as usize + LANES;
         Self { firsts, packs: Vec::with_capacity(packs), indices: Vec::with_capacity(indices) }
     }
 
-    /// Takes the next instruction from [`each_lane`].
+    /// The same starts, counted among the values of all codes. Those of posts stay as they are.
+    pub fn among_values(&self, starts: &[Start]) -> Vec<Start> {
+        let first = |list: usize| if Code::ALL[list].has_pack() { self.firsts[list] } else { 0 };
+        starts.iter().map(|start| std::array::from_fn(|list| start[list] + first(list))).collect()
+    }
+
+    /// Takes the next instruction from [`each_lane`], with starts that count [among all values](Self::among_values).
     #[inline(always)]
-    pub fn push(&mut self, instruction: &Instruction, indices: &Indices) {
+    pub fn push(&mut self, instruction: &Instruction, lanes: Lanes) {
         if instruction.code.has_pack() {
-            let (count, first) =
-                (instruction.mask.count_ones(), self.firsts[list_of(instruction.code)]);
-            self.packs.push(count as u8);
-            extend_lanes(
-                &mut self.indices,
-                &indices.map(|it| it.wrapping_add(first)),
-                count as usize,
-            );
+            self.packs.push(instruction.mask.count_ones() as u8);
+            lanes.append_to(&mut self.indices);
         }
     }
 

@@ -5,7 +5,7 @@
 
 use ripplecast_trace::Op;
 
-use crate::program::{Class, Code, Instruction, LANES, lanes_of};
+use crate::program::{Class, Code, Instruction, LANES, Mask, lanes_of};
 use crate::schedule::{CUT_LEAD, Schedule};
 use crate::{Action, Arrival, Link, LinkKind, Tile, WaitKind, WorkKind};
 
@@ -334,45 +334,67 @@ pub(crate) fn starts_of(instructions: &[Instruction], tracks: usize) -> Vec<Star
     starts
 }
 
-/// For the lanes of an instruction, lowest first. What follows them is of no use.
+/// By lane.
 pub(crate) type Indices = [u32; LANES];
 
-/// Gives each instruction but the rows, and for each of its lanes the index of that lane's item in
-/// the list of its code. Returns where the lists end, by bundle, list and lane.
+/// For each lane of an instruction, the index of its item in the list of the instruction's code.
+#[derive(Clone, Copy)]
+pub(crate) struct Lanes<'a> {
+    indices: &'a Indices,
+    mask: Mask,
+}
+
+impl Lanes<'_> {
+    #[inline(always)]
+    pub fn iter(self) -> impl Iterator<Item = u32> {
+        lanes_of(self.mask).map(move |lane| self.indices[lane])
+    }
+
+    #[inline(always)]
+    pub fn append_to(self, column: &mut Vec<u32>) {
+        let first = column.len();
+        // Most instructions have the first lanes, and copying all is quicker than counting.
+        column.extend_from_slice(self.indices);
+        if self.mask & self.mask.wrapping_add(1) != 0 {
+            column[first..].iter_mut().zip(self.iter()).for_each(|(own, index)| *own = index);
+        }
+        column.truncate(first + self.mask.count_ones() as usize);
+    }
+}
+
+/// The bits of each byte, lowest first.
+static BITS: [[u32; 8]; 256] = {
+    let (mut all, mut at) = ([[0; 8]; 256], 0);
+    while at < 8 * 256 {
+        (all[at / 8][at % 8], at) = ((at as u32 / 8) >> (at % 8) & 1, at + 1);
+    }
+    all
+};
+
+/// Gives each instruction but the rows, with its lanes. Returns where the lists end, by bundle, list and lane.
 #[inline(always)]
 pub(crate) fn each_lane(
     instructions: &[Instruction],
     starts: &[Start],
-    mut visit: impl FnMut(&Instruction, &Indices),
+    mut visit: impl FnMut(&Instruction, Lanes),
 ) -> Vec<[Indices; 6]> {
     let mut bundles = vec![[[0; LANES]; 6]; starts.len().div_ceil(LANES)];
     for (track, start) in starts.iter().enumerate() {
         (0..6).for_each(|list| bundles[track / LANES][list][track % LANES] = start[list]);
     }
-    let (mut bundle, mut indices) = (0, [0; LANES]);
+    let mut bundle = 0;
     for instruction in instructions {
         match instruction.code {
             Code::Row => bundle = instruction.operand as usize,
-            Code::Join => visit(instruction, &indices),
+            Code::Join => visit(instruction, Lanes { indices: &[0; LANES], mask: 0 }),
             code => {
                 let (next, mask) = (&mut bundles[bundle][list_of(code)], instruction.mask);
-                if mask & mask.wrapping_add(1) == 0 {
-                    indices = *next;
-                } else {
-                    (0..LANES).zip(lanes_of(mask)).for_each(|(at, lane)| indices[at] = next[lane]);
+                visit(instruction, Lanes { indices: next, mask });
+                for (next, byte) in next.as_chunks_mut::<8>().0.iter_mut().zip(mask.to_le_bytes()) {
+                    next.iter_mut().zip(BITS[usize::from(byte)]).for_each(|(own, bit)| *own += bit);
                 }
-                (0..LANES).for_each(|lane| next[lane] += u32::from(mask) >> lane & 1);
-                visit(instruction, &indices);
             }
         }
     }
     bundles
-}
-
-/// Appends the first so many values, in a time that does not depend on how many.
-#[inline(always)]
-pub(crate) fn extend_lanes(column: &mut Vec<u32>, values: &Indices, count: usize) {
-    let end = column.len() + count;
-    column.extend_from_slice(values);
-    column.truncate(end);
 }

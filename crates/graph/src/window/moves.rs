@@ -79,8 +79,12 @@ impl Matched<'_> {
         self.asks_of_move(half, Habits::surely_awaits_move)
     }
 
-    #[inline]
-    fn asks_of_move(&self, half: &Half, question: fn(&Habits, Side, bool, u64) -> bool) -> bool {
+    #[inline(always)]
+    fn asks_of_move(
+        &self,
+        half: &Half,
+        question: impl Fn(&Habits, Side, bool, u64) -> bool,
+    ) -> bool {
         let side = match half.role {
             Role::SyncSend => Side::SyncReceiver,
             _ if self.is_eager(half) => return false,
@@ -163,6 +167,7 @@ impl Matched<'_> {
     }
 
     /// `None` if nobody may wait for its move.
+    #[inline(always)]
     fn ready(&self, rank: u32, half: &Half) -> Option<Ready> {
         match (half.role, half.partner()) {
             (Role::Send, _) if self.is_eager(half) => None,
@@ -234,9 +239,11 @@ impl Matched<'_> {
     }
 
     /// A receive's post that finds its message announced may fetch it, and then takes a while.
+    #[inline(always)]
     fn is_fetched_by_its_post(&self, track: &Track, half: &Half) -> bool {
         let (post, path) = (&track.calls[half.call as usize], self.network.path(half.off_node));
-        half.role == Role::Recv
+        post.end_ns - post.start_ns > 4 * FAR_OVER_NS
+            && half.role == Role::Recv
             && track.kind(half.call as usize).opens == 1
             && half.cause().is_some_and(|(_, send)| send.start_ns < post.start_ns)
             && post.end_ns - post.start_ns > 4 * FAR_OVER_NS + path.transfer_ns(half.bytes) / 2
