@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ripplecast_sim::loss::{
-    self, Band, CellStore, CellsKey, Changes, Cohort, Elsewhere, Homes, LossTable, Maker,
-    PackedCells, Part, Pass, Reading,
+    self, Band, CellStore, CellsKey, Changes, Cohort, CohortCells, Elsewhere, Homes, LossTable,
+    Maker, PackedCells, Part, Pass, Reading,
 };
 use ripplecast_sim::{SimError, Source};
 
@@ -23,6 +23,16 @@ impl Elsewhere for Run {
 
     fn cells(&self, key: CellsKey, bands: &[&Band], cohort: &Cohort) -> Vec<Option<PackedCells>> {
         self.cluster.as_ref().map_or(Vec::new(), |cluster| cluster.cells(key, bands, cohort))
+    }
+
+    fn save(&self, name: [u8; 16], cells: CohortCells) {
+        if let Some(cluster) = &self.cluster {
+            cluster.save_cells(name, cells);
+        }
+    }
+
+    fn load(&self, name: [u8; 16]) -> CohortCells {
+        self.cluster.as_ref().map_or(Vec::new(), |cluster| cluster.load_cells(name))
     }
 }
 
@@ -46,6 +56,7 @@ impl Run {
             homes: Homes { job: self.tables.as_ref().and_then(|it| it.growing_job()), ..homes },
             read: &|pass, parts| self.gather_losses(pass, parts),
         };
+        self.replayer.measure_mends()?;
         let changes = Changes::of(self.replayer.model());
         let recorded = match changes.need_recorded_table() {
             _ if self.replayer.model().has_recorded_table() => return maker.of_recording(),

@@ -12,12 +12,14 @@ use rayon::prelude::*;
 use ripplecast_memo::Memo;
 use ripplecast_sim::loss::{CellCache, GrowingJob, LossTable};
 use ripplecast_sim::{
-    DETAIL_BYTES_PER_EVENT, Priced, Replayer, Rerun, SimError, Totals, Walk, Walked, Workspaces,
+    DETAIL_BYTES_PER_EVENT, Priced, Replayer, Rerun, SimError, Totals, Unmended, Walk, Walked,
+    Workspaces,
 };
 use ripplecast_tile::{GraphPlan, Phase, ShardId, Tile, WindowId};
 use rustc_hash::FxHashMap;
 
 use crate::bounds::Bounds;
+use crate::mend_tables::MendTables;
 use crate::view::View;
 use crate::{BlameError, Chunks, Cluster, Mend, Removal, Result, Summary};
 
@@ -66,10 +68,12 @@ type Kept = Arc<dyn Any + Send + Sync>;
 
 /// Many what-ifs share their recording's table, and so one decoded copy of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum TableOf {
+pub(crate) enum TableOf {
     Trace((u64, usize)),
     /// The part of that which mends need.
     Mends((u64, usize)),
+    /// The same for other work, by [its key](Tables::key_of).
+    Unmended(u64),
     Run(u64),
     /// The same with the sums that it lacks.
     Summed(u64),
@@ -82,7 +86,7 @@ pub struct Cache {
     /// By run and window. Views and sheets share their room, since a question needs mostly one kind.
     parts: Memo<(u64, WindowId, Part), Kept>,
 
-    losses: Memo<TableOf, Arc<LossTable>>,
+    pub(crate) losses: Memo<TableOf, Arc<LossTable>>,
     /// Of the tables that are being made.
     pub cells: CellCache,
 }
@@ -97,12 +101,26 @@ impl Cache {
         }
     }
 
+    /// Whether it has the table of the trace with [this key](Tables::trace_key), or gets it from `load`.
+    pub async fn load_recorded_table(
+        &self,
+        trace: (u64, usize),
+        load: impl Future<Output = Option<LossTable>>,
+    ) -> bool {
+        let sized = async {
+            let table = load.await.ok_or(())?;
+            let bytes = table.bytes();
+            Ok::<_, ()>((Arc::new(table), bytes))
+        };
+        self.losses.load(&TableOf::Trace(trace), sized).await.is_ok()
+    }
+
     /// Drops all but what the runs with these keys have left.
     pub fn retain(&self, keys: &[u64]) {
         self.parts.retain(|(key, ..)| keys.contains(key));
         self.cells.retain(|key| keys.contains(&key));
         self.losses.retain(|of| match of {
-            TableOf::Trace(_) | TableOf::Mends(_) => !keys.is_empty(),
+            TableOf::Trace(_) | TableOf::Mends(_) | TableOf::Unmended(_) => !keys.is_empty(),
             TableOf::Run(key) | TableOf::Summed(key) | TableOf::RecordingOf(key) => {
                 keys.contains(key)
             }
@@ -116,8 +134,13 @@ pub trait Tables: Send + Sync {
     fn trace_key(&self) -> (u64, usize);
     fn growing_job(&self) -> Option<GrowingJob>;
     fn load(&self, of_recording: bool) -> Option<LossTable>;
-    fn load_for_mends(&self) -> Option<LossTable>;
     fn save(&self, of_recording: bool, table: Arc<LossTable>);
+    /// Tells where the table of some work is kept, unless that is the recording.
+    fn key_of(&self, work: &Unmended) -> u64;
+    /// At least what [mends need](LossTable::for_mends).
+    fn load_for_mends(&self, work: &Unmended) -> Option<LossTable>;
+    /// Once it returns, other servers can load it.
+    fn save_for_mends(&self, work: &Unmended, table: Arc<LossTable>);
 }
 
 /// Its methods block, and simulate on rayon's current pool.
@@ -140,6 +163,9 @@ pub struct Run {
     pub(crate) cluster: Option<Arc<dyn Cluster>>,
     pub(crate) chunks: Option<Arc<dyn Chunks>>,
     pub(crate) tables: Option<Arc<dyn Tables>>,
+    pub(crate) mend_tables: Option<Arc<MendTables>>,
+    /// If it stands for that, and is good only for making its table.
+    pub(crate) work: Option<Unmended>,
 }
 
 impl Run {
@@ -159,6 +185,8 @@ impl Run {
             cluster: None,
             chunks: None,
             tables: None,
+            mend_tables: None,
+            work: None,
         }
     }
 
@@ -181,12 +209,27 @@ impl Run {
     /// The same run with a cache of its own, for a sweep that would empty the shared one.
     pub(crate) fn apart(&self, cache_bytes: u64) -> Self {
         let cache = Arc::new(Cache::new(cache_bytes as usize, 0));
-        Self { cache, ..self.with(self.summary.clone(), self.replayer.clone()) }
+        Self { cache, ..self.copy() }
+    }
+
+    pub(crate) fn copy(&self) -> Self {
+        self.with(self.summary.clone(), self.replayer.clone())
+    }
+
+    /// What stands for the work that a `--mend` is measured on, under a key of its own.
+    pub(crate) fn of_work(&self, work: &Unmended, key: u64) -> Result<Self> {
+        let run = self.with(self.summary.clone(), self.replayer.of_work(work)?);
+        Ok(Self { key, work: Some(work.clone()), ..run })
     }
 
     fn with(&self, summary: Arc<Summary>, replayer: Replayer) -> Self {
         let run = Self::new(summary, replayer, self.cache.clone(), self.key);
-        let run = Self { chunks: self.chunks.clone(), tables: self.tables.clone(), ..run };
+        let run = Self {
+            chunks: self.chunks.clone(),
+            tables: self.tables.clone(),
+            mend_tables: self.mend_tables.clone(),
+            ..run
+        };
         run.until(self.abandoned.clone()).on(self.cluster.clone())
     }
 
@@ -200,11 +243,6 @@ impl Run {
     #[must_use]
     pub fn of_trace(self, chunks: Arc<dyn Chunks>) -> Self {
         Self { chunks: Some(chunks), ..self }
-    }
-
-    #[must_use]
-    pub fn with_tables(self, tables: Arc<dyn Tables>) -> Self {
-        Self { tables: Some(tables), ..self }
     }
 
     /// Makes work stop at the next window once the flag is set.
@@ -298,7 +336,7 @@ impl Run {
         self.kept(window, Part::Sheet(shard), || {
             let view = self.known_view(window.0);
             let sheet = match view.as_ref().and_then(|view| view.detail.expanded(shard)) {
-                Some(known) => self.sheet_of((window, shard), known.tile.clone()),
+                Some(known) => self.sheet_of((window, shard), known.tile.clone())?,
                 None => self.read_sheet(window, shard)?,
             };
             let bytes = (sheet.tile.entries() + sheet.tile.tracks.len()) * SHEET_BYTES_PER_ENTRY
@@ -310,11 +348,11 @@ impl Run {
     /// A sheet past the cache, for a sweep that would empty it.
     pub(crate) fn read_sheet(&self, window: WindowId, shard: ShardId) -> Result<Sheet> {
         self.go_on()?;
-        Ok(self.sheet_of((window, shard), self.replayer.tile(window, shard)?))
+        self.sheet_of((window, shard), self.replayer.tile(window, shard)?)
     }
 
-    fn sheet_of(&self, place: (WindowId, ShardId), tile: Tile) -> Sheet {
-        Sheet { priced: Priced::new(self.replayer.model(), place, &tile), tile }
+    fn sheet_of(&self, place: (WindowId, ShardId), tile: Tile) -> Result<Sheet> {
+        Ok(Sheet { priced: self.replayer.priced(place, &tile)?, tile })
     }
 
     /// One that was made earlier may lack its sums all the same.
@@ -365,21 +403,6 @@ impl Run {
         Ok(table)
     }
 
-    /// What [mends need](LossTable::for_mends) of the recording's table, if that has been made. It never waits
-    /// for one that is being made, whose shares may be what asks.
-    pub fn table_for_mends(&self) -> Option<Arc<LossTable>> {
-        let tables = self.tables.as_ref()?;
-        let load = || {
-            tables
-                .load_for_mends()
-                .map(|it| (it.bytes(), it))
-                .map(|it| (Arc::new(it.1), it.0))
-                .ok_or(())
-        };
-        let known = self.cache.losses.peek(&TableOf::Trace(tables.trace_key()));
-        known.or_else(|| self.cache.losses.get(&TableOf::Mends(tables.trace_key()), load).ok())
-    }
-
     /// Those of the run's own table.
     pub(crate) fn bounds(&self, table: &LossTable) -> Result<Bounds> {
         let make = || Ok((Bounds::new(&self.summary, table), size_of::<Bounds>()));
@@ -420,7 +443,7 @@ impl Run {
     pub(crate) fn walk(&self, window: WindowId) -> Result<Walk> {
         let known = |at: u32| match self.places.peek(&WindowId(at)) {
             Some(walk) => Some(Walk::clone(&walk)),
-            None => Some(self.known_view(at.checked_sub(1)?)?.after().clone()),
+            None => Some(self.known_view(at.checked_sub(1)?)?.after().in_replayer(&self.replayer)),
         };
         if let Some(walk) = known(window.0) {
             return Ok(walk);

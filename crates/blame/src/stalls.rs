@@ -13,7 +13,7 @@ use ripplecast_sim::loss::thresholds::FEWEST;
 use ripplecast_sim::loss::{LossTable, TimeKind};
 use ripplecast_tile::Phase;
 use ripplecast_trace::words::{count, counted, time};
-use ripplecast_trace::{Nanos, RankId};
+use ripplecast_trace::{Nanos, RankId, Step};
 
 use crate::answer::{AlikeSteps, Stall, StallKind, Stalls, StallsQuery, Verdict, Why};
 use crate::bounds::{Bounds, OTHER_KIND, routine_ns};
@@ -140,6 +140,14 @@ impl Summary {
         })
     }
 
+    /// The windows of the longest step, which is the most likely to be explained.
+    pub fn windows_of_longest(&self) -> Option<Range<u32>> {
+        let longest =
+            (0..self.group().steps.len()).max_by_key(|&step| self.lengths.value_ns(step))?;
+        let phase = self.group().phase_at(longest);
+        Some(self.windows_of(&(phase..=phase)))
+    }
+
     /// The long steps of a run that cannot be re-simulated. `reason` stands in for each answer.
     pub fn stalls(&self, query: &StallsQuery, reason: &str) -> Result<Stalls> {
         let long = self.step_indices(query.steps)?.filter(|&step| self.lengths.is_long(step));
@@ -169,14 +177,44 @@ struct Listing<'a> {
     series: BTreeMap<Whose, Vec<Vec<(usize, i64)>>>,
     /// The long steps that have more work and no loss.
     heavier: Vec<usize>,
+    /// What other servers have explained.
+    known: &'a [(StallPlace, Why)],
 }
+
+/// A step of the run's step group, or one rank's longest wait in it.
+pub type StallPlace = (Step, Option<RankId>);
 
 impl Run {
     pub fn stalls(&self, query: &StallsQuery) -> Result<Stalls> {
+        self.stalls_knowing(query, &[])
+    }
+
+    /// Those that the answer is likely to explain, so that the servers that hold them can do so side by side.
+    pub fn stall_places(&self, query: &StallsQuery) -> Result<Vec<StallPlace>> {
+        let (limit, steps) = (limit(query)?, self.summary.step_indices(query.steps)?);
+        let table = self.entries()?;
+        let mut listing = Listing::new(self, &table, steps)?;
+        listing.items.sort_by_key(|item| Reverse(item.excess_ns));
+        let page = listing.items.iter().skip(query.offset.unwrap_or(0) as usize).take(limit);
+        Ok(page.filter_map(|item| listing.place_of(&item.what).ok()).collect())
+    }
+
+    pub fn explain_stall(&self, (step, rank): StallPlace) -> Result<Why> {
+        let table = self.entries()?;
+        self.explain((&table, self.bounds(&table)?), (step, rank, None), false)
+    }
+
+    /// The answer, given what [`Self::explain_stall`] says of some places.
+    pub fn stalls_knowing(
+        &self,
+        query: &StallsQuery,
+        known: &[(StallPlace, Why)],
+    ) -> Result<Stalls> {
         limit(query)?;
         let (summary, steps) = (&*self.summary, self.summary.step_indices(query.steps)?);
         let table = self.entries()?;
         let mut listing = Listing::new(self, &table, steps.clone())?;
+        listing.known = known;
         listing.add_others(steps.clone())?;
         let mut found =
             summary.list(query, listing.items.clone(), self.paths_at_once(), |what| {
@@ -212,6 +250,7 @@ impl<'a> Listing<'a> {
             items: Vec::new(),
             series: BTreeMap::new(),
             heavier: Vec::new(),
+            known: &[],
         };
         let (summary, all) = (&run.summary, 0..run.summary.group().steps.len());
         // Only delays that move from rank to rank are routine, and not what all ranks lose.
@@ -500,16 +539,27 @@ impl<'a> Listing<'a> {
                         || group.steps == self.run.summary.group().steps && peers.has_steps))
     }
 
-    fn explain(&self, what: &What<'a>) -> Result<Option<Why>> {
-        let (losses, steps) = ((self.table, self.bounds), &self.run.summary.group().steps);
+    /// The error is an incident that lies in no step of the group.
+    fn place_of<'w>(
+        &self,
+        what: &'w What<'a>,
+    ) -> std::result::Result<StallPlace, &'w Incident<'a>> {
+        let steps = &self.run.summary.group().steps;
         match what {
-            What::Step(step, _) => {
-                self.run.explain(losses, (steps[*step], None, None), false).map(Some)
-            }
-            What::Wait(step, rank) => {
-                self.run.explain(losses, (steps[*step], Some(*rank), None), false).map(Some)
-            }
-            What::Work(incident) => self.run.explain_incident(losses, incident),
+            What::Step(step, _) => Ok((steps[*step], None)),
+            What::Wait(step, rank) => Ok((steps[*step], Some(*rank))),
+            What::Work(incident) => Err(incident),
+        }
+    }
+
+    fn explain(&self, what: &What<'a>) -> Result<Option<Why>> {
+        let losses = (self.table, self.bounds);
+        match self.place_of(what) {
+            Err(incident) => self.run.explain_incident(losses, incident),
+            Ok(place) => match self.known.iter().find(|known| known.0 == place) {
+                Some((_, why)) => Ok(Some(why.clone())),
+                None => self.run.explain(losses, (place.0, place.1, None), false).map(Some),
+            },
         }
     }
 

@@ -8,10 +8,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use ripplecast_sim::loss::{self, Band, CellsKey, Cohort, Cuts, Homes, PackedCells, Pass};
+use ripplecast_sim::loss::{
+    self, Band, CellsKey, Cohort, CohortCells, Cuts, Homes, PackedCells, Pass,
+};
 use ripplecast_sim::{
     DETAIL_BYTES_PER_EVENT, Probe, Rerun, Scenario, SegmentGain, SimError, Tally, Totals, Trials,
-    WaitBatch, WorkSource,
+    Unmended, WaitBatch, WorkSource,
 };
 use ripplecast_tile::{GraphPlan, Phase};
 use ripplecast_trace::ServerId;
@@ -40,6 +42,11 @@ pub trait Cluster: Send + Sync {
     fn homes(&self) -> Homes;
     /// As [`loss::Elsewhere::cells`].
     fn cells(&self, key: CellsKey, bands: &[&Band], cohort: &Cohort) -> Vec<Option<PackedCells>>;
+    /// As [`loss::Elsewhere::save`].
+    fn save_cells(&self, _name: [u8; 16], _cells: CohortCells) {}
+    fn load_cells(&self, _name: [u8; 16]) -> CohortCells {
+        Vec::new()
+    }
 }
 
 /// Work that may be under way elsewhere. Calling it blocks until that is done, and dropping it stops it.
@@ -62,8 +69,8 @@ enum Job {
         phases: Option<Phases>,
         overruns: Vec<Overrun>,
     },
-    /// One pass of those that make the loss table.
-    Losses(Pass, Vec<loss::Part>),
+    /// One pass of those that make a loss table: the run's, or that of other work with its key.
+    Losses(Pass, Vec<loss::Part>, Option<(Unmended, u64)>),
     /// What some cuts give back. Each part is a segment, and has the places of those to try there.
     Mends(Vec<Arc<Cuts>>, Vec<Vec<usize>>),
     /// Scenarios as JSON, which is their only encoding.
@@ -128,13 +135,14 @@ impl Task {
 
     /// What stands for it, if tasks that are not the same may have its outcome.
     pub fn identity(&self) -> Option<Self> {
-        let Job::Losses(pass, parts) = &self.job else { return None };
-        Some(Self { job: Job::Losses(pass.without_readers(), parts.clone()), parts: Vec::new() })
+        let Job::Losses(pass, parts, work) = &self.job else { return None };
+        let job = Job::Losses(pass.without_readers(), parts.clone(), work.clone());
+        Some(Self { job, parts: Vec::new() })
     }
 
     /// Which of the loss table's passes it is, if any.
     pub fn table_pass(&self) -> Option<loss::Sought> {
-        if let Job::Losses(pass, _) = &self.job { Some(pass.sought) } else { None }
+        if let Job::Losses(pass, ..) = &self.job { Some(pass.sought) } else { None }
     }
 
     /// Whether an outcome has a line for every rank, so that each one more is dear to merge.
@@ -158,7 +166,9 @@ impl Task {
         let only_cuts =
             |cuts: &Arc<Cuts>| Arc::new(cuts.only(plan, parts.iter().cloned().flatten()));
         let job = match &self.job {
-            Job::Losses(pass, all) => Job::Losses(pass.clone(), all[wanted].to_vec()),
+            Job::Losses(pass, all, work) => {
+                Job::Losses(pass.clone(), all[wanted].to_vec(), work.clone())
+            }
             Job::Mends(each, places) => {
                 let places = places[wanted].to_vec();
                 let if_tried = |(at, cuts)| match places.iter().any(|own| own.contains(&at)) {
@@ -195,7 +205,7 @@ impl Task {
     /// About how many events it reads.
     pub fn events(&self, plan: &GraphPlan) -> u64 {
         match &self.job {
-            Job::Losses(_, parts) => parts.iter().map(|part| part.events).sum(),
+            Job::Losses(_, parts, _) => parts.iter().map(|part| part.events).sum(),
             _ => self
                 .parts
                 .iter()
@@ -247,7 +257,10 @@ impl Run {
                 (outcome.tally, outcome.account) =
                     self.account_here(parts, &cuts, phases, &Delays::new(overruns))?;
             }
-            Job::Losses(pass, parts) => outcome.losses = self.read_losses(&pass, &parts)?,
+            Job::Losses(pass, parts, None) => outcome.losses = self.read_losses(&pass, &parts)?,
+            Job::Losses(pass, parts, Some((work, key))) => {
+                outcome.losses = self.of_work(&work, key)?.read_losses(&pass, &parts)?;
+            }
             Job::Mends(each, places) => {
                 let trials = parts.into_iter().zip(places).collect();
                 outcome.segment_gains =
@@ -277,7 +290,8 @@ impl Run {
         parts: Vec<loss::Part>,
     ) -> Result<loss::Reading> {
         let windows = parts.iter().map(|part| part.home.clone()).collect();
-        Ok(self.gather(Job::Losses(pass.clone(), parts), windows)?.losses)
+        let work = self.work.clone().map(|work| (work, self.key));
+        Ok(self.gather(Job::Losses(pass.clone(), parts, work), windows)?.losses)
     }
 
     /// Lets `take` read the run's work, until the question is abandoned.
@@ -397,6 +411,8 @@ impl Run {
 
     /// The time that each mend, none of which has noise, takes off the run when it joins its scenario.
     pub(crate) fn gains_ns(&self, mends: &[Scenario]) -> Result<Vec<i64>> {
+        let scenario = self.replayer.scenario();
+        mends.iter().try_for_each(|mend| self.replayer.ask_for_tables(&scenario.then(mend)))?;
         let job = Job::Gain(serde_json::to_string(mends).expect("a scenario is plain data"));
         Ok(self.gather(job, self.replayer.touched(mends)?)?.gains_ns)
     }

@@ -17,6 +17,7 @@ mod expiry;
 mod folder;
 mod hot;
 pub mod http;
+mod lull;
 mod memory;
 mod pools;
 pub mod query;

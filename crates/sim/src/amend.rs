@@ -82,7 +82,7 @@ impl Replayer {
         mut watch: Option<&mut dyn FnMut(WaitBatch<'_>)>,
         go_on: impl Fn() -> Result<(), E>,
     ) -> Result<Tally, E> {
-        self.measure(self.model())?;
+        self.measure_mends()?;
         let waits = Arc::new(Mutex::new(Vec::new()));
         let log = waits.clone();
         let probe = match watch {

@@ -1,11 +1,13 @@
 //! What `--balance` must know before anything is simulated: each rank's compute in each step.
 //!
 //! That is what earlier mends leave of it, so the ranks' sum is the same before and after.
-//! These are sums over whole steps, so they do not depend on windows, shards or partitions.
+//! These are sums over whole steps, so they do not depend on windows, shards or partitions. A task
+//! therefore measures only the steps of its own windows, whose tiles mostly lie on its server.
 
-use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
-use std::sync::OnceLock;
+use std::borrow::Cow;
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::{Range, RangeInclusive};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use rayon::prelude::*;
 use ripplecast_tile::{GraphPlan, Lengths, Part, Phase, ShardId, Tile, WindowId, WorkKind};
@@ -13,22 +15,69 @@ use ripplecast_trace::RankId;
 use rustc_hash::FxHashMap;
 
 use crate::effects::{ONE, fixed};
-use crate::model::Rule;
+use crate::model::{Rule, Rules};
 use crate::scenario::changes::{Change, Times};
 use crate::scenario::select::Selection;
 use crate::scenario::{ScenarioError, edits, limits, refuse};
-use crate::work::{self, Piece, ReadTiles};
+use crate::work::{self, Piece, ReadTiles, Work};
 use crate::{Model, Read, SimError};
 
 /// The most ranks times steps that one clause balances.
 pub const MAX_BALANCED: usize = 1 << 25;
 
+/// Small windows are measured in blocks of about so many events, and a trace has at least so many blocks.
+const BLOCK_EVENTS: u64 = 4_000_000;
+const FEWEST_BLOCKS: u64 = 16;
+/// The programs of so many events are fetched at once, so that few round trips are waited out.
+const FETCHED_EVENTS: u64 = 8_000_000;
+const RECENT_BYTES: usize = 32 << 20;
+
 /// Empty until it is measured, and in rules of other kinds.
 #[derive(Debug, Default)]
-pub(crate) struct Balance(OnceLock<Loads>);
+pub(crate) struct Balance {
+    loads: OnceLock<Arc<Loads>>,
+    /// Shared with the copies of its rule that were measured in other windows.
+    recent: Arc<RecentLoads>,
+}
+
+#[derive(Debug, Default)]
+struct RecentLoads {
+    /// The latest comes first.
+    all: Mutex<VecDeque<Arc<Loads>>>,
+    /// Held while measuring [`Threads::Own`].
+    turn: Mutex<()>,
+}
+
+impl RecentLoads {
+    fn covering(&self, windows: &Range<u32>) -> Option<Arc<Loads>> {
+        let all = self.all.lock().expect("no holder panics");
+        all.iter().find(|loads| loads.covers(windows)).cloned()
+    }
+
+    fn add(&self, loads: Arc<Loads>) {
+        let (mut all, mut bytes) = (self.all.lock().expect("no holder panics"), 0);
+        all.retain(|older| {
+            bytes += older.bytes;
+            bytes <= RECENT_BYTES
+        });
+        all.push_front(loads);
+    }
+}
+
+/// Those that measure a balance.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Threads {
+    /// All of rayon's current pool.
+    Pool,
+    /// The caller's alone. Others that want the same windows can then wait for it without a deadlock.
+    Own,
+}
 
 #[derive(Debug)]
 struct Loads {
+    /// It knows all phases that these have.
+    windows: Range<u32>,
+    bytes: usize,
     /// By rank: its first selected phase, and its compute in each from that on.
     own_ns: Vec<(usize, Vec<f64>)>,
     /// By shard: the ranks and phases whose blocks or gaps are all empty. What
@@ -45,7 +94,7 @@ struct Loads {
 type Idle = BTreeSet<(RankId, Phase)>;
 
 /// For each step group, the phases from its first selected step to its last.
-fn spans(plan: &GraphPlan, selection: &Selection) -> Vec<std::ops::Range<usize>> {
+fn spans(plan: &GraphPlan, selection: &Selection) -> Vec<Range<usize>> {
     let span = |group: &ripplecast_tile::StepGroup| {
         let phases = (0..group.steps.len()).map(|at| group.phase_at(at));
         let selected =
@@ -84,7 +133,16 @@ impl Balance {
     }
 
     fn loads(&self) -> &Loads {
-        self.0.get().expect("a model is measured before it is used")
+        self.loads.get().expect("a model is measured before it is used")
+    }
+
+    /// Whether it has been measured, but only in other windows.
+    pub fn is_measured_elsewhere(&self, window: WindowId) -> bool {
+        self.loads.get().is_some_and(|loads| !loads.windows.contains(&window.0))
+    }
+
+    fn covers(&self, windows: &Range<u32>) -> bool {
+        self.loads.get().is_some_and(|loads| loads.covers(windows))
     }
 
     /// What takes a rank's compute in a phase to the mean.
@@ -97,12 +155,12 @@ impl Balance {
     }
 
     pub fn has_idle(&self, shard: ShardId) -> bool {
-        self.0.get().is_some_and(|loads| !loads.idle[shard.index()].is_empty())
+        self.loads.get().is_some_and(|loads| !loads.idle[shard.index()].is_empty())
     }
 
     /// `None` unless it has been measured.
     pub fn most_factor(&self) -> Option<f64> {
-        Some(*self.0.get()?.bounds.end())
+        Some(*self.loads.get()?.bounds.end())
     }
 
     pub fn bounds(&self) -> &RangeInclusive<f64> {
@@ -139,17 +197,20 @@ fn edited(
 }
 
 impl Loads {
-    /// The loads that the rule at `index` meets. Earlier balances must have been measured.
+    fn covers(&self, windows: &Range<u32>) -> bool {
+        self.windows.start <= windows.start && windows.end <= self.windows.end
+    }
+
+    /// The loads that the rule at `index` meets in some windows. Earlier balances must have been measured there.
     fn read(
-        plan: &GraphPlan,
+        (plan, read): (&GraphPlan, ReadTiles<'_>),
         (rules, index): (&[Rule], usize),
-        only: Option<&[RangeInclusive<Phase>]>,
-        read: ReadTiles<'_>,
+        wanted: Range<u32>,
+        threads: Threads,
     ) -> Result<Self, SimError> {
-        let rule = &rules[index];
+        let (rule, only) = (&rules[index], plan.phases_in(wanted.clone()));
         let (selection, mut spans) = (&rule.selection, spans(plan, &rule.selection));
         for (group, span) in spans.iter_mut().enumerate() {
-            let Some(only) = only else { break };
             let own = only.iter().find(|own| plan.group_at(*own.start()) == group);
             let own = own.map_or(0..0, |own| own.start().index()..own.end().index() + 1);
             let start = span.start.max(own.start);
@@ -166,7 +227,7 @@ impl Loads {
         let windows = (0..plan.windows.len() as u32).map(WindowId);
         let windows = Vec::from_iter(windows.filter(|&at| is_needed(at)));
         // Also gives the ranks and phases whose selected compute takes no time.
-        let add_up = |shard: ShardId, idle: &Idle| {
+        let add_up = |read: ReadTiles<'_>, shard: ShardId, idle: &Idle| {
             let ranks = &plan.shards[shard.index()].ranks;
             let empty = |&rank: &RankId| {
                 let span = &spans[usize::from(plan.rank_group[rank.index()])];
@@ -208,7 +269,11 @@ impl Loads {
             let windows = windows.iter().copied().filter(|_| selection.has_shard(shard));
             let (changed, plain): (Vec<_>, Vec<_>) = windows
                 .partition(|&at| !idle.is_empty() || edits.iter().any(|own| own.reaches(plan, at)));
-            work::recorded(read, (shard, plain.iter().map(|at| at.0)), &mut take)?;
+            work::recorded(read, (shard, plain.iter().map(|at| at.0)), |work: Work<'_>| {
+                if work.class.kind == WorkKind::Compute && selection.has_region(work.class.region) {
+                    work.each().for_each(&mut take);
+                }
+            })?;
             for window in changed {
                 edited((plan, read), (shard, window), (rules, index, idle), &mut take)?;
             }
@@ -220,16 +285,41 @@ impl Loads {
             Ok::<_, SimError>((tracks, zeros))
         };
         // Only the detail tells an empty block from calls with no gap between them.
-        let of_shard = |shard| match add_up(shard, &Idle::new())? {
+        let of_shard = |read: ReadTiles<'_>, shard| match add_up(read, shard, &Idle::new())? {
             (_, zeros) if !zeros.is_empty() => {
-                add_up(shard, &zeros).map(|(tracks, blockless)| (tracks, &zeros - &blockless))
+                add_up(read, shard, &zeros).map(|(tracks, blockless)| (tracks, &zeros - &blockless))
             }
             found => Ok(found),
         };
-        let shards = (0..plan.shards.len() as u32).into_par_iter().map(ShardId).map(of_shard);
+        let events: u64 = windows.iter().map(|at| plan.windows[at.index()].events).sum();
+        let all = Vec::from_iter((0..plan.shards.len() as u32).map(ShardId));
+        let count = if threads == Threads::Own { 1 } else { rayon::current_num_threads() };
+        let together = (FETCHED_EVENTS * all.len() as u64 / events.max(1)) as usize;
+        let alike = all.chunk_by(|&a, &b| selection.has_shard(a) == selection.has_shard(b));
+        let sets = Vec::from_iter(
+            alike.flat_map(|own| own.chunks(together.min(all.len() / count).max(1))),
+        );
+        let of_set = |set: &&[ShardId]| {
+            let shards = set[0].0..set[0].0 + set.len() as u32;
+            let fetch =
+                |&window| read(&Read { window, shards: shards.clone(), part: Part::Program });
+            let ahead = windows.iter().filter(|_| set.len() > 1 && selection.has_shard(set[0]));
+            let programs = ahead.map(fetch).collect::<Result<Vec<_>, _>>()?;
+            let fetched = |wanted: &Read| {
+                let own = programs.get(windows.binary_search(&wanted.window).ok()?)?;
+                let tile = own.get((wanted.shards.start - shards.start) as usize)?;
+                (wanted.part == Part::Program).then(|| vec![tile.clone()])
+            };
+            let read = |wanted: &Read| fetched(wanted).map_or_else(|| read(wanted), Ok);
+            set.iter().map(|&shard| of_shard(&read, shard)).collect::<Result<Vec<_>, SimError>>()
+        };
+        let sets: Vec<_> = match threads {
+            Threads::Pool => sets.par_iter().map(of_set).collect::<Result<_, _>>()?,
+            Threads::Own => sets.iter().map(of_set).collect::<Result<_, _>>()?,
+        };
         let mut own_ns = vec![(0, Vec::new()); plan.ranks() as usize];
         let mut sums = vec![(0i128, 0u32, f64::MAX, 0.); plan.phases()];
-        let (shards, mut idle): (Vec<_>, Vec<_>) = shards.collect::<Result<_, SimError>>()?;
+        let (shards, mut idle): (Vec<_>, Vec<_>) = sets.into_iter().flatten().collect();
         for ((shard, tracks), idle) in plan.shards.iter().zip(shards).zip(&idle) {
             for (rank, (first, own)) in shard.ranks.iter().zip(tracks) {
                 for (phase, &ns) in (first..).zip(&own).filter(|(_, ns)| **ns > 0.) {
@@ -250,47 +340,114 @@ impl Loads {
             bounds.start().min(mean_ns / most)..=bounds.end().max(mean_ns / least)
         });
         let total_ns = sums.iter().map(|&(sum, ..)| sum).sum::<i128>() as f64 / ONE as f64;
-        Ok(Self { own_ns, idle, mean_ns, bounds, total_ns })
+        let bytes = size_of_val(&*mean_ns)
+            + own_ns.iter().map(|own| size_of_val(own) + size_of_val(&*own.1)).sum::<usize>();
+        Ok(Self { windows: wanted, bytes, own_ns, idle, mean_ns, bounds, total_ns })
+    }
+}
+
+impl Rules {
+    fn are_measured_in(&self, windows: &Range<u32>) -> bool {
+        self.rules.iter().all(|rule| !rule.balances() || rule.balance.covers(windows))
+    }
+
+    /// The windows to measure for the sake of some.
+    fn blocks_of(&self, plan: &GraphPlan, windows: &Range<u32>) -> Range<u32> {
+        let all = plan.windows.len() as u64;
+        // Whether it moves too much work must not depend on how the run is divided.
+        if limits::may_balance_too_much(plan, self) {
+            return 0..all as u32;
+        }
+        let block =
+            (BLOCK_EVENTS * all / plan.events().max(1)).min(all / FEWEST_BLOCKS).max(1) as u32;
+        windows.start / block * block..windows.end.next_multiple_of(block).min(all as u32)
+    }
+
+    /// Measures those of its balances that are not yet.
+    fn measure(
+        &self,
+        (plan, read): (&GraphPlan, ReadTiles<'_>),
+        windows: &Range<u32>,
+        threads: Threads,
+    ) -> Result<(), SimError> {
+        let mut moved_ns = 0.;
+        for (index, rule) in self.rules.iter().enumerate().filter(|own| own.1.balances()) {
+            let Balance { loads, recent } = &*rule.balance;
+            let _turn = (threads == Threads::Own)
+                .then(|| recent.turn.lock().unwrap_or_else(PoisonError::into_inner));
+            let own = match loads.get().cloned().or_else(|| recent.covering(windows)) {
+                Some(known) => known,
+                None => {
+                    let new =
+                        Loads::read((plan, read), (&self.rules, index), windows.clone(), threads)?;
+                    limits::check_work(plan, self, moved_ns + new.total_ns)?;
+                    let new = Arc::new(new);
+                    recent.add(new.clone());
+                    new
+                }
+            };
+            moved_ns += own.total_ns;
+            _ = loads.set(own);
+        }
+        assert!(self.are_measured_in(windows), "it was not measured in other windows before");
+        Ok(())
+    }
+
+    /// The same rules, with balances that are good for at least some windows.
+    pub(crate) fn balanced_in(
+        &self,
+        (plan, read): (&GraphPlan, ReadTiles<'_>),
+        windows: &Range<u32>,
+        threads: Threads,
+    ) -> Result<Cow<'_, Self>, SimError> {
+        if windows.is_empty() || self.are_measured_in(windows) {
+            return Ok(Cow::Borrowed(self));
+        }
+        let mut copy = self.clone();
+        for Rule { balance, .. } in copy.rules.iter_mut().filter(|rule| rule.balances()) {
+            *balance = Arc::new(Balance { loads: OnceLock::new(), recent: balance.recent.clone() });
+        }
+        copy.measure((plan, read), &self.blocks_of(plan, windows), threads)?;
+        Ok(Cow::Owned(copy))
     }
 }
 
 impl Model {
-    /// Reads what its `--balance` and `--mend` clauses need, once, on rayon's current pool. That must come before
-    /// any partition is made.
+    /// Reads what its `--balance` and `--mend` clauses need in all windows, once, on rayon's current pool.
     pub fn measure(&self, read: ReadTiles<'_>) -> Result<(), SimError> {
-        self.measure_in(None, read)
-    }
-
-    /// The same for a model that will simulate `only` some phases: one range in each step group.
-    pub(crate) fn measure_in(
-        &self,
-        only: Option<&[RangeInclusive<Phase>]>,
-        read: ReadTiles<'_>,
-    ) -> Result<(), SimError> {
+        let all = 0..self.plan().windows.len() as u32;
         for variant in &self.variants {
-            // A table is of the whole run.
-            let (only, mut moved_ns) = (only.filter(|_| variant.cuts.is_empty()), 0.);
-            for (index, rule) in variant.rules.iter().enumerate().filter(|own| own.1.balances()) {
-                if let Some(loads) = rule.balance.0.get() {
-                    moved_ns += loads.total_ns;
-                    continue;
-                }
-                let loads = Loads::read(self.plan(), (&variant.rules, index), only, read)?;
-                moved_ns += loads.total_ns;
-                limits::check_work(self.plan(), variant, moved_ns)?;
-                _ = rule.balance.0.set(loads);
-            }
+            variant.measure((self.plan(), read), &all, Threads::Pool)?;
         }
         self.measure_mends(read)
     }
 
-    pub fn is_measured(&self) -> bool {
-        let mut rules = self.variants.iter().flat_map(|variant| &variant.rules);
-        rules.all(|rule| !rule.balances() || rule.balance.0.get().is_some())
-            && self
-                .variants
-                .iter()
-                .flat_map(|variant| &variant.cuts)
-                .all(|cuts| cuts.get().is_some())
+    pub fn is_balanced_in(&self, windows: &Range<u32>) -> bool {
+        self.variants.iter().all(|variant| variant.are_measured_in(windows))
+    }
+
+    /// A model whose `--balance` clauses are measured in at least some windows, on rayon's current pool. Only
+    /// such a one can simulate them.
+    pub fn balanced_in(
+        self: &Arc<Self>,
+        windows: &Range<u32>,
+        read: ReadTiles<'_>,
+    ) -> Result<Arc<Self>, SimError> {
+        self.balanced_by(Threads::Pool, windows, read)
+    }
+
+    pub(crate) fn balanced_by(
+        self: &Arc<Self>,
+        threads: Threads,
+        windows: &Range<u32>,
+        read: ReadTiles<'_>,
+    ) -> Result<Arc<Self>, SimError> {
+        let mut copy = self.clone();
+        for (at, variant) in self.variants.iter().enumerate() {
+            if let Cow::Owned(rules) = variant.balanced_in((self.plan(), read), windows, threads)? {
+                Arc::make_mut(&mut copy).variants[at] = rules;
+            }
+        }
+        Ok(copy)
     }
 }

@@ -44,6 +44,7 @@ pub use engine::{
     Unpacker, Unreached, Workspace, difference, partition, split_shards, timetables,
 };
 pub use local::{LocalRun, MemoryGraph, Workspaces, run_alone, run_task};
+pub use mending::Unmended;
 pub use model::{MAX_VARIANTS, Model};
 pub use outline::{LongestWait, Outline, PhaseOutline, Tally, Waits, WindowOutline};
 pub use priced::Priced;

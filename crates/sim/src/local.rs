@@ -40,7 +40,8 @@ pub(crate) fn run_task_in(
     start: Option<&Checkpoint>,
     source: &dyn Source,
 ) -> Result<(Output, Kept), SimError> {
-    model.measure(&|read| source.read(read))?;
+    model.measure_mends_from(source)?;
+    let model = &model.balanced_in(&task.windows, &|read| source.read(read))?;
     let task = Arc::new(task);
     let mut members: Vec<(Box<dyn Partition>, Poll)> = (0..task.partitions())
         .map(|index| Ok((partition(model, &task, index, start)?, Poll::Worked)))

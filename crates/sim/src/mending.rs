@@ -3,18 +3,61 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ripplecast_tile::RegionId;
+use ripplecast_tile::{End, GraphPlan, RegionId};
+use serde::{Deserialize, Serialize};
 
 use crate::loss::{Column, LossTable, Mend, TimeKind};
 use crate::model::{Rule, Rules};
 use crate::scenario::changes::Change;
-use crate::{Costs, Model, ReadTiles, SimError, WorkSource};
+use crate::{Costs, Model, ReadTiles, Scenario, SimError, Source, WorkSource};
+
+/// The work that one round of `--mend` is measured on: the trace with every change that comes before it.
+/// The default is the recording.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unmended {
+    /// As JSON, which is its only encoding.
+    scenario: String,
+    end: Option<End>,
+}
+
+impl Unmended {
+    pub fn is_recording(&self) -> bool {
+        self.scenario.is_empty()
+    }
+
+    /// Tells it from other work, and from the same with another owner.
+    pub fn key(&self, owner: u64) -> u64 {
+        let hash = blake3::hash(&postcard::to_stdvec(&(self, owner)).expect("it is plain data"));
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"))
+    }
+
+    pub(crate) fn model(&self, plan: &Arc<GraphPlan>) -> Result<(Scenario, Model), SimError> {
+        let scenario = match self.is_recording() {
+            true => Scenario::default(),
+            false => serde_json::from_str(&self.scenario)
+                .map_err(|_| SimError::Inconsistent("a task's scenario is damaged"))?,
+        };
+        let model = Model::of_variant(plan.clone(), &scenario, self.end)?;
+        Ok((scenario, model))
+    }
+}
+
+fn round_of(rule: &Rule) -> Option<u32> {
+    if let Change::Mend(scope) = &rule.change { Some(scope.round) } else { None }
+}
 
 /// The rounds that some rules have.
 pub(crate) fn rounds(rules: &[Rule]) -> BTreeSet<u32> {
-    let round =
-        |rule: &Rule| if let Change::Mend(scope) = &rule.change { Some(scope.round) } else { None };
-    rules.iter().filter_map(round).collect()
+    rules.iter().filter_map(round_of).collect()
+}
+
+/// For [`Rules::mended`].
+pub(crate) fn scenario_to_keep(scenario: &Scenario, rules: &[Rule]) -> Option<Arc<Scenario>> {
+    let is_changed =
+        scenario.costs == Some(Costs::Model) || rules.iter().any(Rule::changes_lengths);
+    let (jitter, noise_clock, seed, seeds) = Default::default();
+    (rounds(rules).len() > usize::from(!is_changed))
+        .then(|| Arc::new(Scenario { jitter, noise_clock, seed, seeds, ..scenario.clone() }))
 }
 
 impl Model {
@@ -48,20 +91,47 @@ impl Model {
         (is_all && !columns.is_empty()).then(|| columns.into_iter().collect())
     }
 
-    fn lacking_recorded_table(&self) -> impl Iterator<Item = &Rules> {
-        let lacks_cuts =
-            |rules: &Rules| rules.cuts.first().is_some_and(|cuts| cuts.get().is_none());
-        self.variants.iter().filter(move |rules| self.has_recorded_work(rules) && lacks_cuts(rules))
+    /// Each round that is not measured yet, with its place among its variant's.
+    fn unmeasured_rounds(&self) -> impl Iterator<Item = (&Rules, usize)> {
+        let all =
+            self.variants.iter().flat_map(|rules| (0..rules.cuts.len()).map(move |at| (rules, at)));
+        all.filter(|&(rules, at)| rules.cuts[at].get().is_none())
     }
 
-    /// Whether measuring it would read the whole trace for the recording's table.
-    pub fn needs_recorded_table(&self) -> bool {
-        self.lacking_recorded_table().next().is_some()
+    pub fn are_mends_measured(&self) -> bool {
+        self.unmeasured_rounds().next().is_none()
     }
 
-    /// Spares it that.
-    pub fn take_recorded_table(&self, table: &LossTable) {
-        self.lacking_recorded_table().for_each(|rules| self.set_cuts(rules, 0, table));
+    /// The work of each round that is not measured yet, first to last.
+    pub fn lacking_tables(&self) -> impl Iterator<Item = Unmended> {
+        self.unmeasured_rounds().map(|(rules, place)| self.unmended(rules, place))
+    }
+
+    fn unmended(&self, rules: &Rules, place: usize) -> Unmended {
+        if place == 0 && self.has_recorded_work(rules) {
+            return Unmended::default();
+        }
+        let mut scenario = Scenario::clone(rules.mended.as_ref().expect("a change comes first"));
+        let earlier = BTreeSet::from_iter(rounds(&rules.rules).into_iter().take(place));
+        let mut each = rules.rules.iter().filter_map(round_of);
+        scenario.mend.retain(|_| earlier.contains(&each.next().expect("a clause has one rule")));
+        Unmended {
+            scenario: serde_json::to_string(&scenario).expect("a scenario is plain data"),
+            end: rules.end.as_ref().map(|(end, _)| *end),
+        }
+    }
+
+    /// Measures each round of `--mend` whose table `table_of` gives, first to last.
+    pub fn take_tables<E>(
+        &self,
+        table_of: impl Fn(&Unmended) -> Result<Option<Arc<LossTable>>, E>,
+    ) -> Result<(), E> {
+        for (rules, place) in self.unmeasured_rounds() {
+            if let Some(table) = table_of(&self.unmended(rules, place))? {
+                self.set_cuts(rules, place, &table);
+            }
+        }
+        Ok(())
     }
 
     /// Of the round at a place among the variant's.
@@ -76,23 +146,18 @@ impl Model {
         _ = rules.cuts[place].set(Arc::new(table.cuts_of(plan, &Vec::from_iter(mends))));
     }
 
-    /// Its balances must have been measured.
-    pub(crate) fn measure_mends(&self, read: ReadTiles<'_>) -> Result<(), SimError> {
-        for rules in &self.variants {
-            for place in (0..rules.cuts.len()).filter(|&at| rules.cuts[at].get().is_none()) {
-                let before = Rules { cuts: rules.cuts[..place].to_vec(), ..rules.clone() };
-                let table = LossTable::read(&WorkSource {
-                    model: self,
-                    rules: &before,
-                    read,
-                    by_events: false,
-                })?;
-                if place == 0 && self.has_recorded_work(rules) {
-                    self.take_recorded_table(&table);
-                } else {
-                    self.set_cuts(rules, place, &table);
-                }
-            }
+    pub(crate) fn measure_mends_from(&self, source: &dyn Source) -> Result<(), SimError> {
+        self.take_tables(|work| source.table_of(work))?;
+        self.measure_mends(&|read| source.read(read))
+    }
+
+    /// Reads the whole trace for the table of each round that is not measured yet, on rayon's current pool.
+    pub fn measure_mends(&self, read: ReadTiles<'_>) -> Result<(), SimError> {
+        for (rules, place) in self.unmeasured_rounds() {
+            let before = Rules { cuts: rules.cuts[..place].to_vec(), ..rules.clone() };
+            let source = WorkSource { model: self, rules: &before, read, by_events: false };
+            let (work, table) = (self.unmended(rules, place), Arc::new(LossTable::read(&source)?));
+            self.take_tables(|other| Ok::<_, SimError>((*other == work).then(|| table.clone())))?;
         }
         Ok(())
     }

@@ -14,6 +14,9 @@ use crate::noise::Pattern;
 use crate::scenario::changes::Change;
 use crate::scenario::{Costs, Scenario, ScenarioError, Variants};
 
+/// What one setting of a clause takes beside its text.
+const SETTING_BYTES: usize = 256;
+
 type Made<T> = Result<T, ScenarioError>;
 
 impl Model {
@@ -125,7 +128,11 @@ impl Model {
             bytes += share(own, others.map(|it| it[at]), size_of_val(&**own));
         }
         let (plan, others) = (self.plan().clone(), other.map(|it| &it.variants[0]));
-        let Rules { rules, patterns, .. } = &mut self.variants[0];
+        let Rules { rules, patterns, mended, .. } = &mut self.variants[0];
+        let settings =
+            mended.iter().flat_map(|own| own.clauses()).flat_map(|(_, clause)| &clause.0);
+        let text_bytes = settings.map(|(key, text)| SETTING_BYTES + key.len() + text.len()).sum();
+        bytes += share(mended, others.map(|it| &it.mended), text_bytes);
         for (at, own) in rules.iter_mut().enumerate() {
             let (other, selection_bytes) =
                 (others.map(|it| &it.rules[at]), own.selection.size_bytes());

@@ -9,11 +9,12 @@ use bytes::Bytes;
 use ripplecast_tile::{GraphPlan, Part, Phase, ShardId, Tile, WindowId};
 use ripplecast_trace::Nanos;
 
+use crate::balance::Threads;
 use crate::local::{Workspaces, run_task_in};
-use crate::loss::Cuts;
+use crate::loss::{Cuts, LossTable};
 use crate::{
-    Checkpoint, Keeps, Model, Outline, PhaseOutline, Read, Scenario, SimError, Task, Totals,
-    Variants, WindowDetail, WindowOutline, run_task,
+    Checkpoint, Keeps, Model, Outline, PhaseOutline, Priced, Read, Scenario, SimError, Task,
+    Totals, Unmended, Variants, WindowDetail, WindowOutline, run_task,
 };
 
 /// Fewer events than this are not worth a thread.
@@ -30,6 +31,10 @@ pub trait Source: Send + Sync {
     }
     /// The state at the start of a window, if it was kept and can still be had.
     fn checkpoint(&self, window: WindowId) -> Option<Checkpoint>;
+    /// What [mends need](LossTable::for_mends) of some work's table. Without it, a `--mend` reads the whole trace.
+    fn table_of(&self, _work: &Unmended) -> Result<Option<Arc<LossTable>>, SimError> {
+        Ok(None)
+    }
 }
 
 /// One published run. Its methods use rayon's current pool.
@@ -90,13 +95,27 @@ impl Replayer {
         &self.outline
     }
 
-    pub(crate) fn measure(&self, model: &Model) -> Result<(), SimError> {
-        model.measure(&|read| self.source.read(read))
+    /// Reads the work that a `--mend` is measured on. It cannot be simulated, since its outline is this run's.
+    pub fn of_work(&self, work: &Unmended) -> Result<Self, SimError> {
+        let (scenario, model) = work.model(self.plan())?;
+        Ok(Self { scenario, model: Arc::new(model), ..self.clone() })
     }
 
-    /// It can then be priced under the run's model.
+    /// Works out what the run's `--mend` clauses cut, if that is not known yet.
+    pub fn measure_mends(&self) -> Result<(), SimError> {
+        self.model.measure_mends_from(&*self.source)
+    }
+
+    /// A tile's events under the run's scenario.
+    pub fn priced(&self, place: (WindowId, ShardId), tile: &Tile) -> Result<Priced, SimError> {
+        self.measure_mends()?;
+        let windows = place.0.0..place.0.0 + 1;
+        let model =
+            self.model.balanced_by(Threads::Own, &windows, &|read| self.source.read(read))?;
+        Ok(Priced::new(&model, place, tile))
+    }
+
     pub fn tile(&self, window: WindowId, shard: ShardId) -> Result<Tile, SimError> {
-        self.measure(&self.model)?;
         let tile = self
             .source
             .read(&Read { window, shards: shard.0..shard.0 + 1, part: Part::Detail })?
@@ -195,6 +214,12 @@ impl Walk {
         size_of::<Self>() + self.state.as_deref().map_or(0, Checkpoint::bytes)
     }
 
+    /// The same place in another replayer of the same run.
+    #[must_use]
+    pub fn in_replayer(&self, run: &Replayer) -> Self {
+        Self { run: run.clone(), ..self.clone() }
+    }
+
     /// The same place in a run that goes on under another scenario, which has the same jitter.
     pub fn under(&self, scenario: &Scenario) -> Result<Self, SimError> {
         let model = Model::new(self.run.plan().clone(), scenario)?;
@@ -233,6 +258,9 @@ impl Walk {
         if window.index() >= model.plan().windows.len() {
             return Ok(None);
         }
+        // The detail needs it later.
+        let model =
+            &model.balanced_in(&(window.0..window.0 + 1), &|it| self.run.source.read(it))?;
         let keeps = if detail { Keeps::Detail } else { Keeps::Tallies };
         let task =
             Task { keeps, ..task(model, window.0..window.0 + 1, rayon::current_num_threads()) };

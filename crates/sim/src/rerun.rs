@@ -146,7 +146,7 @@ impl Replayer {
         let events = |windows: Range<u32>| -> u64 {
             windows.map(|window| self.plan().windows[window as usize].events).sum()
         };
-        self.measure(self.model())?;
+        self.measure_mends()?;
         let threads = rayon::current_num_threads();
         let most = threads.min(match self.model().costs() {
             Costs::Anchored => MOST_PIECES_AT_ONCE,

@@ -29,6 +29,14 @@ impl Replayer {
         Ok(Model::new(self.plan().clone(), scenario)?)
     }
 
+    /// Asks the source for the tables that another scenario's `--mend` clauses need.
+    pub fn ask_for_tables(&self, scenario: &Scenario) -> Result<(), SimError> {
+        match scenario.mend.is_empty() {
+            true => Ok(()),
+            false => self.model_of(scenario)?.take_tables(|work| self.source.table_of(work)),
+        }
+    }
+
     /// The segments that any of some changes may lengthen or shorten when it joins the run's scenario.
     pub fn touched(&self, each: &[Scenario]) -> Result<Vec<Range<u32>>, SimError> {
         let alone = each.iter().map(|own| self.model_of(own)).collect::<Result<Vec<_>, _>>()?;
@@ -44,10 +52,9 @@ impl Replayer {
         segments: Vec<Range<u32>>,
         go_on: impl Fn() -> Result<(), E> + Sync,
     ) -> Result<Vec<Nanos>, E> {
-        let phases = self.plan().phases_in(segments.iter().cloned().flatten());
         let prepare = |changes| {
             let model = self.model_of(&self.scenario().then(changes))?.restarting_as(self.model());
-            model.measure_in(Some(&phases), &|read| self.source.read(read))?;
+            model.measure_mends_from(&*self.source)?;
             Ok((self.model_of(changes)?, model))
         };
         let (alone, models): (Vec<_>, Vec<_>) =
@@ -71,7 +78,7 @@ impl Replayer {
         segments: Vec<Trials>,
         go_on: impl Fn() -> Result<(), E> + Sync,
     ) -> Result<Vec<SegmentGain>, E> {
-        self.measure(self.model())?;
+        self.measure_mends()?;
         let models = Vec::from_iter(each.iter().map(|cuts| Model::clone(self.model()).cut(cuts)));
         self.gains_of(&models, segments, go_on)
     }

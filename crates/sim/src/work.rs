@@ -13,6 +13,7 @@ use ripplecast_tile::{
 };
 use ripplecast_trace::RankId;
 
+use crate::balance::Threads;
 use crate::effects::{Effects, HALF, ONE};
 use crate::model::Rules;
 use crate::priced::Pricing;
@@ -111,10 +112,9 @@ fn tile(
 pub(crate) fn recorded(
     read: ReadTiles<'_>,
     (shard, windows): (ShardId, impl Iterator<Item = u32>),
-    mut take: impl FnMut(Piece),
+    mut take: impl FnMut(Work<'_>),
 ) -> Result<(), SimError> {
     let (mut decoder, mut reader) = (Decoder::default(), Reader::default());
-    let mut take = |work: Work<'_>| work.each().for_each(&mut take);
     for window in windows.map(WindowId) {
         reader.read(
             window,
@@ -463,6 +463,16 @@ impl WorkSource<'_> {
         self.model.plan()
     }
 
+    /// Lets `take` read some windows from many threads, none of which then has to measure a balance.
+    pub(crate) fn in_windows<T>(
+        &self,
+        windows: &Range<u32>,
+        take: impl FnOnce(&WorkSource<'_>) -> Result<T, SimError>,
+    ) -> Result<T, SimError> {
+        let rules = &*self.rules.balanced_in((self.plan(), self.read), windows, Threads::Pool)?;
+        take(&WorkSource { rules, ..*self })
+    }
+
     /// Hands over the work and the transfers in some windows of one shard. `take` is compiled for the processor's vectors
     /// as far as it is `#[inline(always)]`.
     pub(crate) fn work(
@@ -472,6 +482,7 @@ impl WorkSource<'_> {
         mut take: impl FnMut(Work<'_>),
     ) -> Result<(), SimError> {
         let (Self { model, rules, read, by_events }, plan) = (*self, self.plan());
+        let rules = &*rules.balanced_in((plan, read), &windows, Threads::Own)?;
         let ranks = &plan.shards[shard.index()].ranks;
         let mut reader = Reader { with_transfers, pieces, ..Reader::default() };
         // Under one shard's name it keeps a single wiring, which the thread's next shard may well repeat.
@@ -512,7 +523,7 @@ impl Replayer {
     ) -> Result<T, SimError> {
         let (model, read) =
             (self.model(), &|read: &Read| go_on().and_then(|()| self.source.read(read)));
-        self.measure(model)?;
+        self.measure_mends()?;
         take(&WorkSource { model, rules: &model.variants[0], read, by_events: false })
     }
 }

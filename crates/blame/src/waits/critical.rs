@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use rayon::prelude::*;
-use ripplecast_sim::SimError;
+use ripplecast_sim::{Scenario, SimError};
 use ripplecast_tile::{Phase, RegionId, WindowId};
 use ripplecast_trace::{Nanos, RankId};
 use serde::{Deserialize, Serialize};
@@ -99,9 +99,10 @@ pub(super) fn follow<'a>(run: &'a Run, phases: &RangeInclusive<Phase>) -> Pendin
     };
     let sums = run.start_path(divided(&|window| summary.ends_at_cut(window)), phases.clone());
     let segments = divided(&|window| model.segment_of(WindowId(window)).end == window + 1);
-    let free = run.start_free_replay(segments, phases.clone());
+    let has_tables = run.free_scenario().and_then(|free| Ok(run.replayer.ask_for_tables(&free)?));
+    let free = has_tables.map(|()| run.start_free_replay(segments, phases.clone()));
     Box::new(move || {
-        let (sums, [before_ns, end_ns]) = (sums()?, free()?.ends_ns);
+        let (sums, [before_ns, end_ns]) = (sums()?, free?()?.ends_ns);
         Ok(Followed { sums, free_ns: end_ns.unwrap_or(0) - before_ns.unwrap_or(start_ns) })
     })
 }
@@ -131,14 +132,20 @@ impl Run {
         each.try_reduce(PathSums::default, |all, own| Ok(all.merged(own)))
     }
 
+    /// The run's scenario with free communication.
+    fn free_scenario(&self) -> Result<Scenario> {
+        let mut scenario = self.replayer.scenario().clone();
+        scenario.add_flag("slow-comm", "by=-100%").map_err(SimError::from)?;
+        Ok(scenario)
+    }
+
     /// All parts but the first must begin a segment.
     pub(crate) fn free_replay_here(
         &self,
         parts: Vec<Range<u32>>,
         phases: &RangeInclusive<Phase>,
     ) -> Result<FreeReplay> {
-        let (summary, mut scenario) = (&*self.summary, self.replayer.scenario().clone());
-        scenario.add_flag("slow-comm", "by=-100%").map_err(SimError::from)?;
+        let (summary, scenario) = (&*self.summary, self.free_scenario()?);
         let start_up = summary.plan.groups[summary.plan.group_at(*phases.start())].start_up;
         let replay = |parts: &[Range<u32>]| {
             let mut walk = self.walk(WindowId(parts[0].start))?.under(&scenario)?;

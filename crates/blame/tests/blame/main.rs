@@ -16,6 +16,7 @@ mod moving;
 mod overlapping;
 mod real;
 mod regions;
+mod rereading;
 mod seeded;
 mod shapes;
 mod sizes;

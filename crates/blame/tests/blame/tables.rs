@@ -3,18 +3,19 @@
 //! `RIPPLECAST_TABLES=1000..1999` tries those seeds instead of the usual ones.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use fastrand::Rng;
 use itertools::Itertools;
 use ripplecast_judge::Mixed;
 use ripplecast_sim::loss::{
-    Band, CellCache, CellStore, CellsKey, Changes, Cohort, Elsewhere, GrowingJob, Homes, LossTable,
-    Maker, PackedCells, Part, Pass, ReadAhead, Reading, Sought,
+    Band, CellCache, CellStore, CellsKey, Changes, Cohort, CohortCells, Elsewhere, GrowingJob,
+    Homes, LossTable, Maker, PackedCells, Part, Pass, ReadAhead, Reading, Sought,
 };
 use ripplecast_sim::{
     Checkpoint, LocalRun, Protocol, Read, Scenario, SimError, Source, WorkSource,
@@ -279,6 +280,7 @@ struct TwoServers<'a> {
     reader: CellCache,
     tiles: &'a dyn Source,
     fetched: AtomicUsize,
+    disk: &'a Mutex<BTreeMap<[u8; 16], CohortCells>>,
 }
 
 impl Elsewhere for TwoServers<'_> {
@@ -289,6 +291,14 @@ impl Elsewhere for TwoServers<'_> {
     fn cells(&self, key: CellsKey, bands: &[&Band], cohort: &Cohort) -> Vec<Option<PackedCells>> {
         let all = bands.iter().map(|band| self.reader.get(key, &band.key, cohort).unwrap());
         all.inspect(|cells| _ = self.fetched.fetch_add(cells.bytes(), Relaxed)).map(Some).collect()
+    }
+
+    fn save(&self, name: [u8; 16], cells: CohortCells) {
+        self.disk.lock().unwrap().insert(name, cells);
+    }
+
+    fn load(&self, name: [u8; 16]) -> CohortCells {
+        self.disk.lock().unwrap().get(&name).cloned().unwrap_or_default()
     }
 }
 
@@ -307,8 +317,10 @@ fn what_ifs_fetch_only_the_cells_that_they_change_and_get_the_plain_table() {
             are_far_apart: true,
             ..Homes::default()
         };
-        let mut recorded = None::<(LossTable, usize)>;
+        let (mut recorded, disk) = (None::<(LossTable, usize)>, &Mutex::default());
         for run in 0..5 {
+            // As after some idle minutes.
+            judge.retain(|_| run % 2 == 0);
             let is_slower_ocean = (seed, run) == (LARGE_OCEAN, 1);
             let (flag, text) = if is_slower_ocean {
                 ("slow-compute", "by=10%".into())
@@ -324,7 +336,7 @@ fn what_ifs_fetch_only_the_cells_that_they_change_and_get_the_plain_table() {
                 continue;
             };
             let (reader, tiles) = (CellCache::new(1 << 26), &**replayer.source());
-            let both = TwoServers { reader, tiles, fetched: AtomicUsize::new(0) };
+            let both = TwoServers { reader, tiles, fetched: AtomicUsize::new(0), disk };
             let make = |work: &WorkSource<'_>| {
                 let read = &|pass: &Pass, parts: Vec<Part>| {
                     let cache = if pass.sought == Sought::Medians { &both.reader } else { &judge };

@@ -6,29 +6,17 @@ use std::sync::Arc;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
-use ripplecast_api::queries::{Reply, Route};
-use ripplecast_api::{ApiError, RunId, Scenario};
+use ripplecast_api::queries::Route;
+use ripplecast_api::{ApiError, Scenario};
 use ripplecast_blame::Summary;
 use ripplecast_diff::TraceSummary;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use crate::query::route::ask_anywhere as ask;
 use crate::query::{Opened, Question, Work};
-use crate::{Server, query};
 
 /// Their holder has the loss table at hand.
 pub(super) const FIRST_WINDOWS: Option<Range<u32>> = Some(0..1);
-
-/// Asks wherever the question is best answered.
-pub(crate) async fn ask<Q: Question<Answer: DeserializeOwned>>(
-    server: &Arc<Server>,
-    run: RunId,
-    question: Q,
-) -> Result<Q::Answer, ApiError> {
-    let json = query::answer(server, run, question).await?;
-    let reply = server.compute(move || serde_json::from_slice::<Reply<Q::Answer>>(&json)).await;
-    Ok(reply.map_err(ApiError::internal)?.body)
-}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Summarise;

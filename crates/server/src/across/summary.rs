@@ -12,12 +12,12 @@ use tokio::time::timeout;
 
 use super::fingerprint::TakeFingerprint;
 use super::questions::{Summarise, ask};
-use crate::Server;
+use crate::{Server, lull};
 
-/// A large trace's summary takes as much as several runs, so it lets the first what-ifs go ahead.
+/// A large trace's summary takes as much as several runs, so it gives way to users' work.
 const LARGE_EVENTS: u64 = 50_000_000;
-const LULL: Duration = Duration::from_secs(2);
-const LONGEST_WAIT: Duration = Duration::from_secs(30);
+/// On a cluster that is busy for so long, it takes its turn as one more question.
+const LONGEST_WAIT: Duration = Duration::from_secs(600);
 
 /// Gives a trace a summary, unless it has one. Its recording must have been published.
 pub(crate) async fn ensure(server: &Arc<Server>, id: TraceId) -> Result<KeptSummary, ApiError> {
@@ -34,23 +34,23 @@ pub(crate) async fn follow_recording(server: &Arc<Server>, run: RunId) -> Result
     let trace = catalogue.trace(catalogue.run(run)?.trace)?.clone();
     drop(catalogue);
     if trace.id == trace.chunks_of || trace.summary.is_some() {
-        if crate::build::graph(server, trace.id).await?.plan.events() >= LARGE_EVENTS {
-            timeout(LONGEST_WAIT, lull(server)).await.ok();
+        if crate::build::graph(server, trace.id).await?.plan.events() >= LARGE_EVENTS
+            && let Ok(made) = timeout(LONGEST_WAIT, make_in_lulls(server, trace.id)).await
+        {
+            return made.map(drop);
         }
         make(server, trace.id).await?;
     }
     Ok(())
 }
 
-/// Ends once no job has run for a while.
-async fn lull(server: &Server) {
-    let until = |is_idle: bool| {
-        server.control.until(move |all| (all.jobs.is_empty() == is_idle).then_some(()))
-    };
+/// Breaks off whenever a job comes. Servers keep the shares that they have done, so little is lost.
+async fn make_in_lulls(server: &Arc<Server>, id: TraceId) -> Result<KeptSummary, ApiError> {
     loop {
-        until(true).await;
-        if timeout(LULL, until(false)).await.is_err() {
-            return;
+        lull::lull(server).await;
+        tokio::select! {
+            made = make(server, id) => return made,
+            () = lull::job(server) => {}
         }
     }
 }

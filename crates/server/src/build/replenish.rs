@@ -24,7 +24,7 @@ use tokio::time::{sleep, timeout};
 use super::holders::IfAway;
 use super::tiles::{self, GetTiles, KeepTiles};
 use super::{Cell, Graph, Placement, api_error, blocking, holders};
-use crate::Server;
+use crate::{Server, lull};
 
 /// The last part of a tile that a spare has.
 pub(super) const SPARE_PART: Part = Part::Inputs;
@@ -36,8 +36,10 @@ const RETRIES: Backoff = Backoff::from_millis(20_000, 600_000);
 /// It rests this many times as long as each window took, and gives one up after so long.
 const REST: u32 = 2;
 const WINDOW_TIMEOUT: Duration = Duration::from_secs(120);
-/// While jobs run, a window that is not urgent is copied this seldom.
+/// While users wait for anything, a copy that is not urgent first waits so long for a lull, and so much more
+/// for each of its window's events. That leaves such copies a few percent of a core.
 const BUSY_PAUSE: Duration = Duration::from_secs(1);
+const BUSY_PAUSE_NS_AN_EVENT: u64 = 2_000;
 
 impl Placement {
     /// A cell's holders, and then a stand-in for each that is down: the next of the first holders,
@@ -117,7 +119,7 @@ impl Graph {
         outcome
     }
 
-    /// A copy that is not urgent gives way to jobs, and is left out if the disk is getting full.
+    /// A copy that is not urgent gives way to users' work, and is left out if the disk is getting full.
     async fn copy(
         &self,
         server: &Arc<Server>,
@@ -145,8 +147,12 @@ impl Graph {
         is_urgent: bool,
     ) -> Result<(), ApiError> {
         let (shelf, part) = (self.shelf(read.window), read.part);
-        let is_idle = |it: &Arc<Catalogue>| (is_urgent || it.jobs.is_empty()).then_some(());
-        timeout(BUSY_PAUSE, server.control.until(is_idle)).await.ok();
+        if !is_urgent && !lull::is_quiet(server) {
+            let events = self.plan.windows[read.window.index()].events * read.shards.len() as u64
+                / self.plan.shards.len() as u64;
+            let pause = BUSY_PAUSE + Duration::from_nanos(events * BUSY_PAUSE_NS_AN_EVENT);
+            timeout(pause, lull::lull(server)).await.ok();
+        }
         let begun = Instant::now();
         let tiles = if is_urgent {
             timeout(WINDOW_TIMEOUT, self.fetch(server, &read))

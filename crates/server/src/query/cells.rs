@@ -9,23 +9,29 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use ripplecast_net::{Lane, Payload, Request};
-use ripplecast_sim::loss::{Band, BandKey, CellsKey, Cohort, Homes, PackedCells};
+use ripplecast_sim::loss::{Band, BandKey, CellsKey, Cohort, CohortCells, Homes, PackedCells};
+use ripplecast_store::{CacheKey, Owner};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::desk::Desk;
 use super::{route, shares};
-use crate::Server;
 use crate::build::Graph;
+use crate::{Server, lull};
 
 /// Up to so many holders ask each other directly.
 const MOST_PEERS: usize = 32;
 const READER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Pings would open a second connection to every peer, so they begin only once its reply is late.
 const PING_DELAY: Duration = Duration::from_secs(1);
+
+const KIND: u32 = u32::from_be_bytes(*b"cell");
+/// Cells that wait to be saved hold memory, so they wait no longer for a lull.
+const SAVED_WITHIN: Duration = Duration::from_secs(60);
 
 /// Asks for a cohort's cells in some bands, each from the server that read it.
 #[derive(Serialize, Deserialize)]
@@ -185,6 +191,62 @@ pub(super) async fn fetch(
     let (bands, lacking) = (all.len(), all.iter().filter(|own| own.is_none()).count());
     tracing::debug!(target: "table", bands, lacking, bytes, took = ?begun.elapsed(), "fetched cells");
     all
+}
+
+/// Another release may pack them otherwise.
+fn cache_key(server: &Server, name: [u8; 16]) -> CacheKey {
+    let both = postcard::to_stdvec(&(name, &server.config.release)).expect("it is plain data");
+    let [a, b] =
+        [0, 1].map(|at| u64::from_le_bytes(blake3::hash(&both).as_bytes().as_chunks().0[at]));
+    CacheKey { kind: KIND, a, b }
+}
+
+/// Each band with the sizes of its chunks, and then all chunks.
+fn encode(all: &CohortCells) -> Vec<u8> {
+    let sizes = |cells: &PackedCells| Vec::from_iter(cells.chunks.iter().map(Bytes::len));
+    let index = Vec::from_iter(all.iter().map(|(band, cells)| (band, sizes(cells))));
+    let head = Bytes::from(postcard::to_stdvec(&index).expect("it is plain data"));
+    Vec::from_iter([head].into_iter().chain(all.iter().flat_map(|own| own.1.chunks.clone())))
+        .concat()
+}
+
+fn decode(bytes: &Bytes) -> Option<CohortCells> {
+    let (index, rest) = postcard::take_from_bytes::<Vec<(BandKey, Vec<usize>)>>(bytes).ok()?;
+    let mut rest = bytes.slice_ref(rest);
+    let mut chunks =
+        |sizes: Vec<usize>| sizes.into_iter().map(|size| rest.split_to(size)).collect();
+    Some(
+        index
+            .into_iter()
+            .map(|(band, sizes)| (band, PackedCells { chunks: chunks(sizes) }))
+            .collect(),
+    )
+}
+
+/// Puts a cohort's cells of the recording on this server's disk, in the background, if they are dear to fetch again.
+pub(super) fn save(server: &Arc<Server>, graph: &Graph, name: [u8; 16], all: CohortCells) {
+    let (own, owner, key) = (server.clone(), Owner::Trace(graph.trace.0), cache_key(server, name));
+    if !homes(graph).are_far_apart {
+        return;
+    }
+    server.spawn(async move {
+        timeout(SAVED_WITHIN, lull::lull(&own)).await.ok();
+        let server = own.clone();
+        own.compute(move || {
+            let cache = server.store.cache();
+            if cache.has_room_to_spare() && !cache.contains(owner, key) {
+                cache.put(owner, key, &encode(&all)).ok();
+            }
+        })
+        .await;
+    });
+}
+
+/// It blocks.
+pub(super) fn load(server: &Server, graph: &Graph, name: [u8; 16]) -> Option<CohortCells> {
+    let bytes = server.store.cache().get(Owner::Trace(graph.trace.0), cache_key(server, name))?;
+    tracing::debug!(target: "table", bytes = bytes.len(), "loaded cells");
+    decode(&bytes)
 }
 
 async fn tell_teams(server: &Server, run: u64, teams: Vec<&[ServerId]>) {

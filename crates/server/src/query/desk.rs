@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use ripplecast_api::{ApiError, Refusal};
-use ripplecast_blame::{BlameError, Cache, DETAIL_BYTES_PER_EVENT, Run, Summary};
+use ripplecast_blame::{BlameError, Cache, DETAIL_BYTES_PER_EVENT, IfLacking, Run, Summary};
 use ripplecast_memo::Memo;
 use ripplecast_net::claim;
 use ripplecast_schedule::Cost;
@@ -95,6 +95,12 @@ pub(crate) fn drop_cache(server: &Server) {
     let desk = Desk::of(server);
     let in_use = Vec::from_iter(desk.answers.pending().into_iter().map(|(run, _)| run));
     desk.cache.retain(&in_use);
+}
+
+/// Whether this server has worked on a question or on a share of one. Exports go at their clients' pace, and do not count.
+pub(crate) fn was_asked_within(server: &Server, time: Duration) -> bool {
+    let Desk { quick, wide, tasks, .. } = &*Desk::of(server);
+    [quick, wide, tasks].iter().any(|queue| queue.was_used_within(time))
 }
 
 impl Desk {
@@ -233,6 +239,7 @@ impl Opened {
         };
         claim::set(claim::current().sized(Cost::Question, events));
         let mut ticket = queue.admit(bytes, threads).await?;
+        ticket.is_for_share = matches!(work, Work::Task { .. });
         if matches!(work, Work::Task { events, .. } if events > QUICK_EVENTS) {
             ticket.priority = ticket.priority.max(Some(BACKGROUND_PRIORITY));
         }
@@ -264,27 +271,23 @@ impl Opened {
         let task = move || {
             let has_left = abandoned.clone();
             let has_left = move || has_left.load(Ordering::Relaxed);
-            let rows = &self.run.graph.placement.rows;
-            let mut holders = rows.iter().flat_map(|row| &row.cells).flat_map(|cell| &cell.holders);
-            let is_spread = holders.any(|&holder| holder != self.server.id);
             let replayer = self.detail.is_ok().then(|| self.replayer()).transpose()?;
+            let if_lacking =
+                if ticket.is_for_share { IfLacking::ReadAlone } else { IfLacking::MakeOnCluster };
             let run = replayer.map(|replayer| {
                 Run::new(self.summary.clone(), replayer, self.desk.cache.clone(), self.run.key)
                     .until(abandoned)
                     .of_trace(self.clone())
-                    .with_tables(self.clone())
-                    .on(is_spread.then(|| Arc::new(Holders(self.clone())) as _))
+                    .on(self.is_spread().then(|| Arc::new(Holders(self.clone())) as _))
+                    .with_tables(self.clone(), if_lacking)
             });
             let result = stopping::on_own_threads(("query", ticket.threads), has_left, || {
                 let _runtime = self.runtime.enter();
-                if let Some(model) = run.as_ref().map(|run| run.replayer().model())
-                    && model.needs_recorded_table()
-                    && let Some(table) = run.as_ref().and_then(Run::table_for_mends)
-                {
-                    model.take_recorded_table(&table);
-                }
                 if let Some(priority) = ticket.priority {
                     rayon::broadcast(|_| crate::start::lower_priority(priority));
+                }
+                if let Some(run) = run.as_ref().filter(|_| !ticket.is_for_share) {
+                    run.replayer().measure_mends().map_err(crate::run::failure)?;
                 }
                 work(&self, run.as_ref().ok_or(BlameError::NeedsDetail))
             });

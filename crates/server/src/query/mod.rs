@@ -27,6 +27,7 @@ mod queue;
 pub(crate) mod route;
 mod shares;
 mod spread;
+mod stalls;
 mod tables;
 mod tiles;
 
@@ -36,14 +37,14 @@ use ripplecast_api::queries::Reply;
 use ripplecast_api::{ApiError, RunId};
 use ripplecast_sim::LatencySearch;
 
-pub(crate) use self::desk::{Work, drop_cache, reserve};
+pub(crate) use self::desk::{Work, drop_cache, reserve, was_asked_within};
 pub use self::export::export;
 pub use self::lengths::export_length;
 pub use self::opened::Opened;
 pub use self::questions::Question;
 pub(crate) use self::route::accept;
 pub use self::route::answer;
-pub(crate) use self::tables::make_table_of;
+pub(crate) use self::tables::{make_table_of, make_tables_for_mends};
 use crate::Server;
 
 type Answered<T> = Result<Reply<T>, ApiError>;
@@ -51,6 +52,7 @@ type Answered<T> = Result<Reply<T>, ApiError>;
 pub(crate) fn register(server: &Arc<Server>) {
     spread::register(server);
     cells::register(server);
+    accept::<stalls::Explain>(server);
     accept::<tables::MakeTable>(server);
 }
 

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use ripplecast_api::queries::Reply;
 use ripplecast_api::{ApiError, RunId};
 use ripplecast_blame::{BlameError, Stored, Summary};
@@ -31,6 +32,8 @@ pub struct Opened {
     /// Whether the run gives detail, or else why not.
     pub detail: Result<(), ApiError>,
     pub runtime: Handle,
+    /// The run with which the tables for its mends are kept.
+    pub(super) mender: Owner,
     _pins: [Pin; 3],
 }
 
@@ -39,7 +42,17 @@ impl Opened {
         Self::open(server, asked, true).await
     }
 
-    async fn open(
+    /// Its future is so large that the copies in a few callers' frames would overflow a thread's stack.
+    #[inline(never)]
+    fn open(
+        server: &Arc<Server>,
+        asked: RunId,
+        with_results: bool,
+    ) -> BoxFuture<'_, Result<Self, ApiError>> {
+        Box::pin(Self::open_unboxed(server, asked, with_results))
+    }
+
+    async fn open_unboxed(
         server: &Arc<Server>,
         asked: RunId,
         with_results: bool,
@@ -59,7 +72,8 @@ impl Opened {
         });
         let (server, detail, runtime) =
             (server.clone(), run.check_detail(server), Handle::current());
-        Ok(Self { server, desk, trace, asked, run, summary, detail, runtime, _pins: pins })
+        let mender = Owner::Run(run.key);
+        Ok(Self { server, desk, trace, asked, run, summary, detail, runtime, mender, _pins: pins })
     }
 
     /// It builds the run's model, so only work that has been admitted asks for it.
@@ -104,6 +118,12 @@ impl Opened {
     pub fn of_group(self, group: Option<u32>, ranks: Range<u32>) -> Result<Self, ApiError> {
         let summary = self.summary.select(group, ranks).map_err(self.failure())?;
         Ok(Self { summary, ..self })
+    }
+
+    /// Whether other servers hold any of its tiles.
+    pub(super) fn is_spread(&self) -> bool {
+        let cells = self.run.graph.placement.rows.iter().flat_map(|row| &row.cells);
+        cells.flat_map(|cell| &cell.holders).any(|&holder| holder != self.server.id)
     }
 
     pub fn reply<T>(&self, body: T) -> Reply<T> {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use ripplecast_api::ApiError;
 use ripplecast_api::queries::{
-    Diagnosis, DiagnosisQuery, HeatMap, HeatMapQuery, Interval, Stalls, StallsQuery, Steps,
-    StepsQuery, Timelines, TimelinesQuery, Waits, WaitsQuery, Why, WhyQuery,
+    Diagnosis, DiagnosisQuery, HeatMap, HeatMapQuery, Interval, Steps, StepsQuery, Timelines,
+    TimelinesQuery, Waits, WaitsQuery, Why, WhyQuery,
 };
 use ripplecast_blame::{BlameError, Summary};
 use serde::Serialize;
@@ -26,6 +26,8 @@ pub trait Question: Clone + Serialize + DeserializeOwned + Send + Sync + 'static
     const NAME: &'static str;
     /// Whether a second server is asked too, if the first is late.
     const MAY_HEDGE: bool = true;
+    /// Whether a user's question reads the loss table.
+    const READS_TABLE: bool = false;
     type Answer: Serialize + Send + 'static;
 
     /// Whether it needs more than the summaries that a run of an earlier release keeps.
@@ -39,7 +41,7 @@ pub trait Question: Clone + Serialize + DeserializeOwned + Send + Sync + 'static
     fn answer(self, opened: Opened) -> impl Future<Output = Result<Self::Answer, ApiError>> + Send;
 }
 
-fn windows_of(
+pub(super) fn windows_of(
     summary: &Arc<Summary>,
     (group, ranks): (Option<u32>, Range<u32>),
     steps: Option<Interval>,
@@ -50,6 +52,7 @@ fn windows_of(
 
 impl Question for DiagnosisQuery {
     const NAME: &'static str = "query.diagnose";
+    const READS_TABLE: bool = true;
     const MAY_HEDGE: bool = false;
     type Answer = Diagnosis;
 
@@ -71,6 +74,7 @@ impl Question for DiagnosisQuery {
 
 impl Question for StepsQuery {
     const NAME: &'static str = "query.steps";
+    const READS_TABLE: bool = true;
     type Answer = Steps;
 
     fn needs_detail(&self) -> bool {
@@ -78,7 +82,10 @@ impl Question for StepsQuery {
     }
 
     fn windows(&self, summary: &Arc<Summary>) -> Option<Range<u32>> {
-        windows_of(summary, (self.group, summary.ranks(self.ranks).ok()?), self.steps)
+        let longest =
+            self.ranks.is_none().then(|| super::stalls::longest_step(summary, self.group));
+        let own = || windows_of(summary, (self.group, summary.ranks(self.ranks).ok()?), self.steps);
+        longest.flatten().or_else(own)
     }
 
     async fn answer(self, opened: Opened) -> Result<Steps, ApiError> {
@@ -97,30 +104,7 @@ impl Question for StepsQuery {
     }
 }
 
-impl Question for StallsQuery {
-    const NAME: &'static str = "query.stalls";
-    type Answer = Stalls;
-
-    fn windows(&self, summary: &Arc<Summary>) -> Option<Range<u32>> {
-        windows_of(summary, (None, 0..0), None)
-    }
-
-    async fn answer(self, opened: Opened) -> Result<Stalls, ApiError> {
-        let answer = move |opened: &Opened, run: MaybeRun| {
-            let mut stalls = match &opened.detail {
-                Ok(()) => run?.stalls(&self)?,
-                Err(refusal) => {
-                    opened.summary.stalls(&self, &format!("Not explained: {refusal}."))?
-                }
-            };
-            stalls.notes.extend(opened.summary.group_note());
-            Ok(stalls)
-        };
-        opened.of_group(self.group, 0..0)?.ask(&self, Work::Path { events: 0 }, answer).await
-    }
-}
-
-fn only(number: u32) -> Option<Interval> {
+pub(super) fn only(number: u32) -> Option<Interval> {
     Some(Interval { first: number, last: number })
 }
 
@@ -130,6 +114,7 @@ fn ranks_of(query: &WhyQuery, summary: &Summary) -> Result<Range<u32>, BlameErro
 
 impl Question for WhyQuery {
     const NAME: &'static str = "query.why";
+    const READS_TABLE: bool = true;
     type Answer = Why;
 
     fn windows(&self, summary: &Arc<Summary>) -> Option<Range<u32>> {
@@ -245,6 +230,9 @@ impl Opened {
             let bytes = serde_json::to_vec(&answer).map_or(0, |json| json.len());
             Ok((answer, bytes))
         };
+        if Q::READS_TABLE {
+            self.await_recorded_table().await;
+        }
         Arc::new(self).once(key_of(question), work, sized).await
     }
 }

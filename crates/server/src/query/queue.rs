@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use ripplecast_api::{ApiError, Refusal};
 use ripplecast_net::{FairQueue, Permit, claim};
+use tokio::time::Instant;
 
 use crate::memory::Reservation;
 use crate::pools::CROWDED_PRIORITY;
@@ -20,29 +23,38 @@ pub(super) struct Queue {
     /// One permit for each MiB.
     memory: FairQueue,
     memory_mib: u64,
-    running: Arc<AtomicUsize>,
+    activity: Arc<Activity>,
+}
+
+#[derive(Default)]
+struct Activity {
+    running: AtomicUsize,
+    last_end: Mutex<Option<Instant>>,
 }
 
 /// A place in a queue and the memory that goes with it.
 pub(super) struct Ticket {
     _permit: Permit,
-    running: Arc<AtomicUsize>,
+    activity: Arc<Activity>,
     pub threads: usize,
     /// Of its threads, if they are to run behind others.
     pub priority: Option<i32>,
     pub memory: Option<Reservation>,
+    /// Whether it is for a share of a question, which must wait for no other.
+    pub is_for_share: bool,
 }
 
 impl Drop for Ticket {
     fn drop(&mut self) {
-        self.running.fetch_sub(1, Relaxed);
+        *self.activity.last_end.lock() = Some(Instant::now());
+        self.activity.running.fetch_sub(1, Relaxed);
     }
 }
 
 impl Queue {
     pub fn new(name: &'static str, memory_bytes: u64) -> Self {
         let memory_mib = memory_bytes >> 20;
-        Self { name, memory: FairQueue::new(memory_mib), memory_mib, running: Arc::default() }
+        Self { name, memory: FairQueue::new(memory_mib), memory_mib, activity: Arc::default() }
     }
 
     /// Work that needs more than all the queue's memory runs alone among those of its size.
@@ -52,14 +64,20 @@ impl Queue {
         }
         let mib = bytes.div_ceil(1 << 20).max(self.memory_mib / MOST_RUNNING);
         let _permit = self.memory.acquire(mib).await;
-        let others = self.running.fetch_add(1, Relaxed);
+        let others = self.activity.running.fetch_add(1, Relaxed);
         Ok(Ticket {
             _permit,
-            running: self.running.clone(),
+            activity: self.activity.clone(),
             threads,
             priority: (others > 0 && !claim::current().is_quick()).then_some(CROWDED_PRIORITY),
             memory: None,
+            is_for_share: false,
         })
+    }
+
+    pub fn was_used_within(&self, time: Duration) -> bool {
+        let Activity { running, last_end } = &*self.activity;
+        running.load(Relaxed) > 0 || last_end.lock().is_some_and(|end| end.elapsed() < time)
     }
 
     pub fn has_waiting(&self) -> bool {
@@ -68,7 +86,7 @@ impl Queue {
 
     /// The refusal of work that has waited long enough for what is running to end.
     pub fn busy(&self) -> ApiError {
-        self.full(self.running.load(Relaxed))
+        self.full(self.activity.running.load(Relaxed))
     }
 
     fn full(&self, places: usize) -> ApiError {

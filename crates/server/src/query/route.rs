@@ -8,23 +8,25 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use ripplecast_api::queries::Reply;
 use ripplecast_api::{ApiError, ErrorKind, RunId};
 use ripplecast_net::{Lane, Payload, Request, hedge};
 use ripplecast_schedule::Link;
 use ripplecast_trace::ServerId;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::opened::Opened;
 use super::questions::Question;
 use super::shares;
+use super::tables::LARGE_TABLE_EVENTS;
 use crate::calls::NO_TIMEOUT;
 use crate::{Server, memory};
 
 /// After this long the second holder is asked too, in case the first has a slow disk. Behind a slow
 /// link it is asked sooner.
 const HEDGE_DELAY: Duration = Duration::from_millis(1_500);
-const HEDGED_TABLE_EVENTS: u64 = 500_000_000;
 
 /// Asks for a reply in JSON.
 #[derive(Serialize, Deserialize)]
@@ -78,7 +80,7 @@ pub async fn answer<Q: Question>(
         }
     };
     // A large what-if's table outlasts the hedge's delay, and a second server would only ask for it again.
-    let makes_table = opened.summary.plan.events() > HEDGED_TABLE_EVENTS
+    let makes_table = opened.summary.plan.events() > LARGE_TABLE_EVENTS
         && opened.replayer().is_ok_and(|it| !it.model().has_recorded_table());
     let hedged = if Q::MAY_HEDGE && !makes_table { holders.len().saturating_sub(1) } else { 0 };
     holders.extend((!holders.contains(&server.id)).then_some(server.id));
@@ -90,6 +92,17 @@ pub async fn answer<Q: Question>(
         |id| slowness(server, id),
     );
     memory::or_elsewhere(server, &request, outcome.await.map(Payload)).await.map(|reply| reply.0)
+}
+
+/// Asks wherever the question is best answered.
+pub(crate) async fn ask_anywhere<Q: Question<Answer: DeserializeOwned>>(
+    server: &Arc<Server>,
+    run: RunId,
+    question: Q,
+) -> Result<Q::Answer, ApiError> {
+    let json = answer(server, run, question).await?;
+    let reply = server.compute(move || serde_json::from_slice::<Reply<Q::Answer>>(&json)).await;
+    Ok(reply.map_err(ApiError::internal)?.body)
 }
 
 /// The first answer from `servers`, of which `own` is one. The next is asked when one fails or

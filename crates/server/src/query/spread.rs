@@ -14,7 +14,8 @@ use ripplecast_api::{ApiError, ErrorKind, RunId};
 use ripplecast_blame::{Cluster, Outcome, Pending, Task};
 use ripplecast_net::{Lane, Payload, Request, claim};
 use ripplecast_schedule::{Scheduler, Sizes, Spread, Window, WorkerGroup};
-use ripplecast_sim::loss::{Band, CellsKey, Cohort, Homes, PackedCells};
+use ripplecast_sim::loss::{Band, CellsKey, Cohort, CohortCells, Homes, PackedCells};
+use ripplecast_store::Owner;
 use ripplecast_trace::ServerId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -48,6 +49,8 @@ struct Perform {
     as_leader: bool,
     /// Whether it is one of the loss table's passes.
     is_of_table: bool,
+    /// See [`Opened::mender`].
+    mender: Owner,
 }
 
 impl Request for Perform {
@@ -58,20 +61,23 @@ impl Request for Perform {
 }
 
 pub(super) fn register(server: &Arc<Server>) {
-    server.handle(|server, _, Perform { run, version, task, as_leader, is_of_table }| async move {
-        let opened = match is_of_table {
-            true => Opened::for_table(&server, run, version).await?,
-            false => Opened::for_peer(&server, run, version).await?,
-        };
-        let gathering = Gathering { opened: Arc::new(opened), has_memory: false };
-        if !as_leader {
-            return gathering.here(task.0).await.map(Payload);
-        }
-        let task = blocking(move || decode(&task.0)).await?;
-        let shares = shares::of_holders(&gathering.opened.run.graph, &task);
-        let outcome = gathering.hand_out(&task, shares, false).await?;
-        blocking(move || Ok(Payload(encode(&outcome)))).await
-    });
+    server.handle(
+        |server, _, Perform { run, version, task, as_leader, is_of_table, mender }| async move {
+            let mut opened = match is_of_table {
+                true => Opened::for_table(&server, run, version).await?,
+                false => Opened::for_peer(&server, run, version).await?,
+            };
+            opened.mender = mender;
+            let gathering = Gathering { opened: Arc::new(opened), has_memory: false };
+            if !as_leader {
+                return gathering.here(task.0).await.map(Payload);
+            }
+            let task = blocking(move || decode(&task.0)).await?;
+            let shares = shares::of_holders(&gathering.opened.run.graph, &task);
+            let outcome = gathering.hand_out(&task, shares, false).await?;
+            blocking(move || Ok(Payload(encode(&outcome)))).await
+        },
+    );
 }
 
 /// The cluster, as the work of an admitted question sees it.
@@ -105,6 +111,14 @@ impl Cluster for Holders {
     fn cells(&self, key: CellsKey, bands: &[&Band], cohort: &Cohort) -> Vec<Option<PackedCells>> {
         let Opened { server, run, runtime, .. } = &*self.0;
         stopping::wait(runtime, cells::fetch((server, &run.graph), key, (bands, cohort)))
+    }
+
+    fn save_cells(&self, name: [u8; 16], all: CohortCells) {
+        cells::save(&self.0.server, &self.0.run.graph, name, all);
+    }
+
+    fn load_cells(&self, name: [u8; 16]) -> CohortCells {
+        cells::load(&self.0.server, &self.0.run.graph, name).unwrap_or_default()
     }
 }
 
@@ -179,7 +193,8 @@ impl Gathering {
                     let is_of_table = task.table_pass().is_some();
                     let (version, task) =
                         (server.control.catalogue().version, Payload(encode(&task)));
-                    let request = Perform { run, version, task, as_leader, is_of_table };
+                    let mender = self.opened.mender;
+                    let request = Perform { run, version, task, as_leader, is_of_table, mender };
                     Ok(server.net.call(to, &request, NO_TIMEOUT).await??.0)
                 }
             }

@@ -3,10 +3,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use ripplecast_api::{ApiError, RunId, RunState};
-use ripplecast_blame::{Summary, Tables};
+use ripplecast_blame::{PART_EVENTS, Summary, Tables};
 use ripplecast_control::Catalogue;
 use ripplecast_sim::loss::{GrowingJob, LossTable};
+use ripplecast_sim::{Model, Unmended};
 use ripplecast_store::Owner;
 use serde::{Deserialize, Serialize};
 
@@ -14,13 +16,31 @@ use super::desk::Work;
 use super::opened::Opened;
 use super::questions::Question;
 use crate::Server;
-use crate::run::{Keepers, stopping};
+use crate::run::{Keepers, failure, stopping};
+
+/// The table of a trace with more events takes longer to make than to pass between servers.
+pub(super) const LARGE_TABLE_EVENTS: u64 = 500_000_000;
 
 impl Opened {
     pub(super) fn keepers(&self, of_recording: bool) -> Keepers {
         let owner =
             if of_recording { Owner::Trace(self.trace.id.0) } else { Owner::Run(self.run.key) };
         Keepers::new(&self.server, &self.run.graph, owner)
+    }
+
+    /// Leaves a large recording's table to the one server that is asked for it as the recording is published, and
+    /// waits for it. Several would each gather all passes. It holds nothing meanwhile, and a failure only costs time.
+    pub(super) async fn await_recorded_table(&self) {
+        let is_large = self.summary.plan.events() > LARGE_TABLE_EVENTS && self.detail.is_ok();
+        let Some(recorded) = self.trace.recorded_run.filter(|_| is_large) else { return };
+        let load = || {
+            self.desk
+                .cache
+                .load_recorded_table(self.trace_key(), async { self.keepers(true).load().await })
+        };
+        if !load().await && make_recorded_table(&self.server, recorded).await.is_ok() {
+            load().await;
+        }
     }
 }
 
@@ -55,8 +75,53 @@ impl Tables for Opened {
         self.server.spawn(async move { keepers.save(table).await });
     }
 
-    fn load_for_mends(&self) -> Option<LossTable> {
-        stopping::wait(&self.runtime, self.keepers(true).load_for_mends())
+    fn key_of(&self, work: &Unmended) -> u64 {
+        work.key(self.mender.id())
+    }
+
+    fn load_for_mends(&self, work: &Unmended) -> Option<LossTable> {
+        let keepers = Keepers::of_work(&self.server, &self.run.graph, self.mender, work);
+        stopping::wait(&self.runtime, keepers.load_for_mends())
+    }
+
+    fn save_for_mends(&self, work: &Unmended, table: Arc<LossTable>) {
+        tracing::debug!(target: "table", run = %self.run.id, "made for a mend");
+        super::cells::forget(&self.server, &self.run.graph, self.key_of(work));
+        let keepers = Keepers::of_work(&self.server, &self.run.graph, self.mender, work);
+        stopping::wait(&self.runtime, keepers.save_for_mends(table));
+    }
+}
+
+/// Has the cluster make and keep the tables that the mends of a run need, before its tasks begin. If this fails,
+/// each of its servers makes them alone.
+pub(crate) async fn make_tables_for_mends(
+    server: &Arc<Server>,
+    recorded: RunId,
+    owner: Owner,
+    passes: &[Arc<Model>],
+) {
+    let wanted = Vec::from_iter(passes.iter().flat_map(|model| model.lacking_tables()));
+    if wanted.is_empty() || passes[0].plan().events() < PART_EVENTS.end {
+        return;
+    }
+    let make = async {
+        let mut opened = Opened::new(server, recorded).await?;
+        if opened.keepers(true).load_for_mends().await.is_none() {
+            make_recorded_table(server, recorded).await?;
+        }
+        if wanted.iter().all(Unmended::is_recording) {
+            return Ok(());
+        }
+        opened.mender = owner;
+        let ticket = opened.admit(Work::Sweep { events: opened.summary.plan.events() }).await?;
+        let (made, _leaving) = Arc::new(opened).start(ticket, move |opened, run| {
+            let source = run.map_err(opened.failure())?.replayer().source();
+            wanted.iter().try_for_each(|work| source.table_of(work).map(drop)).map_err(failure)
+        });
+        made.await
+    };
+    if let Err(error) = Box::pin(make).await {
+        tracing::info!(%error, "each server makes the tables for a run's mends");
     }
 }
 
@@ -83,6 +148,13 @@ impl Question for MakeTable {
 #[derive(Clone, Serialize)]
 pub(super) struct Made {}
 
+fn make_recorded_table(
+    server: &Arc<Server>,
+    recorded: RunId,
+) -> BoxFuture<'_, Result<(), ApiError>> {
+    Box::pin(async move { super::answer(server, recorded, MakeTable).await.map(drop) })
+}
+
 /// Makes the table of a recording's run once that is published, and then its trace's summary.
 /// If this fails, the first question does.
 pub(crate) fn make_table_of(server: &Arc<Server>, run: RunId) {
@@ -92,7 +164,7 @@ pub(crate) fn make_table_of(server: &Arc<Server>, run: RunId) {
         let has_ended = |catalogue: &Arc<Catalogue>| state(catalogue).is_none_or(RunState::is_final).then(|| state(catalogue));
         if own.control.until(has_ended).await == Some(RunState::Published) {
             let make = async {
-                super::answer(&own, run, MakeTable).await?;
+                make_recorded_table(&own, run).await?;
                 crate::across::summary::follow_recording(&own, run).await
             };
             tokio::select! {

@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use ripplecast_sim::{Checkpoint, Read, SimError, Source};
+use ripplecast_sim::loss::LossTable;
+use ripplecast_sim::{Checkpoint, Read, SimError, Source, Unmended};
 use ripplecast_tile::WindowId;
 use tokio::runtime::Handle;
 
@@ -51,6 +52,10 @@ impl Source for Overlapped {
             });
         stopping::wait(&self.runtime, fetches.buffered(FETCHES_AT_ONCE).try_collect())
             .map_err(source_failure)
+    }
+
+    fn table_of(&self, work: &Unmended) -> Result<Option<Arc<LossTable>>, SimError> {
+        self.source.table_of(work)
     }
 
     fn checkpoint(&self, window: WindowId) -> Option<Checkpoint> {

@@ -66,6 +66,9 @@ pub(super) async fn lead(server: Arc<Server>, attempt: Attempt) -> Result<Finish
     };
     let base = recorded.and_then(|id| super::record::summary(&*catalogue.runs.get(&id)?));
     let is_recorded = recorded == Some(run.id);
+    if let Some(recorded) = recorded {
+        crate::query::make_tables_for_mends(&server, recorded, owner, &passes).await;
+    }
     let recorded = resume::recorded(&server, recorded, &spec, &passes).await;
     let mut done = resume::saved(&server, &attempt).await?;
     if let Some(recorded) = recorded.as_ref().filter(|_| done.is_empty()) {

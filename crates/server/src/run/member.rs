@@ -296,8 +296,9 @@ async fn simulate(
     let _closing = Closing(mailboxes.clone());
     let work = async {
         let Prepared { graph, passes, .. } = attempt.prepare(server, &assignment.terms).await?;
-        let (model, task) =
-            (passes[assignment.pass as usize].clone(), Arc::new(assignment.task.clone()));
+        let (model, task) = (&passes[assignment.pass as usize], Arc::new(assignment.task.clone()));
+        let model =
+            super::measure::in_windows((server, graph), model, task.windows.clone()).await?;
         let shared = Shared {
             server: server.clone(),
             graph: graph.clone(),
@@ -358,7 +359,7 @@ impl AttemptState {
             let (plan, own) = (graph.plan.clone(), spec.clone());
             let _held = memory::reserve(server, User::Models, spec.passes_bytes).await;
             let passes = server.compute(move || own.passes(&plan)).await?;
-            super::measure(server, &graph, &passes).await?;
+            super::measure::mends((server, &graph), terms.owner, &passes).await?;
             Ok::<_, ApiError>(Prepared { spec, graph, passes, _held })
         });
         Ok(prepared.await?)

@@ -13,6 +13,7 @@ mod gather;
 mod kept;
 mod leader;
 mod manners;
+mod measure;
 mod member;
 mod messages;
 mod notes;
@@ -45,7 +46,6 @@ use std::sync::Arc;
 use ripplecast_api::ApiError;
 use ripplecast_control::{JobId, JobKind};
 use ripplecast_sim::SimError;
-use ripplecast_store::Owner;
 
 pub(crate) use kept::drop_kept;
 pub use published::{PublishedRun, open};
@@ -85,39 +85,6 @@ pub(crate) fn register(server: &Arc<Server>) {
         }
         Ok(finished)
     });
-}
-
-/// Reads what the passes' `--balance` and `--mend` clauses need to know of the whole trace.
-async fn measure(
-    server: &Arc<crate::Server>,
-    graph: &Arc<crate::build::Graph>,
-    passes: &[Arc<ripplecast_sim::Model>],
-) -> Result<(), ApiError> {
-    if passes.iter().all(|model| model.is_measured()) {
-        return Ok(());
-    }
-    if passes.iter().any(|model| model.needs_recorded_table())
-        && let Some(table) =
-            Keepers::new(server, graph, Owner::Trace(graph.trace.0)).load_for_mends().await
-    {
-        let passes = passes.to_vec();
-        server
-            .compute(move || passes.iter().for_each(|model| model.take_recorded_table(&table)))
-            .await;
-    }
-    let (server, graph, passes) = (server.clone(), graph.clone(), passes.to_vec());
-    let runtime = tokio::runtime::Handle::current();
-    let over = tokio_util::sync::CancellationToken::new();
-    let _until_dropped = over.clone().drop_guard();
-    let measured = tokio::task::spawn_blocking(move || {
-        // Reads block, so they stay off the threads that other work needs.
-        let threads = server.config.threads.min(graph.plan.shards.len());
-        let read =
-            |read: &_| stopping::wait(&runtime, graph.fetch(&server, read)).map_err(source_failure);
-        let all = || passes.iter().try_for_each(|model| model.measure(&read)).map_err(failure);
-        stopping::on_own_threads(("balance", threads), move || over.is_cancelled(), all)
-    });
-    measured.await.map_err(ApiError::internal)?
 }
 
 /// Why tiles or totals could not be had, as the engine passes it on.

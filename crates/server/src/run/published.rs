@@ -13,8 +13,9 @@ use ripplecast_control::{Catalogue, Run, Trace};
 use ripplecast_memo::Bounded;
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_schedule::Link;
+use ripplecast_sim::loss::LossTable;
 use ripplecast_sim::{
-    Checkpoint, Model, Outline, Read, Replayer, Scenario, SimError, Source, Task,
+    Checkpoint, Model, Outline, Read, Replayer, Scenario, SimError, Source, Task, Unmended,
 };
 use ripplecast_store::{BlobRef, CacheKey, Owner};
 use ripplecast_tile::{GraphPlan, WindowId};
@@ -23,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 
 use super::record::{self, Manifest, Publication, Stretch, TaskId};
-use super::{Spec, failure, source_failure, stopping};
+use super::{Keepers, Spec, failure, source_failure, stopping};
 use crate::build::{self, Graph};
 use crate::{Server, upgrade};
 
@@ -231,6 +232,12 @@ impl Source for ClusterSource {
     fn read(&self, read: &Read) -> Result<Vec<Bytes>, SimError> {
         stopping::wait(&self.runtime, self.run.graph.fetch(&self.server, read))
             .map_err(source_failure)
+    }
+
+    fn table_of(&self, work: &Unmended) -> Result<Option<Arc<LossTable>>, SimError> {
+        let keepers =
+            Keepers::of_work(&self.server, &self.run.graph, Owner::Run(self.run.key), work);
+        Ok(stopping::wait(&self.runtime, keepers.load_for_mends()).map(Arc::new))
     }
 
     fn checkpoint(&self, window: WindowId) -> Option<Checkpoint> {

@@ -1,7 +1,7 @@
 //! Keeps loss tables as tiles are kept: in the caches of a few servers, and made again if all lose them.
 //!
 //! Runs that change only the noise or the network share the recording's table, which lasts as long as
-//! its trace. Any other run's own table goes with that run.
+//! its trace. Any other run's own table goes with that run, as do those that its mends are measured on.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,8 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use ripplecast_net::{Lane, Payload, Request, hedge};
-use ripplecast_sim::MODEL_VERSION;
 use ripplecast_sim::loss::{LossTable, TABLE_VERSION};
+use ripplecast_sim::{MODEL_VERSION, Unmended};
 use ripplecast_store::{CacheKey, Owner};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
@@ -29,7 +29,7 @@ const KEEPER_TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Place {
     owner: Owner,
-    /// From the hash of the graph's plan, since a trace may be built again.
+    /// From the hash of the graph's plan, since a trace may be built again, and that of any unmended work.
     graph: u64,
     /// Those of the table and of the model.
     versions: [u32; 2],
@@ -109,6 +109,16 @@ impl Keepers {
         Self { server: server.clone(), place, servers }
     }
 
+    /// Those of the table that a mend of the run of `owner` is measured on.
+    pub fn of_work(server: &Arc<Server>, graph: &Graph, owner: Owner, work: &Unmended) -> Self {
+        if work.is_recording() {
+            return Self::new(server, graph, Owner::Trace(graph.trace.0));
+        }
+        let mut keepers = Self::new(server, graph, owner);
+        keepers.place.graph ^= work.key(owner.id());
+        keepers
+    }
+
     /// The table from the first keeper that has it. Those that turn out to lack it get it again.
     pub async fn load(&self) -> Option<LossTable> {
         let (request, mut lacking) = (Get(self.place), Vec::new());
@@ -119,7 +129,7 @@ impl Keepers {
         };
         let Payload(bytes) =
             hedge(self.servers.iter().copied(), ask, |_| sleep(HEDGE_DELAY), take).await?;
-        self.send(&lacking, bytes.clone()).await;
+        self.send(&lacking, bytes.clone(), HEDGE_DELAY).await;
         spawn_blocking(move || postcard::from_bytes(&bytes).ok()).await.ok().flatten()
     }
 
@@ -136,20 +146,28 @@ impl Keepers {
     }
 
     pub async fn save(&self, table: Arc<LossTable>) {
-        let is_recorded = matches!(self.place.owner, Owner::Trace(_));
-        let encode = move || {
-            let encode = |it: &LossTable| postcard::to_stdvec(it).expect("a table is plain data");
-            (is_recorded.then(|| encode(&table.for_mends())), encode(&table))
-        };
-        let Ok((for_mends, whole)) = spawn_blocking(encode).await else { return };
-        if let Some(encoded) = for_mends {
-            self.for_mends().send(&self.servers, encoded.into()).await;
+        if matches!(self.place.owner, Owner::Trace(_)) {
+            let whole = table.clone();
+            self.for_mends().keep(move || Arc::new(whole.for_mends()), HEDGE_DELAY).await;
         }
-        self.send(&self.servers, whole.into()).await;
+        self.keep(|| table, HEDGE_DELAY).await;
     }
 
-    /// A keeper that is slow gets its copy in the background.
-    async fn send(&self, servers: &[ServerId], encoded: Bytes) {
+    /// Tasks that found no copy would each read the whole trace, so it waits longer.
+    pub async fn save_for_mends(&self, table: Arc<LossTable>) {
+        let is_keeper = self.servers[0] == self.server.id;
+        self.for_mends().keep(|| table, if is_keeper { HEDGE_DELAY } else { KEEPER_TIMEOUT }).await;
+    }
+
+    async fn keep(&self, table: impl FnOnce() -> Arc<LossTable> + Send + 'static, wait: Duration) {
+        let encode = || postcard::to_stdvec(&*table()).expect("a table is plain data");
+        if let Ok(encoded) = spawn_blocking(encode).await {
+            self.send(&self.servers, encoded.into(), wait).await;
+        }
+    }
+
+    /// A keeper that takes longer than `wait` gets its copy in the background.
+    async fn send(&self, servers: &[ServerId], encoded: Bytes, wait: Duration) {
         let (server, servers, request) =
             (self.server.clone(), servers.to_vec(), Keep(self.place, Payload(encoded)));
         let (done, is_done) = tokio::sync::oneshot::channel();
@@ -157,6 +175,6 @@ impl Keepers {
             join_all(servers.iter().map(|&id| server.net.call(id, &request, KEEPER_TIMEOUT))).await;
             done.send(()).ok();
         });
-        timeout(HEDGE_DELAY, is_done).await.ok();
+        timeout(wait, is_done).await.ok();
     }
 }

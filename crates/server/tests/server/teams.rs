@@ -13,13 +13,13 @@ use ripplecast_synth::{Pattern, Spec};
 use crate::build::{ended, upload};
 use crate::common::{member, start};
 
-async fn submit(server: &Arc<Server>, scenario: &Scenario, partitions: Option<u32>) -> RunId {
+pub async fn submit(server: &Arc<Server>, scenario: &Scenario, partitions: Option<u32>) -> RunId {
     let request =
         RunRequest { scenario: scenario.clone(), partitions, fresh: true, ..RunRequest::default() };
     run::submit(server, Caller::admin(), &*ended(server).await, request).await.unwrap()
 }
 
-async fn published(server: &Server, id: RunId) -> RunSummary {
+pub async fn published(server: &Server, id: RunId) -> RunSummary {
     let has_ended = |it: &Arc<ripplecast_control::Catalogue>| {
         it.runs.get(&id).filter(|_| !it.jobs.contains_key(&JobId::Run(id)))
     };

@@ -63,7 +63,15 @@ pub trait Elsewhere: Sync {
     fn tiles(&self, windows: Range<u32>) -> ReadAhead<'_>;
     /// For each band, what [`CellCache::get`] gives on a server that has read it.
     fn cells(&self, key: CellsKey, bands: &[&Band], cohort: &Cohort) -> Vec<Option<PackedCells>>;
+    /// May put a cohort's cells on this server's disk, where they outlast the cache.
+    fn save(&self, _name: [u8; 16], _cells: CohortCells) {}
+    fn load(&self, _name: [u8; 16]) -> CohortCells {
+        Vec::new()
+    }
 }
+
+/// A cohort's part of some bands.
+pub type CohortCells = Vec<(BandKey, PackedCells)>;
 
 #[derive(Default)]
 struct Making {
@@ -174,12 +182,20 @@ impl CellCache {
         });
     }
 
-    pub(super) fn keep_part(&self, key: CellsKey, place: (&Band, &Cohort), cells: &PackedCells) {
+    pub(super) fn keep_part(&self, key: CellsKey, place: (&BandKey, &Cohort), cells: &PackedCells) {
         self.add(key, cells.bytes(), |own| {
             let cohort = own.cohorts.entry(place.1.clone()).or_default();
             cohort.bytes += cells.bytes();
-            cohort.cells.insert(place.0.key, cells.clone());
+            cohort.cells.insert(*place.0, cells.clone());
         });
+    }
+
+    pub(super) fn parts(&self, key: CellsKey, cohort: &Cohort) -> Option<CohortCells> {
+        self.with(key, |own| Some(own.cohorts.get(cohort)?.cells.clone().into_iter().collect()))
+    }
+
+    pub(super) fn has_parts(&self, key: CellsKey, cohort: &Cohort) -> bool {
+        self.with(key, |own| own.cohorts.get(cohort).map(drop)).is_some()
     }
 
     pub(super) fn keep_levels(&self, key: CellsKey, cohort: &Cohort, levels: Vec<EpochLevels>) {

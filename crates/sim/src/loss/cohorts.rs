@@ -43,7 +43,9 @@ impl CohortReader<'_> {
     pub fn read(&self) -> Result<Reading, SimError> {
         let (key, cache) = (self.pass.cells_key(self.store), self.store.cache);
         if self.pass.sought == super::Sought::Scatters {
+            self.load_recorded();
             let (reading, levels) = self.survey()?;
+            self.save_recorded();
             match self.pass.judged.is_empty() {
                 true => cache.forget_cohort(key, self.cohort),
                 false => cache.keep_levels(key, self.cohort, levels),
@@ -78,6 +80,27 @@ impl CohortReader<'_> {
     fn shared_keys(&self) -> Option<[CellsKey; 2]> {
         let graph = self.store.graph.filter(|_| self.pass.shares_cells)?;
         Some([&self.pass.columns, &None].map(|columns| CellsKey::lasting(hash(&(graph, columns)))))
+    }
+
+    fn save_recorded(&self) {
+        if self.pass.is_of_recording
+            && let Some(([_, key], elsewhere)) = self.shared_keys().zip(self.store.elsewhere)
+            && let Some(cells) = self.store.cache.parts(key, self.cohort)
+        {
+            elsewhere.save(hash(&(key, self.cohort)), cells);
+        }
+    }
+
+    /// Brings the recording's cells back into the cache, which drops them when it is idle or full.
+    fn load_recorded(&self) {
+        if !self.pass.is_of_recording
+            && let Some(([_, key], elsewhere)) = self.shared_keys().zip(self.store.elsewhere)
+            && !self.store.cache.has_parts(key, self.cohort)
+        {
+            for (band, cells) in elsewhere.load(hash(&(key, self.cohort))) {
+                self.store.cache.keep_part(key, (&band, self.cohort), &cells);
+            }
+        }
     }
 
     /// Its part of each band that it has the recording's cells of, if the differences can be had.
@@ -135,7 +158,11 @@ impl CohortReader<'_> {
             Vec::from_iter(restored.into_iter().map(|cells| cells.or_else(|| whole.next()?)));
         let others = lacking.into_par_iter().zip(fetched).map(|(band, cells)| {
             let cells = cells.map_or_else(|| self.read_again(band), Ok)?;
-            cache.keep_part(shared(band).map_or(key, |keys| keys[0]), (band, self.cohort), &cells);
+            cache.keep_part(
+                shared(band).map_or(key, |keys| keys[0]),
+                (&band.key, self.cohort),
+                &cells,
+            );
             Ok(cells)
         });
         let mut others = others.collect::<Result<Vec<_>, SimError>>()?.into_iter();

@@ -260,8 +260,7 @@ impl<'a> Layout<'a> {
     }
 
     /// No piece crosses a cut, so there they can be divided further among their holders or snapshots.
-    pub fn for_outline(&self, homes: &Homes) -> Vec<Part> {
-        let shards = Vec::from_iter(0..self.plan.shards.len() as u32);
+    fn first_ranges_by_holder(&self, homes: &Homes) -> Vec<Range<u32>> {
         let join = |last: Range<u32>, next: Range<u32>| {
             let is_apart = self.plan.windows[next.start as usize - 1].cut
                 && (homes.job.is_some() || homes.starts.binary_search(&next.start).is_ok())
@@ -270,12 +269,17 @@ impl<'a> Layout<'a> {
             if is_apart { Err((last, next)) } else { Ok(last.start..next.end) }
         };
         let ranges = self.first_ranges().into_iter();
-        let held = ranges.flat_map(|all| all.map(|at| at..at + 1).coalesce(join));
+        ranges.flat_map(|all| all.map(|at| at..at + 1).coalesce(join)).collect()
+    }
+
+    pub fn for_outline(&self, homes: &Homes) -> Vec<Part> {
+        let shards = Vec::from_iter(0..self.plan.shards.len() as u32);
+        let held = self.first_ranges_by_holder(homes).into_iter();
         held.flat_map(|windows| self.parts(&shards, windows, 2 * BAND_EVENTS)).collect()
     }
 
     /// The parts that read the first epoch of some ranks.
-    pub fn for_profiles(&self, ranks: impl Iterator<Item = RankId>) -> Vec<Part> {
+    pub fn for_profiles(&self, homes: &Homes, ranks: impl Iterator<Item = RankId>) -> Vec<Part> {
         let places = std::cell::LazyCell::new(|| self.plan.rank_places());
         let shards = ranks.sorted().dedup().into_group_map_by(|rank| places[rank.index()].0);
         let part = |(windows, (shard, ranks)): (Range<u32>, (ShardId, Vec<RankId>))| Part {
@@ -284,7 +288,9 @@ impl<'a> Layout<'a> {
             windows,
             extent: Extent::Ranks(shard, ranks),
         };
-        itertools::iproduct!(self.first_ranges(), shards.into_iter().sorted()).map(part).collect()
+        itertools::iproduct!(self.first_ranges_by_holder(homes), shards.into_iter().sorted())
+            .map(part)
+            .collect()
     }
 
     pub fn first_epoch(&self) -> Range<u32> {

@@ -174,7 +174,8 @@ impl<E> Maker<'_, E> {
         let ((kinds, hub), Outline { polling, has_polls, .. }) = (outline.sort(plan), outline);
         let has_fixed_peers = kinds.are_peers() && !hub.has_all_messages();
         let telling = kinds.firsts().chain([hub.rank]).filter(|_| !has_fixed_peers);
-        let mut first = self.seek(pass, Sought::Census, layout.for_profiles(telling))?.census;
+        let mut first =
+            self.seek(pass, Sought::Census, layout.for_profiles(&self.homes, telling))?.census;
         let has_master = hub.master(&first).is_some();
         let needs_all = |rank| has_master || plan.group_of(rank).steps.len() < FEWEST;
         let rest = layout.by_pieces(layout.first_epoch().end..layout.all_windows().end, needs_all);

@@ -47,7 +47,7 @@ mod trims;
 mod unstepped;
 mod usual;
 
-pub use cell_cache::{CellCache, CellsKey, Elsewhere, ReadAhead};
+pub use cell_cache::{CellCache, CellsKey, CohortCells, Elsewhere, ReadAhead};
 pub use column::{Amount, Column, TimeKind};
 pub use cuts::Cuts;
 pub use deriving::Changes;

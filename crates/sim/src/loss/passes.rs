@@ -112,12 +112,14 @@ impl CellStore<'_> {
     pub(super) fn reading_ahead<T>(
         &self,
         (source, windows): (&WorkSource<'_>, &Range<u32>),
-        take: impl FnOnce(&WorkSource<'_>) -> T,
-    ) -> T {
-        match self.elsewhere.map(|elsewhere| elsewhere.tiles(windows.clone())) {
-            Some(read) => take(&WorkSource { read: &read, ..*source }),
-            None => take(source),
-        }
+        take: impl FnOnce(&WorkSource<'_>) -> Result<T, SimError>,
+    ) -> Result<T, SimError> {
+        source.in_windows(windows, |source| {
+            match self.elsewhere.map(|elsewhere| elsewhere.tiles(windows.clone())) {
+                Some(read) => take(&WorkSource { read: &read, ..*source }),
+                None => take(source),
+            }
+        })
     }
 }
 

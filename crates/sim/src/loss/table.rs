@@ -418,7 +418,7 @@ impl LossTable {
         self.slowdowns.sort_by_key(|slowdown| (slowdown.phase, slowdown.peers, slowdown.column));
     }
 
-    /// Only what [`crate::Model::take_recorded_table`] needs, which has no line for each rank or step.
+    /// Only what [`crate::Model::take_tables`] needs, which has no line for each rank or step.
     #[must_use]
     pub fn for_mends(&self) -> Self {
         Self {

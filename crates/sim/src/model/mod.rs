@@ -125,6 +125,8 @@ pub(crate) struct Rules {
     pub node_links: Option<NodeLinks>,
     /// What shortens it last: each round of `--mend` once it is measured, and then a question's own.
     pub cuts: Vec<Arc<OnceLock<Arc<Cuts>>>>,
+    /// Its scenario without the noise, if a round of `--mend` comes after another change.
+    pub mended: Option<Arc<Scenario>>,
     pub seed: u64,
 }
 
@@ -138,6 +140,7 @@ impl Rules {
             end: None,
             node_links: None,
             cuts: Vec::new(),
+            mended: None,
             seed: 0,
         }
     }
@@ -177,6 +180,7 @@ impl Rules {
     /// that is too large for the kernel, or any that cuts come after.
     pub fn changes_an_event(&self, plan: &GraphPlan, window: WindowId, shard: ShardId) -> bool {
         self.in_shard(shard).any(|(_, rule)| {
+            assert!(!rule.balance.is_measured_elsewhere(window), "a task keeps to its windows");
             (rule.edits() && rule.program_trim().is_none()
                 || rule.balance.has_idle(shard)
                 || rule.balances() && self.most_factor(shard) > MAX_KERNEL_FACTOR)
@@ -342,8 +346,9 @@ impl Model {
         });
         let end = end.map(|end| (end, plan.rivals.iter().map(rival).collect()));
         let cuts = mending::rounds(&rules).iter().map(|_| Arc::default()).collect();
-        let seed = changes.seed;
-        let variants = vec![Rules { rules, patterns, network, end, node_links, cuts, seed }];
+        let (mended, seed) = (mending::scenario_to_keep(scenario, &rules), changes.seed);
+        let variants =
+            vec![Rules { rules, patterns, network, end, node_links, cuts, mended, seed }];
         limits::check_overlaps(&plan, &variants[0])?;
         limits::check_work(&plan, &variants[0], 0.)?;
         let instructions = InstructionSet::default();

@@ -105,16 +105,9 @@ fn dilation(rules: &Rules) -> f64 {
 /// Refuses rules under which the work on one chain of waits could pass what a clock holds.
 /// `moved_ns` is the work that `--balance` may move onto it.
 pub(crate) fn check_work(plan: &GraphPlan, rules: &Rules, moved_ns: f64) -> Checked {
-    let delays_ns = |rule: &Rule| {
-        let Change::Delay { ns } = rule.change else { return 0. };
-        let ranks = (0..plan.ranks()).filter(|&rank| rule.selection.has_rank(RankId(rank)));
-        let phases = plan.all_phases();
-        let steps = phases.filter(|&at| rule.selection.has_any_phase(at, at));
-        ns as f64 * ranks.count() as f64 * steps.count() as f64
-    };
     let recorded_ns = recorded_ns(plan) as f64;
     let slowed_ns = (recorded_ns + moved_ns) * slowest(rules.rules.iter());
-    let work_ns = slowed_ns + rules.rules.iter().map(delays_ns).sum::<f64>();
+    let work_ns = slowed_ns + delays_ns(plan, rules);
     if work_ns * dilation(rules) > recorded_ns.max(MAX_CLOCK_NS as f64) {
         too_long()
     } else {
@@ -122,11 +115,30 @@ pub(crate) fn check_work(plan: &GraphPlan, rules: &Rules, moved_ns: f64) -> Chec
     }
 }
 
+/// Whether [`check_work`] would refuse its balances if every rank computed all the time.
+pub(crate) fn may_balance_too_much(plan: &GraphPlan, rules: &Rules) -> bool {
+    let balances = rules.rules.iter().filter(|rule| rule.balances()).count() as f64;
+    let all_ns = recorded_ns(plan) as f64 * f64::from(plan.ranks()) + delays_ns(plan, rules);
+    check_work(plan, rules, balances * all_ns * slowest(rules.rules.iter())).is_err()
+}
+
 /// Refuses a window that starts too late, or whose `events` could be too much if each were a call
 /// as dear as `call_ns`. A recording is its own bound, and needs no such check.
 pub(crate) fn check_window(start_ns: i64, events: u64, call_ns: f64) -> Checked {
     let is_over = start_ns > MAX_CLOCK_NS || events as f64 * call_ns > MAX_CLOCK_NS as f64;
     if is_over { too_long() } else { Ok(()) }
+}
+
+/// What all `--delay` clauses add to all ranks.
+fn delays_ns(plan: &GraphPlan, rules: &Rules) -> f64 {
+    let of_rule = |rule: &Rule| {
+        let Change::Delay { ns } = rule.change else { return 0. };
+        let ranks = (0..plan.ranks()).filter(|&rank| rule.selection.has_rank(RankId(rank)));
+        let phases = plan.all_phases();
+        let steps = phases.filter(|&at| rule.selection.has_any_phase(at, at));
+        ns as f64 * ranks.count() as f64 * steps.count() as f64
+    };
+    rules.rules.iter().map(of_rule).sum()
 }
 
 /// The longest run whose times can be summed over all ranks.

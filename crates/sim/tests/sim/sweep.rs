@@ -83,6 +83,7 @@ fn swept(
     counts: &mut Counts,
 ) -> Checkpoint {
     let mut is_ahead = true;
+    let model = &model.balanced_in(&windows, &|read| graph.read(read)).unwrap();
     while !windows.is_empty() {
         let known = state.as_ref().filter(|_| !std::mem::take(&mut is_ahead));
         let mut unpacker =

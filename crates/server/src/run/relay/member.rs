@@ -25,7 +25,7 @@ use crate::run::messages::{Failure, Terms};
 use crate::run::planner::window_bytes;
 use crate::run::state::State;
 use crate::run::stopping::given_up;
-use crate::run::{failure, kept, record};
+use crate::run::{failure, kept, measure, record};
 
 /// How many windows' tiles are being read while one is unpacked, counting its own.
 const READ_AHEAD: usize = 3;
@@ -67,6 +67,8 @@ pub(in crate::run) fn register(server: &Arc<Server>) {
         let work = async {
             let Prepared { graph, passes, .. } = attempt.prepare(&server, &request.terms).await?;
             let (model, batons) = (&passes[request.first.pass as usize], &attempt.batons);
+            let windows = request.first.window..request.end;
+            let model = &measure::in_windows((&server, graph), model, windows).await?;
             Ok(Sweeper { server: &server, graph, model, batons, request: &request }.run().await?)
         };
         mailboxes.over.run_until_cancelled(work).await.unwrap_or_else(|| Err(given_up().into()))
