@@ -33,6 +33,8 @@ pub enum Cost {
     Build,
     /// To each byte of a batch. Clients fill their batches, so a small one stands for a small upload.
     Upload,
+    /// To each chunk.
+    Seal,
 }
 
 impl Claim {
@@ -51,6 +53,7 @@ impl Claim {
             Cost::Run => 2,
             Cost::Question => 16,
             Cost::Build | Cost::Upload => 128,
+            Cost::Seal => 8192,
         };
         let multiple = events.saturating_mul(event_ns) / SMALLEST_NS;
         Self { size: multiple.checked_ilog(4).map_or(0, |log| log as u8 + 1), ..self }

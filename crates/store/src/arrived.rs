@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use ripplecast_trace::RankId;
 
+use crate::inventory::Selection;
 use crate::record::{GROUP_RANKS, Group, Id, Key, Only};
 use crate::{Owner, Store, StoreError};
 
@@ -22,7 +23,10 @@ impl Store {
         last: u32,
     ) -> Result<Arrived, StoreError> {
         let seen = self
-            .list_holders(Group { owner, number: rank.0 / GROUP_RANKS }, Only::Last(last))
+            .list_holders(Selection::of(
+                Group { owner, number: rank.0 / GROUP_RANKS },
+                Only::Last(last),
+            ))
             .await?;
         let mut chunks = Vec::from_iter(seen.0.iter().filter_map(|(&id, sighting)| {
             let Key::Chunk { rank, number } = id.key else { return None };

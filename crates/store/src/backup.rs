@@ -14,7 +14,7 @@ use ripplecast_net::Payload;
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
-use crate::inventory::{Sightings, changing};
+use crate::inventory::{Selection, Sightings, Sources, changing};
 use crate::read::Wanted;
 use crate::record::{BLOB_GROUPS, Entry, GROUP_RANKS, Group, Id, Key, Record, batches};
 use crate::{BlobRef, Owner, SealedTrace, Store, StoreError, manifest};
@@ -112,11 +112,14 @@ impl Store {
             proof?;
         }
         let blobs = &blobs;
-        let list = |(number, sources)| async move {
-            let group = Group { owner, number };
-            let mut seen = self.list_all(group, None, &sources).await?;
-            let blobs = blobs.iter().copied().filter(|id| id.group() == number);
-            let expected = Vec::from_iter(blobs.chain(expected.sealed_ids(group).await?));
+        let list = |(sources, numbers): (Sources, Vec<u32>)| async move {
+            let mut seen = self.list_all(Selection::whole(owner, &numbers), &sources).await?;
+            let mut ids =
+                Vec::from_iter(blobs.iter().copied().filter(|id| numbers.contains(&id.group())));
+            for number in numbers {
+                ids.extend(expected.sealed_ids(Group { owner, number }).await?);
+            }
+            let expected = ids;
             // A seal outranks any vote, and an adopted server may bring another history's.
             let named = expected.iter().filter_map(|id| Some((*id, seen.0.get(id)?.clone())));
             let named = Vec::from_iter(named);
@@ -128,7 +131,10 @@ impl Store {
             // A search tells whether it is away, on the move or lost.
             self.find(Wanted { owner, ids: &[missing], size_bytes: 0 }).await.and(Err(changing()))
         };
-        stream::iter(sources).map(list).buffered(GROUPS_AT_ONCE).try_concat().await
+        let batches = stream::iter(self.batch_groups(owner, sources));
+        let mut items: Vec<Item> = batches.map(list).buffered(GROUPS_AT_ONCE).try_concat().await?;
+        items.sort_by_key(|item| item.id.group());
+        Ok(items)
     }
 
     /// The bytes of listed records. One that was never acknowledged may be gone, and a new listing
@@ -151,13 +157,15 @@ impl Store {
 
     /// What of a page is on enough of its holders to count as saved.
     pub async fn saved_of_page(&self, owner: Owner, page: u32) -> Result<Vec<Item>, StoreError> {
-        let list = |number| async move {
-            let mut seen = self.list_holders(Group { owner, number }, None).await?;
-            let layout = self.layout();
+        let layout = &self.layout();
+        let list = |(_, numbers): (Vec<_>, Vec<u32>)| async move {
+            let mut seen = self.list_holders(Selection::whole(owner, &numbers)).await?;
             seen.0.retain(|_, it| layout.machines(it.servers.iter().copied()) >= self.quorum());
             Ok(items(seen))
         };
-        stream::iter(groups_of(page)).map(list).buffered(GROUPS_AT_ONCE).try_concat().await
+        let with_holders = |number| (number, layout.sorted_holders(Group { owner, number }));
+        let batches = self.batch_groups(owner, groups_of(page).map(with_holders));
+        stream::iter(batches).map(list).buffered(GROUPS_AT_ONCE).try_concat().await
     }
 
     /// Saves records from a backup. No upload to their owner may be possible yet.

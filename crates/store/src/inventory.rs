@@ -25,6 +25,8 @@ use crate::{Owner, Store, StoreError};
 
 /// How long the last holder is waited for, once a quorum has answered.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
+/// A list of up to so many records goes by the fast lane.
+const SMALL_LIST: u64 = 2048;
 
 /// Asks which of an owner's groups a server has records of.
 #[derive(Clone, Serialize, Deserialize)]
@@ -91,21 +93,37 @@ impl Request for Holdings {
     type Reply = Held;
 }
 
-#[derive(Serialize, Deserialize)]
-struct List {
-    group: Group,
-    only: Only,
+/// Some records of some of an owner's groups.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Selection {
+    pub owner: Owner,
+    pub groups: Vec<(u32, Only)>,
 }
 
-impl Request for List {
-    const NAME: &'static str = "store.list";
-    const LANE: Lane = Lane::Bulk;
-    /// The server's epoch, and its entries with whether each is sound.
-    type Reply = (u64, Vec<(Entry, bool)>);
+impl Selection {
+    pub fn of(Group { owner, number }: Group, only: impl Into<Only>) -> Self {
+        Self { owner, groups: vec![(number, only.into())] }
+    }
+
+    pub fn whole(owner: Owner, numbers: &[u32]) -> Self {
+        Self { owner, groups: numbers.iter().map(|&number| (number, None.into())).collect() }
+    }
+}
+
+/// A server's epoch, and its entries with whether each is sound.
+type Listed = (u64, Vec<(Entry, bool)>);
+
+#[derive(Serialize, Deserialize)]
+struct List<const SMALL: bool>(Selection);
+
+impl<const SMALL: bool> Request for List<SMALL> {
+    const NAME: &'static str = if SMALL { "store.list.small" } else { "store.list" };
+    const LANE: Lane = if SMALL { Lane::Fast } else { Lane::Bulk };
+    type Reply = Listed;
 }
 
 /// Where all of one group's acknowledged records are, for as long as the epoch lasts.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Sources {
     epoch: u64,
     /// Holders come last: records move towards them, so none can slip by unseen.
@@ -161,11 +179,24 @@ impl Store {
             let groups = store.0.packs.log(owner).map(|log| log.index.read().groups());
             Held { epoch, trust, groups: groups.unwrap_or_default() }
         });
-        self.handle(|store, List { group, only }| async move {
-            store.load(group.owner).await;
-            let entries = store.0.packs.list(group, &only);
+        async fn answer(store: Store, Selection { owner, groups }: Selection) -> Listed {
+            store.load(owner).await;
+            let list = |(number, only)| store.0.packs.list(Group { owner, number }, &only);
+            let entries = groups.into_iter().flat_map(list).collect();
             (store.layout().epoch, entries)
-        });
+        }
+        self.handle(|store, List::<true>(selection)| answer(store, selection));
+        self.handle(|store, List::<false>(selection)| answer(store, selection));
+    }
+
+    /// What one server has. This server's own copy, if it has one, tells how much to expect.
+    async fn list(&self, server: ServerId, selection: Selection) -> Result<Listed, StoreError> {
+        let groups =
+            selection.groups.iter().map(|it| Group { owner: selection.owner, number: it.0 });
+        match groups.map(|group| u64::from(self.0.packs.tally(group).records)).sum() {
+            1..=SMALL_LIST => self.call(server, &List::<true>(selection), ASK_TIMEOUT).await,
+            _ => self.call(server, &List::<false>(selection), ASK_TIMEOUT).await,
+        }
     }
 
     /// Whether a blob can be read, and is on as many machines as this cluster keeps copies on.
@@ -174,9 +205,9 @@ impl Store {
         let layout = self.layout();
         for id in self.records_of(blob).await? {
             let group = Group { owner: blob.owner, number: id.group() };
-            let (list, mut copies) = (List { group, only: Some(id.key).into() }, 0);
+            let mut copies = 0;
             for holder in layout.holders(group) {
-                let reply = self.call(holder, &list, ASK_TIMEOUT).await;
+                let reply = self.list(holder, Selection::of(group, Some(id.key))).await;
                 copies += usize::from(reply.is_ok_and(|(_, held)| {
                     held.iter().any(|(entry, is_sound)| entry.id == id && *is_sound)
                 }));
@@ -278,7 +309,7 @@ impl Store {
         let proof = self.check_attendance(&layout, &attendance);
         let silent = attendance.silent;
         let sources = numbers.into_iter().map(|number| {
-            let holders = layout.holders(Group { owner, number });
+            let holders = layout.sorted_holders(Group { owner, number });
             let mut servers = havers.remove(&number).unwrap_or_default();
             servers.retain(|server| !holders.contains(server));
             servers.extend(holders.into_iter().filter(|holder| !silent.contains(holder)));
@@ -287,16 +318,15 @@ impl Store {
         Ok((sources.collect(), proof))
     }
 
-    /// What a group's sources have, which includes all that was acknowledged before the inventory.
+    /// What some groups' sources have, which includes all that was acknowledged before the inventory.
     pub(crate) async fn list_all(
         &self,
-        group: Group,
-        only: impl Into<Only>,
+        selection: Selection,
         sources: &Sources,
     ) -> Result<Sightings, StoreError> {
-        let (mut sightings, request) = (Sightings::default(), List { group, only: only.into() });
+        let mut sightings = Sightings::default();
         for &server in &sources.servers {
-            let (epoch, entries) = self.call(server, &request, ASK_TIMEOUT).await?;
+            let (epoch, entries) = self.list(server, selection.clone()).await?;
             if epoch != sources.epoch {
                 return Err(changing());
             }
@@ -305,37 +335,41 @@ impl Store {
         Ok(sightings)
     }
 
-    /// What a quorum of a group's holders has. It proves nothing about what they lack.
-    pub(crate) async fn list_holders(
-        &self,
-        group: Group,
-        only: impl Into<Only>,
-    ) -> Result<Sightings, StoreError> {
-        Ok(self.list_holders_with_epoch(group, only).await?.0)
+    /// What a quorum of each group's holders has. It proves nothing about what they lack.
+    pub(crate) async fn list_holders(&self, selection: Selection) -> Result<Sightings, StoreError> {
+        Ok(self.list_holders_with_epoch(selection).await?.0)
     }
 
     /// The same with an epoch that none of them had left before it had all that.
     pub(crate) async fn list_holders_with_epoch(
         &self,
-        group: Group,
-        only: impl Into<Only>,
+        Selection { owner, groups }: Selection,
     ) -> Result<(Sightings, u64), StoreError> {
-        let request = &List { group, only: only.into() };
-        let ask = |server| async move { (server, self.call(server, request, ASK_TIMEOUT).await) };
-        let mut replies: FuturesUnordered<_> =
-            self.layout().holders(group).into_iter().map(ask).collect();
-        let (mut sightings, mut answers, mut epoch) = (Sightings::default(), 0, 0);
+        let (layout, mut shares) = (self.layout(), BTreeMap::<ServerId, Vec<usize>>::new());
+        for (position, &(number, _)) in groups.iter().enumerate() {
+            for holder in layout.holders(Group { owner, number }) {
+                shares.entry(holder).or_default().push(position);
+            }
+        }
+        let ask = |(server, share): (ServerId, Vec<usize>)| {
+            let groups = share.iter().map(|&position| groups[position].clone()).collect();
+            async move { (server, share, self.list(server, Selection { owner, groups }).await) }
+        };
+        let mut replies: FuturesUnordered<_> = shares.into_iter().map(ask).collect();
+        let (mut sightings, mut answers, mut epoch) =
+            (Sightings::default(), vec![0; groups.len()], 0);
+        let too_few = |answers: &[usize]| answers.iter().copied().find(|&it| it < self.quorum());
         let mut deadline = Instant::now() + 2 * ASK_TIMEOUT;
-        while let Ok(Some((server, reply))) = timeout_at(deadline, replies.next()).await {
+        while let Ok(Some((server, share, reply))) = timeout_at(deadline, replies.next()).await {
             let Ok((theirs, entries)) = reply else { continue };
             epoch = epoch.max(theirs);
             sightings.add(server, entries);
-            answers += 1;
-            if answers == self.quorum() {
-                deadline = Instant::now() + STRAGGLER_TIMEOUT;
+            share.into_iter().for_each(|position| answers[position] += 1);
+            if too_few(&answers).is_none() {
+                deadline = deadline.min(Instant::now() + STRAGGLER_TIMEOUT);
             }
         }
-        if answers < self.quorum() {
+        if let Some(answers) = too_few(&answers) {
             let cause = format!("only {answers} of the servers that hold the data can be reached");
             return Err(StoreError::Unavailable(cause));
         }
@@ -373,13 +407,15 @@ impl Store {
             Ok(seen) => choose(&seen)?,
             // The holders alone may have no more than what a failed upload left.
             Err(_) if hash.is_none() => None,
-            Err(_) => choose(&self.list_holders(group, Some(key)).await.unwrap_or_default())?,
+            Err(_) => choose(
+                &self.list_holders(Selection::of(group, Some(key))).await.unwrap_or_default(),
+            )?,
         };
         if found.is_none() {
             let sources = &self.inventory(owner, vec![group.number]).await?[&group.number];
-            let mut seen = self.list_all(group, Some(key), sources).await?;
+            let mut seen = self.list_all(Selection::of(group, Some(key)), sources).await?;
             if !seen.contested().is_empty() {
-                seen = self.list_all(group, None, sources).await?;
+                seen = self.list_all(Selection::of(group, None), sources).await?;
                 self.drop_losers(owner, &mut seen).await?;
             }
             found = choose(&seen)?;

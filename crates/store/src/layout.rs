@@ -160,6 +160,13 @@ impl Layout {
         self.best(group, &self.candidates).into_iter().map(|(id, ..)| id).collect()
     }
 
+    /// The same in an order that does not depend on the group.
+    pub fn sorted_holders(&self, group: Group) -> Vec<ServerId> {
+        let mut holders = self.holders(group);
+        holders.sort_unstable();
+        holders
+    }
+
     /// The holders if just these candidates, which are in order, were up.
     fn best(&self, group: Group, candidates: &[Candidate]) -> Vec<Candidate> {
         let (seed, mut holders) = (group.seed(), Vec::<Candidate>::with_capacity(COPIES));

@@ -66,6 +66,7 @@ mod read;
 mod record;
 mod repair;
 mod seal;
+mod seal_batch;
 mod sealed;
 mod spread;
 mod stock;

@@ -7,14 +7,15 @@
 //! chained hash of all a rank's chunks, and a few *anchors*: the same hash of fewer. A reader lists the
 //! chunks after an anchor, and takes them only if they lead to the last hash.
 
+use futures::future::join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use ripplecast_trace::{ChunkHash, RankHasher};
 use serde::{Deserialize, Serialize};
 
-use crate::inventory::{Sightings, Sources};
+use crate::inventory::{Selection, Sightings, Sources};
 use crate::manifest::{self, GroupSeal};
 use crate::record::{GROUP_RANKS, Group, Id, Key, Only, Record};
-use crate::seal::SealGroup;
+use crate::seal_batch::{Extent, SealBatch};
 use crate::write::Fence;
 use crate::{ChunkInfo, Owner, RankManifest, Seal, SealedTrace, Sealing, Store, StoreError};
 
@@ -91,6 +92,13 @@ impl RankPrefix {
     }
 }
 
+/// Where the manifests of a batch of a prefix go, and those of an earlier prefix to go on from.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Manifests {
+    listed_under: Owner,
+    earlier: Option<(Owner, Vec<Id>)>,
+}
+
 fn beyond(ranks: &[RankPrefix]) -> Only {
     Only::From(ranks.iter().map(|own| (own.outline.rank, own.end().chunks)).collect())
 }
@@ -107,75 +115,87 @@ impl Store {
         assert_ne!(owner, listed_under, "a trace's own manifests are those of its seal");
         assert!(earlier.is_none_or(|it| it.owner() == owner), "both are prefixes of one trace");
         let sources = self.inventory(owner, (0..ranks.div_ceil(GROUP_RANKS)).collect()).await?;
-        let requests = sources.into_iter().map(|(number, sources)| SealGroup {
-            group: Group { owner, number },
-            ranks,
-            cut: Some(sources),
-            listed_under,
-            earlier: earlier.and_then(|it| Some((it.seal().root.owner, it.manifest_id(number)?))),
-        });
+        let batch = |(sources, numbers): (Sources, Vec<u32>)| {
+            let earlier = earlier.and_then(|prefix| {
+                let ids = numbers.iter().map(|&number| prefix.manifest_id(number));
+                Some((prefix.seal().root.owner, ids.collect::<Option<_>>()?))
+            });
+            let extent = Extent::Prefix(sources, Manifests { listed_under, earlier });
+            SealBatch { owner, numbers, ranks, extent }
+        };
+        let batches = self.batch_groups(owner, sources).into_iter().map(batch).collect();
         let mut groups = Default::default();
-        let waiting = self.check(requests.collect(), &mut groups).await?;
+        let waiting = self.check(batches, &mut groups).await?;
         assert_eq!(waiting, None, "a group that may be cut waits for nothing");
         self.seal_groups((owner, listed_under), ranks, &groups).await
     }
 
-    pub(crate) async fn seal_prefix_group(
+    pub(crate) async fn seal_prefix_batch(
         &self,
-        request: SealGroup,
-    ) -> Result<GroupSeal, StoreError> {
-        let SealGroup { group, ranks, cut, listed_under, earlier } = request;
-        let sources =
-            cut.ok_or_else(|| StoreError::Invalid("a prefix needs its sources".into()))?;
-        let (prefixes, ids, seen) = match self.extend_prefix(group, earlier, &sources).await? {
+        batch: &SealBatch,
+        sources: &Sources,
+        manifests: &Manifests,
+    ) -> Result<Vec<GroupSeal>, StoreError> {
+        let (groups, ids, seen) = match self.extend_prefix(batch, sources, manifests).await? {
             Some(extended) => extended,
             None => {
-                let mut seen = self.list_all(group, None, &sources).await?;
-                let Sealing::Sealed(ranks) = self.manifests(group, ranks, &mut seen, true).await?
-                else {
+                let mut seen = self.list_all(batch.selection(), sources).await?;
+                let Sealing::Sealed(groups) = self.manifests(batch, &mut seen).await? else {
                     unreachable!("a group that may be cut waits for nothing")
                 };
-                let ids = ranks.iter().flat_map(manifest::ids).collect();
-                (ranks.into_iter().map(RankPrefix::of).collect(), ids, seen)
+                let ids = groups.iter().flatten().flat_map(manifest::ids).collect();
+                let prefixes = |ranks: Vec<_>| ranks.into_iter().map(RankPrefix::of).collect();
+                (groups.into_iter().map(prefixes).collect(), ids, seen)
             }
         };
         let layout = self.layout();
-        self.copy_scarce(&layout, group.owner, &ids, &seen).await?;
-        let record =
-            Record::new(Key::Manifest { group: group.number }, manifest::encode_prefix(&prefixes));
-        let sum = |of: fn(&RankPrefix) -> u64| prefixes.iter().map(of).fold(0, u64::saturating_add);
-        let sealed = GroupSeal {
-            manifest: record.id.hash,
-            missing_ranks: sum(|own| (!own.outline.declared).into()),
-            chunks: sum(|own| own.end().chunks.into()),
-            events: sum(|own| own.outline.events),
-            bytes: sum(|own| own.bytes),
-        };
-        self.replicate_under(&layout, listed_under, vec![record], Fence::None, None).await?;
+        self.copy_scarce(&layout, batch.owner, &ids, &seen).await?;
+        let (mut records, mut sealed) = (Vec::new(), Vec::new());
+        for (&group, prefixes) in batch.numbers.iter().zip(groups) {
+            let record = Record::new(Key::Manifest { group }, manifest::encode_prefix(&prefixes));
+            let sum =
+                |of: fn(&RankPrefix) -> u64| prefixes.iter().map(of).fold(0, u64::saturating_add);
+            sealed.push(GroupSeal {
+                manifest: record.id.hash,
+                missing_ranks: sum(|own| (!own.outline.declared).into()),
+                chunks: sum(|own| own.end().chunks.into()),
+                events: sum(|own| own.outline.events),
+                bytes: sum(|own| own.bytes),
+            });
+            records.push(record);
+        }
+        self.replicate_under(&layout, manifests.listed_under, records, Fence::None, None).await?;
         Ok(sealed)
     }
 
-    /// An earlier prefix of a group with the chunks that have come since, which it also names. None
-    /// if that is gone, or if a declaration or a second variant may overrule it.
+    /// An earlier prefix of each group with the chunks that have come since, which it also names. None
+    /// if one is gone, or if a declaration or a second variant may overrule it.
     async fn extend_prefix(
         &self,
-        group: Group,
-        earlier: Option<(Owner, Id)>,
+        batch: &SealBatch,
         sources: &Sources,
-    ) -> Result<Option<(Vec<RankPrefix>, Vec<Id>, Sightings)>, StoreError> {
-        let Some((owner, id)) = earlier else { return Ok(None) };
-        let bytes =
-            tokio::time::timeout(crate::store::ASK_TIMEOUT, self.read_one(owner, id, 0)).await;
-        let Some(mut ranks) = bytes.ok().and_then(|bytes| manifest::decode_prefix(&bytes.ok()?))
-        else {
+        manifests: &Manifests,
+    ) -> Result<Option<(Vec<Vec<RankPrefix>>, Vec<Id>, Sightings)>, StoreError> {
+        let Some((owner, earlier)) = &manifests.earlier else { return Ok(None) };
+        let read = |id| async move {
+            let read =
+                tokio::time::timeout(crate::store::ASK_TIMEOUT, self.read_one(*owner, id, 0));
+            manifest::decode_prefix(&read.await.ok()?.ok()?)
+        };
+        let groups = join_all(Vec::from_iter(earlier.iter().copied().map(read))).await;
+        let Some(mut groups) = Option::<Vec<Vec<RankPrefix>>>::from_iter(groups) else {
             return Ok(None);
         };
-        let (seen, mut ids) = (self.list_all(group, beyond(&ranks), sources).await?, Vec::new());
+        let news =
+            batch.numbers.iter().zip(&groups).map(|(&number, ranks)| (number, beyond(ranks)));
+        let news = Selection { owner: batch.owner, groups: news.collect() };
+        let (seen, mut ids) = (self.list_all(news, sources).await?, Vec::new());
         let has_ended = seen.0.keys().any(|id| matches!(id.key, Key::Declaration { .. }));
-        if has_ended || !seen.contested().is_empty() || self.0.packs.has_rivals(group) {
+        let has_rivals = || batch.groups().any(|group| self.0.packs.has_rivals(group));
+        if has_ended || !seen.contested().is_empty() || has_rivals() {
             return Ok(None);
         }
-        for own in &mut ranks {
+        for own in groups.iter_mut().flatten() {
             let (rank, first) = (own.outline.rank, own.end().chunks);
             let chunks = manifest::variants(rank, first, &seen).concat();
             let id = |(number, chunk): (u32, &ChunkInfo)| Id {
@@ -185,15 +205,15 @@ impl Store {
             ids.extend((first..).zip(&chunks).map(id));
             own.extend(&chunks);
         }
-        Ok(Some((ranks, ids, seen)))
+        Ok(Some((groups, ids, seen)))
     }
 
     /// Whether a prefix would have more chunks if it were sealed now.
     pub async fn has_outgrown(&self, prefix: &SealedTrace) -> Result<bool, StoreError> {
         let has_more = |number| async move {
             let ranks = prefix.prefixes(number).await?;
-            let seen =
-                self.list_holders(Group { owner: prefix.owner(), number }, beyond(&ranks)).await?;
+            let group = Group { owner: prefix.owner(), number };
+            let seen = self.list_holders(Selection::of(group, beyond(&ranks))).await?;
             let next =
                 |own: &RankPrefix| Key::Chunk { rank: own.outline.rank, number: own.end().chunks };
             Ok(ranks.iter().any(|own| !seen.variants(next(own)).is_empty()))

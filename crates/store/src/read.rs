@@ -36,7 +36,7 @@ impl<const SMALL: bool> Request for Fetch<SMALL> {
     type Reply = Result<Vec<Option<Payload>>, StoreError>;
 }
 
-/// Records of one group that are wanted, and about how large they are together.
+/// Records with the same holders that are wanted, and about how large they are together.
 #[derive(Clone, Copy)]
 pub(crate) struct Wanted<'a> {
     pub owner: Owner,

@@ -166,6 +166,11 @@ pub(crate) struct Group {
 }
 
 impl Group {
+    /// Its part of a trace of so many.
+    pub fn ranks(self, all: u32) -> impl Iterator<Item = RankId> + Clone {
+        (self.number * GROUP_RANKS..all).take(GROUP_RANKS as usize).map(RankId)
+    }
+
     /// Placement depends on it, so it must never change.
     pub fn seed(self) -> u64 {
         let owner = match self.owner {

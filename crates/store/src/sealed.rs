@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use ripplecast_trace::{Chunk, ChunkHash, RankId, ServerId};
 use tokio::sync::OnceCell;
 
-use crate::inventory::Sightings;
+use crate::inventory::{Selection, Sightings};
 use crate::listing::{Listing, Tail};
 use crate::prefix::{Anchor, RankPrefix};
 use crate::read::Wanted;
@@ -117,14 +117,13 @@ impl SealedTrace {
         if let Some(tail) = self.list_here(&listing, rank, from) {
             return Ok(tail);
         }
-        let wanted = listing.wants(from, |_| true);
-        listing
-            .learn(from, &self.store.list_holders(group, wanted.clone()).await.unwrap_or_default());
+        let wanted = Selection::of(group, listing.wants(from, |_| true));
+        listing.learn(from, &self.store.list_holders(wanted.clone()).await.unwrap_or_default());
         if let Some(tail) = listing.tail(rank, from) {
             return Ok(tail);
         }
         let (sources, proof) = self.store.reachable_sources(self.owner, vec![number]).await?;
-        listing.learn(from, &self.store.list_all(group, wanted, &sources[&number]).await?);
+        listing.learn(from, &self.store.list_all(wanted, &sources[&number]).await?);
         listing.tail(rank, from).ok_or_else(|| match proof {
             _ if self.store.is_deleted(self.owner) => StoreError::Deleted(self.owner),
             Ok(()) => StoreError::Lost(self.owner),

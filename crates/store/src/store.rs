@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use ripplecast_net::{Coalescer, Lane, Net, Request};
+use ripplecast_net::{Coalescer, FairQueue, Lane, Net, Request};
 use ripplecast_schedule::Backoff;
 use ripplecast_trace::{RankId, ServerId};
 use tokio::sync::{Notify, Semaphore, watch};
@@ -41,6 +41,8 @@ pub struct Settings {
     pub index_bytes: u64,
     /// For how many sweeps, two to a second, an index counts as in use.
     pub idle_sweeps: u64,
+    /// How many cores hashing and sealing may keep busy.
+    pub threads: usize,
 }
 
 impl Default for Settings {
@@ -50,6 +52,7 @@ impl Default for Settings {
             admitted_bytes: 192 << 20,
             index_bytes: 512 << 20,
             idle_sweeps: 4,
+            threads: 1,
         }
     }
 }
@@ -85,7 +88,10 @@ pub(crate) struct Shared {
     pub sealed: OnceLock<Box<dyn Seals>>,
     pub census: tokio::sync::Mutex<Census>,
     /// Bytes of uploads from clients.
-    pub uploads: ripplecast_net::FairQueue,
+    pub uploads: FairQueue,
+    /// Threads that hash large uploads.
+    pub hashers: FairQueue,
+    pub seal_queue: FairQueue,
     /// Bytes of copies from other servers.
     pub arrivals: Arc<Semaphore>,
     pub gates: Mutex<BTreeMap<ServerId, Arc<Gate>>>,
@@ -141,6 +147,8 @@ impl Store {
             sealed: OnceLock::new(),
             census: Default::default(),
             uploads: crate::write::fair_budget(settings.admitted_bytes),
+            hashers: FairQueue::new(settings.threads as u64),
+            seal_queue: crate::seal_batch::queue(settings.threads),
             arrivals: Arc::new(Semaphore::new(settings.admitted_bytes as usize)),
             gates: Mutex::default(),
             promised_bytes: 0.into(),

@@ -14,6 +14,7 @@ use ripplecast_net::{FairQueue, Lane, Permit, Request, claim};
 use ripplecast_schedule::Capacity;
 use ripplecast_trace::{Chunk, MAX_CHUNK_BYTES, RankDeclaration, RankId, ServerId};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -27,6 +28,8 @@ use crate::{Owner, SealedTrace, Store, StoreError};
 
 /// Messages up to this size go by the fast lane.
 pub(crate) const SMALL_BYTES: usize = 256 << 10;
+/// So many uploads to one server may. More would fill that lane if its disk hung.
+const EXPRESS_UPLOADS: usize = 4;
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long, after the acknowledgement, a third copy waits its turn before it is left to repair.
 const THIRD_COPY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -51,6 +54,10 @@ struct Write<const SMALL: bool> {
 }
 
 impl<const SMALL: bool> Write<SMALL> {
+    fn small(self) -> Write<true> {
+        Write { owner: self.owner, records: self.records, fence: self.fence }
+    }
+
     async fn carry_out(self, store: &Store, from: ServerId) -> Result<u64, StoreError> {
         self.keep(store, from).await.map(|()| store.layout().epoch)
     }
@@ -92,6 +99,8 @@ pub struct Upload {
 /// What is on its way to one server.
 pub(crate) struct Gate {
     bytes: FairQueue,
+    /// For small uploads on the fast lane, where they wait behind no large ones.
+    express: Semaphore,
     /// When a write to it last ended.
     heard: Mutex<Instant>,
 }
@@ -168,8 +177,15 @@ impl Store {
         upload: Upload,
         admission: Admission,
     ) -> Result<BTreeSet<ServerId>, StoreError> {
-        let records = self.offload(move || upload.into_records(ranks)).await?;
+        let records = self.hash(upload, ranks).await?;
         self.choose_and_save(owner, records, admission).await
+    }
+
+    /// Large uploads take turns, or their threads would leave a quick request a sliver of a core.
+    async fn hash(&self, upload: Upload, ranks: u32) -> Result<Vec<Record>, StoreError> {
+        let is_large = upload.chunks.iter().map(|it| it.bytes.len()).sum::<usize>() > SMALL_BYTES;
+        let _turn = if is_large { Some(self.0.hashers.acquire(1).await) } else { None };
+        self.offload(move || upload.into_records(ranks)).await
     }
 
     async fn choose_and_save(
@@ -209,7 +225,7 @@ impl Store {
         admission: Admission,
     ) -> Result<(), StoreError> {
         let (owner, ranks) = (trace.seal().root.owner, trace.seal().ranks);
-        let mut records = self.offload(move || upload.into_records(ranks)).await?;
+        let mut records = self.hash(upload, ranks).await?;
         records.sort_by_key(|record| record.id.group());
         let mut beyond = BTreeSet::new();
         for same_group in records.chunk_by(|one, other| one.id.group() == other.id.group()) {
@@ -309,14 +325,16 @@ impl Store {
     ) -> Result<u64, StoreError> {
         let has_upload = write.records.iter().any(|(record, _)| record.id.key.conflict().is_some());
         if charge_bytes <= SMALL_BYTES && (write.fence == Fence::None || !has_upload) {
-            let Write { owner, records, fence } = write;
-            return self
-                .call(holder, &Write::<true> { owner, records, fence }, BULK_TIMEOUT)
-                .await?;
+            return self.call(holder, &write.small(), BULK_TIMEOUT).await?;
         }
         let limit_bytes = self.0.settings.admitted_bytes / 3;
-        let new_gate =
-            || Arc::new(Gate { bytes: fair_budget(limit_bytes), heard: Instant::now().into() });
+        let new_gate = || {
+            Arc::new(Gate {
+                bytes: fair_budget(limit_bytes),
+                express: Semaphore::new(EXPRESS_UPLOADS),
+                heard: Instant::now().into(),
+            })
+        };
         let gate = self.0.gates.lock().entry(holder).or_insert_with(new_gate).clone();
         let too_late = async {
             tokio::time::timeout(BULK_TIMEOUT, decided.cancelled()).await.ok();
@@ -329,6 +347,14 @@ impl Store {
                 return Err(StoreError::Unavailable(format!("server {holder} is not keeping up")));
             }
         };
+        let call = async {
+            let Some(Ok(_place)) =
+                (charge_bytes <= SMALL_BYTES).then(|| gate.express.try_acquire())
+            else {
+                return self.call(holder, &write, 20 * BULK_TIMEOUT).await;
+            };
+            self.call(holder, &write.small(), BULK_TIMEOUT).await
+        };
         // On a slow link a write may queue for long, so only silence counts against the holder.
         let silence = async {
             let mut since = Instant::now();
@@ -339,7 +365,7 @@ impl Store {
         };
         tokio::select! {
             biased;
-            reply = self.call(holder, &write, 20 * BULK_TIMEOUT) => {
+            reply = call => {
                 *gate.heard.lock() = Instant::now();
                 reply?
             }

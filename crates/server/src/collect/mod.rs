@@ -35,6 +35,7 @@ const OPEN_SNAPSHOTS: usize = 64;
 /// Indexes the data folder's packs, which blocks.
 pub(crate) fn open_store(config: &Config, folder: &Folder, net: Net) -> std::io::Result<Store> {
     let mut settings = Settings { single_copy: config.embedded, ..Settings::default() };
+    settings.threads = config.threads.max(1);
     settings.index_bytes = settings.index_bytes.min(config.memory_bytes / INDEX_PART);
     if config.unloads_eagerly {
         (settings.index_bytes, settings.idle_sweeps) = (0, 0);

@@ -313,7 +313,7 @@ impl Packs {
             }
             Only::Last(count) => {
                 let own = |rank| index.chunks_from(rank, 0).rev().take(*count as usize);
-                crate::seal::members(group, u32::MAX).flat_map(own).map(listed).collect()
+                group.ranks(u32::MAX).flat_map(own).map(listed).collect()
             }
         }
     }

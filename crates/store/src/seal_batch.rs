@@ -1,0 +1,280 @@
+//! A holder's part of [sealing](crate::seal): it checks a *batch* of groups that have the same holders.
+//!
+//! The groups share their messages and fsyncs. Batches take fair turns, and one that another holder
+//! has finished meanwhile leaves the queue, so asking a second holder beside a busy one costs little.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use ripplecast_net::{FairQueue, Payload, Request};
+use ripplecast_trace::RankDeclaration;
+use serde::{Deserialize, Serialize};
+
+use crate::inventory::{Selection, Sightings, Sources};
+use crate::lapse::Thin;
+use crate::layout::Layout;
+use crate::manifest::{self, GroupSeal, Verdict};
+use crate::read::Wanted;
+use crate::record::{Group, Id, Key, Record, batches};
+use crate::write::Fence;
+use crate::{COPIES, Owner, RankManifest, Sealing, Store, StoreError};
+
+/// A batch takes a few milliseconds between two waits, unless one group alone is larger.
+const BATCH_RECORDS: u32 = 2048;
+const BATCH_GROUPS: u32 = 64;
+/// What the smallest batch counts for in the queue.
+const LEAST_RECORDS: u32 = 128;
+/// So many full batches overlap their round trips on each thread.
+pub(crate) const BATCHES_PER_THREAD: usize = 4;
+/// What a third copy that is on its way is given to arrive.
+const IN_FLIGHT: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SealBatch {
+    pub owner: Owner,
+    pub numbers: Vec<u32>,
+    pub ranks: u32,
+    pub extent: Extent,
+}
+
+/// How much of each rank is sealed.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Extent {
+    /// All that it has declared.
+    Whole,
+    /// One that is not whole is cut to the prefix that these servers have.
+    Cut(Sources),
+    /// The same, and the trace stays open.
+    Prefix(Sources, crate::prefix::Manifests),
+}
+
+impl Request for SealBatch {
+    const NAME: &'static str = "store.seal.batch";
+    const CANCELLABLE: bool = true;
+    /// One for each of its groups.
+    type Reply = Result<Sealing<Vec<GroupSeal>>, StoreError>;
+}
+
+impl SealBatch {
+    pub fn groups(&self) -> impl Iterator<Item = Group> {
+        self.numbers.iter().map(|&number| Group { owner: self.owner, number })
+    }
+
+    pub fn first_group(&self) -> Group {
+        Group { owner: self.owner, number: self.numbers[0] }
+    }
+
+    pub fn selection(&self) -> Selection {
+        Selection::whole(self.owner, &self.numbers)
+    }
+}
+
+/// It counts records.
+pub(crate) fn queue(threads: usize) -> FairQueue {
+    FairQueue::new((threads * BATCHES_PER_THREAD) as u64 * u64::from(BATCH_RECORDS))
+}
+
+impl Store {
+    /// The records of the largest of an owner's groups that this server holds.
+    pub(crate) fn group_records(&self, owner: Owner) -> Option<u32> {
+        self.0.packs.tallies(owner).iter().map(|it| it.records).max().filter(|&most| most > 0)
+    }
+
+    /// Joins groups that have the same key into batches that each suit one listing.
+    pub(crate) fn batch_groups<K: Ord + Clone>(
+        &self,
+        owner: Owner,
+        groups: impl IntoIterator<Item = (u32, K)>,
+    ) -> Vec<(K, Vec<u32>)> {
+        let size =
+            (BATCH_RECORDS / self.group_records(owner).unwrap_or(u32::MAX)).clamp(1, BATCH_GROUPS);
+        let mut alike = BTreeMap::<K, Vec<u32>>::new();
+        groups.into_iter().for_each(|(number, key)| alike.entry(key).or_default().push(number));
+        let mut batches = Vec::new();
+        for (key, numbers) in alike {
+            batches.extend(numbers.chunks(size as usize).map(|it| (key.clone(), it.to_vec())));
+        }
+        // Those that are under way together then have different holders.
+        batches.sort_by_key(|(_, numbers)| numbers[0]);
+        batches
+    }
+
+    pub(crate) async fn seal_batch(&self, batch: SealBatch) -> <SealBatch as Request>::Reply {
+        let records = batch.groups().map(|group| self.0.packs.tally(group).records);
+        let records = records.fold(0, u32::saturating_add).clamp(LEAST_RECORDS, BATCH_RECORDS);
+        let _turn = self.0.seal_queue.acquire(records.into()).await;
+        self.load(batch.owner).await;
+        let mut seen = match &batch.extent {
+            Extent::Prefix(sources, manifests) => {
+                return self
+                    .seal_prefix_batch(&batch, sources, manifests)
+                    .await
+                    .map(Sealing::Sealed);
+            }
+            Extent::Cut(sources) => self.list_all(batch.selection(), sources).await?,
+            Extent::Whole => match self.find_undeclared(&batch).await? {
+                Some(reason) => return Ok(Sealing::Waiting(reason)),
+                None => self.list_holders(batch.selection()).await?,
+            },
+        };
+        match self.manifests(&batch, &mut seen).await? {
+            Sealing::Sealed(manifests) => self.save_manifests(&batch, &manifests, seen).await,
+            Sealing::Waiting(reason) => Ok(Sealing::Waiting(reason)),
+        }
+    }
+
+    /// While ranks are still uploading, one key's listing is enough to tell.
+    async fn find_undeclared(&self, batch: &SealBatch) -> Result<Option<String>, StoreError> {
+        let key = |rank| Some(Key::Declaration { rank });
+        let undeclared = batch.groups().find_map(|group| {
+            let is_undeclared = |&rank: &_| self.0.packs.entries(group, key(rank)).is_empty();
+            Some((group, group.ranks(batch.ranks).find(is_undeclared)?))
+        });
+        if let Some((group, rank)) = undeclared
+            && let seen = self.list_holders(Selection::of(group, key(rank))).await?
+            && seen.0.is_empty()
+            && let Verdict::Short { reason, .. } = manifest::check_rank(rank, &[], &seen)
+        {
+            return Ok(Some(reason));
+        }
+        Ok(None)
+    }
+
+    /// Holds each group's ranks against their declarations, and drops the losers from `seen`.
+    pub(crate) async fn manifests(
+        &self,
+        batch: &SealBatch,
+        seen: &mut Sightings,
+    ) -> Result<Sealing<Vec<Vec<RankManifest>>>, StoreError> {
+        let (owner, may_cut) = (batch.owner, !matches!(batch.extent, Extent::Whole));
+        self.drop_losers(owner, seen).await?;
+        let is_declaration = |id: &Id| matches!(id.key, Key::Declaration { .. });
+        let ids = Vec::from_iter(seen.0.keys().copied().filter(is_declaration));
+        let mut declarations = BTreeMap::<_, Vec<_>>::new();
+        for bytes in self.read_sighted(Wanted { owner, ids: &ids, size_bytes: 0 }).await? {
+            if let Ok(declaration) = postcard::from_bytes::<RankDeclaration>(&bytes) {
+                declarations.entry(declaration.rank).or_default().push(declaration);
+            }
+        }
+        let check = |rank| {
+            let own = declarations.get(&rank).map_or(&[][..], Vec::as_slice);
+            match manifest::check_rank(rank, own, seen) {
+                Verdict::Whole(manifest) => Ok(manifest),
+                Verdict::Short { prefix, .. } if may_cut => Ok(prefix),
+                Verdict::Short { reason, .. } => Err(reason),
+            }
+        };
+        let all: Result<_, String> =
+            batch.groups().map(|group| group.ranks(batch.ranks).map(check).collect()).collect();
+        Ok(all.map_or_else(Sealing::Waiting, Sealing::Sealed))
+    }
+
+    async fn save_manifests(
+        &self,
+        batch: &SealBatch,
+        manifests: &[Vec<RankManifest>],
+        seen: Sightings,
+    ) -> <SealBatch as Request>::Reply {
+        let (layout, owner, is_cut) =
+            (self.layout(), batch.owner, matches!(batch.extent, Extent::Cut(_)));
+        let ids = Vec::from_iter(manifests.iter().flatten().flat_map(manifest::ids));
+        // What was seen may never have been acknowledged, and other bytes still could be. A trace
+        // that is cut takes none any more.
+        let unsettled = batch.groups().filter(|&group| !is_cut && layout.term(group) > 0);
+        let unsettled = BTreeSet::from_iter(unsettled.map(|group| group.number));
+        let unsettled =
+            Vec::from_iter(ids.iter().copied().filter(|id| unsettled.contains(&id.group())));
+        let mut records = match self.choose(&layout, owner, &unsettled).await {
+            Err(error @ StoreError::Conflict { .. }) => {
+                return Ok(Sealing::Waiting(error.to_string()));
+            }
+            chosen => chosen?.0,
+        };
+        let has_votes = !records.is_empty();
+
+        self.copy_scarce(&layout, owner, &ids, &seen).await?;
+        if !is_cut && !self.0.settings.single_copy {
+            self.back_up(&layout, batch, &ids, &seen).await?;
+        }
+
+        let kept: BTreeSet<_> = ids.iter().map(|id| id.key).collect();
+        let is_left = |id: &Id| id.key.conflict().is_some() && !kept.contains(&id.key);
+        let leftovers = Vec::from_iter(seen.0.into_keys().filter(is_left));
+        let mut sealed = Vec::new();
+        for (&group, ranks) in batch.numbers.iter().zip(manifests) {
+            let leftovers =
+                Vec::from_iter(leftovers.iter().copied().filter(|id| id.group() == group));
+            let record =
+                Record::new(Key::Manifest { group }, manifest::encode_group(ranks, &leftovers));
+            sealed.push(GroupSeal::of(record.id.hash, ranks));
+            records.push(record);
+        }
+        if has_votes {
+            self.save_chosen(&layout, owner, records, None).await?;
+        } else {
+            let fence = if is_cut { Fence::None } else { Fence::Terms(layout.epoch) };
+            self.replicate_under(&layout, owner, records, fence, None).await?;
+        }
+        Ok(Sealing::Sealed(sealed))
+    }
+
+    /// A chunk may have been seen on one machine only: in flight, or since a disk was lost.
+    pub(crate) async fn copy_scarce(
+        &self,
+        layout: &Layout,
+        owner: Owner,
+        ids: &[Id],
+        sightings: &Sightings,
+    ) -> Result<(), StoreError> {
+        let mut scarce: Vec<(Id, usize)> = Vec::new();
+        for (id, sighting) in ids.iter().filter_map(|id| Some((*id, sightings.0.get(id)?))) {
+            if layout.machines(sighting.servers.iter().copied()) < self.quorum() {
+                scarce.push((id, sighting.bytes as usize));
+            }
+        }
+        for batch in batches(&scarce, |(_, bytes)| *bytes) {
+            let ids: Vec<_> = batch.iter().map(|(id, _)| *id).collect();
+            let size_bytes = batch.iter().map(|(_, bytes)| bytes).sum();
+            let found = self.read_sighted(Wanted { owner, ids: &ids, size_bytes }).await?;
+            let record = |(id, bytes)| Record { id, voteless: false, payload: Payload(bytes) };
+            let records = ids.into_iter().zip(found).map(record).collect();
+            self.replicate(owner, records, None).await?;
+        }
+        Ok(())
+    }
+
+    /// A seal fixes `ids` as an acknowledgement would, so it too needs three copies or a note.
+    async fn back_up(
+        &self,
+        layout: &Layout,
+        batch: &SealBatch,
+        ids: &[Id],
+        seen: &Sightings,
+    ) -> Result<(), StoreError> {
+        let holders = BTreeMap::from_iter(batch.groups().map(|it| (it.number, layout.holders(it))));
+        let thin = |seen: &Sightings| {
+            let mut thin = BTreeSet::new();
+            for id in ids {
+                let keepers = seen.0.get(id).map_or(&[][..], |it| &it.servers);
+                match layout.machines(keepers.iter().copied()) {
+                    COPIES.. => {}
+                    2 => thin.extend(keepers),
+                    // Any of them may have just been given the second copy.
+                    _ => thin.extend(&holders[&id.group()]),
+                }
+            }
+            thin
+        };
+        let at_first = Thin { servers: thin(seen), epoch: layout.epoch };
+        if at_first.servers.is_empty() {
+            return Ok(());
+        }
+        let may_come = holders.values().any(|holders| holders.len() == COPIES);
+        if may_come && !self.are_known_thin(&at_first, batch.owner) {
+            tokio::time::sleep(IN_FLIGHT).await;
+        }
+        let (seen, epoch) = self.list_holders_with_epoch(batch.selection()).await?;
+        let thin = Thin { servers: thin(&seen), epoch };
+        self.note_thin(thin, layout, batch.owner, &holders.into_keys().collect()).await
+    }
+}
