@@ -3,6 +3,8 @@
 //! A catalogue that was restored, recovered or founded afresh counts the same numbers again, while
 //! packs, caches and uploaders outlive it. So an id is a number and a random tag. Each leader has a
 //! tag of its own, and two histories never share a leader after they have parted.
+//!
+//! JSON is exact only below 2^53, so clients know later traces by a [shorter id](Trace::public_id).
 
 use std::sync::Arc;
 
@@ -10,7 +12,7 @@ use ripplecast_common::{RunId, TraceId};
 use ripplecast_store::Owner;
 use serde::{Deserialize, Serialize};
 
-use super::Catalogue;
+use super::{Catalogue, Trace};
 
 /// More than lost voters can have used, of versions in each second between two reigns and of runs.
 const SKIPPED: u64 = 1_000_000;
@@ -18,6 +20,24 @@ const SKIPPED: u64 = 1_000_000;
 const SPREAD: u64 = 8 * SKIPPED;
 /// No skip begins beyond this, so that a run's number and its tag always fit into an id.
 const LAST_SKIP: u64 = u64::MAX >> (Owner::TAG_BITS + 1);
+
+/// From here on, a public id has only so many bits of its tag. Those of all numbers then stay below 2^53.
+const FIRST_SHORTENED: u64 = 1 << 52;
+const PUBLIC_TAG_BITS: u32 = 52 - (u64::BITS - Owner::TAG_BITS);
+
+fn shortened(TraceId(id): TraceId) -> TraceId {
+    match id {
+        ..FIRST_SHORTENED => TraceId(id),
+        _ => TraceId(FIRST_SHORTENED + (id >> (Owner::TAG_BITS - PUBLIC_TAG_BITS))),
+    }
+}
+
+impl Trace {
+    /// Its id in every reply. [`Catalogue::full_id`] takes that back.
+    pub fn public_id(&self) -> TraceId {
+        shortened(self.id)
+    }
+}
 
 /// The first number that got each tag, in order. Earlier releases gave no tags.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +62,13 @@ impl Catalogue {
         self.trace_tags.begin(number, self.tag);
         self.last_trace = TraceId(self.trace_tags.id_of(number));
         self.last_trace
+    }
+
+    /// The id that a client means, also once its trace is deleted. Another history's stays unknown.
+    pub fn full_id(&self, public: TraceId) -> TraceId {
+        let number = public.0.checked_sub(FIRST_SHORTENED).map(|rest| rest >> PUBLIC_TAG_BITS);
+        let full = number.map(|number| TraceId(self.trace_tags.id_of(number)));
+        full.filter(|&full| shortened(full) == public).unwrap_or(public)
     }
 
     /// People type these, so they are only the number.

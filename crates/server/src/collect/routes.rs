@@ -94,7 +94,7 @@ async fn create_upload(
     let mut chosen = fastrand::choose_multiple(catalogue.bulk_keepers(), COLLECTORS);
     fastrand::shuffle(&mut chosen);
     Ok(Json(UploadInfo {
-        id: trace.id,
+        id: trace.public_id(),
         sealed: trace.state != TraceState::Uploading,
         copies: if server.config.embedded { 1 } else { 3 },
         server: server.url(),
@@ -163,7 +163,7 @@ async fn upload_chunks(
     let ranks: Vec<_> = ranks.collect();
     let upload = Upload { chunks, declarations };
     let save = super::save::save(&server, &trace, confirmed, upload, admission);
-    server.store.unless_cut_off(Owner::Trace(id), ranks, save).await?;
+    server.store.unless_cut_off(Owner::Trace(trace.id.0), ranks, save).await?;
     server.control.catalogue().check_token(&by, Timestamp::now())?;
     Ok(Json(reply))
 }
@@ -232,7 +232,7 @@ async fn read_chunk(
         trace = server.control.read_paced().await?.trace(trace.id)?.clone();
     }
     let read = stored_chunk(&server, &trace, RankId(rank), number, hash);
-    let found = server.store.unless_cut_off(Owner::Trace(id), [RankId(rank)], read).await?;
+    let found = server.store.unless_cut_off(Owner::Trace(trace.id.0), [RankId(rank)], read).await?;
     let absent = || ApiError::not_found(format!("rank {rank} has no such chunk {number}"));
     Ok(found.ok_or_else(absent)?)
 }
@@ -291,8 +291,8 @@ async fn discard_trace(
     Path(id): Path<u64>,
     Json(DiscardRequest { key }): Json<DiscardRequest>,
 ) -> Answer<Deleted> {
-    let (trace, maker) = (TraceId(id), Maker::of(&key));
     let catalogue = server.control.read().await?;
+    let (trace, maker) = (catalogue.full_id(TraceId(id)), Maker::of(&key));
     if !catalogue.trace_is_deleted(trace) {
         catalogue.trace_for(&by, trace)?;
     }
@@ -319,8 +319,8 @@ async fn uploadable(server: &Server, by: &Caller, id: u64) -> Result<Arc<Trace>,
 /// From the local catalogue if possible, which may be old.
 async fn find(server: &Server, by: &Caller, id: u64) -> Result<Arc<Trace>, ApiError> {
     let mut catalogue = server.control.catalogue();
-    if !catalogue.traces.contains_key(&TraceId(id)) {
+    if !catalogue.traces.contains_key(&catalogue.full_id(TraceId(id))) {
         catalogue = server.control.read().await?;
     }
-    catalogue.trace_for(by, TraceId(id)).cloned()
+    catalogue.trace_for(by, catalogue.full_id(TraceId(id))).cloned()
 }

@@ -49,7 +49,7 @@ pub(super) async fn trace(server: &Server, catalogue: &Catalogue, trace: &Trace)
     let is_stranded = upgrade::is_stranded(trace);
     TraceInfo {
         trace: trace.name.clone(),
-        id: trace.id,
+        id: trace.public_id(),
         state: match trace.state {
             _ if is_stranded => TraceState::Ready,
             TraceState::Uploading if !trace.is_open() => TraceState::Building,

@@ -128,15 +128,16 @@ async fn delete_trace(
 ) -> Answer<Deleted> {
     by.may_read()?;
     let catalogue = server.control.read().await?;
+    let id = id.map(|id| catalogue.full_id(id));
     if id.is_some_and(|id| catalogue.trace_is_deleted(id)) {
         return Ok(Json(Deleted { deleted: name }));
     }
-    let trace = catalogue.find_trace(&by, &name)?.id;
+    let (trace, shown) = catalogue.find_trace(&by, &name).map(|it| (it.id, it.public_id()))?;
     if id.is_some_and(|id| id != trace) {
-        return Err(ApiError::conflict(format!("the trace {name:?} has the id {trace}")).into());
+        return Err(ApiError::conflict(format!("the trace {name:?} has the id {shown}")).into());
     }
     if id.is_none() && by.is_undated {
-        let cure = format!("add the trace's id, as in DELETE /v1/traces/{name}?id={trace}");
+        let cure = format!("add the trace's id, as in DELETE /v1/traces/{name}?id={shown}");
         return Err(ApiError::undated("delete a newer trace of that name", Some(cure)).into());
     }
     match server.control.propose(Command::DeleteTrace { by, trace }).await {

@@ -9,6 +9,7 @@ mod cleaned;
 mod collect;
 mod common;
 mod door;
+mod ids;
 mod lifecycle;
 mod lost_tiles;
 mod recovery;
