@@ -14,17 +14,19 @@ use crate::client;
 use crate::cluster::{CONTACTS, Cluster, Settings};
 use crate::fault::Fault;
 
-/// A server gives up within 2 s, and the next makes the export again up to the break.
+/// Beyond the time that the export had taken up to the break, which the next server takes again.
+const SWITCH_WITHIN: Duration = Duration::from_millis(1500);
 const LONGEST_SILENCE: Duration = Duration::from_secs(5);
+const FAULTS: [Fault; 4] = [Fault::Isolate, Fault::Pause, Fault::Kill, Fault::Destroy];
 /// So that a small export takes over a minute.
 const COUNT_SLOWDOWN: u64 = 3000;
 
-/// Calls its function before each write.
+/// Calls its function before each write, with the bytes so far.
 struct Watched<F>(Vec<u8>, F);
 
-impl<F: FnMut()> Write for Watched<F> {
+impl<F: FnMut(usize)> Write for Watched<F> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.1();
+        self.1(self.0.len());
         self.0.write(bytes)
     }
 
@@ -33,9 +35,18 @@ impl<F: FnMut()> Write for Watched<F> {
     }
 }
 
+/// When the fault comes.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Onset {
+    FirstBytes,
+    /// In the last quarter of a longer export.
+    Late,
+}
+
 /// Says what it measured.
 pub fn run(
     settings: Settings,
+    onset: Onset,
     history: &Arc<History>,
     seed: u64,
     mut rng: Rng,
@@ -43,7 +54,8 @@ pub fn run(
     let mut cluster = Cluster::start(settings);
     ensure!(cluster.expect_whole(history), "the cluster did not start");
     let mut user = User::new(&cluster.client, history.clone(), rng.fork(), Arc::default());
-    user.send("t", &Spec::new(Pattern::Ocean, 256, 10, 5), true);
+    let (steps, quarters) = if onset == Onset::Late { (80, 3) } else { (10, 0) };
+    user.send("t", &Spec::new(Pattern::Ocean, 256, steps, 5), true);
     cluster.client.wait_for_trace("t", |_| {})?;
     let contacts = settings.servers.min(CONTACTS);
     let hit = seed as usize % contacts;
@@ -51,15 +63,28 @@ pub fn run(
     let (path, query, mut whole) = ("/v1/runs/t/export", [("format", "csv")], Vec::new());
     client.download(path, &query, &mut whole)?;
 
-    let (mut last, mut silence) = (None, Duration::ZERO);
-    let mut got = Watched(Vec::new(), || match last.replace(Instant::now()) {
-        Some(last) => silence = silence.max(last.elapsed()),
-        None => Fault::Isolate.inject(&mut cluster, hit, &mut rng),
+    let mut fault = Some(FAULTS[seed as usize / 3 % FAULTS.len()]);
+    let (name, begun) = (format!("{:?}", fault.as_slice()), Instant::now());
+    // The longest silence, and when it began.
+    let (mut last, mut longest) = (None::<Instant>, (Duration::ZERO, Duration::ZERO));
+    let mut got = Watched(Vec::new(), |written| {
+        if let Some(last) = last.replace(Instant::now()).filter(|_| fault.is_none()) {
+            longest = longest.max((last.elapsed(), last - begun));
+        }
+        if let Some(fault) = fault.take_if(|_| written >= whole.len() * quarters / 4) {
+            fault.inject(&mut cluster, hit, &mut rng);
+        }
     });
     client.download(path, &query, &mut got)?;
     ensure!(got.0 == whole, "the fault changed the export");
-    let measured = format!("{} bytes, and {:.2} s of silence", whole.len(), silence.as_secs_f64());
-    ensure!(silence <= LONGEST_SILENCE, "{measured}");
+    let (silence, before) = longest;
+    let measured =
+        format!("{name} {} bytes, and {silence:.2?} of silence after {before:.2?}", whole.len());
+    let limit = match onset {
+        Onset::FirstBytes => LONGEST_SILENCE.min(before + SWITCH_WITHIN),
+        Onset::Late => crate::delays::MOST_LOST,
+    };
+    ensure!(silence <= limit, "too long: {measured}");
     Ok(measured)
 }
 

@@ -85,8 +85,10 @@ enum Check {
     Frozen,
     /// So it does a call that goes to the very server that fails
     Calls,
-    /// An export goes on elsewhere if its server is cut off
+    /// An export goes on elsewhere if its server fails
     Export,
+    /// That costs at most 2 s also near its end. This is known to fail
+    LateExport,
     /// A long export gets through a proxy that speaks HTTP/1.0
     Proxy,
     /// A run in partitions ends, although all servers are killed twice as often as it lasts
@@ -261,7 +263,14 @@ impl Cli {
             Check::Proxy => {
                 export::through_proxy(delays::settings(&mut rng, servers), &history, rng)?
             }
-            Check::Export => export::run(delays::settings(&mut rng, servers), &history, seed, rng)?,
+            Check::Export | Check::LateExport => {
+                let onset = if self.check == Check::Export {
+                    export::Onset::FirstBytes
+                } else {
+                    export::Onset::Late
+                };
+                export::run(delays::settings(&mut rng, servers), onset, &history, seed, rng)?
+            }
             Check::Restarts => {
                 restarts::run(delays::settings(&mut rng, servers), &history, seed, rng)?
             }

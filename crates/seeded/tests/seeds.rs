@@ -74,8 +74,8 @@ fn a_long_export_gets_through_a_proxy_that_speaks_http_1_0() {
 }
 
 #[test]
-fn an_export_goes_on_elsewhere_if_its_server_is_cut_off() {
-    run(&["export", "0..3"]);
+fn an_export_goes_on_elsewhere_if_its_server_fails() {
+    run(&["export", "0..12"]);
 }
 
 #[test]

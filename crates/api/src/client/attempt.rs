@@ -4,6 +4,7 @@
 //! long answer. So a call has no deadline of its own. It runs on a thread, and while it is quiet the
 //! server must keep answering `/healthz`, or the call is abandoned. Long before that, a server that
 //! does not soon say that it is fit has a second one asked beside it. A busy server is still fit.
+//! That also holds in the middle of a download, where the first server loses nothing by it if it goes on.
 
 use std::io::{self, Read};
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 
 use super::addressee::Addressee;
 use super::ending::Ending;
+use super::race::{Entrant, FIRST, Race};
 use crate::{ApiError, CLUSTER_HEADER, ClientConfig, END_HEADER, ErrorKind, VERSION_HEADER};
 
 const QUIET_BEFORE_PROBE: Duration = Duration::from_millis(1500);
@@ -41,6 +43,8 @@ pub(super) struct Call {
     pub path: String,
     pub content_type: &'static str,
     pub body: Bytes,
+    /// Every server gives the same bytes for it.
+    pub is_download: bool,
 }
 
 pub(super) enum Failure {
@@ -68,9 +72,9 @@ enum Piece {
 
 /// What the threads of one try tell it.
 enum News {
-    Reply { is_backup: bool, piece: Piece },
+    Reply(Entrant, Piece),
     Fit(bool),
-    Alive(bool),
+    Alive(Entrant, bool),
 }
 
 #[derive(Clone, Debug)]
@@ -167,14 +171,17 @@ impl Transport {
         let (sender, news) = sync_channel(8);
         // Both servers get the same version, so that the slower one's change counts as late.
         let version = self.version.load(Relaxed);
-        self.start(server, call, (version, false), &sender)?;
+        let mut race = Race::default();
+        self.start(server, call, (version, &mut race), &sender)?;
         // When each probe is next due. None while it is out, or has no more use.
         let after = |quiet| Some(Instant::now() + quiet);
         let mut ask_alive = after(QUIET_BEFORE_PROBE);
         let mut ask_fit = backup.as_ref().and(after(QUIET_BEFORE_BACKUP));
-        // Whether the reply that has begun is the backup's.
-        let (mut chosen, mut is_probed) = (None, false);
+        let mut is_probed = false;
         loop {
+            let leader = race.leader().unwrap_or(FIRST);
+            backup.iter_mut().for_each(|backup| backup.has_won = leader != FIRST);
+            let server = backup.as_ref().filter(|it| it.has_won).map_or(server, |it| it.server);
             if ask_alive.take_if(|due| *due <= Instant::now()).is_some() {
                 is_probed = true;
                 let mut timeout = PROBE_TIMEOUT;
@@ -183,49 +190,54 @@ impl Transport {
                     self.measure_round_trip(server)?;
                 }
                 let url = format!("{server}/healthz");
-                self.probe(&sender, move |get| News::Alive(get(&url, timeout).is_some()))?;
+                self.probe(&sender, move |get| News::Alive(leader, get(&url, timeout).is_some()))?;
             }
-            if ask_fit.take_if(|due| *due <= Instant::now()).is_some() && chosen.is_none() {
-                let second = backup.as_ref().expect("fitness is asked only with a backup");
+            let may_back_up = race.leader().is_none_or(|it| it == FIRST && call.is_download)
+                && !race.is_contested();
+            if ask_fit.take_if(|due| *due <= Instant::now()).is_some() && may_back_up {
+                let second = backup.as_mut().expect("fitness is asked only with a backup");
+                second.must_be_fit |= race.leader().is_some();
                 self.probe_fitness(server, second, &sender)?;
             }
             let due = ask_alive.into_iter().chain(ask_fit).min();
             let wait = due.map_or(SOCKET_TIMEOUT, |due| due - Instant::now().min(due));
             match news.recv_timeout(wait) {
-                Ok(News::Reply { is_backup, piece }) if chosen.is_none_or(|it| it == is_backup) => {
-                    let is_final = |failure: &Failure| match failure {
-                        Failure::Error(it) => !it.is_transient() || *it == ApiError::overtaken(),
-                        Failure::Silent { .. } => false,
+                Ok(News::Reply(from, Piece::Bytes(bytes))) => {
+                    let Some(new) = race.advance(from, &bytes) else { continue };
+                    take(new).map_err(|error| {
+                        let cause = format!("the reply cannot be written: {error}");
+                        Failure::Error(ApiError::internal(cause))
+                    })?;
+                    (is_probed, ask_alive) = (false, after(QUIET_BEFORE_PROBE));
+                    ask_fit = backup.as_ref().and(after(QUIET_BEFORE_BACKUP));
+                }
+                Ok(News::Reply(from, Piece::End(outcome))) => {
+                    let is_final = match &outcome {
+                        Ok(()) => true,
+                        Err(_) if race.leader().is_some() => false,
+                        Err(Failure::Error(it)) => {
+                            !it.is_transient() || *it == ApiError::overtaken()
+                        }
+                        Err(Failure::Silent { .. }) => false,
                     };
-                    if is_backup
-                        && chosen.is_none()
-                        && matches!(&piece, Piece::End(Err(it)) if !is_final(it))
-                    {
-                        continue;
-                    }
-                    backup.iter_mut().for_each(|backup| backup.has_won = is_backup);
-                    (chosen, is_probed, ask_alive) =
-                        (Some(is_backup), false, after(QUIET_BEFORE_PROBE));
-                    match piece {
-                        Piece::Bytes(bytes) => take(&bytes).map_err(|error| {
-                            let cause = format!("the reply cannot be written: {error}");
-                            Failure::Error(ApiError::internal(cause))
-                        })?,
-                        Piece::End(outcome) => return outcome,
+                    if race.leave(from) && (is_final || from == leader && !race.replace_leader()) {
+                        backup.iter_mut().for_each(|backup| backup.has_won = from != FIRST);
+                        return outcome;
                     }
                 }
                 Ok(News::Fit(true)) => ask_fit = after(QUIET_BEFORE_BACKUP),
-                Ok(News::Fit(false)) if chosen.is_none() && self.backups.lock().poll_backup() => {
+                Ok(News::Fit(false))
+                    if may_back_up && ask_fit.is_none() && self.backups.lock().poll_backup() =>
+                {
                     let second = backup.as_ref().expect("fitness is asked only with a backup");
-                    self.start(second.server, call, (version, true), &sender)?;
+                    self.start(second.server, call, (version, &mut race), &sender)?;
                 }
-                // A backup that breaks off in mid-reply is not waited for.
-                Ok(News::Alive(true)) if is_probed && chosen != Some(true) => {
+                Ok(News::Alive(of, is_alive)) if is_probed => {
+                    if !is_alive && of == leader && !race.replace_leader() {
+                        let reason = "it has stopped responding".into();
+                        return Err(Failure::Silent { reason, nobody_there: false });
+                    }
                     ask_alive = after(QUIET_BEFORE_PROBE);
-                }
-                Ok(News::Alive(_)) if is_probed => {
-                    let reason = "it has stopped responding".into();
-                    return Err(Failure::Silent { reason, nobody_there: false });
                 }
                 Ok(_) | Err(_) => {}
             }
@@ -237,7 +249,7 @@ impl Transport {
         &self,
         server: &str,
         call: &Call,
-        (version, is_backup): (u64, bool),
+        (version, race): (u64, &mut Race),
         news: &SyncSender<News>,
     ) -> Result<(), Failure> {
         let mut request = Request::builder()
@@ -252,9 +264,11 @@ impl Transport {
         let request = request.body(()).map_err(|error| Failure::Error(ApiError::invalid(error)))?;
         let (agent, body, version) = (self.agent.clone(), call.body.clone(), self.version.clone());
         let (news, addressee, server) = (news.clone(), self.addressee.clone(), server.to_owned());
+        let (entrant, wanted) = race.enter();
         spawn(move || {
             // Nobody listens any more if the call was abandoned.
-            let tell = |piece| news.send(News::Reply { is_backup, piece }).is_ok();
+            let tell =
+                |piece| wanted.strong_count() > 0 && news.send(News::Reply(entrant, piece)).is_ok();
             let send = |cluster: &mut _| {
                 exchange(&agent, request.clone(), &body, tell, &version, (&addressee, cluster))
             };

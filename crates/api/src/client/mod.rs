@@ -8,6 +8,7 @@ mod attempt;
 mod calls;
 mod connector;
 mod ending;
+mod race;
 
 use std::collections::BTreeMap;
 use std::io::Write;
@@ -181,7 +182,13 @@ impl Client {
         output: &mut dyn Write,
     ) -> Result<u64, ApiError> {
         let path = with_query(path, query)?;
-        let call = Call { method: Method::GET, path, content_type: JSON, body: Bytes::new() };
+        let call = Call {
+            method: Method::GET,
+            path,
+            content_type: JSON,
+            body: Bytes::new(),
+            is_download: true,
+        };
         let mut written = 0;
         loop {
             let (before, mut broke) = (written, false);
@@ -211,7 +218,7 @@ impl Client {
         content_type: &'static str,
         body: Bytes,
     ) -> Result<Vec<u8>, ApiError> {
-        let call = Call { method, path, content_type, body };
+        let call = Call { method, path, content_type, body, is_download: false };
         let mut reply = Vec::new();
         // Two servers must not both found or recover a cluster.
         let may_overlap = (call.method == Method::GET || !call.path.starts_with("/v1/cluster"))
