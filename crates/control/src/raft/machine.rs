@@ -30,15 +30,18 @@ const ENTRY_BYTES: u64 = 128;
 struct State {
     catalogue: Arc<Catalogue>,
     outcomes: VecDeque<(u64, Result<Outcome, ApiError>)>,
+    /// The proposals in `outcomes`.
+    remembered: BTreeSet<u64>,
     lineage: Lineage,
 }
 
 impl State {
     async fn decode(snapshot: Bytes) -> io::Result<Self> {
         let lineage = Catalogue::heading_of(&snapshot).unwrap_or_default();
-        let (catalogue, outcomes) =
+        let (catalogue, outcomes): (_, VecDeque<(u64, _)>) =
             aside(snapshot.len() as u64, move || Catalogue::from_snapshot(&snapshot)).await?;
-        Ok(Self { catalogue: Arc::new(catalogue), outcomes, lineage })
+        let remembered = outcomes.iter().map(|(id, _)| *id).collect();
+        Ok(Self { catalogue: Arc::new(catalogue), outcomes, remembered, lineage })
     }
 }
 
@@ -105,13 +108,18 @@ impl Machine {
         match entry.payload {
             EntryPayload::Blank => Ok(Ok(Outcome::Done)),
             EntryPayload::Normal(Proposal { id, change }) => {
-                if let Some((_, outcome)) = self.state.outcomes.iter().find(|seen| seen.0 == id) {
+                if self.state.remembered.contains(&id)
+                    && let Some((_, outcome)) = self.state.outcomes.iter().find(|seen| seen.0 == id)
+                {
                     return Ok(outcome.clone());
                 }
                 let outcome = self.change(change)?;
-                if self.state.outcomes.len() == REMEMBERED_PROPOSALS {
-                    self.state.outcomes.pop_front();
+                if self.state.outcomes.len() == REMEMBERED_PROPOSALS
+                    && let Some((oldest, _)) = self.state.outcomes.pop_front()
+                {
+                    self.state.remembered.remove(&oldest);
                 }
+                self.state.remembered.insert(id);
                 self.state.outcomes.push_back((id, outcome.clone()));
                 Ok(outcome)
             }
@@ -157,7 +165,7 @@ impl RaftSnapshotBuilder<Types> for Machine {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let State { catalogue, outcomes, lineage } = std::mem::take(&mut self.state);
+        let State { catalogue, outcomes, lineage, .. } = std::mem::take(&mut self.state);
         let encode =
             aside(catalogue.memory_bytes(), move || catalogue.snapshot(&lineage, &outcomes));
         let snapshot = Bytes::from(encode.await);

@@ -171,6 +171,10 @@ impl World {
         self.slots.lock()[index].running.as_ref().map(|(control, _)| control.clone())
     }
 
+    pub fn sent_bytes(&self, index: usize) -> u64 {
+        self.slots.lock()[index].running.as_ref().unwrap().1.traffic().sent_bytes.load(Relaxed)
+    }
+
     pub fn disk(&self, index: usize) -> SimDisk {
         self.slots.lock()[index].disk.clone()
     }

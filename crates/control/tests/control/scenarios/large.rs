@@ -2,6 +2,7 @@
 
 use ripplecast_control::*;
 use ripplecast_net::memory::Dice;
+use ripplecast_store::disk::SimDisk;
 use ripplecast_trace::TraceHeader;
 
 use super::{commit, has, kill_all};
@@ -39,4 +40,39 @@ fn a_large_catalogue_outlasts_an_old_disk_and_a_loss_of_power() {
             world.check();
         });
     }
+}
+
+#[test]
+fn servers_that_start_together_pass_a_large_catalogue_on_among_themselves() {
+    const SERVERS: usize = 21;
+    const TRACES: u64 = 24;
+    const SOURCE_BYTES: u64 = 800_000;
+    on_virtual_clock(0, async {
+        let world = World::new(0, &Vec::from_iter(0..SERVERS)).await;
+        let voters = world.newest().voters.clone();
+        let (voters, others): (Vec<_>, Vec<_>) =
+            (0..SERVERS).partition(|&index| voters.contains(&world.get(index).unwrap().id()));
+        others.iter().for_each(|&index| world.kill(index, SimDisk::restart));
+        for number in 0..TRACES {
+            let header =
+                TraceHeader { source: "x".repeat(SOURCE_BYTES as usize), ..Default::default() };
+            let create =
+                Command::CreateTrace { by: Caller::admin(), name: format!("t{number}"), header };
+            world.get(voters[0]).unwrap().propose(create).await.unwrap();
+        }
+        commit(&world, voters[0], "last").await;
+        for &index in &voters {
+            assert!(has(&world, index, "last").await);
+        }
+        let sent_bytes = || voters.iter().map(|&index| world.sent_bytes(index)).sum::<u64>();
+        let before = sent_bytes();
+        others.iter().for_each(|&index| world.start(index));
+        world.settle().await;
+        let copies = (sent_bytes() - before) / (TRACES * SOURCE_BYTES);
+        assert!((1..=12).contains(&copies), "the voters sent {copies} copies to {others:?}");
+        for index in others {
+            assert!(world.get(index).unwrap().catalogue().traces == world.newest().traces);
+        }
+        world.check();
+    });
 }
