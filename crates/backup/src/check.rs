@@ -9,7 +9,7 @@ use ripplecast_store::backup::{Bundle, Item};
 use ripplecast_trace::ChunkHash;
 use serde::Deserialize;
 
-use crate::format::{BACKUPS, Index, Manifest, Name, Page, Summary, VERSION};
+use crate::format::{Archive, BACKUPS, Index, Manifest, Name, Page, Summary, VERSION};
 use crate::repository::Listing;
 use crate::{Progress, Repository, with_transfers};
 
@@ -40,6 +40,11 @@ impl Repository {
     pub(crate) fn read_bundle(&self, items: &[Item]) -> Read<Bundle> {
         let check = |bytes| Some(Bundle { items: items.to_vec(), bytes }).filter(Bundle::is_whole);
         self.read(Name::of_bundle(items), check)
+    }
+
+    /// Its members, still encoded.
+    pub(crate) fn read_archive(&self, archive: &Archive) -> Read<Bytes> {
+        self.read_hashed(archive.object(), archive.hash.0)
     }
 
     pub(crate) fn read_manifest(&self, number: u64, hash: ChunkHash) -> Read<Manifest> {
@@ -162,18 +167,29 @@ impl<'a> Backup<'a> {
         self.sound(self.repository.read_bundle(items), Name::of_bundle(items), &part)
     }
 
+    pub(crate) fn archive(&self, archive: &Archive) -> Result<Bytes, ApiError> {
+        let part = format!("{} and {} others", archive.name, archive.owners().count() - 1);
+        self.sound(self.repository.read_archive(archive), archive.object(), &part)
+    }
+
     /// Reads all of it, and checks every hash.
     pub fn check(&self, progress: Progress<'_>) -> Result<(), ApiError> {
         self.catalogue()?;
         let done_bytes = AtomicU64::new(0);
-        let check_page = |page| {
-            self.index(page)?.par_iter().try_for_each(|items| {
-                let bytes = self.bundle(page, items)?.bytes.len() as u64;
-                let done_bytes = done_bytes.fetch_add(bytes, Relaxed) + bytes;
-                progress("checking the backup", done_bytes, self.summary().bytes);
-                Ok(())
-            })
+        let note_done = |bytes| {
+            let done_bytes = done_bytes.fetch_add(bytes, Relaxed) + bytes;
+            progress("checking the backup", done_bytes, self.summary().bytes);
         };
-        with_transfers(|| self.manifest.pages.par_iter().try_for_each(check_page))
+        let check_page = |page| {
+            let check = |items: &Vec<_>| {
+                self.bundle(page, items).map(|it| note_done(it.bytes.len() as u64))
+            };
+            self.index(page)?.par_iter().try_for_each(check)
+        };
+        let check_archive = |archive| self.archive(archive).map(|_| note_done(archive.bytes));
+        with_transfers(|| {
+            self.manifest.archives.par_iter().try_for_each(check_archive)?;
+            self.manifest.pages.par_iter().try_for_each(check_page)
+        })
     }
 }

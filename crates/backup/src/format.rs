@@ -3,11 +3,12 @@
 use std::fmt;
 
 use chrono::{DateTime, Utc};
-use ripplecast_store::backup::Item;
+use ripplecast_store::backup::{Bundle, Item};
 use ripplecast_trace::ChunkHash;
 use serde::{Deserialize, Serialize};
 
-pub(crate) const VERSION: u32 = 1;
+/// Version 1 has no archives.
+pub(crate) const VERSION: u32 = 2;
 pub(crate) const BACKUPS: &str = "backups";
 pub(crate) const INDEXES: &str = "indexes";
 pub(crate) const BUNDLES: &str = "bundles";
@@ -106,7 +107,38 @@ pub(crate) struct Manifest {
     /// The catalogue's traces and runs that were deleted while the backup was taken.
     pub deleted: Vec<String>,
     pub pages: Vec<Page>,
+    #[serde(default)]
+    pub archives: Vec<Archive>,
 }
+
+/// Stands for the only pages of many small owners. Its object holds their [`Members`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Archive {
+    /// With commas between them.
+    pub owners: String,
+    /// What users know the first by.
+    pub name: String,
+    /// The hash of their marks.
+    pub mark: Hex,
+    pub hash: Hex,
+    pub object_bytes: u64,
+    pub chunks: u64,
+    /// Of its records.
+    pub bytes: u64,
+}
+
+impl Archive {
+    pub fn owners(&self) -> impl Iterator<Item = &str> {
+        self.owners.split(',')
+    }
+
+    pub fn object(&self) -> Name {
+        Name::Bundle(self.hash.0)
+    }
+}
+
+/// Owners, each with all its records.
+pub(crate) type Members = Vec<(String, Bundle)>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Page {

@@ -5,14 +5,16 @@
 //! | Object | Holds |
 //! |---|---|
 //! | `backups/NUMBER-RANDOM.begun` | Nothing. It marks a backup that is going, or was cut short |
-//! | `backups/NUMBER-HASH.json` | The manifest, written last: the hashes of the catalogue and of the indexes |
+//! | `backups/NUMBER-HASH.json` | The manifest, written last: the hashes of the catalogue, the indexes and the archives |
 //! | `indexes/XX/HASH` | The catalogue, or the index of one page of a trace or run: its records' keys, sizes and hashes, bundle by bundle |
 //! | `bundles/XX/HASH` | The bytes of about 4 MiB of records, one after another. The hash is that of their list |
+//! | `bundles/XX/HASH` | Or an *archive*: up to 128 small traces and runs, whole and with their lists |
 //!
 //! Objects never change, and backups at one URL share them. A backup keeps each bundle of the one
 //! before whose records all still exist, and so copies only what is new. Nothing here knows what a
 //! record means, so whatever else a trace or run comes to store is backed up as well.
 
+mod archive;
 mod check;
 mod format;
 mod prune;

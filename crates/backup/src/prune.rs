@@ -14,7 +14,7 @@ use ripplecast_trace::ChunkHash;
 use serde::Serialize;
 
 use crate::check::finished;
-use crate::format::{BACKUPS, BUNDLES, INDEXES, Index, Name};
+use crate::format::{Archive, BACKUPS, BUNDLES, INDEXES, Index, Name};
 use crate::{Backup, Repository, encode, with_transfers};
 
 /// A backup that began this long before the latest ended is taken to have been cut short.
@@ -65,6 +65,7 @@ fn needed(repository: &Repository) -> Result<BTreeSet<Name>, ApiError> {
     for (number, hash) in finished(&repository.list(BACKUPS)?) {
         let backup = Backup::open(repository, number, hash)?;
         needed.insert(Name::Index(backup.manifest.catalogue.0));
+        needed.extend(backup.manifest.archives.iter().map(Archive::object));
         let mut pages = Vec::from_iter(&backup.manifest.pages);
         pages.retain(|page| needed.insert(Name::Index(page.index.0)));
         let bundles = pages.into_par_iter().map(|page| {

@@ -9,7 +9,7 @@ use ripplecast_api::{ApiError, Client};
 use ripplecast_store::backup::Item;
 use serde::Serialize;
 
-use crate::format::{Page, Summary};
+use crate::format::{Archive, Page, Summary};
 use crate::{Backup, Progress, decode, encode, with_transfers};
 
 /// The most that one entry of the cluster's log may hold.
@@ -49,8 +49,9 @@ pub fn restore(
     for passes in 1.. {
         let doing = if passes == 1 { "restoring" } else { "checking that all is restored" };
         let pass = Pass { client, backup, progress, doing, done_bytes: 0.into(), sent: 0.into() };
-        let pages = backup.manifest.pages.par_iter();
-        sent_bytes += with_transfers(|| pages.map(|page| pass.send(page)).sum::<Result<u64, _>>())?;
+        let pages = backup.manifest.pages.par_iter().map(|page| pass.send(page));
+        let archives = backup.manifest.archives.par_iter().map(|it| pass.send_archive(it));
+        sent_bytes += with_transfers(|| pages.chain(archives).sum::<Result<u64, _>>())?;
         if pass.sent.into_inner() == 0 {
             break;
         }
@@ -84,6 +85,21 @@ struct Pass<'a> {
 }
 
 impl Pass<'_> {
+    /// Gives the size of those of its members that the cluster lacked any of.
+    fn send_archive(&self, archive: &Archive) -> Result<u64, ApiError> {
+        let path = format!("{}/archive", self.backup.path());
+        let lacked: Vec<u64> =
+            decode(&self.client.post_bytes(&path, self.backup.archive(archive)?)?)?;
+        self.sent.fetch_add(lacked.len() as u64, Relaxed);
+        self.note_done(archive.bytes);
+        Ok(lacked.iter().sum())
+    }
+
+    fn note_done(&self, bytes: u64) {
+        let done_bytes = self.done_bytes.fetch_add(bytes, Relaxed) + bytes;
+        (self.progress)(self.doing, done_bytes, self.backup.summary().bytes);
+    }
+
     /// Sends the bundles of a page that the cluster lacks any of, and gives their size.
     fn send(&self, page: &Page) -> Result<u64, ApiError> {
         let path = format!("{}/owners/{}", self.backup.path(), page.owner);
@@ -96,8 +112,7 @@ impl Pass<'_> {
                 self.client.post_bytes(&path, encode(&self.backup.bundle(page, items)?))?;
                 self.sent.fetch_add(1, Relaxed);
             }
-            let done_bytes = self.done_bytes.fetch_add(bytes, Relaxed) + bytes;
-            (self.progress)(self.doing, done_bytes, self.backup.summary().bytes);
+            self.note_done(bytes);
             Ok(if is_saved { 0 } else { bytes })
         };
         self.backup.index(page)?.par_iter().map(send).sum()

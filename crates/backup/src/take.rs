@@ -18,13 +18,14 @@ use ripplecast_store::backup::{Bundle, Item};
 use ripplecast_trace::ChunkHash;
 use serde::Serialize;
 
+use crate::archive::Archiver;
 use crate::check::finished;
 use crate::format::{BACKUPS, BUNDLES, Hex, Index, Manifest, Name, Page, Summary, VERSION};
 use crate::repository::Listing;
 use crate::{Progress, Repository, decode, encode, with_transfers};
 
 /// How long a page is tried again while the cluster is unavailable, and nothing of it gets copied.
-const PATIENCE: Duration = Duration::from_secs(60);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
 /// A record that is moving can seem lost, so that is believed only after so many listings.
 const TRIES_FOR_LOST: u32 = 4;
 
@@ -106,12 +107,14 @@ fn try_to_take(
         copied_bytes: 0.into(),
         mended_objects: 0.into(),
     };
-    let copy = |holding| copier.copy(holding);
-    let copies: Vec<_> = with_transfers(|| first.holdings.par_iter().map(copy).collect())?;
+    let archiver = Archiver::new(&copier, &first.holdings);
+    let earlier = previous.as_ref().map_or(&[][..], |it| &it.archives);
+    let (archives, paged) = with_transfers(|| archiver.copy(earlier))?;
+    let copies: Vec<_> = with_transfers(|| paged.par_iter().map(|it| copier.copy(it)).collect())?;
 
     let last = plan(client, &first.history)?;
-    let left = BTreeMap::from_iter(last.holdings.iter().map(|it| (&it.owner, it.is_listed)));
-    let is_listed = |owner: &String| left.get(owner) == Some(&true);
+    let left = BTreeMap::from_iter(last.holdings.iter().map(|it| (&*it.owner, it.is_listed)));
+    let is_listed = |owner: &String| left.get(&**owner) == Some(&true);
     let deleted = first.holdings.iter().filter(|it| it.is_listed && !is_listed(&it.owner));
     if deleted.clone().any(|it| it.part_of.as_ref().is_some_and(is_listed)) {
         return repository.remove(mark).map(|()| None);
@@ -132,12 +135,16 @@ fn try_to_take(
         }
     }
     let mut pages = Vec::new();
-    for (_, copy) in first.holdings.iter().zip(copies).filter(|it| left.contains_key(&it.0.owner)) {
+    for (_, copy) in paged.iter().zip(copies).filter(|it| left.contains_key(&*it.0.owner)) {
         for Copied { page, chunks, bytes } in copy? {
             pages.push(page);
             (summary.chunks, summary.bytes) = (summary.chunks + chunks, summary.bytes + bytes);
         }
     }
+    let retain = |archive| archiver.retain(archive, |owner| left.contains_key(owner)).transpose();
+    let archives = archives.into_iter().filter_map(retain).collect::<Result<Vec<_>, _>>()?;
+    summary.chunks += archives.iter().map(|it| it.chunks).sum::<u64>();
+    summary.bytes += archives.iter().map(|it| it.bytes).sum::<u64>();
     let manifest = Manifest {
         version: VERSION,
         release: env!("CARGO_PKG_VERSION").into(),
@@ -146,6 +153,7 @@ fn try_to_take(
         catalogue: put_index(repository, first.catalogue.clone())?,
         deleted: deleted.map(|it| it.owner.clone()).collect(),
         pages,
+        archives,
     };
     publish(repository, &manifest, mark)?;
     Ok(Some(Taken {
@@ -174,6 +182,10 @@ fn put_index(repository: &Repository, bytes: Bytes) -> Result<Hex, ApiError> {
     repository.put(Name::Index(hash), bytes).map(|()| Hex(hash))
 }
 
+pub(crate) fn not_copied(holding: &Holding, error: ApiError) -> ApiError {
+    ApiError { cause: format!("{} cannot be backed up: {}", holding.name, error.cause), ..error }
+}
+
 struct Copied {
     page: Page,
     chunks: u64,
@@ -185,22 +197,22 @@ enum Failure {
     Repository(ApiError),
 }
 
-struct Copier<'a> {
+pub(crate) struct Copier<'a> {
     /// It tries each server once, since a page must be listed again after a failure.
-    client: Client,
-    repository: &'a Repository,
+    pub client: Client,
+    pub repository: &'a Repository,
     /// The pages of the previous backup.
-    earlier: BTreeMap<(&'a str, u32), &'a Page>,
-    stored: Listing,
+    pub earlier: BTreeMap<(&'a str, u32), &'a Page>,
+    pub stored: Listing,
     /// A bundle of the previous backup is not read again, unless it was changed after this time.
-    trusted_before: Option<DateTime<Utc>>,
+    pub trusted_before: Option<DateTime<Utc>>,
     /// The bundles that this backup has read back or written.
     sound: Mutex<BTreeSet<Name>>,
     progress: Progress<'a>,
     pages: u64,
     done_pages: AtomicU64,
-    copied_bytes: AtomicU64,
-    mended_objects: AtomicU64,
+    pub copied_bytes: AtomicU64,
+    pub mended_objects: AtomicU64,
 }
 
 impl Copier<'_> {
@@ -214,8 +226,7 @@ impl Copier<'_> {
             Ok(pages) => Ok(Ok(pages)),
             Err(Failure::Repository(error)) => Err(error),
             Err(Failure::Cluster(error)) => {
-                let cause = format!("{} cannot be backed up: {}", holding.name, error.cause);
-                let error = ApiError { cause, ..error };
+                let error = not_copied(holding, error);
                 if error.is_transient() { Err(error) } else { Ok(Err(error)) }
             }
         }
@@ -265,8 +276,7 @@ impl Copier<'_> {
             Some((page, _)) => page.index,
             None => put_index(self.repository, encode(&index)).map_err(Failure::Repository)?,
         };
-        self.done_pages.fetch_add(1, Relaxed);
-        self.report();
+        self.note_done(1);
         let (owner, name) = (holding.owner.clone(), holding.name.clone());
         Ok(Copied {
             page: Page { owner, name, number, mark, index: hash },
@@ -321,6 +331,11 @@ impl Copier<'_> {
         let bundle = Some(Bundle { items: items.to_vec(), bytes: bytes.into() });
         let damaged = || ApiError::unavailable("its data was damaged on the way from the server");
         bundle.filter(Bundle::is_whole).ok_or_else(damaged)
+    }
+
+    pub fn note_done(&self, pages: u64) {
+        self.done_pages.fetch_add(pages, Relaxed);
+        self.report();
     }
 
     fn report(&self) {

@@ -174,6 +174,7 @@ impl Store {
         store.serve_looks();
         store.serve_reads();
         store.serve_inventory();
+        store.serve_contents();
         store.serve_seals();
         store.serve_census();
         store.serve_stock();

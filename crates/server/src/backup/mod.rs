@@ -9,10 +9,11 @@ use std::sync::Arc;
 
 use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use ripplecast_api::ApiError;
 use ripplecast_api::upload::MAX_BATCH_BYTES;
 use ripplecast_store::Owner;
-use ripplecast_store::backup::Item;
+use ripplecast_store::backup::{Item, SMALL_OWNERS};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
@@ -22,11 +23,14 @@ use crate::Server;
 use crate::auth::Auth;
 use crate::http::{Failure, Routes};
 
+const OWNERS_AT_ONCE: usize = 16;
+
 pub(crate) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(plan_backup))
         .routes(routes!(list_page))
         .routes(routes!(read_bundle))
+        .routes(routes!(read_small_owners))
         .merge(restore::routes())
         .layer(DefaultBodyLimit::max(MAX_BATCH_BYTES))
 }
@@ -112,4 +116,33 @@ async fn read_bundle(
     }
     let _admission = server.store.admit(2 * Item::size_bytes(&items)).await?;
     Ok(server.store.read_bundle(owner, &items).await?)
+}
+
+/// For `backup` alone: those of up to 128 owners that are small, each with all its records.
+#[utoipa::path(post, path = "/v1/backup/archive", tag = "backups",
+    request_body(content = [u8], content_type = "application/octet-stream"),
+    responses((status = 200, body = [u8], content_type = "application/octet-stream")))]
+async fn read_small_owners(
+    State(server): State<Arc<Server>>,
+    Auth(by): Auth,
+    body: Bytes,
+) -> Result<Bytes, Failure> {
+    by.may_administer()?;
+    let names = decode::<Vec<String>>(&body)?;
+    if names.len() > SMALL_OWNERS {
+        return Err(ApiError::invalid("that is more than one transfer may read").into());
+    }
+    let owners = names.iter().map(|name| parse_owner(name)).collect::<Result<Vec<_>, _>>()?;
+    let (server, catalogue) = (&server, &server.control.read_paced().await?);
+    server.store.reach(catalogue.members_version).await;
+    // The listing of its page says why one is left out.
+    let expect = |owner| async move {
+        Some((owner, plan::expected(server, catalogue, owner, 0).await.ok()?))
+    };
+    let owners: Vec<_> = stream::iter(owners).map(expect).buffered(OWNERS_AT_ONCE).collect().await;
+    let owners = Vec::from_iter(owners.into_iter().flatten());
+    let bundles = server.store.read_small(&owners).await?;
+    let named =
+        owners.iter().zip(bundles).filter_map(|(it, bundle)| Some((owner_name(it.0), bundle?)));
+    Ok(encode(&Vec::from_iter(named)))
 }

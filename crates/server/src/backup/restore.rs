@@ -5,13 +5,15 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, State};
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use ripplecast_api::backup::{FinishRestore, RestoreState};
 use ripplecast_api::{ApiError, ErrorKind};
 use ripplecast_control::{Caller, Catalogue, Command, Restore, RestoreStep};
+use ripplecast_store::backup::Bundle;
 use ripplecast_trace::ChunkHash;
 use utoipa_axum::routes;
 
-use super::{decode, encode, parse_owner};
+use super::{OWNERS_AT_ONCE, decode, encode, parse_owner};
 use crate::Server;
 use crate::auth::Auth;
 use crate::collect::parse_hash;
@@ -22,6 +24,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(restore_state, begin_restore))
         .routes(routes!(restored_page))
         .routes(routes!(restore_bundle))
+        .routes(routes!(restore_archive))
         .routes(routes!(restore_piece))
         .routes(routes!(finish_restore))
 }
@@ -128,6 +131,28 @@ async fn restore_bundle(
     check_begun(&server, &by, &backup).await?;
     server.store.restore_bundle(parse_owner(&owner)?, decode(&body)?).await?;
     Ok(Json(RestoreState::Begun))
+}
+
+/// For `cluster init --from` alone: saves many small owners. It gives the size of each that was not saved yet.
+#[utoipa::path(post, path = "/v1/restores/{backup}/archive", tag = "backups",
+    params(("backup" = String, Path)),
+    request_body(content = [u8], content_type = "application/octet-stream"),
+    responses((status = 200, body = [u8], content_type = "application/octet-stream")))]
+async fn restore_archive(
+    State(server): State<Arc<Server>>,
+    Auth(by): Auth,
+    Path(backup): Path<String>,
+    body: Bytes,
+) -> Result<Bytes, Failure> {
+    check_begun(&server, &by, &backup).await?;
+    let store = &server.store;
+    let save = |(owner, bundle): (String, Bundle)| async move {
+        let size_bytes = bundle.bytes.len() as u64;
+        let was_needed = store.restore_unless_saved(parse_owner(&owner)?, bundle).await?;
+        Ok::<_, ApiError>(Vec::from_iter(was_needed.then_some(size_bytes)))
+    };
+    let saves = stream::iter(decode::<Vec<_>>(&body)?).map(save).buffer_unordered(OWNERS_AT_ONCE);
+    Ok(encode(&saves.try_concat().await?))
 }
 
 /// For `cluster init --from` alone: takes up to 1 MiB of the backup's catalogue.

@@ -98,6 +98,48 @@ fn a_home_moves_to_a_cluster_and_back_with_the_same_answers() {
 }
 
 #[test]
+fn many_small_runs_share_a_few_objects_which_are_kept_mended_and_pruned() {
+    let site = Site::cluster(3);
+    site.json(GENERATE);
+    site.json("generate ocean --name large --ranks 512 --steps 12");
+    let (client, backups) = (site.client(), site.path("backups"));
+    let runs = Vec::from_iter((0..170).map(|seed| {
+        let request = json!({"trace": "sea", "scenario": {"jitter": "share=2%", "seed": seed}});
+        let run = client.post("/v1/runs", &request).unwrap();
+        client.wait_for_run(run, |_| {}).unwrap().run.to_string()
+    }));
+    let first = site.json("backup backups");
+    assert_eq!([&first["published_runs"], &first["copied_bytes"]], [&json!(172), &first["bytes"]]);
+    assert!(files(&backups).len() < 20);
+    let archives = || {
+        let manifest = std::fs::read(files(&backups.join("backups")).remove(0)).unwrap();
+        let manifest: Value = serde_json::from_slice(&manifest).unwrap();
+        [0, 1].map(|at| {
+            let hash = manifest["archives"][at]["hash"].as_str().unwrap();
+            backups.join(format!("bundles/{}/{hash}", &hash[..2]))
+        })
+    };
+
+    let [changed, kept] = archives();
+    site.json(&format!("delete {}", runs[5]));
+    assert_eq!(site.json("backup backups --keep 1")["published_runs"], 171);
+    assert!(!changed.exists() && archives().contains(&kept));
+    flip_a_bit(&kept);
+    assert!(site.error("backup backups --check").contains("damaged"));
+    assert_eq!(site.json("backup backups --verify")["mended_objects"], 1);
+
+    let restored = Site::cluster(2);
+    let done = restore(&restored, &backups);
+    assert_eq!(done["sent_bytes"], done["bytes"]);
+    assert_eq!(restored.json("runs"), site.json("runs"));
+    for run in ["sea", "large", &runs[0], &runs[169]] {
+        assert_eq!(answers(&restored, run), answers(&site, run));
+    }
+    // That fails if anything is missing which the catalogue refers to.
+    assert_eq!(restored.json("backup again")["chunks"], first["chunks"]);
+}
+
+#[test]
 fn what_earlier_releases_stored_is_backed_up_before_it_is_rebuilt() {
     for release in ["0.1.0", "0.2.0", "0.3.0", "0.4.0"] {
         let ((home, _), restored) = (crate::upgrade::stored(release, "home"), Site::embedded());

@@ -5,6 +5,8 @@
 //! Any other is held against what the catalogue refers to, and so waits for no server that is away.
 //! Votes are left out, since their terms mean nothing in another cluster; so are the bytes that lost one.
 
+mod small;
+
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -14,6 +16,7 @@ use ripplecast_net::Payload;
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
+pub use self::small::SMALL_OWNERS;
 use crate::inventory::{Selection, Sightings, Sources, changing};
 use crate::read::Wanted;
 use crate::record::{BLOB_GROUPS, Entry, GROUP_RANKS, Group, Id, Key, Record, batches};
@@ -29,7 +32,7 @@ pub struct Item {
     bytes: u32,
 }
 
-/// Records with their bytes, one after another.
+/// Records with their bytes, one after another. Backups store this too.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Bundle {
     pub items: Vec<Item>,
@@ -102,11 +105,7 @@ impl Store {
         page: u32,
         expected: &Expected,
     ) -> Result<Vec<Item>, StoreError> {
-        let roots = expected.sealed.iter().map(|sealed| &sealed.seal().root);
-        let mut blobs = BTreeSet::new();
-        for blob in roots.chain(&expected.blobs).filter(|it| page == 0 && it.owner == owner) {
-            blobs.extend(self.records_of(blob).await?);
-        }
+        let blobs = if page == 0 { self.blob_ids(owner, expected).await? } else { BTreeSet::new() };
         let (sources, proof) = self.reachable_sources(owner, groups_of(page).collect()).await?;
         if expected.is_open {
             proof?;
@@ -137,6 +136,19 @@ impl Store {
         Ok(items)
     }
 
+    async fn blob_ids(
+        &self,
+        owner: Owner,
+        expected: &Expected,
+    ) -> Result<BTreeSet<Id>, StoreError> {
+        let roots = expected.sealed.iter().map(|sealed| &sealed.seal().root);
+        let mut ids = BTreeSet::new();
+        for blob in roots.chain(&expected.blobs).filter(|it| it.owner == owner) {
+            ids.extend(self.records_of(blob).await?);
+        }
+        Ok(ids)
+    }
+
     /// The bytes of listed records. One that was never acknowledged may be gone, and a new listing
     /// then leaves it out.
     pub async fn read_bundle(&self, owner: Owner, items: &[Item]) -> Result<Bytes, StoreError> {
@@ -158,14 +170,16 @@ impl Store {
     /// What of a page is on enough of its holders to count as saved.
     pub async fn saved_of_page(&self, owner: Owner, page: u32) -> Result<Vec<Item>, StoreError> {
         let layout = &self.layout();
-        let list = |(_, numbers): (Vec<_>, Vec<u32>)| async move {
-            let mut seen = self.list_holders(Selection::whole(owner, &numbers)).await?;
-            seen.0.retain(|_, it| layout.machines(it.servers.iter().copied()) >= self.quorum());
-            Ok(items(seen))
-        };
+        let list = |(_, numbers): (Vec<_>, Vec<u32>)| self.saved(Selection::whole(owner, &numbers));
         let with_holders = |number| (number, layout.sorted_holders(Group { owner, number }));
         let batches = self.batch_groups(owner, groups_of(page).map(with_holders));
         stream::iter(batches).map(list).buffered(GROUPS_AT_ONCE).try_concat().await
+    }
+
+    async fn saved(&self, selection: Selection) -> Result<Vec<Item>, StoreError> {
+        let (mut seen, layout) = (self.list_holders(selection).await?, self.layout());
+        seen.0.retain(|_, it| layout.machines(it.servers.iter().copied()) >= self.quorum());
+        Ok(items(seen))
     }
 
     /// Saves records from a backup. No upload to their owner may be possible yet.
