@@ -129,10 +129,11 @@ def backups() -> None:
     owner, restore = f"trace-{call('get', '/v1/traces/sea')['id']}", f"/v1/restores/{0:032}"
     call("get", "/v1/backup")
     call("post", f"/v1/backup/{owner}/read", call("get", f"/v1/backup/{owner}/pages/0"))
+    call("post", "/v1/backup/archive", b"\0")
     # A cluster with traces takes no restore.
     for path in ["", f"/owners/{owner}/pages/0"]:
         call("get", restore + path, status=409)
-    for path in [f"/owners/{owner}", "/catalogue/0"]:
+    for path in [f"/owners/{owner}", "/archive", "/catalogue/0"]:
         call("post", restore + path, b"none", status=409)
     call("post", restore, status=409)
     call("post", f"{restore}/finish", {"catalogue": f"{0:032}", "deleted": []}, status=409)
