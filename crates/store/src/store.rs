@@ -41,7 +41,7 @@ pub struct Settings {
     pub index_bytes: u64,
     /// For how many sweeps, two to a second, an index counts as in use.
     pub idle_sweeps: u64,
-    /// How many cores hashing and sealing may keep busy.
+    /// How many cores uploads and seals may keep busy.
     pub threads: usize,
 }
 
@@ -89,8 +89,8 @@ pub(crate) struct Shared {
     pub census: tokio::sync::Mutex<Census>,
     /// Bytes of uploads from clients.
     pub uploads: FairQueue,
-    /// Threads that hash large uploads.
-    pub hashers: FairQueue,
+    /// Bytes of those that are being saved.
+    pub saves: FairQueue,
     pub seal_queue: FairQueue,
     /// Bytes of copies from other servers.
     pub arrivals: Arc<Semaphore>,
@@ -147,7 +147,7 @@ impl Store {
             sealed: OnceLock::new(),
             census: Default::default(),
             uploads: crate::write::fair_budget(settings.admitted_bytes),
-            hashers: FairQueue::new(settings.threads as u64),
+            saves: FairQueue::new(settings.threads as u64 * crate::write::SAVING_BYTES),
             seal_queue: crate::seal_batch::queue(settings.threads),
             arrivals: Arc::new(Semaphore::new(settings.admitted_bytes as usize)),
             gates: Mutex::default(),

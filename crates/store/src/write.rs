@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use ripplecast_net::{FairQueue, Lane, Permit, Request, claim};
@@ -30,6 +31,8 @@ use crate::{Owner, SealedTrace, Store, StoreError};
 pub(crate) const SMALL_BYTES: usize = 256 << 10;
 /// So many uploads to one server may. More would fill that lane if its disk hung.
 const EXPRESS_UPLOADS: usize = 4;
+/// Of the large uploads that are admitted, this much is hashed and copied at once for each thread.
+pub(crate) const SAVING_BYTES: u64 = 16 << 20;
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long, after the acknowledgement, a third copy waits its turn before it is left to repair.
 const THIRD_COPY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -177,15 +180,18 @@ impl Store {
         upload: Upload,
         admission: Admission,
     ) -> Result<BTreeSet<ServerId>, StoreError> {
-        let records = self.hash(upload, ranks).await?;
+        let _turn = self.turn_to_save(&upload).await;
+        let records = self.offload(move || upload.into_records(ranks)).await?;
         self.choose_and_save(owner, records, admission).await
     }
 
-    /// Large uploads take turns, or their threads would leave a quick request a sliver of a core.
-    async fn hash(&self, upload: Upload, ranks: u32) -> Result<Vec<Record>, StoreError> {
-        let is_large = upload.chunks.iter().map(|it| it.bytes.len()).sum::<usize>() > SMALL_BYTES;
-        let _turn = if is_large { Some(self.0.hashers.acquire(1).await) } else { None };
-        self.offload(move || upload.into_records(ranks)).await
+    /// Large uploads take turns, or their threads and copies would leave a quick request a sliver of a core.
+    async fn turn_to_save(&self, upload: &Upload) -> Option<Permit> {
+        let size_bytes: usize = upload.chunks.iter().map(|chunk| chunk.bytes.len()).sum();
+        OptionFuture::from(
+            (size_bytes > SMALL_BYTES).then(|| self.0.saves.acquire(size_bytes as u64)),
+        )
+        .await
     }
 
     async fn choose_and_save(
@@ -225,7 +231,8 @@ impl Store {
         admission: Admission,
     ) -> Result<(), StoreError> {
         let (owner, ranks) = (trace.seal().root.owner, trace.seal().ranks);
-        let mut records = self.hash(upload, ranks).await?;
+        let _turn = self.turn_to_save(&upload).await;
+        let mut records = self.offload(move || upload.into_records(ranks)).await?;
         records.sort_by_key(|record| record.id.group());
         let mut beyond = BTreeSet::new();
         for same_group in records.chunk_by(|one, other| one.id.group() == other.id.group()) {
