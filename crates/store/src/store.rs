@@ -79,6 +79,8 @@ pub(crate) struct Shared {
     pub packs: Packs,
     pub cache: Cache,
     pub layout: watch::Sender<Arc<Layout>>,
+    /// Wakes tasks in the order in which they came. A `watch` draws lots, so a seed would not repeat.
+    layout_changed: Notify,
     pub is_deleted: OnceLock<Box<dyn Fn(Owner) -> bool + Send + Sync>>,
     is_unlisted: OnceLock<Box<dyn Fn(Owner) -> bool + Send + Sync>>,
     is_foreign: OnceLock<Box<dyn Fn(Owner) -> bool + Send + Sync>>,
@@ -139,6 +141,7 @@ impl Store {
             packs: Packs::open(disk.clone(), roll_disk, &settings)?,
             cache: Cache::open(cache_disk)?,
             layout: watch::Sender::default(),
+            layout_changed: Notify::new(),
             is_deleted: OnceLock::new(),
             is_unlisted: OnceLock::new(),
             is_foreign: OnceLock::new(),
@@ -204,6 +207,7 @@ impl Store {
             }
             newer
         });
+        self.0.layout_changed.notify_waiters();
     }
 
     pub(crate) fn was_thin_at_start(&self, owner: Owner) -> bool {
@@ -279,7 +283,11 @@ impl Store {
 
     /// Waits until it has been told of the membership at this epoch, or of a later one.
     pub async fn reach(&self, epoch: u64) {
-        self.0.layout.subscribe().wait_for(|layout| layout.epoch >= epoch).await.ok();
+        while let changed = self.0.layout_changed.notified()
+            && self.layout().epoch < epoch
+        {
+            changed.await;
+        }
     }
 
     /// The servers that should hold a rank's chunks.

@@ -245,4 +245,7 @@ fn run_seeds(count: u64, copysets: &[[u64; 3]], servers: Servers) {
 #[test]
 fn a_seed_replays_exactly() {
     assert_eq!(run(7, &[], Servers::Plain), run(7, &[], Servers::Plain));
+    for seed in 27..33 {
+        assert_eq!(run(seed, &[], Servers::Unloading), run(seed, &[], Servers::Unloading));
+    }
 }

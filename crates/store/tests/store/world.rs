@@ -322,7 +322,10 @@ impl World {
             }
         };
         tokio::time::timeout(Duration::from_secs(120), wait).await.expect("repair finishes");
-        self.lost_machines.lock().clear();
+        // As in the catalogue, this begins an epoch.
+        if !std::mem::take(&mut *self.lost_machines.lock()).is_empty() {
+            self.announce();
+        }
     }
 
     /// What each machine's disks would hold if its power failed now. It asks no store.
