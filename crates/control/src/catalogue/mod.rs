@@ -316,6 +316,7 @@ pub struct Catalogue {
     /// The same for the latest submissions that were given an existing run, each with that run.
     reusing_keys: Arc<VecDeque<([u8; 16], RunId)>>,
     /// The version at which each kind of event last happened that a late change could undo.
+    #[serde(deserialize_with = "late::read_versions")]
     happened: imbl::OrdMap<u16, u64>,
     /// The names of all deleted traces, and all keys that have dropped out of the two lists above.
     deleted_names: tombstones::Tombstones,

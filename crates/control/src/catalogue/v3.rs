@@ -30,6 +30,7 @@ pub(super) struct Catalogue {
     pub turns: BTreeMap<String, u64>,
     pub spent_keys: Arc<VecDeque<[u8; 16]>>,
     pub reusing_keys: Arc<VecDeque<([u8; 16], RunId)>>,
+    #[serde(deserialize_with = "super::late::read_versions")]
     pub happened: imbl::OrdMap<u16, u64>,
     pub rules: Rules,
 }

@@ -36,6 +36,7 @@ pub(super) struct Catalogue {
     turns: BTreeMap<String, u64>,
     spent_keys: Arc<VecDeque<[u8; 16]>>,
     reusing_keys: Arc<VecDeque<([u8; 16], RunId)>>,
+    #[serde(deserialize_with = "super::late::read_versions")]
     happened: imbl::OrdMap<u16, u64>,
     custody: Arc<Custody>,
     rules: Rules,

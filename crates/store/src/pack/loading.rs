@@ -163,9 +163,10 @@ impl Packs {
         };
         let mut all = Vec::from_iter(self.logs().into_iter().map(usage));
         let (mut count, mut total_bytes) = (all.len(), all.iter().map(|it| it.2).sum::<u64>());
-        all.retain(|&(last_use, _, bytes)| {
-            last_use + self.idle_sweeps + bytes / BYTES_PER_SWEEP <= now
-        });
+        // A pass over many owners loads a gigabyte a second.
+        let is_flooded = total_bytes > 2 * self.index_bytes;
+        let idle_sweeps = if is_flooded { self.idle_sweeps.min(1) } else { self.idle_sweeps };
+        all.retain(|&(last_use, _, bytes)| last_use + idle_sweeps + bytes / BYTES_PER_SWEEP <= now);
         all.sort_unstable();
         for (_, owner, bytes) in all {
             if (count > MOST_LOADED || total_bytes > self.index_bytes) && self.unload(owner) > 0 {
