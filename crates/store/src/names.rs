@@ -19,7 +19,6 @@ const TAG_DIGITS: usize = 10;
 
 impl Owner {
     /// An id is a number with a random tag in these low bits, or from earlier releases only a number.
-    /// The first eight million stay exact in JSON.
     pub const TAG_BITS: u32 = 30;
 
     pub(crate) const FIRST: Self = Self::Trace(0);

@@ -31,8 +31,9 @@ use crate::{Owner, SealedTrace, Store, StoreError};
 pub(crate) const SMALL_BYTES: usize = 256 << 10;
 /// So many uploads to one server may. More would fill that lane if its disk hung.
 const EXPRESS_UPLOADS: usize = 4;
-/// Of the large uploads that are admitted, this much is hashed and copied at once for each thread.
-pub(crate) const SAVING_BYTES: u64 = 16 << 20;
+/// Of the large uploads that are admitted, this much is hashed and copied at once for each thread: one
+/// full batch. More is quicker for them and slower for all else, as journal/fair-shares.md shows.
+pub(crate) const SAVING_BYTES: u64 = 9 << 19;
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long, after the acknowledgement, a third copy waits its turn before it is left to repair.
 const THIRD_COPY_TIMEOUT: Duration = Duration::from_secs(1);
