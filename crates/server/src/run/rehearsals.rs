@@ -1,8 +1,8 @@
 //! Finds the starts of a pass's tasks ahead of them, where it has few cuts and no noise.
 //!
 //! Without noise, a start that is later for all ranks alike gives an end that is as much later. And
-//! collectives soon make a job forget how its ranks stood towards each other. So each *slab* of windows is rehearsed
-//! from its recorded start, side by side, and then from the end of the slab before it, until each has
+//! collectives soon make a job forget how its ranks stood towards each other. So the last windows of each *slab* are rehearsed
+//! from their recorded start, side by side, and then all of it from the end of the slab before it, until each has
 //! begun as that one ends but for such an offset. Adding the offsets up then gives every true start.
 //!
 //! Nothing but its end is taken from a rehearsal. Such a start counts as a baton: the engine must
@@ -79,8 +79,19 @@ pub(super) async fn may_settle(leader: &Leader<'_>, slabs: &[Range<u32>]) -> boo
         .any(|own| own.as_ref().is_none_or(|it| it.joins > 0))
 }
 
+/// As many of a slab's last windows as the job needs to forget its start.
+fn tail(leader: &Leader<'_>, slab: &Range<u32>) -> Range<u32> {
+    let (plan, mut events) = (&leader.graph.plan, 0);
+    let is_enough = |&at: &u32| {
+        events += plan.windows[at as usize].events;
+        events >= (RANK_EVENTS * u64::from(plan.ranks())).max(SLAB_EVENTS)
+    };
+    slab.clone().rfind(is_enough).unwrap_or(slab.start)..slab.end
+}
+
 /// A slab's last rehearsal.
 struct Rehearsal {
+    first: u32,
     /// None at a segment's start.
     start: Option<State>,
     end: State,
@@ -110,6 +121,11 @@ pub(super) async fn find_starts(
         };
         let mut due = Vec::new();
         for slab in slabs {
+            let is_guessed = !(is_recorded
+                || work.can_begin(model, slab.start)
+                || known.contains_key(&slab.start));
+            let slab =
+                &if is_guessed && rounds.is_empty() { tail(leader, slab) } else { slab.clone() };
             let (first, last) = (WindowId(slab.start), rehearsed.get(&slab.end));
             let before = known.get(&slab.start).or(rehearsed.get(&slab.start).map(|own| &own.end));
             let recorded = || {
@@ -119,7 +135,7 @@ pub(super) async fn find_starts(
             let (start, rest) = (before.cloned().or_else(recorded), |own: &Option<State>| {
                 own.as_ref().map(|it| it.rest)
             });
-            if last.is_none_or(|own| rest(&own.start) != rest(&start)) {
+            if last.is_none_or(|own| (own.first, rest(&own.start)) != (slab.start, rest(&start))) {
                 round.starts.extend(start.map(|own| (slab.start, own)));
                 due.push(slab.clone());
             }
@@ -142,13 +158,16 @@ pub(super) async fn find_starts(
                 round.starts.get(&windows.start),
                 "a rehearsal begins as it is told"
             );
-            rehearsed.extend(end.map(|end| (windows.end, Rehearsal { start: baton, end })));
+            rehearsed.extend(
+                end.map(|end| (windows.end, Rehearsal { first: windows.start, start: baton, end })),
+            );
         }
     }
     for slab in slabs {
-        let Rehearsal { start, mut end } =
+        let Rehearsal { first, start, mut end } =
             rehearsed.remove(&slab.end).expect("the first round has all");
         match (start, known.get(&slab.start).or(work.starts.get(&slab.start))) {
+            _ if first != slab.start => continue,
             (None, _) => {}
             _ if is_recorded => {}
             (Some(tried), Some(start)) if tried.rest == start.rest => {

@@ -155,6 +155,8 @@ pub(super) struct Ceilings {
     pub sections: Vec<Section>,
     /// The shards that a higher ceiling than the recorded time was sent to.
     pub reached: BTreeSet<ShardId>,
+    /// Those of all its windows.
+    pub levels: usize,
     open: Section,
 }
 
@@ -169,6 +171,7 @@ impl Ceilings {
         (self.log.marked_ns, self.log.section_start_ns) = (0, 0);
         self.sections.clear();
         self.reached.clear();
+        self.levels = 0;
     }
 
     /// Runs the next window, given the tiles that are awake. Gives whether its times fit the lanes.
@@ -195,6 +198,7 @@ impl Ceilings {
             self.tiles.push(tile);
         }
         stages.sort_unstable();
+        self.levels += stages.chunk_by(|a, b| a.0 == b.0).count();
         let cuts = self.tiles[peers.start].staged.wiring().cuts.clone();
         if self.tiles[peers.clone()].iter().any(|own| own.staged.wiring().cuts.len() != cuts.len())
             || cuts.is_empty() && plan.windows[window.index()].cut

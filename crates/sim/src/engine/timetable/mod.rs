@@ -46,6 +46,8 @@ const SWEPT_EVENTS: u64 = 24;
 const CREDIT_INTERVALS: i64 = 2;
 /// More would take longer to send and to look up than they save.
 const MOST_PIECES: usize = 1 << 13;
+/// Ceilings charge each of a path's legs a detour. With more levels between two cuts, no search of a large interval gets under them.
+const MOST_LEVELS: usize = 32;
 
 /// What one task leaves to the next.
 #[derive(Debug, Default)]
@@ -200,13 +202,18 @@ impl Tabulation {
                     return Ok(None);
                 }
             }
+            let events = events(&model, &windows);
+            let is_deep = scratch.ceilings.levels > MOST_LEVELS * scratch.ceilings.sections.len();
+            if is_deep && events > OPEN_EVENTS && shared_phase.is_none() {
+                timetable.push(cycle.period_ns, &[]);
+                continue;
+            }
             reached.extend(&scratch.ceilings.reached);
             if reached.iter().any(|shard| self.awake.binary_search(shard).is_err()) {
                 reached.extend(&self.awake);
                 self.wake(reached);
                 return Ok(None);
             }
-            let events = events(&model, &windows);
             let share = (events.max(1) * u64::from(self.cores) / SWEPT_EVENTS) as i64;
             let (credit, events) =
                 (self.credit.unwrap_or(CREDIT_INTERVALS * share) + share, events.max(OPEN_EVENTS));
