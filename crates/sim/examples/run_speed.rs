@@ -130,6 +130,7 @@ fn sweep(model: &Arc<Model>, graph: &MemoryGraph) -> Result<(), Box<dyn Error>> 
         let began = cpu_time::ThreadTime::now();
         let (unpacker, unpacked) = (unpack(windows.clone())?, began.elapsed());
         let mut slab = unpacker.finish(urgent);
+        slab.scout(&|| false);
         slab.handle_start(start.clone());
         let (bytes, lag, pruned) = (slab.bytes() as f64 / events, slab.lag(), began.elapsed());
         let mut parts = Vec::new();

@@ -1,5 +1,6 @@
 //! A sweep gives the very states that the engine ends with, and so the oracle's timeline.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -38,14 +39,18 @@ struct Counts {
     passed: usize,
     /// How many more were passed over with pruning than without, in slabs that followed no delay graph.
     pruned: isize,
-    /// How many windows went by a delay graph.
+    /// How many windows went by a delay graph or a scout.
     followed: usize,
+    /// Each slab's scouts are stopped once they have asked so often.
+    scout_turns: usize,
     /// All slabs of one graph share it, whatever their scenario.
     scratch: Arc<Scratch>,
 }
 
 /// Gives a slab its start a shard at a time, and makes it go as far as it can after each.
 fn sweep(mut slab: Slab, start: Option<Checkpoint>, counts: &mut Counts) -> Checkpoint {
+    let turns = Cell::new(0);
+    slab.scout(&|| turns.replace(turns.get() + 1) >= counts.scout_turns);
     let mut parts = match start {
         Some(Checkpoint::Shards(all)) => {
             Vec::from_iter(all.into_iter().map(|own| Checkpoint::Shards([own].into())))
@@ -241,6 +246,41 @@ fn pruned_sections_match_the_oracle() {
     assert!(passed > 500, "{passed}");
 }
 
+/// Relays it in three slabs, and gives through how many windows they followed something.
+fn followed_in_long_slabs(
+    graph: &MemoryGraph,
+    case: &Case,
+    (seed, scout_turns): (u64, usize),
+) -> usize {
+    let model = Arc::new(Model::new(graph.plan.clone(), &case.scenario()).unwrap());
+    let (place, mut counts) =
+        (format!("seed {seed}: {case:?}"), Counts { scout_turns, ..Counts::default() });
+    let size = graph.plan.windows.len() * 2 / 5 + 1;
+    let tallies = relay(graph, &model, (size, &mut counts), &place).0.tallies;
+    let digest = Outline::join(&model, &tallies[0]).unwrap().digest();
+    assert_eq!(digest, oracle::replay(graph, case).digest, "{place}");
+    counts.followed
+}
+
+#[test]
+fn sweeps_that_meet_a_scout_match_the_oracle() {
+    let mut followed = [0; 2];
+    for seed in 0..seeds(6) {
+        let (rng, kind) = (&mut fastrand::Rng::with_seed(seed), seed as usize % followed.len());
+        let (pattern, steps, most_us) =
+            [(Pattern::HotspotEven, 60, 30_000), (Pattern::Hotspot, 24, 2_000)][kind];
+        let trace = Spec { ranks_per_node: 8, ..Spec::new(pattern, 72, steps, seed) }.in_memory();
+        let graph = laid_out(&trace, Some(4_000), rng.usize(1..4));
+        let (share, detour) = (rng.u32(5..40), rng.u32(most_us / 4..most_us));
+        let jitter = vec![&*format!("share={share}%,detour={detour}us,pattern=periodic").leak()];
+        let case = Case { jitter, slow_compute: rng.bool().then_some((1, 13)), ..Case::default() };
+        let [without, with] = [0, rng.usize(50..500)]
+            .map(|turns| followed_in_long_slabs(&graph, &case, (seed, turns)));
+        followed[kind] += with - without;
+    }
+    assert!(followed.iter().all(|&windows| windows > 10), "{followed:?}");
+}
+
 #[test]
 fn delay_graphs_match_the_oracle() {
     let mut followed = [0; 4];
@@ -268,13 +308,7 @@ fn delay_graphs_match_the_oracle() {
             Case { jitter, slow_compute, exact_clock: true, ..Case::default() }
         };
         for case in Vec::from_iter((0..5).map(case)) {
-            let model = Arc::new(Model::new(graph.plan.clone(), &case.scenario()).unwrap());
-            let (place, mut counts) = (format!("seed {seed}: {case:?}"), Counts::default());
-            let size = graph.plan.windows.len() * 2 / 5 + 1;
-            let tallies = relay(&graph, &model, (size, &mut counts), &place).0.tallies;
-            let digest = Outline::join(&model, &tallies[0]).unwrap().digest();
-            assert_eq!(digest, oracle::replay(&graph, &case).digest, "{place}");
-            followed[kind] += counts.followed;
+            followed[kind] += followed_in_long_slabs(&graph, &case, (seed, 0));
         }
     }
     assert!(followed[..3].iter().all(|&windows| windows > 40), "{followed:?}");

@@ -29,6 +29,8 @@ use crate::run::{failure, kept, measure, record};
 
 /// How many windows' tiles are being read while one is unpacked, counting its own.
 const READ_AHEAD: usize = 3;
+/// No lower than the engine's, since the run waits for a scout to end its window.
+const SCOUT_PRIORITY: i32 = 16;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct SweepSlab {
@@ -152,9 +154,9 @@ impl Sweeper<'_> {
             // A slab can be unpacked again, so nobody waits for its memory while it lies idle.
             let unpacked = tokio::select! {
                 biased;
-                () = begun.cancelled() => Some((held, slab)),
+                slab = scout_until(begun, slab) => Some((held, slab?)),
                 () = memory::shortage(self.server) => {
-                    drop((held, slab));
+                    drop(held);
                     begun.cancelled().await;
                     None
                 }
@@ -283,7 +285,7 @@ impl Sweeper<'_> {
         mut parts: Parts,
         baton: Option<Slot>,
     ) -> Result<(Bytes, Effort), ApiError> {
-        let (over, (sender, result)) = (CancellationToken::new(), oneshot::channel());
+        let over = CancellationToken::new();
         let (_until_dropped, batons) = (over.clone().drop_guard(), self.batons.clone());
         let (scratch, most_bytes) =
             (kept::scratch(self.server, self.graph), kept::limit_bytes(self.server));
@@ -302,7 +304,7 @@ impl Sweeper<'_> {
                 return Ok((end, effort));
             }
         }
-        let work = move || {
+        let work = move |sender: oneshot::Sender<_>| {
             stop::watch(move || over.is_cancelled());
             let outcome =
                 stop::catch(|| run_slab(&mut slab, &mut parts, (&batons, baton.as_ref())));
@@ -311,11 +313,35 @@ impl Sweeper<'_> {
             crate::start::lower_priority(8);
             slab.recycle(&scratch, most_bytes);
         };
-        let thread = std::thread::Builder::new().name("sweep".into()).spawn(work);
-        thread.map_err(|error| ApiError::unavailable(format!("cannot start a thread: {error}")))?;
-        let bug = |_| Err(ApiError::internal("the sweep hit a bug; the server's log has more"));
-        result.await.unwrap_or_else(bug)
+        on_own_thread("sweep", work).await
     }
+}
+
+/// Gives the slab back once its start has `begun` to come. Its scouts take only idle time.
+async fn scout_until(begun: &CancellationToken, mut slab: Slab) -> Result<Slab, ApiError> {
+    if slab.wants_scouts() && !begun.is_cancelled() {
+        let over = begun.child_token();
+        let _until_dropped = over.clone().drop_guard();
+        let scout = move |sender: oneshot::Sender<_>| {
+            crate::start::lower_priority(SCOUT_PRIORITY);
+            slab.scout(&|| over.is_cancelled());
+            sender.send(Ok(slab)).ok();
+        };
+        slab = on_own_thread("scout", scout).await?;
+    }
+    begun.cancelled().await;
+    Ok(slab)
+}
+
+async fn on_own_thread<T: Send + 'static>(
+    name: &str,
+    work: impl FnOnce(oneshot::Sender<Result<T, ApiError>>) + Send + 'static,
+) -> Result<T, ApiError> {
+    let (sender, result) = oneshot::channel();
+    let thread = std::thread::Builder::new().name(name.into()).spawn(|| work(sender));
+    thread.map_err(|error| ApiError::unavailable(format!("cannot start a thread: {error}")))?;
+    let bug = |_| Err(ApiError::internal("the sweep hit a bug; the server's log has more"));
+    result.await.unwrap_or_else(bug)
 }
 
 fn no_baton() -> ApiError {

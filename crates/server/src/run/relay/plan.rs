@@ -310,8 +310,10 @@ impl Setting<'_> {
             let rows =
                 &self.rows[self.rows.partition_point(|row| row.windows.end <= chain.start)..];
             let mut first = chain.start;
-            for row in rows.iter().take_while(|row| row.windows.start < chain.end) {
-                let own = first..row.windows.end.min(chain.end);
+            let holder = |row: &Row| row.whole_holders().first().copied();
+            let homes = rows.chunk_by(|a, b| holder(a).is_some() && holder(a) == holder(b));
+            for home in homes.take_while(|home| home[0].windows.start < chain.end) {
+                let (row, own) = (&home[0], first..home[home.len() - 1].windows.end.min(chain.end));
                 let all = self.events(&own);
                 if all < (most / 3.).min(FETCHED_EVENTS) && own.end < chain.end {
                     continue;

@@ -48,7 +48,7 @@ pub(super) fn sweep(model: &Model, patterns: &[Pattern], course: &mut Course) ->
 }
 
 /// The rows of its largest ring, and its bundles.
-fn sizes(course: &Course) -> (usize, usize) {
+pub(super) fn sizes(course: &Course) -> (usize, usize) {
     let rows = course.windows.iter().map(|window| Ring::<i32>::rows(window.route.reach));
     (rows.max().unwrap_or(0), course.lanes.len())
 }
@@ -97,6 +97,43 @@ impl<W: Word> Memory<W> {
         let value = |at| course.origins.arrival(at, on_clock(self.carried[first + at]), known);
         let values = Vec::from_iter(lanes(&boundary.leaving[shard]).map(value));
         course.take_end(shard, bundles.iter().flat_map(|own| own.clock.0.map(on_clock)), &values)
+    }
+
+    /// Puts every rank, and so many carried values, at a time on the segment's clock.
+    #[inline(always)]
+    pub fn start_at<V: Vector<Word = W>>(&mut self, time_ns: i64, carried: usize) {
+        self.move_zero::<V>(time_ns - FIRST_NS - self.zero_ns);
+        self.meet::<V>(time_ns);
+        self.carried = vec![W::cut(FIRST_NS); carried];
+    }
+
+    /// After a window that ends at a cut, that cut's time on the segment's clock.
+    pub fn cut_ns(&self) -> i64 {
+        self.zero_ns.wrapping_add(self.carried[0].into())
+    }
+
+    /// Runs all of it. `None` if a time outgrows the lanes.
+    #[inline(always)]
+    pub fn sweep_window<V: Vector<Word = W>>(
+        &mut self,
+        (window @ Window { route, .. }, lanes): (&Window, &[Mask]),
+        patterns: &[Pattern],
+    ) -> Option<()> {
+        if W::BITS < 64 {
+            self.follow::<V>(lanes);
+        }
+        let Self { bundles, detours, ring, carried, zero_ns } = self;
+        let ring = &mut Ring::new(route.reach, kernel::aligned(ring));
+        ring.enter(0, carried);
+        let (all, noise) =
+            ((Default::default(), route.columns.len()), (patterns, &mut detours[..], *zero_ns));
+        V::apart(
+            #[inline(always)]
+            || section::<V>(window, all, (bundles, ring), noise),
+        )?;
+        carried.clear();
+        carried.extend(route.carry.iter().map(|&place| ring.get(place)));
+        Some(())
     }
 
     /// The ranks' clocks and then the carried values, on the segment's clock.
@@ -255,12 +292,19 @@ impl Sweep<'_> {
         {
             stop::check();
             // Where it has just left the graph, it would only fail again.
-            if leap.is_none() && (at == 0 || at > followed_until) && course.delays.has_gate(at) {
+            let may_follow = leap.is_none() && (at == 0 || at > followed_until);
+            if may_follow && course.delays.has_gate(at) {
                 memory.list_times(&course.lanes, &mut times_ns);
                 if let Some(end) = follower.follow(at, &mut times_ns) {
                     memory.set_times::<V>(&course.lanes, &times_ns)?;
                     followed_until = end;
                 }
+            } else if may_follow
+                && window.follows_cut
+                && let Some((end, time_ns)) = course.scouts.follow(at, memory.cut_ns())
+            {
+                memory.start_at::<V>(time_ns, course.windows[end - 1].route.carry.len());
+                followed_until = end;
             }
             if at < followed_until {
                 (first, next) = (first + cuts.len(), next + cuts.len());

@@ -18,6 +18,7 @@ mod prune;
 mod rounding;
 mod route;
 mod router;
+mod scouts;
 mod scratch;
 mod skeleton;
 mod strips;
@@ -34,6 +35,7 @@ use ripplecast_trace::Nanos;
 
 use self::delays::Follower;
 pub use self::prune::Pruning;
+use self::scouts::{Scouting, Scouts};
 pub use self::scratch::Scratch;
 use self::scratch::Tools;
 use self::unpack::{Course, Unpacking};
@@ -169,6 +171,11 @@ impl Unpacker {
                     tools.pruner.prune((&model, rules), course, pruning);
                     if course.skeletons.iter().all(Option::is_none) {
                         course.delays = delays::find(&model, course, pruning);
+                        if course.delays.is_empty() {
+                            course.scouts =
+                                Scouts::new(course, &rules.patterns, pruning.most_sweeps())
+                                    .unwrap_or_default();
+                        }
                     }
                 }
                 clocks::prepare(&model, course);
@@ -207,6 +214,24 @@ impl Slab {
     /// The share of its sweep that must be done before that of a slab like it can follow at full speed.
     pub fn lag(&self) -> f64 {
         self.wavefronts.iter().map(Wavefront::lag).reduce(f64::max).unwrap_or(1.)
+    }
+
+    pub fn wants_scouts(&self) -> bool {
+        self.variants.iter().any(|own| own.scouts.are_wanted())
+    }
+
+    /// Uses the wait for its start to shorten its sweep, until that `is_over` or it can gain no more.
+    pub fn scout(&mut self, is_over: &dyn Fn() -> bool) {
+        for (course, rules) in self.variants.iter_mut().zip(&self.model.variants) {
+            let (mut scouts, patterns) = (std::mem::take(&mut course.scouts), &rules.patterns);
+            self.model.instructions.run(Scouting {
+                scouts: &mut scouts,
+                course,
+                patterns,
+                is_over,
+            });
+            course.scouts = scouts;
+        }
     }
 
     /// Takes its start, or that of some more shards. One that begins a segment needs none.
@@ -311,7 +336,7 @@ impl Slab {
         self.variants.iter().map(|own| own.passed).sum()
     }
 
-    /// How many windows it has followed only the delays of, in all variants.
+    /// How many windows it has followed a delay graph or a scout through, in all variants.
     pub fn windows_followed(&self) -> usize {
         self.variants.iter().map(|own| own.followed).sum()
     }

@@ -17,6 +17,7 @@ use super::pricing::Price;
 use super::rounding::Unrounded;
 use super::route::Route;
 use super::router::{KNOWN_ROUTES, Wired};
+use super::scouts::Scouts;
 use super::scratch::{Scratch, Tools};
 use super::skeleton::Skeleton;
 use crate::effects::Effects;
@@ -37,6 +38,7 @@ pub(super) struct Window {
     pub cuts: Vec<usize>,
     /// Whether the one before it ended at a cut.
     pub follows_cut: bool,
+    pub ends_at_cut: bool,
     /// Whether the slab's end needs the times that its route notes.
     pub is_noted: bool,
 }
@@ -60,7 +62,8 @@ pub(super) struct Course {
     /// How many cuts its sweep has passed over.
     pub passed: usize,
     pub delays: DelayGraph,
-    /// Through how many windows its sweep has followed that.
+    pub scouts: Scouts,
+    /// Through how many windows its sweep has followed either.
     pub followed: usize,
     /// For a sweep in narrow lanes, which should not have to wait for the system to find it.
     pub memory: Clocks<i32>,
@@ -229,7 +232,14 @@ impl Unpacking {
             course.route_bytes += route.bytes();
         }
         let follows_cut = turn.window.0 > 0 && model.fresh_start(turn.window) == turn.window;
-        course.windows.push(Window { route, lengths, cuts, follows_cut, is_noted: false });
+        course.windows.push(Window {
+            route,
+            lengths,
+            cuts,
+            follows_cut,
+            ends_at_cut,
+            is_noted: false,
+        });
         let plan = model.plan();
         course.recorded_ns +=
             (plan.windows[turn.window.index()].end - plan.window_start(turn.window)).0;
