@@ -201,7 +201,8 @@ fn a_refused_import_evicts_nothing_and_lost_tiles_are_answered_from_memory() {
             ripplecast export $t --steps 3 --ranks 0..7 --output $t.csv
         done
         # A summary or a third copy that a full disk had refused would be repaired, which may evict.
-        ripplecast nodes; until ripplecast cluster status | grep -q ^Healthy; do sleep 0.1; done
+        ripplecast nodes
+        until ripplecast cluster status --json | grep -q '"under_replicated":0'; do sleep 0.1; done
         tiles=$(find c -name 'trace-*.cache'); test -n "$tiles"
         # Just over the 5% that chunks must leave.
         fill c/server-0 3400K; fill c/server-1 3400K

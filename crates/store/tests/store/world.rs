@@ -50,6 +50,9 @@ pub struct World {
 
 pub fn simulate<T>(work: impl Future<Output = T>) -> T {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
+    // Tokio wakes a channel's waiters in a random order, which only this fixes.
+    #[cfg(tokio_unstable)]
+    runtime.rng_seed(tokio::runtime::RngSeed::from_bytes(&[]));
     runtime.enable_time().start_paused(true).build().unwrap().block_on(work)
 }
 
