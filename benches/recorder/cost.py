@@ -22,6 +22,13 @@ UNTRACED, EZTRACE = "untraced", "EZTrace"
 LAUNCHER = ["mpirun.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none"]
 LAUNCHER += ["--mca", "mpi_yield_when_idle", "0"]
 EVENT_RATES = [200_000, 1_000_000]
+SHAPES = {
+    "loop": "Calls in a loop",
+    "tags": "A new tag each round",
+    "overlap": "Requests that always overlap",
+    "shuffled": "Waits in a random order",
+    "threads": "Two calling threads",
+}
 
 
 def run(words: list[str]) -> str:
@@ -78,9 +85,9 @@ def row(*cells: str) -> None:
 
 
 def calls(tracers: list[str], rounds: int, core: int) -> None:
-    run(["mpicc.openmpi", "-O2", "-w", str(HERE / "calls.c"), "-o", "calls"])
-    for name, tags in ("Calls in a loop", "1"), ("The same with new tags", "30000"):
-        outputs = alternate(tracers, rounds, [core], ["./calls", tags]).values()
+    run(["mpicc.openmpi", "-O2", "-w", "-pthread", str(HERE / "calls.c"), "-o", "calls"])
+    for shape, name in SHAPES.items():
+        outputs = alternate(tracers, rounds, [core], ["./calls", shape]).values()
         plain, *traced = ([number(r"([\d.]+) ns", text) for text in own] for own in outputs)
         added = (spread([ns - median(plain) for ns in own]) for own in traced)
         row(f"{name}, ns a call", spread(plain), *added)
