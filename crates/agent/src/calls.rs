@@ -58,6 +58,7 @@ fn collective(kind: u8) -> Option<Collective> {
 }
 
 /// The call's operation, given the first thing that it starts.
+#[inline(always)]
 fn op(call: &Call, first: Option<u8>) -> Op {
     let pick = |blocking, other| if call.mode == mode::IMMEDIATE { other } else { blocking };
     match (call.verb, first) {
@@ -115,6 +116,38 @@ impl Calls {
     /// Gives the timeline a call's parts, and returns its operation.
     #[inline(always)]
     pub fn translate(&mut self, line: &mut Line, site: &Site, call: &Call, is_helper: bool) -> Op {
+        // The commonest calls need none of the lists that any other may.
+        let op = match (call.verb, call.mode, call.parts) {
+            _ if site.function.is_some() => None,
+            (verb::SEND, mode::IMMEDIATE, [raw]) if raw[0] as u8 == part::SEND => {
+                self.begin(line, call, RawPart { kind: part::SEND, ..raw.into() })
+            }
+            (verb::RECV, mode::IMMEDIATE, [raw]) if raw[0] as u8 == part::RECV => {
+                self.begin(line, call, RawPart { kind: part::RECV, ..raw.into() })
+            }
+            (verb::WAIT | verb::TEST, mode::BLOCKING, parts) if call.only_completes() => {
+                let mut awaited = None;
+                for raw in parts {
+                    awaited = self.end_request(line, site, call, raw.into(), is_helper).or(awaited);
+                }
+                Some(awaited.filter(|_| !line.has_parts()).map_or(op(call, None), Op::Unmodelled))
+            }
+            _ => None,
+        };
+        op.unwrap_or_else(|| self.translate_any(line, site, &{ *call }, is_helper))
+    }
+
+    /// Opens the request of one message, unless a trace cannot describe that.
+    #[inline(always)]
+    fn begin(&mut self, line: &mut Line, call: &Call, raw: RawPart) -> Option<Op> {
+        let mut purpose = Purpose::default();
+        let part = self.post(&mut line.output.writer, raw, (call, None), &[], &mut purpose)??;
+        self.handles.begin_one(line, (call.handle, call.end), part, purpose);
+        Some(op(call, Some(raw.kind)))
+    }
+
+    #[inline(never)]
+    fn translate_any(&mut self, line: &mut Line, site: &Site, call: &Call, is_helper: bool) -> Op {
         let (mut purpose, mut claimed) = (Purpose::default(), None);
         let (mut modelled, mut awaited) = (call.verb != verb::UNMODELLED, None);
         let (mut parts, mut posts) = (call.parts, std::mem::take(&mut self.posts));
@@ -152,8 +185,9 @@ impl Calls {
                         (raw.kind, raw.bytes) = (part::ALLTOALL, raw.bytes.max(1));
                     }
                     let writer = &mut line.output.writer;
-                    let posted = self.post(writer, raw, (call, series), &mut posts, &mut purpose);
+                    let posted = self.post(writer, raw, (call, series), &posts, &mut purpose);
                     modelled &= posted.is_some();
+                    posts.extend(posted.flatten());
                 }
             }
         }
@@ -244,16 +278,16 @@ impl Calls {
         Some(line.claim(own.request, own.message, false))
     }
 
-    /// Adds what `raw` starts to the call's `posts`, or returns None if a trace cannot describe it.
+    /// What `raw` starts after the call's `posts`, if anything. None if a trace cannot describe it.
     #[inline(always)]
     fn post(
         &self,
         writer: &mut RankWriter,
         raw: RawPart,
         (call, series): (&Call, Option<CommId>),
-        posts: &mut Vec<Part>,
+        posts: &[Part],
         purpose: &mut Purpose,
-    ) -> Option<()> {
+    ) -> Option<Option<Part>> {
         let comm = self.communicators.get(raw.handle)?;
         let (mut peer, mut tag, mut id) = (comm.world_rank(raw.peer), raw.tag, comm.id);
         let kind = match raw.kind {
@@ -277,7 +311,7 @@ impl Calls {
                 PartKind::Recv
             }
             // It only names the communicator of an exchange that may have no message.
-            part::NEIGHBOUR_SEND if raw.peer == CALLER => return Some(()),
+            part::NEIGHBOUR_SEND if raw.peer == CALLER => return Some(None),
             part::NEIGHBOUR_SEND | part::NEIGHBOUR_RECV => {
                 id = series.unwrap_or(comm.neighbourhood);
                 if raw.kind == part::NEIGHBOUR_SEND { PartKind::Send } else { PartKind::Recv }
@@ -286,7 +320,7 @@ impl Calls {
                 id = posts.first()?.comm;
                 if raw.kind == part::FROM { PartKind::From } else { PartKind::To }
             }
-            _ if comm.members.size == 1 && !comm.members.inter => return Some(()),
+            _ if comm.members.size == 1 && !comm.members.inter => return Some(None),
             _ => {
                 if raw.tag == OWN_OPERATION && raw.bytes > MPICH_SHORT_REDUCE_BYTES {
                     writer.count(OWN_REDUCES, 1);
@@ -294,12 +328,10 @@ impl Calls {
                 if raw.kind == part::ALLTOALL && raw.tag == UNEVEN {
                     writer.count(TOO_MANY_PEERS, 1);
                 }
-                posts.push(self.collective_part(comm, series.unwrap_or(id), raw)?);
-                return Some(());
+                return self.collective_part(comm, series.unwrap_or(id), raw).map(Some);
             }
         };
-        posts.push(Part { kind, peer: peer?, tag, comm: id, bytes: raw.bytes, request: None });
-        Some(())
+        Some(Some(Part { kind, peer: peer?, tag, comm: id, bytes: raw.bytes, request: None }))
     }
 
     fn collective_part(&self, comm: &Comm, id: CommId, raw: RawPart) -> Option<Part> {

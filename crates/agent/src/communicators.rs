@@ -43,6 +43,7 @@ impl Comm {
         Rc::new(Self { id, neighbourhood, members, persistent: Default::default() })
     }
 
+    #[inline(always)]
     pub fn world_rank(&self, peer: i32) -> Option<RankId> {
         let peer = u32::try_from(peer).ok().filter(|&peer| peer < self.members.size)?;
         Some(self.members.peers.as_ref().map_or(RankId(peer), |peers| peers[peer as usize]))
@@ -84,7 +85,7 @@ impl Communicators {
     }
 
     /// None for one that was made out of sight, or that reaches into another job.
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, handle: u64) -> Option<&Rc<Comm>> {
         self.live.get(&handle)
     }

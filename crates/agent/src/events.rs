@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use ripplecast_timeline::Output;
 use ripplecast_trace::{
-    Chunk, ChunkSink, Event, Measure, Nanos, OffCpu, Op, Part, RankWriter, Reserved, SinkError,
-    Step, WriteError,
+    CallPath, Chunk, ChunkSink, Event, Measure, Nanos, OffCpu, Op, Part, RankWriter, RegionKey,
+    Reserved, SinkError, Step, WriteError,
 };
 
 use crate::listing::Listing;
@@ -35,6 +35,31 @@ fn longer(one: Freeze, other: Freeze) -> Freeze {
     one.into_iter().chain(other).max_by_key(|&(_, lost)| lost)
 }
 
+const PAIR_BITS: u32 = 10;
+
+/// The shapes that a call with this stack, and the compute before it, have had in a chunk.
+#[derive(Clone, Copy)]
+struct Pair {
+    chunk: u32,
+    stack: u32,
+    before: RegionKey,
+    shapes: [u16; 2],
+}
+
+impl Pair {
+    const NONE: Self = Self { chunk: u32::MAX, stack: 0, before: RegionKey::NONE, shapes: [0; 2] };
+
+    #[inline(always)]
+    fn hash(stack: u32, call: &Event) -> usize {
+        let mix = |hash: u64, word: u64| (hash ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let hash = call.parts.iter().fold(mix(call.region.0, stack.into()), |hash, part| {
+            let address = u64::from(part.peer.0) << 40 ^ (part.tag as u64) << 28;
+            mix(hash, address ^ part.bytes << 6 ^ part.request.unwrap_or(0))
+        });
+        (hash >> (64 - PAIR_BITS)) as usize
+    }
+}
+
 pub struct Events<'a> {
     pub writer: RankWriter,
     pub listing: Listing,
@@ -48,6 +73,8 @@ pub struct Events<'a> {
     lost: VecDeque<Lost>,
     /// While the last call written is an empty poll: the longest freeze since their run began.
     run_of_polls: Option<Freeze>,
+    /// The latest, by their hashes.
+    pairs: Box<[Pair; 1 << PAIR_BITS]>,
 }
 
 impl<'a> Events<'a> {
@@ -61,6 +88,7 @@ impl<'a> Events<'a> {
             sink,
             lost: VecDeque::new(),
             run_of_polls: None,
+            pairs: Box::new([Pair::NONE; _]),
         }
     }
 
@@ -123,6 +151,28 @@ impl<'a> Events<'a> {
         Ok(self.writer.finish(self.sink)?)
     }
 
+    /// Writes two events that are written as they are, and remembers their shapes under `hash`.
+    #[inline(always)]
+    fn write_new_pair(
+        &mut self,
+        compute: Event,
+        call: Event,
+        hash: usize,
+    ) -> Result<(), WriteError> {
+        let (chunk, first) = (self.writer.chunks(), self.writer.open_events().end);
+        self.listing.note(&compute, &mut self.writer);
+        self.writer.push(compute, self.sink)?;
+        self.listing.note(&call, &mut self.writer);
+        self.writer.push(call, self.sink)?;
+        self.run_of_polls = None;
+        if self.writer.chunks() == chunk {
+            let shapes = self.writer.shapes_from(first).try_into().expect("they are two");
+            self.pairs[hash] =
+                Pair { chunk, stack: self.listing.stack, before: compute.region, shapes };
+        }
+        Ok(())
+    }
+
     #[cold]
     fn write_with_losses(&mut self, event: Event<'_>) -> Result<(), WriteError> {
         let Event { op, parts, start, end, .. } = event;
@@ -159,6 +209,27 @@ impl<'a> Events<'a> {
 
 impl Output for Events<'_> {
     #[inline(always)]
+    fn write_pair(&mut self, compute: Event<'_>, call: Event<'_>) -> Result<(), WriteError> {
+        let is_usual = call.end - compute.start < CallPath::LONG && !call.parts.is_empty();
+        if !is_usual || self.tape.is_some() || !self.is_plain_until(call.end) {
+            self.write(Event { ..compute })?;
+            return self.write(Event { ..call });
+        }
+        let hash = Pair::hash(self.listing.stack, &call);
+        let Pair { chunk, stack, before, shapes } = self.pairs[hash];
+        let lengths_ns = [(compute.end - compute.start).0 as u32, (call.end - call.start).0 as u32];
+        let is_written = (chunk, stack) == (self.writer.chunks(), self.listing.stack)
+            && before == compute.region
+            && self.writer.is_shape_of(shapes[1], &call)
+            && self.repeat((&shapes, &lengths_ns), call.step, call.end, stack);
+        if is_written {
+            Ok(())
+        } else {
+            self.write_new_pair(Event { ..compute }, Event { ..call }, hash)
+        }
+    }
+
+    #[inline(never)]
     fn write(&mut self, event: Event<'_>) -> Result<(), WriteError> {
         if let Some(tape) = &mut self.tape {
             tape.extend((event.op != Op::Compute).then(|| (event.op, event.parts.to_vec())));

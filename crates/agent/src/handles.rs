@@ -9,8 +9,8 @@ use std::rc::Rc;
 
 use ripplecast_timeline::{Ending, Request};
 use ripplecast_trace::{Nanos, Part, PartKind, RankId, Unmodelled};
-use rustc_hash::FxHashMap;
 
+use crate::by_handle::ByHandle;
 use crate::communicators::Comm;
 use crate::rank::RawPart;
 use crate::timeline::Line;
@@ -45,39 +45,44 @@ pub struct Use {
 }
 
 /// One of MPI's requests. It has no parts if it moves nothing, or has ended and still has its handle.
-#[derive(Default)]
 struct Open {
-    others: Vec<Request>,
     last: Option<Request>,
     purpose: Purpose,
     /// When the call that made it returned.
     made: Nanos,
     is_wildcard: bool,
+    rare: Option<Box<Rare>>,
+}
+
+/// What few requests have.
+#[derive(Default)]
+struct Rare {
+    /// The parts before the last.
+    others: Vec<Request>,
     /// If it is being cancelled: the status that it had at that time.
-    cancelling: Option<Box<RawPart>>,
+    cancelling: Option<RawPart>,
 }
 
 #[derive(Default)]
 pub struct Handles {
     /// Whether threads may call MPI at once.
     pub is_concurrent: bool,
-    open: FxHashMap<u64, VecDeque<Open>>,
+    open: ByHandle<VecDeque<Open>>,
     /// How many requests are in those.
     pub count: usize,
 }
 
 impl Handles {
     pub fn is_open(&self, handle: u64) -> bool {
-        self.open.get(&handle).is_some_and(|queue| !queue.is_empty())
+        self.open.get(handle).is_some_and(|queue| !queue.is_empty())
     }
 
     pub fn cancel(&mut self, raw: RawPart) {
-        let queue = self.open.get_mut(&raw.handle).into_iter().flatten();
-        queue.for_each(|open| open.cancelling = Some(Box::new(raw)));
+        let queue = self.open.get_mut(raw.handle).into_iter().flatten();
+        queue.for_each(|open| open.rare.get_or_insert_default().cancelling = Some(raw));
     }
 
     /// Posts `parts` under a handle that was `made` at that time. It may have a `claimed` message too.
-    #[inline(always)]
     pub fn begin(
         &mut self,
         line: &mut Line,
@@ -85,31 +90,58 @@ impl Handles {
         (parts, claimed): (&[Part], Option<Request>),
         purpose: Purpose,
     ) {
-        // Empty queues stay for their handle's next use, but not without limit.
-        if self.open.len() > 4096 && self.open.len() == self.open.capacity() {
-            self.open.retain(|_, queue| !queue.is_empty());
-            self.open.reserve(self.open.len());
-        }
-        let mut open = Open { last: claimed, purpose, made, ..Open::default() };
+        let open = self.add(handle, made, purpose);
+        open.last = claimed;
         for (number, &part) in (1..).zip(parts) {
-            if matches!(part.kind, PartKind::From | PartKind::To) {
-                line.part(part);
-                continue;
+            match part.kind {
+                PartKind::From | PartKind::To => line.part(part),
+                _ => open.post(line, part, number == parts.len()),
             }
-            let learns = number == parts.len() && open.purpose.learns.is_some();
-            let request = if learns { line.post_unknown(Some(part)) } else { line.post(part) };
-            open.others.extend(open.last.replace(request));
-            open.is_wildcard = learns && part.peer == RankId::NONE;
         }
-        self.open.entry(handle).or_default().push_back(open);
+    }
+
+    /// The same for one message.
+    #[inline(always)]
+    pub fn begin_one(
+        &mut self,
+        line: &mut Line,
+        (handle, made): (u64, Nanos),
+        part: Part,
+        purpose: Purpose,
+    ) {
+        self.add(handle, made, purpose).post(line, part, true);
+    }
+
+    /// It is filled in its place, since a copy would wait for each field's store.
+    #[inline(always)]
+    fn add(&mut self, handle: u64, made: Nanos, purpose: Purpose) -> &mut Open {
         self.count += 1;
+        let queue = self.open.entry(handle, |queue| !queue.is_empty());
+        let open = queue.push_back_mut(Open::BLANK);
+        (open.made, open.purpose) = (made, purpose);
+        open
     }
 
     /// Completes or frees the oldest request with this handle. An inactive one has none.
     /// Returns the family of its call, if a trace cannot describe that.
     #[inline(always)]
     pub fn end(&mut self, line: &mut Line, raw: RawPart, how: Use) -> Option<Unmodelled> {
-        let queue = self.open.get_mut(&raw.handle)?;
+        let queue = self.open.get_mut(raw.handle)?;
+        let is_shared = |open: &Open| open.purpose.learns.is_none();
+        let is_alone = !how.has_threads && !self.is_concurrent;
+        let is_oldest = queue.len() == 1 || is_alone && is_shared(queue.front()?);
+        if !is_oldest || how.is_kept || how.set_up.is_some() {
+            return self.end_among_rivals(line, RawPart { ..raw }, Use { ..how });
+        }
+        self.count -= 1;
+        let unmodelled = queue.front_mut()?.end(line, raw, self.is_concurrent);
+        queue.pop_front();
+        unmodelled
+    }
+
+    #[inline(never)]
+    fn end_among_rivals(&mut self, line: &mut Line, raw: RawPart, how: Use) -> Option<Unmodelled> {
+        let queue = self.open.get_mut(raw.handle)?;
         // Between a wait's return and its record, another thread may use the handle from start to end.
         let rivals = if self.is_concurrent { MAX_RACERS } else { 1 };
         let is_shareable = || queue.iter().take(rivals).all(|open| open.purpose.learns.is_none());
@@ -123,10 +155,10 @@ impl Handles {
         if is_anothers {
             return None;
         }
-        let open = if how.is_kept {
+        let mut open = if how.is_kept {
             // Without this, the request's second end would take one that another thread has open.
             let purpose = Purpose { unmodelled: None, ..purpose.clone() };
-            std::mem::replace(&mut queue[place], Open { purpose, made, ..Open::default() })
+            std::mem::replace(&mut queue[place], Open { purpose, made, ..Open::BLANK })
         } else {
             self.count -= 1;
             queue.remove(place)?
@@ -136,10 +168,60 @@ impl Handles {
 }
 
 impl Open {
+    const BLANK: Self = Self {
+        last: None,
+        purpose: Purpose { learns: None, unmodelled: None, is_receive: false, set_up: None },
+        made: Nanos::ZERO,
+        is_wildcard: false,
+        rare: None,
+    };
+
     #[inline(always)]
-    fn end(self, line: &mut Line, raw: RawPart, is_concurrent: bool) -> Option<Unmodelled> {
-        let Self { others, last, purpose, is_wildcard, cancelling, .. } = self;
-        let Some(last) = last else { return purpose.unmodelled };
+    fn post(&mut self, line: &mut Line, part: Part, is_last: bool) {
+        let learns = is_last && self.purpose.learns.is_some();
+        let request = if learns { line.post_unknown(Some(part)) } else { line.post(part) };
+        if let Some(earlier) = self.last.replace(request) {
+            self.rare.get_or_insert_default().others.push(earlier);
+        }
+        self.is_wildcard = learns && part.peer == RankId::NONE;
+    }
+
+    /// The message that a status tells of, if it is a receive's.
+    #[inline(always)]
+    fn received(&self, RawPart { peer, tag, bytes, .. }: RawPart) -> Option<Part> {
+        let comm = self.purpose.learns.as_ref()?;
+        Some(Part {
+            peer: comm.world_rank(peer)?,
+            tag,
+            comm: comm.id,
+            bytes,
+            ..Part::new(PartKind::Recv)
+        })
+    }
+
+    #[inline(always)]
+    fn end(&mut self, line: &mut Line, raw: RawPart, is_concurrent: bool) -> Option<Unmodelled> {
+        let Some(last) = self.last.take() else { return self.purpose.unmodelled };
+        if raw.kind != part::DONE || self.rare.is_some() {
+            self.end_in_any_way(line, last, RawPart { ..raw }, is_concurrent);
+        } else if let Some(message) = self.received(raw) {
+            line.end(last, Ending::Did(message));
+        } else {
+            line.end(last, Ending::Complete);
+        }
+        None
+    }
+
+    #[inline(never)]
+    fn end_in_any_way(
+        &mut self,
+        line: &mut Line,
+        last: Request,
+        raw: RawPart,
+        is_concurrent: bool,
+    ) {
+        let Rare { others, cancelling } = self.rare.take().map(|rare| *rare).unwrap_or_default();
+        let Self { ref purpose, is_wildcard, .. } = *self;
         // A send's status is not filled in, so its flag counts only after `MPI_Cancel`.
         // The record of another thread's cancel can come after that of the wait.
         let may_be_cancelled = cancelling.is_some() || is_concurrent && purpose.is_receive;
@@ -152,18 +234,13 @@ impl Open {
         let status = match ending {
             Ending::Complete => Some(raw),
             // A wildcard that was cancelled too late and then freed has only that status.
-            Ending::Freed => cancelling.filter(|_| is_wildcard).map(|raw| *raw),
+            Ending::Freed => cancelling.filter(|_| is_wildcard),
             _ => None,
         };
-        let received =
-            status.zip(purpose.learns).and_then(|(RawPart { peer, tag, bytes, .. }, comm)| {
-                let peer = comm.world_rank(peer)?;
-                Some(Part { peer, tag, comm: comm.id, bytes, ..Part::new(PartKind::Recv) })
-            });
+        let received = status.and_then(|status| self.received(status));
         if is_wildcard && received.is_none() && matches!(ending, Ending::Freed) {
             line.output.writer.count(UNKNOWN_SENDERS, 1);
         }
         line.end(last, received.map_or(ending, Ending::Did));
-        None
     }
 }

@@ -9,6 +9,7 @@
 
 #[cfg(test)]
 mod between_groups;
+mod by_handle;
 mod calls;
 mod clock;
 mod communicators;

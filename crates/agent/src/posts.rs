@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use ripplecast_trace::{CommId, Counter, Entered, Nanos, Need, RankId};
 use rustc_hash::FxHashMap;
 
+use crate::by_handle::ByHandle;
 use crate::communicators::{Comm, Communicators};
 use crate::rank::{Call, Hello, RawPart};
 use crate::wire::{mode, part};
@@ -34,6 +35,7 @@ struct Collectives {
 
 #[derive(Default)]
 struct Request {
+    is_open: bool,
     /// When the call that made it returned.
     made: Nanos,
     needs: Needs,
@@ -64,14 +66,14 @@ pub struct Posts {
     rank: RankId,
     /// How often any count has gone up.
     turns: u64,
-    messages: FxHashMap<Counter, Count>,
+    /// By [`key_of`] their counter.
+    messages: ByHandle<Count>,
     /// These three are by handle.
     collectives: FxHashMap<u64, Collectives>,
-    requests: FxHashMap<u64, usize>,
+    requests: ByHandle<Request>,
     persistent: FxHashMap<u64, Persistent>,
-    /// Requests stay in their places, which are used again, since moving one costs more than counting it.
-    places: Vec<Request>,
-    unused: Vec<usize>,
+    /// The memory for the next request's.
+    spare_needs: Needs,
 }
 
 /// What a call that has not ended is waiting for, and has posted.
@@ -86,9 +88,24 @@ fn is_collective(kind: u8) -> bool {
     matches!(kind, part::NEIGHBOUR_SEND..=part::SCAN | part::SYNC | part::SPARSE_ALLTOALL)
 }
 
+/// A counter of messages in one word.
+#[inline(always)]
+fn key_of(counter: Counter) -> u64 {
+    match counter {
+        Counter::Sends(rank, lane) => u64::from(rank.0) << 32 | u64::from(lane) << 1,
+        Counter::Receives(rank, lane) => u64::from(rank.0) << 32 | u64::from(lane) << 1 | 1,
+        Counter::Collectives(_) => unreachable!("collectives are counted by their handles"),
+    }
+}
+
+fn counter_of(key: u64) -> Counter {
+    let counter = if key & 1 == 0 { Counter::Sends } else { Counter::Receives };
+    counter(RankId((key >> 32) as u32), (key >> 1) as u16)
+}
+
 impl Posts {
     pub fn new(hello: &Hello) -> Self {
-        let (messages, requests, persistent, places, unused) = Default::default();
+        let (messages, requests, persistent) = Default::default();
         let collectives = FxHashMap::from_iter([(hello.world, Collectives::default())]);
         let (rank, tape, has_new_neighbours) = (hello.rank, None, false);
         Self {
@@ -100,8 +117,7 @@ impl Posts {
             collectives,
             requests,
             persistent,
-            places,
-            unused,
+            spare_needs: Needs::new(),
         }
     }
 
@@ -141,7 +157,7 @@ impl Posts {
     #[inline(always)]
     pub fn add(&mut self, tallied: Tallied, amount: u64, turn: u64) -> u64 {
         let own = match tallied {
-            Tallied::Messages(counter) => self.messages.entry(counter).or_default(),
+            Tallied::Messages(counter) => self.messages.entry(key_of(counter), |_| true),
             Tallied::Collectives(handle) => {
                 &mut self.collectives.entry(handle).or_default().entered
             }
@@ -156,12 +172,34 @@ impl Posts {
     }
 
     /// Takes a call that has ended.
+    #[inline(always)]
     pub fn call(&mut self, call: &Call, comms: &Communicators) {
+        let only = |kind, raw: &[u64; 3]| std::iter::once(RawPart { kind, ..raw.into() });
+        match (call.mode, call.parts) {
+            (mode::IMMEDIATE, [raw]) if raw[0] as u8 == part::SEND => {
+                self.open(call.handle, only(part::SEND, raw), None, call.end, comms)
+            }
+            (mode::IMMEDIATE, [raw]) if raw[0] as u8 == part::RECV => {
+                self.open(call.handle, only(part::RECV, raw), None, call.end, comms)
+            }
+            (mode::BLOCKING, parts) if call.only_completes() => {
+                for raw in parts {
+                    self.close(raw.into(), call, comms);
+                }
+            }
+            _ => self.any_call(&{ *call }, comms),
+        }
+    }
+
+    #[inline(never)]
+    fn any_call(&mut self, call: &Call, comms: &Communicators) {
         let parts = || call.parts.iter().map(RawPart::from);
         let Some(first) = parts().next() else {
             // The handle may have been that of an earlier request.
-            if call.mode == mode::IMMEDIATE {
-                self.unused.extend(self.requests.remove(&call.handle));
+            if let (mode::IMMEDIATE, Some(earlier)) =
+                (call.mode, self.requests.get_mut(call.handle))
+            {
+                earlier.is_open = false;
             }
             return;
         };
@@ -196,8 +234,8 @@ impl Posts {
         match raw.kind {
             part::DONE | part::DONE_CANCELLED | part::FREE => self.close(raw, call, comms),
             part::CANCEL => {
-                if let Some(&place) = self.requests.get(&raw.handle) {
-                    self.places[place].is_cancelling = true;
+                if let Some(request) = self.requests.get_mut(raw.handle) {
+                    request.is_cancelling = true;
                 }
             }
             part::REPLACED => {
@@ -222,7 +260,10 @@ impl Posts {
     #[inline(always)]
     fn post(&mut self, raw: RawPart, comms: &Communicators) -> Option<Need> {
         let (own, need) = self.message(raw, comms.get(raw.handle)?)?;
-        let count = own.map_or(need.count, |own| self.add_one(Tallied::Messages(own)));
+        let count = match own {
+            Some(own) => self.add_one(Tallied::Messages(own)),
+            None => need.count,
+        };
         Some(Need { count, ..need })
     }
 
@@ -283,32 +324,24 @@ impl Posts {
         made: Nanos,
         comms: &Communicators,
     ) {
-        let place = self.unused.pop().unwrap_or(self.places.len());
-        if place == self.places.len() {
-            self.places.push(Request::default());
-        }
-        self.places[place].needs.clear();
-        let mut wildcard_comm = None;
+        let (mut needs, mut wildcard_comm) = (std::mem::take(&mut self.spare_needs), None);
+        needs.clear();
         for raw in parts {
             if let Some((number, comm)) =
                 collective.and_then(|it| Some((it, comms.get(raw.handle)?)))
             {
-                let mut needs = std::mem::take(&mut self.places[place].needs);
                 self.collective(raw, comm, number, &mut needs);
-                self.places[place].needs = needs;
             } else if let Some(need) = self.post(raw, comms) {
                 wildcard_comm =
                     wildcard_comm.or((need.count == Need::WILDCARD).then_some(raw.handle));
                 if raw.kind != part::BUFFERED_SEND {
-                    self.places[place].needs.push(need);
+                    needs.push(need);
                 }
             }
         }
-        let request = &mut self.places[place];
-        (request.made, request.wildcard_comm, request.is_cancelling) = (made, wildcard_comm, false);
-        if let Some(earlier) = self.requests.insert(handle, place) {
-            self.unused.push(earlier);
-        }
+        let place = self.requests.entry(handle, |request| request.is_open);
+        let request = Request { is_open: true, made, needs, wildcard_comm, is_cancelling: false };
+        self.spare_needs = std::mem::replace(place, request).needs;
     }
 
     #[inline(always)]
@@ -316,18 +349,15 @@ impl Posts {
         if raw.kind == part::FREE {
             self.persistent.remove(&raw.handle);
         }
-        let Some(place) = self.requests.remove(&raw.handle) else { return };
-        let open = &self.places[place];
-        if open.made > call.start {
-            // Another thread has been given the handle already.
-            self.requests.insert(raw.handle, place);
+        let Some(open) = self.requests.get_mut(raw.handle) else { return };
+        // Another thread may have been given the handle already.
+        if open.made > call.start || !std::mem::take(&mut open.is_open) {
             return;
         }
-        self.unused.push(place);
         if open.is_cancelling && raw.kind == part::DONE_CANCELLED {
             for need in &open.needs {
                 if let (Some(from), Counter::Sends(_, lane)) = (need.rank, need.counter) {
-                    let own = self.messages.entry(Counter::Receives(from, lane)).or_default();
+                    let own = self.messages.entry(key_of(Counter::Receives(from, lane)), |_| true);
                     own.count = own.count.saturating_sub(1);
                 }
             }
@@ -341,13 +371,8 @@ impl Posts {
         let (mut pending, mut needs) = (Pending::default(), Needs::new());
         for &raw in parts {
             if raw.kind == part::DONE {
-                needs.extend(
-                    self.requests
-                        .get(&raw.handle)
-                        .iter()
-                        .flat_map(|&&it| &self.places[it].needs)
-                        .copied(),
-                );
+                let request = self.requests.get(raw.handle).filter(|request| request.is_open);
+                needs.extend(request.iter().flat_map(|request| &request.needs));
                 continue;
             }
             let Some(comm) = comms.get(raw.handle) else { continue };
@@ -364,7 +389,7 @@ impl Posts {
                 pending.entered = Some(Entered { comm: comm.id, number, root });
                 pending.posted.push(Counter::Collectives(comm.id));
             } else if let Some((own, need)) = self.message(raw, comm) {
-                let posted = |own| self.messages.get(&own).map_or(0, |it| it.count);
+                let posted = |own| self.messages.get(key_of(own)).map_or(0, |it| it.count);
                 needs.push(Need { count: own.map_or(need.count, |own| posted(own) + 1), ..need });
                 pending.posted.extend(own.filter(|_| raw.kind != part::PROBE));
             }
@@ -379,11 +404,12 @@ impl Posts {
     }
 
     fn open_requests(&self) -> impl Iterator<Item = &Request> {
-        self.requests.values().map(|&place| &self.places[place])
+        self.requests.iter().map(|(_, request)| request).filter(|request| request.is_open)
     }
 
     pub fn omits_counts(&self) -> bool {
-        self.messages.len().max(self.collectives.len() + self.persistent.len()) > MOST_REPORTED
+        self.messages.iter().len().max(self.collectives.len() + self.persistent.len())
+            > MOST_REPORTED
     }
 
     pub fn has_wildcards(&self) -> bool {
@@ -400,8 +426,10 @@ impl Posts {
         let series = self.persistent.values().flat_map(|own| &own.series);
         let collectives = ids.chain(series.map(|(id, starts)| (*id, starts)));
         let collectives = collectives.map(|(id, count)| (Counter::Collectives(id), count));
-        let messages =
-            posted.iter().flat_map(|_| &self.messages).map(|(&counter, count)| (counter, count));
+        let messages = posted
+            .iter()
+            .flat_map(|_| self.messages.iter())
+            .map(|(key, count)| (counter_of(*key), count));
         let (messages, posted) = (Vec::from_iter(messages), posted.unwrap_or_default());
         let mut counts = std::collections::BTreeMap::new();
         for mut all in [Vec::from_iter(collectives), messages] {

@@ -14,7 +14,7 @@ use crate::stacks::RawFrame;
 use crate::timeline::Timeline;
 use crate::watch::Watch;
 use crate::whereabouts::Whereabouts;
-use crate::wire::{LONG_STRETCH_NS, Usage, VERSION, mark, record, verb};
+use crate::wire::{LONG_STRETCH_NS, Usage, VERSION, mark, part, record, verb};
 
 const UNSEEN_WORK: &str = "not modelled: threads that do a rank's work and never call MPI";
 
@@ -72,6 +72,11 @@ pub struct Call<'a> {
 impl Call<'_> {
     pub fn is_empty_poll(&self) -> bool {
         self.parts.is_empty() && matches!(self.verb, verb::TEST | verb::PROBE)
+    }
+
+    #[inline(always)]
+    pub fn only_completes(&self) -> bool {
+        self.parts.iter().all(|raw| matches!(raw[0] as u8, part::DONE | part::DONE_CANCELLED))
     }
 }
 
@@ -200,14 +205,24 @@ impl<'a> Rank<'a> {
         Ok(ripplecast_timeline::Site { stack, ..site.regions })
     }
 
-    fn call(&mut self, thread: u32, (site, stack): (u32, u16), call: Call) -> Result<(), Error> {
+    /// Takes the words of a `CALL`.
+    #[inline(never)]
+    fn call(&mut self, number: u32, words: &[u64]) -> Result<(), Error> {
+        let &[how, start, end, handle, ref parts @ ..] = words else { return Err(Error::Damaged) };
+        let (verb, mode, parts) = (how as u8, (how >> 8) as u8, parts.as_chunks().0);
+        let (thread, start, end) = ((how >> 32) as u32, time(start), time(end));
+        let call = Call { verb, mode, start, end, handle, parts };
         // Recording a poll only takes the place of waiting.
         self.uncounted_calls += u64::from(!call.is_empty_poll());
-        let regions = self.site(site, stack)?;
-        let (line, site) = (&mut self.timeline.line, self.sites.get(site).ok_or(Error::Damaged)?);
-        let Call { start, end, .. } = call;
-        if call.verb == verb::FLUSH {
-            line.output.writer.count(TRACER_TIME, (end - start).0.max(0) as u64 / 1000);
+        let regions = self.site(number, (how >> 16) as u16)?;
+        let (line, Some(site)) = (&mut self.timeline.line, self.sites.get(number)) else {
+            return Err(Error::Damaged);
+        };
+        match verb {
+            verb::FLUSH => {
+                line.output.writer.count(TRACER_TIME, (end - start).0.max(0) as u64 / 1000)
+            }
+            _ => self.whereabouts.call(thread, number, &call, &self.calls.communicators),
         }
         let op = self.calls.translate(line, site, &call, thread != self.main_thread);
         Ok(line.call(ripplecast_timeline::Call { thread, op, site: regions, start, end })?)
@@ -237,14 +252,17 @@ impl<'a> Rank<'a> {
         }
     }
 
+    #[inline(always)]
     pub fn take(&mut self, record: &Record) -> Result<(), Error> {
+        match record.kind {
+            record::CALL => self.call(record.aux, record.words),
+            _ => self.take_other(record),
+        }
+    }
+
+    fn take_other(&mut self, record: &Record) -> Result<(), Error> {
         let Self { timeline, calls, sites, ended, .. } = self;
         match (record.kind, record.words) {
-            (record::CALL, &[how, start, end, handle, ref parts @ ..]) => {
-                let (verb, mode, parts) = (how as u8, (how >> 8) as u8, parts.as_chunks().0);
-                let call = Call { verb, mode, start: time(start), end: time(end), handle, parts };
-                self.call((how >> 32) as u32, (record.aux, (how >> 16) as u16), call)?;
-            }
             (record::SITE, &[offset, ref names @ ..]) => {
                 let names = text(names);
                 let (call, file) = names.split_once('\n').ok_or(Error::Damaged)?;
@@ -309,7 +327,7 @@ impl<'a> Rank<'a> {
             (record::HELLO | record::JOINED, _) => {}
             _ => return Err(Error::Damaged),
         }
-        self.whereabouts.take(record, &self.calls.communicators, self.timeline.place().1);
+        self.whereabouts.take(record, self.timeline.place().1);
         Ok(())
     }
 }

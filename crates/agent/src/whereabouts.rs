@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use crate::communicators::Communicators;
 use crate::posts::Posts;
 use crate::rank::{Call, Hello, Rank, RawPart, Record, time};
-use crate::wire::{Slot, mark, part, record, slot, verb};
+use crate::wire::{Slot, mark, part, record, slot};
 
 /// Another thread's wait is not the rank's if the rank has gone on for so long since it began.
 const LEFT_BEHIND: Nanos = Nanos(1_000_000_000);
@@ -118,18 +118,9 @@ impl Whereabouts {
         }
     }
 
-    /// Takes a record that the rank has just taken, after which it is in `region`.
-    #[inline]
-    pub fn take(&mut self, record: &Record, comms: &Communicators, region: RegionKey) {
+    /// Takes a record other than a call, after which the rank is in `region`.
+    pub fn take(&mut self, record: &Record, region: RegionKey) {
         match (record.kind, record.words) {
-            (record::CALL, &[how, start, end, handle, ref parts @ ..])
-                if how as u8 != verb::FLUSH =>
-            {
-                let (verb, mode, parts) = (how as u8, (how >> 8) as u8, parts.as_chunks().0);
-                let call = Call { verb, mode, start: time(start), end: time(end), handle, parts };
-                self.posts.call(&call, comms);
-                self.call((how >> 32) as u32, record.aux, &call);
-            }
             (record::MARK, &[at, ..]) => {
                 self.marked.insert(self.region, time(at));
                 if matches!(record.aux, mark::NEXT_STEP | mark::STEP) {
@@ -147,7 +138,9 @@ impl Whereabouts {
         }
     }
 
-    fn call(&mut self, thread: u32, site: u32, call: &Call) {
+    #[inline(always)]
+    pub fn call(&mut self, thread: u32, site: u32, call: &Call, comms: &Communicators) {
+        self.posts.call(call, comms);
         if !call.is_empty_poll() {
             self.has_other_callers |= thread != self.main_thread;
             return self.note_call(site, call.start..call.end);
@@ -162,7 +155,7 @@ impl Whereabouts {
     }
 
     /// Notes a call that is no empty poll.
-    #[inline]
+    #[inline(always)]
     pub fn note_call(&mut self, site: u32, times: Range<Nanos>) {
         self.pass(times.start, site, times.end);
         self.stayed(Doing::InCall, (site, times.start), times.end);

@@ -26,6 +26,8 @@ pub struct Scratch {
     stacks: Stacks,
     /// When its last call ended.
     left_ns: u64,
+    /// A thread that cannot hand its core over need not ask again until then.
+    offers_from_ns: u64,
     /// Those of the call at hand.
     pub parts: Vec<[u64; 3]>,
     pub requests: Vec<Handle>,
@@ -42,6 +44,7 @@ impl Scratch {
             sites: None,
             stacks: Stacks::new(),
             left_ns: 0,
+            offers_from_ns: 0,
             parts: Vec::new(),
             requests: Vec::new(),
             statuses: Vec::new(),
@@ -68,13 +71,20 @@ impl Scratch {
         site
     }
 
+    #[inline(always)]
+    fn may_hand_over(&self, now_ns: u64) -> bool {
+        handover::is_due(now_ns) && now_ns >= self.offers_from_ns
+    }
+
     /// Lets the agent work on this core, if it needs to and the moment suits. Returns the time after.
     #[cold]
     #[inline(never)]
     fn hand_over(&mut self, (entry, site): (&Entry, u32), side: Side, now_ns: u64) -> u64 {
-        let Self { clock, meter, thread, .. } = self;
+        let Self { clock, meter, thread, offers_from_ns, .. } = self;
         let suits = handover::suits(entry.family, side, now_ns);
-        let Some(wait) = suits.then(|| session::offer_core(*thread, now_ns)).flatten() else {
+        let Some(wait) =
+            suits.then(|| session::offer_core(*thread, now_ns, offers_from_ns)).flatten()
+        else {
             return now_ns;
         };
         wait();
@@ -207,7 +217,7 @@ impl Call<'_> {
     pub unsafe fn run(&mut self) -> bool {
         self.site = self.scratch.site(self.entry, self.caller);
         let mut start_ns = self.scratch.start_ns();
-        if handover::is_due(start_ns) {
+        if self.scratch.may_hand_over(start_ns) {
             start_ns = self.scratch.hand_over((self.entry, self.site), Side::Before, start_ns);
         }
         self.start_ns = start_ns;
@@ -353,7 +363,7 @@ impl Call<'_> {
             ),
         }
         self.scratch.slot.inspect(|slot| slot.leave(idle));
-        if handover::is_due(self.end_ns) {
+        if self.scratch.may_hand_over(self.end_ns) {
             let now_ns = self.scratch.clock.now_ns();
             self.scratch.hand_over((self.entry, self.site), Side::After, now_ns);
         }

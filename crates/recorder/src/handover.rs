@@ -37,8 +37,12 @@ pub fn suits(family: Family, side: Side, now_ns: u64) -> bool {
     }
 }
 
+pub fn next_after(now_ns: u64) -> u64 {
+    (now_ns + 1).next_multiple_of(PERIOD_NS)
+}
+
 pub fn postpone(now_ns: u64) {
-    DUE_NS.store((now_ns + 1).next_multiple_of(PERIOD_NS), Relaxed);
+    DUE_NS.store(next_after(now_ns), Relaxed);
 }
 
 /// For a ring that would not last until the next period.

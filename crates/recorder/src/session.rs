@@ -252,13 +252,18 @@ pub fn slot(thread: u32) -> Option<&'static Slot> {
 }
 
 /// As [`Link::offer_core`]. A rank's line of time follows its main thread, and a run of polls is one
-/// wait, which a pause would cut in two.
-pub fn offer_core(thread: u32, now_ns: u64) -> Option<impl FnOnce() + use<>> {
+/// wait, which a pause would cut in two. Any other thread is told when to ask `again_ns`.
+pub fn offer_core(thread: u32, now_ns: u64, again_ns: &mut u64) -> Option<impl FnOnce() + use<>> {
     SESSION.with(|session| {
-        session.as_mut()?.link.relay();
-        let session = session
-            .as_ref()
-            .filter(|it| it.main_thread == thread && it.polls.is_none() && !it.is_polling)?;
+        let session = session.as_mut()?;
+        session.link.relay();
+        if session.main_thread != thread {
+            *again_ns = handover::next_after(now_ns);
+            return None;
+        }
+        if session.polls.is_some() || session.is_polling {
+            return None;
+        }
         handover::postpone(now_ns);
         session.link.offer_core()
     })

@@ -1,7 +1,8 @@
 //! What the kernel has counted for a thread, read around long calls and long stretches of compute.
 //!
-//! A reading is taken at a call's start or end if the last is [`READ_EVERY_NS`] old. So every event
-//! of that length has one at its very end, and one shortly before its start.
+//! A reading is taken at the first start or end of a call after each multiple of [`READ_EVERY_NS`]. So every
+//! event of that length has one at its very end, and one shortly before its start. And a host's
+//! ranks take theirs together, where each in turn would hold all the others up.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -50,7 +51,7 @@ impl Meter {
                 (now, after_ns) = (self.totals(after_ns), clock.now_ns());
             }
         }
-        self.due_ns = now.wall_ns + READ_EVERY_NS;
+        self.due_ns = (now.wall_ns + 1).next_multiple_of(READ_EVERY_NS);
         let since = |last: Usage| {
             let (now, last) = (now.words(), last.words());
             Usage::from(std::array::from_fn(|at| now[at].saturating_sub(last[at])))

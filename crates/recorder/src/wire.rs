@@ -113,7 +113,7 @@ pub mod record {
     pub const CONCURRENT: u8 = 15;
 }
 
-/// The least time between two readings of a thread's usage.
+/// A thread's usage is read at most once in each such period.
 pub const READ_EVERY_NS: u64 = 2_000_000;
 /// A call has its whole stack if it takes this long, or the compute before it does.
 pub const LONG_EVENT_NS: u64 = 500_000;

@@ -7,6 +7,11 @@ use ripplecast_trace::{Nanos, Op, Part, WriteError};
 use crate::{Call, Output, Site, Timeline};
 
 impl<O: Output> Timeline<O> {
+    /// Whether threads may race, so that there is no short way any more.
+    pub fn has_races(&self) -> bool {
+        self.receives.is_tracking()
+    }
+
     /// Unless threads may race, writes the calls of which nothing more will be learnt. If those are all,
     /// gives a bit for each request number that is taken, and the other methods here may be used.
     #[inline(always)]

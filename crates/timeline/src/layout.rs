@@ -6,7 +6,7 @@
 
 use ripplecast_trace::{Event, Nanos, Op, Part, PartKind, RegionKey, Step, WriteError};
 
-use crate::ops::{compete, is_post, op_of_parts};
+use crate::ops::{compete, is_post, op_of_parts, receives};
 use crate::requests::Entry;
 use crate::{Held, Moment, Output, Place, Site, Timeline, counter};
 
@@ -37,7 +37,11 @@ fn or(region: RegionKey, otherwise: RegionKey) -> RegionKey {
 }
 
 impl<O: Output> Timeline<O> {
+    #[inline(always)]
     pub(crate) fn insert_early(&mut self, early: Early) {
+        if self.early.back().is_none_or(|last| last.at <= early.at) {
+            return self.early.push_back(early);
+        }
         self.early.insert(self.early.partition_point(|other| other.at <= early.at), early);
     }
 
@@ -45,6 +49,7 @@ impl<O: Output> Timeline<O> {
         (call - self.held[0].number) as usize
     }
 
+    #[inline(always)]
     fn is_in_background(&self, held: &Held) -> bool {
         !held.serves_main && self.threads.is_in_background(held.call.thread)
     }
@@ -83,7 +88,7 @@ impl<O: Output> Timeline<O> {
             && !self.early.iter().take_while(|early| early.at < front.ended()).any(is_pending)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(crate) fn write_front(&mut self) -> Result<(), WriteError> {
         match self.receives.is_tracking() {
             true => self.write_front_beside_threads()?,
@@ -94,8 +99,9 @@ impl<O: Output> Timeline<O> {
         Ok(())
     }
 
+    #[inline(never)]
     fn write_front_beside_threads(&mut self) -> Result<(), WriteError> {
-        let front = self.held[0];
+        let mut front = self.held[0];
         let (thread, is_main) = (front.call.thread, front.call.thread == self.threads.main);
         if front.is_empty_poll() && self.has_helpers() && !(is_main && self.polls.is_full(thread)) {
             self.polls.push(front);
@@ -105,14 +111,9 @@ impl<O: Output> Timeline<O> {
             self.output.count(counter::BACKGROUND_CALLS, 1);
             return self.write_background_call();
         }
-        self.write_early_until(front.posted())?;
-        if front.has_posts {
-            self.decide_whether_to_split(&front);
-        }
-        self.write_early_until(front.ended())?;
-        let mut front = self.held[0];
-        if self.is_unawaited(&front) {
-            (front.call.start, front.awaits) = (front.call.end, false);
+        let is_overlapped = self.early.front().is_some_and(|early| early.at < front.ended());
+        if is_overlapped || front.call.start > front.call.end || self.threads.listens(thread) {
+            front = self.write_within_front()?;
         }
         if !is_main && front.call.op != Op::Compute {
             self.output.count(counter::HELPER_CALLS, 1);
@@ -126,7 +127,9 @@ impl<O: Output> Timeline<O> {
         }
         self.end_polls((is_main || front.awaits).then_some(thread), front.call.start)?;
         self.end_polls(None, front.call.end)?;
-        self.note_receives(Posts::OfCall(front.number), front.posted());
+        if self.requests.beginnings(front.slots()).any(|part| receives(&part)) {
+            self.receives_written = self.receives_written.max(front.posted());
+        }
         self.write_whole(&front)?;
         match front.call.op {
             Op::Compute => {}
@@ -134,6 +137,22 @@ impl<O: Output> Timeline<O> {
             _ => *self.unanswered(front.step) += self.sends() - i64::from(front.receives),
         }
         Ok(())
+    }
+
+    /// Writes the posts that lie before the oldest call's end, and gives what is left of that call.
+    #[inline(never)]
+    fn write_within_front(&mut self) -> Result<Held, WriteError> {
+        let front = self.held[0];
+        self.write_early_until(front.posted())?;
+        if front.has_posts {
+            self.decide_whether_to_split(&front);
+        }
+        self.write_early_until(front.ended())?;
+        let mut front = self.held[0];
+        if self.is_unawaited(&front) {
+            (front.call.start, front.awaits) = (front.call.end, false);
+        }
+        Ok(front)
     }
 
     fn write_early_until(&mut self, end: Moment) -> Result<(), WriteError> {
@@ -165,15 +184,15 @@ impl<O: Output> Timeline<O> {
     /// A call stays whole unless a post lies within it that has to come after its own.
     fn decide_whether_to_split(&mut self, front: &Held) {
         let own = Early::of(front);
-        if let Some(index) = self.early.iter().position(|early| early.posts == own.posts) {
+        let mut first = self.early.iter().take_while(|early| early.at <= own.at);
+        if let Some(index) = first.position(|early| early.posts == own.posts) {
             self.early.remove(index);
         }
         if self.is_unawaited(front) {
             return self.insert_early(own);
         }
-        let has_messages = self.beginnings(own.posts).any(|part| compete(&part, &part));
         let intrudes = |early: &Early| match self.is_of_background(early) {
-            None => has_messages,
+            None => self.beginnings(own.posts).any(|part| compete(&part, &part)),
             Some(is_background) => !is_background || self.compete(own.posts, early.posts),
         };
         let within = self.early.iter().take_while(|early| early.at < front.ended());
@@ -184,7 +203,7 @@ impl<O: Output> Timeline<O> {
 
     /// Notes that any receives among `posts` are being written.
     fn note_receives(&mut self, posts: Posts, at: Moment) {
-        if self.beginnings(posts).any(|part| !part.kind.sends() && compete(&part, &part)) {
+        if self.beginnings(posts).any(|part| receives(&part)) {
             self.receives_written = self.receives_written.max(at);
         }
     }
@@ -329,10 +348,16 @@ impl<O: Output> Timeline<O> {
     pub(crate) fn write_call(&mut self, held: &Held, op: Op, end: Nanos) -> Result<(), WriteError> {
         let Held { call, region, step, .. } = *held;
         self.output.locate(call.site.stack);
-        self.compute_until(call.start, or(region, call.site.before), step)?;
-        let (start, region) = (self.written, or(region, call.site.region));
+        let (since, start) = (self.written, self.written.max(call.start));
+        let (before, region) = (or(region, call.site.before), or(region, call.site.region));
         self.written = start.max(end);
-        self.output.write(Event { op, region, parts: &self.parts, step, start, end: self.written })
+        let event = Event { op, region, parts: &self.parts, step, start, end: self.written };
+        if since == start {
+            return self.output.write(event);
+        }
+        let compute =
+            Event { op: Op::Compute, region: before, parts: &[], step, start: since, end: start };
+        self.output.write_pair(compute, event)
     }
 
     /// Writes `parts`, if there are any, in an event of no length.

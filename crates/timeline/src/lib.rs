@@ -19,6 +19,7 @@ mod pace;
 mod polls;
 mod receives;
 mod requests;
+mod slots;
 mod threads;
 mod traits;
 
@@ -54,6 +55,12 @@ pub mod counter {
 /// Where a rank's events go.
 pub trait Output {
     fn write(&mut self, event: Event<'_>) -> Result<(), WriteError>;
+    /// Writes some compute, and the call at which it ends.
+    #[inline(always)]
+    fn write_pair(&mut self, compute: Event<'_>, call: Event<'_>) -> Result<(), WriteError> {
+        self.write(compute)?;
+        self.write(call)
+    }
     /// Says that the next events end at, or are, a call with this [stack](Site::stack).
     fn locate(&mut self, _stack: u32) {}
     /// Keeps a place for the posts of a call that has not ended.
@@ -113,6 +120,23 @@ impl Moment {
     fn next(self) -> Self {
         Self { turn: self.turn + 1, ..self }
     }
+}
+
+/// How many of `count` sorted items come before some place. It is quickest for one near their end,
+/// and then touches no old item.
+#[inline(always)]
+fn partition_point(count: usize, is_before: impl Fn(usize) -> bool) -> usize {
+    let (mut low, mut high, mut stride) = (0, count, 1usize);
+    while low < high {
+        let index = high.saturating_sub(stride).max(low.midpoint(high));
+        if is_before(index) {
+            low = index + 1
+        } else {
+            high = index
+        }
+        stride = stride.saturating_mul(2);
+    }
+    low
 }
 
 /// Where a post is in the order of matching. The two differ only for a reserved place: it may be
@@ -357,8 +381,9 @@ impl<O: Output> Timeline<O> {
     }
 
     /// Forgets that a call was announced, and gives the place that was kept for it.
+    #[inline(always)]
     fn take_announcement(&mut self, start: Nanos) -> Option<(Place, Reserved)> {
-        let first = self.early.partition_point(|early| early.at.time < start);
+        let first = partition_point(self.early.len(), |index| self.early[index].at.time < start);
         let mut same = self.early.range(first..).take_while(|early| early.at.time == start);
         if let Some(index) = same.position(|early| matches!(early.posts, Posts::Unknown)) {
             self.early.remove(first + index);
@@ -391,10 +416,13 @@ impl<O: Output> Timeline<O> {
         self.held.push_back(held);
         self.next_call += 1;
         let keep = if self.has_helpers() { HELD_CALLS_WITH_THREADS } else { HELD_CALLS };
+        let has_room = self.held.len() < 2 * keep && self.requests.held_slots() <= MAX_HELD_PARTS;
+        if has_room { Ok(()) } else { self.write_oldest(keep) }
+    }
+
+    #[inline(never)]
+    fn write_oldest(&mut self, keep: usize) -> Result<(), WriteError> {
         let is_full = |line: &Self| line.requests.held_slots() > MAX_HELD_PARTS;
-        if self.held.len() < 2 * keep && !is_full(self) {
-            return Ok(());
-        }
         while !self.held.is_empty() && is_full(self)
             || self.held.len() > keep
                 && (self.held.len() > self.patience.max(2 * keep) || self.is_front_settled())

@@ -39,11 +39,14 @@ pub(crate) fn is_post(kind: PartKind) -> bool {
     kind.sends() || matches!(kind, Recv | MatchedRecv | Collective(_) | SparseAlltoall | From | To)
 }
 
+/// Whether a part has a place in the queue of receives.
+#[inline]
+pub(crate) fn receives(part: &Part) -> bool {
+    matches!(part.kind, PartKind::Recv | PartKind::Probe | PartKind::MatchedProbe)
+}
+
 /// Whether the order of two parts can decide which message each has.
 pub(crate) fn compete(one: &Part, other: &Part) -> bool {
-    let receives = |part: &Part| {
-        matches!(part.kind, PartKind::Recv | PartKind::Probe | PartKind::MatchedProbe)
-    };
     let is_same = (one.comm, one.peer, one.tag) == (other.comm, other.peer, other.tag);
     let is_wildcard = [one.peer, other.peer].contains(&ripplecast_trace::RankId::NONE);
     one.kind.sends() && other.kind.sends() && is_same

@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 
 use crate::layout::{Early, Posts};
 use crate::requests::{Entry, Open, Requests};
-use crate::{Held, Moment, Output, Place, Stage, Thread, Timeline};
+use crate::{Held, Moment, Output, Place, Stage, Thread, Timeline, partition_point};
 
 /// Posts that have been written are lumped together, but for a channel's last few, and so are all
 /// past a limit. That only brings more of them into the order of their ends, which is always safe.
@@ -91,6 +91,7 @@ impl Receives {
     }
 
     /// The place that a post which ends now has to be behind.
+    #[inline(always)]
     fn floor(&self, message: &Part, post: &Open) -> Moment {
         let listed = self.ended.get(&channel(message)).into_iter().flatten().rev();
         let last = listed.take_while(|it| it.at > post.place.at).find(|it| it.precedes(post));
@@ -98,13 +99,14 @@ impl Receives {
         last.into_iter().chain(unlisted).map(|it| it.at).max().unwrap_or(Moment::NEVER)
     }
 
+    #[inline(always)]
     fn note(&mut self, message: &Part, ended: Ended, requests: &Requests) {
         if self.listed >= MAX_LISTED {
             let all = self.ended.drain().flat_map(|(_, all)| all);
             (self.unlisted, self.listed) = (all.chain(self.unlisted).reduce(Ended::and), 0);
         }
         let all = self.ended.entry(channel(message)).or_default();
-        all.insert(all.partition_point(|other| other.at <= ended.at), ended);
+        all.insert(partition_point(all.len(), |index| all[index].at <= ended.at), ended);
         self.listed += 1;
         let half = all.len() / 2;
         if half > FEWEST_LISTED && requests.held(all[half].slot).is_none() {
@@ -125,6 +127,7 @@ impl<O: Output> Timeline<O> {
 
     /// Gives the posts that end in the call at hand their places, and returns whether any moved.
     /// The call's own posts are at its start, or in the place that was `reserved`.
+    #[inline(always)]
     pub(crate) fn order_posts(&mut self, held: &mut Held, reserved: Option<Place>) -> bool {
         let posted = reserved.unwrap_or(held.posted().into());
         let is_late = reserved.is_none() && posted.at < self.receives_written;

@@ -3,11 +3,11 @@
 //! A request gets its number when its post is written: the lowest that is free, so that a loop's
 //! events have the same shapes every time round.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
 use ripplecast_trace::{Nanos, Part, PartKind, RankId, RequestNumbers};
 
+use crate::slots::Slots;
 use crate::{Held, Moment, Output, Place, Thread, Timeline};
 
 /// Numbers from here up are used once each, so they were free at any time in the past.
@@ -67,21 +67,22 @@ pub(crate) struct Open {
 }
 
 impl Open {
-    #[inline]
+    const BLANK: Self = Self {
+        part: None,
+        slot: 0,
+        thread: 0,
+        start: Nanos::ZERO,
+        returned: Nanos::ZERO,
+        place: Place { at: Moment::NEVER, at_most: Moment::NEVER },
+        is_pending: false,
+        is_written: false,
+        number: None,
+        is_void: false,
+        is_forgotten: false,
+    };
+
     fn new(part: Option<Part>, slot: u64) -> Self {
-        Self {
-            part,
-            slot,
-            thread: 0,
-            start: Nanos::ZERO,
-            returned: Nanos::ZERO,
-            place: Moment::NEVER.into(),
-            is_pending: false,
-            is_written: false,
-            number: None,
-            is_void: false,
-            is_forgotten: false,
-        }
+        Self { part, slot, ..Self::BLANK }
     }
 
     /// That of a blocking part.
@@ -98,9 +99,7 @@ impl Open {
 
 #[derive(Default)]
 pub(crate) struct Requests {
-    /// Slots are numbered through the rank's life. These are `first_slot` and up.
-    slots: VecDeque<Entry>,
-    first_slot: u64,
+    slots: Slots,
     /// The first slot of the call that is being put together.
     next_slot: u64,
     pub open: Vec<Open>,
@@ -123,7 +122,7 @@ impl<O: Output> Timeline<O> {
     }
 
     /// The same, if only [`Ending::Did`] will say what it does. `asked` is written if that is too late.
-    #[inline]
+    #[inline(always)]
     pub fn post_unknown(&mut self, asked: Option<Part>) -> Request {
         self.requests.post(asked, true)
     }
@@ -195,18 +194,19 @@ impl<O: Output> Timeline<O> {
 }
 
 impl Requests {
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, entry: Entry) -> u64 {
-        self.slots.push_back(entry);
-        self.slots_end() - 1
+        self.slots.push(entry)
     }
 
+    #[inline]
     fn slots_end(&self) -> u64 {
-        self.first_slot + self.slots.len() as u64
+        self.slots.held.end
     }
 
+    #[inline]
     pub fn held_slots(&self) -> usize {
-        self.slots.len()
+        self.slots.count()
     }
 
     /// The first slot of the call that is being put together, and how many it has.
@@ -217,19 +217,20 @@ impl Requests {
 
     #[inline]
     pub fn get(&self, slot: u64) -> Entry {
-        self.slots[(slot - self.first_slot) as usize]
+        self.slots[slot]
     }
 
     /// `None` if the slot has been written.
     pub fn held(&self, slot: u64) -> Option<Entry> {
-        (slot >= self.first_slot).then(|| self.get(slot))
+        (slot >= self.slots.held.start).then(|| self.get(slot))
     }
 
     pub fn set(&mut self, slot: u64, entry: Entry) {
-        self.slots[(slot - self.first_slot) as usize] = entry;
+        self.slots[slot] = entry;
     }
 
     /// What some slots begin or probe for, as far as that is known.
+    #[inline(always)]
     pub fn beginnings(&self, slots: Range<u64>) -> impl Iterator<Item = Part> {
         slots.filter_map(|slot| match self.get(slot) {
             Entry::Blocking(part) | Entry::Reserve(_, part) => Some(part),
@@ -240,7 +241,7 @@ impl Requests {
 
     #[inline]
     pub fn is_pending(&self, mut slots: Range<u64>) -> bool {
-        slots.any(|slot| match self.get(slot) {
+        slots.any(|slot| match self.slots[slot] {
             Entry::Post(index) => self.open[index].is_pending,
             entry => matches!(entry, Entry::Unknown),
         })
@@ -249,11 +250,17 @@ impl Requests {
     #[inline(always)]
     pub fn add(&mut self, open: Open) -> usize {
         let index = self.unused.pop().unwrap_or(self.open.len());
-        match self.open.get_mut(index) {
-            Some(unused) => *unused = open,
-            None => self.open.push(open),
+        if index == self.open.len() {
+            self.grow();
         }
+        self.open[index] = open;
         index
+    }
+
+    /// Apart, so that a request goes straight from registers to its place.
+    #[cold]
+    fn grow(&mut self) {
+        self.open.push(Open::BLANK);
     }
 
     /// A request for a part that had none.
@@ -261,9 +268,11 @@ impl Requests {
         self.add(Open::new(Some(part), 0))
     }
 
-    #[inline]
+    #[inline(always)]
     fn post(&mut self, part: Option<Part>, is_pending: bool) -> Request {
-        let index = self.add(Open { is_pending, ..Open::new(part, self.slots_end()) });
+        let (index, slot) = (self.add(Open::BLANK), self.slots_end());
+        let open = &mut self.open[index];
+        (open.part, open.slot, open.is_pending) = (part, slot, is_pending);
         self.push(Entry::Post(index));
         Request(index)
     }
@@ -293,7 +302,7 @@ impl Requests {
     /// but for a post that `is_past`.
     #[inline(always)]
     pub fn write(&mut self, slot: u64, is_past: bool) -> Option<Part> {
-        match self.get(slot) {
+        match self.slots[slot] {
             Entry::Empty | Entry::Unknown => None,
             Entry::Blocking(part) => Some(part),
             Entry::Reserve(index, part) => {
@@ -352,7 +361,6 @@ impl Requests {
     /// Drops the slots of a call that has been written.
     #[inline]
     pub fn release(&mut self, slots: u32) {
-        (0..slots).for_each(|_| _ = self.slots.pop_front());
-        self.first_slot += u64::from(slots);
+        self.slots.held.start += u64::from(slots);
     }
 }

@@ -73,6 +73,8 @@ pub(crate) struct Threads {
     /// The latest helpers that only send.
     senders: Vec<Thread>,
     helpers: FxHashMap<Thread, Helper>,
+    /// Whether any of them was ever passed or left behind, or has sent idly.
+    has_suspects: bool,
 }
 
 impl Threads {
@@ -88,6 +90,7 @@ impl Threads {
             has_steps: false,
             senders: Vec::new(),
             helpers: FxHashMap::default(),
+            has_suspects: false,
         }
     }
 
@@ -100,15 +103,23 @@ impl Threads {
         !self.helpers.is_empty()
     }
 
+    /// The thread, if it is a helper and any has given a sign that the rank goes on without it.
+    #[inline(always)]
+    fn suspect(&self, thread: Thread) -> Option<&Helper> {
+        if self.has_suspects { self.helpers.get(&thread) } else { None }
+    }
+
+    #[inline(always)]
     pub fn is_in_background(&self, thread: Thread) -> bool {
-        self.helpers.get(&thread).is_some_and(|helper| {
+        self.suspect(thread).is_some_and(|helper| {
             let is_apart = helper.listens() || helper.sends_idly && !helper.takes;
             is_apart && !helper.pace.is_steady()
         })
     }
 
+    #[inline(always)]
     pub fn listens(&self, thread: Thread) -> bool {
-        self.helpers.get(&thread).is_some_and(Helper::listens)
+        self.suspect(thread).is_some_and(Helper::listens)
     }
 
     pub fn note_usage(&mut self, thread: Thread, usage: Usage) {
@@ -154,6 +165,7 @@ impl Threads {
     }
 
     /// Notes any call but an empty poll.
+    #[inline(always)]
     pub fn note_call(&mut self, held: &Held, traits: &Traits) {
         let thread = held.call.thread;
         let polling_since = match thread == self.main {
@@ -165,7 +177,7 @@ impl Threads {
         };
         if !self.is_in_background(thread) {
             self.leader = thread;
-            if traits.awaits && traits.takes {
+            if traits.awaits && traits.takes && !self.senders.is_empty() {
                 self.note_wait(polling_since.unwrap_or(held.call.start));
             }
         }
@@ -203,6 +215,7 @@ impl Threads {
                 self.senders.insert(0, call.thread);
             }
         }
+        self.has_suspects |= helper.was_left_behind || helper.was_passed || helper.sends_idly;
         waiting_since
     }
 
@@ -216,6 +229,7 @@ impl Threads {
                 None => (helper.beat.even_since())
                     .is_some_and(|even_since| even_since > since || helper.pace.is_irregular()),
             };
+            self.has_suspects |= helper.sends_idly;
         }
     }
 }

@@ -26,6 +26,7 @@ pub(crate) struct Traits {
 }
 
 impl Traits {
+    #[inline(always)]
     pub fn of(held: &Held, requests: &Requests, main: Thread) -> Self {
         let is_unlinked = matches!(held.call.op, Op::Unmodelled(_));
         let mut all = Self { blocks: is_unlinked, takes: is_unlinked, ..Self::default() };

@@ -124,16 +124,22 @@ impl OpenChunk {
         self.last_end = event.end;
     }
 
-    #[inline]
+    #[inline(always)]
     fn shape(&self, index: usize) -> ShapeRef<'_> {
         let KnownShape { op, region, ref parts, .. } = self.shapes[index];
         ShapeRef { op, region, parts: &self.parts[parts.start as usize..parts.end as usize] }
     }
 
     #[inline(always)]
-    fn is_shape_of(&self, index: u16, event: &Event<'_>) -> bool {
+    pub fn is_shape_of(&self, index: u16, event: &Event<'_>) -> bool {
         let ShapeRef { op, region, parts } = self.shape(index.into());
-        op == event.op && region == event.region && parts == event.parts
+        let mut is_same =
+            op == event.op && region == event.region && parts.len() == event.parts.len();
+        // Comparing the slices would be a call.
+        for (own, other) in parts.iter().zip(event.parts) {
+            is_same = is_same && own == other;
+        }
+        is_same
     }
 
     fn find_shape(&mut self, event: &Event<'_>) -> u16 {

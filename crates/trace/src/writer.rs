@@ -162,6 +162,12 @@ impl RankWriter {
         &self.open.sequence()[(event - self.closed_events) as usize..]
     }
 
+    /// Whether `event` has the shape with that number in the open chunk.
+    #[inline(always)]
+    pub fn is_shape_of(&self, shape: u16, event: &Event<'_>) -> bool {
+        self.open.is_shape_of(shape, event)
+    }
+
     /// Appends events with no gaps, given their shapes in the open chunk and their lengths in ns, up to `end`.
     /// If they would fill the chunk, it appends none and returns false.
     #[inline(always)]

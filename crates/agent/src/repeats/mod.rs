@@ -8,6 +8,7 @@
 //!
 //! No rule of MPI's is written here again, and the chunks are the same (journal/recorder-overhead.md).
 
+mod budget;
 mod exchange;
 mod pattern;
 mod template;
@@ -20,12 +21,13 @@ use std::hash::BuildHasher;
 use ripplecast_trace::{Nanos, with_newer_instructions};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
+use self::budget::{Budget, LEARNT, MISSED, REPEATED};
 use self::exchange::{Exchange, Found};
 use self::pattern::Pattern;
 use self::template::Template;
 use self::varying::Varying;
 use crate::rank::{Error, Rank, RawPart, Record, records};
-use crate::wire::{mode, part, record};
+use crate::wire::{mode, part, record, verb};
 
 /// Once the keys have so many words, all is learnt anew. With their templates they then take about 6 MiB.
 const MOST_KEY_WORDS: usize = 1 << 16;
@@ -34,6 +36,7 @@ const SEEN_HASHES: usize = 1 << 12;
 
 #[derive(Default)]
 pub struct Repeats {
+    budget: Budget,
     exchange: Exchange,
     /// By key, with the request numbers that were taken: an index into `templates`, unless it has none.
     known: FxHashMap<Box<[u64]>, Option<usize>>,
@@ -65,12 +68,16 @@ impl Repeats {
         more_follow: bool,
         rank: &mut Rank,
     ) -> Result<usize, Error> {
+        if self.budget.is_paused() || rank.timeline.line.has_races() {
+            return self.take_plainly(words, rank).inspect(|&used| self.budget.pass(used));
+        }
         self.successors.resize(1 << SUCCESSOR_BITS, 0);
         let used = with_newer_instructions(
             #[inline(always)]
             || self.take_all(words, more_follow, rank),
         );
         self.tally(rank);
+        self.budget.review();
         used
     }
 
@@ -88,7 +95,8 @@ impl Repeats {
             used += match self.exchange.read(rest, rank.main_thread, now, &rank.calls) {
                 Found::Unfinished(count) if more_follow || count == 0 => return Ok(used),
                 Found::Unfinished(count) | Found::Other(count) => {
-                    self.take_plainly(&rest[..count], rank)?
+                    self.miss(&rest[..count], rank)?;
+                    count
                 }
                 Found::Exchange(count) => {
                     self.take_exchange(&rest[..count], now, rank)?;
@@ -133,6 +141,7 @@ impl Repeats {
             self.untallied.push(index);
         }
         self.history = self.history << 8 ^ index as u64;
+        self.budget.add(REPEATED, words.len());
         template.repeat(&self.exchange, words, rank)
     }
 
@@ -142,7 +151,7 @@ impl Repeats {
         let line = &mut rank.timeline.line;
         let Some(taken) = line.write_settled()?.filter(|_| is_apart && line.written() == start)
         else {
-            return self.take_plainly(words, rank).map(drop);
+            return self.miss(words, rank);
         };
         self.exchange.key.push(taken);
         match self.known.get(self.exchange.key.as_slice()) {
@@ -156,7 +165,7 @@ impl Repeats {
                 let () = self.repeated_calls[0] += self.exchange.lengths_ns.len();
                 self.repeat(index, words, rank)
             }
-            Some(None) => self.take_plainly(words, rank).map(drop),
+            Some(None) => self.miss(words, rank),
             None => self.take_unknown(words, rank),
         }
     }
@@ -175,6 +184,7 @@ impl Repeats {
             Some(Some(varying)) => {
                 #[cfg(test)]
                 let () = self.repeated_calls[2] += self.exchange.lengths_ns.len();
+                self.budget.add(REPEATED, words.len());
                 varying.repeat(&self.exchange, words, rank)?
             }
             None if has_come(&mut self.seen, &self.outline) => {
@@ -182,7 +192,7 @@ impl Repeats {
                     self.learn(words, rank)?.and_then(|own| Varying::of(own, &self.exchange));
                 self.varying.insert(self.outline.as_slice().into(), varying);
             }
-            _ => _ = self.take_plainly(words, rank)?,
+            _ => self.miss(words, rank)?,
         }
         Ok(())
     }
@@ -192,7 +202,10 @@ impl Repeats {
         if self.key_words > MOST_KEY_WORDS {
             self.forget(rank);
         }
-        let template = self.guarded(words, rank, |rank| Template::learn(words, rank))?;
+        self.budget.add(LEARNT, words.len());
+        self.tally(rank);
+        let template = Template::learn(words, rank)?;
+        self.forget_if(records(words).any(|record| self.is_outdated_by(&record)), rank);
         if template.is_some() {
             let named = records(words).flat_map(|record| parts(&record));
             let named = named.filter(|raw| !matches!(raw.kind, part::DONE | part::DONE_CANCELLED));
@@ -202,31 +215,34 @@ impl Repeats {
         Ok(template)
     }
 
+    /// Takes whole records that are no repeat.
+    fn miss(&mut self, words: &[u64], rank: &mut Rank) -> Result<(), Error> {
+        self.budget.add(MISSED, words.len());
+        self.take_plainly(words, rank).map(drop)
+    }
+
     /// As [`Self::take`], but follows every call.
     #[inline(never)]
     pub fn take_plainly(&mut self, words: &[u64], rank: &mut Rank) -> Result<usize, Error> {
-        self.guarded(words, rank, |rank| {
-            records(words).map(|record| rank.take(&record).map(|()| 1 + record.words.len())).sum()
-        })
+        self.tally(rank);
+        let (mut used, mut is_outdated) = (0, false);
+        for record in records(words) {
+            rank.take(&record)?;
+            is_outdated |= self.is_outdated_by(&record);
+            used += 1 + record.words.len();
+        }
+        self.forget_if(is_outdated, rank);
+        Ok(used)
     }
 
-    /// Lets the plain path `take` some words, and forgets all templates if they change what any rests on.
-    fn guarded<T>(
-        &mut self,
-        words: &[u64],
-        rank: &mut Rank,
-        take: impl FnOnce(&mut Rank) -> Result<T, Error>,
-    ) -> Result<T, Error> {
-        self.tally(rank);
-        let taken = take(rank);
-        if std::mem::take(&mut rank.whereabouts.posts.has_new_neighbours)
-            || !self.handles.is_empty() && records(words).any(|record| self.is_outdated_by(&record))
-        {
+    /// Forgets all templates if the plain path has changed what any rests on.
+    fn forget_if(&mut self, is_outdated: bool, rank: &mut Rank) {
+        if std::mem::take(&mut rank.whereabouts.posts.has_new_neighbours) || is_outdated {
             self.forget(rank);
         }
-        taken
     }
 
+    #[inline(always)]
     fn is_outdated_by(&self, record: &Record) -> bool {
         let is_named = |handle: &u64| self.handles.contains(handle);
         match (record.kind, record.words) {
@@ -234,11 +250,12 @@ impl Repeats {
             (record::COMM_RENAME, handles) => handles.iter().any(is_named),
             (record::CALL, [how, _, _, handle, ..]) => {
                 (how >> 8) as u8 == mode::PERSISTENT && is_named(handle)
-                    || parts(record).any(|raw| match raw.kind {
-                        part::FREE => is_named(&raw.handle),
-                        part::REPLACED => is_named(&raw.handle) || is_named(&raw.bytes),
-                        _ => false,
-                    })
+                    || matches!(*how as u8, verb::LOCAL | verb::START)
+                        && parts(record).any(|raw| match raw.kind {
+                            part::FREE => is_named(&raw.handle),
+                            part::REPLACED => is_named(&raw.handle) || is_named(&raw.bytes),
+                            _ => false,
+                        })
             }
             _ => false,
         }

@@ -1,7 +1,7 @@
 //! Holds the short way equal to the plain one, on random programs that mostly repeat.
 
 use fastrand::Rng;
-use ripplecast_trace::{ChunkBody, MemoryTrace, Nanos, RankId, RankReport};
+use ripplecast_trace::{ChunkBody, MemoryTrace, Nanos, PartKind, RankId, RankReport};
 use rustc_hash::FxHashMap;
 
 use super::Repeats;
@@ -223,7 +223,8 @@ impl Program {
         }
     }
 
-    fn words(seed: u64) -> Vec<u64> {
+    /// A second thread comes at the end, after so many `last_sends` with no poll among them.
+    fn words(seed: u64, last_sends: usize) -> Vec<u64> {
         let mut luck = Rng::with_seed(seed);
         let (calm, phases) = ([12, 300, 5000][luck.usize(..3)], luck.u64(1..12));
         let (words, lasting, free_handles) = (Vec::new(), Vec::new(), Vec::from_iter(100..900));
@@ -252,9 +253,8 @@ impl Program {
                 program.upset();
             }
         }
-        // A second thread merges the polls that are still held, and the plain path holds more.
         program.calm = u32::MAX;
-        (0..513).for_each(|_| program.call(0, [verb::SEND, 0], 0, &[]));
+        (0..last_sends).for_each(|_| program.call(0, [verb::SEND, 0], 0, &[]));
         program.thread = 1;
         program.call(0, [verb::SEND, 0], 0, &[]);
         for phase in seeds.take(20) {
@@ -266,7 +266,11 @@ impl Program {
 }
 
 /// All that comes of some words, and how many calls were repeats. They are taken in random pieces.
-fn outcome(words: &[u64], seed: u64, is_plain: bool) -> (impl PartialEq + use<>, [usize; 3]) {
+fn outcome(
+    words: &[u64],
+    seed: u64,
+    is_plain: bool,
+) -> ((Vec<ChunkBody>, impl PartialEq + use<>), [usize; 3]) {
     let (trace, mut repeats, mut rng) =
         (MemoryTrace::default(), Repeats::default(), Rng::with_seed(seed));
     let (mut rank, mut reports) = (first_of_three(&trace), Vec::<(RankReport, _, _)>::new());
@@ -306,14 +310,14 @@ fn outcome(words: &[u64], seed: u64, is_plain: bool) -> (impl PartialEq + use<>,
         regions.append(&mut body.notes.regions);
         Some(body).filter(|body| !body.shape.is_empty())
     }));
-    ((bodies, counters, regions, reports), repeats.repeated_calls)
+    ((bodies, (counters, regions, reports)), repeats.repeated_calls)
 }
 
 #[test]
 fn repeats_give_the_chunks_and_reports_of_the_plain_path() {
     let (mut calls, mut repeated) = (0, [0; 3]);
     for seed in 0..std::env::var("RIPPLECAST_SEEDS").map_or(120, |it| it.parse().unwrap()) {
-        let words = Program::words(seed);
+        let words = Program::words(seed, 513);
         let [plain, short] = [true, false].map(|is_plain| outcome(&words, seed, is_plain));
         assert!(plain.0 == short.0, "seed {seed}");
         calls += records(&words).filter(|record| record.kind == record::CALL).count();
@@ -322,10 +326,30 @@ fn repeats_give_the_chunks_and_reports_of_the_plain_path() {
     assert!(repeated.iter().all(|own| 20 * own > calls), "only {repeated:?} of {calls}");
 }
 
+/// A second thread merges the empty polls that are still held, and the plain path holds more of them.
+#[test]
+fn a_thread_that_comes_among_polls_leaves_all_other_calls_alike() {
+    let calls = |bodies: &[ChunkBody]| {
+        let events = bodies.iter().flat_map(ChunkBody::events);
+        let moves =
+            events.filter(|it| it.parts.iter().any(|it| !matches!(it.kind, PartKind::OffCpu(_))));
+        Vec::from_iter(
+            moves.map(|it| (it.op, it.region, it.parts.to_vec(), it.step, it.start, it.end)),
+        )
+    };
+    let end = |bodies: &[ChunkBody]| bodies.last()?.events().last().map(|event| event.end);
+    for seed in 0..30 {
+        let words = Program::words(seed, 0);
+        let [plain, short] = [true, false].map(|is_plain| outcome(&words, seed, is_plain).0.0);
+        assert!(calls(&plain) == calls(&short), "seed {seed}");
+        assert_eq!(end(&plain), end(&short), "seed {seed}");
+    }
+}
+
 #[test]
 fn damaged_words_give_an_error_or_chunks_that_decode() {
     for seed in 0..200 {
-        let (mut words, mut rng) = (Program::words(seed), Rng::with_seed(seed));
+        let (mut words, mut rng) = (Program::words(seed, 0), Rng::with_seed(seed));
         words.truncate(10_000);
         (0..8).for_each(|_| words[rng.usize(..10_000)] ^= 1 << rng.u32(..64));
         let trace = MemoryTrace::default();
