@@ -16,12 +16,15 @@ import sys
 import tempfile
 from pathlib import Path
 from statistics import median
+from typing import Any
 
 HERE = Path(__file__).resolve().parent
 UNTRACED, EZTRACE = "untraced", "EZTrace"
 LAUNCHER = ["mpirun.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none"]
 LAUNCHER += ["--mca", "mpi_yield_when_idle", "0"]
 EVENT_RATES = [200_000, 1_000_000]
+CALLS = 4_800_000
+TURNS = 12
 SHAPES = {
     "loop": "Calls in a loop",
     "tags": "A new tag each round",
@@ -58,12 +61,20 @@ def launch(tracer: str, cores: list[int], program: list[str]) -> str:
     return run(["taskset", "-c", ",".join(map(str, cores)), *ranks, *program])
 
 
-def events(ripplecast: str) -> int:
-    """Those of the last recording, which must be whole."""
-    trace = json.loads(run([ripplecast, "--json", "import", "spool", "--name", "t"]))
+def imported(ripplecast: str) -> dict[str, Any]:
+    """The trace of the last recording, which must be whole."""
+    trace: dict[str, Any] = json.loads(
+        run([ripplecast, "--json", "import", "spool", "--name", "t"])
+    )
     run([ripplecast, "delete", "t"])
     assert trace["health"]["unmatched"] == 0, trace["health"]
-    return int(trace["events"])
+    return trace
+
+
+def reported_s(trace: dict[str, Any]) -> float:
+    """What its health report says that recording cost a rank, or 0 if that is under 2%."""
+    texts = [it["text"] for it in trace["health"]["findings"] if it["name"] == "recording_cost"]
+    return sum(number(r"([\d.]+)% of", text) for text in texts) / 100 * int(trace["total_ns"]) / 1e9
 
 
 def alternate(
@@ -93,29 +104,35 @@ def calls(tracers: list[str], rounds: int, core: int) -> None:
         row(f"{name}, ns a call", spread(plain), *added)
         least, *best = (min(number(r"([\d.]+) in", text) for text in own) for own in outputs)
         row("In the best window", f"{least:.1f}", *(f"{ns - least:.1f}" for ns in best))
+        launch(tracers[0], [core], ["./calls", shape])
+        row("By the health report", "", f"{reported_s(imported(tracers[0])) * 1e9 / CALLS:.1f}")
 
 
 def solver(tracers: list[str], rounds: int, cores: list[int], seconds: float) -> None:
     sources = ["-I/usr/include/hypre", str(HERE / "multigrid.c")]
     run(["mpicc.openmpi", "-O2", *sources, "-o", "multigrid", "-lHYPRE"])
 
-    def one_solve(side: int) -> tuple[float, float]:
-        """A rank's events, and the time with no tracer."""
-        counts = []
-        for solves in "1", "101":
-            launch(tracers[0], cores, ["./multigrid", str(side), solves])
-            counts.append(events(tracers[0]))
-        plain = (launch(UNTRACED, cores, ["./multigrid", str(side), "100"]) for _ in range(3))
-        return (counts[1] - counts[0]) / 100 / len(cores), min(map(loop_s, plain)) / 100
+    def record(side: int, solves: int) -> tuple[float, dict[str, Any]]:
+        """A rank's events in one solve, and the trace of so many."""
+        traces = []
+        for count in 0, solves:
+            launch(tracers[0], cores, ["./multigrid", str(side), str(count)])
+            traces.append(imported(tracers[0]))
+        return (traces[1]["events"] - traces[0]["events"]) / solves / len(cores), traces[1]
 
+    def solve_s(side: int) -> float:
+        plain = (launch(UNTRACED, cores, ["./multigrid", str(side), "100"]) for _ in range(2))
+        return min(map(loop_s, plain)) / 100
+
+    usual_count, _ = record(40, 100)
     for rate in EVENT_RATES:
         side = 40
-        count, solve_s = one_solve(side)
         for _ in range(3):
-            side = max(4, round(side * (count / solve_s / rate) ** 0.5))
-            count, solve_s = one_solve(side)
-        solves = round(seconds / solve_s)
-        outputs = alternate(tracers, rounds, cores, ["./multigrid", str(side), str(solves)])
+            side = max(4, round(side * (usual_count / solve_s(side) / rate) ** 0.5))
+        solves = round(seconds / solve_s(side))
+        count, trace = record(side, solves)
+        program = ["./multigrid", str(side), str(solves)]
+        outputs = alternate(tracers, rounds, cores, program)
         texts = [text for own in outputs.values() for text in own]
         assert len({re.findall(r"residual (\S+)", text)[0] for text in texts}) == 1, texts
         plain, *traced = ([loop_s(text) for text in own] for own in outputs.values())
@@ -123,6 +140,18 @@ def solver(tracers: list[str], rounds: int, cores: list[int], seconds: float) ->
         reached = round(count * solves / median(plain), -3)
         name = f"hypre, {len(cores)} ranks, {reached:,.0f} events a second a rank"
         row(name, f"{spread([1e3 * took for took in plain])} ms", *(f"{it} %" for it in added))
+        in_turns = alternate(tracers[:-1], rounds, cores, [*program, str(TURNS)]).values()
+        lost = (
+            [100 * (loop_s(it) / number(r"([\d.]+) s unseen", it) - 1) for it in own]
+            for own in in_turns
+        )
+        row("In turns within a run", *(f"{spread(own)} %" for own in lost))
+        cost_s = reported_s(trace)
+        row(
+            "By the health report",
+            "",
+            f"{100 * cost_s / median(plain):.1f} %" if cost_s else "silent",
+        )
 
 
 def main() -> None:
