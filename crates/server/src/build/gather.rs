@@ -2,7 +2,7 @@
 //!
 //! Many slicers are reached through [`teams`], unless each has enough to send to be worth a connection.
 //! The groups of one that fails or is late are sliced again by stand-ins, and all who need a group
-//! ask the same one.
+//! ask the same one. A slicer that only stuttered is usually back first, so it is asked again meanwhile.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -38,6 +38,7 @@ const CALLS_AT_ONCE: usize = 16;
 const CONNECT_EVERY: Duration = Duration::from_millis(4);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const LEAST_TIMEOUT: Duration = Duration::from_millis(400);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const REPLACED_FOR: Duration = Duration::from_secs(120);
 
 /// Where a recipe's slices were made.
@@ -189,11 +190,13 @@ impl Gather {
         let wanted = GetSlices { basis: self.basis, windows: self.windows.clone(), groups };
         let key = (self.basis.trace, slicer);
         if replaced.has(key) || !peers::is_usable(server, slicer) {
-            return ask_stand_ins(server, slicer, &wanted).await;
+            let stand_ins = ask_stand_ins(server, slicer, &wanted);
+            return unless_back(server, slicer, &wanted, stand_ins).boxed().await;
         }
         let ask = |by_stand_ins| match by_stand_ins {
             false => ask_server(server, slicer, &wanted).boxed(),
-            true => replace(server, slicer, wanted.clone()).boxed(),
+            true => unless_back(server, slicer, &wanted, replace(server, slicer, wanted.clone()))
+                .boxed(),
         };
         let mut failure = abandoned();
         let take = |_, reply| match reply {
@@ -212,6 +215,30 @@ impl Gather {
             true => std::future::pending().await,
         };
         hedge([false, true], ask, &is_late, take).await.unwrap_or(Err(failure))
+    }
+}
+
+/// The reply of the `stand_ins`, unless the slicer has failed a call and now answers before them.
+async fn unless_back(
+    server: &Server,
+    slicer: ServerId,
+    wanted: &GetSlices,
+    stand_ins: impl Future<Output = Gathered>,
+) -> Gathered {
+    let ask_again = async {
+        loop {
+            tokio::time::sleep(ASK_AGAIN_AFTER).await;
+            if server.control.catalogue().is_at_work(slicer)
+                && let Ok(parcels) = ask_server(server, slicer, wanted).await
+            {
+                return parcels;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        reply = stand_ins => reply,
+        parcels = ask_again, if !peers::is_usable(server, slicer) => Ok(parcels),
     }
 }
 
