@@ -78,3 +78,8 @@ The storm never showed on one machine, and crews and relays there have no real n
 | On all | Half done in 40 | A seventh done in 20 | 3.9 + 1.9 |
 
 The largest server peaked at 2,473 MiB.
+
+## The fifth run
+
+**The question.** Noise in jobs without cuts now goes by delay graphs, builds move fewer bytes, and a snapshot's table goes on from the one before. Do they hold on a real network, and what is slowest then?
+And can 300 one-core machines follow a centre's 200 jobs, or 20 engineers, while one machine dies? One machine has a tenth of the cores that the centre's events need.
