@@ -24,6 +24,7 @@ use super::state::State;
 use super::timetables::Allowance;
 use super::work::{Goal, Work, gaps};
 use crate::Server;
+use crate::build::Row;
 use crate::dispatch::Dispatcher;
 
 /// How long a partition waits for a frame from peers that seem well. It doubles with each failure.
@@ -82,6 +83,7 @@ struct Sent {
     baton: Option<State>,
     events: u64,
     failures: u32,
+    since: Instant,
 }
 
 impl Sent {
@@ -295,16 +297,26 @@ impl<'a> Pass<'a> {
         });
         let (server, sent) = (leader.server.clone(), assignment.clone());
         let call = async move { dispatch(&server, &sent).await };
-        self.tasks.send(number, Sent { assignment, baton, events, failures }, call);
+        self.tasks.send(
+            number,
+            Sent { assignment, baton, events, failures, since: Instant::now() },
+            call,
+        );
         Ok(())
     }
 
     fn finish(&mut self, id: u32, mut report: Report) -> Result<(), ApiError> {
-        let Some(Sent { assignment, baton, events, .. }) = self.tasks.succeed(id) else {
+        let Some(Sent { assignment, baton, events, since, .. }) = self.tasks.succeed(id) else {
             return Ok(());
         };
         if let Some((sweeps, end)) = self.sweeps.as_mut().zip(report.stretch.end.clone()) {
             sweeps.handle_start(report.stretch.windows.end, end)?;
+        }
+        if self.tasks.scheduler.is_finished() {
+            let (run, windows) = (self.leader.terms.run, &assignment.task.windows);
+            let holds = |row: &Row| row.whole_holders().contains(&assignment.servers[0]);
+            let is_held = self.leader.placement.rows_in(windows).iter().all(holds);
+            tracing::debug!(%run, ?windows, is_held, took = ?since.elapsed(), efforts = ?report.efforts, "the last task ended");
         }
         report.stretch.baton = baton;
         report.timetables.iter().for_each(|own| self.allowance.take(self.leader, own));
