@@ -1,6 +1,6 @@
 //! What a comparison with another trace asks of a run.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use ripplecast_sim::{Arrival, Scenario, SimError};
@@ -58,26 +58,33 @@ impl Run {
                         };
                         let has_crossed =
                             plan.rank_node.get(start.rank.index()).is_some_and(|&it| it != node);
-                        waits.add([node], has_crossed.then_some(Nanos(call.end_ns) - start.time));
+                        waits.add(node, has_crossed.then_some(Nanos(call.end_ns) - start.time));
                     }
                 }
             }
             for ((region, class, start, count), waits) in collectives {
                 let source = plan.rank_node[start.rank.index()];
-                let nodes = waits.nodes.iter().copied().merge([source]).dedup().collect_vec();
+                let nodes = waits.0.keys().copied().merge([source]).dedup().collect_vec();
                 let known = if nodes.len() == count as usize { nodes } else { Vec::new() };
-                routes
-                    .entry((region, class, known))
-                    .or_default()
-                    .add(waits.nodes, waits.fastest_ns);
+                let mut members = Vec::new();
+                for (node, mut ns) in waits.0 {
+                    // The root's data may pass through any member, but a fast arrival clears only its two ends.
+                    if is_from_root(class) && !known.is_empty() && ns.is_some() {
+                        let ends = vec![node.min(source), node.max(source)];
+                        routes.entry((region, class, ends)).or_default().add(node, ns.take());
+                    }
+                    members.push((node, ns));
+                }
+                let all = routes.entry((region, class, known)).or_default();
+                members.into_iter().for_each(|(node, ns)| all.add(node, ns));
             }
         }
         let route = |((region, class, nodes), waits): ((RegionId, _, _), Waits)| Route {
             region_path: plan.regions[region.index()].path.clone(),
             class,
             nodes,
-            waiting_nodes: waits.nodes.into_iter().collect(),
-            fastest_ns: waits.fastest_ns,
+            waiting_nodes: waits.0.keys().copied().collect(),
+            fastest_ns: waits.0.into_values().flatten().min(),
         };
         Ok(routes.into_iter().map(route).collect())
     }
@@ -87,6 +94,11 @@ impl Run {
 fn shows_members(Group { kind, members, nodes }: Group, plan: &GraphPlan) -> bool {
     let waits_alone = matches!(kind, Collective::Reduce | Collective::Gather | Collective::Scan);
     (members == 2 || !waits_alone) && (nodes as usize) < plan.nodes.len()
+}
+
+fn is_from_root(class: RouteClass) -> bool {
+    let rooted = [Collective::Bcast, Collective::Scatter].map(|kind| kind as u8);
+    matches!(class.kind, RouteKind::Collective { operation, .. } if rooted.contains(&operation))
 }
 
 /// None for an edge that the build has inferred.
@@ -104,15 +116,13 @@ fn class_of(link: &Link) -> Option<RouteClass> {
     Some(RouteClass { kind, log_bytes: link.bytes.checked_ilog2() })
 }
 
+/// The nodes that wait, each with its fastest transfer from another.
 #[derive(Default)]
-struct Waits {
-    nodes: BTreeSet<u32>,
-    fastest_ns: Option<Nanos>,
-}
+struct Waits(BTreeMap<u32, Option<Nanos>>);
 
 impl Waits {
-    fn add(&mut self, nodes: impl IntoIterator<Item = u32>, ns: Option<Nanos>) {
-        self.nodes.extend(nodes);
-        self.fastest_ns = self.fastest_ns.into_iter().chain(ns).min();
+    fn add(&mut self, node: u32, ns: Option<Nanos>) {
+        let fastest_ns = self.0.entry(node).or_default();
+        *fastest_ns = fastest_ns.iter().copied().chain(ns).min();
     }
 }

@@ -29,7 +29,7 @@ const RIVAL_SHARE: f64 = 0.92;
 /// The calls in one region and on one node.
 type Cell<'a> = (&'a str, u32);
 
-/// How much longer a cell's calls take in one run, on the rank where that is most.
+/// How much longer a cell's calls take in one run, on the rank where they changed most.
 #[derive(Clone, Copy, Debug, Default)]
 struct Longer {
     step_ns: f64,
@@ -100,7 +100,7 @@ impl<'a> Affected<'a> {
         let mut cells = BTreeMap::<Cell, Longer>::new();
         for ((region, rank), longer) in ranks {
             let most = cells.entry((region, run.node_of(rank))).or_default();
-            *most = if longer.step_ns > most.step_ns { longer } else { *most };
+            *most = if longer.step_ns.abs() > most.step_ns.abs() { longer } else { *most };
         }
         let matters = cells.values().any(|it| it.step_ns > LISTED_PART_SHARE * run.mean_step_ns());
         (matters && run.nodes.len() > 2).then_some(Self { run, slower, cells })
@@ -133,6 +133,8 @@ impl<'a> Affected<'a> {
                 // Links that were always slow hold calls up once the work that hid them is shorter.
                 let grown = own.get(&route.class).zip(own_before.get(&route.class));
                 let grown_ns = grown.map(|(now_ns, before_ns)| now_ns - before_ns);
+                let is_news =
+                    grown_ns.zip(own_ns).is_none_or(|(ns, own_ns)| CLEAR_PARTS * ns > own_ns);
                 for cell in cells_of(route) {
                     let change_ns = self.call_ns(&cell) as i64;
                     if own_ns.is_some_and(|ns| CLEAR_PARTS * ns <= change_ns) {
@@ -142,7 +144,7 @@ impl<'a> Affected<'a> {
                     let has_witness =
                         own_ns.and(all_ns).is_some_and(|ns| CLEAR_PARTS * ns < change_ns);
                     let shows = |ns: Option<i64>| ns.is_none_or(|ns| CLEAR_PARTS * ns > change_ns);
-                    if has_witness && shows(larger_ns) && shows(grown_ns) {
+                    if has_witness && is_news && shows(larger_ns) && shows(grown_ns) {
                         proven.insert(cell);
                     }
                 }
@@ -188,8 +190,9 @@ impl<'a> Affected<'a> {
         cells.extend(
             self.cells.keys().filter(|it| regions.contains(it.0) && self.call_ns(it) <= most_ns),
         );
-        let cells =
-            cells.into_iter().filter_map(|it| Some((it, self.cells.get(&it)?.step_ns))).collect();
+        let cells = cells.into_iter().filter_map(|it| Some((it, self.cells.get(&it)?.step_ns)));
+        // Slower links do not account for calls that are far longer in the other run.
+        let cells = cells.filter(|&(_, ns)| ns > -least_ns).collect();
         let nodes = BTreeSet::from_iter(culprits.iter().map(|culprit| culprit.node));
         let ranks =
             (0..self.run.ranks.len() as u32).filter(|&it| nodes.contains(&self.run.node_of(it)));

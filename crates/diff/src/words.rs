@@ -257,6 +257,14 @@ pub fn notes(plan: &Plan, diff: &Diff, sources: &[Source; 2]) -> Vec<String> {
         }
         notes.extend(partial.iter().map(|lack| format!("{trace} is a partial trace: {lack}.")));
     }
+    let has = |causes: &[DiffCause]| diff.findings.iter().any(|it| causes.contains(&it.cause));
+    if has(&[DiffCause::Transfers]) && has(&[DiffCause::Compute, DiffCause::Nodes]) {
+        notes.push(
+            "Calls can change on the same network: other compute hides or uncovers transfers, and a rank \
+             that waits longer may sleep longer between its polls."
+                .to_owned(),
+        );
+    }
     let (scatter, measured): (Vec<_>, Vec<_>) = diff
         .findings
         .iter()

@@ -126,9 +126,9 @@ fn pairs(product: &Product, seeds: Range<u64>) -> Result<ExitCode> {
     println!("With each run's changes made apart from the other's, {} hold", apart.count());
     let named = Vec::from_iter(scores.iter().filter_map(|score| score.names_links));
     println!("Links named in {} of {}", named.iter().filter(|&&it| it).count(), named.len());
-    let others = scores.iter().filter(|score| score.names_links.is_none());
+    let others = scores.iter().filter(|score| score.names_links != Some(true));
     let blamed = others.filter(|score| score.causes.iter().any(|cause| cause == "links"));
-    println!("Links named where none changed: {}", blamed.count());
+    println!("Links named that did not change: {}", blamed.count());
     println!(
         "Findings that oppose their price: {}",
         scores.iter().map(|it| it.contradictions).sum::<usize>()
