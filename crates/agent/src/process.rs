@@ -197,9 +197,14 @@ fn serve(
     let (mut repeats, slots) = (Repeats::default(), &source.ring.slots);
     rank.timeline.line.output.sampler = Some(Sampler::start(hello.process, hello.main_thread));
     let mut work = WorkMeter::start(hello.main_thread, now());
+    let mut lent = None;
     let ended = loop {
         let woken = now();
-        rank.watch.look(woken, source.is_silent);
+        // A rank that has lent its core is only waiting for this, and a look takes 70 us.
+        match lent {
+            Some(_) => rank.watch.core = lent,
+            None => rank.watch.look(woken, source.is_silent),
+        }
         let (events, is_in_block) =
             (&mut rank.timeline.line.output, source.is_silent && slots[0].is_computing(woken));
         events.sampler.iter_mut().for_each(|sampler| sampler.look(woken, is_in_block));
@@ -249,7 +254,7 @@ fn serve(
         }
         let (has_core, batch) = (cores.review(), cores.account());
         rank.watch.core.filter(|_| cores.are_full()).into_iter().for_each(|it| cores.borrow(it));
-        source.wait(has_core).into_iter().for_each(|lent| cores.borrow(lent));
+        lent = source.wait(has_core).inspect(|&core| cores.borrow(core));
         // The second is that of its uploads while it waited.
         for (span, ns) in [batch, cores.account()].into_iter().flatten() {
             rank.timeline.writer().count(BORROWED_TIME, ns / 1000);
