@@ -5,6 +5,7 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::{Range, RangeInclusive};
+use std::sync::OnceLock;
 
 use itertools::Itertools;
 use ripplecast_tile::{
@@ -100,11 +101,22 @@ impl Cut {
 }
 
 /// The cuts of one rank, or those that some ranks share.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct List {
     /// Those of one phase, ascending, and the others.
     single: Vec<Cut>,
     lasting: Vec<Cut>,
+    /// The phases that each [`RUN`] of `lasting` spans. A long noisy job has thousands, mostly in order.
+    #[serde(skip)]
+    spans: OnceLock<Phases>,
+}
+
+const RUN: usize = 32;
+
+impl PartialEq for List {
+    fn eq(&self, other: &Self) -> bool {
+        self.all().eq(other.all())
+    }
 }
 
 impl List {
@@ -112,7 +124,7 @@ impl List {
         let is_single = |cut: &mut Cut| cut.phases.start() == cut.phases.end();
         let mut single = Vec::from_iter(lasting.extract_if(.., is_single));
         single.sort_by_key(|cut| *cut.phases.start());
-        Self { single, lasting }
+        Self { single, lasting, spans: OnceLock::new() }
     }
 
     fn all(&self) -> impl Iterator<Item = &Cut> {
@@ -124,11 +136,23 @@ impl List {
         let first = self.single.partition_point(|cut| *cut.phases.start() < phase);
         let own = self.single[first..].iter().take_while(|cut| *cut.phases.start() == phase);
         own.for_each(|cut| cuts.push(cut));
-        self.lasting
-            .iter()
-            .filter(|cut| cut.phases.contains(&phase))
-            .for_each(|cut| cuts.push(cut));
+        let mut add = |run: &'a [Cut]| {
+            run.iter().filter(|cut| cut.phases.contains(&phase)).for_each(|cut| cuts.push(cut));
+        };
+        if self.lasting.len() <= RUN {
+            return add(&self.lasting);
+        }
+        let runs = self.lasting.chunks(RUN);
+        let spans = self.spans.get_or_init(|| runs.clone().map(span_of).collect());
+        runs.zip(spans).filter(|(_, span)| span.contains(&phase)).for_each(|(run, _)| add(run));
     }
+}
+
+fn span_of(cuts: &[Cut]) -> RangeInclusive<Phase> {
+    let widened = |all: RangeInclusive<Phase>, Cut { phases, .. }: &Cut| {
+        *all.start().min(phases.start())..=*all.end().max(phases.end())
+    };
+    cuts.iter().fold(cuts[0].phases.clone(), widened)
 }
 
 /// Puts one rank's cuts in one phase into the order in which they apply, without those that others replace.
