@@ -36,12 +36,30 @@ One build of the hour at a1cf1a8b, with direct slices and both copies. Seconds, 
 The median server sent 787 MB while matching, so a byte sent and one received cost 15 ns outside the process. The 330 MB of slices alone
 are then 5 s, and with 16 s in the process, a build of 15 s is out of this design's reach there.
 
-| Found | Change | Not yet measured; expected |
+| Found | Change | In a later build there, with all four |
 |---|---|---|
-| 98% of the survey's tasks had ended after 2 s, and the rest took until 4.5. Those had been dealt to or taken by servers without the chunks, and took up to 2.9 s for 0.1 s of work. One holder sent 277 MB. Slicing had the same tail | In a large cluster a holder takes up to twice its share, and others wait for as long as a move costs | 3 s |
-| Opening the connections held up the first slicing tasks for over 2 s | They open while the leader collects the surveys | 1.5 s |
-| The lead-in's 4,096 tasks of 3 ms kept the leader busy for 0.9 s | A few tasks a server, and compressed inputs | 0.6 s |
-| Each block of 22 kB was a write of its own | The blocks of a bin are written together | Under 0.5 s |
+| 98% of the survey's tasks had ended after 2 s, and the rest took until 4.5. Those had been dealt to or taken by servers without the chunks, and took up to 2.9 s for 0.1 s of work. One holder sent 277 MB. Slicing had the same tail | In a large cluster a holder takes up to twice its share, and others wait for as long as a move costs | The survey's tasks took 2.4 s in all, and no server sent over 3 MB |
+| Opening the connections held up the first slicing tasks for over 2 s | They open while the leader collects the surveys | Slicing took 7.2 s for 9.6, with the first change |
+| The lead-in's 4,096 tasks of 3 ms kept the leader busy for 0.9 s | A few tasks a server, and compressed inputs | 586 tasks, in 0.5 s |
+| Each block of 22 kB was a write of its own | The blocks of a bin are written together | The median process took 3.7 s to slice, for 4.8 |
+
+That build took 37 s: 5.2 until slicing began, 7.2 for slicing and 24.9 for matching. While matching, the median server spent 4.4 s in its own code, 5.1 in the kernel,
+7.6 in the tunnel and 3.6 waiting for its host, was idle for 4.2, and sent 758 MB. So bytes limit it, and not the matcher. But the processes alone take 15 s
+over the three stages, so no saving of bytes brings the first `why` to 20 s.
+
+## Detail follows later
+
+Leaving out the whole second copy saved 7 s, and left runs with one holder for each window. Runs read only programs and inputs, which are 40% of a tile. So with over 64 servers, a
+first holder that has built and kept a window sends only those. The second fetches the whole tile after the first run, or when it needs the detail. That sends the 40% twice, in the background.
+If the first holder is lost before then, whatever reads single events waits for a rebuild. Windows whose shards lie on several servers are sent whole.
+
+## A slicer that stutters
+
+The hours of `solver`, `hotspot` and `coupled` matched in 46, 107 and 84 s, and their median servers waited 18, 12 and 5 s for slices. In the first, 224 builders' calls to one slicer failed within
+two seconds. It went on working, but nobody asked it again, and its stand-ins took 18 s, probably since they read its chunks from afar on busy cores. A slicer that has failed a call is now asked
+again every half second while they work, and the first reply counts.
+
+The last two also took 1.7 and 2 million page faults a server, since a window outlasted the second for which the allocator kept freed pages. Keeping them for 15 s took a local `coupled` of 65,536 ranks from 925,000 faults to 286,000.
 
 **Left.** A task of matching that is taken over takes 4 s, since it sends both copies. Preferring the second holder would halve that.
 The leader takes 1.2 s to collect the surveys. And a tile's detail, which is over half of its bytes, could stay with the ranks' holders and never be sent.
