@@ -1,12 +1,15 @@
 //! Each decoder, reached as the product reaches it. What a user can send also goes on to its reader.
 
+use std::fmt::{Debug, Display};
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::str::FromStr;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use ripplecast_agent::spool::{SendOptions, Spool};
 use ripplecast_api::upload::Batch;
+use ripplecast_common::{Label, Provenance, Timestamp, parse_lifetime};
 use ripplecast_control::{Catalogue, Command, Identity};
 use ripplecast_formats::ImportOptions;
 use ripplecast_net::Lane;
@@ -15,13 +18,14 @@ use ripplecast_sim::{Checkpoint, Frame, MemoryGraph, Model, Protocol, Scenario, 
 use ripplecast_store::disk::{Disk, SimDisk};
 use ripplecast_store::{Settings, Store};
 use ripplecast_tile::Tile;
-use ripplecast_trace::{ChunkBody, MemoryTrace, ServerId};
+use ripplecast_trace::{ChunkBody, ChunkHash, MemoryTrace, RankReport, ServerId};
+use ripplecast_wire::{Interval, Intervals};
 use tokio::io::AsyncWriteExt;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::seeds;
 
-static SCRATCH: LazyLock<PathBuf> = LazyLock::new(|| {
+pub static SCRATCH: LazyLock<PathBuf> = LazyLock::new(|| {
     let scratch = Path::new("artifacts").join(format!("scratch-{}", std::process::id()));
     fs::create_dir_all(scratch.join("job")).unwrap();
     scratch
@@ -31,7 +35,7 @@ pub fn runtime() -> Runtime {
     Builder::new_current_thread().enable_time().build().unwrap()
 }
 
-fn disk_with(name: &str, bytes: &[u8]) -> SimDisk {
+pub fn disk_with(name: &str, bytes: &[u8]) -> SimDisk {
     let disk = SimDisk::new(0);
     disk.create(name).unwrap().append(&[bytes]).unwrap();
     disk
@@ -59,7 +63,9 @@ pub fn bundle(bytes: &[u8]) {
 }
 
 pub fn chunk(bytes: &[u8]) {
+    let report = RankReport::in_chunk(bytes);
     if let Ok(body) = ChunkBody::decode(bytes) {
+        assert_eq!(report.unwrap().as_ref(), body.notes.report.as_deref());
         assert_eq!(body.events().count(), body.len());
     }
 }
@@ -122,6 +128,13 @@ pub fn raft(bytes: &[u8]) {
     let _ = (postcard::from_bytes::<Command>(bytes), postcard::from_bytes::<Catalogue>(bytes));
 }
 
+/// The latest reports of a job's ranks, which any client may put into its chunks.
+pub fn reports(bytes: &[u8]) {
+    if let Ok(reports) = postcard::from_bytes::<Vec<Option<RankReport>>>(bytes) {
+        let _ = (ripplecast_hang::judge(&reports), ripplecast_hang::standstill(&reports));
+    }
+}
+
 /// As TOML, as JSON, and as the text of each flag.
 pub fn scenario(bytes: &[u8]) {
     static GRAPH: LazyLock<MemoryGraph> = LazyLock::new(|| {
@@ -153,6 +166,24 @@ pub fn spool(bytes: &[u8]) {
 pub fn table(bytes: &[u8]) {
     fs::write(SCRATCH.join("table.csv"), bytes).unwrap();
     import(&SCRATCH.join("table.csv"), bytes.len() % 2 == 1);
+}
+
+/// What is read and printed must be read again, and print the same.
+fn reprint<T: FromStr<Err: Debug> + Display>(text: &str) {
+    if let Ok(printed) = text.parse::<T>().map(|value| value.to_string()) {
+        assert_eq!(printed.parse::<T>().unwrap().to_string(), printed);
+    }
+}
+
+/// As the value of each flag or parameter outside scenarios, and as a spool's file of labels.
+pub fn text(bytes: &[u8]) {
+    let Ok(text) = str::from_utf8(bytes) else { return };
+    reprint::<ChunkHash>(text);
+    reprint::<Interval>(text);
+    reprint::<Label>(text);
+    reprint::<Timestamp>(text);
+    let _ = parse_lifetime(text).map(|span| Timestamp::default().after(span).date());
+    let _ = (text.parse::<Intervals>().map(String::from), serde_json::from_str::<Provenance>(text));
 }
 
 pub fn tile(bytes: &[u8]) {

@@ -4,6 +4,7 @@
 
 mod decoders;
 mod seeds;
+mod stored;
 
 use std::path::Path;
 use std::sync::LazyLock;
@@ -13,6 +14,7 @@ type Decoder = fn(&[u8]);
 static DECODER: LazyLock<Decoder> = LazyLock::new(|| {
     let name = std::env::var("DECODER").expect("DECODER is set");
     let (decode, seeds): (Decoder, Vec<Vec<u8>>) = match name.as_str() {
+        "backup" => (stored::backup, seeds::backup()),
         "batch" => (decoders::batch, seeds::batch()),
         "bundle" => (decoders::bundle, seeds::bundle()),
         "chunk" => (decoders::chunk, seeds::chunk()),
@@ -21,9 +23,13 @@ static DECODER: LazyLock<Decoder> = LazyLock::new(|| {
         "paraver" => (decoders::paraver, seeds::paraver()),
         "peer" => (decoders::peer, seeds::peer()),
         "raft" => (decoders::raft, seeds::raft()),
+        "reports" => (decoders::reports, seeds::reports()),
         "scenario" => (decoders::scenario, seeds::scenario()),
         "spool" => (decoders::spool, seeds::spool()),
+        "summary" => (stored::summary, seeds::summary()),
         "table" => (decoders::table, seeds::table()),
+        "tallies" => (stored::tallies, seeds::tallies()),
+        "text" => (decoders::text, seeds::text()),
         "tile" => (decoders::tile, seeds::tile()),
         _ => panic!("there is no decoder {name:?}"),
     };

@@ -15,7 +15,8 @@ use ripplecast_net::{Dialer, Lane, Net, NetOptions, Stream};
 use ripplecast_store::disk::{Disk, SimDisk};
 use ripplecast_store::{CacheKey, Member, Membership, Moment, Owner, Standing};
 use ripplecast_synth::{Pattern, Spec};
-use ripplecast_trace::{ChunkSink, MemoryTrace, RankId, ServerId, TraceHeader};
+use ripplecast_trace::{CallSite, CommId, Counter, Doing, Entered, Nanos, Need, RankReport};
+use ripplecast_trace::{ChunkBody, ChunkSink, MemoryTrace, RankId, ServerId, TraceHeader};
 use tokio::io::{AsyncReadExt, DuplexStream};
 
 use crate::decoders::{open_store, runtime};
@@ -29,6 +30,15 @@ pub fn trace() -> MemoryTrace {
 fn files(disk: &SimDisk) -> Vec<Vec<u8>> {
     let files = disk.list().unwrap().into_iter().map(|name| disk.open(&name).unwrap());
     files.map(|file| file.read_at(0, file.size_bytes().unwrap() as usize).unwrap()).collect()
+}
+
+pub fn backup() -> Vec<Vec<u8>> {
+    let manifest = serde_json::json!({
+        "version": 1, "release": "0.5.0", "backup": 1, "begun_at": "2027-01-08T12:00:00Z",
+        "traces": 1, "published_runs": 0, "chunks": 1, "bytes": 1, "history": "h", "catalogue": "@",
+        "deleted": [], "pages": [{"owner": "trace-1", "name": "t", "number": 0, "index": "@"}],
+    });
+    vec![[manifest.to_string().into_bytes(), bundle().concat()].join(&0)]
 }
 
 pub fn batch() -> Vec<Vec<u8>> {
@@ -45,7 +55,10 @@ pub fn bundle() -> Vec<Vec<u8>> {
 
 pub fn chunk() -> Vec<Vec<u8>> {
     let trace = |pattern| Spec::new(pattern, 64, 1, 1).in_memory();
-    Pattern::APPLICATIONS.map(|it| trace(it).chunks(RankId(0))[0].bytes.to_vec()).into()
+    let plain = Pattern::APPLICATIONS.map(|it| trace(it).chunks(RankId(0))[0].bytes.to_vec());
+    let mut reporting = ChunkBody::decode(&plain[0]).unwrap();
+    reporting.notes.report = Some(Box::new(report(0)));
+    plain.into_iter().chain([reporting.encode().to_vec()]).collect()
 }
 
 pub fn archive() -> Vec<(PathBuf, Vec<u8>)> {
@@ -118,11 +131,41 @@ pub fn raft() -> Vec<Vec<u8>> {
     files(&disk).into_iter().chain(values.map(Result::unwrap)).collect()
 }
 
+/// Rank 0 waits for a message of rank 1, which waits in a collective for rank 2, outside MPI.
+fn report(rank: u32) -> RankReport {
+    let (comm, second) = (CommId(0), |count: i64| Nanos(count * 1_000_000_000));
+    let need = |rank, counter| Need { rank, counter, count: 2, is_certain: true, tag: Some(0) };
+    let (doing, needs) = match rank {
+        0 => (Doing::Polling, vec![need(Some(RankId(1)), Counter::Sends(RankId(0), 0))]),
+        1 => (Doing::InCall, vec![need(None, Counter::Collectives(comm))]),
+        _ => (Doing::OutsideMpi, Vec::new()),
+    };
+    RankReport {
+        next_by: Some(second(65)),
+        doing,
+        lasted: second(50),
+        call: "MPI_Barrier".into(),
+        call_path: vec![CallSite { function: "f".into(), file: Some("f.c".into()), line: Some(1) }],
+        needs,
+        entered: (rank == 1).then_some(Entered { comm, number: 2, root: None }),
+        counts: vec![(Counter::Collectives(comm), 1 + u64::from(rank == 1))],
+        ..RankReport::new(second(60))
+    }
+}
+
+pub fn reports() -> Vec<Vec<u8>> {
+    let reports = Vec::from_iter((0..3).map(report).map(Some));
+    assert!(ripplecast_hang::judge(&reports).hang.is_some());
+    vec![postcard::to_stdvec(&reports).unwrap()]
+}
+
 pub fn scenario() -> Vec<Vec<u8>> {
     let texts = [
         "node=1,share=2%,detour=1ms",
         "region=halo,by=20%,kind=p2p",
         "rank=0..3,step=1,for=300ms",
+        "of=delays,in=steps,time=compute,polling,rank=1,3..5,step=1..2,under=370us",
+        "node=1,latency=+50us,bandwidth=10%",
         "latency=+1us,bandwidth=50%",
         "L=2500ns,o=1500ns,g=1000ns,G=6ns,S=65535",
         "seeds = 3\ncosts = \"model\"\n[[jitter]]\nshare = \"2%\"",
@@ -145,8 +188,33 @@ pub fn spool() -> Vec<Vec<u8>> {
     vec![fs::read(write_spool(tempfile::tempdir().unwrap().path())).unwrap()]
 }
 
+/// The times of one rank in one region, and a job on three hosts.
+pub fn summary() -> Vec<Vec<u8>> {
+    let times =
+        b"\x01\x01\x14\x01\x18\x01\x07\x01h\x01\x00\x02\x01\x01r\x04\x01\x00\x01\x04\x06\x08\
+        \x0a\x0c\x01\x07\x0c\x1a\x1c\x01\x08\x12\x0a\x16";
+    vec![times.into(), b"\x01\x01\x01n\x02\x01\x08\x03\x01\x03n09\x14\x01\x04\x01r".into()]
+}
+
 pub fn table() -> Vec<Vec<u8>> {
     ["table", "odd"].map(|name| fs::read(format!("{DATA}/{name}.csv")).unwrap()).into()
+}
+
+/// Trace 1 has one group of one chunk, an empty pack and one blob.
+pub fn tallies() -> Vec<Vec<u8>> {
+    vec![[&[1, 0, 1][..], &[1, 0, 1, 9, 1, 1, 1, 1, 0], &[1, 0, 1, 0], &[1, 7]].concat()]
+}
+
+pub fn text() -> Vec<Vec<u8>> {
+    let texts = [
+        "000102030405060708090a0b0c0d0e0f",
+        "3,8..12,..2,16..",
+        "build=v2.1",
+        "2026-11-30T14:05:00Z",
+        "90d 12h",
+        r#"{"recorded_at": "2026-11-30", "labels": {"a": "b"}}"#,
+    ];
+    texts.map(Vec::from).into()
 }
 
 pub fn tile() -> Vec<Vec<u8>> {
