@@ -28,7 +28,7 @@ use crate::engine::tile_run::{Setting, TileRun};
 use crate::model::Rules;
 use crate::noise::{Charges, Cycle};
 use crate::span::WORK_NS;
-use crate::vector::{Lanes, Portable, Word};
+use crate::vector::{Lanes, Portable, Single, Vector, Word};
 use crate::{Model, stop};
 
 pub(super) const NONE: u32 = u32::MAX;
@@ -98,6 +98,8 @@ pub(super) struct Tile {
     /// The step of each.
     pub joins: Vec<u32>,
     inlets: InletSlots,
+    /// The slots that have come with dials since its last stage.
+    news: Vec<Range<u32>>,
     /// If some shards sleep.
     pub recorded: Option<Recorded>,
 }
@@ -219,6 +221,10 @@ impl Ceilings {
             }
             let tile = &mut self.tiles[at];
             tile.hear_sleepers(awake, self.open.offset())?;
+            // Other shards' dials lie far from its own.
+            while let Some(slots) = tile.news.pop() {
+                slots.for_each(|slot| self.log.dials.prefetch(tile.mark_of(slot), 1));
+            }
             let sends = tile.staged.pass();
             let until = tile.staged.wiring().stages[tile.staged.stage - 1].instructions;
             let (rules, log) = (terms.rules(), &mut self.log);
@@ -295,6 +301,7 @@ impl Ceilings {
             posts,
             joins,
             inlets,
+            news: Vec::new(),
             recorded,
         })
     }
@@ -322,6 +329,8 @@ impl Ceilings {
         }
         let slots = &from.staged.wiring().outlet_slot[slots];
         to.staged.run.memory.copy(inlet.start + first, &from.staged.run.memory, slots);
+        let news = inlet.start + first..inlet.start + first + slots.len() as u32;
+        to.news.extend(matches!(to.marks, Marks::Dials(_)).then_some(news));
         Ok(())
     }
 
@@ -362,6 +371,12 @@ impl Section {
 }
 
 impl Tile {
+    #[inline(always)]
+    pub fn mark_of(&self, slot: u32) -> i32 {
+        either!(&self.staged.run.memory, own => Single(own.slots.origins[slot as usize]).get(0))
+            as i32
+    }
+
     fn mark(&mut self, marks: Marks, cycle: &Cycle) {
         let carried = self.staged.wiring().carried;
         unmark(&mut self.staged.run.memory, 0..carried);

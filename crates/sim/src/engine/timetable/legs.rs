@@ -109,14 +109,16 @@ impl Leg {
 impl Ceilings {
     #[inline]
     pub fn slot(&self, section: &Section, tile: u32, slot: u32) -> Value {
-        let Tile { staged, recorded, marks, .. } = &self.tiles[tile as usize];
+        let own @ Tile { staged, recorded, marks, .. } = &self.tiles[tile as usize];
         let time = staged.run.memory.time(slot);
         let is_fixed = time.0 <= section.start_ns
             || recorded.as_ref().is_some_and(|own| own.slots.time(slot) + section.offset() == time);
-        let mark =
-            either!(&staged.run.memory, own => Single(own.slots.origins[slot as usize]).get(0));
         let source = if is_fixed { Source::Start } else { Source::Slot { tile, slot } };
-        Value { source, ceiling_ns: time.0 - section.start_ns, mark: Mark::of(marks, mark as i32) }
+        Value {
+            source,
+            ceiling_ns: time.0 - section.start_ns,
+            mark: Mark::of(marks, own.mark_of(slot)),
+        }
     }
 
     #[inline]
