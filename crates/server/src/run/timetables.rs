@@ -26,6 +26,9 @@ const LEAST_EVENTS: u64 = 2_000_000;
 const LEAST_GAIN: usize = 3;
 /// One core simulates this part of a run in about the time that a relay takes for all of it.
 const SERIAL_PART: f64 = 16.;
+/// With many cores a relay prunes its sweeps, and that part shrinks to one for so many of them, down to the least.
+const CORES_A_PART: f64 = 3.;
+const LEAST_SERIAL_PART: f64 = 128.;
 /// A task that all others wait for takes as long as so many events, however few it has.
 const TASK_EVENTS: u64 = 2_000_000;
 /// The timetables of all runs take at most this part of a server's memory.
@@ -41,10 +44,12 @@ impl Allowance {
     pub fn new(leader: &Leader<'_>, windows: &Range<u32>) -> Self {
         let (events, all) = (leader.events(windows.clone()) as f64, leader.graph.plan.events());
         let bytes = leader.server.config.memory_bytes as f64 / MEMORY_PART;
-        let servers = leader.server.control.catalogue().workers().count().max(1) as u64;
+        let catalogue = leader.server.control.catalogue();
+        let servers = catalogue.workers().count().max(1) as u64;
+        let cores: f64 = catalogue.workers().map(|member| f64::from(member.cores)).sum();
         let sharing = leader.runs().div_ceil(servers) * leader.passes_at_once as u64;
         Self {
-            serial_events: events / SERIAL_PART,
+            serial_events: events / (cores / CORES_A_PART).clamp(SERIAL_PART, LEAST_SERIAL_PART),
             bytes: bytes * events / all.max(1) as f64 / sharing as f64,
         }
     }
