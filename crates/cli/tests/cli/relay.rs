@@ -130,6 +130,27 @@ fn pruned_sweeps_give_the_same_digest_through_faults() {
 }
 
 #[test]
+fn scouts_give_the_same_digest_through_faults() {
+    let mut site = Site::embedded();
+    // Only with so many cores are scouts sent.
+    let mut up = site.command("--json cluster up --servers 5 --threads 16 --dir cluster");
+    let up = up.env("RIPPLECAST_TEST_DELAY_US", "2000").output().unwrap();
+    site.cluster = Some(serde_json::from_slice(&up.stdout).unwrap());
+    site.json("generate hotspot --name t --ranks 128 --steps 1000 --seed 10");
+    let wait = |run: Value| site.json(&format!("wait {}", run["run"].as_str().unwrap()));
+    let run = "run t --jitter share=20%,pattern=periodic";
+    let (relayed, alone) = (site.json(run), site.json(&format!("{run} --partitions 1")));
+    assert!(was_relayed(&relayed), "{relayed}");
+    assert_eq!(relayed["digest"], alone["digest"]);
+    for (server, signal) in [(3, Signal::STOP), (4, Signal::KILL)] {
+        let again = site.json(&format!("{run} --fresh --detach"));
+        site.signal(server, signal);
+        assert_eq!(wait(again)["digest"], alone["digest"], "{signal:?}");
+        site.signal(3, Signal::CONT);
+    }
+}
+
+#[test]
 fn rehearsals_give_the_same_results_through_faults() {
     let mut site = Site::embedded();
     // Only with so many cores do rehearsals pay.

@@ -29,8 +29,8 @@ use crate::run::{failure, kept, measure, record};
 
 /// How many windows' tiles are being read while one is unpacked, counting its own.
 const READ_AHEAD: usize = 3;
-/// No lower than the engine's, since the run waits for a scout to end its window.
-const SCOUT_PRIORITY: i32 = 16;
+/// The lowest, since scouts take no turns with other runs' tasks.
+const SCOUT_PRIORITY: i32 = 19;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct SweepSlab {
@@ -317,7 +317,7 @@ impl Sweeper<'_> {
     }
 }
 
-/// Gives the slab back once its start has `begun` to come. Its scouts take only idle time.
+/// Gives the slab back once its start has `begun` to come. It sends scouts meanwhile.
 async fn scout_until(begun: &CancellationToken, mut slab: Slab) -> Result<Slab, ApiError> {
     if slab.wants_scouts() && !begun.is_cancelled() {
         let over = begun.child_token();
