@@ -23,9 +23,23 @@ pub const MOST_LOST: Duration = Duration::from_secs(2);
 const LONGEST_FAULT: Duration = Duration::from_secs(60);
 pub const FAULTS: [Fault; 9] =
     [Kill, Destroy, Pause, Isolate, Deafen, Mute, CutPair, SlowLink, SlowDisk];
-/// The engine allocates little, so a run needs this to last about a second.
-const RUN_SLOWDOWN: u64 = 300;
 const STALLED_STEP: u32 = 10;
+
+/// A trace, and how slowly servers must work for its build and its run to last about a second.
+#[derive(Clone, Copy)]
+pub struct Size {
+    ranks: u32,
+    steps: u32,
+    build_slowdown: u64,
+    /// The engine allocates little.
+    run_slowdown: u64,
+}
+
+/// Enough events for every server to take part in the build.
+pub const SMALL: Size =
+    Size { ranks: 256, steps: 80, build_slowdown: crate::TIMED_SLOWDOWN, run_slowdown: 300 };
+/// A slow link takes many seconds for a server's share of it.
+pub const LARGE: Size = Size { ranks: 16384, steps: 20, build_slowdown: 2, run_slowdown: 30 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Work {
@@ -43,7 +57,7 @@ pub fn settings(rng: &mut Rng, servers: Option<usize>) -> Settings {
 /// Says what it measured.
 pub fn run(
     settings: Settings,
-    faults: &[Fault],
+    (faults, size): (&[Fault], Size),
     history: &Arc<History>,
     seed: u64,
     mut rng: Rng,
@@ -56,8 +70,12 @@ pub fn run(
     let contacts = 0..settings.servers.min(CONTACTS);
     let client = Client::new(&client::config(contacts.clone()))?;
     let mut user = User::new(&cluster.client, history.clone(), rng.fork(), Arc::default());
-    // Enough events for every server to take part in the build.
-    let spec = Spec::new(Pattern::Ocean, 256, 80, 5).with_stall(7, STALLED_STEP, 300_000_000);
+    kernel::set_slowdown(size.build_slowdown);
+    let spec = Spec::new(Pattern::Ocean, size.ranks, size.steps, 5).with_stall(
+        7,
+        STALLED_STEP,
+        300_000_000,
+    );
     let mut prepare =
         |name: &'static str| -> anyhow::Result<Box<dyn FnOnce() -> anyhow::Result<Value> + Send>> {
             let client = client.clone();
@@ -74,7 +92,7 @@ pub fn run(
             let (first, _) = jitter(&client, "1")?;
             Ok(match work {
                 Work::Run => {
-                    kernel::set_slowdown(RUN_SLOWDOWN);
+                    kernel::set_slowdown(size.run_slowdown);
                     Box::new(move || Ok(jitter(&client, "8")?.1))
                 }
                 _ => Box::new(move || ask(&client, first)),

@@ -81,6 +81,8 @@ enum Check {
     Unloading,
     /// One lasting fault costs a build, a run or a question at most 2 s
     Delays,
+    /// The same for a trace of sixteen times the size
+    LargeDelays,
     /// So does a disk whose writes hang
     Frozen,
     /// So it does a call that goes to the very server that fails
@@ -251,11 +253,11 @@ impl Cli {
                 promises::run(settings, menu, &history, rng)?;
                 format!("{} servers", settings.servers)
             }
-            Check::Delays | Check::Frozen => {
-                let faults = if self.check == Check::Delays {
-                    &delays::FAULTS[..]
-                } else {
-                    &[fault::Fault::FrozenDisk]
+            Check::Delays | Check::LargeDelays | Check::Frozen => {
+                let faults = match self.check {
+                    Check::Delays => (&delays::FAULTS[..], delays::SMALL),
+                    Check::LargeDelays => (&delays::FAULTS[..], delays::LARGE),
+                    _ => (&[fault::Fault::FrozenDisk][..], delays::SMALL),
                 };
                 delays::run(delays::settings(&mut rng, servers), faults, &history, seed, rng)?
             }

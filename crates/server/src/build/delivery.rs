@@ -3,6 +3,7 @@
 //! Every cell waits for one holder to have it, and only for a moment for the others. One that lags
 //! gets a few windows in the background and goes without the rest, since it can fetch them later.
 //! One whose link is bad gets none, unless all are so. It then gets them through a third server.
+//! A builder's own copy counts only if its own link is good, or runs would have to fetch it from there.
 //!
 //! A large cluster's build is limited by what it sends. There, a first holder that has built and kept
 //! a window sends only what runs read, and the second [fetches the rest later](super::replenish).
@@ -22,7 +23,7 @@ use ripplecast_tile::{Part, WindowId};
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::peers::{self, PATIENT};
 use super::replenish::SPARE_PART;
@@ -67,15 +68,20 @@ pub(super) async fn deliver(
 ) -> Result<(), BuildError> {
     let (shelf, cells) = (basis.shelf(window, seam, hash), &placement.row(WindowId(window)).cells);
     let (backlogs, catalogue) = (server.state::<Backlogs>(), server.control.catalogue());
+    let is_large = catalogue.members.len() > teams::MAX_DIRECT;
     let is_kept_here = matches!(&cells[..], [only] if only.holders.first() == Some(&server.id))
-        && catalogue.members.len() > teams::MAX_DIRECT
+        && is_large
         && keep_here(server, KeepTiles::new(shelf, 0, tiles.clone())).await;
     let part = if is_kept_here { SPARE_PART } else { Part::Detail };
     let front = |tile: &Bytes| tile.slice(..part.end(tile).expect("a new tile has all its parts"));
     let mut parcels = BTreeMap::<ServerId, Vec<_>>::new();
+    // A large cluster's links are all busy.
+    let mut own_copy_counts = is_large || catalogue.workers().nth(2).is_none();
+    let mut is_link_tried = own_copy_counts;
     for Cell { shards, holders } in cells {
         let mut holders = holders.clone();
         holders.retain(|&holder| holder == server.id || catalogue.is_alive(holder));
+        let live = holders.clone();
         let is_well =
             |&holder: &ServerId| server.net.health(|it, now| it.link(now, holder) < Link::Slow);
         if holders.iter().any(is_well) {
@@ -84,6 +90,14 @@ pub(super) async fn deliver(
         if !holders.iter().all(|&holder| backlogs.lags(holder)) {
             let has_room = |holder| backlogs.of(holder, |own| own.bytes < MAX_BACKLOG_BYTES);
             holders.retain(|&holder| !backlogs.lags(holder) || has_room(holder));
+        }
+        if holders == [server.id] && live.len() > 1 {
+            if !std::mem::replace(&mut is_link_tried, true) {
+                own_copy_counts = has_good_link(server).await;
+            }
+            if !own_copy_counts {
+                holders = live;
+            }
         }
         // Where servers share a row, the first run reads the second copies.
         if server.config.copies_tiles_later && cells.len() == 1 {
@@ -101,8 +115,17 @@ pub(super) async fn deliver(
     let send = |(holder, tiles)| send(server, holder, KeepTiles { shelf, tiles }, due);
     let mut sent = FuturesUnordered::from_iter(parcels.into_iter().map(send));
     let mut replies = BTreeMap::from_iter(is_kept_here.then_some((server.id, Ok(()))));
+    let ping_at = if awaited.iter().any(|&it| it != server.id) { due } else { Instant::now() };
+    let mut link_is_good = std::pin::pin!(async {
+        sleep_until(ping_at).await;
+        while !has_good_link(server).await {
+            sleep(GRACE).await;
+        }
+    });
     loop {
-        let has_kept = |holder| matches!(replies.get(holder), Some(Ok(())));
+        let has_kept = |holder| {
+            matches!(replies.get(holder), Some(Ok(()))) && (own_copy_counts || *holder != server.id)
+        };
         let is_kept = cells.iter().all(|cell| cell.holders.iter().any(has_kept));
         if is_kept && awaited.is_empty() {
             return Ok(());
@@ -114,6 +137,7 @@ pub(super) async fn deliver(
                 awaited.retain(|&other| other != holder);
                 replies.extend(reply.map(|reply| (holder, reply)));
             }
+            () = &mut link_is_good, if !own_copy_counts => own_copy_counts = true,
             () = sleep_until(due), if is_kept => {
                 for holder in awaited.drain(..) {
                     backlogs.of(holder, |own| own.lagged = Some(Instant::now()));
@@ -124,6 +148,14 @@ pub(super) async fn deliver(
     let has_no_room = |holder| matches!(replies.get(holder), Some(Err(BuildError::Full(_))));
     let homeless = cells.iter().find(|cell| cell.holders.iter().all(has_no_room));
     homeless.map_or(Ok(()), |cell| replies[&cell.holders[0]].clone())
+}
+
+/// Whether any of a few others answers a ping at once.
+async fn has_good_link(server: &Server) -> bool {
+    let catalogue = server.control.catalogue();
+    let others = catalogue.workers().map(|member| member.id).filter(|&id| id != server.id);
+    let pings = FuturesUnordered::from_iter(others.take(3).map(|id| server.net.ping(id, GRACE)));
+    pings.any(std::future::ready).await
 }
 
 fn grace(bytes: u64) -> Duration {
