@@ -84,7 +84,7 @@ impl Folder {
             }
             let claim = reserve.lend(is_full, || Claim::take(path, &host_name()))?;
             let disk = |name| RealDisk::open(path.join(name)).map(|it| it.under(claim.clone()));
-            let (mut packs, mut cache) = (disk(PACKS)?, disk(CACHE)?);
+            let (mut packs, mut cache) = (disk(PACKS)?, reserve.lend(is_full, || disk(CACHE))?);
             let mut roll = reserve.lend(is_full, || disk(ROLL))?;
             let control = disk(CONTROL)?.drawing_on(reserve.clone());
             let control = Arc::new(control.ahead_of([&mut packs, &mut cache, &mut roll]));
