@@ -1,7 +1,6 @@
 //! The chunks that a group of an open trace has so far, also those beyond a gap.
 
-use bytes::Bytes;
-use ripplecast_trace::RankId;
+use ripplecast_trace::{Chunk, RankId};
 
 use crate::inventory::Selection;
 use crate::record::{GROUP_RANKS, Group, Id, Key, Only};
@@ -38,17 +37,17 @@ impl Store {
 }
 
 impl Arrived {
-    /// The chunk that has `later` of its rank's after it.
+    /// For each of some ranks that has so many, the chunk that has `later` of its others after it.
     pub async fn read_from_end(
         &self,
-        rank: RankId,
+        ranks: &[RankId],
         later: usize,
-    ) -> Result<Option<Bytes>, StoreError> {
-        let index = self.chunks.partition_point(|it| it.0 <= rank).checked_sub(later + 1);
-        let Some((.., id, bytes)) = index.map(|at| self.chunks[at]).filter(|it| it.0 == rank)
-        else {
-            return Ok(None);
+    ) -> Result<Vec<Chunk>, StoreError> {
+        let of_rank = |&rank: &RankId| {
+            let at = self.chunks.partition_point(|it| it.0 <= rank).checked_sub(later + 1)?;
+            let (own, number, id, bytes) = self.chunks[at];
+            (own == rank).then_some(((rank, number), id, bytes))
         };
-        self.store.read_one(self.owner, id, bytes).await.map(Some)
+        self.store.read_chunks(self.owner, &Vec::from_iter(ranks.iter().filter_map(of_rank))).await
     }
 }

@@ -177,11 +177,17 @@ impl SealedTrace {
         ranks: &[RankId],
         numbers: Range<u32>,
     ) -> Result<Vec<Chunk>, StoreError> {
-        let mut chunks = Vec::new();
-        for batch in self.plan(ranks, numbers).await? {
-            chunks.extend(self.read_batch(batch).await?);
+        self.store.read_chunks(self.owner, &self.plan(ranks, numbers).await?).await
+    }
+
+    /// The same for the last chunk of each that has any.
+    pub async fn read_last(&self, ranks: &[RankId]) -> Result<Vec<Chunk>, StoreError> {
+        let mut wanted = Vec::new();
+        for &rank in ranks {
+            let (chunks, _) = self.count(rank).await?;
+            wanted.extend(self.plan(&[rank], chunks.saturating_sub(1)..chunks).await?);
         }
-        Ok(chunks)
+        self.store.read_chunks(self.owner, &wanted).await
     }
 
     /// As [`Self::read_ranks`], if this server has them all whole. It blocks on the disk, and so
@@ -204,17 +210,19 @@ impl SealedTrace {
         let (planner, reader) = (self.clone(), self.clone());
         let plan = move |rank| {
             let trace = planner.clone();
-            async move { trace.plan(&[RankId(rank)], 0..u32::MAX).await.map(items) }
+            async move {
+                trace.plan(&[RankId(rank)], 0..u32::MAX).await.map(|all| items(Batch::all(&all)))
+            }
         };
-        let read = move |batch| {
+        let read = move |batch: Batch| {
             let trace = reader.clone();
-            async move { trace.read_batch(batch).await.map(items) }
+            async move { batch.read(&trace.store, trace.owner).await.map(items) }
         };
         let batches = stream::iter(ranks).then(plan).try_flatten();
         batches.map_ok(read).try_buffered(RANKS_AHEAD).try_flatten().boxed()
     }
 
-    async fn plan(&self, ranks: &[RankId], numbers: Range<u32>) -> Result<Vec<Batch>, StoreError> {
+    async fn plan(&self, ranks: &[RankId], numbers: Range<u32>) -> Result<Vec<Listed>, StoreError> {
         let mut wanted = Vec::new();
         for &rank in ranks {
             let tail = self.tail(rank, numbers.start).await?;
@@ -222,19 +230,7 @@ impl SealedTrace {
                 tail.ids(numbers.clone()).map(|(number, id, bytes)| ((rank, number), id, bytes)),
             );
         }
-        let runs = batches(&wanted, |&(.., bytes)| bytes).into_iter().map(|run| Batch {
-            places: run.iter().map(|&(place, ..)| place).collect(),
-            ids: run.iter().map(|&(_, id, _)| id).collect(),
-            size_bytes: run.iter().map(|&(.., bytes)| bytes).sum(),
-        });
-        Ok(runs.collect())
-    }
-
-    async fn read_batch(&self, batch: Batch) -> Result<Vec<Chunk>, StoreError> {
-        let Batch { places, ids, size_bytes } = batch;
-        let wanted = Wanted { owner: self.owner, ids: &ids, size_bytes };
-        let found = places.into_iter().zip(self.store.read(wanted).await?);
-        Ok(found.map(|((rank, number), bytes)| Chunk { rank, number, bytes }).collect())
+        Ok(wanted)
     }
 
     /// Fails unless each of these chunks and declarations, of one group, had arrived before the seal.
@@ -300,6 +296,42 @@ struct Batch {
     places: Vec<(RankId, u32)>,
     ids: Vec<Id>,
     size_bytes: usize,
+}
+
+/// A chunk's rank and number, its record and its size.
+type Listed = ((RankId, u32), Id, usize);
+
+impl Batch {
+    fn all(wanted: &[Listed]) -> Vec<Self> {
+        let runs = batches(wanted, |&(.., bytes)| bytes).into_iter().map(|run| Self {
+            places: run.iter().map(|&(place, ..)| place).collect(),
+            ids: run.iter().map(|&(_, id, _)| id).collect(),
+            size_bytes: run.iter().map(|&(.., bytes)| bytes).sum(),
+        });
+        runs.collect()
+    }
+
+    async fn read(self, store: &Store, owner: Owner) -> Result<Vec<Chunk>, StoreError> {
+        let Self { places, ids, size_bytes } = self;
+        let found =
+            places.into_iter().zip(store.read(Wanted { owner, ids: &ids, size_bytes }).await?);
+        Ok(found.map(|((rank, number), bytes)| Chunk { rank, number, bytes }).collect())
+    }
+}
+
+impl Store {
+    /// They must be of one group.
+    pub(crate) async fn read_chunks(
+        &self,
+        owner: Owner,
+        wanted: &[Listed],
+    ) -> Result<Vec<Chunk>, StoreError> {
+        let mut chunks = Vec::new();
+        for batch in Batch::all(wanted) {
+            chunks.extend(batch.read(self, owner).await?);
+        }
+        Ok(chunks)
+    }
 }
 
 fn items<T: Send + 'static>(items: Vec<T>) -> BoxStream<'static, Result<T, StoreError>> {

@@ -159,6 +159,10 @@ impl Catalogue {
         job.needs.events <= capacity(self.workers()).events
     }
 
+    pub fn running_jobs(&self) -> usize {
+        self.jobs.values().filter(|job| job.admitted).count()
+    }
+
     fn class(&self, job: &Job, limit: Needs) -> Class {
         match job.needs.events <= limit.events {
             false => Class::Large,

@@ -37,6 +37,8 @@ const MAX_COLLECTIONS: usize = 6;
 pub(crate) const SERVER_EVENTS: u64 = 250_000;
 /// From this size on, a build's leader takes no tasks, so that its core is free and its loss loses nothing.
 const SPARE_LEADER_FROM: usize = 32;
+/// However busy the cluster is, a build that goes on from a snapshot may have a seat for so many.
+const MOST_SEAT_WINDOWS: usize = 8;
 
 struct Leader {
     server: Arc<Server>,
@@ -335,7 +337,12 @@ impl Workers for Leader {
             let room_bytes = room_bytes(member.memory_bytes);
             vec![member.id; recipe.stretches_at_once(member.cores, room_bytes, count) as usize]
         };
-        let seats = Vec::from_iter(builders[..count].iter().flat_map(at_once));
+        let mut seats = Vec::from_iter(builders[..count].iter().flat_map(at_once));
+        if new.start > 0 {
+            // A seat's first window costs several later ones, so builds side by side share the seats out.
+            let share = seats.len().div_ceil(self.server.control.catalogue().running_jobs().max(1));
+            seats.truncate(share.max(new.len().div_ceil(MOST_SEAT_WINDOWS)));
+        }
         let (windows, firsts) = deal::windows(new.len() as u32, &seats);
         self.builders = firsts.into_iter().map(|(first, id)| (new.start + first, id)).collect();
         let windows =

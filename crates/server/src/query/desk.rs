@@ -32,6 +32,8 @@ const THREAD_EVENTS: u64 = 100_000;
 /// However small the windows are, a few more pay for reading the tiles of many.
 const SWEEP_THREAD_EVENTS: u64 = 500_000;
 const MOST_SWEEP_THREADS: u64 = 16;
+/// A question about a temporary snapshot shares its threads with up to so many builds and runs.
+const MOST_RIVALS: usize = 3;
 /// Room for one of the largest windows with and without a stall, and for some tiles.
 const CACHE_BYTES: u64 = 672 * MIB;
 /// How long a question waits for other work's memory, before its client is sent elsewhere.
@@ -238,6 +240,10 @@ impl Opened {
             Work::Path { .. } | Work::Detail { .. } | Work::Stream { .. } => plan.events(),
         };
         claim::set(claim::current().sized(Cost::Question, events));
+        // Many watched jobs fill the cores by themselves, and starting threads is most of a small share's work.
+        let rivals =
+            self.trace.is_temporary().then(|| self.server.control.catalogue().running_jobs());
+        let threads = threads.div_ceil(rivals.unwrap_or(0).min(MOST_RIVALS) + 1);
         let mut ticket = queue.admit(bytes, threads).await?;
         ticket.is_for_share = matches!(work, Work::Task { .. });
         if matches!(work, Work::Task { events, .. } if events > QUICK_EVENTS) {

@@ -13,6 +13,7 @@ use ripplecast_api::{ApiError, SnapshotRequest, TraceId};
 use ripplecast_control::{Caller, Trace};
 use ripplecast_net::claim;
 use ripplecast_schedule::Claim;
+use ripplecast_store::Owner;
 use ripplecast_trace::Nanos;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -20,12 +21,15 @@ use tokio::time::{Instant, sleep, timeout};
 use super::analysis::Analysis;
 use super::pulse::{Pulse, Sighting};
 use super::reports;
+use super::saves::Saves;
 use super::status::Known;
 use crate::{Server, snapshot, upgrade};
 
 const LISTEN_EVERY: Duration = Duration::from_secs(5);
 /// Snapshots are begun eight times as far apart as one takes, within these limits.
-const SNAPSHOT_EVERY: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(8)];
+const SNAPSHOT_EVERY: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(8)];
+/// Or up to this far, so as to follow the ranks' next save.
+const MOST_APART: Duration = Duration::from_secs(11);
 /// A job that is stuck sends reports, and no new steps.
 const STUCK_SNAPSHOT_EVERY: Duration = Duration::from_secs(120);
 const RETRY_EVERY: Duration = Duration::from_secs(2);
@@ -43,6 +47,7 @@ struct Follower {
     server: Arc<Server>,
     trace: TraceId,
     known: watch::Sender<Known>,
+    saves: Mutex<Saves>,
 }
 
 pub(super) fn time_of_day() -> Nanos {
@@ -68,7 +73,8 @@ fn join(server: &Arc<Server>, trace: TraceId) -> watch::Receiver<Known> {
     let mut followers = server.followers.0.lock();
     let (known, asked) = followers.entry(trace).or_insert_with(|| {
         let (known, receiver) = watch::channel(Known::default());
-        let follower = Follower { server: server.clone(), trace, known };
+        let saves = Mutex::new(Saves::new(0, Instant::now()));
+        let follower = Follower { server: server.clone(), trace, known, saves };
         server.spawn(claim::scope(Claim::BACKGROUND, follower.run()));
         (receiver, Instant::now())
     });
@@ -82,6 +88,7 @@ impl Follower {
             () = self.leave_when_idle() => {}
             () = self.listen() => {}
             () = self.analyse() => {}
+            () = self.note_saves() => {}
         }
     }
 
@@ -93,6 +100,14 @@ impl Follower {
                 followers.remove(&self.trace);
                 return;
             }
+        }
+    }
+
+    async fn note_saves(&self) {
+        loop {
+            let records = self.server.store.written_records(Owner::Trace(self.trace.0));
+            self.saves.lock().note(records, Instant::now());
+            sleep(TICK).await;
         }
     }
 
@@ -148,9 +163,12 @@ impl Follower {
             self.known.send_modify(|known| known.take(outcome, was_open));
             let is_stuck =
                 || may_rest && self.known.borrow().pulse.as_ref().is_some_and(Pulse::is_stuck);
-            while began.elapsed() < if is_stuck() { STUCK_SNAPSHOT_EVERY } else { usual }
-                && self.is_open() == was_open
-            {
+            let apart = || match may_rest && self.saves.lock().is_worth_waiting(Instant::now()) {
+                _ if is_stuck() => STUCK_SNAPSHOT_EVERY,
+                true => MOST_APART,
+                false => usual,
+            };
+            while began.elapsed() < apart() && self.is_open() == was_open {
                 sleep(TICK).await;
             }
         }

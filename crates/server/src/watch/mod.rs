@@ -10,6 +10,7 @@ mod analysis;
 mod follow;
 mod pulse;
 pub(crate) mod reports;
+mod saves;
 mod status;
 
 use std::sync::Arc;

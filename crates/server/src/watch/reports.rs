@@ -9,7 +9,7 @@ use ripplecast_api::{ApiError, TraceId};
 use ripplecast_control::Trace;
 use ripplecast_net::{Lane, Request};
 use ripplecast_store::{GROUP_RANKS, Owner, SealedTrace};
-use ripplecast_trace::{RankId, RankReport, ServerId};
+use ripplecast_trace::{Chunk, RankId, RankReport, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::Server;
@@ -60,21 +60,40 @@ pub(super) async fn last_reports_of_open_group(
 ) -> Result<Reports, ApiError> {
     let (owner, mut listed) = (Owner::Trace(trace.chunks_of.0), FEW_CHUNKS_BACK);
     let mut arrived = server.store.arrived(owner, ranks[0], listed).await?;
-    let mut reports = vec![None; ranks.len()];
-    for (rank, report) in ranks.into_iter().zip(&mut reports) {
-        for later in 0..most_chunks as usize {
-            if later == listed as usize {
-                listed *= MOST_CHUNKS_AT_ONCE;
-                arrived = server.store.arrived(owner, rank, listed).await?;
-            }
-            let Some(chunk) = arrived.read_from_end(rank, later).await? else { break };
-            *report = RankReport::in_chunk(&chunk).map_err(ApiError::invalid)?;
-            if report.is_some() {
-                break;
-            }
+    let (mut reports, mut left) = (BTreeMap::new(), ranks.clone());
+    for later in 0..most_chunks {
+        let Some(&first) = left.first() else { break };
+        if later == listed {
+            listed *= MOST_CHUNKS_AT_ONCE;
+            arrived = server.store.arrived(owner, first, listed).await?;
         }
+        let chunks = arrived.read_from_end(&left, later as usize).await?;
+        reports.extend(reports_in(&chunks)?);
+        left = chunks.iter().map(|it| it.rank).filter(|rank| !reports.contains_key(rank)).collect();
     }
-    Ok(reports)
+    Ok(ranks.iter().map(|rank| reports.remove(rank)).collect())
+}
+
+fn reports_in(chunks: &[Chunk]) -> Result<BTreeMap<RankId, RankReport>, ApiError> {
+    let each = chunks.iter().filter_map(|chunk| {
+        Some(RankReport::in_chunk(&chunk.bytes).transpose()?.map(|report| (chunk.rank, report)))
+    });
+    each.collect::<Result<_, _>>().map_err(ApiError::invalid)
+}
+
+async fn last_reports_of_sealed_group(
+    trace: &SealedTrace,
+    ranks: Vec<RankId>,
+    most_chunks: u32,
+) -> Result<Reports, ApiError> {
+    let (mut in_last, mut all) = (reports_in(&trace.read_last(&ranks).await?)?, Vec::new());
+    for rank in ranks {
+        all.push(match in_last.remove(&rank) {
+            None => last_report(trace, rank, most_chunks).await?,
+            report => report,
+        });
+    }
+    Ok(all)
 }
 
 async fn last_report(
@@ -98,16 +117,16 @@ async fn last_report(
 
 impl FindReports {
     async fn find(&self, server: &Server, trace: &Trace) -> Result<Reports, ApiError> {
+        let groups = Vec::from_iter(self.ranks.chunks(GROUP_RANKS as usize).map(<[_]>::to_vec));
         if trace.is_open() {
-            let groups = Vec::from_iter(self.ranks.chunks(GROUP_RANKS as usize).map(<[_]>::to_vec));
             let each = stream::iter(groups)
                 .map(|ranks| last_reports_of_open_group(server, trace, ranks, self.most_chunks));
             return each.buffered(READS_AT_ONCE).try_concat().await;
         }
         let trace = &server.open_trace(trace).await?;
-        let each =
-            stream::iter(self.ranks.clone()).map(|rank| last_report(trace, rank, self.most_chunks));
-        each.buffered(READS_AT_ONCE).try_collect().await
+        let each = stream::iter(groups)
+            .map(|ranks| last_reports_of_sealed_group(trace, ranks, self.most_chunks));
+        each.buffered(READS_AT_ONCE).try_concat().await
     }
 }
 
