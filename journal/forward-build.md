@@ -72,11 +72,43 @@ They leave out the first snapshot at each age, and one rebuild of 2.5 s when the
 | A hang named | 18 s | 60 s |
 | From the job's end to `why` | **12 s** | 10 s |
 
-On a machine with a load of 150 to 400, a slow rank at minute 60 took 114 s. Nothing was measured on 300 machines.
+On a machine with a load of 150 to 400, a slow rank at minute 60 took 114 s.
+
+## A hundred jobs at once
+
+The benchmark now takes all times from the generator's epoch and the finished trace's steps. It counts an answer's age at every second, from the end of its last step.
+Before, it took the age that the server stated as each answer arrived, which is less by half a period on average.
+
+| What was wrong | How it showed | Change |
+|---|---|---|
+| A lead-in needed a million events, so jobs under 400 ranks were built whole for their first five minutes | Only 23 of 91 builds went on from a snapshot | A quarter of that. Lowering it for snapshots alone would have given them other costs than the same steps at once |
+| A snapshot queued by the size of its whole job, so old jobs shared the two large slots | By reading | It queues by its new events, and watching has a slot on every two cores |
+| Each table judged all cells | See [growing tables](growing-tables.md) | |
+| Opening a run was a future of hundreds of kilobytes, which callers held several times | Builds without LTO overflowed their stacks | Boxed. The largest frame fell from 1.3 MB to 0.12 |
+| On 300 machines, a snapshot's leader read all 4,096 manifests, and dealt 4,076 tasks a stage | 2.6 s before the first task, and 1.1 to 1.3 s for stages whose tasks take 10 ms | It reads none while no rank has ended, and deals two tasks a server |
+
+These were measured only together: once, on 32 quiet cores, with 100 jobs, 60,000 ranks and a server killed.
+
+| | Median | 95% | Worst | Target |
+|---|---|---|---|---|
+| A slow rank named | 14.2 s | 24.9 s | 30.0 s | 60 s |
+| A hang named | 15.9 s | 19.7 s | 20.2 s | 60 s |
+| The answer's age | 14.4 s | **23.6 s** | 38.0 s | 20 s |
+| From the job's end to `why` | 1.1 s | 2.5 s | 3.1 s | 10 s |
+
+The servers still took 22 cores, and about a quarter of the machine's time was in the kernel. A second design followed. Snapshots begin just after the ranks' saves, if those come together, and no longer
+at a fixed period. Reports are read a group at a time, and a busy cluster gives a snapshot fewer stretches and threads. With 12 jobs and a kill, old and new side by side on a loaded machine,
+the median age fell from 7.5 to 5.6 s, its 95% from 12.7 to 12.3, and the cores from 1.59 to 1.51. That design has not been measured with 100 jobs.
+
+## Real programs
+
+LAMMPS with no marks, minimising and then in dynamics, and a marked C program were each watched for two minutes on a loaded machine. Both sealed traces, of about 90 million events, had the what-if digests of their
+spools imported at once. Of five snapshots of LAMMPS, the first and the last took an inner loop of 0.2 ms for the step. The other three and the sealed trace had steps of 21 to 26 ms.
+The last may have sought its loop afresh because its lead-in grew, which drops the earlier snapshot's rule. That was not confirmed.
 
 ## What is left
 
-1. The exact loss table still scans every cell of the job.
+1. A snapshot of a small job costs about 1 CPU s, however few events are new. It has 64 groups in three stages, and builds three or four unsettled windows again.
 2. Built whole at the end: a trace without marks, one with estimated clocks, and one whose listener is matched or cancelled last. A rank with buffered sends is read again from its start.
 3. Slicing goes on only from the start of a block.
 4. About 240 runs of `ripplecast-seeded forward` have passed, 89 of them with today's checkpoints. The aim is 1,000 seeds.

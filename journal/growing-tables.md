@@ -40,6 +40,18 @@ Readings and sums have a cache apart from cells, which are about fifty times as 
 I first took the existing screen for the test of calm. It passed no epoch of `ocean`: in a thousand steps some rank always has a cell over its bar, though it loses far less than a delay must.
 Adding up those cells by step left 47 of 48 bundles' epochs calm with 128 ranks.
 
+## Measured
+
+`benches/watching.py --jobs 1 --ranks 2048 --servers 2 --threads 4`, once for each age, side by side on 32 quiet cores. It counts all that the servers do, with the upload and their background work.
+
+| | Minute 5 | Minute 60 | Ratio |
+|---|---|---|---|
+| CPU seconds from one snapshot to the next | 3.38 | 5.08 | **1.5, for a target of 1.2** |
+| Seconds between snapshots | 5.1 | 6.8 | |
+| Cores | 0.66 | 0.75 | 1.14 |
+
+With 384 ranks on a loaded machine it was 0.92 and 1.18 s, or 1.3 times. The largest extras in that profile were reading and hashing files, probably the scrubbing of packs.
+
 ## What still grows with the job
 
 - Epochs with an entry are judged again at each snapshot. In a noisy job that is all of them, so it saves only the first of the two passes.
