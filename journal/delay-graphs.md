@@ -64,7 +64,14 @@ We first compared whole states by their hash, so that `coupled` could have scout
 - **`split`** holds its whole windows in rounds in every crew, so that its sweeps overlap when repeating noise makes one chain of them all.
 - **The first round of rehearsals** takes only each slab's tail. On the hour of `coupled` that round had taken 4.7 s of 9.8.
 
+## Checks
+
+A second reader ran 394 random scenarios on servers, half of them with a kill, a pause or a cancel, and each gave the digest of one partition. It could not see how many used either design.
+On recordings of MITgcm, LAMMPS and HPCC, slabs that followed a delay graph or a scout through 597 windows ended with the engine's bytes.
+
 ## Left
+
+**The hour has not been timed with these changes.** By extrapolation, noise on a node takes 8 to 11 s on `coupled` and 7 to 10 on `hotspot`. Periodic noise on all ranks takes 15 to 20 s on `hotspot`, and 11 to 14 on `split`.
 
 **Noise on all ranks of `coupled`** is still swept in full, at 0.6 to 0.8 ns an event. Random noise has no period to bound the starts, and by the end of the hour they are uncertain by about 90 ms.
 Splitting its ranks between servers would cost a trip in each of 13,000 steps. Only a change of the model, which would let noise restart at a collective that is no cut, is known to mend it.

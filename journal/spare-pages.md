@@ -27,3 +27,4 @@ Its profile is mostly waits for memory. Asking ahead for the dials of other shar
 | Both | 647 | 352 |
 
 That is too little for twice the tasks, so the scheduler stays. Each pass now logs the task that it waited for last.
+In 24 such lines from 300 machines, that task always ran where its tiles lay, and took from 8 to 63 ms a window. So the tail is slow machines, and not fetching.
