@@ -83,3 +83,17 @@ The largest server peaked at 2,473 MiB.
 
 **The question.** Noise in jobs without cuts now goes by delay graphs, builds move fewer bytes, and a snapshot's table goes on from the one before. Do they hold on a real network, and what is slowest then?
 And can 300 one-core machines follow a centre's 200 jobs, or 20 engineers, while one machine dies? One machine has a tenth of the cores that the centre's events need.
+
+**The run.** Commit 27020256, with round trips of 2 ms or more. Digests were as before. There was no time for the other patterns.
+
+- Two `ocean` hours were ready 52 s after their seals, where earlier builds had taken about 40, and their first `why` took 8.9 and 7.7.
+- `--balance` of 400 steps took 3.4 s and its `why` 12.4. `--mend` took 1.3, its `why` 2.9 and its `diagnose` 5.5.
+- `diff` of the two hours took 5.6 s, and 2.8 the other way round. Both named the planted stall.
+- Of 576 requests of 20 engineers, 99% took up to 18 s. Those were all pairs of slower halos; no other took over 3.5.
+- **The centre collapsed.** With 200 jobs, 720,000 ranks and 120 million events a second, the voters began to elect after 12 s, and did so 24 times. Sixty jobs never opened their traces, and in five minutes most faults were not named.
+  991 findings and alarms named a rank that had no fault.
+
+## The sixth run
+
+**The question.** What are the figures of the release for each pattern, and does the centre stand once its clients spare the voters? Then the cluster grows to 1,000 machines: is the hour quicker there, and does growing cause an election?
+At that size slices go through proxies and each server has under ten windows, which no smaller cluster shows.
