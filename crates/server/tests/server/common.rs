@@ -41,3 +41,9 @@ pub async fn cluster(folder: &Path, size: usize) -> Vec<Arc<Server>> {
     let others = futures::future::join_all(others).await;
     [vec![first], others].concat()
 }
+
+/// In one step, since the server may be writing a loss table there.
+pub fn take_cache_away(server: &Server) {
+    let cache = server.config.data.join("store/cache");
+    std::fs::rename(&cache, cache.with_extension("aside")).unwrap();
+}

@@ -11,7 +11,7 @@ use ripplecast_synth::{Pattern, Spec};
 use ripplecast_tile::{Part, WindowId};
 
 use crate::build::{ended, trace_id, upload};
-use crate::common::{member, start};
+use crate::common::{member, start, take_cache_away};
 
 async fn build(server: &Server, spec: Spec) {
     upload(server, &spec.in_memory());
@@ -74,7 +74,7 @@ async fn slices_that_fit_no_disk_and_no_one_servers_memory_are_held_by_all() {
     for (index, server) in servers.iter().enumerate() {
         let cache = folder.path().join(format!("{index}/store/cache"));
         drop_cache(server).await;
-        std::fs::remove_dir_all(&cache).unwrap();
+        take_cache_away(server);
         std::fs::write(&cache, "no file can be made under this").unwrap();
     }
     for (window, before) in windows.into_iter().zip(before) {
@@ -97,7 +97,7 @@ async fn tiles_that_fit_neither_disk_nor_memory_are_refused_with_the_cure_until_
     build(&server, Spec::new(Pattern::Split, 256, 20, 9)).await;
     let (before, cache) = (tiles(&server, 0).await, folder.path().join("store/cache"));
     let graph = build::graph(&server, trace_id(&server).await).await.unwrap();
-    std::fs::rename(&cache, cache.with_extension("aside")).unwrap();
+    take_cache_away(&server);
     std::fs::write(&cache, "no file can be made under this").unwrap();
     drop_cache(&server).await;
 

@@ -16,7 +16,7 @@ use ripplecast_tile::{Part, WindowId};
 use ripplecast_trace::MemoryTrace;
 
 use crate::build::{assert_serves, ended, split, trace_id, upload};
-use crate::common::{cluster, member, start};
+use crate::common::{cluster, member, start, take_cache_away};
 
 async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
     let look = async {
@@ -99,7 +99,7 @@ async fn lost_tiles_come_back_whole_after_disks_that_took_no_writes() {
     let owner = Owner::Trace(trace_id(&servers[0]).await.0);
     servers.iter().for_each(|server| server.store.cache().free(owner));
     // Filling a disk takes the right to mount. To a build, any write that fails is the same.
-    caches.iter().for_each(|cache| std::fs::remove_dir_all(cache).unwrap());
+    servers.iter().for_each(|server| take_cache_away(server));
     let graph = build::graph(&servers[0], trace_id(&servers[0]).await).await.unwrap();
     let read =
         Read { window: WindowId(0), shards: 0..expected.tiles[0].len() as u32, part: Part::Detail };
@@ -121,7 +121,7 @@ async fn lost_tiles_that_fit_neither_disk_nor_memory_are_refused_with_the_cause(
     let graph = build::graph(&first, trace_id(&first).await).await.unwrap();
     for server in &servers {
         server.store.cache().free(Owner::Trace(graph.trace.0));
-        std::fs::remove_dir_all(server.config.data.join("store/cache")).unwrap();
+        take_cache_away(server);
     }
     let read = Read { window: WindowId(0), shards: 0..1, part: Part::Detail };
     let error = graph.fetch(&first, &read).await.map(drop).unwrap_err();
