@@ -133,6 +133,12 @@ impl Keepers {
         spawn_blocking(move || postcard::from_bytes(&bytes).ok()).await.ok().flatten()
     }
 
+    pub async fn all_have_it(&self) -> bool {
+        let request = Get(self.place);
+        let ask = |&id| self.server.net.call(id, &request, KEEPER_TIMEOUT);
+        join_all(self.servers.iter().map(ask)).await.iter().all(|it| matches!(it, Ok(Some(_))))
+    }
+
     fn for_mends(&self) -> Self {
         Self { place: Place { is_for_mends: true, ..self.place }, ..self.clone() }
     }

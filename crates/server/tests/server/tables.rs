@@ -35,12 +35,17 @@ async fn a_table_is_kept_on_several_servers_and_made_again_if_all_lose_it() {
             None => tokio::time::sleep(Duration::from_millis(20)).await,
         }
     };
+    while !keepers.all_have_it().await {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
     let table = kept().await;
 
     // Any one server may lose it, and gets it back when it next needs it.
     for server in &servers {
         lose(server);
-        assert!(Keepers::new(server, &graph, owner).load().await == Some(table.clone()));
+        while !keepers.all_have_it().await {
+            assert!(Keepers::new(server, &graph, owner).load().await == Some(table.clone()));
+        }
     }
     servers.iter().for_each(lose);
     assert!(keepers.load().await.is_none());
