@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use ripplecast_tile::edges::EdgeReader;
@@ -12,6 +12,7 @@ use ripplecast_tile::{
     Action, Decoder, GraphPlan, Part, Phase, Program, ShardId, Tile, WindowId, Wiring, WorkKind,
 };
 use ripplecast_trace::RankId;
+use rustc_hash::FxHashMap;
 
 use crate::balance::Threads;
 use crate::effects::{Effects, HALF, ONE};
@@ -444,6 +445,8 @@ pub(crate) fn in_tile(
     }
 }
 
+const KEPT_TILE_BYTES: usize = 8 << 20;
+
 thread_local! {
     static DECODER: Cell<Decoder> = Cell::default();
 }
@@ -473,14 +476,32 @@ impl WorkSource<'_> {
         take(&WorkSource { rules, ..*self })
     }
 
+    /// For a `take` that reads the programs of one shard twice.
+    pub(crate) fn with_kept_tiles<T>(&self, take: impl FnOnce(&WorkSource<'_>) -> T) -> T {
+        let kept = Mutex::new((FxHashMap::<WindowId, Vec<Bytes>>::default(), 0));
+        let read = &|read: &Read| {
+            let (tiles, bytes) = &mut *kept.lock().expect("one thread reads");
+            if let Some(known) = tiles.remove(&read.window).filter(|_| read.part == Part::Program) {
+                return Ok(known);
+            }
+            let new = (self.read)(read)?;
+            *bytes += new.iter().map(Bytes::len).sum::<usize>();
+            if read.part == Part::Program && *bytes <= KEPT_TILE_BYTES {
+                tiles.insert(read.window, new.clone());
+            }
+            Ok(new)
+        };
+        take(&WorkSource { read, ..*self })
+    }
+
     /// Hands over the work and the transfers in some windows of one shard. `take` is compiled for the processor's vectors
-    /// as far as it is `#[inline(always)]`.
+    /// as far as it is `#[inline(always)]`. It gives whether no piece or transfer may go on in the next window.
     pub(crate) fn work(
         &self,
         (shard, windows): (ShardId, Range<u32>),
         (pieces, with_transfers): (Pieces, bool),
         mut take: impl FnMut(Work<'_>),
-    ) -> Result<(), SimError> {
+    ) -> Result<bool, SimError> {
         let (Self { model, rules, read, by_events }, plan) = (*self, self.plan());
         let rules = &*rules.balanced_in((plan, read), &windows, Threads::Own)?;
         let ranks = &plan.shards[shard.index()].ranks;
@@ -509,8 +530,9 @@ impl WorkSource<'_> {
             reader.read(window, &program, scaling, &mut take)?;
         }
         DECODER.set(decoder);
+        let has_ended = reader.bundles.iter().all(|own| own.held.mask | own.has_edges == 0);
         reader.finish(take);
-        Ok(())
+        Ok(has_ended)
     }
 }
 

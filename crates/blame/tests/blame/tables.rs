@@ -32,6 +32,8 @@ use crate::support::{Built, MS, real};
 
 /// The seed whose job has enough cells to outweigh their packs' heads.
 const LARGE_OCEAN: u64 = 24;
+/// Some seeds whose holders' windows end at cuts.
+const WITH_FRINGES: [u64; 2] = [LARGE_OCEAN, 28];
 
 pub fn seeds(usual: &str) -> String {
     std::env::var("RIPPLECAST_TABLES").unwrap_or(usual.into())
@@ -280,6 +282,7 @@ struct TwoServers<'a> {
     reader: CellCache,
     tiles: &'a dyn Source,
     fetched: AtomicUsize,
+    lacking: AtomicUsize,
     disk: &'a Mutex<BTreeMap<[u8; 16], CohortCells>>,
 }
 
@@ -289,8 +292,10 @@ impl Elsewhere for TwoServers<'_> {
     }
 
     fn cells(&self, key: CellsKey, bands: &[&Band], cohort: &Cohort) -> Vec<Option<PackedCells>> {
-        let all = bands.iter().map(|band| self.reader.get(key, &band.key, cohort).unwrap());
-        all.inspect(|cells| _ = self.fetched.fetch_add(cells.bytes(), Relaxed)).map(Some).collect()
+        let all = Vec::from_iter(bands.iter().map(|band| self.reader.get(key, &band.key, cohort)));
+        self.fetched.fetch_add(all.iter().flatten().map(PackedCells::bytes).sum(), Relaxed);
+        self.lacking.fetch_add(all.iter().filter(|own| own.is_none()).count(), Relaxed);
+        all
     }
 
     fn save(&self, name: [u8; 16], cells: CohortCells) {
@@ -305,13 +310,14 @@ impl Elsewhere for TwoServers<'_> {
 #[test]
 fn what_ifs_fetch_only_the_cells_that_they_change_and_get_the_plain_table() {
     let saved = AtomicUsize::new(0);
-    for_each_seed(&seeds("24..34"), |seed| {
+    for_each_seed(&seeds("24..34,147"), |seed| {
         let rng = &mut Rng::with_seed(seed);
         let (built, judge) = (any_job(seed, rng), CellCache::new(1 << 26));
         let plan = &*built.run.summary.plan;
         let starts = rng.choose_multiple(1..plan.windows.len() as u32, 9).into_iter().sorted();
         let homes = Homes {
-            starts: starts.collect(),
+            starts: starts.clone().step_by(2).collect(),
+            bounds: starts.collect(),
             servers: 4,
             least_events: 0,
             are_far_apart: true,
@@ -336,16 +342,22 @@ fn what_ifs_fetch_only_the_cells_that_they_change_and_get_the_plain_table() {
                 continue;
             };
             let (reader, tiles) = (CellCache::new(1 << 26), &**replayer.source());
-            let both = TwoServers { reader, tiles, fetched: AtomicUsize::new(0), disk };
+            let both = TwoServers { reader, tiles, fetched: 0.into(), lacking: 0.into(), disk };
             let make = |work: &WorkSource<'_>| {
                 let read = &|pass: &Pass, parts: Vec<Part>| {
-                    let cache = if pass.sought == Sought::Medians { &both.reader } else { &judge };
-                    let graph = Some((0, 0));
-                    pass.read(
-                        work,
-                        &parts,
-                        CellStore { cache, run, graph, server: None, elsewhere: Some(&both) },
-                    )
+                    let is_of_bands = matches!(pass.sought, Sought::Fringes | Sought::Medians);
+                    let (cache, graph) =
+                        (if is_of_bands { &both.reader } else { &judge }, Some((0, 0)));
+                    let store =
+                        CellStore { cache, run, graph, server: None, elsewhere: Some(&both) };
+                    let reading = pass.read(work, &parts, store);
+                    if pass.sought == Sought::Medians {
+                        let [bytes, lacking] =
+                            [&both.fetched, &both.lacking].map(|it| it.swap(0, Relaxed));
+                        let has_all_fringes = bytes > 0 && lacking == 0;
+                        assert!(has_all_fringes || !WITH_FRINGES.contains(&seed), "seed {seed}");
+                    }
+                    reading
                 };
                 let maker = Maker { plan, homes: homes.clone(), read };
                 match &recorded {
@@ -356,6 +368,7 @@ fn what_ifs_fetch_only_the_cells_that_they_change_and_get_the_plain_table() {
             let table = replayer.with_work(|| Ok(()), make).unwrap();
             let plain = replayer.with_work(|| Ok(()), LossTable::read_plainly).unwrap();
             assert_same(&table, &plain, &format!("seed {seed}: {flag} {text}"));
+            assert_eq!(both.lacking.into_inner(), 0);
             let fetched = both.fetched.into_inner();
             let all = recorded.get_or_insert((table, fetched)).1;
             assert!(!is_slower_ocean || 3 * fetched < all, "{fetched} bytes of {all}");

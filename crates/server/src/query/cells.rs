@@ -164,7 +164,22 @@ pub(super) fn homes(graph: &Graph) -> Homes {
     let starts = graph.placement.rows.iter().map(|row| row.windows.start).collect();
     let firsts = Vec::from_iter(holders_since(graph).map(|(_, window)| window));
     let servers = firsts.len();
-    Homes { starts, servers, firsts, are_far_apart: servers > MOST_PEERS, ..Homes::default() }
+    let readers = graph
+        .placement
+        .rows
+        .iter()
+        .map(|row| (row.windows.start, shares::holders(graph, &row.windows)[0]));
+    let mut readers = Vec::from_iter(readers);
+    readers.dedup_by_key(|own| own.1);
+    let bounds = readers.into_iter().map(|own| own.0).collect();
+    Homes {
+        starts,
+        bounds,
+        servers,
+        firsts,
+        are_far_apart: servers > MOST_PEERS,
+        ..Homes::default()
+    }
 }
 
 /// A cohort's cells in each of some bands.

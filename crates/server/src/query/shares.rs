@@ -29,11 +29,15 @@ pub(super) struct Share {
     pub servers: Vec<ServerId>,
 }
 
+fn middle(windows: &Range<u32>) -> WindowId {
+    WindowId(windows.start.midpoint(windows.end.max(windows.start + 1) - 1))
+}
+
 /// Those with all of a row's shards come first. Those with some take turns through its windows.
 pub(super) fn holders(graph: &Graph, windows: &Range<u32>) -> Vec<ServerId> {
-    let middle = windows.start.midpoint(windows.end.max(windows.start + 1) - 1);
-    let row = graph.placement.row(WindowId(middle));
-    let turn = (middle - row.windows.start) as usize * row.cells.len() / row.windows.len();
+    let row = graph.placement.row(middle(windows));
+    let turn =
+        (middle(windows).0 - row.windows.start) as usize * row.cells.len() / row.windows.len();
     let mut holders = row.whole_holders();
     let others = Vec::from_iter(row.cells[turn].holders.iter().filter(|it| !holders.contains(it)));
     holders.extend(others);
@@ -41,11 +45,18 @@ pub(super) fn holders(graph: &Graph, windows: &Range<u32>) -> Vec<ServerId> {
     holders
 }
 
+/// A second holder with only some shards would fetch the others' tiles, which takes longer than the share.
+fn readers(graph: &Graph, windows: &Range<u32>) -> Vec<ServerId> {
+    let mut holders = holders(graph, windows);
+    holders.truncate(graph.placement.row(middle(windows)).whole_holders().len().max(1));
+    holders
+}
+
 pub(super) fn of_holders(graph: &Graph, task: &Task) -> Vec<Share> {
     let part = |(at, windows): (usize, &Range<u32>)| Share {
         parts: at..at + 1,
         events: windows.clone().map(|own| graph.plan.windows[own as usize].events).sum(),
-        servers: holders(graph, windows),
+        servers: readers(graph, windows),
     };
     let parts = Vec::from_iter(task.parts().iter().enumerate().map(part));
     let count = if task.has_large_outcomes() { LARGE_SHARES_A_HOLDER } else { SHARES_A_HOLDER };

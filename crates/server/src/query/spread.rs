@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -34,9 +35,9 @@ use crate::run::{source_failure, stopping};
 /// Each of the scheduler's tasks is one share.
 const ONE_SHARE: Sizes = Sizes { least: 1, most: 1, longest_segment: u64::MAX };
 
-/// Sending a band's tiles takes its holder several times as long as reading them. So the loss table waits
-/// so many times as long before it gives one to a server that lacks them.
-const TABLE_PATIENCE: u32 = 4;
+/// Sending a share's tiles takes so long, and keeps their holder from its own shares meanwhile. So a share goes
+/// to a server that lacks them only that much later.
+const MOVING_NS_AN_EVENT: u64 = 100;
 
 /// Asks for the encoded [`Outcome`] of an encoded [`Task`].
 #[derive(Serialize, Deserialize)]
@@ -224,9 +225,8 @@ impl Gathering {
         let mut failed = BTreeSet::new();
         let mut workers = groups(&failed);
         let mut tasks = Dispatcher::new(Scheduler::new(&windows, &[], ONE_SHARE, workers.clone()));
-        if task.table_pass().is_some() {
-            tasks.scheduler.handle_company(TABLE_PATIENCE - 1);
-        }
+        let events = task.events(plan) / shares.len().max(1) as u64;
+        tasks.scheduler.handle_cost_of_moves(Duration::from_nanos(events * MOVING_NS_AN_EVENT));
         let (mut all, mut merged, mut early) = (Outcome::default(), 0, BTreeMap::new());
         while merged < shares.len() {
             while let Some(own) = tasks.poll_start(drop) {

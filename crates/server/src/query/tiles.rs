@@ -21,6 +21,8 @@ const FETCHES_AT_ONCE: usize = 24;
 const SLOW_READS: u32 = 3;
 const SLOW_READ: Duration = Duration::from_millis(20);
 
+const LOGGED_READ: Duration = Duration::from_millis(50);
+
 pub(super) struct Overlapped {
     pub source: Arc<dyn Source>,
     pub server: Arc<Server>,
@@ -43,15 +45,21 @@ impl Source for Overlapped {
             slow_reads = if begun.elapsed() < SLOW_READ { 0 } else { slow_reads + 1 };
             (read, tiles)
         };
-        let fetches =
-            stream::iter(Vec::from_iter(reads.iter().map(here))).map(|(read, tiles)| async move {
-                match tiles {
-                    Some(tiles) => Ok(tiles),
-                    None => self.graph.fetch(&self.server, read).await,
-                }
-            });
-        stopping::wait(&self.runtime, fetches.buffered(FETCHES_AT_ONCE).try_collect())
-            .map_err(source_failure)
+        let begun = Instant::now();
+        let local = Vec::from_iter(reads.iter().map(here));
+        let (from_disk, remote) =
+            (begun.elapsed(), local.iter().filter(|own| own.1.is_none()).count());
+        let fetches = stream::iter(local).map(|(read, tiles)| async move {
+            match tiles {
+                Some(tiles) => Ok(tiles),
+                None => self.graph.fetch(&self.server, read).await,
+            }
+        });
+        let tiles = stopping::wait(&self.runtime, fetches.buffered(FETCHES_AT_ONCE).try_collect());
+        if begun.elapsed() > LOGGED_READ {
+            tracing::debug!(target: "table", reads = reads.len(), remote, ?from_disk, took = ?begun.elapsed(), "slow tiles");
+        }
+        tiles.map_err(source_failure)
     }
 
     fn table_of(&self, work: &Unmended) -> Result<Option<Arc<LossTable>>, SimError> {

@@ -63,6 +63,18 @@ impl Row {
         }
         *self = sum;
     }
+
+    /// Adds the same cells' pieces in later windows.
+    fn append(&mut self, later: &Self) {
+        for lane in lanes_of(later.mask()) {
+            self.ns[lane] += later.ns[lane];
+            self.pieces[lane] += later.pieces[lane];
+            if later.longest_ns[lane] >= self.longest_ns[lane] {
+                (self.longest_ns[lane], self.windows[lane]) =
+                    (later.longest_ns[lane], later.windows[lane]);
+            }
+        }
+    }
 }
 
 /// A bundle's cells in one column, from the first row that has any to the last.
@@ -139,6 +151,23 @@ impl<'a> Bundle<'a> {
         };
         plan.shards[shard.index()].ranks.chunks(LANES).map(bundle).collect()
     }
+
+    /// Adds its cells in later windows.
+    pub fn append(&mut self, later: Self) {
+        for (column, more) in later.blocks {
+            match self.blocks.binary_search_by_key(&column, |own| own.0) {
+                Err(at) => self.blocks.insert(at, (column, more)),
+                Ok(at) => {
+                    let (block, end) =
+                        (&mut self.blocks[at].1, more.first + more.rows.len() as u32);
+                    block.cover(&(more.first..end), end);
+                    for (row, cells) in more.rows() {
+                        block.rows[(row - block.first) as usize].append(cells);
+                    }
+                }
+            }
+        }
+    }
 }
 
 /// What reading the recording showed about where its work lies. It only saves its what-ifs time.
@@ -147,6 +176,8 @@ pub(super) struct Hints {
     pub has_polls: bool,
     /// The columns with any work in the [closing phase](closing_phase) of a window.
     pub closing: BTreeSet<Column>,
+    /// Those whose medians alone did not show them to be slight, as when some ranks make more calls.
+    pub uneven: Vec<Column>,
 }
 
 /// Tables with other hints are the same.
@@ -177,6 +208,8 @@ pub(super) struct Cells<'a> {
     pub bundles: Vec<Bundle<'a>>,
     /// Whether it took more windows than it was given.
     pub is_widened: bool,
+    /// Whether no piece or transfer may go on in the next window.
+    pub has_ended: bool,
     /// The windows that begin in a pause between a rank's polls.
     pub paused: Vec<(RankId, Range<u32>)>,
 }
@@ -190,6 +223,7 @@ struct Summing<'a> {
     /// The first window, and the closing phase of each from that on.
     closing: (u32, Vec<Option<Phase>>),
     has_polls: bool,
+    has_ended: bool,
     divided: Vec<(usize, Range<u32>)>,
 }
 
@@ -222,6 +256,10 @@ impl Sink for Summing<'_> {
                 self.closing.1[(window.0 - self.closing.0) as usize] == Some(phases[first]);
             block.rows[(row - block.first) as usize].add(same, *ns, window);
         }
+    }
+
+    fn end(&mut self, has_ended: bool) {
+        self.has_ended = has_ended;
     }
 
     fn add_divided(&mut self, Piece { track, phase, .. }: Piece, windows: Range<u32>) {
@@ -259,9 +297,10 @@ pub(super) fn read<'a>(
             wants_transfers,
             closing: (windows.start, windows.clone().map(|at| closing_phase(plan, at)).collect()),
             has_polls: false,
+            has_ended: false,
             divided: Vec::new(),
         };
-        let Summing { mut blocks, divided, has_polls, .. } =
+        let Summing { mut blocks, divided, has_polls, has_ended, .. } =
             read_into(source, (shard, windows.clone()), Pieces::Whole, sink)?;
         if let Some(wider) = widened(plan, &windows, divided.iter().map(|it| &it.1)) {
             (windows, is_widened) = (wider, true);
@@ -275,7 +314,8 @@ pub(super) fn read<'a>(
         let paused =
             divided.into_iter().filter(|it| !it.1.is_empty()).map(|it| (ranks[it.0], it.1));
         return Ok(Cells {
-            hints: Hints { has_polls, closing },
+            hints: Hints { has_polls, closing, ..Hints::default() },
+            has_ended,
             bundles,
             is_widened,
             paused: paused.collect(),

@@ -11,6 +11,7 @@ use super::passes::{Pass, Reading, Sought};
 use super::table::{LossTable, Shape};
 use crate::model::Rules;
 use crate::scenario::changes::Change;
+use crate::scenario::limits;
 use crate::{Costs, Model};
 
 /// What a run may change in the recording's work.
@@ -18,6 +19,8 @@ use crate::{Costs, Model};
 pub struct Changes {
     /// If it changes only calls: their columns, ascending.
     calls: Option<Vec<Column>>,
+    /// No time is scaled by more.
+    most_factor: f64,
     keeps_calls: bool,
     keeps_first_epoch: bool,
     /// Whether it changes only the tiles that its rules reach.
@@ -46,6 +49,7 @@ impl Changes {
         Self {
             has_only_rules: true,
             adds_no_pieces,
+            most_factor: limits::slowest(rules.rules.iter()),
             calls: model.calls_changed_by(rules),
             keeps_calls: !has(|it| {
                 matches!(it, Change::SlowComm { .. } | Change::Shorten { .. } | Change::Trim { .. })
@@ -96,19 +100,25 @@ impl<E> Maker<'_, E> {
         recorded: &LossTable,
         changes: &Changes,
     ) -> Result<LossTable, E> {
+        if !recorded.hints.uneven.iter().all(|&column| changes.keep(column)) {
+            return self.of_what_if(recorded, changes);
+        }
+        // Where ranks call alike, their sums would show no more than the medians did.
         let table = self.with_slight_calls((recorded, changes), false)?;
-        table.map_or_else(|| self.of_what_if(recorded, changes), Ok)
+        table.map_or_else(|| self.judging_cells(recorded, changes), Ok)
     }
 
     pub fn of_what_if(&self, recorded: &LossTable, changes: &Changes) -> Result<LossTable, E> {
+        let table = self.with_slight_calls((recorded, changes), true)?;
+        table.map_or_else(|| self.judging_cells(recorded, changes), Ok)
+    }
+
+    fn judging_cells(&self, recorded: &LossTable, changes: &Changes) -> Result<LossTable, E> {
         let least = if changes.calls.is_some() { &recorded.peers[..] } else { &[] };
         let judged = judged_columns(&recorded.peers, &recorded.medians, &recorded.most_over_ns);
         let Shape { has_polls, has_master, has_fixed_peers, .. } = recorded.shape;
         if !recorded.have_all_steps() {
             return self.afresh(Pass::default(), least);
-        }
-        if let Some(table) = self.with_slight_calls((recorded, changes), true)? {
-            return Ok(table);
         }
         let are_known = changes.keeps_first_epoch || changes.calls.is_some() && !has_polls;
         let are_likely = has_fixed_peers && changes.pieces_go_one_way && !has_polls;
@@ -154,7 +164,12 @@ impl<E> Maker<'_, E> {
         (recorded, changes): (&LossTable, &Changes),
         with_sums: bool,
     ) -> Result<Option<LossTable>, E> {
-        let judged = judged_columns(&recorded.peers, &recorded.medians, &recorded.most_over_ns);
+        // A try that fails costs a reading of the whole trace, so it goes by what the cells are likely to become.
+        let mut likely_ns = recorded.most_over_ns.clone();
+        likely_ns
+            .values_mut()
+            .for_each(|ns| *ns = ((*ns as f64 * changes.most_factor) as i64).max(*ns));
+        let judged = judged_columns(&recorded.peers, &recorded.medians, &likely_ns);
         let were_slight =
             changes.calls.is_some() && judged.iter().all(|&column| changes.keep(column));
         if !were_slight || recorded.shape.has_polls || !recorded.have_all_steps() {

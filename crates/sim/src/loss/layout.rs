@@ -10,6 +10,7 @@ use itertools::Itertools;
 use ripplecast_tile::program::LANES;
 use ripplecast_tile::{GraphPlan, ShardId};
 use ripplecast_trace::{RankId, ServerId};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::growing::GrowingJob;
@@ -38,6 +39,8 @@ const MOST_LENGTHS: usize = 4;
 pub struct Homes {
     /// Ascending: the windows that have other holders than the one before.
     pub starts: Vec<u32>,
+    /// Those of them that another server reads.
+    pub bounds: Vec<u32>,
     pub servers: usize,
     /// The first window of each of those. A growing job only adds to them.
     pub firsts: Vec<u32>,
@@ -53,6 +56,7 @@ impl Default for Homes {
     fn default() -> Self {
         Self {
             starts: Vec::new(),
+            bounds: Vec::new(),
             servers: 1,
             firsts: vec![0],
             least_events: 2_000_000,
@@ -79,6 +83,8 @@ pub(super) enum Extent {
     Ranks(ShardId, Vec<RankId>),
     Shards(Range<u32>),
     Band(Band),
+    /// With the end of its band's windows.
+    Fringe(Band, u32),
     Cohort {
         cohort: Cohort,
         batch_rows: u32,
@@ -118,6 +124,10 @@ pub struct Cohort {
 }
 
 impl Cohort {
+    pub(super) fn of_shards(shards: &Range<u32>) -> Self {
+        Self { first: (shards.start, 0), last: (shards.end - 1, u32::MAX as usize) }
+    }
+
     pub(super) fn shards(&self) -> Range<u32> {
         self.first.0..self.last.0 + 1
     }
@@ -361,14 +371,21 @@ impl<'a> Layout<'a> {
         bands
     }
 
+    fn of_band(&self, band: &Band, extent: Extent) -> Part {
+        let events = band.shards.clone().map(|at| self.events_in(at, &band.windows)).sum();
+        Part { windows: band.windows.clone(), events, home: band.windows.clone(), extent }
+    }
+
     pub fn by_bands(&self, bands: &[Band]) -> Vec<Part> {
-        let part = |band: &Band| Part {
-            windows: band.windows.clone(),
-            events: band.shards.clone().map(|at| self.events_in(at, &band.windows)).sum(),
-            home: band.windows.clone(),
-            extent: Extent::Band(band.clone()),
+        bands.iter().map(|band| self.of_band(band, Extent::Band(band.clone()))).collect()
+    }
+
+    pub fn by_fringes(&self, bands: &[Band], fringes: &[(BandKey, Band)]) -> Vec<Part> {
+        let ends = FxHashMap::from_iter(bands.iter().map(|band| (band.key, band.windows.end)));
+        let part = |(key, own): &(BandKey, Band)| {
+            self.of_band(own, Extent::Fringe(own.clone(), ends[key]))
         };
-        bands.iter().map(part).collect()
+        fringes.iter().map(part).sorted_by_key(|part| part.windows.start).collect()
     }
 
     /// Cohorts of all bundles, as many for each server.

@@ -10,11 +10,12 @@ use ripplecast_trace::RankId;
 use rustc_hash::FxHashMap;
 
 use super::cell_cache::CellCache;
-use super::cells::closing_phase;
+use super::cells::{Hints, closing_phase};
 use super::census::Census;
 use super::column::{Column, TimeKind};
 use super::delays::{CELL_PARTS, Found};
 use super::deriving::Changes;
+use super::fringes;
 use super::growing::GrowingJob;
 use super::layout::{Band, Homes, Layout, Part, epoch_rows};
 use super::outline::Outline;
@@ -224,7 +225,16 @@ impl<E> Maker<'_, E> {
             pass.job = Some(job.id);
             self.hash_bands((pass, job), &mut bands);
         }
+        // Most bands of a growing job have been read before.
+        let new = if pass.job.is_none() { &bands[..] } else { &[] };
+        let mut fringes = fringes::of_bands(self.plan, &self.homes, new);
+        let Reading { readers, hints, .. } =
+            self.seek(pass, Sought::Fringes, layout.by_fringes(new, &fringes))?;
+        readers.into_iter().for_each(|(key, reader)| fringes[key.place.0].1.reader = Some(reader));
+        pass.fringes = fringes.into();
         let mut reading = self.seek(pass, Sought::Medians, layout.by_bands(&bands))?;
+        pass.fringes = Arc::default();
+        reading.hints.merge(hints);
         let readers = FxHashMap::from_iter(reading.readers.drain(..));
         bands.iter_mut().for_each(|band| band.reader = readers.get(&band.key).copied());
         pass.bands = bands.into();
@@ -302,7 +312,7 @@ impl<E> Maker<'_, E> {
         let (peers, references) = ((groups, pass.rank_peers), (medians, &pass.scatters));
         let mut table = LossTable::new(plan, peers, references, (totals, found));
         (table.polled, table.shape, table.most_over_ns) = (polled, shape, most_over_ns);
-        table.hints = hints;
+        table.hints = Hints { uneven: pass.judged, ..hints };
         Ok(Some(table))
     }
 

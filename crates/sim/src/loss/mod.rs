@@ -22,6 +22,7 @@ mod delays;
 mod deriving;
 mod differences;
 mod entries;
+mod fringes;
 mod growing;
 mod layout;
 mod levels;
@@ -64,4 +65,4 @@ pub use stats::{quiet_scatter, stand_out, usual_level};
 pub use table::{LossTable, StepReference};
 
 /// Goes up whenever the same work would give another table, or the table gets another layout.
-pub const TABLE_VERSION: u32 = 4;
+pub const TABLE_VERSION: u32 = 5;

@@ -21,13 +21,14 @@ use ripplecast_trace::{RankId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::cell_cache::{CellCache, CellsKey, Elsewhere};
-use super::cells::{self, Bundle, Cells, Hints};
+use super::cells::{self, Cells, Hints};
 use super::census::Census;
 use super::cohorts::CohortReader;
 use super::column::Column;
 use super::counting::Counting;
 use super::delays::Found;
 use super::entries::Trim;
+use super::fringes::Fringes;
 use super::growing::WholeEpochs;
 use super::layout::{Band, BandKey, Extent, Part};
 use super::levels::{ScatterCounts, Scatters};
@@ -47,6 +48,7 @@ pub enum Sought {
     #[default]
     Outline,
     Census,
+    Fringes,
     Medians,
     /// With the totals.
     Scatters,
@@ -88,6 +90,8 @@ pub struct Pass {
     #[serde(with = "numbers")]
     pub(super) rank_peers: Arc<[u32]>,
     pub(super) bands: Arc<[Band]>,
+    /// Each with the key of its band.
+    pub(super) fringes: Arc<[(BandKey, Band)]>,
     #[serde(with = "packed_medians")]
     pub(super) medians: Arc<Medians>,
     pub(super) scatters: Scatters,
@@ -170,6 +174,10 @@ impl Reading {
     }
 }
 
+/// One shard's packed differences and cells in a band, its windows that begin in a pause, whether it took
+/// more windows, and its hints.
+type OfShard = (Bytes, Bytes, Vec<(RankId, Range<u32>)>, bool, Hints);
+
 pub(super) fn is_as_recorded(source: &WorkSource<'_>, band: &Band, shards: Range<u32>) -> bool {
     let mut tiles = itertools::iproduct!(band.windows.clone(), shards);
     !tiles.any(|it| source.rules.changes_work(source.plan(), WindowId(it.0), ShardId(it.1)))
@@ -193,7 +201,7 @@ impl Pass {
     #[must_use]
     pub fn without_readers(&self) -> Self {
         let bands = self.bands.iter().map(|band| Band { reader: None, ..band.clone() });
-        Self { bands: bands.collect(), ..self.clone() }
+        Self { bands: bands.collect(), fringes: Arc::default(), ..self.clone() }
     }
 
     /// Does some of its parts on rayon's current pool.
@@ -206,6 +214,15 @@ impl Pass {
         let recorded = self.is_of_recording.then(|| Rules::none(source.plan()));
         let source = &WorkSource { rules: recorded.as_ref().unwrap_or(source.rules), ..*source };
         Reading::of_all(parts.par_iter().with_max_len(1).map(|part| {
+            if let Extent::Band(band) = &part.extent
+                && let Some(fringes) = &self.fetch_fringes(band, store)
+                && let Some(reading) = store
+                    .reading_ahead((source, &fringes.core.windows), |ahead| {
+                        self.read_band(ahead, (band, Some(fringes)), store)
+                    })?
+            {
+                return Ok(reading);
+            }
             store.reading_ahead((source, &part.windows), |ahead| match &part.extent {
                 Extent::Ranks(shard, ranks) => {
                     self.once((ahead, store), (*shard, &part.windows, ranks), || {
@@ -222,7 +239,10 @@ impl Pass {
                     };
                     Reading::of_all(shards.clone().into_par_iter().map(read))
                 }
-                Extent::Band(band) => self.read_band(ahead, band, store),
+                Extent::Band(band) => {
+                    Ok(self.read_band(ahead, (band, None), store)?.expect("it adds no fringe"))
+                }
+                Extent::Fringe(fringe, end) => self.read_fringe(ahead, (fringe, *end), store),
                 Extent::Cohort { cohort, batch_rows } => {
                     CohortReader { pass: self, source, store, cohort, batch_rows: *batch_rows }
                         .read()
@@ -279,57 +299,75 @@ impl Pass {
         cells::read(source, (shard, windows), (&band.rows, self.columns.as_deref()), &peers_of)
     }
 
-    /// Packs those of a shard's cells, if they are wanted and it has any.
-    fn differences(
+    /// A shard's cells in a band. `None` if its fringes cannot be added.
+    fn shard_of_band(
         &self,
         source: &WorkSource<'_>,
-        (band, shard): (&Band, ShardId),
-        mut bundles: Vec<Bundle>,
-    ) -> Result<Option<Bytes>, SimError> {
-        if !self.sends_differences || is_as_recorded(source, band, shard.0..shard.0 + 1) {
+        (band, fringes): (&Band, Option<&Fringes<'_>>),
+        (shard, counting): (ShardId, &mut Counting),
+    ) -> Result<Option<OfShard>, SimError> {
+        let recording = &WorkSource { rules: &Rules::none(source.plan()), ..*source };
+        let read = |of_recording: bool| {
+            let source = if of_recording { recording } else { source };
+            Ok::<_, SimError>(match fringes {
+                Some(fringes) => {
+                    fringes.add_to(self.cells(source, &fringes.core, shard)?, shard, of_recording)
+                }
+                None => Some(self.cells(source, band, shard)?),
+            })
+        };
+        let Some(Cells { mut bundles, paused, is_widened, hints, .. }) = read(false)? else {
             return Ok(None);
+        };
+        bundles.iter().for_each(|bundle| counting.add(bundle));
+        let chunk = pack(if self.is_last { &[] } else { &bundles });
+        let mut differences = chunk.clone();
+        if self.sends_differences && !is_as_recorded(source, band, shard.0..shard.0 + 1) {
+            let Some(recorded) = read(true)? else { return Ok(None) };
+            bundles
+                .iter_mut()
+                .zip(&recorded.bundles)
+                .for_each(|(own, recorded)| own.subtract(recorded));
+            differences = pack(&bundles);
         }
-        let source = &WorkSource { rules: &Rules::none(source.plan()), ..*source };
-        let recorded = self.cells(source, band, shard)?.bundles;
-        bundles.iter_mut().zip(&recorded).for_each(|(own, recorded)| own.subtract(recorded));
-        Ok(Some(pack(&bundles)))
+        Ok(Some((differences, chunk, paused, is_widened, hints)))
     }
 
+    /// `None` if its fringes cannot be added.
     fn read_band(
         &self,
         source: &WorkSource<'_>,
-        band: &Band,
+        (band, fringes): (&Band, Option<&Fringes<'_>>),
         store: CellStore<'_>,
-    ) -> Result<Reading, SimError> {
+    ) -> Result<Option<Reading>, SimError> {
         let key = self.cells_key(store);
         let readers = Vec::from_iter(store.server.map(|server| (band.key, server)));
         let lasting_key = band.key.hash.map(|own| hash(&(key.job, key.reading, own)));
         if let Some(known) = store.cache.lasting.reading(lasting_key) {
-            return Ok(Reading { readers, ..known });
+            return Ok(Some(Reading { readers, ..known }));
         }
         let new = || (Counting::new(band.rows.clone()), Vec::new());
         let fewest = band.shards.len() / (2 * rayon::current_num_threads() - 1);
         let shards = band.shards.clone().into_par_iter().with_min_len(fewest.max(1));
+        // The error is `None` if the fringes cannot be added.
         let each = shards.try_fold(new, |(mut counting, mut shards), shard| {
-            let Cells { bundles, paused, is_widened, hints } =
-                self.cells(source, band, ShardId(shard))?;
-            bundles.iter().for_each(|bundle| counting.add(bundle));
-            let chunk = pack(if self.is_last { &[] } else { &bundles });
-            let differences = self.differences(source, (band, ShardId(shard)), bundles)?;
-            shards.push((
-                differences.unwrap_or_else(|| chunk.clone()),
-                chunk,
-                paused,
-                is_widened,
-                hints,
-            ));
-            Ok::<_, SimError>((counting, shards))
+            let mut read = |source: &WorkSource<'_>| {
+                self.shard_of_band(source, (band, fringes), (ShardId(shard), &mut counting))
+            };
+            let own =
+                if self.sends_differences { source.with_kept_tiles(read) } else { read(source) };
+            shards.push(own?.ok_or(None)?);
+            Ok::<_, Option<SimError>>((counting, shards))
         });
-        let (counting, shards) = each.try_reduce(new, |mut all, later| {
+        let all = each.try_reduce(new, |mut all, later| {
             all.0.merge(later.0);
             all.1.extend(later.1);
             Ok(all)
-        })?;
+        });
+        let (counting, shards) = match all {
+            Ok(all) => all,
+            Err(error) => return error.map_or(Ok(None), Err),
+        };
         let (differences, chunks, paused, widened, each): (_, _, Vec<_>, Vec<_>, Vec<_>) =
             shards.into_iter().collect();
         let (medians, most_over_ns) = counting.finish();
@@ -351,7 +389,7 @@ impl Pass {
         if !self.is_last {
             store.cache.keep_band(key, band, (PackedCells { chunks }, lasting_key.is_some()));
         }
-        Ok(reading)
+        Ok(Some(reading))
     }
 
     fn read_shard(

@@ -24,6 +24,9 @@ pub(super) trait Sink {
 
     /// Takes a pause that it was given, with the windows that begin between its two polls.
     fn add_divided(&mut self, _pause: Piece, _windows: Range<u32>) {}
+
+    /// Learns whether no piece or transfer may go on in the next window.
+    fn end(&mut self, _has_ended: bool) {}
 }
 
 /// What a bundle's lanes did last.
@@ -96,7 +99,7 @@ pub(super) fn read_into<S: Sink>(
     let polled = if S::IS_OPEN && windows.start > 0 { Mask::MAX } else { 0 };
     let before = Polls { polled, windows: [WindowId(u32::MAX); LANES], ..Polls::default() };
     let mut bundles = vec![before; ranks.div_ceil(LANES)];
-    source.work(
+    let has_ended = source.work(
         (shard, windows),
         (pieces, sink.wants_transfers()),
         #[inline(always)]
@@ -105,6 +108,7 @@ pub(super) fn read_into<S: Sink>(
             false => bundles[work.bundle].take(work, &mut sink),
         },
     )?;
+    sink.end(has_ended);
     for polls in &mut bundles {
         let open = lanes_of(polls.paused).filter_map(|lane| polls.pauses[lane]);
         open.filter(|_| S::IS_OPEN).for_each(|pause| sink.add_divided(pause, u32::MAX..u32::MAX));
