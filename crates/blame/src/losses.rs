@@ -48,19 +48,31 @@ impl Run {
         self.own_table(false)
     }
 
+    fn homes(&self) -> Homes {
+        self.cluster.as_ref().map(|cluster| cluster.homes()).unwrap_or_default()
+    }
+
+    /// A table that went on from a snapshot's has not brought the recording's cells to the cohorts, where
+    /// what-ifs need them if they are to send only differences. This does.
+    pub fn spread_recorded_cells(&self) -> Result<()> {
+        let (homes, read) = (self.homes(), &|pass: &Pass, parts| self.gather_losses(pass, parts));
+        Maker { plan: &self.summary.plan, homes, read }.of_recording().map(drop)
+    }
+
     /// Reads the run for its loss table, or only what it changes in the recording's.
     pub(crate) fn make_losses(&self, with_sums: bool) -> Result<LossTable> {
-        let homes = self.cluster.as_ref().map(|cluster| cluster.homes()).unwrap_or_default();
-        let maker = Maker {
-            plan: &self.summary.plan,
-            homes: Homes { job: self.tables.as_ref().and_then(|it| it.growing_job()), ..homes },
-            read: &|pass, parts| self.gather_losses(pass, parts),
+        let read = &|pass: &Pass, parts| self.gather_losses(pass, parts);
+        let maker = Maker { plan: &self.summary.plan, homes: self.homes(), read };
+        let of_recording = || {
+            let homes =
+                Homes { job: self.tables.as_ref().and_then(|it| it.growing_job()), ..self.homes() };
+            Maker { homes, ..maker }.of_recording()
         };
         self.replayer.measure_mends()?;
         let changes = Changes::of(self.replayer.model());
         let recorded = match changes.need_recorded_table() {
-            _ if self.replayer.model().has_recorded_table() => return maker.of_recording(),
-            true => Some(self.table(true, || maker.of_recording())?),
+            _ if self.replayer.model().has_recorded_table() => return of_recording(),
+            true => Some(self.table(true, of_recording)?),
             false => self.table(true, || Err(BlameError::Abandoned)).ok(),
         };
         match recorded {

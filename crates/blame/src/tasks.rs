@@ -145,6 +145,23 @@ impl Task {
         if let Job::Losses(pass, ..) = &self.job { Some(pass.sought) } else { None }
     }
 
+    /// For logs.
+    pub fn name(&self) -> String {
+        let name = match &self.job {
+            Job::Losses(pass, ..) => return format!("{:?}", pass.sought),
+            Job::Replay { phases: Some(_), .. } => "Account",
+            Job::Replay { .. } => "Replay",
+            Job::Mends(..) => "Mends",
+            Job::Gain(_) => "Gain",
+            Job::Totals(_) => "Totals",
+            Job::Heat(_) => "Heat",
+            Job::Path(_) => "Path",
+            Job::FreeReplay(_) => "FreeReplay",
+            Job::Leavings(..) => "Leavings",
+        };
+        name.into()
+    }
+
     /// Whether an outcome has a line for every rank, so that each one more is dear to merge.
     pub fn has_large_outcomes(&self) -> bool {
         !matches!(

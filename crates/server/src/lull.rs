@@ -8,9 +8,11 @@ use crate::Server;
 
 /// Longer than the gaps between the passes of one question, or between a script's commands.
 const LULL: Duration = Duration::from_secs(2);
+/// On a cluster that is busy for so long, such work takes its turn as one more user's.
+const LONGEST_WAIT: Duration = Duration::from_secs(600);
 
 /// Ends once the cluster has a build or a run.
-pub(crate) async fn job(server: &Server) {
+async fn job(server: &Server) {
     server.control.until(|all| (!all.jobs.is_empty()).then_some(())).await;
 }
 
@@ -27,4 +29,22 @@ pub(crate) async fn lull(server: &Server) {
             return;
         }
     }
+}
+
+/// Asks questions in a lull, and breaks off whenever a job comes. Servers keep the shares that they have done,
+/// so little is lost.
+pub(crate) async fn in_lulls<F: Future>(server: &Server, ask: impl Fn() -> F) -> F::Output {
+    let yielding = async {
+        loop {
+            lull(server).await;
+            tokio::select! {
+                outcome = Box::pin(ask()) => return outcome,
+                () = job(server) => {}
+            }
+        }
+    };
+    if let Ok(outcome) = timeout(LONGEST_WAIT, yielding).await {
+        return outcome;
+    }
+    Box::pin(ask()).await
 }

@@ -1,14 +1,12 @@
 //! Stores each job's summary, which `nodes` reads, and `diff` too once the events have expired.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use ripplecast_api::queries::DiagnosisQuery;
 use ripplecast_api::{ApiError, RunId, TraceId};
 use ripplecast_control::{Command, KeptSummary};
 use ripplecast_diff::{JobHosts, TraceSummary};
 use ripplecast_store::Owner;
-use tokio::time::timeout;
 
 use super::fingerprint::TakeFingerprint;
 use super::questions::{Summarise, ask};
@@ -16,8 +14,6 @@ use crate::{Server, lull};
 
 /// A large trace's summary takes as much as several runs, so it gives way to users' work.
 const LARGE_EVENTS: u64 = 50_000_000;
-/// On a cluster that is busy for so long, it takes its turn as one more question.
-const LONGEST_WAIT: Duration = Duration::from_secs(600);
 
 /// Gives a trace a summary, unless it has one. Its recording must have been published.
 pub(crate) async fn ensure(server: &Arc<Server>, id: TraceId) -> Result<KeptSummary, ApiError> {
@@ -34,25 +30,12 @@ pub(crate) async fn follow_recording(server: &Arc<Server>, run: RunId) -> Result
     let trace = catalogue.trace(catalogue.run(run)?.trace)?.clone();
     drop(catalogue);
     if trace.id == trace.chunks_of || trace.summary.is_some() {
-        if crate::build::graph(server, trace.id).await?.plan.events() >= LARGE_EVENTS
-            && let Ok(made) = timeout(LONGEST_WAIT, make_in_lulls(server, trace.id)).await
-        {
-            return made.map(drop);
-        }
-        make(server, trace.id).await?;
+        match crate::build::graph(server, trace.id).await?.plan.events() >= LARGE_EVENTS {
+            true => lull::in_lulls(server, || make(server, trace.id)).await?,
+            false => make(server, trace.id).await?,
+        };
     }
     Ok(())
-}
-
-/// Breaks off whenever a job comes. Servers keep the shares that they have done, so little is lost.
-async fn make_in_lulls(server: &Arc<Server>, id: TraceId) -> Result<KeptSummary, ApiError> {
-    loop {
-        lull::lull(server).await;
-        tokio::select! {
-            made = make(server, id) => return made,
-            () = lull::job(server) => {}
-        }
-    }
 }
 
 async fn make(server: &Arc<Server>, id: TraceId) -> Result<KeptSummary, ApiError> {

@@ -54,6 +54,7 @@ pub(crate) fn register(server: &Arc<Server>) {
     cells::register(server);
     accept::<stalls::Explain>(server);
     accept::<tables::MakeTable>(server);
+    accept::<tables::SpreadCells>(server);
 }
 
 /// Answers a question on this server.

@@ -137,19 +137,17 @@ enum News<'a> {
 }
 
 impl Gathering {
-    /// Logs how long the work on one of the loss table's passes takes.
+    /// Logs how long the work on a task takes.
     fn timed<F: Future>(
         &self,
         what: &'static str,
         task: &Task,
         work: F,
     ) -> impl Future<Output = F::Output> + use<F> {
-        let (run, pass, parts) = (self.opened.run.id, task.table_pass(), task.parts().len());
+        let (run, pass, parts) = (self.opened.run.id, task.name(), task.parts().len());
         let begun = Instant::now();
         work.inspect(move |_| {
-            if let Some(pass) = pass {
-                tracing::debug!(target: "table", %run, ?pass, parts, took = ?begun.elapsed(), "{what}");
-            }
+            tracing::debug!(target: "table", %run, pass, parts, took = ?begun.elapsed(), "{what}");
         })
     }
 

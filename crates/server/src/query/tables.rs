@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 use super::desk::Work;
 use super::opened::Opened;
 use super::questions::Question;
-use crate::Server;
 use crate::run::{Keepers, failure, stopping};
+use crate::{Server, lull};
 
 /// The table of a trace with more events takes longer to make than to pass between servers.
 pub(super) const LARGE_TABLE_EVENTS: u64 = 500_000_000;
@@ -145,6 +145,30 @@ impl Question for MakeTable {
     }
 }
 
+/// Asks that the recording's cells be where its what-ifs' tables need them.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct SpreadCells;
+
+impl Question for SpreadCells {
+    const NAME: &'static str = "query.spread-cells";
+    const MAY_HEDGE: bool = false;
+    type Answer = Made;
+
+    fn windows(&self, summary: &Arc<Summary>) -> Option<Range<u32>> {
+        MakeTable.windows(summary)
+    }
+
+    async fn answer(self, opened: Opened) -> Result<Made, ApiError> {
+        let work = Work::Sweep { events: opened.summary.plan.events() };
+        let spread = opened.ask(&self, work, |Opened { server, run: published, .. }, run| {
+            run?.spread_recorded_cells()?;
+            super::cells::forget(server, &published.graph, published.key);
+            Ok(Made {})
+        });
+        spread.await
+    }
+}
+
 #[derive(Clone, Serialize)]
 pub(super) struct Made {}
 
@@ -165,6 +189,10 @@ pub(crate) fn make_table_of(server: &Arc<Server>, run: RunId) {
         if own.control.until(has_ended).await == Some(RunState::Published) {
             let make = async {
                 make_recorded_table(&own, run).await?;
+                let graph = crate::run::open(&own, run).await?.graph.clone();
+                if graph.earlier.is_some() && super::cells::homes(&graph).are_far_apart {
+                    lull::in_lulls(&own, || super::answer(&own, run, SpreadCells)).await?;
+                }
                 crate::across::summary::follow_recording(&own, run).await
             };
             tokio::select! {
