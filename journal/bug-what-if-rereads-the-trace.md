@@ -18,6 +18,13 @@ On 573 million events, a `why` after `--balance` took 392 s, and a `diagnose` af
 
 Tasks only load tables. One that waited for a table could hold the memory that the table's own tasks need.
 
+| Seconds for 63 million events of `hotspot` on ten local servers, one try each at a load of five times the cores | Before | After |
+|---|---|---|
+| `run --balance` | 29 | 1.3 |
+| Its first `why`; its `diagnose` | Each over 40 | 3.5; 15 |
+| `diagnose` after `--mend` | Over 40 | 1.8 |
+| A run of slower compute with two rounds of `--mend` | Over 40 | 4.9 |
+
 **Test.** `rereading::no_task_reads_the_whole_trace_for_a_balance_or_a_mend` in `blame` gives each task a model of its own, counts the tiles that all read, and compares the answers with one process's.
 
 **What is still slow.** If all keepers lose a mend's table during a question, its tasks make it alone. A cohort that lost a band of a balanced run measures all ranks in that band.

@@ -56,6 +56,22 @@ After 1.5 s the question was also hedged, and the second server asked for shares
 - A band leaves out its last window if the recording shows that its columns have nothing there. Bands wait four times as long before they go to a server without their tiles.
 - A question that may have to make a large table is not hedged. It still goes elsewhere if its server falls silent.
 
+## Other patterns, and work that nobody waits for
+
+We blamed a slow first minute on the summary and on spare tiles. The logs showed a second benchmark client. Later logs, with one client, showed these:
+
+| Seen on 300 machines | Change |
+|---|---|
+| Three to five servers made the recording's table at once | Questions wait for the one that is asked for it at publication |
+| Slower calls on `hotspot` took 33 s, in three readings: two shortcuts failed in turn | The recording says which shortcut can work. On 40 local servers it now reads once: 3.8 processor seconds, against 6.7 |
+| The median server read its bands in 1.5 to 5 s, and the last in 5 to 13. The late ones ran several shares at once, probably without their tiles | A share goes to a server without its tiles only after 100 ns an event. A holder of some shards is no second holder |
+| A step of `solver` is most of one server's events, so most bands span two holders | Each holder reads its own windows, and sends their cells (*fringes*) |
+| A watched job's what-ifs had no recorded cells to differ from | The first lull brings them to the cohorts. They are also kept on disk |
+| The summary began 2 s after the last run, and then went on beside later ones | It breaks off when a job comes. Spare copies wait for a lull too |
+
+None of these changes was timed by itself on many machines. Fringes showed no gain on 40 local servers, where tiles move almost for free: 8.1 processor seconds against 3.8, in one try, with a worse build and perhaps a summary beside it.
+Their first form lost what the fringes showed about closing phases, and so gave one wrong table in 48 random jobs. The mended one equalled the plain table on 312.
+
 ## Rejected
 
 - **Scaling the recording's medians,** with no reading. Bounds can prove that slower halos have no entry, but an answer may state the median step's work, which would be off by the rounding.
@@ -65,7 +81,6 @@ After 1.5 s the question was also hedged, and the second server asked for shares
 ## Left
 
 - Every what-if still reads all tiles and judges all cells, even if it changes one. Unchanged bands could keep the recording's medians.
-- The recording's cells go after five idle minutes, or when memory is short. A slow-down of all ranks then sends whole cells, each twice.
+- `diagnose` of a what-if prices single events wherever a cut meets another change. After `--balance` on 63 million events of `hotspot` it took 53 processor seconds, against 3 as recorded.
 - The server in the middle could judge its team's epochs, and pass on only their sums.
 - A snapshot reads only its new bands and the first epoch, but judges all cells, since a level is of the whole run.
-- Each task of a `--balance` run, and of a `--mend` that follows another change, first reads the whole trace for its model. One such `why` took 392 s.
