@@ -106,6 +106,7 @@ def finish(t, nemesis):
     t.rest()
     assert until(lambda: not t.busy, 150), t.busy
     chunks.check_copies(t)
+    admin.back_up_twice(t)
     nemesis.inflict("power all", 0)
     access.check_disks(t, t.user_token)
     nemesis.inflict("wipe zone" if c.zones else "wipe", dice.choice(t.members))

@@ -53,3 +53,10 @@ def back_up(t, place, flags=""):
         t.backups[place].append(r)
     is_excused = r.status == 1 and t.during(r.start - 10, r.end)
     expect("N6", r.ok or is_excused, "a backup fails with no fault", r)
+
+
+def back_up_twice(t):
+    """Once the clients have stopped, only summaries may still be written in between."""
+    _, r = (t.cli(f"backup {t.folder}/backup/all") for _ in range(2))
+    is_slight = r.ok and 100 * r.json["copied_bytes"] < r.json["bytes"]
+    expect("N9", is_slight, "a backup copies what has not changed", r)
