@@ -69,7 +69,8 @@ We blamed a slow first minute on the summary and on spare tiles. The logs showed
 | A watched job's what-ifs had no recorded cells to differ from | The first lull brings them to the cohorts. They are also kept on disk |
 | The summary began 2 s after the last run, and then went on beside later ones | It breaks off when a job comes. Spare copies wait for a lull too |
 
-None of these changes was timed by itself on many machines. Fringes showed no gain on 40 local servers, where tiles move almost for free: 8.1 processor seconds against 3.8, in one try, with a worse build and perhaps a summary beside it.
+With one maker and lulls alone, on other machines, the first `why` took 7.7 and 8.9 s, so the 6.9 s were not improved. Fetching and summing cells took 3.9 and 4.7 of them.
+Fringes show no gain on 40 local servers, where tiles move almost for free: a `why` takes as much processor time as its run, with them and without. They were built for the 40 ns a byte of a real network.
 Their first form lost what the fringes showed about closing phases, and so gave one wrong table in 48 random jobs. The mended one equalled the plain table on 312.
 
 ## Rejected
