@@ -20,8 +20,9 @@ use crate::{NEW, OLD, SIDES, farm};
 
 /// Stands for no time at all, so that every ratio has a logarithm.
 const NOTHING: f64 = 1e-9;
-/// The sum of the work is the same if it changed by under one part in so many of what the median did.
-const MOVED_PARTS: f64 = 10.;
+/// The sum of the work is the same if it changed by under one part in so many of what the median did. Real
+/// cores differ by a tenth from run to run.
+const MOVED_PARTS: f64 = 4.;
 
 /// A rank's time in the mean step.
 #[derive(Clone, Copy, Debug, Default)]

@@ -11,7 +11,7 @@ use ripplecast_wire::{Route, RouteClass, RouteKind};
 
 use crate::NEW;
 use crate::factors::Factors;
-use crate::summary::TraceSummary;
+use crate::summary::{Kind, TraceSummary};
 use crate::thresholds::{LISTED_PART_SHARE, MAIN_SHARE};
 
 /// Calls changed if they have this share of the largest change.
@@ -42,6 +42,8 @@ pub(crate) struct Affected<'a> {
     run: &'a TraceSummary,
     slower: usize,
     cells: BTreeMap<Cell<'a>, Longer>,
+    /// The nodes that compute longer in it. They take their messages late, and those who poll for them oversleep.
+    late_nodes: BTreeSet<u32>,
 }
 
 #[derive(Debug)]
@@ -103,7 +105,10 @@ impl<'a> Affected<'a> {
             *most = if longer.step_ns.abs() > most.step_ns.abs() { longer } else { *most };
         }
         let matters = cells.values().any(|it| it.step_ns > LISTED_PART_SHARE * run.mean_step_ns());
-        (matters && run.nodes.len() > 2).then_some(Self { run, slower, cells })
+        let computing = all.iter().filter(|it| it.key.1 == Kind::Compute).flat_map(|it| &it.pairs);
+        let late = computing.filter(|pair| pair.stands_out && sign * pair.own > 0.);
+        let late_nodes = late.filter_map(|pair| Some(run.node_of(pair.ranks[slower]?))).collect();
+        (matters && run.nodes.len() > 2).then_some(Self { run, slower, cells, late_nodes })
     }
 
     fn call_ns(&self, cell: &Cell) -> f64 {
@@ -122,6 +127,10 @@ impl<'a> Affected<'a> {
         let suspect = |(node, routes): (u32, Vec<&'a Route>)| {
             let own = fastest(routes.iter().copied());
             let own_before = fastest(by_node_before.get(&node).into_iter().flatten().copied());
+            let grown = |class: &RouteClass| Some(own.get(class)? - own_before.get(class)?);
+            let most_added_ns =
+                own.keys().filter_map(|it| added_ns(&own, it)).min().unwrap_or(i64::MAX);
+            let if_late_ns = self.late_nodes.contains(&node).then_some(most_added_ns);
             let (mut cells, mut proven) = (BTreeSet::new(), BTreeSet::new());
             for route in &routes {
                 let [own_ns, all_ns] = [&own, &of_all].map(|it| added_ns(it, &route.class));
@@ -129,10 +138,12 @@ impl<'a> Affected<'a> {
                 let larger = own.keys().filter(|it| {
                     it.kind == RouteKind::Message && it.log_bytes >= route.class.log_bytes
                 });
-                let larger_ns = larger.filter_map(|class| added_ns(&own, class)).min();
+                let larger_ns = larger
+                    .flat_map(|it| [added_ns(&own, it), grown(it).map(i64::abs)])
+                    .flatten()
+                    .min();
                 // Links that were always slow hold calls up once the work that hid them is shorter.
-                let grown = own.get(&route.class).zip(own_before.get(&route.class));
-                let grown_ns = grown.map(|(now_ns, before_ns)| now_ns - before_ns);
+                let grown_ns = grown(&route.class);
                 let is_news =
                     grown_ns.zip(own_ns).is_none_or(|(ns, own_ns)| CLEAR_PARTS * ns > own_ns);
                 for cell in cells_of(route) {
@@ -144,13 +155,14 @@ impl<'a> Affected<'a> {
                     let has_witness =
                         own_ns.and(all_ns).is_some_and(|ns| CLEAR_PARTS * ns < change_ns);
                     let shows = |ns: Option<i64>| ns.is_none_or(|ns| CLEAR_PARTS * ns > change_ns);
-                    if has_witness && is_news && shows(larger_ns) && shows(grown_ns) {
+                    if has_witness
+                        && is_news
+                        && [larger_ns, grown_ns, if_late_ns].into_iter().all(shows)
+                    {
                         proven.insert(cell);
                     }
                 }
             }
-            let most_added_ns =
-                own.keys().filter_map(|it| added_ns(&own, it)).min().unwrap_or(i64::MAX);
             Suspect { node, routes, cells, proven, most_added_ns }
         };
         by_node.into_iter().map(suspect).sorted_by_key(|it| it.node).collect()

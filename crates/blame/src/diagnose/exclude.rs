@@ -46,14 +46,16 @@ impl Case<'_> {
             .delays
             .iter()
             .filter(|(it, _)| it.is_even() && finding.kind == FindingKind::Slow);
-        // A rank that shares only a few of the finding's steps has stalled, and is not slower.
-        let steps = delays.clone().flat_map(|(it, phases)| {
-            phases.iter().flat_map(|it| it.start().0..=it.end().0).map(|phase| (it.rank, phase))
-        });
-        let steps = steps.unique().counts_by(|(rank, _)| rank);
+        // A region that is long in only a few of the finding's steps has stalled, and is not slower.
+        let pieces = delays.clone().map(|(it, _)| ((it.rank, it.column), it.spent.pieces));
+        let pieces = pieces.into_grouping_map().sum();
         let delays = delays.filter(|(it, _)| {
+            let all = self.table.totals_of(it.rank).iter().find(|total| total.0 == it.column);
+            let steps = self.plan.group_of(it.rank).steps.len() as u64;
             !selected.levels.is_empty()
-                || line.as_ref().is_some_and(|line| 2 * steps[&it.rank] > line.steps as usize)
+                || line.as_ref().zip(all).is_some_and(|(line, (_, all))| {
+                    2 * pieces[&(it.rank, it.column)] * steps > u64::from(line.steps) * all.pieces
+                })
         });
         let delays = delays.map(|(it, _)| (it.rank, it.column, it.excess_ns, it.spent.ns));
         let mut ranks = BTreeMap::<RankId, BTreeMap<Column, [i64; 2]>>::new();

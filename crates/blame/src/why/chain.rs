@@ -110,6 +110,13 @@ fn chain(run: &Run, hops: &[Piece], origin: &Piece, is_origin: bool) -> Vec<Chai
     while let Some((piece, hop)) = hops.get(next).and_then(|piece| Some((piece, piece.hop?))) {
         let (kind, until_ns) = match piece.start_ns < piece.entered_ns {
             true => (WaitKind::Transfer, piece.end_ns),
+            // Only the times say who passed a collective on, and estimated clocks may point to the wrong call.
+            false
+                if hop.kind == WaitKind::CollectiveRelay
+                    && run.summary.plan.clocks_are_estimated =>
+            {
+                (WaitKind::Unlinked, piece.start_ns)
+            }
             false => (hop.kind, piece.start_ns),
         };
         chain.push(ChainEntry {

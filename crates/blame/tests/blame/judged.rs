@@ -329,3 +329,15 @@ fn no_cell_is_left_over_the_stated_bound() {
 fn coupled_clocks_are_repaired_and_equal_medians_are_usual() {
     assert_outcomes("42002138,42002529", |all| all.iter().all(|it| it.1 == Outcome::Right));
 }
+
+/// One region is slower in steps 19..31, and the other in 29..54.
+#[test]
+fn a_host_whose_regions_are_slower_at_different_times_is_not_excluded() {
+    let (diagnosis, _, false_claims) = diagnosed(&Mixed::draw(52003088));
+    assert!(false_claims.is_empty() && diagnosis["exclude"] == json!([]), "{diagnosis}");
+}
+
+#[test]
+fn under_estimated_clocks_a_chain_does_not_claim_who_passed_a_collective_on() {
+    assert_outcomes("52001329", |all| all[0].1 == Outcome::Right);
+}

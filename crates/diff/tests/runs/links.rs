@@ -26,14 +26,16 @@ fn no_node_is_named_on_doubtful_evidence() {
 
 #[test]
 fn links_that_are_slow_in_both_runs_are_not_named_when_another_change_uncovers_them() {
-    for score in [9_100_019, 9_100_300, 9_100_333, 9_200_167].map(judged) {
+    for score in [9_100_019, 9_100_300, 9_100_333, 9_200_167, 9_300_311].map(judged) {
         assert!(!score.causes.is_empty() && !score.causes.iter().any(|cause| cause == "links"));
     }
 }
 
 #[test]
-fn a_broadcast_clears_only_the_nodes_that_it_reached_quickly() {
-    let score = judged(9_200_241);
-    let names_any = score.causes.iter().any(|cause| cause == "links");
-    assert!(!score.causes.is_empty() && score.names_links == Some(names_any));
+fn no_other_node_is_named_for_one_whose_links_changed() {
+    // A member of its broadcast, and a node that is late.
+    for score in [9_200_241, 9_300_591].map(judged) {
+        let names_any = score.causes.iter().any(|cause| cause == "links");
+        assert!(!score.causes.is_empty() && score.names_links == Some(names_any));
+    }
 }
