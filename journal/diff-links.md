@@ -14,6 +14,14 @@ Slack only lengthens that time. So what a node's fastest transfer gained bounds 
 | The same, and its larger messages gained too | Fresh, 400 from 9100000 | 35 of 52 | 3 of the 348 other pairs. In the two that were looked at, that node's links were slow in both runs, and another change uncovered or hid them |
 | The same, and its fastest also gained on its own fastest in the other run (chosen) | Of those 400, the pairs with slow links in either run, so no longer fresh | 35 of 52 | None. Those three were among them |
 
+Of 1,400 more fresh pairs, four named a node falsely. Each is now a test in `links`:
+
+| Seed | Flaw | Change |
+|---|---|---|
+| 9200241 | A broadcast's fastest arrival cleared all its members. A slight change in one run also claimed calls that were far longer in the other | An arrival clears its two ends. Such calls are left out |
+| 9200167, 9300311 | Links were slow in both runs, and one class of transfer differed by chance | The growth must be a quarter of what makes the node stand out, and larger messages must have changed too |
+| 9300591 | A node computed longer, so it took its messages late and its neighbours overslept | Every class of such a node's transfers must have gained |
+
 Calls that another change uncovers are still listed as `transfers`, with their measured times. The judge counts that against the share on the right causes.
 
 Among the tuning seeds, most misses had a single slow link or subcommunicator, where nothing tells which of its nodes is at fault. Other changes cost too little to be listed.

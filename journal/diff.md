@@ -37,9 +37,21 @@ A change's true cost is its Shapley value in the judge's own simulator. Only the
 | The same | 400 from 9100000 | 269 of 320 | 94.2% | 79 of 80 |
 | After that, and with [routes](diff-links.md) | 400 from 9100000 | 280 of 320 | 95.0% | 80 of 80 |
 
-That misses the aim of nine pairs in ten. The weakest kind is a node's compute, with 103 of 131.
+That missed the aim of nine pairs in ten. The weakest kind was a node's compute, with 103 of 131.
 Many misses have opposite changes in one region. `diff` prices each where the other is absent, and the judge takes the mean with where it is present.
-If they cancel on the slowest rank, `diff` lists neither (9100093).
+The first is what undoing a regression would gain today. The second is a job that never ran, so `diff` was not bent to it.
+The judge has a second score, *apart*, in which each run's changes are made without the other's.
+
+| Change | Seeds | Pairs that hold | Apart |
+|---|---|---:|---:|
+| A rank whose own change cancels its region's is in the region's replay. Before, neither had a price (9100093). Slight changes share a replay | Tuning, from 9100000 | 283 of 320 | 305 |
+| More polls are taken back first, and their gain goes to the other changes. Their pauses had hidden those (9100312) | The same | 286 | 308 |
+| Neither | Fresh, from 9200000 | 298 of 335 | |
+| Both | The same | 301 | 315 |
+| Both, and two [false links](diff-links.md) mended | Fresh, 1,000 from 9300000 | 768 of 840 | 808 |
+| Two more false links mended, and the wider bound for moved work (below) | The same, so no longer fresh | 766 | 804 |
+
+No clean pair had a finding. Not built: giving calls that another change uncovered to that change. A congested network would then raise the price of innocent compute. A note gives the other reading.
 
 `--network node=` is within 10% of the judge in 26 of 33 programs. The misses have subcommunicators or probes, or came from a flaw in the judge (two).
 
@@ -61,9 +73,23 @@ If they cancel on the slowest rank, `diff` lists neither (9100093).
 | The same: LAMMPS | No known change was found, and the clean pair had two findings. Its steps took ten times their usual length |
 | MITgcm on 12 ranks, with a stall | Rank 7, 300.0 ms: 24.94 of the 25.19 ms a step |
 
+On 32 virtual cores with nothing else running, and nothing tuned to the recordings:
+
+| Runs | Pairs with 90% on the known change | Unchanged pairs with no finding |
+|---|---|---|
+| The model, both MPIs | 16 of 16, at 98% or more | 4 of 4 |
+| LAMMPS, hypre and GROMACS, twice | 15 of 24 | 2 of 6 |
+| The same, keeping the fastest of three recordings | 13 of 24 | 2 of 6 |
+
+The largest finding was the known change in 45 of those 48. The guess was that an idle machine would settle it. But its cores are shared with other tenants:
+unchanged runs differed by up to 27%, often on one rank, and `diff` states that compute. The model's work goes by the clock, so it does not feel that.
+One flaw showed. Work that LAMMPS moved to rank 0 was told as faster compute on "all ranks" beside a slow rank, if the sum had changed by a tenth as much as the median. It is now a quarter.
+
 ## Speed
 
-Two traces of 65,536 ranks and 5 or 6 steps took 3.4 s on one busy machine, in a development build. It was not timed on 300 machines.
+Two traces of 65,536 ranks and 5 or 6 steps took 3.4 s on one busy machine, in a development build. Two hours that differ in a stall took 5.6 s on 300 one-core machines, once.
+With a slower region and one node's slower links, on 65,536 ranks and 5 steps, CPU seconds were 0.6 for the summaries, 0.9 to compare, 1.2 to 1.6 for both runs' routes and 0.5 to plan.
+Routes read at most four windows, however long the run. Of 20 replays, 15 were for changes too slight to be listed. Those now share one: 7 replays in 0.8 s, against 2.1 to 2.6.
 A replay that mends all ranks costs 2 to 6 times an ordinary one, because each tile's program is rewritten lane by lane.
 From the example `run_speed`, on `ocean` with 4,096 ranks and 40 steps:
 
