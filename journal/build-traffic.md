@@ -61,6 +61,12 @@ again every half second while they work, and the first reply counts.
 
 The last two also took 1.7 and 2 million page faults a server, since a window outlasted the second for which the allocator kept freed pages. Keeping them for 15 s took a local `coupled` of 65,536 ranks from 925,000 faults to 286,000.
 
+## Both on 300 machines
+
+Two builds of the hour of `ocean` took 52 s each, and 29 and 30 s of that to match. So **no gain in time was shown.** But those hosts were slower: the survey took 3.0 s in its own code
+for 1.8, though old and new take the same side by side on one machine. While matching, the median server sent 554 MB for 758, and took 6,000 and 22,000 page faults for 81,000.
+Over 200 calls gave up on one slicer in each build, and the median server waited 4 s for slices in all. `split`, `solver`, `hotspot` and `coupled` were not built again.
+
 **Left.** A task of matching that is taken over takes 4 s, since it sends both copies. Preferring the second holder would halve that.
 The leader takes 1.2 s to collect the surveys. And a tile's detail, which is over half of its bytes, could stay with the ranks' holders and never be sent.
 
