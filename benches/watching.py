@@ -20,6 +20,7 @@ import os
 import random
 import signal
 import subprocess
+import sys
 import time
 from bisect import bisect
 from collections.abc import Iterator
@@ -66,6 +67,7 @@ class Seen:
     hang_s: float = inf
     why_s: float = inf
     false_alarms: int = 0
+    fell_silent: bool = False
     # Each second while its rank was slow: how long ago the last step in the answer had ended.
     ages_s: list[float] = field(default_factory=lambda: [inf] * round(SLOW_STEPS * STEP_S))
     # In that time too. The cores are those of all servers.
@@ -85,6 +87,12 @@ def command(site: Cluster, line: str, deadline: float) -> Iterator[subprocess.Po
             yield child
         finally:
             timer.cancel()
+
+
+def shown_if_error(text: str) -> str:
+    if text.startswith("error"):
+        print(text[:200].rstrip(), file=sys.stderr)
+    return text
 
 
 def follow(site: Cluster, options: argparse.Namespace, job: int, ranks: int) -> Seen:
@@ -111,11 +119,12 @@ def follow(site: Cluster, options: argparse.Namespace, job: int, ranks: int) -> 
     with ThreadPoolExecutor(1) as pool, command(site, line, deadline) as generator:
         said = generator.stdout
         assert said
-        epoch = next((float(text.split()[-1]) for text in said if "Unix time" in text), None)
+        lines = map(shown_if_error, said)
+        epoch = next((float(text.split()[-1]) for text in lines if "Unix time" in text), None)
         if epoch is None:
             return Seen(ranks)
         looks = pool.submit(watch)
-        list(said)
+        list(lines)
         origins = [it.get("origin") or {} for it in replies(f"why {name} --step {hang}")]
         why_at = time.time() if [it.get("rank") for it in origins] == [RANK] else inf
         steps = [step for it in replies(f"steps {name}") for step in it.get("steps", [])]
@@ -142,7 +151,8 @@ def judge(ranks: int, looks: list[Look], ends: list[float], why_at: float) -> Se
         slow_s=min((it.at for it in looks if [RANK] in it.faults()), default=inf) - slow_at,
         hang_s=min((it.at for it in looks if [RANK] in it.hung()), default=inf) - hang_at,
         why_s=why_at - ends[-1],
-        false_alarms=sum(ranks != [RANK] for ranks in blamed),
+        false_alarms=sum(ranks not in ([RANK], []) for ranks in blamed),
+        fell_silent=any([] in look.hung() for look in looks),
         ages_s=[round(age_s(at), 2) for at in range(ceil(slow_at), ceil(hang_at))],
     )
     new = [look for look in answers if slow_at < look.at < hang_at]
@@ -202,6 +212,7 @@ def report(seen: list[Seen]) -> None:
             f"worst {worst[0]:.1f} s with {worst[1]} ranks"
         )
     print(f"Findings and alarms that named another rank: {sum(it.false_alarms for it in seen)}")
+    print(f"Jobs that fell silent: {sum(it.fell_silent for it in seen)}")
     if cores := max(it.cores for it in seen):
         each = f", {cores / seen[0].snapshots_per_s:.2f} CPU s a snapshot" if len(seen) == 1 else ""
         print(f"Servers: {cores:.2f} cores{each}")

@@ -100,6 +100,15 @@ The servers still took 22 cores, and about a quarter of the machine's time was i
 at a fixed period. Reports are read a group at a time, and a busy cluster gives a snapshot fewer stretches and threads. With 12 jobs and a kill, old and new side by side on a loaded machine,
 the median age fell from 7.5 to 5.6 s, its 95% from 12.7 to 12.3, and the cores from 1.59 to 1.51. That design has not been measured with 100 jobs.
 
+## 300 machines
+
+The paced hour ran before these changes. Snapshots came every 21 to 27 s and were 29 to 34 s old, and the first `why` came 22 s after the seal.
+
+A centre of 200 jobs and 720,000 ranks then **collapsed** within ten seconds, as the jobs first saved: 25 elections, 60 jobs that never opened, and no fault named. Its clients called the five voters.
+Watching added to that load, with about 100 builds of snapshots that had no chunks yet, a question to the leader for each look, and retries every 2 s. A follower now waits for the first chunk,
+shares those questions, and backs off. By the number of their looks, 31 jobs were called stuck for their silence, so silence now counts only from the last election or failure to read.
+Each snapshot still takes several commits and a call to every server, which a centre would make 20 times a second.
+
 ## Real programs
 
 LAMMPS with no marks, minimising and then in dynamics, and a marked C program were each watched for two minutes on a loaded machine. Both sealed traces, of about 90 million events, had the what-if digests of their

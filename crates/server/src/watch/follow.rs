@@ -12,9 +12,9 @@ use ripplecast_api::watch::{JobState, JobStatus};
 use ripplecast_api::{ApiError, SnapshotRequest, TraceId};
 use ripplecast_control::{Caller, Trace};
 use ripplecast_net::claim;
-use ripplecast_schedule::Claim;
+use ripplecast_schedule::{Backoff, Claim};
 use ripplecast_store::Owner;
-use ripplecast_trace::Nanos;
+use ripplecast_trace::{Nanos, RankId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -32,7 +32,8 @@ const SNAPSHOT_EVERY: [Duration; 2] = [Duration::from_secs(4), Duration::from_se
 const MOST_APART: Duration = Duration::from_secs(11);
 /// A job that is stuck sends reports, and no new steps.
 const STUCK_SNAPSHOT_EVERY: Duration = Duration::from_secs(120);
-const RETRY_EVERY: Duration = Duration::from_secs(2);
+/// Hundreds of followers must not keep a cluster from recovering.
+const RETRIES: Backoff = Backoff::from_millis(2_000, 12_000);
 const TICK: Duration = Duration::from_millis(250);
 /// A follower ends when it has not been asked for so long.
 const IDLE: Duration = Duration::from_secs(70);
@@ -94,7 +95,7 @@ impl Follower {
 
     async fn leave_when_idle(&self) {
         loop {
-            sleep(RETRY_EVERY).await;
+            sleep(LISTEN_EVERY).await;
             let mut followers = self.server.followers.0.lock();
             if self.job().is_err() || followers[&self.trace].1.elapsed() > IDLE {
                 followers.remove(&self.trace);
@@ -120,10 +121,18 @@ impl Follower {
     }
 
     async fn listen(&self) {
+        let (mut retries, mut leader) = (RETRIES, self.server.control.leader());
         loop {
             let (began, heard) = (time_of_day(), self.sight().await);
-            let pause = if heard.is_ok() { LISTEN_EVERY } else { RETRY_EVERY };
+            let pause = if heard.is_ok() { LISTEN_EVERY } else { retries.next_pause() };
+            retries = if heard.is_ok() { RETRIES } else { retries };
+            // No upload is acknowledged without a leader.
+            let former = std::mem::replace(&mut leader, self.server.control.leader());
+            let is_in_trouble = heard.is_err() || leader.is_none() || former != leader;
             self.known.send_modify(|known| {
+                if let Some(pulse) = known.pulse.as_mut().filter(|_| is_in_trouble) {
+                    pulse.note_outage(time_of_day());
+                }
                 known.listening_error = heard.as_ref().err().cloned();
                 let Ok(sighting) = heard else { return };
                 let pulse = known.pulse.get_or_insert_with(|| Pulse::new(began));
@@ -152,14 +161,16 @@ impl Follower {
         {
             self.known.send_modify(|known| known.analysis = Some(analysis));
         }
+        let mut retries = RETRIES;
         loop {
             let (began, was_open) = (Instant::now(), self.is_open());
             let outcome = self.next_analysis(was_open).await;
-            let usual = match &outcome {
-                Err(error) if error.is_transient() => RETRY_EVERY,
-                _ => (8 * began.elapsed()).clamp(SNAPSHOT_EVERY[0], SNAPSHOT_EVERY[1]),
+            let may_rest = !outcome.as_ref().is_err_and(ApiError::is_transient);
+            let usual = match may_rest {
+                true => (8 * began.elapsed()).clamp(SNAPSHOT_EVERY[0], SNAPSHOT_EVERY[1]),
+                false => began.elapsed() + retries.next_pause(),
             };
-            let may_rest = usual != RETRY_EVERY;
+            retries = if may_rest { RETRIES } else { retries };
             self.known.send_modify(|known| known.take(outcome, was_open));
             let is_stuck =
                 || may_rest && self.known.borrow().pulse.as_ref().is_some_and(Pulse::is_stuck);
@@ -174,10 +185,22 @@ impl Follower {
         }
     }
 
+    /// A snapshot would find the same, after several commits and a call to every server.
+    async fn check_has_begun(&self) -> Result<(), ApiError> {
+        let arrived = self.server.store.arrived(Owner::Trace(self.trace.0), RankId(0), 1).await?;
+        match arrived.read_from_end(&[RankId(0)], 0).await?.is_empty() {
+            true => Err(ApiError::invalid("rank 0 is yet to send a first chunk")),
+            false => Ok(()),
+        }
+    }
+
     /// None if the latest is still right.
     async fn next_analysis(&self, is_open: bool) -> Result<Option<Analysis>, ApiError> {
         let (server, job) = (&self.server, self.job()?);
         let id = if is_open {
+            if self.known.borrow().analysis.is_none() {
+                self.check_has_begun().await?;
+            }
             let request = SnapshotRequest { temporary: true, ..SnapshotRequest::default() };
             snapshot::take(server, Caller::admin(), &job, request).await?
         } else {

@@ -57,6 +57,8 @@ pub(super) struct Pulse {
     began: Nanos,
     seen: Nanos,
     changed: Nanos,
+    /// When the cluster was last seen to be in trouble, so that it may have taken no uploads.
+    outage: Option<Nanos>,
     /// The most by which the server's clock can be ahead of the job's.
     offset: Nanos,
 }
@@ -69,6 +71,7 @@ impl Pulse {
             began: now,
             seen: now,
             changed: now,
+            outage: None,
             offset: Nanos::ZERO,
         }
     }
@@ -80,6 +83,10 @@ impl Pulse {
         }
         self.offset = sighting.newest.map_or(self.offset, |at| self.offset.min(read.end - at));
         (self.sighting, self.seen) = (sighting, read.start);
+    }
+
+    pub fn note_outage(&mut self, now: Nanos) {
+        self.outage = Some(now);
     }
 
     /// How long ago the job's clock read `at`.
@@ -100,7 +107,8 @@ impl Pulse {
     fn silence(&self) -> Option<Nanos> {
         // Once a new report has been seen to come, the job's own clock is not needed.
         let least = if self.changed == self.began { CONFIRM_SILENCE } else { LEAST_SILENCE };
-        self.apparent_silence().filter(|_| self.seen - self.changed >= least)
+        let could_be_heard = self.outage.is_none_or(|at| self.seen - at >= LEAST_SILENCE);
+        self.apparent_silence().filter(|_| could_be_heard && self.seen - self.changed >= least)
     }
 
     pub fn is_stuck(&self) -> bool {
@@ -164,6 +172,17 @@ mod tests {
         assert_eq!((usual.stuck(), usual.pause().map(|pause| pause.is_usual)), (None, Some(true)));
         let stuck = pulse(&[(1000, sighting(1000, 41))]).stuck().unwrap();
         assert_eq!((stuck.waits.for_ns, stuck.waits.ranks.len()), (Nanos(41 * SECOND), 1));
+    }
+
+    #[test]
+    fn a_job_is_not_stuck_for_its_silence_while_the_cluster_is_in_trouble() {
+        let is_stuck_at = |now_s: i64| {
+            let mut pulse = pulse(&[(995, sighting(995, 0)), (1000, sighting(1000, 0))]);
+            pulse.note_outage(Nanos(1090 * SECOND));
+            pulse.take(sighting(1000, 0), Nanos(now_s * SECOND)..Nanos(now_s * SECOND));
+            pulse.stuck().is_some()
+        };
+        assert_eq!([1095, 1129, 1130].map(is_stuck_at), [false, false, true]);
     }
 
     #[test]
