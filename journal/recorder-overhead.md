@@ -113,3 +113,50 @@ The solver's slowdown cannot be measured at such a load: its untraced runs diffe
 
 **Left.** Requests that always overlap the next ones, waits in a random order and calls on several threads take the plain path, which is a third dearer than 0.4.0's.
 A record is 64 bytes, of which a repeat needs 8, so the next step is a smaller one, to keep the ring out of the solver's cache.
+
+### Calls that do not repeat
+
+The first run on an idle machine showed that the plain path was worse than "a third dearer": 338 ns a call for 0.4.0's 263 with overlapping requests,
+602 for 259 with waits in a random order, and 621 for 375 on two threads.
+
+| Option | Why not, or why |
+|---|---|
+| Templates of single calls, with the open requests as a state | Random waits for 52 requests have too many states, and it does nothing for threads. Not built |
+| **Make the plain path itself cheaper** | It serves all three, and the OTF2 importer shares its timeline |
+
+A profile by function had looked flat. One by inlined frame (`addr2line -i` on each sample) did not. These are the agent's ns a call
+in such profiles. The machine was overloaded and its speed moved by a third, so each row is rough.
+
+| What took the time | Change | Before | After |
+|---|---|---|---|
+| Random waits: learning templates that never came again, and forgetting them | The search has a budget, and pauses for ever longer while it loses | about 150 | under 10 |
+| Reports: two hash tables, with an insertion and a removal for each request | Entries stay, behind a small direct table | 36 | 13 to 17 |
+| Lists of parts for calls that have one, and requests moved by value | Direct ways for `Isend`, `Irecv` and waits; requests are filled in place | 52 | 16 |
+| Checking and finding the shapes of two events for each call | One look-up for the pair | 27 | 13 |
+| `VecDeque::push_back`, which was not inlined, and loaded wide what had just been stored narrow | A ring of the timeline's own | 9 | 2 |
+| Threads: a binary search over 20,000 cold receives for a place that is nearly always last | Search from the end | 55 | 8 |
+| Threads: a scan of all early posts for each call | Only those before the call's end | 35 | under 3 |
+| Threads: looking each helper up three times, to ask whether it is in the background | Not until any has given a sign of that | 12 | under 3 |
+
+In the library, a helper thread asked to hand its core over twice in every call, under the lock, for as long as the main thread made none. It now asks once in 16 ms.
+
+The digests of chunks and reports were the same before and after, for 400 random programs, 200 damaged ones, and all seeds of the tests of racing threads.
+
+### A solver's fixed costs
+
+Two untraced runs of hypre differ by 13% on an idle virtual machine, which hides a cost of 2%. So `multigrid` can also take turns within one run.
+Every other turn is made inside an attribute's callback, where the library only passes calls on. That leaves out the passing on and the agent's looks, so it reads a little low.
+
+These are samples for each 100 in hypre itself, on 2 ranks of a loaded machine: the median of six alternating runs, with the range.
+
+| | Library | Agent | Agent in the kernel |
+|---|---|---|---|
+| Before | 2.1 (1.9 to 2.7) | 2.8 (2.6 to 3.3) | 1.1 (0.9 to 1.5) |
+| No look at `/proc` in a handover, and the ring starts at its first word after each | 2.0 (1.8 to 2.7) | 2.8 (2.4 to 3.1) | 0.75 (0.6 to 1.1) |
+
+The look was 70 us of each handover, and is gone. Restarting the ring was to keep it in the cache and the TLB, since an eighth of the library's samples were on its stores.
+It gained nothing, here or at four times the share of recording, and was dropped. Those stores may be queueing behind MPI's. That also speaks against a smaller record.
+So on hypre the library still costs what 0.4.0's did.
+
+Ranks now read their usage just after each multiple of 2 ms, and not 2 ms after their last reading. In a tightly coupled job each reading holds all ranks up, so 32 ranks that
+take turns could lose 32 times 0.2%. That is reasoning: its gain was not measured alone.
