@@ -160,3 +160,43 @@ So on hypre the library still costs what 0.4.0's did.
 
 Ranks now read their usage just after each multiple of 2 ms, and not 2 ms after their last reading. In a tightly coupled job each reading holds all ranks up, so 32 ranks that
 take turns could lose 32 times 0.2%. That is reasoning: its gain was not measured alone.
+
+### On an idle machine
+
+A 32-core EPYC virtual machine, with release builds and Open MPI. Its cores are about half as fast as those of the loaded profiles above.
+
+```sh
+python3 benches/recorder/cost.py NEW OLD --only calls --rounds 3
+python3 benches/recorder/cost.py NEW OLD --only solver --ranks 8 --rounds 5 --seconds 1.5
+```
+
+Medians and ranges, in ns added to a call, with rank and agent on one core. The first column is from before the last two sections' changes, on another such machine, where 0.4.0 took 4 to 15% longer.
+
+| Work | Before | Now | 0.4.0 | EZTrace 2.0 | Now, by the health report |
+|---|---|---|---|---|---|
+| A loop | 99 | 88 (87 to 89) | 221 (219 to 222) | 210 (210 to 213) | 74 |
+| A new tag each round | 342 | 273 (270 to 279) | 304 (301 to 306) | 217 (212 to 218) | 255 |
+| Requests that always overlap | 338 | 207 (203 to 207) | 229 (226 to 246) | 214 (211 to 217) | 190 |
+| Waits in a random order | 602 | 196 (194 to 197) | 229 (228 to 232) | 195 (187 to 206) | 200 |
+| Two calling threads | 621 | 326 (319 to 336) | 360 (348 to 373) | 221 (215 to 236) | 416 |
+
+hypre on 8 ranks and 8 cores, in percent lost:
+
+| | Untraced | Ripplecast | 0.4.0 | EZTrace |
+|---|---|---|---|---|
+| Now, 243,000 events a second a rank, whole runs | | 4.6 (2.5 to 14.8) | 6.3 (5.2 to 24.1) | 149 (120 to 180) |
+| The same, in turns within a run | -0.4 (-2.0 to 3.5) | 5.6 (5.0 to 6.2) | 7.4 (5.1 to 9.3) | |
+| Before, 164,000, whole runs | | 8.0 (3.6 to 22.9) | 30 (1 to 42) | 59 (33 to 68) |
+| Before, 335,000, on 32 ranks, for which the host had too few cores | | 12 (-5 to 82) | 28 (24 to 45) | 406 (383 to 450) |
+
+| Aim | Outcome |
+|---|---|
+| Nothing dearer than in 0.4.0 | Met |
+| A third of 0.4.0's cost | Missed: 0.40 in a loop, and 0.85 to 0.90 otherwise |
+| Half of EZTrace's | Met in a loop and on hypre. Missed for calls that do not repeat |
+| 2% at 200,000 events a second | Missed: 5.6% at 243,000 |
+| 14% at a million | Not measured: both benchmarks met their time limits before that row. The solver needs more than five minutes. In proportion it would be 23% |
+
+**Left.** The health report gave hypre's recording 2.3%, or 190 ns a call, and the job lost 460. So the recorder's own work is less than half of the loss, and the report now says that it counts only that.
+It is silent under 2% of own work, where such a job may have lost 4%. The rest is not explained. The guesses are that a handover lasts as long as its slowest agent, which is one that ends a chunk;
+that a rank which enters a collective just before a handover is due makes all pause twice; and that the solver's caches are cold afterwards. A trace's `flush` events can test the first two.

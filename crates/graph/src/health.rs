@@ -341,8 +341,9 @@ impl Findings {
         let total_ns = run_ns * u128::from(plan.ranks());
         let percent = 100. * self.recording_ns as f64 / total_ns.max(1) as f64;
         let text = format!(
-            "Recording cost about {} a rank, or {percent:.1}% of the run: its agents' time on the ranks' \
-             cores, and an estimated {RECORDED_CALL_NS} ns a call.",
+            "The recorder's own work took about {} a rank, or {percent:.1}% of the run: its agents' time \
+             on the ranks' cores, and an estimated {RECORDED_CALL_NS} ns a call. A tightly coupled \
+             job may lose two or three times that.",
             duration(self.recording_ns / u128::from(plan.ranks().max(1)))
         );
         self.add("recording_cost", u64::from(percent > 2.), false, text);
