@@ -14,6 +14,9 @@ Eight servers on 32 otherwise idle virtual CPUs, in turn, on a new cluster for e
 | In periodic jitter | 11.3, 1.2, 1.2 | 0.8, 0.8, 0.9 |
 | The largest server's peak, MiB | 1,475, 1,525, 1,544 | 1,694, 1,834, 1,637 |
 
+**The target is still missed.** Those tries all had one seed. The benchmark itself, with seeds 81 to 83 at commit 4adde865, took 1.89, 1.51 and 1.68 s, and 0.4.0 took 23.4, 22.8 and 22.5.
+Its periodic runs took 0.80, 0.63 and 0.77 s, at 16 to 19 CPU seconds. We did not find out whether the seeds or fresh pages make that difference.
+
 **Periodic jitter** is 0.44 s of timetables and 0.14 s of the run. Splitting its ranks instead took 1.1 to 1.3 s with 8 partitions, and 0.8 with 32. A timetable takes 12.7 ns an event there and 3.3 on a core of its own, where the engine takes 3.8 and 1.4.
 Its profile is mostly waits for memory. Asking ahead for the dials of other shards took the best of 20 tries from 3.76 to 3.61 ns. Dials of bytes would save a quarter of its traffic, and were not built.
 
