@@ -1,7 +1,7 @@
 # The answers on 5,000 fresh programs
 
 Seeds 52000000..52004999 ran once, at commit `72d2a609`, through `diagnose` and through `stalls` and `why`. [The manual](../docs/accuracy.md) has the counts.
-The aims were no rejected claim, every costly culprit in a finding, no clean job with a fault, and "cannot tell" under 1%. The second and fourth were met.
+The aims were no rejected claim, every costly culprit in a finding, no clean job with a fault, and "cannot tell" under 1%. The fourth was met, and the second but for four slower networks.
 
 ## Rejected claims, both fixed
 
