@@ -91,7 +91,7 @@ And can 300 one-core machines follow a centre's 200 jobs, or 20 engineers, while
 - `diff` of the two hours took 5.6 s, and 2.8 the other way round. Both named the planted stall.
 - Of 576 requests of 20 engineers, 99% took up to 18 s. Those were all pairs of slower halos; no other took over 3.5.
 - **The centre collapsed.** With 200 jobs, 720,000 ranks and 120 million events a second, the voters began to elect after 12 s, and did so 24 times. Sixty jobs never opened their traces, and in five minutes most faults were not named.
-  991 findings and alarms named a rank that had no fault.
+  The benchmark counted 991 alarms and kept no replies. They came 30 to 33 each from 31 jobs, which fits a look every 5 s at a job that is stuck for its silence. Such a look names no rank.
 
 ## The sixth run
 

@@ -223,7 +223,8 @@ impl Uploader {
         };
         let copysets = if direct { info.copysets } else { 0 };
         if copysets > 0 {
-            let urls = [&info.server].into_iter().chain(&info.collectors);
+            // The server that was given is often a voter, which hundreds of jobs would all ask.
+            let urls = info.collectors.iter().chain([&info.server]);
             *self.contact.lock() = self.client.at(urls)?.with_patience(Duration::ZERO);
         }
         let batches = self.limits.lanes * if copysets > 0 { BATCHES_PER_LANE } else { 1 };
