@@ -98,7 +98,9 @@ These were measured only together: once, on 32 quiet cores, with 100 jobs, 60,00
 
 The servers still took 22 cores, and about a quarter of the machine's time was in the kernel. A second design followed. Snapshots begin just after the ranks' saves, if those come together, and no longer
 at a fixed period. Reports are read a group at a time, and a busy cluster gives a snapshot fewer stretches and threads. With 12 jobs and a kill, old and new side by side on a loaded machine,
-the median age fell from 7.5 to 5.6 s, its 95% from 12.7 to 12.3, and the cores from 1.59 to 1.51. That design has not been measured with 100 jobs.
+the median age fell from 7.5 to 5.6 s, its 95% from 12.7 to 12.3, and the cores from 1.59 to 1.51.
+
+With 100 jobs, once and on a new seed, 95% then had a slow rank named in 20.2 s, a hang in 16.8 and `why` in 2.5. The age was 8.4 s as a median, 19.3 for 95% and 30.7 at worst, which is barely within its target. The servers took 20.3 cores.
 
 ## 300 machines
 
@@ -120,5 +122,5 @@ The last may have sought its loop afresh because its lead-in grew, which drops t
 1. A snapshot of a small job costs about 1 CPU s, however few events are new. It has 64 groups in three stages, and builds three or four unsettled windows again.
 2. Built whole at the end: a trace without marks, one with estimated clocks, and one whose listener is matched or cancelled last. A rank with buffered sends is read again from its start.
 3. Slicing goes on only from the start of a block.
-4. About 240 runs of `ripplecast-seeded forward` have passed, 89 of them with today's checkpoints. The aim is 1,000 seeds.
+4. Of `ripplecast-seeded forward`, 1284 distinct new seeds have passed on three builds: 63 before the growing table was finished, 970 at `ba1d86fa` and 251 at about `c2b87daa`. Their jobs are shorter than an epoch of the table.
 5. Building ahead for unwatched jobs, and freeing spent generations of tiles, have no tests of their own. Stretches that a later run replaced stay until the job is deleted.
