@@ -1,6 +1,7 @@
 //! `backup` and `cluster init --from`, between homes and clusters of any size.
 
 mod load;
+mod released;
 mod s3;
 
 use std::net::TcpListener;
