@@ -43,7 +43,26 @@ A tester then found that `unpin`, `retention` and `snapshot` could still take 4.
 |---|---|
 | A disk on which only writes hang | `ripplecast-seeded frozen` showed it in 3 of 45 seeds: a question waited 3 s to cache totals that it already had. It now waits 0.1 s |
 | A slow Raft leader of 64 servers | It costs at most 1.0 s in `delays 48..54 --servers 64`, measured again |
-| Large runs and builds on real processes | Open. They have not been timed again on a quiet machine, and the simulation does not show it |
-| A server that is paused in the middle of an export | Open: 4 s, by the client's timeouts |
 
-**Expected failure.** None for those two.
+## Exports
+
+Giving up a quiet server sooner was rejected: a busy one would lose all its work. So a second server is asked in mid-reply, and whichever first sends new bytes goes on.
+In `ripplecast-seeded export`, a cut now costs 1.4 s in place of 3.1, and a pause 1.6 s. By the old timeouts that was over 4.
+
+## Large runs and builds, on a quiet machine
+
+`ripplecast-faults delays --steps 60 --seeds 24`, and `--builds 900 --ranks 8192 --steps 100`, with ten idle cores for each cluster and one round for each of 21 faults and victims. 20 large runs lost at most 1.5 s, and 19 builds at most 1.8 s.
+
+A worker's slow link cost one build **22 s**. That worker took all its peers for slow, kept the only copy of its tiles, and reported its task done. The first run then fetched them through its link.
+Making tiles again whenever their holder is slow was rejected, since a busy cluster would do that all the time. Now a builder's own copy counts only once some peer answers a ping promptly. Otherwise its task waits, and gets a backup.
+Nine rounds then lost 0.5 to 0.9 s. No seed was found that shows this, so only that command tests it. Clusters of over 48 servers keep the old rule, and were not tried.
+
+## What stays open
+
+| Fault | Costs | Why | Expected failure |
+|---|---|---|---|
+| An export's server fails late | 1 s, and the time that the export had taken | The next makes it again up to the break. A Parquet file's footer describes all before it | `one-fault-costs-seconds.export` |
+| A builder or a build's leader fails | 3.1 s for a one-way cut on real processes, and up to 4.9 s in `large-delays` | Its task is done again whole, after a second of silence | `one-fault-costs-seconds.build` |
+| A large run's leader has a slow link | 3.7 s in one round | Probably since every task's results go to it, and nothing replaces a leader that answers | None |
+
+**Expected failure.** `one-fault-costs-seconds.export`. Builds and runs have none.

@@ -33,4 +33,27 @@ and the limit went from a half of the memory to a third. A returning server once
 of them are kept now, and that has not been timed.
 
 These still visit every entry: `nodes`, a backup's plan, the leader's search for what has expired, a new era of copysets, and status while data is out of reach.
-A server without a vote fetches the whole catalogue at each start, so 300 that start at once would take 70 GB from the voters. That has not been tried.
+
+## Servers that start together
+
+A server without a vote fetches the whole catalogue at each start, so 300 would have taken 70 GB from the leader. A copy on each disk was rejected: it would not help new servers, and could be ahead of voters that were rolled back.
+Now a source feeds three at a time, and refers the others to those that it has fed. That is tested on 21 simulated servers, and has not been timed on real ones.
+
+## Backups
+
+Each run took 192 listings between servers, and two synced objects: 25 s for 2,700 runs. Quicker listings alone would have left two million objects, and a read of half of them in each later backup.
+So 128 small traces or runs are listed by one question, and stored as one object. Deleting one has its neighbours copied again.
+
+## The store and the catalogue together
+
+`benches/service.py --threads 5 --clients 48 --minutes 5 0:0:0 400:200000:1000000`, once, on 32 idle cores, with five servers in memory-backed folders. Those minutes filled a fifth, all through HTTP.
+
+| | Status | A what-if | A restart, to rest | Peak memory | A first backup | The next |
+|---|---|---|---|---|---|---|
+| Empty | 2.1 ms | 8.4 ms | 0.1 s | 67 MiB | | |
+| 76 traces of 65,536 ranks, 38,300 small ones and 191,500 what-ifs | 3.8 ms | 6.3 ms | 2.9 s | 2,549 MiB | 51 s | 3 s |
+
+The wide traces have the same chunks, which a backup copies once. The full size was not reached: 2,000 such traces take 130 GB.
+A cluster with 1,600 open traces of 65,536 ranks as well showed one fault. After a restart, a look for running jobs loaded all their indexes, which took a server to 3.4 GB. That look now skips quiet traces, and indexes are unloaded sooner once they take twice their share.
+It had three servers with `--memory 4GiB`, each holding everything, on a busy machine. At 40,000 small traces and 650,000 runs, status took 13 ms, a what-if 14 ms, and a restart 18 s until healthy and about 25 until at rest. The peak was 3.1 GiB.
+So three such servers would probably miss 30 s and 4 GiB at the full size.

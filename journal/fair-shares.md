@@ -41,7 +41,22 @@ From `benches/crowd.py`. Each is the slowest request of its run.
 
 A lone request was not compared with 0.4.0 on a quiet machine for this change.
 
-## Left
+## The quick import
 
-The cause of the slow import is not proven. In a trace of one run, `store.seal` took up to 3.4 s. Each seal checks 128 groups at once (`check_each` in `store/src/seal.rs`), and nothing bounds the seals of different traces.
-A fair queue there is the next thing to try. Its places would be held across calls, so check it with a paused server too.
+A trace of slow calls showed two causes. Each group of 16 ranks took about ten calls to seal, and after a fixed time a second and a third server repeated a busy one's work: over 85,000 checks for 16,384 groups.
+Now up to 64 groups with the same holders are one batch. Batches wait their turn at the holder and can be cancelled, and a second steward is asked early only if the first answers no pings.
+
+That sealing was all of it was a wrong guess. A server also hashed and copied all the batches that it had admitted at once, on however few cores.
+One try each, on a quiet machine, with five servers of one core on one disk, and all with seals in batches:
+
+| MiB that a thread saves at once | The slowest quick import | All 64 are sealed after |
+|---|---|---|
+| 192, as before | 3.15 s | 4.5 s |
+| 16 | 1.77 | 4.7 |
+| 16, and only 48 admitted | 1.40 | 4.9 |
+| 8 | 1.19 | 5.7 |
+| 8, and only 32 admitted | 0.87 | 5.8 |
+| 4: one batch | 0.85 | 8.5 |
+
+One batch was chosen. It halves the rate of uploads on that disk, which adds 4 s to imports that take 41. Admitting less is quicker, but then four slow clients would hold all of a server's room.
+`benches/crowd.py questions imports` then gave 0.94 s for the slowest of 83 quick imports, 0.67 s for a run and 0.30 s for a question.

@@ -97,3 +97,6 @@ And can 300 one-core machines follow a centre's 200 jobs, or 20 engineers, while
 
 **The question.** What are the figures of the release for each pattern, and does the centre stand once its clients spare the voters? Then the cluster grows to 1,000 machines: is the hour quicker there, and does growing cause an election?
 At that size slices go through proxies and each server has under ten windows, which no smaller cluster shows.
+
+**The run.** [The manual](../docs/performance.md) has the figures. Delay graphs and scouts gained less than one machine had suggested: we expected 8 to 11 s for `coupled` with jitter on a node, and 7 to 20 for `hotspot` with periodic jitter.
+`split` with periodic jitter was slower than in the second run, 45 s for 33, on other hosts. The centre [failed again](bug-many-jobs-unseat-the-leader.md).

@@ -200,3 +200,8 @@ hypre on 8 ranks and 8 cores, in percent lost:
 **Left.** The health report gave hypre's recording 2.3%, or 190 ns a call, and the job lost 460. So the recorder's own work is less than half of the loss, and the report now says that it counts only that.
 It is silent under 2% of own work, where such a job may have lost 4%. The rest is not explained. The guesses are that a handover lasts as long as its slowest agent, which is one that ends a chunk;
 that a rank which enters a collective just before a handover is due makes all pause twice; and that the solver's caches are cold afterwards. A trace's `flush` events can test the first two.
+
+## A million events a second
+
+`cost.py --only solver --ranks 8 --rounds 5 --seconds 1` ran three times at commit decda5d3, for that rate alone and without EZTrace. hypre reached 956,000 to 1,129,000 events a second a rank.
+Its medians were 18.6, 15.8 and 18.0% slower, and 38.1, 35.7 and 40.5% under 0.4.0. That misses the aim of 14%. The health report gave 6 to 8%.
