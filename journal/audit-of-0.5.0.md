@@ -30,3 +30,8 @@ Five targets are new: a backup's manifest and indexes, ranks' reports with the s
 Each of the 17 ran for about a minute, from 3,400 inputs for OTF2 to a million for batches. Only the catalogue failed.
 
 Four new decoders are private to their crates and have no target: a snapshot's list of chunks, a build's checkpoints, its packed patterns, and the agent's lines of a call stack. Each reads only what Ripplecast wrote.
+
+## The last run
+
+All nine scenes ran at once on commit 00872b96, from seed 9001, on a busy machine. They made 157,576 calls through 230 faults, and checked every listed promise. All held but B1 and S3:
+in `three`, an open trace twice [refused its own chunk](bug-open-trace-refuses-a-chunk.md).
