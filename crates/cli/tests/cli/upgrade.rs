@@ -163,6 +163,25 @@ fn a_released_home_opens_whole_and_rebuilds_only_what_is_asked_for() {
     }
 }
 
+/// Nothing here depends on whether the graphs are built again.
+#[test]
+fn a_home_and_a_cluster_of_the_last_release_keep_all_that_they_said() {
+    for kind in ["home", "cluster"] {
+        let (mut site, said) = stored("0.5.0", kind);
+        if kind == "cluster" {
+            site.up(3);
+        }
+        assert!(keeps(&site.json("runs")["runs"], &said["runs"]));
+        for (run, steps) in said["steps"].as_object().unwrap() {
+            assert_eq!(times(&site.json(&format!("steps {run}"))["steps"]), times(steps));
+        }
+        assert_eq!(site.json("why sea --step 8")["origin"]["rank"], 7);
+        site.json(&format!("wait {}", text(&said["unfinished"])));
+        site.json("generate ring --name open --ranks 32 --steps 5 --part 1/2");
+        assert_eq!(site.json("wait open")["state"], "ready");
+    }
+}
+
 #[test]
 fn a_released_run_has_detail_unless_its_timeline_has_changed_and_chosen_steps_are_kept() {
     for release in &RELEASES[1..] {
