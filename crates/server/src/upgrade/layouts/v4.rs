@@ -14,7 +14,7 @@ use super::v2::summaries::Evidence;
 use super::v3::plan::Network;
 
 /// A rank's regions with compute blocks, and the steps in which they are others.
-type Blocks = (Vec<u32>, Vec<(Vec<u32>, Vec<RangeInclusive<Step>>)>);
+pub(super) type Blocks = (Vec<u32>, Vec<(Vec<u32>, Vec<RangeInclusive<Step>>)>);
 
 #[derive(Deserialize)]
 pub(crate) struct Graph {

@@ -6,5 +6,5 @@ mod summaries;
 
 pub(crate) use self::plan::Graph;
 pub(crate) use self::results::{Manifest, Sums};
-pub(crate) use self::summaries::Publication;
+pub(crate) use self::summaries::{PredictionRange, Publication};
 use super::{all, v1, v2};

@@ -46,7 +46,7 @@ struct VariantSummary {
 }
 
 #[derive(Deserialize)]
-struct PredictionRange {
+pub(crate) struct PredictionRange {
     mean_step_ns: [Nanos; 2],
     median_step_ns: [Nanos; 2],
     p99_step_ns: [Nanos; 2],
