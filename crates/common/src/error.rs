@@ -136,6 +136,11 @@ impl ApiError {
         self.is_transient() && !self.lacks_data()
     }
 
+    /// The refusal of a name that another trace has.
+    pub fn name_is_taken(name: &str) -> Self {
+        Self::conflict(format!("another trace is named {name:?}"))
+    }
+
     /// The refusal of a change that may have been on its way since before one that it would undo.
     pub fn overtaken() -> Self {
         Self::unavailable("what this call names has changed since it was sent")

@@ -46,6 +46,9 @@ pub struct UploadInfo {
     /// Names the trace in all further calls of the upload.
     pub id: TraceId,
     pub sealed: bool,
+    /// Changes when the cluster is restored or recovered. The trace keeps its id then, but may lack
+    /// chunks that were acknowledged before.
+    pub cluster: Option<String>,
     /// How many copies of each chunk are kept: 3, or 1 by an embedded server.
     pub copies: u32,
     /// The URL of the server that answered, as the cluster knows it.
@@ -79,9 +82,13 @@ pub struct SealRequest {
     pub keep_failure: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SealReply {
     pub sealed: bool,
     /// If it is not sealed, one rank that it is waiting for, and why.
     pub waiting: Option<String>,
+    /// If it is sealed, how many chunks it kept.
+    pub chunks: Option<u64>,
+    /// If it is sealed, how many of its ranks are missing or were cut.
+    pub unfinished_ranks: Option<u32>,
 }

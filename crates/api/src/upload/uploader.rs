@@ -183,7 +183,8 @@ impl Uploader {
         Ok(())
     }
 
-    fn seal(&self, cut: bool) -> Result<SealReply, ApiError> {
+    /// Asks once for the trace to be sealed, as a [`SealRequest`] with `cut` does.
+    pub fn seal(&self, cut: bool) -> Result<SealReply, ApiError> {
         self.flush()?;
         let UploadInfo { id, sealed, .. } = self.begun()?.info;
         let request = SealRequest { cut, keep_failure: !sealed };

@@ -43,7 +43,7 @@ pub(super) fn check_room(
 }
 
 pub(super) fn name_is_taken(name: &str) -> ApiError {
-    ApiError::conflict(format!("another trace is named {name:?}"))
+    ApiError::name_is_taken(name)
         .cure(format!("pick another name, or run `ripplecast delete {name}`"))
 }
 

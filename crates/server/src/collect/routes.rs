@@ -96,6 +96,7 @@ async fn create_upload(
     Ok(Json(UploadInfo {
         id: trace.public_id(),
         sealed: trace.state != TraceState::Uploading,
+        cluster: server.control.cluster().map(|cluster| cluster.to_string()),
         copies: if server.config.embedded { 1 } else { 3 },
         server: server.url(),
         loopback: server.access.tls.is_none().then(ripplecast_sockets::loopback_id),

@@ -29,6 +29,7 @@ pub(crate) async fn seal(
     let recorded = trace.recorded_run.and_then(|run| server.control.catalogue().runs.get(&run));
     let has_failed =
         trace.state == TraceState::Failed || recorded.is_some_and(|run| run.error.is_some());
+    let mut kept = trace.sealed();
     if has_failed && !keep_failure {
         let (needs, build_attempts) =
             (build_needs(server, &super::seal_of(trace)?), trace.build_attempts);
@@ -57,7 +58,7 @@ pub(crate) async fn seal(
         let seal = match sealing {
             Sealing::Sealed(seal) => seal,
             Sealing::Waiting(reason) => {
-                return Ok(SealReply { sealed: false, waiting: Some(reason) });
+                return Ok(SealReply { waiting: Some(reason), ..SealReply::default() });
             }
         };
         let command = Command::SealTrace {
@@ -68,8 +69,11 @@ pub(crate) async fn seal(
             needs: needs_beyond(server, &seal, built_bytes(server, trace).await.unwrap_or(0)),
         };
         server.control.propose(command).await?;
+        // Another server's seal may have come first.
+        kept = server.control.catalogue().trace(trace.id).ok().and_then(|trace| trace.sealed());
     }
-    Ok(SealReply { sealed: true, waiting: None })
+    let (chunks, unfinished_ranks) = kept.map(|seal| (seal.chunks, seal.missing_ranks)).unzip();
+    Ok(SealReply { sealed: true, waiting: None, chunks, unfinished_ranks })
 }
 
 async fn earlier_prefix(server: &Server, snapshot: &Trace) -> Option<SealedTrace> {
