@@ -46,6 +46,11 @@ impl Clock {
         Self { samples, reported: 0, offset: None }
     }
 
+    /// Whether it compares with the job in `folder`. Another job's comparisons end with that job.
+    pub fn is_of(&self, folder: &Path) -> bool {
+        self.samples.starts_with(folder.join(crate::CLOCKS_FOLDER)) && self.samples.exists()
+    }
+
     /// What the reference clock is ahead of this host's.
     pub fn offset(&self) -> Nanos {
         self.offset.unwrap_or_else(|| time_of_day().offset)

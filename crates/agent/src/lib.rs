@@ -71,6 +71,8 @@ pub mod variable {
     /// What the uploaded trace's steps are: each visit to a region, or so many of a pattern.
     pub const STEP_REGION: &str = "RIPPLECAST_STEP_REGION";
     pub const STEP_COUNT: &str = "RIPPLECAST_STEP_COUNT";
+    /// How long a cluster that did not answer has held the job up already, in milliseconds.
+    pub const HELD_MS: &str = "RIPPLECAST_HELD_MS";
     /// The name or address at which other hosts reach this one, if not its host name.
     pub const CLOCK_HOST: &str = "RIPPLECAST_CLOCK_HOST";
 }

@@ -94,7 +94,7 @@ pub fn run() -> ! {
     ring.stage.store(stage::ARRIVED, Release);
     let saved = || ring.stage.store(stage::SAVED, Release);
     let source = Source::new(ring, socket).map_err(Error::from);
-    if let Err(error) = source.and_then(|mut source| serve(&mut source, &arrival, proxy, saved)) {
+    if let Err(error) = source.and_then(|mut source| serve(&mut source, &arrival?, proxy, saved)) {
         warn(&format!("a rank is not recorded: {error}"));
     }
     std::process::exit(0)
@@ -158,7 +158,7 @@ fn serve(
 ) -> Result<(), Error> {
     let host = std::fs::read_to_string("/proc/sys/kernel/hostname")?.trim().to_owned();
     // While MPI starts, so that even a short job has compared its clocks.
-    let mut clock = Clock::start(&arrival.folder(), &host);
+    let mut clock = Clock::start(&arrival.folder, &host);
     let hello = loop {
         source.wait(false);
         source.take();
@@ -170,6 +170,15 @@ fn serve(
     };
     let launch = launch::names(&hello, proxy.as_deref(), |name| std::env::var(name).ok());
     let mut seat = arrival.seat(hello.rank, hello.ranks, &hello.mpi, &launch)?;
+    if !clock.is_of(&seat.folder) {
+        clock = Clock::start(&seat.folder, &host);
+    }
+    if seat.claim.is_some()
+        && spool_root().is_some()
+        && let Err(error) = slurm::Cluster::write(&seat.folder)
+    {
+        warn(&format!("the spool will not name its cluster: {error}"));
+    }
     seat.file.limit_bytes = share_of_limit(hello.ranks).unwrap_or(u64::MAX);
     let given = std::env::var(variable::TRACE)
         .ok()
@@ -276,6 +285,6 @@ fn serve(
     }
     seat.file.sync()?;
     on_saved();
-    upload.into_iter().for_each(Upload::finish);
+    upload.into_iter().for_each(|upload| upload.finish(source.time_to_warn()));
     Ok(())
 }

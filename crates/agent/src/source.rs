@@ -9,6 +9,7 @@ use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::{Duration, Instant};
 
+use crate::process::now;
 use crate::wire::{RING_WORDS, Ring};
 
 /// A stop that is shorter than this may be taken for a sleep.
@@ -88,6 +89,7 @@ impl Source {
 
     /// Adds the next piece of those to `words`.
     pub fn take(&mut self) {
+        self.ring.beat_ns.store(now().0 as u64, Relaxed);
         let (read, unread) = (self.ring.read.load(Relaxed), self.unread());
         let first = read as usize % RING_WORDS;
         let count = (unread.min(PIECE_WORDS) as usize).min(RING_WORDS - first);
@@ -95,6 +97,14 @@ impl Source {
         // SAFETY: the library leaves these words alone until `read` has passed them.
         self.words.extend_from_slice(unsafe { std::slice::from_raw_parts(words.cast(), count) });
         self.ring.read.store(read.wrapping_add(count as u64), Release);
+    }
+
+    /// How much longer a rank that has ended is sure to stay, and to print a warning.
+    pub fn time_to_warn(&self) -> Duration {
+        const MARGIN: Duration = Duration::from_millis(300);
+        let until_ns =
+            self.ring.beat_ns.load(Relaxed).saturating_add(self.ring.patience_ns.load(Relaxed));
+        Duration::from_nanos(until_ns.saturating_sub(now().0 as u64)).saturating_sub(MARGIN)
     }
 
     /// Whether everything that the rank had written at the last wait has been taken.

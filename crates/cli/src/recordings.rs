@@ -120,10 +120,10 @@ fn send(client: &Client, folder: &Path, job: Job, declares: bool) -> anyhow::Res
     let mut cursors = Vec::from_iter(spool.ranks().iter().map(|&rank| {
         sent.binary_search_by_key(&rank, |it| it.rank).map_or(Cursor::start(rank), |at| sent[at])
     }));
-    let (client, provenance) = (client.clone(), spool::provenance::read(&first));
+    let (client, provenance) = (client.clone(), spool::provenance::read(&first)?);
     let tail = Tail::new(first, spool.header().clone(), move || {
         let uploader = Uploader::new(client.clone(), &job.name);
-        uploader.with_steps(job.steps.clone()).with_provenance(provenance.clone())
+        Ok(uploader.with_steps(job.steps.clone()).with_provenance(provenance.clone()))
     });
     let outcome = if declares { tail } else { tail.without_declarations() }.send(&mut cursors);
     if cursors != sent {

@@ -14,8 +14,11 @@ use std::time::{Duration, Instant};
 use crate::wire::{HANDOVER_WORDS, RING_WORDS, Ring, VERSION, stage};
 use crate::{handover, spawn, sys};
 
-/// How long an agent that gets no further may hold the rank up.
-const PATIENCE: Duration = Duration::from_secs(5);
+/// How long an agent that stands still may hold the rank up, in all. It counts from when the agent
+/// stopped, so ranks whose agents stop together do not hold the job up one after another.
+const PATIENCE: Duration = Duration::from_millis(4500);
+/// A shorter wait is for an agent that is at work, and uses up no patience.
+const GRACE: Duration = Duration::from_millis(200);
 /// How long an agent may keep its rank's core. One that is slower is waiting for a disk.
 const HANDOVER_PATIENCE: Duration = Duration::from_millis(20);
 /// The agent comes by itself every few milliseconds. Only a rank that outruns that wakes it.
@@ -34,6 +37,9 @@ pub struct Link {
     pub waited: bool,
     /// How much of what the agent has said has been printed.
     relayed: usize,
+    /// The agent's last beat, and when this rank first saw it. The beat's own age would not do, since
+    /// the rank may have been suspended along with its agent.
+    beat: (u64, Instant),
 }
 
 /// By index, since the compiler keeps a zip of arrays in memory.
@@ -82,19 +88,39 @@ impl Link {
         command.arg("record-agent").env_remove("LD_PRELOAD");
         command.stdin(OwnedFd::from(theirs)).stdout(memory).stderr(Stdio::null());
         spawn::orphan(command).map_err(|error| failed(&error))?;
-        let link = Self { ring, socket, written: 0, limit: PIECE_WORDS, waited: false, relayed: 0 };
         let began = Instant::now();
-        while ring.stage.load(Acquire) < stage::ARRIVED && began.elapsed() < PATIENCE {
-            if link.has_ended(1) {
+        let (limit, beat) = (PIECE_WORDS, (0, began));
+        let link = Self { ring, socket, written: 0, limit, waited: false, relayed: 0, beat };
+        ring.patience_ns.store(PATIENCE.as_nanos() as u64, Relaxed);
+        let held_ms = std::env::var("RIPPLECAST_HELD_MS").ok().and_then(|text| text.parse().ok());
+        link.spend(Duration::from_millis(held_ms.unwrap_or(0)));
+        while ring.stage.load(Acquire) < stage::ARRIVED && began.elapsed() < link.patience() {
+            if link.has_ended(1) && ring.stage.load(Acquire) < stage::ARRIVED {
                 return Err(failed(&"it ended at once, and may be of another release"));
             }
         }
+        link.spend(began.elapsed());
         Ok(link)
     }
 
-    /// An agent that has not arrived has used up its time at the start.
     fn patience(&self) -> Duration {
-        if self.ring.stage.load(Acquire) < stage::ARRIVED { Duration::ZERO } else { PATIENCE }
+        Duration::from_nanos(self.ring.patience_ns.load(Relaxed)).clamp(GRACE, PATIENCE)
+    }
+
+    fn spend(&self, waited: Duration) {
+        if waited >= GRACE {
+            let left = self.patience().saturating_sub(waited);
+            self.ring.patience_ns.store(left.as_nanos() as u64, Relaxed);
+        }
+    }
+
+    /// For how long the agent has been seen not to come to the ring.
+    fn standstill(&mut self) -> Duration {
+        let beat_ns = self.ring.beat_ns.load(Relaxed);
+        if beat_ns != self.beat.0 {
+            self.beat = (beat_ns, Instant::now());
+        }
+        self.beat.1.elapsed()
     }
 
     fn has_ended(&self, within_ms: i32) -> bool {
@@ -161,6 +187,7 @@ impl Link {
     fn write_slowly(&mut self, words: &[u64]) -> bool {
         for piece in words.chunks(PIECE_WORDS as usize) {
             let began = Instant::now();
+            self.standstill();
             self.limit = self.written + PIECE_WORDS;
             if self.unread() >= WAKE_WORDS {
                 match self.ring.has_core.load(Relaxed) {
@@ -170,13 +197,14 @@ impl Link {
                 }
             }
             while self.unread() + PIECE_WORDS > RING_WORDS as u64 {
-                if !self.wake() || began.elapsed() > self.patience() {
+                if !self.wake() || self.standstill() > self.patience() {
                     self.ring.abandoned.store(1, Release);
                     return false;
                 }
                 self.waited = true;
                 std::thread::sleep(Duration::from_micros(200));
             }
+            self.spend(began.elapsed());
             self.copy(piece);
         }
         true
@@ -209,12 +237,13 @@ impl Link {
     /// Waits for the agent to end, since the launcher might otherwise kill it. Returns whether it
     /// has saved the rank.
     pub fn wait_for_agent(mut self) -> bool {
-        let (mut unread, mut since) = (self.unread(), Instant::now());
-        while since.elapsed() < self.patience() && !self.has_ended(20) {
-            if std::mem::replace(&mut unread, self.unread()) != unread {
-                since = Instant::now();
-            }
-        }
+        let began = Instant::now();
+        // All ranks end together, so this grace holds the job up only once.
+        let may_wait = || {
+            let still_ns = sys::now_ns().saturating_sub(self.ring.beat_ns.load(Relaxed));
+            began.elapsed() < GRACE || Duration::from_nanos(still_ns) < self.patience()
+        };
+        while may_wait() && !self.has_ended(20) {}
         self.relay();
         self.ring.stage.load(Acquire) == stage::SAVED
     }

@@ -4,7 +4,7 @@
 
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 
-pub const VERSION: u64 = 7;
+pub const VERSION: u64 = 8;
 /// 4 MiB, or about 65,000 calls.
 pub const RING_WORDS: usize = 1 << 19;
 /// About 500 calls. An agent gets through fewer than this too quickly for a rank to notice.
@@ -23,14 +23,18 @@ pub struct Ring {
     /// [`VERSION`] and the rank's process, from before the agent starts.
     pub version: AtomicU32,
     pub process: AtomicU32,
-    _rest_of_line: [u64; 12],
+    /// How much longer the rank will wait, in all, for an agent that stands still.
+    pub patience_ns: AtomicU64,
+    _rest_of_line: [u64; 11],
     /// Words ever read. The agent alone stores it.
     pub read: AtomicU64,
     /// The last handover that the agent has finished with. The rank sleeps on it as a futex.
     pub served: AtomicU32,
     /// Not 0 while the agent has an idle core, and so needs no handover.
     pub has_core: AtomicU32,
-    _rest_of_second_line: [u64; 14],
+    /// When the agent last came to the ring.
+    pub beat_ns: AtomicU64,
+    _rest_of_second_line: [u64; 13],
     /// How far the agent has got, as a [`stage`].
     pub stage: AtomicU32,
     /// The agent's warnings, and their length. The library prints them, since a launcher would wait

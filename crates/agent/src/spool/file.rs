@@ -68,11 +68,16 @@ fn sync_folder(file: &Path) {
 pub(crate) struct Extent {
     written: AtomicU64,
     acknowledged: AtomicU64,
+    dropped: AtomicU64,
 }
 
 impl Extent {
     pub fn acknowledge(&self, until: u64) {
         self.acknowledged.store(until, Relaxed);
+    }
+
+    pub fn has_dropped(&self) -> bool {
+        self.dropped.load(Relaxed) > 0
     }
 
     pub fn unsent_bytes(&self) -> u64 {
@@ -86,6 +91,7 @@ pub struct RankFile {
     pub(crate) header: TraceHeader,
     pub(crate) extent: Arc<Extent>,
     pub(crate) limit_bytes: u64,
+    pub(super) is_locked: bool,
     open: Mutex<Open>,
 }
 
@@ -102,13 +108,13 @@ impl RankFile {
         fs::create_dir_all(spool)?;
         let mut file = File::create_new(&path)?;
         // Some cluster file systems have no locks. Then nobody can wait for this agent.
-        let _ = file.try_lock();
+        let is_locked = file.try_lock().is_ok();
         let start = [MAGIC, &Frame::Header(header.clone()).encode()].concat();
-        file.write_all(&start)?;
+        file.write_all(&start).inspect_err(|_| drop(fs::remove_file(&path)))?;
         let bytes = start.len() as u64;
         let extent = Arc::new(Extent { written: bytes.into(), ..Extent::default() });
         let open = Mutex::new(Open { file, bytes, fallbacks: Vec::new() });
-        Ok(Self { path, header: header.clone(), extent, limit_bytes: u64::MAX, open })
+        Ok(Self { path, header: header.clone(), extent, limit_bytes: u64::MAX, is_locked, open })
     }
 
     fn lock(&self) -> MutexGuard<'_, Open> {
@@ -157,6 +163,7 @@ impl RankFile {
         io::copy(&mut old, &mut file)?;
         file.sync_data()?;
         fs::rename(draft, &self.path)?;
+        self.extent.dropped.store(until, Relaxed);
         (open.bytes, open.file) = (file.stream_position()?, file);
         Ok(())
     }
@@ -223,12 +230,12 @@ impl Frames {
         Ok(if let Some(Frame::Dropped { until, .. }) = self.next_frame()? { until } else { 0 })
     }
 
-    /// Goes to a byte of the file as it was written, and gives what that lies beyond `position`.
+    /// Goes to a byte of the file as it was written, or if that has been dropped to the first that is
+    /// left. Gives what that lies beyond `position`.
     pub fn seek(&mut self, byte: u64) -> io::Result<u64> {
         let dropped = self.dropped_bytes()?;
-        let gone = || io::Error::other("its first chunks went to a trace that has been deleted");
-        let start = if dropped > 0 { self.position } else { 0 };
-        self.position = start + byte.checked_sub(dropped).ok_or_else(gone)?;
+        let (start, byte) = (if dropped > 0 { self.position } else { 0 }, byte.max(dropped));
+        self.position = start + (byte - dropped);
         Ok(byte.wrapping_sub(self.position))
     }
 
@@ -241,14 +248,18 @@ impl Frames {
     }
 
     /// The file's last bytes, if they are a frame after which a rank has no other.
-    pub fn ending(mut self) -> Option<Frame> {
+    pub fn ending(&mut self) -> io::Result<Option<Frame>> {
         const LONGEST_ENDING: u64 = 64;
-        let length = self.file.metadata().ok()?.len();
-        (length.saturating_sub(LONGEST_ENDING).max(1)..length).find_map(|start| {
+        let length = self.file.metadata()?.len();
+        for start in length.saturating_sub(LONGEST_ENDING).max(1)..length {
             self.position = start;
-            let frame = self.next_frame().ok()?;
-            frame.filter(|frame| matches!(frame, Frame::Declaration(_) | Frame::Uploaded))
-        })
+            match self.next_frame() {
+                Ok(ending @ Some(Frame::Declaration(_) | Frame::Uploaded)) => return Ok(ending),
+                Err(error) if error.kind() != ErrorKind::InvalidData => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(None)
     }
 
     /// None where the file ends, also within a frame.

@@ -3,9 +3,12 @@
 //! Sending one is repeatable: it gives the same chunks that the agents may have uploaded already.
 //! A trace can be deleted after it has acknowledged them, so agents shorten a file only to keep its limit.
 
+mod claim;
 mod file;
+mod flag;
 mod job;
 pub mod provenance;
+mod removal;
 pub mod slurm;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,10 +19,14 @@ use std::time::{Duration, Instant};
 
 use ripplecast_trace::{ChunkSink, RankId, SinkError, TraceHeader, TracePart};
 
+use self::claim::Claim;
 pub use self::file::RankFile;
 pub(crate) use self::file::{Extent, Frame, Frames, path_of};
-pub(crate) use self::job::{Arrival, is_mixed};
-pub use self::job::{clear, recordings};
+pub(crate) use self::flag::Flag;
+pub(crate) use self::job::Arrival;
+pub use self::job::{folders, recordings};
+pub(crate) use self::removal::remove_remains;
+pub use self::removal::{clear, remove_empty};
 
 /// How long the agent of a rank that has just been killed may take to finish.
 const AGENT_PATIENCE: Duration = Duration::from_secs(20);
@@ -28,6 +35,10 @@ const AGENT_PATIENCE: Duration = Duration::from_secs(20);
 pub enum SpoolError {
     #[error("cannot read {0}: {1}")]
     Read(PathBuf, io::Error),
+    #[error("cannot remove the files in {0}: {1}")]
+    Remove(PathBuf, io::Error),
+    #[error("its trace has not confirmed that it holds all of it: {0}")]
+    Unconfirmed(String),
     #[error("no rank has left a recording in {0}")]
     Empty(PathBuf),
     #[error("rank {0} is still being recorded; wait until its job has ended")]
@@ -67,9 +78,33 @@ pub struct Spool {
     header: TraceHeader,
 }
 
-fn ranks_in(folder: &Path) -> io::Result<BTreeSet<RankId>> {
+/// How a file that ends early is sent.
+#[derive(Clone, Copy, PartialEq)]
+enum Cut {
+    /// Up to its last whole frame.
+    Refused,
+    /// With stand-ins for the chunks that were reserved.
+    AtEnd,
+    /// The same, and damage counts as its end.
+    AtDamage,
+}
+
+/// None only if the system says that there is no such file. Any other failure stays one.
+fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Whether the agent that claimed `folder` is seen to run.
+pub fn is_claimed(folder: &Path) -> io::Result<bool> {
+    Ok(Claim::is_held(folder)? == Some(true))
+}
+
+pub(crate) fn ranks_in(folder: &Path) -> io::Result<BTreeSet<RankId>> {
     let mut ranks = BTreeSet::new();
-    for entry in fs::read_dir(folder)? {
+    for entry in if_present(fs::read_dir(folder))?.into_iter().flatten() {
         ranks.extend(entry?.file_name().to_str().and_then(file::rank_of));
     }
     Ok(ranks)
@@ -84,7 +119,7 @@ impl Spool {
     pub fn open(folder: &Path) -> Result<Self, SpoolError> {
         let unreadable = |error| SpoolError::Read(folder.into(), error);
         let ranks = ranks_in(folder).map_err(unreadable)?;
-        if is_mixed(folder).map_err(unreadable)? {
+        if Flag::MIXED.is_set(folder).map_err(unreadable)? {
             return Err(SpoolError::Mixed(folder.into()));
         }
         for &rank in &ranks {
@@ -103,6 +138,20 @@ impl Spool {
         Err(SpoolError::Empty(folder.into()))
     }
 
+    /// Those of `ranks` that have reached their end.
+    pub(crate) fn of_ended(
+        folder: &Path,
+        header: &TraceHeader,
+        ranks: impl IntoIterator<Item = RankId>,
+    ) -> Result<Self, SpoolError> {
+        let all = Self {
+            folder: folder.into(),
+            ranks: ranks.into_iter().collect(),
+            header: header.clone(),
+        };
+        Ok(Self { ranks: all.ended()?, ..all })
+    }
+
     /// Its `source` ends in the recording's identity.
     pub fn header(&self) -> &TraceHeader {
         &self.header
@@ -114,41 +163,80 @@ impl Spool {
     }
 
     /// Whether every rank is here and has reached its end.
-    pub fn is_whole(&self) -> bool {
-        self.ranks.len() == self.header.ranks as usize && self.endings().all(|it| it.is_some())
+    pub fn is_whole(&self) -> Result<bool, SpoolError> {
+        Ok(!self.lacks_ranks() && self.ended()? == self.ranks)
+    }
+
+    pub fn lacks_ranks(&self) -> bool {
+        self.ranks.len() < self.header.ranks as usize
+    }
+
+    /// Whether a sealed trace has confirmed some of its files, which may have gone since.
+    pub fn is_partly_removed(&self) -> io::Result<bool> {
+        Ok(Claim::read(&self.folder)?.is_some_and(|claim| claim.is_closed))
     }
 
     /// How many ranks a release before 0.4 has removed from the spool, once it had uploaded them.
-    pub fn stubs(&self) -> usize {
+    pub fn stubs(&self) -> Result<usize, SpoolError> {
         if self.identity().is_some() {
-            return 0;
+            return Ok(0);
         }
-        self.endings().filter(|ending| matches!(ending, Some(Frame::Uploaded))).count()
+        Ok(self.ranks_where(|mut file| Ok(matches!(file.ending()?, Some(Frame::Uploaded))))?.len())
     }
 
     /// Whether it lacks chunks that its trace has acknowledged.
-    pub fn has_dropped(&self) -> bool {
-        self.files().any(|mut frames| frames.dropped_bytes().is_ok_and(|bytes| bytes > 0))
+    pub fn has_dropped(&self) -> Result<bool, SpoolError> {
+        Ok(!self.ranks_where(|mut file| Ok(file.dropped_bytes()? > 0))?.is_empty())
     }
 
-    /// Whether an agent is seen to be at work in it.
-    pub fn is_being_written(&self) -> bool {
-        self.files()
-            .any(|frames| matches!(frames.file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    /// Whether an agent is at work in it. None if there are no locks to tell by.
+    pub fn is_being_written(&self) -> Result<Option<bool>, SpoolError> {
+        let unlocked = Flag::UNLOCKED.is_set(&self.folder);
+        let mut is_known =
+            !unlocked.map_err(|error| SpoolError::Read(self.folder.clone(), error))?;
+        let held = self.ranks_where(|frames| {
+            let lock = frames.file.try_lock_shared();
+            is_known &= !matches!(lock, Err(TryLockError::Error(_)));
+            Ok(matches!(lock, Err(TryLockError::WouldBlock)))
+        })?;
+        Ok(Some(!held.is_empty()).filter(|&is_held| is_held || is_known))
     }
 
-    fn files(&self) -> impl Iterator<Item = Frames> {
-        self.ranks.iter().flat_map(|&rank| Frames::open(&file::path_of(&self.folder, rank)))
+    /// The size of each rank's file.
+    pub fn sizes(&self) -> Result<Vec<u64>, SpoolError> {
+        let mut sizes = Vec::new();
+        // Opening a file makes a network file system look again.
+        self.ranks_where(|frames| {
+            sizes.push(frames.file.metadata()?.len());
+            Ok(true)
+        })?;
+        Ok(sizes)
+    }
+
+    fn ended(&self) -> Result<BTreeSet<RankId>, SpoolError> {
+        self.ranks_where(|mut file| Ok(file.ending()?.is_some()))
+    }
+
+    /// A damaged file does not count. Sending it says what is wrong with it.
+    fn ranks_where(
+        &self,
+        mut holds: impl FnMut(Frames) -> io::Result<bool>,
+    ) -> Result<BTreeSet<RankId>, SpoolError> {
+        let mut ranks = BTreeSet::new();
+        for &rank in &self.ranks {
+            let path = file::path_of(&self.folder, rank);
+            match if_present(Frames::open(&path).and_then(&mut holds)) {
+                Ok(found) => ranks.extend((found == Some(true)).then_some(rank)),
+                Err(error) if error.kind() == ErrorKind::InvalidData => {}
+                Err(error) => return Err(SpoolError::Read(path, error)),
+            }
+        }
+        Ok(ranks)
     }
 
     /// None if a release before 0.4 has recorded it.
     pub fn identity(&self) -> Option<&str> {
         Some(self.header.source.rsplit_once(TraceHeader::BEFORE_IDENTITY)?.1)
-    }
-
-    fn endings(&self) -> impl Iterator<Item = Option<Frame>> {
-        let ending = |&rank| Frames::open(&file::path_of(&self.folder, rank)).ok()?.ending();
-        self.ranks.iter().map(ending)
     }
 
     /// Gives `sink` all of `part`, and `progress` the number of ranks done and to do. With
@@ -188,14 +276,26 @@ impl Spool {
     ) -> Result<bool, SpoolError> {
         let path = file::path_of(&self.folder, rank);
         let unreadable = |error| SpoolError::Read(path.clone(), error);
-        let mut frames = Frames::open(&path).map_err(unreadable)?;
+        let frames = Frames::open(&path).map_err(unreadable)?;
         while matches!(frames.file.try_lock_shared(), Err(TryLockError::WouldBlock)) {
             if Instant::now() > deadline {
                 return Err(SpoolError::Running(rank));
             }
             std::thread::sleep(Duration::from_millis(20));
         }
-        let mut fallbacks = BTreeMap::new();
+        // A host that lost power may leave anything after what it had synced.
+        self.send_frames(rank, frames, if partial { Cut::AtDamage } else { Cut::Refused }, sink)
+    }
+
+    fn send_frames(
+        &self,
+        rank: RankId,
+        mut frames: Frames,
+        cut: Cut,
+        sink: &dyn ChunkSink,
+    ) -> Result<bool, SpoolError> {
+        let (path, mut fallbacks) = (file::path_of(&self.folder, rank), BTreeMap::new());
+        frames.position = 0;
         loop {
             match frames.next_frame() {
                 Ok(Some(Frame::Header(header))) if header == self.header => {}
@@ -215,12 +315,15 @@ impl Spool {
                 Ok(Some(Frame::Uploaded)) => return Ok(true),
                 Ok(Some(_)) => return Err(SpoolError::Foreign(path)),
                 Ok(None) => break,
-                // A host that lost power may leave anything after what it had synced.
-                Err(error) if partial && error.kind() == ErrorKind::InvalidData => break,
-                Err(error) => return Err(unreadable(error)),
+                Err(error) if cut == Cut::AtDamage && error.kind() == ErrorKind::InvalidData => {
+                    break;
+                }
+                Err(error) => return Err(SpoolError::Read(path, error)),
             }
         }
-        fallbacks.into_values().filter(|_| partial).try_for_each(|chunk| sink.chunk(chunk))?;
+        if cut != Cut::Refused {
+            fallbacks.into_values().try_for_each(|chunk| sink.chunk(chunk))?;
+        }
         Ok(false)
     }
 }
@@ -315,7 +418,9 @@ mod tests {
         }
         let taken = (100..).take_while(|&number| file.chunk(chunk(number)).is_ok()).count() as u32;
         assert!(taken > 8 && file.path.metadata().unwrap().len() <= 1000);
-        assert!(Frames::open(&file.path).unwrap().seek(0).is_err());
+        let mut frames = Frames::open(&file.path).unwrap();
+        let dropped = frames.dropped_bytes().unwrap();
+        assert!(dropped > 0 && frames.seek(0).unwrap() + frames.position == dropped);
         drop(file);
         let left = send(folder.path(), true).unwrap().chunks(RankId(0));
         assert!(left.ends_with(&Vec::from_iter((100..100 + taken).map(chunk))));

@@ -5,23 +5,31 @@ use std::{fs, io};
 
 use ripplecast_api::{Provenance, Timestamp};
 
+use super::{SpoolError, if_present};
+use crate::process::warn;
+
 pub(super) const FILE: &str = "ripplecast-labels.json";
+pub(super) const DRAFT: &str = "ripplecast-labels.json.new";
 
 /// Nothing if the folder has no such file, as those of earlier releases do not.
-pub fn read(folder: &Path) -> Provenance {
-    let bytes = fs::read(folder.join(FILE)).unwrap_or_default();
-    serde_json::from_slice(&bytes).unwrap_or_default()
+pub fn read(folder: &Path) -> Result<Provenance, SpoolError> {
+    let bytes = if_present(fs::read(folder.join(FILE)));
+    let bytes = bytes.map_err(|error| SpoolError::Read(folder.join(FILE), error))?;
+    // A host that lost power may have left it empty.
+    Ok(serde_json::from_slice(&bytes.unwrap_or_default()).unwrap_or_default())
 }
 
 pub fn write(folder: &Path, provenance: &Provenance) -> io::Result<()> {
-    let draft = folder.join(format!("{FILE}.new"));
+    let draft = folder.join(DRAFT);
     fs::write(&draft, serde_json::to_vec(provenance)?)?;
     fs::rename(draft, folder.join(FILE))
 }
 
 /// That of a job which begins now in `folder`. It has the labels that the whole spool was given.
 pub(crate) fn begin(spool: &Path, folder: &Path) -> Provenance {
-    let mut labels = read(spool).labels;
+    let given = read(spool)
+        .inspect_err(|error| warn(&format!("the job's labels wait for an import: {error}")));
+    let Ok(Provenance { mut labels, .. }) = given else { return Provenance::default() };
     if folder != spool {
         labels.remove(Provenance::SLURM_JOB_ID);
     }
@@ -30,7 +38,7 @@ pub(crate) fn begin(spool: &Path, folder: &Path) -> Provenance {
     }
     let provenance = Provenance { labels, recorded_at: Some(Timestamp::now()) };
     if let Err(error) = write(folder, &provenance) {
-        crate::process::warn(&format!("the spool will lack the job's start and id: {error}"));
+        warn(&format!("the spool will lack the job's start and id: {error}"));
     }
     provenance
 }

@@ -6,14 +6,40 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use ripplecast_trace::TraceHeader;
+use ripplecast_api::upload::Uploader;
+use ripplecast_api::{ApiError, Client, ClientConfig, ErrorKind};
+use ripplecast_trace::{ChunkSink, TraceHeader};
+use serde::{Deserialize, Serialize};
 
-use super::{file, job, provenance};
+use super::{Flag, if_present};
 use crate::launch;
 
 pub const PREFIX: &str = "slurm-";
-/// Says that another trace had the step's name first.
-const RENAMED: &str = "ripplecast-renamed";
+pub(super) const CLUSTER_FILE: &str = "ripplecast-cluster.json";
+
+/// Where a launch uploads, so that its rest can follow from a shell that does not know.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cluster {
+    /// None if the launch was given no cluster.
+    pub url: Option<String>,
+    pub ca_file: Option<PathBuf>,
+}
+
+impl Cluster {
+    pub(crate) fn write(folder: &Path) -> io::Result<()> {
+        let cluster = ClientConfig::from_env().map(|config| Self {
+            url: Some(config.url),
+            ca_file: config.ca_file.and_then(|file| std::path::absolute(file).ok()),
+        });
+        fs::write(folder.join(CLUSTER_FILE), serde_json::to_vec(&cluster.unwrap_or_default())?)
+    }
+
+    /// None if the spool does not say, as those of releases before 0.6 do not.
+    pub fn read(folder: &Path) -> io::Result<Option<Self>> {
+        let bytes = if_present(fs::read(folder.join(CLUSTER_FILE)))?;
+        Ok(bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
+    }
+}
 
 /// `slurm-JOB.STEP` under `srun`, with `rN` after the job once it has been requeued.
 pub(crate) fn folder_name(
@@ -34,51 +60,70 @@ pub(crate) fn folder_name(
 
 /// The name for the recording in `folder`, which is `spool` or one within it. A launch that is no
 /// step of its own, or whose name was taken, has the start of its identity in place of the step.
-pub fn trace_name(spool: &Path, folder: &Path, header: &TraceHeader) -> String {
+fn trace_name(spool: &Path, folder: &Path, header: &TraceHeader) -> io::Result<String> {
     let name = spool.file_name().unwrap_or_default().to_string_lossy();
     let (job, launch) = name.split_once('.').unwrap_or((&name, ""));
-    if launch.parse::<u32>().is_ok() && folder == spool && !folder.join(RENAMED).exists() {
-        return name.into_owned();
+    if launch.parse::<u32>().is_ok() && folder == spool && !Flag::RENAMED.is_set(folder)? {
+        return Ok(name.into_owned());
     }
     let identity = header.source.rsplit(TraceHeader::BEFORE_IDENTITY).next().unwrap_or_default();
-    format!("{job}.{identity:.8}")
+    Ok(format!("{job}.{identity:.8}"))
 }
 
-/// Makes [`trace_name`] give the other name from now on.
-pub fn give_up_name(folder: &Path) -> io::Result<()> {
-    fs::write(folder.join(RENAMED), [])
+/// The number of the job that made `spool`.
+pub fn job_of(spool: &Path) -> Option<u32> {
+    spool.file_name()?.to_str()?.strip_prefix(PREFIX)?.split(['r', '.']).next()?.parse().ok()
+}
+
+/// Whether the recording in `folder` has a trace already.
+pub fn has_trace(
+    client: &Client,
+    (spool, folder): (&Path, &Path),
+    header: &TraceHeader,
+) -> io::Result<bool> {
+    match client.trace(&trace_name(spool, folder, header)?) {
+        Err(error) if error.kind == ErrorKind::NotFound => Ok(false),
+        trace => Ok(trace.map_err(io::Error::other)?.source == header.source),
+    }
+}
+
+/// Begins the upload of the recording in `folder`, and gives its name. That is the step's, unless
+/// another trace is seen to have that. Any other failure is left in the uploader.
+pub fn begin(
+    client: &Client,
+    (spool, folder): (&Path, &Path),
+    header: &TraceHeader,
+    uploader_for: impl Fn(&str) -> Uploader,
+) -> io::Result<(String, Uploader)> {
+    let attempt = || {
+        let name = trace_name(spool, folder, header)?;
+        let uploader = uploader_for(&name);
+        let _ = uploader.begin(header);
+        Ok((name, uploader))
+    };
+    let first: io::Result<_> = attempt();
+    let (name, uploader) = first?;
+    let is_refusal = |it: &ApiError| matches!(it.kind, ErrorKind::Conflict | ErrorKind::Forbidden);
+    let is_taken = |refusal: ApiError| {
+        refusal.cause == ApiError::name_is_taken(&name).cause
+            || client.trace(&name).is_ok_and(|trace| trace.source != header.source)
+    };
+    if uploader.error().filter(is_refusal).is_some_and(is_taken) {
+        Flag::RENAMED.set(folder)?;
+        return attempt();
+    }
+    Ok((name, uploader))
 }
 
 /// The launches' spools in a user's root.
 pub fn spools(root: &Path) -> io::Result<Vec<PathBuf>> {
     let mut found = Vec::new();
-    for entry in fs::read_dir(root)? {
+    for entry in if_present(fs::read_dir(root))?.into_iter().flatten() {
         let entry = entry?;
         found.extend(entry.file_name().to_string_lossy().starts_with(PREFIX).then(|| entry.path()));
     }
     found.sort();
     Ok(found)
-}
-
-pub(crate) fn has_ranks(folder: &Path) -> bool {
-    let is_rank =
-        |entry: fs::DirEntry| entry.file_name().to_str().and_then(file::rank_of).is_some();
-    fs::read_dir(folder).is_ok_and(|entries| entries.flatten().any(is_rank))
-}
-
-/// Removes one recording, and the spool if it holds no other.
-pub fn remove(spool: &Path, folder: &Path) {
-    for rank in super::ranks_in(folder).unwrap_or_default() {
-        let _ = fs::remove_file(file::path_of(folder, rank));
-    }
-    // Later recordings are numbered by the claims before theirs, so those stay until all can go.
-    if folder == spool && !job::has_later_claims(spool) {
-        job::clear(spool);
-        for name in [RENAMED, provenance::FILE] {
-            let _ = fs::remove_file(spool.join(name));
-        }
-        let _ = fs::remove_dir(spool);
-    }
 }
 
 #[test]
@@ -98,10 +143,39 @@ fn each_launch_of_each_attempt_has_its_own_spool_and_name() {
         ("SLURM_JOB_ID=7 SLURM_STEP_ID=0 SLURM_RESTART_COUNT=2", "slurm-7r2.0"),
         ("SLURM_JOB_ID=7 SLURM_STEP_ID=3 PMIX_NAMESPACE=99", "slurm-7.01234567"),
     ] {
-        assert_eq!(trace_name(&folder(settings), &folder(settings), &header), name);
+        assert_eq!(trace_name(&folder(settings), &folder(settings), &header).unwrap(), name);
+        assert_eq!(job_of(&folder(settings)), Some(7));
     }
     // Under mpirun, only the ranks on other hosts are within a step.
     let first_host = folder("SLURM_JOB_ID=7 PMIX_NAMESPACE=99");
     assert_eq!(first_host, folder("SLURM_JOB_ID=7 SLURM_STEP_ID=3 PMIX_NAMESPACE=99"));
     assert_ne!(first_host, folder("SLURM_JOB_ID=7 PMIX_NAMESPACE=98"));
+}
+
+#[test]
+fn only_a_name_that_is_taken_is_given_up() {
+    use std::io::{BufRead, BufReader, Read, Write};
+    let one_machine = ApiError::conflict("saving data needs servers on 2 machines");
+    for (refusal, is_kept) in [(one_machine, true), (ApiError::name_is_taken("slurm-7.0"), false)] {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let config = ClientConfig::new(listener.local_addr().unwrap().to_string(), None);
+        let body = serde_json::to_string(&refusal).unwrap();
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                let mut request = BufReader::new(stream.try_clone().unwrap());
+                request.read_line(&mut String::new()).unwrap();
+                let head =
+                    "HTTP/1.1 409 Conflict\r\nconnection: close\r\ncontent-type: application/json";
+                write!(stream, "{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len()).unwrap();
+                let _ = request.read_to_end(&mut Vec::new());
+            }
+        });
+        let (client, root) = (Client::new(&config).unwrap(), tempfile::tempdir().unwrap());
+        let spool = root.path().join("slurm-7.0");
+        fs::create_dir(&spool).unwrap();
+        let uploader_for = |name: &str| Uploader::new(client.clone(), name);
+        let (name, uploader) =
+            begin(&client, (&spool, &spool), &TraceHeader::default(), uploader_for).unwrap();
+        assert_eq!((name == "slurm-7.0", uploader.error()), (is_kept, Some(refusal)));
+    }
 }

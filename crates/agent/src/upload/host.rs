@@ -15,6 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::tail::{Cursor, Tail};
+use super::tidy::Declared;
 
 /// How long the first to ask waits for the others. On a full node they save up to 0.5 s apart.
 const GATHER: Duration = Duration::from_millis(600);
@@ -75,14 +76,17 @@ fn read<T: DeserializeOwned>(mut stream: &UnixStream) -> io::Result<T> {
 
 impl Member {
     /// `recording` is the same for all ranks of a job, and for no others.
-    pub fn join(recording: &str, tail: impl FnOnce() -> Tail) -> io::Result<Self> {
+    pub fn join(recording: &str, tail: impl FnOnce() -> (Tail, Declared)) -> io::Result<Self> {
         let address = address(recording)?;
         let listener = UnixListener::bind_addr(&address);
         let leader = of_this_user(UnixStream::connect_addr(&address)?)?;
         let Ok(listener) = listener else { return Ok(Self { leader, leading: None }) };
-        let (mut tail, (running, ended)) = (tail(), channel());
+        let ((mut tail, declared), (running, ended)) = (tail(), channel());
         std::thread::Builder::new().spawn(move || {
-            lead(&listener, |cursors| tail.send(cursors).err().map(|error| error.to_string()));
+            lead(&listener, |cursors| {
+                let failure = tail.send(cursors).err().map(|error| error.to_string());
+                declared.take_from(&mut tail).then_some(failure)
+            });
             drop((listener, running));
         })?;
         Ok(Self { leader, leading: Some(ended) })
@@ -103,8 +107,8 @@ impl Member {
     }
 }
 
-/// Serves members until the last has left.
-fn lead(listener: &UnixListener, mut send: impl FnMut(&mut [Cursor]) -> Option<String>) {
+/// Serves members until the last has left, or `send` gives no outcome.
+fn lead(listener: &UnixListener, mut send: impl FnMut(&mut [Cursor]) -> Option<Option<String>>) {
     let (mut idle, mut asking, mut cursors) = (Vec::<UnixStream>::new(), Vec::new(), Vec::new());
     let mut due = None::<Instant>;
     loop {
@@ -127,7 +131,7 @@ fn lead(listener: &UnixListener, mut send: impl FnMut(&mut [Cursor]) -> Option<S
             }
         }
         if due.take_if(|due| idle.is_empty() || Instant::now() >= *due).is_some() {
-            let failure = send(&mut cursors);
+            let Some(failure) = send(&mut cursors) else { return };
             for (member, cursor) in asking.drain(..).zip(cursors.drain(..)) {
                 idle.extend(write(&member, &(cursor, &failure)).map(|()| member));
             }
@@ -163,7 +167,7 @@ fn a_hosts_ranks_share_one_upload_and_hear_when_their_leader_is_gone() {
             lead(&listener, |cursors| {
                 cursors.iter_mut().for_each(|cursor| cursor.byte = 100 + u64::from(cursor.rank.0));
                 uploads.push(cursors.len());
-                None
+                Some(None)
             });
         });
         for ((cursor, member), byte) in members.into_iter().zip(100..) {

@@ -5,23 +5,26 @@
 
 mod host;
 mod tail;
+mod tidy;
 
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
 use ripplecast_api::upload::{UploadLimits, Uploader};
-use ripplecast_api::{Client, ClientConfig, ErrorKind, Provenance};
-use ripplecast_trace::{ChunkSink, RankId, StepChoice, TraceHeader};
+use ripplecast_api::{Client, ClientConfig, Provenance};
+use ripplecast_trace::{RankId, StepChoice, TraceHeader};
 
 use self::host::Member;
 pub use self::tail::{Cursor, Tail};
+use self::tidy::Declared;
 use crate::process::warn;
-use crate::spool::{Extent, Frames, RankFile, is_mixed, slurm};
+use crate::spool::{Extent, Flag, RankFile, slurm};
 use crate::variable;
 
-/// How long the end of the job waits for the cluster.
+/// How long an agent whose rank has ended goes on trying.
 const END_PATIENCE: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(12)];
 const BATCH_BYTES: u64 = 2 << 20;
@@ -31,8 +34,9 @@ const OWN_CALL_BYTES: u64 = 128 << 10;
 pub(crate) struct Upload {
     /// Takes whether the rank has just been saved. Closing it says that the file is complete.
     wake: Sender<bool>,
-    /// Closes after the last attempt.
-    ended: Receiver<()>,
+    /// Gives the outcome of the last attempt, and closes when there is nothing more to do.
+    ended: Receiver<Result<(), String>>,
+    destination: Destination,
 }
 
 #[derive(Clone)]
@@ -55,13 +59,13 @@ struct Destination {
 
 struct Follower {
     destination: Destination,
-    path: PathBuf,
     extent: Arc<Extent>,
     /// So many bytes are sent without waiting for the next save.
     full_bytes: u64,
     cursor: Cursor,
     tail: Tail,
     member: Option<Member>,
+    declared: Declared,
 }
 
 impl Upload {
@@ -85,11 +89,18 @@ impl Upload {
         let destination = Destination { client, name, header, provenance, folder };
         let (tail, cursor) = (destination.tail(), Cursor::start(rank));
         let (extent, full_bytes) = (file.extent.clone(), BATCH_BYTES.min(file.limit_bytes / 16));
-        let follower =
-            Follower { destination, path, extent, full_bytes, cursor, tail, member: None };
+        let follower = Follower {
+            destination: destination.clone(),
+            extent,
+            full_bytes,
+            cursor,
+            tail,
+            member: None,
+            declared: Declared::new(),
+        };
         let ((wake, woken), (running, ended)) = (channel(), channel());
         std::thread::Builder::new().spawn(move || follower.run(&woken, running, say)).ok()?;
-        Some(Self { wake, ended })
+        Some(Self { wake, ended, destination })
     }
 
     /// Has all of the file uploaded.
@@ -102,10 +113,23 @@ impl Upload {
         let _ = self.wake.send(false);
     }
 
-    /// Waits a while for the rest of the file to be acknowledged.
-    pub fn finish(self) {
+    /// Waits a while for the rest of the file to be acknowledged. If that fails, it warns within
+    /// `warn_within`, while the rank is still there to print it.
+    pub fn finish(self, warn_within: Duration) {
         drop(self.wake);
-        let _ = self.ended.recv_timeout(END_PATIENCE);
+        let deadline = Instant::now() + END_PATIENCE;
+        let outcome = self.ended.recv_timeout(warn_within);
+        if let Err(cause) = outcome.unwrap_or(Err("the cluster did not answer in time".into())) {
+            let folder = self.destination.folder.display();
+            let cure = match &self.destination.name {
+                Name::Given(_) => "an import",
+                Name::OfSpool(_) => "`ripplecast slurm collect`",
+            };
+            let message =
+                format!("the trace's end is only in {folder}, until {cure} sends it: {cause}");
+            self.destination.warn_once(Flag::UNSENT, &message);
+        }
+        while self.ended.recv_timeout(deadline.saturating_duration_since(Instant::now())).is_ok() {}
     }
 }
 
@@ -121,33 +145,25 @@ impl Destination {
         Tail::new(self.folder.clone(), self.header.clone(), move || destination.connect())
     }
 
-    fn connect(&self) -> Uploader {
-        let uploader = self.uploader();
-        let is_taken = || {
-            uploader.begin(&self.header).is_err()
-                && uploader.error().is_some_and(|it| it.kind == ErrorKind::Conflict)
+    fn connect(&self) -> io::Result<Uploader> {
+        let uploader_for = |name: &str| {
+            let limits = UploadLimits { batch_bytes: BATCH_BYTES, lanes: 1 };
+            let uploader = Uploader::with_limits(self.client.clone(), name, limits);
+            uploader.with_steps(chosen_steps()).with_provenance(self.provenance.clone())
         };
-        if matches!(self.name, Name::OfSpool(_))
-            && is_taken()
-            && slurm::give_up_name(&self.folder).is_ok()
-        {
-            return self.uploader();
+        Ok(match &self.name {
+            Name::Given(name) => uploader_for(name),
+            Name::OfSpool(spool) => {
+                slurm::begin(&self.client, (spool, &self.folder), &self.header, uploader_for)?.1
+            }
+        })
+    }
+
+    /// The first rank to which it happens speaks for all.
+    fn warn_once(&self, flag: Flag, message: &str) {
+        if flag.set(&self.folder).unwrap_or(true) {
+            warn(message);
         }
-        uploader
-    }
-
-    fn uploader(&self) -> Uploader {
-        let name = match &self.name {
-            Name::Given(name) => name.clone(),
-            Name::OfSpool(spool) => slurm::trace_name(spool, &self.folder, &self.header),
-        };
-        let limits = UploadLimits { batch_bytes: BATCH_BYTES, lanes: 1 };
-        let uploader = Uploader::with_limits(self.client.clone(), &name, limits);
-        uploader.with_steps(chosen_steps()).with_provenance(self.provenance.clone())
-    }
-
-    fn join_host(&self) -> Option<Member> {
-        Member::join(&self.header.source, || self.tail()).ok()
     }
 }
 
@@ -155,10 +171,10 @@ impl Follower {
     fn run(
         mut self,
         woken: &Receiver<bool>,
-        _running: Sender<()>,
+        outcome: Sender<Result<(), String>>,
         say: impl Fn(&dyn std::fmt::Display),
     ) {
-        self.member = self.destination.join_host();
+        self.member = self.join_host();
         let mut say = Some(say);
         let (mut pause, mut next_try) = (RETRY_PAUSE[0], Instant::now());
         while let Ok(first) = woken.recv() {
@@ -177,33 +193,32 @@ impl Follower {
                 }
             }
         }
-        if self.catch_up(true).is_ok() {
-            self.remove_if_safe();
-        }
+        let _ = outcome.send(self.catch_up(true));
         self.member.into_iter().for_each(Member::leave);
+        let declared = self.declared.finish();
+        if let Destination { name: Name::OfSpool(spool), folder, header, .. } = &self.destination
+            && !declared.is_empty()
+            && let Ok(uploader) = self.destination.connect()
+        {
+            let _ = tidy::remove_when_sealed((spool, folder), header, declared, &uploader);
+        }
     }
 
-    /// A rank that was cut off keeps its file, since its trace is yet to be sealed as partial.
-    fn remove_if_safe(&mut self) {
-        let Destination { name: Name::OfSpool(spool), folder, .. } = &self.destination else {
-            return;
-        };
-        let is_declared = Frames::open(&self.path).is_ok_and(|frames| frames.ending().is_some());
-        let is_safe = is_declared
-            && self.extent.unsent_bytes() == 0
-            && is_mixed(folder).is_ok_and(|mixed| !mixed);
-        if is_safe
-            && std::fs::remove_file(&self.path).is_ok()
-            && !slurm::has_ranks(folder)
-            && self.tail.seal()
-        {
-            slurm::remove(spool, folder);
-        }
+    fn join_host(&self) -> Option<Member> {
+        let lead = || (self.destination.tail(), self.declared.clone());
+        Member::join(&self.destination.header.source, lead).ok()
     }
 
     fn catch_up(&mut self, is_last: bool) -> Result<(), String> {
-        let outcome = self.send(is_last);
+        let (before, outcome) = (self.cursor, self.send(is_last));
         self.extent.acknowledge(self.cursor.byte);
+        let has_moved = (before.trace, before.cluster) != (self.cursor.trace, self.cursor.cluster);
+        if has_moved && self.extent.has_dropped() {
+            let message = "the trace has been deleted, restored or recovered, and the chunks that \
+                were dropped to keep --spool-limit cannot be sent again. If it lacks them, it \
+                stays open and the spool is kept";
+            self.destination.warn_once(Flag::GAP, message);
+        }
         outcome
     }
 
@@ -211,12 +226,14 @@ impl Follower {
         let brings_labels = self.cursor == Cursor::start(RankId(0));
         if self.extent.unsent_bytes() < OWN_CALL_BYTES
             && !brings_labels
-            && let Some(member) = self.member.take().or_else(|| self.destination.join_host())
+            && let Some(member) = self.member.take().or_else(|| self.join_host())
             && let Ok((cursor, failure)) = member.send(self.cursor, is_last)
         {
             (self.cursor, self.member) = (cursor, Some(member));
             return failure.map_or(Ok(()), Err);
         }
-        self.tail.send(std::slice::from_mut(&mut self.cursor)).map_err(|error| error.to_string())
+        self.tail.send(std::slice::from_mut(&mut self.cursor)).map_err(|it| it.to_string())?;
+        self.declared.take_from(&mut self.tail);
+        Ok(())
     }
 }

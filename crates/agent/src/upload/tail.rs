@@ -1,31 +1,37 @@
 //! Uploads what is new in spool files that are still growing.
 //!
-//! After any failure it goes on from the last frame that the same trace acknowledged. Frames are
-//! synced before they are sent, so the cluster never holds a chunk that the spool could lose.
+//! After any failure it goes on from the last frame that the same trace of the same cluster acknowledged.
+//! Frames are synced before they are sent, so the cluster never holds a chunk that the spool could lose.
 
+use std::io;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use ripplecast_api::TraceId;
 use ripplecast_api::upload::Uploader;
 use ripplecast_trace::{ChunkSink, RankId, SinkError, TraceHeader};
 use serde::{Deserialize, Serialize};
 
-use crate::spool::{Frame, Frames, SpoolError, is_mixed, path_of};
+use crate::spool::{Flag, Frame, Frames, SpoolError, path_of};
 
 /// A failure loses the progress of at most so many bytes.
 const COMMIT_BYTES: u64 = 8 << 20;
+/// How often the upload is begun anew. That shows a restore which fell between two batches.
+const RECONNECT_EVERY: Duration = Duration::from_secs(30);
 
 /// How much of a rank's file a trace has acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
     pub rank: RankId,
     pub trace: Option<TraceId>,
+    /// A checksum of the cluster's id. A restore keeps the trace's id, and not all of its chunks.
+    pub cluster: Option<u32>,
     pub byte: u64,
 }
 
 impl Cursor {
     pub fn start(rank: RankId) -> Self {
-        Self { rank, trace: None, byte: 0 }
+        Self { rank, trace: None, cluster: None, byte: 0 }
     }
 }
 
@@ -34,17 +40,27 @@ pub struct Tail {
     header: TraceHeader,
     /// Whether ranks that have ended are declared, which seals the trace once all are.
     declares: bool,
-    connect: Box<dyn Fn() -> Uploader + Send>,
-    uploader: Option<Uploader>,
+    connect: Box<dyn Fn() -> io::Result<Uploader> + Send>,
+    /// With when it was begun.
+    uploader: Option<(Uploader, Instant)>,
+    /// The ranks whose declarations it has sent, until somebody takes them.
+    pub(super) declared: Vec<RankId>,
 }
 
 impl Tail {
     pub fn new(
         folder: PathBuf,
         header: TraceHeader,
-        connect: impl Fn() -> Uploader + Send + 'static,
+        connect: impl Fn() -> io::Result<Uploader> + Send + 'static,
     ) -> Self {
-        Self { folder, header, declares: true, connect: Box::new(connect), uploader: None }
+        Self {
+            folder,
+            header,
+            declares: true,
+            connect: Box::new(connect),
+            uploader: None,
+            declared: Vec::new(),
+        }
     }
 
     /// Leaves the trace open, also when the job has ended.
@@ -53,16 +69,17 @@ impl Tail {
         Self { declares: false, ..self }
     }
 
-    /// Seals the trace if all its ranks are whole, and says whether it is sealed.
-    pub(super) fn seal(&mut self) -> bool {
-        self.send(&mut []).is_ok()
-            && self.uploader.as_ref().is_some_and(|it| it.finish_part() == Ok(true))
-    }
-
     /// Sends what these ranks' files hold now. Also after a failure, `cursors` show how far it got.
     pub fn send(&mut self, cursors: &mut [Cursor]) -> Result<(), SpoolError> {
         // One that has failed takes no more, so it is only put back after a success.
-        let uploader = self.uploader.take().unwrap_or_else(&self.connect);
+        let recent = self.uploader.take().filter(|(_, begun)| begun.elapsed() < RECONNECT_EVERY);
+        let (uploader, begun) = match recent {
+            Some(recent) => recent,
+            None => {
+                let unreadable = |error| SpoolError::Read(self.folder.clone(), error);
+                ((self.connect)().map_err(unreadable)?, Instant::now())
+            }
+        };
         if let Some(error) = uploader.error() {
             return Err(SinkError(error.to_string()).into());
         }
@@ -70,17 +87,22 @@ impl Tail {
             uploader.begin(&self.header)?;
         }
         let trace = uploader.info().map(|info| info.id);
+        let cluster = uploader.info().and_then(|info| info.cluster.as_ref());
+        let cluster = cluster.map(|id| crc32c::crc32c(id.as_bytes()));
+        for cursor in cursors.iter_mut().filter(|it| (it.trace, it.cluster) != (trace, cluster)) {
+            *cursor = Cursor { trace, cluster, ..Cursor::start(cursor.rank) };
+        }
         let (mut sent, mut open_bytes) = (cursors.to_vec(), 0);
         let mut commit = |sent: &[Cursor]| {
             let flushed = uploader.flush().map_err(|error| SinkError(error.to_string()));
             flushed.map(|()| cursors.copy_from_slice(sent))
         };
         for index in 0..sent.len() {
-            let Cursor { rank, trace: earlier, byte } = sent[index];
+            let Cursor { rank, byte, .. } = sent[index];
             let path = path_of(&self.folder, rank);
             let unreadable = |error| SpoolError::Read(path.clone(), error);
             let mut frames = Frames::open(&path).map_err(unreadable)?;
-            let shift = frames.seek(if earlier == trace { byte } else { 0 }).map_err(unreadable)?;
+            let shift = frames.seek(byte).map_err(unreadable)?;
             let length = frames.file.metadata().map_err(unreadable)?.len();
             if frames.position < length {
                 frames.file.sync_data().map_err(unreadable)?;
@@ -94,12 +116,15 @@ impl Tail {
                         uploader.chunk(chunk)?;
                     }
                     Frame::Declaration(_) if !self.declares => break,
-                    Frame::Declaration(end) if !is_mixed(&self.folder).map_err(unreadable)? => {
+                    Frame::Declaration(end)
+                        if !Flag::MIXED.is_set(&self.folder).map_err(unreadable)? =>
+                    {
                         uploader.declare(end)?;
+                        self.declared.push(rank);
                     }
                     _ => {}
                 }
-                sent[index] = Cursor { rank, trace, byte: frames.position.wrapping_add(shift) };
+                sent[index].byte = frames.position.wrapping_add(shift);
                 if open_bytes >= COMMIT_BYTES {
                     commit(&sent)?;
                     open_bytes = 0;
@@ -107,7 +132,7 @@ impl Tail {
             }
         }
         commit(&sent)?;
-        self.uploader = Some(uploader);
+        self.uploader = Some((uploader, begun));
         Ok(())
     }
 }

@@ -68,6 +68,9 @@ pub enum Command {
     /// What `record` starts to upload to the embedded server while its job runs
     #[command(hide = true)]
     RecordFeed,
+    /// What `record` and `slurm prolog` start to set a spool up
+    #[command(hide = true)]
+    RecordPrepare,
     Generate(upload::Generate),
     Watch(watch::Watch),
     Snapshot(snapshot::Snapshot),
@@ -117,6 +120,7 @@ impl Command {
             Self::Slurm(command) => command.execute(output),
             Self::RecordAgent => ripplecast_agent::run(),
             Self::RecordFeed => crate::recordings::keep_feeding(),
+            Self::RecordPrepare => record::prepare::serve(),
             Self::Generate(command) => command.execute(output),
             Self::Watch(command) => command.execute(output),
             Self::Snapshot(command) => command.execute(output),

@@ -42,7 +42,8 @@ impl Kept<'_> {
             let identity = spool.as_ref().and_then(Spool::identity).unwrap_or("kept");
             format!("{stem}-{identity:.8}")
         };
-        let partial = if spool.as_ref().is_some_and(Spool::is_whole) { "" } else { " --partial" };
+        let is_whole = spool.as_ref().is_some_and(|spool| matches!(spool.is_whole(), Ok(true)));
+        let partial = if is_whole { "" } else { " --partial" };
         format!(
             "ripplecast import {} --name {name}{}{partial}",
             quoted(folder.as_ref()),

@@ -18,10 +18,9 @@ pub const CLUSTER_VARIABLES: [&str; 3] = ["RIPPLECAST_URL", "RIPPLECAST_TOKEN", 
 
 pub type Variables = Vec<(&'static str, OsString)>;
 
-/// Puts the library in the spool, which every host has to see anyway, and says how to load it.
+/// Says how to load the library, which is in the spool because every host has to see that anyway.
 /// With a `trace`, ranks upload to it while they run.
-pub fn prepare(spool: &Path, trace: Option<&str>) -> anyhow::Result<Variables> {
-    write_library(spool)?;
+pub fn variables(spool: &Path, trace: Option<&str>) -> anyhow::Result<Variables> {
     let mut variables = loading_from(spool)?;
     variables.push((variable::SPOOL, spool.into()));
     variables.push((variable::TRACE, trace.unwrap_or_default().into()));
@@ -29,7 +28,6 @@ pub fn prepare(spool: &Path, trace: Option<&str>) -> anyhow::Result<Variables> {
 }
 
 pub fn write_library(folder: &Path) -> anyhow::Result<()> {
-    ensure!(!LIBRARY.is_empty(), "the recorder runs only on Linux with glibc, on x86-64");
     let library = folder.join(LIBRARY_FILE);
     let write = || -> anyhow::Result<()> {
         // Never in place: a job that has it loaded would crash.
@@ -40,20 +38,25 @@ pub fn write_library(folder: &Path) -> anyhow::Result<()> {
     write().with_context(|| format!("{} cannot be written", library.display()))
 }
 
+/// What `LD_PRELOAD` names besides the recorder. A shell that has recorded before still names that
+/// spool's copy, which may be gone by now.
+pub fn users_preloads() -> Vec<OsString> {
+    let all = std::env::var_os("LD_PRELOAD").unwrap_or_default();
+    let all = all.as_bytes().split(|byte| b": ".contains(byte));
+    let others = all.filter(|it| !it.is_empty() && !it.ends_with(LIBRARY_FILE.as_bytes()));
+    others.map(|path| OsStr::from_bytes(path).to_owned()).collect()
+}
+
 /// The variables that make a process load the library in `folder`.
 pub fn loading_from(folder: &Path) -> anyhow::Result<Variables> {
+    ensure!(!LIBRARY.is_empty(), "the recorder runs only on Linux with glibc, on x86-64");
     let library = folder.join(LIBRARY_FILE);
     let before_own = |name, first: &OsStr| {
         let own = std::env::var_os(name).filter(|own| !own.is_empty());
         (name, own.map_or(first.into(), |own| [first, &own].join(OsStr::new(":"))))
     };
-    // A shell that has recorded before still names that spool's copy, which may be gone by now.
     let preload = |first: &OsStr| {
-        let own = std::env::var_os("LD_PRELOAD").unwrap_or_default();
-        let own = own.as_bytes().split(|byte| b": ".contains(byte));
-        let others = own.filter(|it| !it.is_empty() && !it.ends_with(LIBRARY_FILE.as_bytes()));
-        let all = Vec::from_iter([first].into_iter().chain(others.map(OsStr::from_bytes)));
-        ("LD_PRELOAD", all.join(OsStr::new(":")))
+        ("LD_PRELOAD", [vec![first.to_owned()], users_preloads()].concat().join(OsStr::new(":")))
     };
     let path = library.as_os_str().as_bytes();
     ensure!(!path.contains(&b':'), "the linker cannot load from a path with a colon; set --spool");
@@ -104,11 +107,13 @@ pub fn command(words: &[OsString], variables: &Variables) -> Command {
 }
 
 /// Runs the job to its end. A signal meanwhile is the job's, so that what it leaves can be saved.
-pub fn run(mut command: Command, spool: &Path) -> anyhow::Result<ExitStatus> {
+pub fn run(mut command: Command, spool: Option<&Path>) -> anyhow::Result<ExitStatus> {
     let program = command.get_program().to_owned();
     let job = Job::start(&mut command)
         .with_context(|| format!("{} cannot be started", program.display()))?;
-    let ((_waiting, ended), (id, spool)) = (mpsc::channel(), (job.id(), spool.to_owned()));
-    std::thread::spawn(move || reach::watch(id, &spool, &ended));
+    let ((_waiting, ended), id) = (mpsc::channel(), job.id());
+    if let Some(spool) = spool.map(Path::to_owned) {
+        std::thread::spawn(move || reach::watch(id, &spool, &ended));
+    }
     Ok(job.wait()?)
 }

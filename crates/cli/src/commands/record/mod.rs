@@ -2,6 +2,7 @@
 //!
 //! A spool is removed only once its trace is ready, and every failure says where it is.
 
+mod collect;
 mod exports;
 mod kept;
 mod launch;
@@ -13,6 +14,7 @@ mod options;
 #[cfg(test)]
 #[path = "../../../../recorder/src/preload.rs"]
 mod preload;
+pub mod prepare;
 mod reach;
 mod signals;
 mod slurm;
@@ -20,7 +22,7 @@ mod slurm;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use clap::Args;
@@ -35,15 +37,16 @@ use ripplecast_trace::{ChunkSink, StepChoice};
 
 use self::kept::Kept;
 use self::launch::quoted;
+use self::prepare::{Failure, Prepared, Task};
 pub use self::signals::JobFailed;
 pub use self::slurm::Slurm;
 use super::labels::LabelFlags;
 use super::restep::StepFlags;
 use super::upload::{follow, show_diagnosed, upload};
+use crate::embedded;
 use crate::output::{self, Output, note};
 use crate::recordings::{Job, Listing};
 use crate::session::Session;
-use crate::{embedded, files};
 
 /// How long a job's start waits for a cluster that does not answer.
 const START_PATIENCE: Duration = Duration::from_secs(2);
@@ -89,13 +92,21 @@ impl Record {
         let provenance = self.labels.provenance(None)?;
         reach::check_command(&self.command)?;
         let live = !self.offline && ClientConfig::from_env().is_some();
-        if !self.offline {
-            check_unused(name)?;
-        }
-        let spool = self.new_spool()?;
-        spool::provenance::write(&spool, &provenance)
-            .with_context(|| format!("{} cannot be written", spool.display()))?;
-        let mut variables = launch::prepare(&spool, live.then_some(name))?;
+        let spool = self.spool_path()?;
+        let mut variables = launch::variables(&spool, live.then_some(name))?;
+        let task = Task::Spool { name: name.clone(), provenance, is_lasting: self.env };
+        // A home on a disk that hangs would hold the question for the name up too, so that comes second.
+        let prepared = match Prepared::new(&spool, &task) {
+            Err(Failure::Unusable(cause)) if !self.env => {
+                return self.run_unrecorded(&cause, output);
+            }
+            prepared => prepared?,
+        };
+        let held = if self.offline { Ok(None) } else { check_unused(name) };
+        let held = held.inspect_err(|_| self.release(&spool))?;
+        let held = held.map(|held| held.as_millis().to_string().into());
+        let held = held.or_else(|| std::env::var_os(variable::HELD_MS).map(|_| OsString::new()));
+        variables.extend(held.map(|held| (variable::HELD_MS, held)));
         // A choice for an earlier recording may still be in the environment.
         let chosen = self.chosen_steps();
         let is_replaced = chosen.is_some() || std::env::var_os(variable::SPOOL).is_some();
@@ -120,9 +131,10 @@ impl Record {
                 .inspect_err(|error| note(format!("warning: it cannot be watched: {error:#}")))
                 .ok()
         });
-        let status =
-            launch::run(command, &spool).inspect_err(|_| self.remove_spool(&spool, &[]))?;
-        match self.conclude(&spool, listing, status, output) {
+        let status = launch::run(command, Some(&spool)).inspect_err(|_| self.release(&spool))?;
+        let concluded = self.conclude(&spool, listing, status, output);
+        drop(prepared);
+        match concluded {
             concluded if status.success() => concluded,
             Err(error) => Err(error.context(JobFailed(status))),
             Ok(()) => {
@@ -130,6 +142,18 @@ impl Record {
                 JobFailed(status).exit()
             }
         }
+    }
+
+    fn run_unrecorded(&self, cause: &str, output: Output) -> anyhow::Result<()> {
+        note(format!("warning: the job runs unrecorded: {cause}"));
+        let mut command = Command::new(&self.command[0]);
+        command.args(&self.command[1..]);
+        if output.json {
+            command.stdout(std::io::stderr());
+        }
+        let status = launch::run(command, None)?;
+        let error = anyhow!("no rank was recorded: {cause}");
+        Err(if status.success() { error } else { error.context(JobFailed(status)) })
     }
 
     /// The variable, the flag's last word and the value that say what a step is.
@@ -144,11 +168,19 @@ impl Record {
         }
     }
 
-    /// Removes a default spool that is seen to hold no recording but those `imported`.
-    fn remove_spool(&self, spool: &Path, imported: &[PathBuf]) {
-        if self.spool.is_none() && spool::recordings(spool).is_ok_and(|held| held == imported) {
-            let _ = std::fs::remove_dir_all(spool);
+    /// Frees a spool for another job, and removes a default one unless it holds a rank.
+    fn release(&self, spool: &Path) {
+        let _ = std::fs::remove_file(spool.join(prepare::RESERVATION));
+        if self.spool.is_none() {
+            let _ = std::fs::remove_file(spool.join(launch::LIBRARY_FILE));
+            let _ = spool::remove_empty(spool);
         }
+    }
+
+    fn remove_imported(&self, client: &Client, folder: &Path) -> Result<(), SpoolError> {
+        let (spool, uploader) = (Spool::open(folder)?, Uploader::new(client.clone(), &self.name));
+        uploader.begin(spool.header())?;
+        spool.remove_saved(&uploader).map(drop)
     }
 
     /// Makes a trace of what the job has left, or says how to.
@@ -160,12 +192,10 @@ impl Record {
         output: Output,
     ) -> anyhow::Result<()> {
         let name = &self.name;
-        let recordings = match spool::recordings(spool) {
-            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Vec::new(),
-            found => found.map_err(|error| SpoolError::Read(spool.into(), error))?,
-        };
+        let recordings =
+            spool::recordings(spool).map_err(|error| SpoolError::Read(spool.into(), error))?;
         if recordings.is_empty() {
-            self.remove_spool(spool, &[]);
+            self.release(spool);
             ensure!(status.success(), "no rank had been recorded by then");
             bail!(
                 "no rank was recorded. The program must call MPI_Init from a shared Open MPI or \
@@ -211,7 +241,12 @@ impl Record {
             self.free_name(&client, &recordings[0]);
         }
         let trace = imported.inspect_err(|_| say_kept(Kept { client: Some(&client), ..kept }))?;
-        self.remove_spool(spool, &recordings);
+        if self.spool.is_none() {
+            if let Err(error) = self.remove_imported(&session.client, &recordings[0]) {
+                note(format!("warning: {} is kept: {error}", spool.display()));
+            }
+            self.release(spool);
+        }
         show_diagnosed(&session, &trace, output)
     }
 
@@ -241,7 +276,7 @@ impl Record {
         };
         let uploader = Uploader::new(client.clone(), &self.name)
             .with_steps(self.steps.choice())
-            .with_provenance(spool::provenance::read(folder));
+            .with_provenance(spool::provenance::read(folder)?);
         if is_begun && uploader.begin(spool.header()).is_ok() && uploader.finish_part()? {
             let trace = follow(client, &self.name)?;
             let is_whole = trace.summary.as_ref().is_some_and(|summary| summary.partial.is_none());
@@ -260,8 +295,8 @@ impl Record {
         )
     }
 
-    fn new_spool(&self) -> anyhow::Result<PathBuf> {
-        let spool = match &self.spool {
+    fn spool_path(&self) -> anyhow::Result<PathBuf> {
+        Ok(match &self.spool {
             Some(spool) => std::path::absolute(spool)?,
             None => {
                 let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
@@ -270,22 +305,14 @@ impl Record {
                 let unique = format!("{name}-{seconds}-{}", std::process::id());
                 embedded::home()?.join("spool").join(unique)
             }
-        };
-        files::create_private_dir(&spool)?;
-        ensure!(
-            spool::recordings(&spool)
-                .map_err(|error| SpoolError::Read(spool.clone(), error))?
-                .is_empty(),
-            "{} already holds a recording; import and remove it, or give another --spool",
-            spool.display()
-        );
-        spool::clear(&spool);
-        Ok(spool)
+        })
     }
 }
 
-/// A name that is taken is better found before an hour's job than after it.
-fn check_unused(name: &str) -> anyhow::Result<()> {
+/// A name that is taken is better found before an hour's job than after it. If the question
+/// fails, this gives how long it has held the job up.
+fn check_unused(name: &str) -> anyhow::Result<Option<Duration>> {
+    let began = Instant::now();
     let taken = match ClientConfig::from_env() {
         Some(config) => is_on_cluster(Client::new(&config)?, name.to_owned()),
         None => is_in_home(name),
@@ -294,10 +321,12 @@ fn check_unused(name: &str) -> anyhow::Result<()> {
         Ok(true) => bail!(
             "a trace is already named {name:?}; pick another, or run `ripplecast delete {name}`"
         ),
-        Ok(false) => {}
-        Err(error) => note(format!("warning: the job will start all the same, but {error}")),
+        Ok(false) => Ok(None),
+        Err(error) => {
+            note(format!("warning: the job will start all the same, but {error}"));
+            Ok(Some(began.elapsed()))
+        }
     }
-    Ok(())
 }
 
 fn is_on_cluster(client: Client, name: String) -> anyhow::Result<bool> {
@@ -328,16 +357,25 @@ pub fn import_spool(
     provenance: &Provenance,
 ) -> anyhow::Result<TraceInfo> {
     let spool = Spool::open(path).context("the spool cannot be imported")?;
-    for later in spool::recordings(path).unwrap_or_default().iter().skip(1) {
+    for later in spool::recordings(path)
+        .map_err(|error| SpoolError::Read(path.into(), error))?
+        .iter()
+        .skip(1)
+    {
         note(format!("{} holds another job, to be imported by itself.", later.display()));
     }
-    if spool.has_dropped() {
+    let has_dropped = spool.has_dropped()?;
+    if has_dropped {
+        let source = match client.trace(name) {
+            Err(error) if error.kind == ErrorKind::NotFound => None,
+            trace => Some(trace?.source),
+        };
         ensure!(
-            client.trace(name).is_ok_and(|trace| trace.source == spool.header().source),
+            source.as_ref() == Some(&spool.header().source),
             "this spool has dropped the chunks that its trace acknowledged, so it can only complete that trace"
         );
     }
-    let stubs = spool.stubs();
+    let stubs = spool.stubs()?;
     let elsewhere = || {
         format!(
             "an earlier release uploaded {stubs} of this recording's ranks and removed them from \
@@ -349,7 +387,7 @@ pub fn import_spool(
         let is_new = client.trace(name).is_err_and(|error| error.kind == ErrorKind::NotFound);
         ensure!(!is_new, elsewhere());
     }
-    let provenance = spool::provenance::read(path).merged(provenance);
+    let provenance = spool::provenance::read(path)?.merged(provenance);
     let uploader =
         Uploader::new(client.clone(), name).with_steps(steps).with_provenance(provenance);
     let imported = upload(client, name, options.part, uploader, |sink, meter| {
@@ -359,6 +397,11 @@ pub fn import_spool(
         // Its own cure is another name, or to delete the trace.
         Some(refusal) if stubs > 0 && refusal.kind == ErrorKind::Conflict => {
             anyhow!("{}, and {}", refusal.cause, elsewhere())
+        }
+        Some(refusal) if has_dropped && !options.partial && refusal.kind == ErrorKind::Invalid => {
+            error.context(
+                "the spool has dropped chunks to keep its limit, and cannot send those again",
+            )
         }
         _ => error,
     })

@@ -1,6 +1,5 @@
-//! `slurm`: records every job of a centre from a task prolog, and imports what those leave behind.
+//! `slurm`: records every job of a centre from a task prolog.
 
-use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -8,13 +7,12 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
-use ripplecast_agent::spool::{self, SendOptions, Spool, slurm};
 use ripplecast_agent::{LIBRARY, variable};
-use ripplecast_api::{Client, Provenance, TraceInfo, TraceList, TraceState};
 
-use super::{import_spool, launch};
-use crate::output::{self, Output, note};
-use crate::session::Session;
+use super::collect::collect;
+use super::launch;
+use super::prepare::{Prepared, Task};
+use crate::output::{self, Output};
 use crate::{embedded, files};
 
 /// Set to `off`, it keeps a job from being recorded.
@@ -46,6 +44,9 @@ enum Command {
         spool_limit: ByteSize,
     },
     /// Import and remove your spools that jobs have left, because they were killed or could not upload
+    ///
+    /// Each goes to the cluster that its job uploaded to, unless RIPPLECAST_URL names another. It is
+    /// removed only once a sealed trace has confirmed all of it.
     #[command(after_help = "Example:\n  ripplecast slurm collect --spools /scratch/ripplecast")]
     Collect {
         /// Leave a job that did not end in order, and has written within this time. It may still run
@@ -62,11 +63,8 @@ impl Slurm {
                 let lines = self.prolog(spool_limit.as_u64()).unwrap_or_else(|error| {
                     let is_first = std::env::var("SLURM_PROCID").map_or(true, |task| task == "0");
                     let cause = output::harmless(&format!("{error:#}"));
-                    if is_first {
-                        format!("print ripplecast: this job is not recorded: {cause}\n")
-                    } else {
-                        String::new()
-                    }
+                    let warning = format!("print ripplecast: this job is not recorded: {cause}\n");
+                    String::from_iter(is_first.then_some(warning).into_iter().chain(unloading()))
                 });
                 drop(output::print(lines.as_bytes()));
                 Ok(())
@@ -91,21 +89,8 @@ impl Slurm {
             return Ok(String::new());
         }
         let root = self.root()?;
-        files::create_private_dir(&root)?;
-        let found = root.symlink_metadata()?;
-        ensure!(
-            found.uid() == rustix::process::geteuid().as_raw()
-                && root.metadata()?.mode() & 0o022 == 0,
-            "others can write in {}, and every job would load a library from there",
-            root.display()
-        );
-        // Jobs that began before an upgrade keep their own library.
-        let folder = root.join(format!("library-{:.16}", blake3::hash(LIBRARY).to_hex()));
-        files::create_private_dir(&folder)?;
-        if !folder.join(launch::LIBRARY_FILE).exists() {
-            launch::write_library(&folder)?;
-        }
-        let mut variables = launch::loading_from(&folder)?;
+        let mut variables = launch::loading_from(&library_folder(&root))?;
+        Prepared::new(&root, &Task::Root)?;
         variables.push((variable::SPOOL_ROOT, root.into()));
         variables.push((variable::SPOOL_LIMIT, limit_bytes.to_string().into()));
         variables.extend(
@@ -124,80 +109,38 @@ impl Slurm {
     }
 }
 
-fn collect(root: &Path, idle: Duration, output: Output) -> anyhow::Result<()> {
-    let spools = match slurm::spools(root) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-        found => found.with_context(|| format!("{} cannot be read", root.display()))?,
-    };
-    let (session, mut traces, mut failures) = (Session::open()?, Vec::new(), 0);
-    for spool in spools {
-        let was_idle = is_idle(&spool, idle);
-        for folder in spool::recordings(&spool).unwrap_or_default() {
-            match import(&session.client, &spool, &folder, idle) {
-                Ok(Some(trace)) => {
-                    slurm::remove(&spool, &folder);
-                    traces.push(trace);
-                }
-                Ok(None) => {
-                    note(format!("{} is left, since its job may still run.", folder.display()))
-                }
-                Err(error) => {
-                    note(format!("warning: {} is kept: {error:#}", folder.display()));
-                    failures += 1;
-                }
-            }
-        }
-        if was_idle && spool::recordings(&spool).is_ok_and(|left| left.is_empty()) {
-            let _ = std::fs::remove_dir_all(&spool);
-        }
+/// The line that keeps a step from loading the library that its job script was given.
+fn unloading() -> Option<String> {
+    std::env::var_os(variable::SPOOL_ROOT)?;
+    let others = launch::users_preloads().join(std::ffi::OsStr::new(":")).into_string().ok()?;
+    match others.is_empty() {
+        true => Some("unset LD_PRELOAD\n".into()),
+        false => (!others.contains('\n')).then(|| format!("export LD_PRELOAD={others}\n")),
     }
+}
+
+/// Jobs that began before an upgrade keep their own library.
+fn library_folder(root: &Path) -> PathBuf {
+    root.join(format!("library-{:.16}", blake3::hash(LIBRARY).to_hex()))
+}
+
+/// Whether nobody else can have put a file into a user's root.
+pub(super) fn is_private(root: &Path) -> std::io::Result<bool> {
+    Ok(root.symlink_metadata()?.uid() == rustix::process::geteuid().as_raw()
+        && root.metadata()?.mode() & 0o022 == 0)
+}
+
+pub(super) fn prepare_root(root: &Path) -> anyhow::Result<()> {
+    files::create_private_dir(root)?;
     ensure!(
-        failures == 0,
-        "{failures} of {} spools could not be imported",
-        failures + traces.len()
+        is_private(root)?,
+        "others can write in {}, and every job would load a library from there",
+        root.display()
     );
-    output.show(&TraceList { traces, earlier: None }, |text, list| {
-        text.line(format!(
-            "Imported {}.",
-            output::units::counted(list.traces.len() as u64, "spool")
-        ));
-        list.traces.iter().for_each(|trace| text.line(format!("  {}", trace.trace)));
-    })
-}
-
-fn is_idle(folder: &Path, idle: Duration) -> bool {
-    let is_old = |entry: std::fs::DirEntry| {
-        entry
-            .metadata()
-            .and_then(|it| it.modified())
-            .is_ok_and(|at| at.elapsed().is_ok_and(|age| age >= idle))
-    };
-    std::fs::read_dir(folder).is_ok_and(|entries| entries.flatten().all(is_old))
-}
-
-/// None if its job may still be running.
-fn import(
-    client: &Client,
-    spool: &Path,
-    folder: &Path,
-    idle: Duration,
-) -> anyhow::Result<Option<TraceInfo>> {
-    let recording = Spool::open(folder)?;
-    let (header, partial) = (recording.header(), !recording.is_whole());
-    if recording.is_being_written() || partial && !is_idle(folder, idle) {
-        return Ok(None);
+    let folder = library_folder(root);
+    files::create_private_dir(&folder)?;
+    if !folder.join(launch::LIBRARY_FILE).try_exists()? {
+        launch::write_library(&folder)?;
     }
-    let name = || slurm::trace_name(spool, folder, header);
-    match client.trace(&name()) {
-        Ok(other) if other.source != header.source => slurm::give_up_name(folder)?,
-        Ok(own)
-            if own.state == TraceState::Ready
-                && own.summary.as_ref().is_some_and(|it| it.partial.is_none()) =>
-        {
-            return Ok(Some(own));
-        }
-        _ => {}
-    }
-    let options = SendOptions { partial, ..SendOptions::default() };
-    import_spool(client, folder, &name(), options, None, &Provenance::default()).map(Some)
+    Ok(())
 }

@@ -16,6 +16,9 @@ fn the_ranks_uploads_and_a_later_import_give_the_same_labels_and_time() {
     assert_eq!(live["labels"], json!({ "build": "v1", "slurm_job_id": "4711" }));
     let later = site.json("import spool --name later --label build=v2");
     assert_eq!(later["labels"], json!({ "build": "v2", "slurm_job_id": "4711" }));
-    let noted = ripplecast_agent::spool::provenance::read(&site.path("spool")).recorded_at.unwrap();
+    let noted = ripplecast_agent::spool::provenance::read(&site.path("spool"))
+        .unwrap()
+        .recorded_at
+        .unwrap();
     assert_eq!([&live["recorded_at"], &later["recorded_at"]], [&json!(noted); 2]);
 }

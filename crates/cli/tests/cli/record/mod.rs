@@ -10,6 +10,7 @@ mod labels;
 mod launching;
 mod lines;
 mod marks;
+mod only_copy;
 mod recorded;
 mod safety;
 mod signals;

@@ -1,0 +1,65 @@
+//! Removes a spool that its job made for itself, once the job's trace is sealed.
+//!
+//! An agent that has declared ranks, for itself or as its host's leader, asks for the seal when it ends.
+//! So the last of them finds the trace whole. Each removes the files that it declared, which spreads
+//! the work over the hosts, and the first also takes those of agents that have left by then.
+
+use std::path::Path;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use ripplecast_api::upload::Uploader;
+use ripplecast_trace::{RankId, TraceHeader};
+
+use super::Tail;
+use crate::spool::{Spool, ranks_in, remove_remains};
+
+/// Before each request for the seal, for other hosts' last uploads.
+const SEAL_PAUSES_MS: [u64; 4] = [0, 50, 150, 400];
+/// So many files of other agents go before the folder is listed again.
+const SWEEP_RANKS: usize = 1024;
+
+/// The ranks that this process has declared. None once it has turned to removing them.
+#[derive(Clone)]
+pub struct Declared(Arc<Mutex<Option<Vec<RankId>>>>);
+
+impl Declared {
+    pub fn new() -> Self {
+        Self(Arc::new(Mutex::new(Some(Vec::new()))))
+    }
+
+    /// Returns false if that comes too late.
+    pub fn take_from(&self, tail: &mut Tail) -> bool {
+        let mut ranks = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        ranks.as_mut().map(|ranks| ranks.append(&mut tail.declared)).is_some()
+    }
+
+    pub fn finish(&self) -> Vec<RankId> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).take().unwrap_or_default()
+    }
+}
+
+/// After a failure, the rest is left for `slurm collect`.
+pub fn remove_when_sealed(
+    (spool, folder): (&Path, &Path),
+    header: &TraceHeader,
+    declared: Vec<RankId>,
+    uploader: &Uploader,
+) -> Result<(), Box<dyn std::error::Error>> {
+    let remove =
+        |ranks: Vec<RankId>| Spool::of_ended(folder, header, ranks)?.remove_saved(uploader);
+    let is_sealed = SEAL_PAUSES_MS.into_iter().any(|pause_ms| {
+        std::thread::sleep(Duration::from_millis(pause_ms));
+        uploader.finish_part() == Ok(true)
+    });
+    if !is_sealed || !remove(declared)? {
+        return Ok(());
+    }
+    let mut next = RankId(0);
+    loop {
+        let left = Vec::from_iter(ranks_in(folder)?.range(next..).take(SWEEP_RANKS).copied());
+        let Some(last) = left.last() else { return Ok(remove_remains(spool, folder)?) };
+        next = RankId(last.0 + 1);
+        remove(left)?;
+    }
+}

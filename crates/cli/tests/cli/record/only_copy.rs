@@ -1,0 +1,204 @@
+//! A spool's file goes only when a sealed trace holds it, and a spool that fails never holds a job up.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::{Child, Command, Output, Stdio};
+
+use ripplecast_agent::spool::{self, Spool};
+use rustix::process::Signal;
+use serde_json::Value;
+
+use super::{PROGRAMS, build, compile, script};
+use crate::support::{Site, eventually, free_address, int, succeeded};
+
+const COLLECT: &str = "--json slurm collect --spools spools --idle 0s";
+
+fn site(servers: usize) -> Option<Site> {
+    let site = if servers == 0 { Site::embedded() } else { Site::cluster(servers) };
+    let library = ["-shared", "-fPIC", &format!("{PROGRAMS}/faulty.c"), "-o", "faulty.so"];
+    (build(&site, "mpich", "steps") && compile(&site, "/usr/bin/cc", &library)).then_some(site)
+}
+
+/// Starts a line of a job script, with the variables that the prolog gives it.
+fn start(site: &Site, line: &str) -> Child {
+    let (ours, lines) = (site.command(""), site.text("slurm prolog --spools spools"));
+    let mut shell = Command::new("sh");
+    shell.envs(ours.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    shell.envs(lines.lines().filter_map(|line| line.strip_prefix("export ")?.split_once('=')));
+    shell.env("SLURM_JOB_ID", "7").args(["-c", line]).current_dir(site.path(""));
+    shell.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap()
+}
+
+/// Its warnings.
+fn finish(site: &Site, job: Child) -> String {
+    fs::write(site.path("go-on"), []).unwrap();
+    let ended = job.wait_with_output().unwrap();
+    let said = String::from_utf8_lossy(&ended.stderr).into_owned();
+    assert!(ended.status.success(), "{said}");
+    said
+}
+
+fn with_fault(site: &Site, fault: &str, line: &str) -> Output {
+    let mut command = site.command(line);
+    command.env("LD_PRELOAD", site.path("faulty.so")).env("FAULT", fault);
+    command.env("PATH", format!("{}:/usr/bin:/bin", site.path("").display())).output().unwrap()
+}
+
+fn recordings(site: &Site) -> Vec<PathBuf> {
+    let root = site.path(&format!("spools/{}", rustix::process::geteuid().as_raw()));
+    let spools = spool::slurm::spools(&root).unwrap();
+    spools.iter().flat_map(|spool| spool::recordings(spool).unwrap()).collect()
+}
+
+fn ready_traces(site: &Site) -> Vec<Value> {
+    for trace in site.client().traces().unwrap().traces {
+        site.text(&format!("wait {}", trace.trace));
+    }
+    site.json("traces")["traces"].as_array().unwrap().clone()
+}
+
+/// How many chunks of rank 0 the only trace has.
+fn chunks(site: &Site) -> usize {
+    let client = site.client();
+    let Some(trace) = client.traces().unwrap().traces.pop() else { return 0 };
+    let path = |number| format!("/v1/uploads/{}/chunks/0/{number}", trace.id);
+    (0u32..).take_while(|&number| client.get_bytes(&path(number), &()).is_ok()).count()
+}
+
+#[test]
+fn short_launches_that_share_a_spool_each_have_a_trace() {
+    let Some(site) = site(2) else { return };
+    finish(&site, start(&site, "seq 3 32 | xargs -P 6 -L 1 ./steps"));
+    site.text(COLLECT);
+    let mut steps = Vec::from_iter(ready_traces(&site).iter().map(|trace| int(&trace["steps"])));
+    steps.sort_unstable();
+    assert_eq!(steps, Vec::from_iter(3..=32));
+}
+
+#[test]
+fn a_ready_trace_of_the_same_recording_is_no_proof_unless_it_has_every_chunk() {
+    let Some(site) = site(2) else { return };
+    finish(&site, start(&site, "RIPPLECAST_URL= SLURM_STEP_ID=0 ./steps 1500"));
+    let file = recordings(&site)[0].join("rank-0.spool");
+    let whole = fs::read(&file).unwrap();
+    fs::create_dir(site.path("start")).unwrap();
+    fs::write(site.path("start/rank-0.spool"), &whole[..whole.len() - 1]).unwrap();
+    site.text("import start --name slurm-7.0 --partial");
+    assert!(site.error(COLLECT).contains("has not confirmed"));
+    assert_eq!(fs::read(file).unwrap(), whole);
+}
+
+#[test]
+fn a_launch_with_an_unrecorded_rank_keeps_its_spool_for_a_partial_trace() {
+    let Some(site) = site(2) else { return };
+    finish(&site, start(&site, "mpirun.mpich -n 2 ./steps 9 : -n 1 env -u LD_PRELOAD ./steps 9"));
+    assert_eq!(Spool::open(&recordings(&site)[0]).unwrap().ranks().len(), 2);
+    eventually("it is collected", || {
+        !site.text(COLLECT).is_empty() && recordings(&site).is_empty()
+    });
+    assert!(ready_traces(&site)[0]["partial"].is_string());
+}
+
+#[test]
+fn a_failed_last_upload_warns_and_is_collected_into_the_jobs_own_cluster() {
+    let Some(mut site) = site(2) else { return };
+    let job = start(&site, "mpirun.mpich -n 2 ./steps 12 pause");
+    eventually("it uploads", || chunks(&site) > 0);
+    (0..2).for_each(|server| site.signal(server, Signal::KILL));
+    let said = finish(&site, job);
+    assert!(said.contains("slurm collect") || said.contains("may be cut off"), "{said}");
+    site.up(2);
+    eventually("it is collected", || {
+        succeeded(COLLECT, site.command(COLLECT).env_remove("RIPPLECAST_URL").output().unwrap());
+        recordings(&site).is_empty()
+    });
+    assert!(!site.path("home").exists());
+    assert_eq!(ready_traces(&site)[0]["steps"], 12);
+}
+
+#[test]
+fn a_job_sends_a_restored_cluster_what_the_backup_lacks() {
+    struct Server(Child);
+    impl Drop for Server {
+        fn drop(&mut self) {
+            let _ = self.0.kill().and_then(|()| self.0.wait());
+        }
+    }
+    let (Some(mut site), address) = (site(0), free_address()) else { return };
+    site.cluster = Some(serde_json::json!({ "url": format!("http://{address}"), "token": "" }));
+    let serve = |data: &str| {
+        let mut command = site.command(&format!("serve --alone --data {data} --listen {address}"));
+        let server = Server(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+        eventually("it serves", || site.client().traces().is_ok());
+        server
+    };
+    let first = serve("first");
+    let job = start(&site, "mpirun.mpich -n 2 ./steps 12 pause");
+    eventually("it uploads", || chunks(&site) > 0);
+    site.text("backup backups");
+    let saved = chunks(&site);
+    eventually("it has gone on", || chunks(&site) > saved + 1);
+    drop(first);
+    // Elsewhere, so that the job cannot open a trace on it first.
+    let elsewhere = free_address();
+    let mut command = site.command(&format!("serve --alone --data second --listen {elsewhere}"));
+    let empty = Server(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    let there = |line| site.command(line).env("RIPPLECAST_URL", &elsewhere).output().unwrap();
+    eventually("it serves", || there("traces").status.success());
+    succeeded("the restore", there("cluster init --from backups"));
+    drop(empty);
+    let _second = serve("second");
+    eventually("the gap is filled", || chunks(&site) > saved + 1);
+    finish(&site, job);
+    site.text(COLLECT);
+    assert_eq!(ready_traces(&site)[0]["steps"], 12);
+}
+
+#[test]
+fn collect_leaves_a_running_job_whatever_its_file_system_cannot_tell() {
+    let Some(site) = site(2) else { return };
+    let job = start(&site, "mpirun.mpich -n 2 ./steps 12 pause");
+    eventually("it uploads", || chunks(&site) > 0);
+    let running = recordings(&site);
+    for (queue, succeeds) in [("echo 7", true), ("exit 1", false)] {
+        script(&site, "squeue", queue);
+        assert_eq!(with_fault(&site, "locks", COLLECT).status.success(), succeeds);
+        assert_eq!(recordings(&site), running);
+    }
+    let later = running[0].with_file_name("slurm-8.0/job-2");
+    fs::create_dir_all(&later).unwrap();
+    fs::copy(running[0].join("rank-0.spool"), later.join("rank-0.spool")).unwrap();
+    assert!(!with_fault(&site, "stat", COLLECT).status.success());
+    assert!(later.join("rank-0.spool").exists());
+    finish(&site, job);
+}
+
+#[test]
+fn a_spool_is_refused_from_when_another_job_is_given_it() {
+    let site = Site::embedded();
+    script(&site, "job", "touch begun; until [ -e go-on -o ! -e job ]; do sleep 0.05; done");
+    let mut first = site.command("record --name a --offline --spool s -- ./job");
+    let mut first = first.stderr(Stdio::null()).spawn().unwrap();
+    eventually("its job runs", || site.path("begun").exists());
+    for name in ["a", "b"] {
+        assert!(site.error(&format!("record --name {name} --spool s --env")).contains("reserved"));
+    }
+    fs::write(site.path("go-on"), []).unwrap();
+    first.wait().unwrap();
+    (0..2).for_each(|_| drop(site.text("record --name b --offline --spool s --env")));
+    assert!(site.error("record --name c --spool s --env").contains("reserved"));
+}
+
+#[test]
+fn a_job_starts_though_its_spool_hangs_or_cannot_be_written() {
+    let Some(site) = site(0) else { return };
+    for hangs in [false, true] {
+        if hangs {
+            fs::write(site.path("is-frozen"), []).unwrap();
+        }
+        let lines = succeeded("prolog", with_fault(&site, "hang", "slurm prolog --spools frozen"));
+        assert!(lines.starts_with("print ") && !lines.contains("export"), "{lines}");
+        let record = with_fault(&site, "hang", "record --name t --spool frozen -- echo ran");
+        assert_eq!((record.status.code(), &record.stdout[..]), (Some(1), &b"ran\n"[..]));
+    }
+}
