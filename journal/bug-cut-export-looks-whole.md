@@ -1,4 +1,21 @@
-# Over HTTP/1.0 a cut export ended like a whole one
+# A cut export ended like a whole one
+
+## Behind a proxy that sends no chunks
+
+**Found by** a tester of the connectors (a model) that had not written the code.
+
+**Showed as** 1 to 3% of an export, saved as whole by the command and by Python, behind nginx with `chunked_transfer_encoding off`.
+
+**Cause.** The server repeated the caller's end mark only over HTTP/1.0, but it cannot know what a proxy does further on. Python and the pages sent no mark, and reports had none.
+
+**Fix.** One layer ends every file with the mark (`server/src/http/ending.rs`), and the command, Python and the pages all check it. If a proxy drops the header, a file counts only with
+the mark, a length or chunks. JSON needs no mark: a cut reply does not parse, and is now fetched again.
+
+**Tests.** `export_files::over_http_1_1_files_end_with_the_callers_mark_too_...`, `strangers::a_file_whose_length_and_header_are_dropped_...`, and Python's `test_an_export_with_no_length_...`.
+
+**Cost.** 32 bytes a file. A client of one's own that sends no mark, such as plain `curl`, still cannot see a cut behind such a proxy, since the cut and the whole reply end alike.
+
+## Over HTTP/1.0
 
 **Found by** a tester of the clients (a model) that had not written the code.
 

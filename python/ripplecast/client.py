@@ -6,6 +6,7 @@ import os
 import uuid
 import warnings
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from urllib.parse import quote, urlsplit
 
 import pandas as pd
@@ -37,7 +38,7 @@ def connect(
     url = "" if home else url or os.environ.get("RIPPLECAST_URL", "").strip()
     token = token or os.environ.get("RIPPLECAST_TOKEN", "")
     addresses = [part.strip().rstrip("/") for part in url.split(",") if part.strip()]
-    servers = [part if "://" in part else f"http://{part}" for part in addresses]
+    servers = [_base_url(address) for address in addresses]
     # Any user can listen on a loopback port. The command checks who does before it sends a token.
     if servers and not (any(map(_is_plain_loopback, servers)) and find_command()):
         ca = ca or os.environ.get("RIPPLECAST_CA") or None
@@ -45,6 +46,18 @@ def connect(
     settings = {"RIPPLECAST_URL": url, "RIPPLECAST_TOKEN": token}
     gateway = Gateway({**settings, "RIPPLECAST_HOME": os.fspath(home)} if home else settings)
     return Client(Transport([gateway.url], gateway.key, None, patience_s), gateway)
+
+
+def _base_url(address: str) -> str:
+    """The socket library would take a port past 65535 for another."""
+    server = address if "://" in address else f"http://{address}"
+    with suppress(ValueError):
+        url = urlsplit(server)
+        has_sound_port = url.port is not None or not url.netloc.endswith(":")
+        if url.scheme in ("http", "https") and url.hostname and has_sound_port:
+            return server
+    cure = "write it as http://HOST:PORT with a port up to 65535, and commas between several"
+    raise Error("invalid", f"{address!r} is no server's address", cure)
 
 
 def _is_plain_loopback(server: str) -> bool:

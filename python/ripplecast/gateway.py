@@ -40,6 +40,8 @@ class Gateway:
             opened = json.loads(self._process.stdout.readline() or "{}")
             if "url" not in opened:
                 self.close()
+                if "error" in opened:
+                    raise Error.of(opened["error"])
                 log.seek(0)
                 raise Error("unavailable", log.read().strip() or f"`ripplecast ui` said {opened}")
         self.url: str = opened["url"].partition("/#")[0]

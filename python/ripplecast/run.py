@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import os
-import uuid
 from collections.abc import Mapping
 from io import BytesIO
 from pathlib import Path
@@ -11,8 +10,9 @@ from typing import Literal
 
 import pandas as pd
 
+from .draft import draft_of
 from .frames import Ranks, Steps, frame, spelt
-from .transport import Json, Transport
+from .transport import Error, Json, Transport
 
 
 class Run:
@@ -20,6 +20,7 @@ class Run:
 
     def __init__(self, transport: Transport, info: Json) -> None:
         self._transport, self.info = transport, info
+        self._cluster = transport.cluster
         self.id: str = info["run"]
         self.trace: str = info["trace"]
 
@@ -28,7 +29,18 @@ class Run:
 
     def ask(self, question: str, **query: object) -> Json:
         """The reply to any question that /openapi.json lists, such as `heat-map`."""
-        return self._transport.json(f"/v1/runs/{self.id}/{question}", query)
+        reply = self._transport.json(f"/v1/runs/{self.id}/{question}", query)
+        self._check_same_run()
+        return reply
+
+    def _check_same_run(self) -> None:
+        """A cluster that has taken over the addresses may have another run of this name."""
+        cluster = self._transport.cluster
+        if cluster != self._cluster:
+            now = self._transport.json(f"/v1/runs/{self.id}", {})
+            if any(now.get(name) != self.info[name] for name in ("trace", "digest")):
+                raise Error("not_found", f"another cluster answers now, and lacks this {self.id}")
+            self._cluster = cluster
 
     def findings(self, steps: Steps = None) -> pd.DataFrame:
         """What made the run slow, largest gain first. `attrs["answer"]` is the verdict."""
@@ -109,6 +121,7 @@ class Run:
         table = BytesIO()
         query = _selection("parquet", steps, ranks, chain)
         self._transport.save(f"/v1/runs/{self.id}/export", query, table)
+        self._check_same_run()
         events = pd.read_parquet(table, dtype_backend="numpy_nullable")
         events.attrs = {name: self.info[name] for name in ("run", "trace", "partial")}
         return events
@@ -131,13 +144,9 @@ class Run:
 
     def _write(self, question: str, query: Mapping[str, object], path: Path) -> None:
         """The file appears only once it is whole."""
-        draft = path.with_name(f".{uuid.uuid4().hex}")
-        try:
-            with draft.open("xb") as sink:
-                self._transport.save(f"/v1/runs/{self.id}/{question}", query, sink)
-            draft.replace(path)
-        finally:
-            draft.unlink(missing_ok=True)
+        with draft_of(path) as sink:
+            self._transport.save(f"/v1/runs/{self.id}/{question}", query, sink)
+            self._check_same_run()
 
 
 def _selection(format: str, steps: Steps, ranks: Ranks, chain: int | None) -> Json:

@@ -7,21 +7,31 @@ import socket
 import ssl
 import threading
 import time
-from collections.abc import Iterator, Mapping
+import uuid
+from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
-from http.client import HTTPConnection, HTTPException, HTTPSConnection, IncompleteRead
-from io import BytesIO
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from typing import IO, Any
 from urllib.parse import urlencode, urlsplit
 
+from .ending import END, content
+
 Json = dict[str, Any]
+# Reads a successful reply, given the mark that its call had.
+_Take = Callable[[HTTPResponse, str], None]
 
 # An answer may take long, so a call has no deadline. Its server must only show that it lives.
 QUIET_S = 1.5
 PROBE_S = 2.5
 RETRY_S = 0.3
+# Ends a call whose own connection alone has died.
+SOCKET_S = 300
 # They date a call, and keep it within one cluster.
-VERSION, CLUSTER = "Ripplecast-Version", "Ripplecast-Cluster"
+VERSION, CLUSTER, SERVERS = "Ripplecast-Version", "Ripplecast-Cluster", "Ripplecast-Servers"
+MOST_SERVERS = 32
+# With these a proxy may do better later.
+BUSY_PROXY = (408, 429, 502, 503, 504)
 
 
 class Error(Exception):
@@ -54,20 +64,49 @@ class Transport:
         self, servers: list[str], token: str | None, ca: str | None, patience_s: float
     ) -> None:
         self._servers, self._patience_s = servers, patience_s
+        self._named = servers[:MOST_SERVERS]
         self._tls = ssl.create_default_context(cafile=ca)
         self._headers = {"Content-Type": "application/json", VERSION: "0"}
+        if len(servers) > 1:
+            self._headers[SERVERS] = ",".join(self._named)
         if token:
             self._headers["Authorization"] = f"Bearer {token.strip()}"
+        self.cluster: str | None = None
 
     def json(self, path: str, query: Mapping[str, object], body: Json | None = None) -> Json:
-        reply = BytesIO()
-        self.save(path, query, reply, body)
-        return dict(json.loads(reply.getvalue()))
+        """A call with a body is a POST."""
+        answer: Json = {}
 
-    def save(
-        self, path: str, query: Mapping[str, object], sink: IO[bytes], body: Json | None = None
-    ) -> None:
-        """Leaves one whole reply in `sink`. A call with a body is a POST."""
+        def take(reply: HTTPResponse, mark: str) -> None:
+            try:
+                answer.update(json.loads(b"".join(content(reply, mark, is_file=False))))
+            except (ValueError, TypeError):
+                if reply.headers.get_content_type() == "application/json":
+                    raise HTTPException("the reply was cut short") from None
+                raise _foreign(reply.status) from None
+
+        self._call(path, query, None if body is None else json.dumps(body, default=_plain), take)
+        return answer
+
+    def save(self, path: str, query: Mapping[str, object], sink: IO[bytes]) -> None:
+        """Leaves one whole file in `sink`."""
+
+        def take(reply: HTTPResponse, mark: str) -> None:
+            if reply.headers.get_content_type() == "text/html" and not (
+                END in reply.headers or "Content-Disposition" in reply.headers
+            ):
+                raise _foreign(reply.status)
+            sink.seek(0)
+            sink.truncate()
+            for piece in content(reply, mark, is_file=True):
+                try:
+                    sink.write(piece)
+                except OSError as error:
+                    raise _SinkError(error) from None
+
+        self._call(path, query, None, take)
+
+    def _call(self, path: str, query: Mapping[str, object], body: str | None, take: _Take) -> None:
         given = {
             name: json.dumps(value) if isinstance(value, bool) else value
             for name, value in query.items()
@@ -75,16 +114,19 @@ class Transport:
         }
         target = f"{path}?{urlencode(given, doseq=True)}" if given else path
         deadline = None
-        while failures := self._round(target, body, sink):
+        while failures := self._round(target, body, take):
             # What a server said explains more than another's silence.
             said = [failure for failure in failures if isinstance(failure, Error)]
             cure = "check RIPPLECAST_URL and RIPPLECAST_CA, and that the cluster is up"
+            # After a recovery, the old cluster may still run at some of the addresses.
+            if denied := [it for it in said if it.kind == "unauthenticated"]:
+                raise denied[0]
             error = (
                 said[0]
                 if said
                 else Error("unavailable", f"no server answered: {failures[0]}", cure)
             )
-            firm = (ConnectionRefusedError, socket.gaierror, ssl.SSLCertVerificationError)
+            firm = (ConnectionRefusedError, socket.gaierror, ssl.SSLCertVerificationError, _Foreign)
             was_reached = self._headers[VERSION] != "0"
             is_hopeless = not was_reached and all(isinstance(it, firm) for it in failures)
             deadline = deadline or time.monotonic() + self._patience_s
@@ -93,15 +135,15 @@ class Transport:
                 raise error
             time.sleep(pause_s)
 
-    def _round(self, target: str, body: Json | None, sink: IO[bytes]) -> list[Exception]:
+    def _round(self, target: str, body: str | None, take: _Take) -> list[Exception]:
         """Gives each server's passing failure, or nothing once one has answered."""
         servers = self._servers
         failures: list[Exception] = []
         for at, server in enumerate(servers):
             try:
-                self._attempt(server, target, body, sink)
+                self._attempt(server, target, body, take)
             except Error as error:
-                if error.retry_after_s is None:
+                if error.retry_after_s is None and error.kind != "unauthenticated":
                     raise
                 failures.append(error)
             except _SinkError as error:
@@ -113,25 +155,38 @@ class Transport:
                 return []
         return failures
 
-    def _attempt(self, server: str, target: str, body: Json | None, sink: IO[bytes]) -> None:
+    def _attempt(self, server: str, target: str, body: str | None, take: _Take) -> None:
+        meant, mark = self.cluster, uuid.uuid4().hex
+        headers = self._headers | {END: mark} | ({CLUSTER: meant} if meant else {})
         with closing(self._connect(server)) as connection, self._watched(server, connection.sock):
-            method, data = ("GET", None) if body is None else ("POST", json.dumps(body))
-            connection.request(method, urlsplit(server).path + target, data, self._headers)
+            method = "GET" if body is None else "POST"
+            connection.request(method, urlsplit(server).path + target, body, headers)
             reply = connection.getresponse()
-            self._headers = self._headers | {
-                name: reply.headers[name] for name in (VERSION, CLUSTER) if name in reply.headers
-            }
-            if reply.status != 200:
-                raise _failure(reply.status, reply.read())
-            sink.seek(0)
-            sink.truncate()
-            while piece := reply.read(1 << 20):
-                try:
-                    sink.write(piece)
-                except OSError as error:
-                    raise _SinkError(error) from None
-            if reply.length:
-                raise IncompleteRead(b"", reply.length)
+            own = reply.headers.get(CLUSTER)
+            # Only a server that takes a call shows that it is of the right cluster.
+            is_taken = reply.status not in (401, 503)
+            if is_taken:
+                self.cluster = self.cluster or own
+            if own in (None, self.cluster) and VERSION in reply.headers:
+                self._headers = self._headers | {VERSION: reply.headers[VERSION]}
+            if reply.status == 200:
+                return take(reply, mark)
+            failure = _failure(reply.status, reply.read())
+        if reply.status == 503 and own and own != meant and self._settle_on(server, own):
+            return self._attempt(server, target, body, take)
+        raise failure
+
+    def _settle_on(self, server: str, own: str) -> bool:
+        """Turns to `own`, the cluster of `server`, unless another answers at one of the addresses.
+
+        One that is known is given up only if every address leads to the new one.
+        """
+        with ThreadPoolExecutor(MOST_SERVERS) as pool:
+            probed = pool.map(self._probe, [it for it in self._named if it != server])
+        others = {None if it is None else it.headers.get(CLUSTER) for it in probed}
+        if others <= ({own} if self.cluster else {own, None}):
+            self.cluster, self._headers = own, self._headers | {VERSION: "0"}
+        return self.cluster == own
 
     def _connect(self, server: str) -> HTTPConnection:
         url = urlsplit(server)
@@ -143,11 +198,11 @@ class Transport:
         connection.connect()
         return connection
 
-    def _is_alive(self, server: str) -> bool:
+    def _probe(self, server: str) -> HTTPResponse | None:
         with suppress(OSError, HTTPException), closing(self._connect(server)) as probe:
             probe.request("GET", urlsplit(server).path + "/healthz")
-            return probe.getresponse().status < 500
-        return False
+            return probe.getresponse()
+        return None
 
     @contextmanager
     def _watched(self, server: str, connected: socket.socket) -> Iterator[None]:
@@ -156,11 +211,12 @@ class Transport:
 
         def watch() -> None:
             while not done.wait(QUIET_S):
-                if not self._is_alive(server):
+                probed = self._probe(server)
+                if probed is None or probed.status >= 500:
                     with suppress(OSError):
                         connected.shutdown(socket.SHUT_RDWR)
 
-        connected.settimeout(None)
+        connected.settimeout(SOCKET_S)
         threading.Thread(target=watch, daemon=True).start()
         try:
             yield
@@ -172,9 +228,26 @@ class _SinkError(Exception):
     """Carries the failure of a local write, which no other server would cure."""
 
 
-def _failure(status: int, body: bytes) -> Error:
+class _Foreign(HTTPException):
+    """A reply that no Ripplecast server made."""
+
+
+def _foreign(status: int) -> Exception:
+    cause = f"a reply with status {status} is not Ripplecast's"
+    if status in BUSY_PROXY:
+        return Error("unavailable", cause, "check the address")
+    return _Foreign(cause)
+
+
+def _failure(status: int, body: bytes) -> Exception:
     try:
         return Error.of(json.loads(body))
     except (ValueError, KeyError, TypeError):
-        kind = "unavailable" if status in (502, 503, 504) else "invalid"
-        return Error(kind, f"a reply with status {status} is not Ripplecast's", "check the address")
+        return _foreign(status)
+
+
+def _plain(value: object) -> object:
+    """Python's own number or list, for one out of a frame."""
+    if not hasattr(value, "tolist"):
+        raise Error("invalid", f"{value!r} cannot be sent", "give a number, a text or a list")
+    return value.tolist()

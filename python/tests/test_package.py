@@ -14,6 +14,7 @@ from pathlib import Path
 from unittest.mock import patch
 
 import ripplecast
+from test_strangers import Strangers
 
 
 def command(line):
@@ -85,10 +86,22 @@ class Answers:
         self.assertEqual(Path("t.csv").read_bytes(), Path("same.csv").read_bytes())
 
 
-class Home(Answers, unittest.TestCase):
+class Home(Answers, Strangers, unittest.TestCase):
     def setUp(self):
         self.client = ripplecast.connect()
         self.addCleanup(self.client.close)
+
+    def test_an_export_goes_through_a_link_and_keeps_the_mode(self):
+        Path("private.csv").touch(0o600)
+        Path("link.csv").symlink_to("private.csv")
+        self.client.run("t").export("link.csv", "csv", 3)
+        self.assertTrue(Path("link.csv").is_symlink() and Path("private.csv").read_text())
+        self.assertEqual(Path("private.csv").stat().st_mode & 0o777, 0o600)
+
+    def test_a_what_if_takes_numbers_out_of_frames(self):
+        rank = self.client.run("t").chain(12)["rank"].iloc[-1]
+        delayed = self.client.what_if("t", delay={"rank": rank, "step": 3, "for": "1ms"})
+        self.assertEqual(delayed.id, command("run t --delay rank=40,step=3,for=1ms")["run"])
 
     def test_the_notebook_runs(self):
         notebook = json.loads((Path(__file__).parents[2] / "examples/slow_job.ipynb").read_text())
@@ -135,7 +148,9 @@ class Cluster(Answers, unittest.TestCase):
         with self.assertRaises(ripplecast.Error) as refused:
             directly(token="wrong").traces()
         self.assertEqual(refused.exception.kind, "unauthenticated")
-        self.assertRaisesRegex(ripplecast.Error, "token", ripplecast.connect, token="wrong")
+        with self.assertRaisesRegex(ripplecast.Error, "token") as refused:
+            ripplecast.connect(token="wrong")
+        self.assertEqual(refused.exception.kind, "unauthenticated")
         with socket.socket() as closed:
             closed.bind(("127.0.0.1", 0))
             client = directly(f"127.0.0.1:{closed.getsockname()[1]}")

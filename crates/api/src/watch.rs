@@ -48,6 +48,9 @@ pub struct Standstill {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct JobStatus {
     pub trace: String,
+    /// It tells this job from a later one of the same name.
+    #[serde(default)]
+    pub id: crate::TraceId,
     pub state: JobState,
     /// The status in a few sentences.
     pub answer: String,

@@ -82,7 +82,7 @@ impl Access {
             lock.iter().for_each(|lock| drop(lock.lock_shared()));
             let secret = read_secret(folder)?;
             // A folder made for no hosts has a secret alone, which is enough on loopback.
-            if loopback && !folder.join(CERTIFICATE_FILE).exists() {
+            if loopback && !folder.join(CERTIFICATE_FILE).try_exists()? {
                 return Ok(Self { secret, tls: None, folder: noted_in });
             }
             let [authority, certificate, key] =
@@ -154,7 +154,7 @@ pub fn note_token(folder: &Path, cluster: &str, token: &str) -> io::Result<()> {
         return Err(io::Error::other(format!("{cluster:?} is no cluster's id")));
     }
     let name = format!("admin.{cluster}.token");
-    if read(folder, &name).is_ok_and(|noted| noted.trim() == token) {
+    if read_if_present(folder, &name)?.is_some_and(|noted| noted.trim() == token) {
         return Ok(());
     }
     write(folder, ADMIN_TOKEN_FILE, token)?;
@@ -164,6 +164,19 @@ pub fn note_token(folder: &Path, cluster: &str, token: &str) -> io::Result<()> {
 fn read(folder: &Path, name: &str) -> io::Result<String> {
     let text = std::fs::read_to_string(folder.join(name));
     text.map_err(|error| io::Error::new(error.kind(), format!("{name}: {error}")))
+}
+
+/// A link to a file that is out of reach is not absent, and nor is a file that cannot be looked at.
+fn is_absent(folder: &Path, name: &str) -> io::Result<bool> {
+    match folder.join(name).symlink_metadata() {
+        Ok(_) => Ok(false),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
+        Err(error) => Err(io::Error::new(error.kind(), format!("{name}: {error}"))),
+    }
+}
+
+fn read_if_present(folder: &Path, name: &str) -> io::Result<Option<String>> {
+    (!is_absent(folder, name)?).then(|| read(folder, name)).transpose()
 }
 
 pub fn read_secret(folder: &Path) -> io::Result<String> {
@@ -226,11 +239,12 @@ pub fn set_up(folder: &Path, hosts: &[String]) -> Result<String, ApiError> {
         let mut options = File::options();
         let lock = options.append(true).create(true).mode(0o600).open(folder.join(LOCK_FILE))?;
         lock.lock()?;
-        if !folder.join(SECRET_FILE).exists() {
+        if is_absent(folder, SECRET_FILE)? {
             write(folder, SECRET_FILE, &random_text())?;
         }
         let access = Access { secret: read_secret(folder)?, tls: None, folder: None };
-        let earlier = read(folder, ADMIN_TOKEN_FILE).ok().filter(|it| access.is_an_admin_token(it));
+        let earlier =
+            read_if_present(folder, ADMIN_TOKEN_FILE)?.filter(|it| access.is_an_admin_token(it));
         let token = earlier.map_or_else(|| access.admin_token(0), |it| it.trim().to_owned());
         write(folder, ADMIN_TOKEN_FILE, &token)?;
         if !hosts.is_empty() {
@@ -250,10 +264,7 @@ fn listed_bytes(hosts: &[String]) -> usize {
 
 /// Notes these hosts, and gives them with the earlier ones.
 fn add_hosts(folder: &Path, hosts: &[String]) -> io::Result<Vec<String>> {
-    let earlier = match read(folder, HOSTS_FILE) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
-        earlier => earlier?,
-    };
+    let earlier = read_if_present(folder, HOSTS_FILE)?.unwrap_or_default();
     let earlier = earlier.split_whitespace().filter(|old| hosts.iter().all(|new| new != old));
     let mut all = hosts.to_vec();
     let mut size_bytes = listed_bytes(hosts);
@@ -270,9 +281,16 @@ fn certify(folder: &Path, hosts: &[String]) -> Result<(), Box<dyn std::error::Er
     authority.distinguished_name.push(DnType::CommonName, "Ripplecast cluster authority");
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    if !folder.join(AUTHORITY_FILE).exists() {
-        let key = KeyPair::generate_for(KEY_ALGORITHM)?;
-        write(folder, AUTHORITY_KEY_FILE, &key.serialize_pem())?;
+    if is_absent(folder, AUTHORITY_FILE)? {
+        // Clients may hold the certificate of a key that is still here.
+        if is_absent(folder, AUTHORITY_KEY_FILE)? {
+            write(
+                folder,
+                AUTHORITY_KEY_FILE,
+                &KeyPair::generate_for(KEY_ALGORITHM)?.serialize_pem(),
+            )?;
+        }
+        let key = KeyPair::from_pem(&read(folder, AUTHORITY_KEY_FILE)?)?;
         write(folder, AUTHORITY_FILE, &authority.self_signed(&key)?.pem())?;
     }
     let issuer = Issuer::new(authority, KeyPair::from_pem(&read(folder, AUTHORITY_KEY_FILE)?)?);

@@ -61,13 +61,23 @@ export function parse(text) {
   return JSON.parse(text, /"seed":\d{16}/.test(text) ? exact : undefined);
 }
 
+const END = 'Ripplecast-End';
+
+/** A reply that repeats the call's mark is whole only if it ends with it. @param {Response} response */
+async function wholeFile(response) {
+  const [file, mark] = [await response.blob(), response.headers.get(END) ?? ''];
+  const length = Math.max(file.size - mark.length, 0);
+  if (await file.slice(length).text() !== mark) throw new Error('the reply was cut short');
+  return file.slice(0, length, file.type);
+}
+
 /** Every call is safe to repeat. @param {string} path @param {AbortSignal} signal @param {object} [body] @returns {Promise<any>} */
 async function call(path, signal, body, isFile = false) {
-  const headers = { 'Content-Type': 'application/json', ...(hasSecret() && { Authorization: `Bearer ${secret()}` }) };
+  const headers = { 'Content-Type': 'application/json', ...(isFile && { [END]: newKey() }), ...(hasSecret() && { Authorization: `Bearer ${secret()}` }) };
   const request = { signal, headers, ...(body && { method: 'POST', body: JSON.stringify(body) }) };
   for (let tries = 1; ; tries++) {
     const { status, reply } = await fetch(`v1/${path}`, request)
-      .then(async (response) => ({ status: response.status, reply: isFile && response.ok ? await response.blob() : parse(await response.text()) }))
+      .then(async (response) => ({ status: response.status, reply: isFile && response.ok ? await wholeFile(response) : parse(await response.text()) }))
       .catch(() => {
         const cure = 'check that the server, or `ripplecast ui`, is still running';
         throw new Failure({ kind: 'unavailable', cause: 'the server does not answer', cure });

@@ -37,6 +37,11 @@ impl Addressee {
         }
     }
 
+    /// Whether a reply names another cluster than the one that is known.
+    pub fn is_another(&self, named: Option<&HeaderValue>) -> bool {
+        self.cluster.lock().as_ref().zip(named).is_some_and(|(known, named)| known != named)
+    }
+
     /// Takes note of a server that has taken a call.
     pub fn note(&self, reply: &HeaderMap) {
         let mut cluster = self.cluster.lock();

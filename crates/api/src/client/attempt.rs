@@ -16,12 +16,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use ripplecast_schedule::Budget;
 use ureq::Agent;
-use ureq::http::{HeaderValue, Method, Request, header};
+use ureq::http::{HeaderMap, HeaderValue, Method, Request, StatusCode, header};
 use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 
 use super::addressee::Addressee;
 use super::ending::Ending;
-use super::race::{Entrant, FIRST, Race};
+use super::race::{Differs, Entrant, FIRST, Prefix, Race};
 use crate::{ApiError, CLUSTER_HEADER, ClientConfig, END_HEADER, ErrorKind, VERSION_HEADER};
 
 const QUIET_BEFORE_PROBE: Duration = Duration::from_millis(1500);
@@ -38,6 +38,7 @@ const SOCKET_TIMEOUT: Duration = Duration::from_secs(300);
 const PIECE_BYTES: usize = 64 << 10;
 const MAX_ERROR_BYTES: u64 = 1 << 20;
 
+#[derive(Clone)]
 pub(super) struct Call {
     pub method: Method,
     pub path: String,
@@ -54,6 +55,13 @@ pub(super) enum Failure {
         nobody_there: bool,
     },
     Error(ApiError),
+}
+
+impl From<Differs> for Failure {
+    fn from(Differs: Differs) -> Self {
+        let cause = "the download broke off, and the file has changed since it began";
+        Self::Error(ApiError::conflict(cause).cure("ask for it again"))
+    }
 }
 
 /// A second server that may be asked while the first is still at work.
@@ -142,20 +150,21 @@ impl Transport {
         })
     }
 
-    /// Hands the body of a successful reply to `take`, piece by piece.
+    /// Hands the body of a successful reply to `take`, piece by piece, but for what was `taken` before.
     pub fn attempt(
         &self,
         server: &str,
         mut backup: Option<&mut Backup<'_>>,
         call: &Call,
+        taken: &mut Prefix,
         take: &mut dyn FnMut(&[u8]) -> io::Result<()>,
     ) -> Result<(), Failure> {
         self.backups.lock().handle_request();
-        match self.send(server, backup.as_deref_mut(), call, take) {
+        match self.send(server, backup.as_deref_mut(), call, taken, take) {
             // The refusal has brought this client up to date.
             Err(Failure::Error(error)) if error == ApiError::overtaken() => match backup {
-                Some(second) if second.has_won => self.send(second.server, None, call, take),
-                backup => self.send(server, backup, call, take),
+                Some(second) if second.has_won => self.send(second.server, None, call, taken, take),
+                backup => self.send(server, backup, call, taken, take),
             },
             outcome => outcome,
         }
@@ -166,12 +175,13 @@ impl Transport {
         server: &str,
         mut backup: Option<&mut Backup<'_>>,
         call: &Call,
+        taken: &mut Prefix,
         take: &mut dyn FnMut(&[u8]) -> io::Result<()>,
     ) -> Result<(), Failure> {
         let (sender, news) = sync_channel(8);
         // Both servers get the same version, so that the slower one's change counts as late.
         let version = self.version.load(Relaxed);
-        let mut race = Race::default();
+        let mut race = Race::new(taken);
         self.start(server, call, (version, &mut race), &sender)?;
         // When each probe is next due. None while it is out, or has no more use.
         let after = |quiet| Some(Instant::now() + quiet);
@@ -203,7 +213,10 @@ impl Transport {
             let wait = due.map_or(SOCKET_TIMEOUT, |due| due - Instant::now().min(due));
             match news.recv_timeout(wait) {
                 Ok(News::Reply(from, Piece::Bytes(bytes))) => {
-                    let Some(new) = race.advance(from, &bytes) else { continue };
+                    let new = race.advance(from, &bytes)?;
+                    if new.is_empty() {
+                        continue;
+                    }
                     take(new).map_err(|error| {
                         let cause = format!("the reply cannot be written: {error}");
                         Failure::Error(ApiError::internal(cause))
@@ -213,6 +226,7 @@ impl Transport {
                 }
                 Ok(News::Reply(from, Piece::End(outcome))) => {
                     let is_final = match &outcome {
+                        Ok(()) if race.is_behind(from) => return Err(Differs.into()),
                         Ok(()) => true,
                         Err(_) if race.leader().is_some() => false,
                         Err(Failure::Error(it)) => {
@@ -249,7 +263,7 @@ impl Transport {
         &self,
         server: &str,
         call: &Call,
-        (version, race): (u64, &mut Race),
+        (version, race): (u64, &mut Race<'_>),
         news: &SyncSender<News>,
     ) -> Result<(), Failure> {
         let mut request = Request::builder()
@@ -262,26 +276,85 @@ impl Transport {
             request = request.header(header::AUTHORIZATION, authorization);
         }
         let request = request.body(()).map_err(|error| Failure::Error(ApiError::invalid(error)))?;
-        let (agent, body, version) = (self.agent.clone(), call.body.clone(), self.version.clone());
-        let (news, addressee, server) = (news.clone(), self.addressee.clone(), server.to_owned());
+        let (transport, call) = (self.clone(), call.clone());
+        let (news, server) = (news.clone(), server.to_owned());
         let (entrant, wanted) = race.enter();
         spawn(move || {
             // Nobody listens any more if the call was abandoned.
             let tell =
                 |piece| wanted.strong_count() > 0 && news.send(News::Reply(entrant, piece)).is_ok();
-            let send = |cluster: &mut _| {
-                exchange(&agent, request.clone(), &body, tell, &version, (&addressee, cluster))
-            };
+            let send = |cluster: &mut _| transport.exchange(request.clone(), &call, tell, cluster);
             let (begun, mut cluster) = (Instant::now(), None);
             let outcome = match (send(&mut cluster), cluster) {
                 (Err(Failure::Error(error)), Some(own)) if error == crate::maybe_elsewhere() => {
-                    let settled = addressee.settle_on(&agent, (&server, own), begun.elapsed());
+                    let settled = transport.addressee.settle_on(
+                        &transport.agent,
+                        (&server, own),
+                        begun.elapsed(),
+                    );
                     settled.map_err(Failure::Error).and_then(|()| send(&mut None))
                 }
                 (outcome, _) => outcome,
             };
             tell(Piece::End(outcome));
         })
+    }
+
+    /// `cluster` gets the one that the reply names.
+    fn exchange(
+        &self,
+        mut request: Request<()>,
+        call: &Call,
+        pieces: impl Fn(Piece) -> bool,
+        cluster: &mut Option<HeaderValue>,
+    ) -> Result<(), Failure> {
+        if let Some((name, value)) = self.addressee.header() {
+            request.headers_mut().insert(name, value);
+        }
+        let sent = request.headers().clone();
+        let reply = match *request.method() {
+            Method::POST => self.agent.run(request.map(|()| &call.body[..])),
+            _ => self.agent.run(request),
+        };
+        let (head, body) = reply.map_err(silent)?.into_parts();
+        *cluster = head.headers.get(CLUSTER_HEADER).cloned();
+        let reached =
+            head.headers.get(VERSION_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+        let note_version = || reached.into_iter().for_each(|it| self.version.store(it, Relaxed));
+        let mut body = body.into_reader();
+        if !head.status.is_success() {
+            let mut text = Vec::new();
+            body.take(MAX_ERROR_BYTES)
+                .read_to_end(&mut text)
+                .map_err(|error| silent(error.into()))?;
+            let error: ApiError =
+                serde_json::from_slice(&text).map_err(|_| foreign(head.status))?;
+            // Another cluster's version would misdate this client's calls.
+            let may_be_elsewhere = error == crate::maybe_elsewhere()
+                || error.kind == ErrorKind::Unauthenticated
+                || self.addressee.is_another(cluster.as_ref());
+            if !may_be_elsewhere {
+                note_version();
+            }
+            return Err(Failure::Error(error));
+        }
+        if call.is_download && is_foreign_page(&head.headers) {
+            return Err(foreign(head.status));
+        }
+        note_version();
+        self.addressee.note(&head.headers);
+        let mut buffer = vec![0; PIECE_BYTES];
+        let mut ending = Ending::new(&sent, &head.headers, call.is_download);
+        loop {
+            let length = body.read(&mut buffer).map_err(|error| silent(error.into()))?;
+            if length == 0 {
+                pieces(Piece::Bytes(ending.finish().map_err(|error| silent(error.into()))?));
+                return Ok(());
+            }
+            if !pieces(Piece::Bytes(ending.pass(&buffer[..length]))) {
+                return Ok(());
+            }
+        }
     }
 
     /// An answer that comes too late for one try gives the next more time.
@@ -339,52 +412,24 @@ fn bearer(token: &str) -> Result<HeaderValue, ApiError> {
     Ok(value)
 }
 
-/// `cluster` gets the one that the reply names.
-fn exchange(
-    agent: &Agent,
-    mut request: Request<()>,
-    body: &[u8],
-    pieces: impl Fn(Piece) -> bool,
-    version: &AtomicU64,
-    (addressee, cluster): (&Addressee, &mut Option<HeaderValue>),
-) -> Result<(), Failure> {
-    if let Some((name, value)) = addressee.header() {
-        request.headers_mut().insert(name, value);
-    }
-    let reply = match *request.method() {
-        Method::POST => agent.run(request.map(|()| body)),
-        _ => agent.run(request),
+/// Such as a proxy's sign-in page, which must not be saved for the file.
+fn is_foreign_page(reply: &HeaderMap) -> bool {
+    reply.get(header::CONTENT_TYPE).is_some_and(|it| it.as_bytes().starts_with(b"text/html"))
+        && !reply.contains_key(END_HEADER)
+        && !reply.contains_key(header::CONTENT_DISPOSITION)
+}
+
+/// A reply that no Ripplecast server made. A proxy in front of one may do better later.
+fn foreign(status: StatusCode) -> Failure {
+    let cure = match status.as_u16() {
+        504 => "have the proxy speak HTTP/1.1 to the servers, and wait longer for them",
+        408 | 429 | 502 | 503 => "check that RIPPLECAST_URL names a Ripplecast server",
+        _ => {
+            let reason = format!("its reply, {status}, is not Ripplecast's");
+            return Failure::Silent { reason, nobody_there: true };
+        }
     };
-    let (head, body) = reply.map_err(silent)?.into_parts();
-    let reached = head.headers.get(VERSION_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
-    reached.into_iter().for_each(|reached| version.store(reached, Relaxed));
-    *cluster = head.headers.get(CLUSTER_HEADER).cloned();
-    let mut body = body.into_reader();
-    if !head.status.is_success() {
-        let mut text = Vec::new();
-        body.take(MAX_ERROR_BYTES).read_to_end(&mut text).map_err(|error| silent(error.into()))?;
-        return Err(Failure::Error(serde_json::from_slice(&text).unwrap_or_else(|_| {
-            let gateway = matches!(head.status.as_u16(), 502..=504);
-            let kind = if gateway { ErrorKind::Unavailable } else { ErrorKind::Internal };
-            let cure = match head.status.as_u16() {
-                504 => "have the proxy speak HTTP/1.1 to the servers, and wait longer for them",
-                _ => "check that RIPPLECAST_URL names a Ripplecast server",
-            };
-            ApiError::new(kind, format!("the server answered {}", head.status)).cure(cure)
-        })));
-    }
-    addressee.note(&head.headers);
-    let mut buffer = vec![0; PIECE_BYTES];
-    let mut ending = Ending::new(head.headers.get(END_HEADER).map_or(&[], HeaderValue::as_bytes));
-    loop {
-        let length = body.read(&mut buffer).map_err(|error| silent(error.into()))?;
-        if length == 0 {
-            return ending.check().map_err(|error| silent(error.into()));
-        }
-        if !pieces(Piece::Bytes(ending.pass(&buffer[..length]))) {
-            return Ok(());
-        }
-    }
+    Failure::Error(ApiError::unavailable(format!("the server answered {status}")).cure(cure))
 }
 
 fn silent(error: ureq::Error) -> Failure {

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use crate::{
     ApiError, Client, ClusterStatus, Founded, FoundingRequest, Label, Page, RunId, RunInfo,
-    RunList, RunRequest, RunState, ServerInfo, ServerState, SnapshotRequest, TraceInfo, TraceList,
-    TraceState, Wait, request_key, segment,
+    RunList, RunRequest, RunState, ServerInfo, ServerState, SnapshotRequest, TraceId, TraceInfo,
+    TraceList, TraceState, Wait, request_key, segment,
 };
 
 /// The server replies the moment that the work is done, so this only paces progress reports.
@@ -116,14 +116,29 @@ impl Client {
         self.get(&format!("/v1/traces/{}", segment(name)), &())
     }
 
-    /// Waits until a sealed trace is ready and its as-recorded run is published.
+    /// Waits until the sealed trace that now has this name is ready and its as-recorded run is published.
     pub fn wait_for_trace(
         &self,
         name: &str,
+        report: impl FnMut(&TraceInfo),
+    ) -> Result<TraceInfo, ApiError> {
+        self.wait_for_known_trace(name, None, report)
+    }
+
+    /// The same, but with an `id` no other trace of that name will do.
+    pub fn wait_for_known_trace(
+        &self,
+        name: &str,
+        mut id: Option<TraceId>,
         mut report: impl FnMut(&TraceInfo),
     ) -> Result<TraceInfo, ApiError> {
         loop {
             let trace: TraceInfo = self.get(&format!("/v1/traces/{}", segment(name)), &POLL)?;
+            if *id.get_or_insert(trace.id) != trace.id {
+                return Err(ApiError::not_found(format!(
+                    "the trace {name:?} was deleted meanwhile, and another has its name now"
+                )));
+            }
             match (&trace.error, trace.state) {
                 (Some(error), _) => return Err(error.clone()),
                 (None, TraceState::Ready | TraceState::Expired) if trace.progress.is_none() => {

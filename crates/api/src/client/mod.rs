@@ -26,6 +26,7 @@ use serde::de::DeserializeOwned;
 use ureq::http::{Method, Uri};
 
 use self::attempt::{Backup, Call, Failure, Transport};
+use self::race::Prefix;
 use crate::ApiError;
 
 const JSON: &str = "application/json";
@@ -146,12 +147,12 @@ impl Client {
         path: &str,
         query: &impl Serialize,
     ) -> Result<R, ApiError> {
-        parse(&self.get_bytes(path, query)?)
+        self.call(Method::GET, with_query(path, query)?, JSON, Bytes::new(), parse)
     }
 
     /// The same for a reply that is not JSON.
     pub fn get_bytes(&self, path: &str, query: &impl Serialize) -> Result<Vec<u8>, ApiError> {
-        self.call(Method::GET, with_query(path, query)?, JSON, Bytes::new())
+        self.call(Method::GET, with_query(path, query)?, JSON, Bytes::new(), Ok)
     }
 
     pub fn post<R: DeserializeOwned>(
@@ -160,21 +161,21 @@ impl Client {
         body: &impl Serialize,
     ) -> Result<R, ApiError> {
         let body = serde_json::to_vec(body).map_err(ApiError::internal)?;
-        parse(&self.call(Method::POST, path.to_owned(), JSON, body.into())?)
+        self.call(Method::POST, path.to_owned(), JSON, body.into(), parse)
     }
 
     /// Posts a binary body, and returns the reply's bytes.
     pub fn post_bytes(&self, path: &str, body: Bytes) -> Result<Vec<u8>, ApiError> {
-        self.call(Method::POST, path.to_owned(), "application/octet-stream", body)
+        self.call(Method::POST, path.to_owned(), "application/octet-stream", body, Ok)
     }
 
     pub fn delete<R: DeserializeOwned>(&self, path: &str) -> Result<R, ApiError> {
-        parse(&self.call(Method::DELETE, path.to_owned(), JSON, Bytes::new())?)
+        self.call(Method::DELETE, path.to_owned(), JSON, Bytes::new(), parse)
     }
 
     /// Streams a reply of any size into `output`, and returns its length.
     ///
-    /// Every server must give the same bytes for it, since a retry skips those already written.
+    /// A retry skips the bytes already written, and fails if it finds others in their place.
     pub fn download(
         &self,
         path: &str,
@@ -189,37 +190,31 @@ impl Client {
             body: Bytes::new(),
             is_download: true,
         };
-        let mut written = 0;
+        let mut written = Prefix::default();
         loop {
-            let (before, mut broke) = (written, false);
+            let (before, mut broke) = (written.bytes(), false);
             let outcome = self.retry(0, |server, backup| {
-                let mut seen = 0;
-                let outcome = self.transport.attempt(server, backup, &call, &mut |piece| {
-                    let repeated = (written - seen).min(piece.len() as u64) as usize;
-                    output.write_all(&piece[repeated..])?;
-                    seen += piece.len() as u64;
-                    written = written.max(seen);
-                    Ok(())
-                });
+                let write = &mut |piece: &[u8]| output.write_all(piece);
+                let outcome = self.transport.attempt(server, backup, &call, &mut written, write);
                 // Progress renews the patience, and the same server is asked why it broke off.
-                broke = written > before && matches!(outcome, Err(Failure::Silent { .. }));
+                broke = written.bytes() > before && matches!(outcome, Err(Failure::Silent { .. }));
                 if broke { Ok(()) } else { outcome }
             });
             if !broke {
-                return outcome.map(|()| written);
+                return outcome.map(|()| written.bytes());
             }
         }
     }
 
-    fn call(
+    fn call<R>(
         &self,
         method: Method,
         path: String,
         content_type: &'static str,
         body: Bytes,
-    ) -> Result<Vec<u8>, ApiError> {
+        read: fn(Vec<u8>) -> Result<R, Failure>,
+    ) -> Result<R, ApiError> {
         let call = Call { method, path, content_type, body, is_download: false };
-        let mut reply = Vec::new();
         // Two servers must not both found or recover a cluster.
         let may_overlap = (call.method == Method::GET || !call.path.starts_with("/v1/cluster"))
             && !(self.is_for_holders && call.body.len() as u64 > crate::BULK_BYTES);
@@ -229,13 +224,12 @@ impl Client {
             && call.path.strip_prefix("/v1/runs/").is_some_and(|rest| rest.contains('/'));
         let start = if is_question { getrandom::u32().unwrap_or(0) as usize } else { 0 };
         self.retry(start, |server, mut backup| {
-            reply.clear();
             backup.iter_mut().for_each(|backup| backup.must_be_fit = is_change);
-            self.transport.attempt(server, backup.filter(|_| may_overlap), &call, &mut |piece| {
-                reply.write_all(piece)
-            })
-        })?;
-        Ok(reply)
+            let (backup, mut reply) = (backup.filter(|_| may_overlap), Vec::new());
+            let keep = &mut |piece: &[u8]| reply.write_all(piece);
+            self.transport.attempt(server, backup, &call, &mut Prefix::default(), keep)?;
+            read(reply)
+        })
     }
 
     fn is_shunned(&self, server: &str) -> bool {
@@ -243,11 +237,11 @@ impl Client {
     }
 
     /// Until a server has answered, it begins so many places down the list.
-    fn retry(
+    fn retry<R>(
         &self,
         start: usize,
-        mut attempt: impl FnMut(&str, Option<&mut Backup<'_>>) -> Result<(), Failure>,
-    ) -> Result<(), ApiError> {
+        mut attempt: impl FnMut(&str, Option<&mut Backup<'_>>) -> Result<R, Failure>,
+    ) -> Result<R, ApiError> {
         let mut first_failure = None;
         let mut backoff = Backoff::from_millis(20, 500);
         // What a server said explains more than another's silence.
@@ -296,9 +290,9 @@ impl Client {
                         self.answered.store(index, Ordering::Relaxed);
                         return Err(error);
                     }
-                    Ok(()) => {
+                    Ok(reply) => {
                         self.answered.store(index, Ordering::Relaxed);
-                        return Ok(());
+                        return Ok(reply);
                     }
                 }
                 first_failure.get_or_insert_with(Instant::now);
@@ -338,10 +332,19 @@ pub fn segment(text: &str) -> String {
 fn base_url(text: &str) -> Result<String, ApiError> {
     let text = text.trim().trim_end_matches('/');
     let url = if text.contains("://") { text.to_owned() } else { format!("http://{text}") };
+    // `Uri` takes any text for a port, and a call then goes to the scheme's own.
+    let has_sound_port = |uri: &Uri| {
+        let host = uri.host().filter(|host| !host.is_empty());
+        host.is_some()
+            && (uri.port_u16().is_some() || host == uri.authority().map(|it| it.as_str()))
+    };
     match url.parse::<Uri>() {
-        Ok(uri) if matches!(uri.scheme_str(), Some("http" | "https")) => Ok(url),
-        _ => Err(ApiError::invalid(format!("{text:?} is no server's address"))
-            .cure("write it as http://HOST:PORT, with commas between several")),
+        Ok(uri) if matches!(uri.scheme_str(), Some("http" | "https")) && has_sound_port(&uri) => {
+            Ok(url)
+        }
+        _ => Err(ApiError::invalid(format!("{text:?} is no server's address")).cure(
+            "write it as http://HOST:PORT with a port up to 65535, and commas between several",
+        )),
     }
 }
 
@@ -350,9 +353,16 @@ fn with_query(path: &str, query: &impl Serialize) -> Result<String, ApiError> {
     Ok(if query.is_empty() { path.to_owned() } else { format!("{path}?{query}") })
 }
 
-fn parse<R: DeserializeOwned>(reply: &[u8]) -> Result<R, ApiError> {
-    serde_json::from_slice(reply).map_err(|error| {
-        ApiError::internal(format!("the server's reply cannot be read: {error}"))
-            .cure("use the same release of ripplecast as the server")
+/// What is no JSON at all was cut short by a proxy, or is its own page.
+fn parse<R: DeserializeOwned>(reply: Vec<u8>) -> Result<R, Failure> {
+    serde_json::from_slice(&reply).map_err(|error| match error.is_data() {
+        true => Failure::Error(
+            ApiError::internal(format!("the server's reply cannot be read: {error}"))
+                .cure("use the same release of ripplecast as the server"),
+        ),
+        false => Failure::Silent {
+            reason: "its reply was cut short, or is not Ripplecast's".into(),
+            nobody_there: !error.is_eof(),
+        },
     })
 }

@@ -2,6 +2,7 @@
 
 mod clusters;
 mod slow_link;
+mod strangers;
 
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;

@@ -59,9 +59,9 @@ fn ask(session: &Session, run: &str, steps: Option<Interval>) -> anyhow::Result<
 }
 
 /// The top lines on a trace that has just come in. It is stored whether or not they can be had.
-pub fn top_lines(session: &Session, trace: &str) -> Text {
+pub fn top_lines(session: &Session, run: &str) -> Text {
     let mut text = Text::default();
-    match ask(session, trace, None) {
+    match ask(session, run, None) {
         Ok(reply) => list(&mut text, &reply.body, TOP_FINDINGS),
         Err(error) => text.line(format!("It could not be diagnosed: {error}")),
     }

@@ -39,7 +39,7 @@ impl Servers {
         if let Some(access) = &self.access {
             config.token = Some(files::read_token(access)?);
             config.ca_file =
-                access.join(CERTIFICATE_FILE).exists().then(|| access.join(AUTHORITY_FILE));
+                access.join(CERTIFICATE_FILE).try_exists()?.then(|| access.join(AUTHORITY_FILE));
         }
         let usual = ClientConfig::from_env().map(|it| it.url).unwrap_or_default();
         let has_tls =

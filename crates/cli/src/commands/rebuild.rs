@@ -25,6 +25,6 @@ impl Rebuild {
         }
         let path = format!("/v1/uploads/{}/seal", trace.id);
         let _: SealReply = session.client.post(&path, &SealRequest::default())?;
-        show(&session, &follow(&session.client, &self.trace)?, output)
+        show(&session, &follow(&session.client, &self.trace, Some(trace.id))?, output)
     }
 }

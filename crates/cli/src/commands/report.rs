@@ -33,10 +33,11 @@ pub struct Report {
 impl Report {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
         let Self { run, against, output: path } = self;
-        let (to_stdout, route) =
-            (download::is_stdout(&path, output)?, format!("/v1/runs/{}/report", segment(&run)));
-        let bytes =
-            download::save(&Session::open()?.client, &route, &ReportQuery { against }, &path)?;
+        let (to_stdout, session) = (download::is_stdout(&path, output)?, Session::open()?);
+        // By its id, so that a retry cannot reach another run. A diff also takes a trace whose runs have expired.
+        let run = if against.is_none() { session.client.run(&run)?.run.to_string() } else { run };
+        let route = format!("/v1/runs/{}/report", segment(&run));
+        let bytes = download::save(&session.client, &route, &ReportQuery { against }, &path)?;
         if to_stdout {
             return Ok(());
         }

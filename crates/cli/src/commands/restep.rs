@@ -62,15 +62,18 @@ impl Restep {
         let is_new = client.trace(&request.name).is_err_and(|it| it.kind == ErrorKind::NotFound);
         let made: TraceInfo =
             client.post(&format!("/v1/traces/{}/restep", segment(&trace)), &request)?;
-        let built =
-            if is_new { follow_or_delete(client, &made) } else { follow(client, &made.trace) };
+        let built = if is_new {
+            follow_or_delete(client, &made)
+        } else {
+            follow(client, &made.trace, Some(made.id))
+        };
         show(&session, &built?, output)
     }
 }
 
 /// Waits for a trace that this command has made, and frees its name if its build is refused.
 pub fn follow_or_delete(client: &Client, made: &TraceInfo) -> Result<TraceInfo, ApiError> {
-    follow(client, &made.trace).inspect_err(|error| {
+    follow(client, &made.trace, Some(made.id)).inspect_err(|error| {
         if error.kind == ErrorKind::Invalid {
             // The reason for the refusal matters more than a failure to free the name.
             let path = format!("/v1/traces/{}?id={}", segment(&made.trace), made.id);

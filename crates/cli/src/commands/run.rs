@@ -151,6 +151,6 @@ impl Wait {
         if name.parse::<RunId>().is_ok() {
             return show(&session, session.client.run(name)?, output);
         }
-        upload::show(&session, &upload::follow(&session.client, name)?, output)
+        upload::show(&session, &upload::follow(&session.client, name, None)?, output)
     }
 }

@@ -8,7 +8,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use ripplecast_agent::spool::{SendOptions, Spool};
 use ripplecast_api::upload::Uploader;
 use ripplecast_api::{
-    ApiError, Client, ErrorKind, Progress, Provenance, Timestamp, TraceInfo, TraceState,
+    ApiError, Client, ErrorKind, Progress, Provenance, Timestamp, TraceId, TraceInfo, TraceState,
     check_trace_name,
 };
 use ripplecast_formats::{Clocks, ImportOptions};
@@ -254,26 +254,27 @@ pub fn upload(
     }
     produced.inspect_err(|_| remove_refused())?;
     meter.set("sealing", 0, 0);
+    let id = uploader.info().map(|info| info.id);
     if whole {
         uploader.finish()?;
     } else if !uploader.finish_part()? {
         let trace = client.trace(name)?;
-        if trace.state == TraceState::Uploading {
+        if trace.state == TraceState::Uploading && Some(trace.id) == id {
             return Ok(trace);
         }
     }
     drop(meter);
-    Ok(follow(client, name).inspect_err(|error| {
+    Ok(follow(client, name, id).inspect_err(|error| {
         if error.kind == ErrorKind::Invalid {
             remove_refused();
         }
     })?)
 }
 
-/// Waits for a trace's as-recorded run, showing the progress.
-pub fn follow(client: &Client, name: &str) -> Result<TraceInfo, ApiError> {
+/// Waits for a trace's as-recorded run, showing the progress. Without `id`, it is whichever has the name now.
+pub fn follow(client: &Client, name: &str, id: Option<TraceId>) -> Result<TraceInfo, ApiError> {
     let meter = Meter::new();
-    client.wait_for_trace(name, |trace| match &trace.progress {
+    client.wait_for_known_trace(name, id, |trace| match &trace.progress {
         Some(Progress { doing, done, total }) => {
             meter.set(&format!("{name}: {doing}"), *done, *total)
         }
@@ -294,9 +295,7 @@ pub fn show(session: &Session, trace: &TraceInfo, output: Output) -> anyhow::Res
 /// The same, and for people also what made it slow.
 pub fn show_diagnosed(session: &Session, trace: &TraceInfo, output: Output) -> anyhow::Result<()> {
     show(session, trace, output)?;
-    if output.json || trace.run.is_none() {
-        return Ok(());
-    }
+    let Some(run) = trace.run.filter(|_| !output.json) else { return Ok(()) };
     crate::output::print(b"\n")?;
-    super::diagnose::top_lines(session, &trace.trace).print()
+    super::diagnose::top_lines(session, &run.to_string()).print()
 }

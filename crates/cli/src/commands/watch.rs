@@ -39,7 +39,16 @@ impl Watch {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
         let session = Session::open_live()?;
         let path = format!("/v1/traces/{}/watch", segment(&self.trace));
-        let look = |wait_ms| session.client.get::<JobStatus>(&path, &Wait { wait_ms });
+        let id = std::cell::OnceCell::new();
+        let look = |wait_ms| {
+            let status: JobStatus = session.client.get(&path, &Wait { wait_ms })?;
+            match *id.get_or_init(|| status.id) == status.id {
+                true => Ok(status),
+                false => {
+                    Err(ApiError::not_found(format!("the trace {:?} has been deleted", self.trace)))
+                }
+            }
+        };
         let first_look = || loop {
             let status = look(Some(FIRST_WAIT_MS))?;
             // An embedded server ends with this command, so a later look would get no further.

@@ -71,3 +71,23 @@ fn over_http_1_0_an_export_states_its_length_or_ends_with_the_callers_mark() {
         assert!(body == [&whole[..], b"0f3a"].concat(), "{format} differs");
     }
 }
+
+#[test]
+fn over_http_1_1_files_end_with_the_callers_mark_too_since_a_proxy_may_drop_the_chunks() {
+    let site = Site::cluster(2);
+    site.json("generate ring --name t --ranks 4 --steps 3");
+    let cluster = site.cluster.as_ref().unwrap();
+    let [url, token] =
+        [&cluster["servers"][0]["url"], &cluster["token"]].map(|it| it.as_str().unwrap());
+    for (file, end) in [("export", "0f3a\r\n0\r\n\r\n"), ("report", "0f3a")] {
+        let address = &url["http://".len()..];
+        let mut socket = std::net::TcpStream::connect(address).unwrap();
+        let call =
+            format!("GET /v1/runs/t/{file} HTTP/1.1\r\nHost: {address}\r\nConnection: close");
+        write!(socket, "{call}\r\nRipplecast-End: 0f3a\r\nAuthorization: Bearer {token}\r\n\r\n")
+            .unwrap();
+        let mut reply = String::new();
+        socket.read_to_string(&mut reply).unwrap();
+        assert!(reply.contains("ripplecast-end: 0f3a\r\n") && reply.ends_with(end), "{file}");
+    }
+}

@@ -12,6 +12,7 @@ mod embedded;
 mod end_to_end;
 mod export_files;
 mod exports;
+mod failed_looks;
 mod faults;
 mod founding;
 mod http;

@@ -46,6 +46,32 @@ fn answers(site: &Site, name: &str) -> [Value; 3] {
 }
 
 #[test]
+fn an_export_of_a_restepped_snapshot_goes_on_when_its_trace_is_deleted() {
+    use std::io::Read;
+
+    let site = Site::cluster(3);
+    let trace = Spec::new(Pattern::Ocean, 1024, 20, 3).in_memory();
+    let uploader = Uploader::new(site.client(), "job");
+    uploader.begin(&trace.header()).unwrap();
+    (0..1024)
+        .flat_map(|rank| trace.chunks(RankId(rank)))
+        .for_each(|it| uploader.chunk(it).unwrap());
+    uploader.flush().unwrap();
+    for line in ["snapshot job --name s", "restep s --name r --step-region halo", "delete s"] {
+        site.json(line);
+    }
+    let mut export = site.command("export r --output -");
+    let mut export = export.stdout(std::process::Stdio::piped()).spawn().unwrap();
+    let mut rows = export.stdout.take().unwrap();
+    rows.read_exact(&mut [0]).unwrap();
+    site.json("delete r");
+    // A deleted trace's space is freed by then, unless something holds it.
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    std::io::copy(&mut rows, &mut std::io::sink()).unwrap();
+    assert!(export.wait().unwrap().success());
+}
+
+#[test]
 fn a_snapshot_ends_before_a_gap_and_outlives_its_trace_also_in_a_backup() {
     let site = Site::cluster(3);
     let job = Job::start(&site);

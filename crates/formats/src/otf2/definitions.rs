@@ -123,7 +123,7 @@ impl Definitions {
     pub fn read(path: &Path, anchor: &Anchor, step: Option<&str>) -> Result<Self, ImportError> {
         const CURE: &str = "Copy the whole archive again";
         let name = path.display();
-        if !path.exists() {
+        if !path.try_exists().map_err(ImportError::io(path))? {
             refuse!("the archive's definitions, {name}, are missing. {CURE}");
         }
         let mut raw = Raw::default();

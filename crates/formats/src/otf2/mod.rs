@@ -38,8 +38,13 @@ impl Archive {
         self.folder.join(format!("{location}.{extension}"))
     }
 
-    fn event_bytes(&self, location: u64) -> Option<u64> {
-        self.file(location, "evt").metadata().ok().map(|file| file.len())
+    /// None only if the file is known not to exist.
+    fn file_bytes(&self, location: u64, extension: &str) -> Result<Option<u64>, ImportError> {
+        let path = self.file(location, extension);
+        match path.metadata() {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
+            found => Ok(Some(found.map_err(ImportError::io(&path))?.len())),
+        }
     }
 }
 
@@ -61,8 +66,8 @@ pub(crate) fn import(path: &Path, job: &Job<'_>) -> Result<Imported, ImportError
     let ranks = job.options.part.ranks(processes.len() as u32);
     let sizes: Vec<Option<u64>> = processes[ranks.start as usize..ranks.end as usize]
         .par_iter()
-        .map(|process| archive.event_bytes(process.main.id))
-        .collect();
+        .map(|process| archive.file_bytes(process.main.id, "evt"))
+        .collect::<Result<_, _>>()?;
     let missing: Vec<u32> =
         ranks.clone().zip(&sizes).filter(|r| r.1.is_none()).map(|r| r.0).collect();
     if !missing.is_empty() && !job.options.partial {

@@ -52,7 +52,7 @@ pub(super) fn convert(
     // Each with its number, and with its next call.
     let mut workers = Vec::new();
     for &location in &process.workers {
-        if archive.event_bytes(location.id).is_none() {
+        if archive.file_bytes(location.id, "evt")?.is_none() {
             counters.add(match location.stated_records {
                 0 => "threads with no event file",
                 _ => "defect: threads whose event file is missing",

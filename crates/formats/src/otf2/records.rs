@@ -137,7 +137,7 @@ impl<'a> Records<'a> {
         let Archive { anchor, definitions, .. } = archive;
         let (mut mappings, mut offsets) = (Mappings::default(), Vec::new());
         let path = archive.file(location, "def");
-        let has_definitions = path.exists();
+        let has_definitions = archive.file_bytes(location, "def")?.is_some();
         if has_definitions {
             let add = |kind, mut f: Fields<'_>| {
                 match kind {

@@ -9,6 +9,7 @@ mod cluster;
 mod cut_off;
 pub(crate) mod describe;
 mod description;
+mod ending;
 mod failure;
 mod forward;
 mod founding;
@@ -77,6 +78,7 @@ pub fn router(server: Arc<Server>) -> Router {
         .layer(middleware::from_fn_with_state(server.clone(), arrival::stamp))
         .layer(middleware::from_fn_with_state(server.clone(), addressee::stamp))
         .layer(middleware::from_fn_with_state(server.clone(), forward::to_working_release))
+        .layer(middleware::from_fn(ending::mark))
         .layer(middleware::from_fn(unread::discard))
         .with_state(server)
 }

@@ -1,16 +1,13 @@
 //! Questions to a published run. Each finds its run once, so its answer comes from that run alone.
 
-use std::future::ready;
-use std::mem::replace;
 use std::sync::Arc;
 
 use axum::Json;
-use axum::body::{Body, Bytes};
+use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE, REFRESH, RETRY_AFTER};
 use axum::http::{HeaderMap, HeaderValue, Version};
 use axum::response::{IntoResponse, Response};
-use futures::{StreamExt, stream};
 use ripplecast_api::queries::{
     Diagnosis, DiagnosisQuery, ExportFormat, ExportQuery, HeatMap, HeatMapQuery, Reply, Stalls,
     StallsQuery, Steps, StepsQuery, Timelines, TimelinesQuery, Waits, WaitsQuery, Why, WhyQuery,
@@ -210,24 +207,18 @@ async fn export(
         ExportFormat::Perfetto => ("application/octet-stream", "pftrace"),
         ExportFormat::Goal => ("text/plain; charset=utf-8", "goal"),
     };
-    let shows_breaks = version > Version::HTTP_10;
-    let mark = headers.get(END_HEADER).filter(|_| !shows_breaks).cloned();
     let mut length = None;
-    if !shows_breaks && mark.is_none() {
+    if version <= Version::HTTP_10 && !headers.contains_key(END_HEADER) {
         let count = query::export_length(&server, run, query.clone());
         let Ok(bytes) = tokio::time::timeout(LONGEST_SILENCE, count).await else {
             return Ok(still_counting());
         };
         length = Some([(CONTENT_LENGTH, HeaderValue::from(bytes?))]);
     }
-    let end = mark.as_ref().map(|mark| Ok(Bytes::copy_from_slice(mark.as_bytes())));
-    let mut has_failed = false;
-    let pieces = query::export(&server, run, query).await?.chain(stream::iter(end));
-    let pieces = pieces.take_while(move |it| ready(!replace(&mut has_failed, it.is_err())));
+    let pieces = query::export(&server, run, query).await?;
     let file = format!("attachment; filename=\"{run}.{extension}\"");
     let about = [(CONTENT_TYPE, content_type), (CONTENT_DISPOSITION, &file)];
-    let mark = mark.map(|mark| [(END_HEADER, mark)]);
-    Ok((about, length, mark, Body::from_stream(pieces)).into_response())
+    Ok((about, length, Body::from_stream(pieces)).into_response())
 }
 
 /// Proxies commonly give up after 30 or 60 s.

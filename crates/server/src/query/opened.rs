@@ -34,7 +34,7 @@ pub struct Opened {
     pub runtime: Handle,
     /// The run with which the tables for its mends are kept.
     pub(super) mender: Owner,
-    _pins: [Pin; 3],
+    _pins: Vec<Pin>,
 }
 
 impl Opened {
@@ -60,9 +60,9 @@ impl Opened {
         let catalogue = server.control.catalogue();
         let id = upgrade::answering_run(server, &catalogue, asked).await?;
         let trace = catalogue.trace(catalogue.run(id)?.trace)?.clone();
-        let pins =
-            [catalogue.run_owner(id), Owner::Trace(trace.id.0), Owner::Trace(trace.chunks_of.0)]
-                .map(|owner| server.store.pin(owner));
+        let owners = trace.stored_under().map(|trace| Owner::Trace(trace.0));
+        let owners = owners.into_iter().chain([catalogue.run_owner(id)]);
+        let pins = owners.map(|owner| server.store.pin(owner)).collect();
         let (run, desk) = (run::open_with(server, id, with_results).await?, Desk::of(server));
         let Ok(summary) = desk.summaries.get(&(run.key, with_results), || {
             let plan = &run.graph.plan;

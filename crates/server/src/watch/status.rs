@@ -53,6 +53,7 @@ impl Known {
         let stuck = running.and_then(Pulse::stuck);
         let is_current = is_open && self.analysis.is_some() && age_ns <= CURRENT;
         let mut status = JobStatus {
+            id: job.public_id(),
             trace: job.name.clone(),
             state: match stuck {
                 Some(_) => JobState::Stuck,

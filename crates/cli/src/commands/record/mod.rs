@@ -278,7 +278,7 @@ impl Record {
             .with_steps(self.steps.choice())
             .with_provenance(spool::provenance::read(folder)?);
         if is_begun && uploader.begin(spool.header()).is_ok() && uploader.finish_part()? {
-            let trace = follow(client, &self.name)?;
+            let trace = follow(client, &self.name, uploader.info().map(|info| info.id))?;
             let is_whole = trace.summary.as_ref().is_some_and(|summary| summary.partial.is_none());
             if is_whole && trace.source == spool.header().source {
                 return Ok(trace);
