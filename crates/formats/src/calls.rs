@@ -8,6 +8,7 @@ pub(crate) const UNAWAITED: &str =
     "not modelled: large or synchronous sends with no record of their completion";
 pub(crate) const UNRECORDED: &str =
     "not modelled: sends and receives that the tracer wrote no record of";
+pub(crate) const SWITCHED_OFF: &str = "not modelled: stretches with recording switched off";
 pub(crate) const VARYING_ALLTOALLS: &str =
     "not modelled: the peers of all-to-alls of varying sizes, taken to be every member";
 

@@ -218,7 +218,7 @@ impl<'a> Thread<'a> {
             }
             Record::RecordingOff => self.off = true,
             Record::RecordingOn if std::mem::take(&mut self.off) => {
-                counters.add("not modelled: stretches with recording switched off");
+                counters.add(calls::SWITCHED_OFF);
             }
             // One-sided MPI calls are counted by their name.
             Record::RemoteAccess if !in_call => counters.add("transfers to or from devices"),

@@ -4,8 +4,11 @@
 //! The records of all ranks stand in order of time, and one record has both ends of a message. So they are
 //! first [put aside by rank](records), and then each rank's become [rows](rank) of an event table.
 
+mod collectives;
 mod header;
+mod line_up;
 mod names;
+mod polls;
 mod rank;
 mod records;
 
@@ -81,6 +84,7 @@ fn read(lines: &mut Lines, labels: &Labels, path: &Path) -> Result<Records, Impo
         records.put_aside(false)?;
     }
     records.put_aside(true)?;
+    records.link();
     Ok(records)
 }
 
@@ -103,7 +107,10 @@ pub(crate) fn import(path: &Path, job: &Job<'_>) -> Result<Imported, ImportError
         return Err(Fault { line: lines.number, cause }.of(path));
     }
     if !records.has_calls {
-        refuse!("{} has no MPI calls, so there is nothing to replay", path.display());
+        refuse!(
+            "{} has no MPI calls, so there is nothing to replay. Extrae records them in its detail mode",
+            path.display()
+        );
     }
     let mut table = Table::new(path, "Paraver trace", bytes);
     (table.cut_off, table.has_regions) = (cut_off, true);

@@ -7,6 +7,7 @@ use std::path::Path;
 use ripplecast_trace::MpiCall;
 use rustc_hash::FxHashMap;
 
+use super::polls;
 use crate::ImportError;
 use crate::import::refuse;
 
@@ -17,9 +18,14 @@ pub(super) const CALLER: u64 = 70_000_001;
 
 #[derive(Default)]
 pub(super) struct Labels {
-    /// By type and value, each with whether it is an all-to-all of varying sizes.
+    /// By type and value, each with whether, as a collective, its members may have shares of different sizes.
     pub calls: FxHashMap<(u64, u64), (MpiCall, bool)>,
     pub functions: FxHashMap<(u64, u64), String>,
+    /// The types that give the time between polls, and not that in them.
+    pub times_outside_polls: Vec<u64>,
+    /// The keys of `MPI_Init` and `MPI_Init_thread`, and of `MPI_Finalize`.
+    pub starts: Vec<(u64, u64)>,
+    pub end: Option<(u64, u64)>,
 }
 
 fn text(path: &Path) -> Result<Option<String>, ImportError> {
@@ -39,7 +45,20 @@ fn numbered(line: &str) -> Option<(u64, &str)> {
 fn function(label: &str) -> String {
     let whole = label.split_once(" [").filter(|(short, _)| short.contains(".."));
     let name = whole.and_then(|(_, whole)| whole.strip_suffix(']')).unwrap_or(label);
-    name.split('(').next().filter(|name| !name.is_empty()).unwrap_or(name).replace('/', "|")
+    without_arguments(name).unwrap_or(name).replace('/', "|")
+}
+
+/// The arguments are in the last pair of brackets, unless more of the name follows it.
+fn without_arguments(name: &str) -> Option<&str> {
+    let (before, _) =
+        name.rsplit_once(')').filter(|(_, after)| !after.contains([':', '}', '>']))?;
+    let mut depth = 1;
+    let start = before.rfind(|letter| {
+        depth += i32::from(letter == ')') - i32::from(letter == '(');
+        depth == 0
+    })?;
+    Some(&name[..start])
+        .filter(|name| !name.is_empty() && name.rsplit(':').next() != Some("operator"))
 }
 
 impl Labels {
@@ -55,6 +74,11 @@ impl Labels {
                     types.iter().for_each(|&kind| labels.add((kind, value), label));
                 }
                 (Some((_, rest)), Some(types)) => {
+                    let is_outside =
+                        |it: &(u64, &str)| polls::TYPES.contains(&it.0) && it.1.contains("outside");
+                    labels
+                        .times_outside_polls
+                        .extend(numbered(rest).filter(is_outside).map(|it| it.0));
                     let kind = numbered(rest).map(|(kind, _)| kind).filter(is_wanted);
                     types.extend(kind.filter(|kind| !types.contains(kind)));
                 }
@@ -68,7 +92,10 @@ impl Labels {
 
     fn add(&mut self, key: (u64, u64), label: &str) {
         if MPI.contains(&key.0) {
-            let varies = matches!(MpiCall::word(label).as_deref(), Some("alltoallv" | "alltoallw"));
+            let word = MpiCall::word(label).unwrap_or_default();
+            let varies = word.ends_with(['v', 'w']) || word.starts_with("reduce_scatter");
+            self.starts.extend(["init", "init_thread"].contains(&&*word).then_some(key));
+            self.end = self.end.or((word == "finalize").then_some(key));
             self.calls.insert(key, (MpiCall::named(label).unwrap_or(MpiCall::UNKNOWN), varies));
         } else if key.1 != 0 && !["Unresolved", "_NOT_Found"].contains(&label) {
             self.functions.insert(key, function(label));

@@ -6,10 +6,12 @@ use std::collections::{BTreeMap, VecDeque};
 use ripplecast_trace::{Collective, CommId, MpiCall, Op, Part, PartKind, Quirk, RankId, Step};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::collectives::{Communicator, Entry};
 use super::names::{CALLER, Labels, USER_FUNCTION};
-use super::records::{Communicator, End, Mark, Record, Records};
+use super::polls::{self, Polling, Polls};
+use super::records::{End, Mark, Record, Records};
 use crate::ImportError;
-use crate::calls::{self, EAGER_BYTES, UNAWAITED, UNRECORDED, VARYING_ALLTOALLS};
+use crate::calls::{self, EAGER_BYTES, SWITCHED_OFF, UNAWAITED, UNRECORDED, VARYING_ALLTOALLS};
 use crate::table::row::{Names, Row};
 use crate::table::spill::{BINS, Bins};
 use crate::table::{Fault, Table};
@@ -19,29 +21,12 @@ const BLIND: Op = MpiCall::UNKNOWN.op;
 const NULL_NS: i64 = 100_000;
 const BATCH_ROWS: u64 = 1 << 16;
 
-/// The collectives of one communicator that all its members have in the trace.
-struct Turns<'a> {
-    communicator: &'a Communicator,
-    count: u64,
-    roots: FxHashMap<u64, RankId>,
-}
-
-impl<'a> Turns<'a> {
-    fn new(communicator: &'a Communicator) -> Self {
-        let Communicator { members, turns, roots, is_shared } = communicator;
-        let fewest = turns.values().map(|[count, early]| count - early).min();
-        let count = fewest.filter(|_| !is_shared && turns.len() as u64 == *members).unwrap_or(0);
-        let root = |&(rank, turn): &(RankId, u64)| Some((turn.checked_sub(turns[&rank][1])?, rank));
-        Self { communicator, count, roots: roots.iter().filter_map(root).collect() }
-    }
-}
-
 /// What all ranks read, and the rows that they have made.
 struct Context<'a> {
     labels: &'a Labels,
-    /// The first communicator of all ranks.
+    /// The first communicator of all ranks in their order.
     world: Option<u64>,
-    turns: FxHashMap<u64, Turns<'a>>,
+    communicators: &'a FxHashMap<u64, Communicator>,
     names: &'a Names,
     bins: Bins,
     rows: u64,
@@ -51,9 +36,6 @@ struct Call {
     function: MpiCall,
     varies: bool,
     start_ns: i64,
-    /// Those sent and received.
-    bytes: [u64; 2],
-    turn: Option<(u64, u64)>,
 }
 
 #[derive(Default)]
@@ -77,6 +59,9 @@ struct Rank {
     call: Option<Call>,
     /// A blocking probe that waits for the next call to tell its message, and the compute since.
     held: Vec<Row>,
+    polls: Polls,
+    /// Until when the tracer records no calls.
+    unseen_until_ns: i64,
     now_ns: Option<i64>,
 }
 
@@ -87,13 +72,11 @@ impl Rank {
     fn take(&mut self, record: Record<Mark>, context: &mut Context) -> Result<(), String> {
         let Record { line, time_ns, what, .. } = record;
         self.line = line;
-        let call = |(function, varies)| {
-            Some(Call { function, varies, start_ns: time_ns, bytes: [0; 2], turn: None })
-        };
+        let call = |(function, varies)| Some(Call { function, varies, start_ns: time_ns });
         match (what, &mut self.call) {
             (Mark::Enter(kind, value), _) => self.call = call(context.labels.calls[&(kind, value)]),
             (Mark::Flush, _) => self.call = call((MpiCall::plain(Op::Flush), false)),
-            (Mark::Leave, _) => self.leave(time_ns, context)?,
+            (Mark::Leave(entry), _) => self.leave(time_ns, entry, context)?,
             (Mark::Caller(value), _) => self.caller = Some((value, time_ns)),
             (Mark::Function(value), call) => {
                 if call.is_none() {
@@ -101,10 +84,16 @@ impl Rank {
                 }
                 if value == 0 { _ = self.functions.pop() } else { self.functions.push(value) }
             }
-            (Mark::SentBytes(bytes), Some(call)) => call.bytes[0] = bytes,
-            (Mark::ReceivedBytes(bytes), Some(call)) => call.bytes[1] = bytes,
-            (Mark::Collective(id, turn), Some(call)) => call.turn = Some((id, turn)),
-            (_, None) => {}
+            (Mark::Polls(kind, figure), _) => self.polls.note(kind, figure, time_ns),
+            (Mark::Unseen(end_ns), call) => {
+                let is_news = (end_ns > time_ns) != (self.unseen_until_ns >= time_ns);
+                if call.is_none() && is_news && self.now_ns.is_some() {
+                    self.compute_until(time_ns, "", context)?;
+                }
+                if is_news || end_ns > time_ns {
+                    self.unseen_until_ns = end_ns;
+                }
+            }
         }
         Ok(())
     }
@@ -181,6 +170,15 @@ impl Rank {
                 continue;
             }
             let time_ns = stray.map_or(end_ns, |end| end.time_ns.max(self.now_ns.unwrap_or(0)));
+            let seen_ns = time_ns.min(self.unseen_until_ns);
+            if let Some(now_ns) = self.now_ns.filter(|&now_ns| now_ns < seen_ns) {
+                let counter = context.names.index(SWITCHED_OFF)?;
+                self.push(
+                    Row { counter, ..self.row(BLIND, region, [now_ns, seen_ns]) },
+                    &[],
+                    context,
+                );
+            }
             if let Some(now_ns) = self.now_ns.filter(|&now_ns| now_ns < time_ns) {
                 self.push(self.row(Op::Compute, region, [now_ns, time_ns]), &[], context);
             }
@@ -255,38 +253,38 @@ impl Rank {
         parts
     }
 
-    fn collective_part(&self, kind: Collective, call: &Call, context: &Context) -> Option<Part> {
-        let (id, turn) = call.turn?;
-        let Turns { communicator: Communicator { members, turns, .. }, count, roots } =
-            &context.turns[&id];
-        let turn = turn.checked_sub(turns[&self.id][1]).filter(|turn| turn < count)?;
-        let bytes = match (kind, call.bytes) {
-            (Collective::Alltoall, [_, received]) => received / members,
-            (Collective::Scatter, [_, bytes])
-            | (Collective::Bcast | Collective::Reduce, [0, bytes]) => bytes,
-            (_, [sent, _]) => sent,
-        };
-        Some(Part {
-            peer: if calls::has_root(kind) { *roots.get(&turn)? } else { RankId::NONE },
-            comm: if Some(id) == context.world { CommId::WORLD } else { CommId(id.max(1)) },
-            bytes,
-            ..Part::new(PartKind::Collective(kind))
-        })
+    fn collective_part(&self, entry: &Entry, context: &Context) -> Option<Part> {
+        let id = entry.communicator?;
+        let comm = if Some(id) == context.world { CommId::WORLD } else { CommId(id.max(1)) };
+        context.communicators[&id].part(self.id, entry, comm)
     }
 
-    fn leave(&mut self, end_ns: i64, context: &mut Context) -> Result<(), String> {
+    fn leave(
+        &mut self,
+        end_ns: i64,
+        entry: Option<Entry>,
+        context: &mut Context,
+    ) -> Result<(), String> {
         let Some(call) = self.call.take() else { return Ok(()) };
         let (function, times) = (call.function, [call.start_ns, end_ns]);
         let caller = self.caller.take().filter(|caller| caller.1 >= call.start_ns);
         let site = caller.and_then(|caller| context.labels.functions.get(&(CALLER, caller.0)));
         let before = site.map(|site| format!("before {site}")).unwrap_or_default();
+        let region = self.region(site.map_or("", String::as_str), context)?;
+        let polling = self.polls.end(self.now_ns.unwrap_or(call.start_ns), call.start_ns);
+        if let Some(Polling { op, start_ns, counter }) = polling {
+            self.compute_until(start_ns, &before, context)?;
+            let counter = context.names.index(counter)?;
+            self.push(
+                Row { counter, ..self.row(op, region, [start_ns, call.start_ns]) },
+                &[],
+                context,
+            );
+        }
         self.compute_until(call.start_ns, &before, context)?;
         let mut parts = self.message_parts(function.op, times);
-        if let Op::Collective(kind) = function.op {
-            parts.extend(self.collective_part(kind, &call, context));
-        }
+        parts.extend(entry.and_then(|entry| self.collective_part(&entry, context)));
         let (op, counter) = self.settle(&call, end_ns, &parts);
-        let region = self.region(site.map_or("", String::as_str), context)?;
         let row = Row { counter: context.names.index(counter)?, ..self.row(op, region, times) };
         if parts.is_empty() && matches!(function.quirk, Quirk::Probe { blocks: true, .. }) {
             self.release(None, context);
@@ -309,13 +307,17 @@ impl Rank {
         self.has_unawaited |= parts.iter().any(is_unawaited) || matches!(op, Op::Icollective(_));
         match op {
             _ if parts.iter().any(is_unawaited) => (op, UNAWAITED),
-            _ if !parts.is_empty() => (op, if call.varies { VARYING_ALLTOALLS } else { "" }),
+            Op::Collective(Collective::Alltoall) if call.varies && !parts.is_empty() => {
+                (op, VARYING_ALLTOALLS)
+            }
+            _ if !parts.is_empty() => (op, ""),
             _ if call.function.makes_comm() && !self.has_communicated => {
                 (BLIND, "communicators made before any message")
             }
-            Op::Collective(_) => {
-                (BLIND, "not modelled: collectives that some member has no record of")
-            }
+            Op::Collective(_) => (
+                BLIND,
+                "not modelled: collectives that some member lacks, or whose pairing is open",
+            ),
             Op::Icollective(_) => (BLIND, "not modelled: non-blocking collectives"),
             Op::Probe if matches!(quirk, Quirk::Probe { blocks: true, .. }) => {
                 (BLIND, "not modelled: probes whose message is not known")
@@ -351,13 +353,13 @@ pub(super) fn add_rows(
 ) -> Result<(), ImportError> {
     let Table { path, names, spill, .. } = table;
     let (nodes, all) = (&records.header.nodes, &records.communicators);
-    let of_all_ranks = all.iter().filter(|it| it.1.turns.len() == nodes.len());
+    let of_all_ranks = all.iter().filter(|it| it.1.is_world(nodes.len()));
     let world = of_all_ranks.map(|it| *it.0).min();
-    let turns = all.iter().map(|(&id, communicator)| (id, Turns::new(communicator))).collect();
-    let context = &mut Context { labels, world, turns, names, bins: Bins::default(), rows: 0 };
+    let context =
+        &mut Context { labels, world, communicators: all, names, bins: Bins::default(), rows: 0 };
     let path = *path;
     let fault = |line| move |cause| Fault { line, cause }.of(path);
-    let mut spilled = 0;
+    let (mut spilled, mut open_loops) = (0, 0);
     for bin in 0..BINS.min(nodes.len()) {
         let mut ranks = BTreeMap::new();
         for (id, &node) in (0..).map(RankId).zip(nodes).skip(bin).step_by(BINS) {
@@ -382,11 +384,13 @@ pub(super) fn add_rows(
             Ok(())
         })?;
         for mut rank in ranks.into_values() {
+            open_loops += u64::from(rank.polls.are_open());
             rank.finish(context).map_err(fault(rank.line))?;
         }
     }
     spill.append(std::mem::take(&mut context.bins))?;
     table.rows = context.rows;
+    table.counters.extend((open_loops > 0).then(|| (polls::UNPLACED.to_owned(), open_loops)));
     table.counters.extend(records.counters.iter().map(|(name, total)| (name.to_owned(), total)));
     Ok(())
 }

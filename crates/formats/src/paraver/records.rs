@@ -12,18 +12,27 @@ use ripplecast_trace::{CommId, Op, Part, PartKind, RankId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::collectives::{Communicator, Entry};
 use super::header::Header;
 use super::names::{CALLER, Labels, MPI, USER_FUNCTION};
+use super::polls::{self, Figure};
 use crate::ImportError;
-use crate::import::Counters;
+use crate::import::{Counters, MAX_TIME_NS};
 use crate::table::spill::{Bins, Spill};
 
 const FLUSH: u64 = 40_000_003;
-const COLLECTIVE: u64 = 50_000_002;
+const TRACING: u64 = 40_000_012;
+const MODE: u64 = 40_000_018;
 const SENT_BYTES: u64 = 50_100_001;
 const RECEIVED_BYTES: u64 = 50_100_002;
 const IS_ROOT: u64 = 50_100_003;
 const COMMUNICATOR: u64 = 50_100_004;
+
+/// In the modes after this one, such as that of bursts, Extrae records no calls.
+const DETAIL: u64 = 1;
+/// The state of a task whose tracing is off.
+const NOT_TRACING: u64 = 14;
+const UNREAD: &str = "events that are not read, such as counters, samples and OpenMP's";
 
 const MAX_BYTES: u64 = 1 << 48;
 const BATCH_LINES: u32 = 1 << 16;
@@ -39,14 +48,14 @@ pub(super) enum Mark {
     /// With the key of its label.
     Enter(u64, u64),
     Flush,
-    /// The end of a call or a flush.
-    Leave,
+    /// The end of a flush, or of a call, which may be a collective.
+    Leave(Option<Entry>),
     Function(u64),
     Caller(u64),
-    SentBytes(u64),
-    ReceivedBytes(u64),
-    /// The communicator, and how many collectives the rank has made on it before.
-    Collective(u64, u64),
+    /// With its type of event.
+    Polls(u64, Figure),
+    /// No call is recorded until this time.
+    Unseen(i64),
 }
 
 /// One end of a message.
@@ -65,26 +74,31 @@ pub(super) struct Record<T> {
     pub what: T,
 }
 
-#[derive(Default)]
-pub(super) struct Communicator {
-    pub members: u64,
-    /// For each member that has made any: how many collectives, and how many of those began before the trace.
-    pub turns: FxHashMap<RankId, [u64; 2]>,
-    /// By rank and turn.
-    pub roots: Vec<(RankId, u64)>,
-    /// Whether another thread made collectives on it, so that the turns cannot be counted.
-    pub is_shared: bool,
-}
-
 #[derive(Clone, Copy, Default)]
 struct Task {
     last_ns: i64,
-    has_entered: bool,
-    /// The type of the call that it is in, and whether that is a blocking collective.
-    open: Option<(u64, bool)>,
-    /// That call's communicator and turn.
-    turn: Option<(u64, u64)>,
-    is_root: bool,
+    /// How far its states reach.
+    reached_ns: i64,
+    has_started: bool,
+    has_ended: bool,
+    /// The type and value of the call that it is in, and that call's start.
+    open: Option<(u64, u64, i64)>,
+    /// If that is a blocking collective.
+    entry: Option<Entry>,
+    /// Whether tracing is off, and whether it is in the mode that records no calls.
+    is_off: [bool; 2],
+    unseen_until_ns: Option<i64>,
+    /// How often its calls have stopped being recorded.
+    stretch: u32,
+}
+
+impl Task {
+    /// Notes that no call is recorded from `time_ns` until `end_ns`.
+    fn unseen(&mut self, time_ns: i64, end_ns: i64) -> Mark {
+        self.stretch += u32::from(end_ns > time_ns && self.unseen_until_ns < Some(time_ns));
+        self.unseen_until_ns = Some(end_ns).filter(|_| end_ns > time_ns);
+        Mark::Unseen(end_ns)
+    }
 }
 
 pub(super) struct Records {
@@ -97,7 +111,8 @@ pub(super) struct Records {
     tasks: Vec<Task>,
     /// For each lane of a channel, when its last message was sent and posted.
     channels: FxHashMap<(RankId, RankId, i32), Vec<[i64; 2]>>,
-    has_seen_early_collective: bool,
+    /// Whether the cutter says so, or a call is left that was not entered.
+    is_cut_from_run: bool,
     latest_ns: i64,
     batch: ([Bins; 2], u32),
     fields: Vec<u64>,
@@ -120,7 +135,7 @@ impl Records {
             counters: Counters::default(),
             has_calls: false,
             channels: FxHashMap::default(),
-            has_seen_early_collective: false,
+            is_cut_from_run: false,
             latest_ns: 0,
             batch: Default::default(),
             fields: Vec::new(),
@@ -129,7 +144,10 @@ impl Records {
 
     pub fn add(&mut self, (line, text): (u64, &[u8]), labels: &Labels) -> Result<(), String> {
         let (kind, rest) = match text {
-            [] | [b'#', ..] => return Ok(()),
+            [] | [b'#', ..] => {
+                self.is_cut_from_run |= text.split(|&byte| byte == b':').any(|it| it == b"CUTTER");
+                return Ok(());
+            }
             [kind, b':', rest @ ..] => (*kind, rest),
             _ => return Err("this is no record; the file is damaged".into()),
         };
@@ -139,9 +157,12 @@ impl Records {
             fields.push(number(field)?);
         }
         match (kind, &fields[..]) {
-            (b'1', &[_, application, task, _, begin, _, _]) => {
-                self.rank(application, task)?;
-                self.latest_ns = self.latest_ns.max(self.header.time_ns(begin)?);
+            (b'1', &[_, application, task, thread, begin, end, what]) => {
+                let (rank, time_ns) = (self.rank(application, task)?, self.header.time_ns(begin)?);
+                self.latest_ns = self.latest_ns.max(time_ns);
+                if let Some(rank) = rank.filter(|_| thread == 1) {
+                    self.state(Record { rank, line, time_ns, what }, self.header.time_ns(end)?);
+                }
             }
             (b'2', &[_, application, task, thread, time, ref events @ ..])
                 if events.len() % 2 == 0 =>
@@ -160,7 +181,9 @@ impl Records {
                 if tasks.len() as u64 == members =>
             {
                 if application == 1 {
-                    self.communicators.entry(id).or_default().members = members;
+                    let ranks = tasks.iter().filter_map(|&task| self.rank(1, task).transpose());
+                    let ranks = ranks.collect::<Result<_, _>>()?;
+                    self.communicators.entry(id).or_default().set_members(ranks);
                 }
             }
             // Two groups' communicator is left without members, so its collectives are not linked.
@@ -187,8 +210,11 @@ impl Records {
         Ok(())
     }
 
+    /// One long state may reach the end of a file that is cut off, but not every rank's.
     pub fn ends_early(&self) -> bool {
-        self.latest_ns < self.header.end_ns - self.header.end_ns / END_PARTS
+        let late_ns = self.header.end_ns - self.header.end_ns / END_PARTS;
+        let is_whole = |task: &Task| task.has_ended || task.reached_ns >= late_ns;
+        self.latest_ns < late_ns && !self.tasks.iter().all(is_whole)
     }
 
     /// None in any application but the first.
@@ -205,51 +231,76 @@ impl Records {
             self.counters.add("not modelled: MPI calls of further threads or applications");
         } else if kind == COMMUNICATOR && is_of_thread {
             self.communicators.entry(value).or_default().is_shared = true;
+        } else if !MPI.contains(&kind) {
+            self.counters.add(UNREAD);
         }
     }
 
     fn event(&mut self, record: Record<[u64; 2]>, labels: &Labels) -> Result<(), String> {
         let Record { rank, line, time_ns, what: [kind, value] } = record;
         let task = &mut self.tasks[rank.index()];
-        let is_call = MPI.contains(&kind) || kind == FLUSH;
         let what = match (kind, task.open) {
-            (_, Some((open, _))) if open == kind && value == 0 => {
-                if let Some((id, turn)) = task.turn.filter(|_| task.is_root) {
-                    self.communicators.entry(id).or_default().roots.push((rank, turn));
+            (_, Some((open, function, start_ns))) if open == kind && value == 0 => {
+                let mut entry = task.entry.take();
+                if let Some(entry) = &mut entry
+                    && let Some(id) = entry.communicator
+                {
+                    self.communicators.entry(id).or_default().add(
+                        rank,
+                        entry,
+                        function,
+                        [start_ns, time_ns],
+                    );
                 }
-                (task.open, task.turn, task.is_root) = (None, None, false);
-                Mark::Leave
+                task.has_ended |= labels.end == Some((kind, function));
+                task.open = None;
+                Mark::Leave(entry)
             }
-            (COLLECTIVE, None) if value == 0 && !task.has_entered => {
-                self.end_early_collective();
-                return Ok(());
-            }
-            (FLUSH, None) if value != 0 => {
-                task.open = Some((kind, false));
-                Mark::Flush
-            }
-            (_, Some((open, _))) if open == kind => {
+            (_, Some((open, ..))) if open == kind => {
                 return Err(format!("rank {rank} enters a call before it has left the last"));
             }
-            (_, None) if is_call && value != 0 => {
+            (FLUSH, None) if value != 0 => {
+                task.open = Some((kind, value, time_ns));
+                Mark::Flush
+            }
+            (_, None) if MPI.contains(&kind) && value != 0 => {
                 let unnamed = || format!("the .pcf has no name for the call {kind}:{value}");
-                let (call, _) = labels.calls.get(&(kind, value)).ok_or_else(unnamed)?;
-                task.open = Some((kind, matches!(call.op, Op::Collective(_))));
-                (task.has_entered, self.has_calls) = (true, true);
+                let &(call, varies) = labels.calls.get(&(kind, value)).ok_or_else(unnamed)?;
+                if let Op::Collective(collective) = call.op {
+                    task.entry = Some(Entry::new(collective, varies, task.stretch));
+                }
+                task.has_started |= labels.starts.contains(&(kind, value));
+                (task.open, self.has_calls) = (Some((kind, value, time_ns)), true);
                 Mark::Enter(kind, value)
+            }
+            (_, open) if MPI.contains(&kind) => {
+                self.is_cut_from_run |= open.is_none();
+                if value != 0 {
+                    self.counters.add("not modelled: MPI calls within other calls");
+                }
+                return Ok(());
             }
             (USER_FUNCTION, _) => Mark::Function(value),
             (CALLER, _) if value != 0 => Mark::Caller(value),
-            (SENT_BYTES, Some((_, true))) => Mark::SentBytes(value.min(MAX_BYTES)),
-            (RECEIVED_BYTES, Some((_, true))) => Mark::ReceivedBytes(value.min(MAX_BYTES)),
-            (COMMUNICATOR, Some((_, true))) if task.turn.is_none() => {
-                let turns = &mut self.communicators.entry(value).or_default().turns;
-                let [count, _] = turns.entry(rank).or_default();
-                (task.turn, *count) = (Some((value, *count)), *count + 1);
-                Mark::Collective(value, *count - 1)
+            (TRACING | MODE, _) => {
+                task.is_off[usize::from(kind == MODE)] =
+                    if kind == MODE { value > DETAIL } else { value == 0 };
+                task.unseen(time_ns, if task.is_off.contains(&true) { i64::MAX } else { time_ns })
+            }
+            _ if polls::TYPES.contains(&kind) => {
+                let ns = value.min(MAX_TIME_NS as u64) as i64;
+                let is_outside = labels.times_outside_polls.contains(&kind);
+                let time = if is_outside { Figure::Outside(ns) } else { Figure::Inside(ns) };
+                Mark::Polls(kind, if kind % 2 == 0 { Figure::Count(value) } else { time })
             }
             _ => {
-                task.is_root |= kind == IS_ROOT && value != 0 && task.open.is_some();
+                match (kind, &mut task.entry) {
+                    (SENT_BYTES, Some(entry)) => entry.sent = Some(value.min(MAX_BYTES)),
+                    (RECEIVED_BYTES, Some(entry)) => entry.received = Some(value.min(MAX_BYTES)),
+                    (IS_ROOT, Some(entry)) => entry.is_flagged |= value != 0,
+                    (COMMUNICATOR, Some(entry)) => _ = entry.communicator.get_or_insert(value),
+                    _ => self.counters.add(UNREAD),
+                }
                 return Ok(());
             }
         };
@@ -262,16 +313,22 @@ impl Records {
         Ok(())
     }
 
-    /// In a trace that was cut from a run, a rank leaves a collective that it entered before the cut. The
-    /// ranks that are in their first one now are in the same, and it cannot be linked.
-    fn end_early_collective(&mut self) {
-        if std::mem::replace(&mut self.has_seen_early_collective, true) {
-            return;
+    fn state(&mut self, Record { rank, line, time_ns, what: state }: Record<u64>, end_ns: i64) {
+        let task = &mut self.tasks[rank.index()];
+        task.reached_ns = task.reached_ns.max(end_ns);
+        if state == NOT_TRACING && !task.is_off.contains(&true) && time_ns >= task.last_ns {
+            let what = task.unseen(time_ns, end_ns);
+            self.batch.0[0].push_value(rank, &Record { rank, line, time_ns, what });
+            task.last_ns = time_ns;
         }
-        for (rank, task) in (0..).map(RankId).zip(&self.tasks) {
-            if let Some((id, 0)) = task.turn {
-                self.communicators.entry(id).or_default().turns.entry(rank).or_default()[1] = 1;
-            }
+    }
+
+    /// Decides which collectives are linked, once all records are added.
+    pub fn link(&mut self) {
+        let has_start = self.tasks.iter().all(|task| task.has_started);
+        let cut_at_ns = self.is_cut_from_run.then_some(self.header.end_ns);
+        for communicator in self.communicators.values_mut() {
+            communicator.link(cut_at_ns, has_start, &self.header.nodes, &mut self.counters);
         }
     }
 

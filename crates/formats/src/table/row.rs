@@ -81,6 +81,9 @@ impl Names {
     }
 }
 
+/// Rank 0's `MPI_COMM_SELF`. Each other rank's follows it, above the numbers that names get.
+const SELF: CommId = CommId(0xa << 60);
+
 pub(super) fn parse(
     block: &Block,
     header: &Header,
@@ -100,8 +103,18 @@ pub(super) fn parse(
             let cause = format!("the table is cut off in this row. Save it again, {TRY_PARTIAL}");
             return if partial { Ok(rows) } else { Err(Fault { line, cause }) };
         }
+        let row = match row {
+            Err(_) if is_unended && partial => return Ok(Rows { cut_off: true, ..rows }),
+            Err(cause) if is_unended => Err(format!(
+                "{cause}. If the table is cut off in this row, save it again, {TRY_PARTIAL}"
+            )),
+            row => row,
+        };
         let row = row.map_err(|cause| Fault { line, cause })?;
         let row = row.ok_or_else(|| Fault { line, cause: "`rank` is empty".to_owned() })?;
+        for part in parser.parts.iter_mut().filter(|part| part.comm == SELF) {
+            part.comm.0 += u64::from(row.rank.0);
+        }
         rows.bins.push(&row, &parser.parts);
         rows.count += 1;
         let (_, overlaps, is_continued) = parser.request_cell();
@@ -398,6 +411,7 @@ impl Parser<'_> {
             Err(cause) if !comm[0].is_ascii_alphabetic() => return Err(cause),
             Err(_) => match String::from_utf8_lossy(comm).to_ascii_lowercase().as_str() {
                 "world" | "comm_world" | "mpi_comm_world" => CommId::WORLD,
+                "self" | "comm_self" | "mpi_comm_self" => SELF,
                 name => CommId(RegionKey::of(name).0 >> 1),
             },
         };

@@ -1,6 +1,7 @@
 //! Import and export, on small fixtures and on real archives.
 
 mod export;
+mod extrae;
 mod otf2;
 mod paraver;
 mod real;

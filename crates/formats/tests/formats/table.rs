@@ -473,3 +473,24 @@ fn replies_tell_an_early_excerpt_from_a_wrong_clock_and_else_it_is_refused() {
     assert_eq!(cut_at_the_first_step(Some(102_000)), None);
     assert_eq!(cut_at_the_first_step(None), None);
 }
+
+#[test]
+fn each_rank_has_its_own_comm_self() {
+    let text =
+        "rank,op,start_ns,end_ns,comm\n0,barrier,0,50,MPI_COMM_SELF\n1,barrier,90,150,self\n";
+    let trace = table(text).unwrap();
+    let comm = |rank| trace.bodies(rank)[0].events().next().unwrap().parts[0].comm;
+    assert_ne!(comm(0), comm(1));
+    assert_eq!(table(text.replace("self", "MPI_COMM_SELF")).unwrap().csv(), trace.csv());
+    assert_eq!(table(trace.csv()).unwrap().csv(), trace.csv());
+}
+
+#[test]
+fn partial_takes_a_table_that_is_cut_anywhere_in_its_last_cell() {
+    let rows = "rank,op,start_ns,end_ns,request\n0,compute,0,50,\n0,sendrecv,50,90,";
+    let cell = "send:peer=0:tag=7:bytes=8 recv:peer=0:tag=7:bytes=8";
+    for length in 0..cell.len() {
+        table_with(format!("{rows}{}", &cell[..length]), &partial()).unwrap();
+    }
+    assert_refused(table(format!("{rows}send:pe")), &["line 3", "cut off", "--partial"]);
+}
