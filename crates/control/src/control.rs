@@ -239,7 +239,7 @@ impl Control {
     pub async fn last_known(&self) -> Arc<Catalogue> {
         match self.0.replica.is_current() && !self.0.has_failing_log() {
             true => self.catalogue(),
-            false => raft::logged_catalogue(&self.0.durable_log().await).await,
+            false => raft::logged_catalogue(&self.0.durable_log().await).await.unwrap_or_default(),
         }
     }
 

@@ -135,7 +135,10 @@ impl Node {
         };
         if !self.log.is_empty() || self.log.damaged {
             self.log.flushed().await;
-            let aside = format!("{}.until-{occasion}-{}", raft::LOG_FILE, self.unix_ms());
+            // The latest has the highest number, whatever the clock showed before.
+            let last = self.last_log_aside(occasion).await.map_err(cannot)?;
+            let number = self.unix_ms().max(last.map_or(0, |(number, _)| number + 1));
+            let aside = format!("{}.until-{occasion}-{number}", raft::LOG_FILE);
             tracing::warn!(file = aside, "setting this server's log aside");
             let set_aside = self.write(move |disk| match disk.rename(raft::LOG_FILE, &aside) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),

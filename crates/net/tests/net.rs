@@ -199,3 +199,25 @@ async fn idle_connections_close_unless_an_outlet_holds_them() {
     assert!(outlet.broken().now_or_never().is_none());
     assert!(a.ping(B, PATIENCE).await);
 }
+
+#[derive(Serialize, Deserialize)]
+struct Linger(Duration);
+
+impl Request for Linger {
+    const NAME: &'static str = "test.linger";
+    const LANE: Lane = Lane::Control;
+    const IS_INTRODUCTION: bool = true;
+    type Reply = ();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_by_address_ends_only_after_its_calls() {
+    let network = MemoryNetwork::new(0);
+    let (a, b) = (network.attach(A, "a"), network.attach(B, "b"));
+    b.handle(|_, Linger(time)| sleep(time));
+    for seconds in [7, 7, 7, 7, 50] {
+        let call = Linger(Duration::from_secs(seconds));
+        assert_eq!(a.call_address("b", &call, PATIENCE).await, Ok(()));
+    }
+    assert_eq!(a.peers(), 0);
+}

@@ -39,7 +39,7 @@ impl Client {
         self.found("/v1/cluster/init", FoundingRequest { restore, ..Default::default() })
     }
 
-    /// Founds a new cluster on those of this client's servers that answer, and on all that they know.
+    /// Founds a new cluster on this client's servers, and on all others that they know and that answer.
     pub fn recover(&self, keep_tokens: bool) -> Result<Founded, ApiError> {
         self.found("/v1/cluster/recover", FoundingRequest { keep_tokens, ..Default::default() })
     }

@@ -58,6 +58,7 @@ enum Action {
     ///
     /// It takes the newest catalogue among these servers and all that they know of. Changes that only
     /// others hold are lost. The new cluster has another id, so those can no longer reach it.
+    /// It is refused if one of these does not answer and may hold such changes: then name only the survivors.
     /// With no servers, it lets a home go on whose catalogue is older than its data, and sets the newer data aside.
     Recover {
         #[command(flatten)]

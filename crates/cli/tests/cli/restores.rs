@@ -185,7 +185,9 @@ fn a_survivor_shows_its_log_and_is_recovered_without_using_a_lost_runs_name() {
     assert!(String::from_utf8(metrics).unwrap().contains("ripplecast_traces 1\n"));
     assert!(client.traces().unwrap_err().cure.unwrap().contains("cluster recover"));
 
-    let founded = site.json("cluster recover");
+    let recover = format!("cluster recover {}", url(0).trim_start_matches("http://"));
+    assert!(site.error("cluster recover").contains(&format!("`ripplecast {recover}`")));
+    let founded = site.json(&recover);
     assert!(site.error("traces").contains("another cluster"));
     site.cluster.as_mut().unwrap()["token"] = founded["token"].clone();
     assert_eq!(site.json("traces kept")["state"], "ready");

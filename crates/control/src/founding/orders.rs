@@ -1,9 +1,9 @@
 //! What a server does when another founds a cluster with it, or adopts it.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
 use ripplecast_common::ApiError;
 use ripplecast_net::{Lane, Payload, Request};
 use ripplecast_store::disk::offload;
@@ -66,6 +66,15 @@ pub(super) enum Done {
     Held(Box<Held>),
     Read(Payload),
     Obeyed,
+}
+
+impl Done {
+    fn read(catalogue: io::Result<Arc<Catalogue>>) -> Result<Self, ApiError> {
+        catalogue.map(|it| Self::Read(records::encode(&it).into())).map_err(|error| {
+            ApiError::conflict(format!("its log cannot be read: {error}"))
+                .cure("try again; to go on without its changes, stop it")
+        })
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -159,16 +168,12 @@ impl Orders {
                 Act::Read => {
                     let (logged, copy) =
                         (raft::logged_catalogue(&node.log).await, node.replica.get());
-                    let newest = if copy.version > logged.version { copy } else { logged };
-                    reply.send(Ok(Done::Read(records::encode(&newest).into()))).ok();
+                    let newest = logged.map(|it| if copy.version > it.version { copy } else { it });
+                    reply.send(Done::read(newest)).ok();
                     continue;
                 }
                 Act::ReadAside => {
-                    let log = node.log_before_founding().await;
-                    let logged = OptionFuture::from(log.as_ref().map(raft::logged_catalogue)).await;
-                    reply
-                        .send(Ok(Done::Read(records::encode(&logged.unwrap_or_default()).into())))
-                        .ok();
+                    reply.send(Done::read(node.catalogue_before_founding().await)).ok();
                     continue;
                 }
                 Act::Release => Ok(Sequel::Resume),
@@ -199,14 +204,21 @@ impl Node {
         Done::Held(Box::new(Held { entrant: self.entrant().await, log_end, replica_version }))
     }
 
-    pub(super) async fn log_before_founding(&self) -> Option<Log> {
-        let disk = self.disk.clone();
-        let open = move || {
-            let prefix = format!("{}.until-{FOUNDING}-", raft::LOG_FILE);
-            let latest = disk.list().ok()?.into_iter().rfind(|name| name.starts_with(&prefix))?;
-            Log::open_file(&*disk, &latest).ok()
+    /// The number and the name of the last log that was set aside on such an `occasion`.
+    pub async fn last_log_aside(&self, occasion: &str) -> io::Result<Option<(u64, String)>> {
+        let (disk, prefix) = (self.disk.clone(), format!("{}.until-{occasion}-", raft::LOG_FILE));
+        let names = offload(&self.disk, move || disk.list()).await?;
+        let numbered = |name: String| Some((name.strip_prefix(&prefix)?.parse().ok()?, name));
+        Ok(names.into_iter().filter_map(numbered).max())
+    }
+
+    async fn catalogue_before_founding(&self) -> io::Result<Arc<Catalogue>> {
+        let Some((_, name)) = self.last_log_aside(FOUNDING).await? else {
+            return Ok(Arc::default());
         };
-        offload(&self.disk, open).await
+        let disk = self.disk.clone();
+        let log = offload(&self.disk, move || Log::open_file(&*disk, &name)).await?;
+        raft::logged_catalogue(&log).await
     }
 
     /// Whether it holds nothing of any cluster, though it may have been given an id.
@@ -215,7 +227,7 @@ impl Node {
         !has_log
             && !self.settings.has_packs
             && self.replica.version() == 0
-            && self.log_before_founding().await.is_none()
+            && matches!(self.last_log_aside(FOUNDING).await, Ok(None))
     }
 }
 

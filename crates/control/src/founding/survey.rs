@@ -1,4 +1,7 @@
 //! Finds the servers that an operator's call is about, and refuses it if they are not what it needs.
+//!
+//! A call that fails or is slow says nothing about a server. One that runs is waited for, and one that
+//! was named is left out only if it surely holds no confirmed change that the others lack.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -8,14 +11,19 @@ use futures::future::join_all;
 use ripplecast_common::ApiError;
 use ripplecast_net::{Lane, NetError, Request};
 use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
 
+use crate::discovery::Purpose;
 use crate::gate::Card;
 use crate::identity::{Contact, FolderOrigin};
 use crate::node::Node;
 use crate::raft::{History, logged_catalogue};
 
-/// It outlasts a server's search for a leader.
-const TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a server may give no sign of life.
+const SILENCE: Duration = Duration::from_secs(5);
+/// How long one that lives gets for its report, for which it reads its whole log.
+const PATIENCE: Duration = Duration::from_secs(120);
+const RETRY: Duration = Duration::from_millis(250);
 
 #[derive(Serialize, Deserialize)]
 struct Survey;
@@ -56,7 +64,8 @@ pub(super) fn register(node: &Arc<Node>) {
         // A renamed folder may be a trial, which must leave the original's servers alone.
         if card.folder_origin != FolderOrigin::Renamed && !has_majority {
             members = node.contacts();
-            let logged = logged_catalogue(&node.log).await;
+            // A log that cannot be read stops a recovery later, if it is the newest.
+            let logged = logged_catalogue(&node.log).await.unwrap_or_default();
             members.extend(logged.members.values().map(|member| member.contact()));
         }
         let is_blank = !has_majority && node.is_blank().await;
@@ -75,25 +84,71 @@ impl Found {
     }
 }
 
-async fn ask(node: &Node, address: String) -> Result<Found, ApiError> {
-    let reply = match address == node.contact.address {
-        true => node.net.call(node.contact.id, &Survey, TIMEOUT).await,
-        false => node.net.call_address(&address, &Survey, TIMEOUT).await,
-    };
-    match reply.flatten() {
-        Ok(report) => Ok(Found { address, report }),
-        Err(error @ (NetError::Alone(_) | NetError::Denied(_) | NetError::Mismatch(_))) => {
-            Err(ApiError::conflict(error))
-        }
-        Err(error) => {
-            Err(ApiError::unavailable(format!("no server answers at {address}: {error}"))
-                .cure("start it, or leave it out"))
-        }
+/// Why there is no report from an address.
+enum Absence {
+    /// Its machine says that nothing listens there.
+    Closed(String),
+    /// It gives no sign of life, so it may be dead, paused or cut off.
+    Silent(String),
+    /// A server runs there, and cannot take part.
+    Unfit(NetError),
+    /// A server runs there, and has not reported in time.
+    Slow(String),
+}
+
+impl From<Absence> for ApiError {
+    fn from(absence: Absence) -> Self {
+        let (address, error) = match absence {
+            Absence::Unfit(error) => return Self::conflict(error),
+            Absence::Slow(address) => {
+                return Self::conflict(format!(
+                    "the server at {address} runs, but gives no report"
+                ))
+                .cure("see its log, and try again; to go on without it, stop it");
+            }
+            Absence::Closed(address) => (address.clone(), NetError::Refused(address)),
+            Absence::Silent(address) => (address, NetError::TimedOut),
+        };
+        Self::unavailable(format!("no server answers at {address}: {error}"))
+            .cure("start it, or leave it out")
     }
 }
 
+async fn ask(node: &Node, address: String) -> Result<Found, Absence> {
+    let is_own = address == node.contact.address;
+    let report = async {
+        loop {
+            let reply = match is_own {
+                true => node.net.call(node.contact.id, &Survey, PATIENCE).await,
+                false => node.net.call_address(&address, &Survey, PATIENCE).await,
+            };
+            match reply.flatten() {
+                Ok(report) => return Ok(Found { address: address.clone(), report }),
+                Err(NetError::Refused(_)) => return Err(Absence::Closed(address.clone())),
+                Err(error @ (NetError::Alone(_) | NetError::Denied(_) | NetError::Mismatch(_))) => {
+                    return Err(Absence::Unfit(error));
+                }
+                Err(_) => sleep(RETRY).await,
+            }
+        }
+    };
+    let give_up = async {
+        let sign_of_life = async {
+            while !is_own && !node.net.is_answered_at(&address).await {
+                sleep(RETRY).await;
+            }
+        };
+        if timeout(SILENCE, sign_of_life).await.is_err() {
+            return Absence::Silent(address.clone());
+        }
+        sleep(PATIENCE).await;
+        Absence::Slow(address.clone())
+    };
+    tokio::select! { biased; answer = report => answer, absence = give_up => Err(absence) }
+}
+
 /// This server first. One that has several of the addresses is given once.
-async fn ask_with_self(node: &Node, addresses: &[String]) -> Vec<Result<Found, ApiError>> {
+async fn ask_with_self(node: &Node, addresses: &[String]) -> Vec<Result<Found, Absence>> {
     let addresses = [&node.contact.address].into_iter().chain(addresses);
     let mut answers = join_all(addresses.map(|address| ask(node, address.clone()))).await;
     let mut starts = BTreeSet::new();
@@ -120,17 +175,18 @@ pub(super) async fn empty_servers(
         return Err(ApiError::conflict(cause)
             .cure("let it join its cluster with --join, or start it on an empty folder"));
     }
-    answers.into_iter().collect()
+    Ok(answers.into_iter().collect::<Result<_, _>>()?)
 }
 
-/// The servers at these addresses that answer, and all others of their history that they know of.
+/// The servers at these addresses, and all others of their history that they know of and that answer.
 pub(super) async fn survivors(node: &Node, addresses: &[String]) -> Result<Vec<Found>, ApiError> {
-    let mut servers = Vec::new();
+    let (mut servers, mut closed, mut silent) = (Vec::new(), Vec::new(), Vec::new());
     for answer in ask_with_self(node, addresses).await {
         match answer {
             Ok(found) => servers.push(found),
-            Err(error) if error.is_transient() => {}
-            Err(error) => return Err(error),
+            Err(Absence::Closed(address)) => closed.push(address),
+            Err(Absence::Silent(address)) => silent.push(address),
+            Err(absence) => return Err(absence.into()),
         }
     }
     check_survivors(&servers)?;
@@ -150,10 +206,19 @@ pub(super) async fn survivors(node: &Node, addresses: &[String]) -> Result<Vec<F
                 )
                 .cure("start one that does; `ripplecast cluster init` founds an empty cluster"));
             }
-            return Ok(servers);
+            if silent.is_empty() && (closed.is_empty() || hold_all_confirmed(node, &servers).await)
+            {
+                return Ok(servers);
+            }
+            return Err(left_unanswered(&[closed, silent].concat(), &servers));
         }
-        for found in join_all(next.into_iter().map(|it| ask(node, it))).await.into_iter().flatten()
-        {
+        for answer in join_all(next.into_iter().map(|it| ask(node, it))).await {
+            let found = match answer {
+                Ok(found) => found,
+                Err(slow @ Absence::Slow(_)) => return Err(slow.into()),
+                // The operator has not named it.
+                Err(Absence::Closed(_) | Absence::Silent(_) | Absence::Unfit(_)) => continue,
+            };
             // Only the operator's own list can say which history is meant.
             let card = &found.report.card;
             let is_meant = card.cluster.is_some()
@@ -164,6 +229,32 @@ pub(super) async fn survivors(node: &Node, addresses: &[String]) -> Result<Vec<F
             }
         }
     }
+}
+
+fn left_unanswered(addresses: &[String], servers: &[Found]) -> ApiError {
+    let answering = Vec::from_iter(servers.iter().map(|it| it.address.as_str())).join(",");
+    ApiError::conflict(format!(
+        "no server answers at {}, where the only copy of confirmed changes may be",
+        addresses.join(", ")
+    ))
+    .cure(format!(
+        "start what survives, and try again; to go on without the rest, run \
+         `ripplecast cluster recover {answering}`"
+    ))
+}
+
+/// Whether every majority of the latest voters has a whole log among these servers.
+async fn hold_all_confirmed(node: &Node, servers: &[Found]) -> bool {
+    let standing = async |server: &Found| {
+        let view = node.greet(&Contact::at(&server.address), Purpose::Standing(None)).await?;
+        let is_whole = view.card.folder_origin == FolderOrigin::Own && !view.is_damaged;
+        Some((is_whole.then_some(view.card.contact.id), view.standing?))
+    };
+    let logs = Vec::from_iter(join_all(servers.iter().map(standing)).await.into_iter().flatten());
+    let whole = BTreeSet::from_iter(logs.iter().filter_map(|(id, _)| *id));
+    let Some((_, longest)) = logs.iter().max_by_key(|(_, log)| log.last) else { return false };
+    let configs = longest.membership.membership().get_joint_config();
+    !configs.is_empty() && configs.iter().all(|it| 2 * it.intersection(&whole).count() >= it.len())
 }
 
 fn check_survivors(servers: &[Found]) -> Result<(), ApiError> {

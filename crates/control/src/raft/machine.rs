@@ -139,15 +139,16 @@ impl Machine {
 }
 
 /// What the catalogue would be if all of the log were committed.
-pub(crate) async fn logged_catalogue(log: &Log) -> Arc<Catalogue> {
-    let Ok(mut machine) = Machine::new(log.clone(), None).await else { return Arc::default() };
+pub(crate) async fn logged_catalogue(log: &Log) -> io::Result<Arc<Catalogue>> {
+    let mut machine = Machine::new(log.clone(), None).await?;
     let first = machine.meta.last_log_id.map_or(0, |id| id.index + 1);
-    for entry in log.clone().try_get_log_entries(first..).await.unwrap_or_default() {
-        if machine.apply_entry(entry).is_err() {
-            break;
-        }
-    }
-    machine.state.catalogue
+    let entries = log.clone().try_get_log_entries(first..).await?;
+    // The entries take up to a part of the snapshot's size.
+    aside(log.snapshot_bytes(), move || {
+        entries.into_iter().try_for_each(|entry| machine.apply_entry(entry).map(drop))?;
+        Ok(machine.state.catalogue)
+    })
+    .await
 }
 
 /// What every voter of a new cluster begins with, as if from a leader that has since gone.

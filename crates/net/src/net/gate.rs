@@ -56,6 +56,11 @@ impl Net {
         Ok(self.dial(hello, address, Lane::Control).await?.0)
     }
 
+    /// Whether any server that could be a peer answers a greeting at this address.
+    pub async fn is_answered_at(&self, address: &str) -> bool {
+        self.dial(Hello { card: None, ..self.hello(None) }, address, Lane::Control).await.is_ok()
+    }
+
     pub fn release(&self) -> Release {
         self.0.options.release
     }

@@ -2,10 +2,13 @@
 //!
 //! One that a call or an outlet holds is never closed here, so closing loses nothing.
 
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{Net, NetError};
+use super::Target;
+use crate::connection::Connection;
+use crate::{Lane, Net, NetError};
 
 const PERIOD: Duration = Duration::from_secs(5);
 /// Opening a connection costs more than many calls, so one outlasts a user's pause for thought.
@@ -34,6 +37,25 @@ impl Net {
                 }
                 !is_idle
             });
+        }
+    }
+
+    /// For the task that drives a connection: from this `age` on, new calls open another. Resolves
+    /// once the earlier ones have ended.
+    pub(super) async fn retire_after(
+        &self,
+        age: Duration,
+        key: &(Target, Lane),
+        connection: &Arc<Connection>,
+    ) {
+        tokio::time::sleep(age).await;
+        if let Entry::Occupied(listed) = self.0.connections.lock().entry(key.clone())
+            && Arc::ptr_eq(listed.get(), connection)
+        {
+            listed.remove();
+        }
+        while Arc::strong_count(connection) > 1 {
+            tokio::time::sleep(PERIOD).await;
         }
     }
 

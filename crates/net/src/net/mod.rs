@@ -34,7 +34,8 @@ use crate::{
 };
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
-/// Calls by address only introduce servers to each other, so their connections are not kept.
+/// Calls by address only introduce servers to each other, so their connections take new calls
+/// only for this long, and close once those have ended.
 const BY_ADDRESS_LIFETIME: Duration = Duration::from_secs(20);
 /// TCP backs off for up to minutes during a cut, and a new connection sees it heal at once. But
 /// opening one costs both ends more than any call, so a control connection gets this long first.
@@ -369,14 +370,17 @@ impl Net {
         };
         tracing::trace!(purpose, address, "connecting");
         let (connection, queue) = Connection::new(self.lifetime(to));
-        connections.insert(key, connection.clone());
+        connections.insert(key.clone(), connection.clone());
         drop(connections);
         let (net, driven) = (self.clone(), connection.clone());
         self.spawn(lane, async move {
             let drive = net.drive(&driven, queue, to, address, lane);
-            let lifetime = if to.is_some() { Duration::MAX } else { BY_ADDRESS_LIFETIME };
-            if let Some(end) = driven.closed.run_until_cancelled(timeout(lifetime, drive)).await {
-                driven.fail(end.unwrap_or(NetError::TimedOut));
+            let retire = net.retire_after(BY_ADDRESS_LIFETIME, &key, &driven);
+            tokio::select! {
+                biased;
+                () = driven.closed.cancelled() => {}
+                error = drive => driven.fail(error),
+                () = retire, if to.is_none() => driven.fail(NetError::TimedOut),
             }
         });
         Ok(connection)

@@ -97,6 +97,67 @@ fn recover_takes_the_newest_log_and_the_old_majority_never_returns_by_itself() {
     });
 }
 
+/// Leaves a stale server 0, a server 1 that alone has the trace "kept", and no server 2.
+async fn strand_the_newest_log(world: &Arc<World>) {
+    world.kill(0, SimDisk::restart);
+    sleep(ms(8000)).await;
+    commit(world, 1, "kept").await;
+    kill_all(world);
+    (0..2).for_each(|index| world.start(index));
+}
+
+#[test]
+fn recover_takes_a_running_survivor_whenever_it_is_called_and_whatever_breaks_a_call() {
+    for (after_s, breaks) in (15..22).map(|it| (it, false)).chain([(5, true)]) {
+        on_each_seed(&[0, 1, 2], async |world| {
+            strand_the_newest_log(world).await;
+            sleep(ms(1000 * after_s)).await;
+            let reset = async {
+                sleep(ms(1000)).await;
+                breaks.then(|| world.network.reset(&address(1)))
+            };
+            let (founded, _) = tokio::join!(world.recover(0..3), reset);
+            assert_eq!(founded.unwrap().left_out, [address(2)]);
+            assert!(has(world, 0, "kept").await);
+        });
+    }
+}
+
+#[test]
+fn recover_waits_for_a_slow_survivor_that_was_not_named() {
+    on_each_seed(&[0, 1, 2], async |world| {
+        strand_the_newest_log(world).await;
+        sleep(ms(3000)).await;
+        let slow = async {
+            // It has given a sign of life by then, and is looking for a leader.
+            sleep(ms(4000)).await;
+            world.isolate(1);
+            sleep(ms(20_000)).await;
+            world.network.heal();
+        };
+        let (founded, ()) = tokio::join!(world.recover([0]), slow);
+        assert_eq!(founded.unwrap().source, Some(address(1)));
+    });
+}
+
+#[test]
+fn recover_goes_on_without_a_named_server_only_on_the_operators_word() {
+    for is_closed in [false, true] {
+        on_each_seed(&[0, 1, 2], async |world| {
+            strand_the_newest_log(world).await;
+            if is_closed {
+                world.kill(1, SimDisk::restart)
+            } else {
+                world.isolate(1)
+            }
+            let refusal = world.recover(0..2).await.unwrap_err();
+            assert!(refusal.kind == ErrorKind::Conflict && refusal.cause.contains(&address(1)));
+            assert!(refusal.cure.unwrap().contains("`ripplecast cluster recover server-0`"));
+            assert_eq!(world.recover([0]).await.unwrap().left_out.len(), 2);
+        });
+    }
+}
+
 #[test]
 fn a_recovery_that_is_cut_short_loses_nothing_and_can_be_repeated() {
     for after_ms in (0..60).step_by(3) {
