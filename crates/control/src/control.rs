@@ -17,6 +17,7 @@ use ripplecast_trace::ServerId;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::clock::{self, Clock, Time};
 use crate::discovery::{self, Known, Lead};
 use crate::identity::{ClusterId, FolderOrigin, Identity};
 use crate::leader::{self, Suspect};
@@ -53,8 +54,7 @@ pub struct Settings {
     pub entropy: u128,
     /// How many entries of the log lie between snapshots.
     pub snapshot_every: u64,
-    /// The time now. From here on, tokio's clock counts.
-    pub unix_ms: u64,
+    pub clock: Clock,
 }
 
 /// Why a server should stop.
@@ -86,7 +86,8 @@ impl Control {
         let node = Arc::new(Node {
             contact: settings.profile.contact(),
             dice: Dice::new(settings.profile.boot),
-            started: Instant::now(),
+            readings: watch::Sender::default(),
+            time_wanted: Notify::new(),
             log: Log::open(&*disk)?,
             replica: Arc::new(Replica::new(net.clone())),
             known: Mutex::new(Known::new(identity)),
@@ -129,6 +130,7 @@ impl Control {
             .filter(|it| it.id != ServerId::default())
             .for_each(|it| node.hear_of(it));
         node.net.set_gate(node.clone());
+        clock::register(&node);
         transfer::register(&node);
         raft::register(&node);
         discovery::register(&node);
@@ -271,6 +273,11 @@ impl Control {
     /// The last leader that this server has heard of, and its term.
     pub fn leader(&self) -> Option<(ServerId, u64)> {
         self.0.leader.borrow().as_ref().map(|lead| (lead.contact.id, lead.term))
+    }
+
+    /// The cluster's time of day. Whatever expires goes by this, and never by one machine's clock.
+    pub fn time(&self) -> Time {
+        self.0.time()
     }
 
     /// The local copy, which may lag.

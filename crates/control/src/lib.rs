@@ -8,6 +8,7 @@
 //! folder is, `gate` who may connect, and `startup` when a voter that has restarted may vote again.
 
 mod catalogue;
+mod clock;
 mod control;
 mod discovery;
 mod follow;
@@ -28,6 +29,7 @@ mod storage;
 mod transfer;
 
 pub use catalogue::*;
+pub use clock::{Clock, Time};
 pub use control::{Control, Ended, Settings};
 pub use founding::{Founded, Plan};
 pub use identity::{ClusterId, FolderOrigin, Identity};

@@ -87,6 +87,7 @@ async fn serve(node: &Arc<Node>, mut is_new: bool) -> Result<Ended, ApiError> {
         biased;
         error = raft::run(node, is_new) => Err(error),
         () = leader::lead_when_elected(node) => unreachable!("it runs for ever"),
+        () = node.keep_time() => unreachable!("it runs for ever"),
         () = take_part(node) => Ok(Ended::Retired),
     }
 }
@@ -223,6 +224,7 @@ async fn take_part(node: &Arc<Node>) {
         // Once it is ready, an operator may stop the next server, without which it could not begin to vote.
         let recovered = futures::future::join(until_able_to_vote(node), end_suspicion(node));
         timeout(VOTER_WAIT, recovered).await.ok();
+        node.until_time_is_known().await;
         node.ready.send_replace(true);
         tracing::info!(server = %me, address = node.contact.address, "ready");
         end_suspicion(node).await;

@@ -36,7 +36,8 @@ pub(crate) struct Node {
     pub net: Net,
     pub disk: Arc<dyn Disk>,
     pub dice: Dice,
-    pub started: Instant,
+    pub readings: watch::Sender<crate::clock::Readings>,
+    pub time_wanted: Notify,
     pub log: Log,
     pub replica: Arc<Replica>,
     pub known: Mutex<Known>,
@@ -101,7 +102,7 @@ impl Node {
     }
 
     pub fn unix_ms(&self) -> u64 {
-        self.settings.unix_ms + self.started.elapsed().as_millis() as u64
+        self.time().latest.unix_ms()
     }
 
     /// Writes to the disk. It goes on if this is dropped, and never meets or overtakes the next.

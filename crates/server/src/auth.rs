@@ -11,7 +11,7 @@ use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue, Uri};
 use futures::future::{FutureExt, OptionFuture};
-use ripplecast_api::{ApiError, Timestamp, hash_token};
+use ripplecast_api::{ApiError, hash_token};
 pub use ripplecast_control::{Caller, Role};
 use ripplecast_net::claim;
 use ripplecast_schedule::Claim;
@@ -44,7 +44,7 @@ impl FromRequestParts<Arc<Server>> for Auth {
         let caller = async {
             let caller = authenticate(server, parts).await?;
             let Some(hash) = caller.token else { return Ok(caller) };
-            server.control.read().await?.caller(hash, Timestamp::now())
+            server.control.read().await?.caller(hash, server.control.time().earliest)
         };
         let (as_of, caller) = tokio::try_join!(biased; as_of.map(Option::transpose), caller)?;
         let is_undated = !arrival::is_dated(&parts.headers);
@@ -122,10 +122,10 @@ async fn identify(server: &Server, parts: &Parts) -> Result<Caller, ApiError> {
             "use the one that `cluster init` or `recover` printed; the servers' access folder has it",
         ));
     }
-    match server.control.catalogue().caller(hash, Timestamp::now()) {
+    match server.control.catalogue().caller(hash, server.control.time().earliest) {
         Ok(caller) => Ok(caller),
         // It may have been made a moment ago, through another server.
-        Err(_) => server.control.read().await?.caller(hash, Timestamp::now()),
+        Err(_) => server.control.read().await?.caller(hash, server.control.time().earliest),
     }
 }
 

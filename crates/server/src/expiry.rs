@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ripplecast_api::{ApiError, Timestamp, TraceId};
-use ripplecast_control::Command;
+use ripplecast_api::{ApiError, TraceId};
+use ripplecast_control::{Command, Time};
 use ripplecast_schedule::Backoff;
 use tokio::time::{Instant, sleep};
 
@@ -29,9 +29,11 @@ async fn keep_expiring(server: Arc<Server>) {
     loop {
         let entries = server.control.catalogue().runs.len() as u32;
         sleep(PERIOD + PERIOD_PER_ENTRY * entries).await;
-        let (catalogue, now) = (server.control.catalogue(), Timestamp::now());
+        let (catalogue, Time { earliest: now, is_witnessed, .. }) =
+            (server.control.catalogue(), server.control.time());
         let leads = server.control.leader().is_some_and(|(leader, _)| leader == server.id);
         if !leads
+            || !is_witnessed
             || server.stands_by()
             || catalogue.retention.events.or(catalogue.retention.what_ifs).is_none()
         {

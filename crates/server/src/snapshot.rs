@@ -4,7 +4,7 @@
 //! out the steps that some rank has not finished.
 
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use ripplecast_api::upload::SealRequest;
 use ripplecast_api::{ApiError, SnapshotRequest, TraceId, TraceState};
@@ -62,9 +62,10 @@ pub fn latest_ready(catalogue: &Catalogue, source: TraceId) -> Option<&Arc<Trace
 async fn keep_expiring(server: Arc<Server>) {
     server.ready().await;
     loop {
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let now = server.control.time();
         if server.control.leader().is_some_and(|(leader, _)| leader == server.id)
-            && !server.control.catalogue().expired_snapshots(now.as_millis() as u64).is_empty()
+            && now.is_witnessed
+            && !server.control.catalogue().expired_snapshots(now.earliest.unix_ms()).is_empty()
             && let Err(error) = server.control.propose(Command::ExpireSnapshots).await
         {
             tracing::debug!(%error, "temporary snapshots could not be removed yet");

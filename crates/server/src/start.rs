@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::fs::File;
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -277,7 +277,6 @@ fn settings(config: &Config, address: &str, access: &Access) -> Result<Settings,
         token_salt: if config.alone { access.lone_token_salt() } else { 0 },
         entropy: u128::from(random()) << 64 | u128::from(random()),
         snapshot_every: SNAPSHOT_EVERY,
-        unix_ms: SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64),
         ..Settings::default()
     })
 }

@@ -71,28 +71,46 @@ impl Trace {
 impl Catalogue {
     /// Applies a change, and then starts whatever jobs can start.
     pub fn apply(&mut self, change: &Change) -> Result<Outcome, ApiError> {
-        self.rules = super::Rules::V5;
-        self.apply_by_present_rules(change)
+        self.rules = super::Rules::V6;
+        self.apply_by_present_rules(change, 0)
+    }
+
+    /// The same, as every member would.
+    pub(crate) fn apply_as_agreed(&mut self, change: &Change) -> Result<Outcome, ApiError> {
+        self.rules = self.agreed_rules();
+        self.apply_by_present_rules(change, 0)
     }
 
     /// What a command would be refused for now. Asking first keeps large input out of the log.
     pub fn try_out(&self, command: Command) -> Result<(), ApiError> {
-        self.clone().apply(&Change { unix_ms: 0, command }).map(drop)
+        self.clone().apply_as_agreed(&Change { unix_ms: 0, command }).map(drop)
     }
 
-    pub(super) fn apply_by_present_rules(&mut self, change: &Change) -> Result<Outcome, ApiError> {
+    /// The true time may be up to `doubt_ms` before the change's.
+    pub(super) fn apply_by_present_rules(
+        &mut self,
+        change: &Change,
+        doubt_ms: u64,
+    ) -> Result<Outcome, ApiError> {
         self.version += 1;
         let slot = self.slot_of(&change.command);
-        let members = self.members.clone();
-        let outcome = self.execute(change.command.clone(), change.unix_ms)?;
-        self.note_departures(members);
+        let before = self.effects_basis();
+        let reached = Timestamp::from_unix_ms(change.unix_ms.saturating_sub(doubt_ms));
+        let outcome = self.execute(change.command.clone(), change.unix_ms, reached)?;
+        self.note_effects(&before);
+        self.note_departures(before.members);
         slot.into_iter().for_each(|slot| self.note(slot));
         self.schedule();
         Ok(outcome)
     }
 
-    fn execute(&mut self, command: Command, unix_ms: u64) -> Result<Outcome, ApiError> {
-        let now = Timestamp::from_unix_ms(unix_ms);
+    /// What is new is dated `unix_ms`, and what is old expires by `now`, which is never later.
+    fn execute(
+        &mut self,
+        command: Command,
+        unix_ms: u64,
+        now: Timestamp,
+    ) -> Result<Outcome, ApiError> {
         match command {
             Command::CreateTrace { by, name, header } => {
                 return self.create_trace(by, name, header, unix_ms).map(Outcome::Trace);
@@ -123,7 +141,7 @@ impl Catalogue {
             }
             Command::WithdrawRun { by, run, key } => {
                 self.check_unshared(run, &key)?;
-                return self.execute(Command::CancelRun { by, run }, unix_ms);
+                return self.execute(Command::CancelRun { by, run }, unix_ms, now);
             }
             Command::Submit { by, trace, submission } => {
                 return self.submit(by, trace, submission, unix_ms).map(Outcome::Run);
@@ -184,15 +202,15 @@ impl Catalogue {
             }
             Command::WithToken { hash, mut command } => {
                 command.set_caller(self.caller(hash, now)?);
-                return self.execute(*command, unix_ms);
+                return self.execute(*command, unix_ms, now);
             }
             Command::AsOf { version, command } => {
                 self.check_timely(&command, version)?;
-                return self.execute(*command, unix_ms);
+                return self.unless_overtaken(version, |it| it.execute(*command, unix_ms, now));
             }
             Command::Undated { version, command } => {
                 self.check_is_no_repeat(&command)?;
-                return self.execute(Command::AsOf { version, command }, unix_ms);
+                return self.execute(Command::AsOf { version, command }, unix_ms, now);
             }
             Command::Restore { by, backup, step } => self.take_restore_step(&by, backup, step)?,
             Command::Rebuild { trace, build_attempts, needs } => {
@@ -223,7 +241,7 @@ impl Catalogue {
             Command::BeginSnapshot { by, order } => {
                 return self.begin_snapshot(by, order, unix_ms).map(Outcome::Trace);
             }
-            Command::ExpireSnapshots => self.expire_snapshots(unix_ms),
+            Command::ExpireSnapshots => self.expire_snapshots(now.unix_ms()),
             Command::ChooseSteps { by, trace, steps } => self.choose_steps(&by, trace, steps)?,
             Command::DeriveTrace { by, derivation } => {
                 return self.derive_trace(by, derivation, unix_ms).map(Outcome::Trace);

@@ -5,6 +5,9 @@
 //! and addresses are, so a change says which version of the catalogue it was asked for under, and
 //! stands only if nothing that it could undo has happened since. A client that still waits repeats it.
 //!
+//! [`super::effects`] holds every change to that by what it does. The lists here add what a command asks
+//! for even if it changes nothing, or if its effect does not show who wanted it.
+//!
 //! A call with no version may be of any age. If it would make again what has been deleted, nothing
 //! tells a late repeat from a new call, so it is refused until it names a version.
 
@@ -23,14 +26,14 @@ use crate::records;
 const SLOTS: u16 = 4096;
 
 #[derive(Serialize)]
-enum Event<'a> {
+pub(super) enum Event<'a> {
     TraceMade(&'a str),
     TraceDeleted(&'a str),
     StepsChosen(TraceId),
     /// One of the trace's runs was cancelled or deleted.
     RunRemoved(TraceId),
     TokensRevoked(&'a str),
-    /// It joined, went down or came back.
+    /// It joined, went down or came back, or its drain began or was called off.
     ServerChanged(ServerId),
     ServerDeclaredLost(ServerId),
     TraceLabelled(TraceId),
@@ -50,7 +53,7 @@ pub(super) fn read_versions<'de, D: serde::Deserializer<'de>>(
 }
 
 impl Event<'_> {
-    fn slot(&self, rules: Rules) -> u16 {
+    pub fn slot(&self, rules: Rules) -> u16 {
         let [low, high, ..] = ChunkHash::of(&records::encode(self)).0;
         // A revocation with no version cannot be retried, so no other kind of event shares its slot.
         let is_apart = matches!(self, Self::TokensRevoked(_)) && rules >= Rules::V3;
@@ -61,13 +64,14 @@ impl Event<'_> {
 impl Catalogue {
     /// Refuses a command that could undo something which happened after `version`.
     pub(super) fn check_timely(&self, command: &Command, version: u64) -> Result<(), ApiError> {
-        let is_later = |event: &Event| {
-            self.happened.get(&event.slot(self.rules)).is_some_and(|&at| at > version)
-        };
-        if self.undone_by(command).iter().flatten().any(is_later) {
+        if self.undone_by(command).iter().flatten().any(|it| self.happened_after(it, version)) {
             return Err(ApiError::overtaken());
         }
         Ok(())
+    }
+
+    pub(super) fn happened_after(&self, event: &Event, version: u64) -> bool {
+        self.happened.get(&event.slot(self.rules)).is_some_and(|&at| at > version)
     }
 
     /// Refuses a command of unknown age that could bring back a deleted trace's name or a forgotten

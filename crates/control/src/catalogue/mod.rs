@@ -11,6 +11,7 @@ mod copysets;
 mod crashes;
 mod custody;
 mod departed;
+mod effects;
 mod ids;
 mod late;
 mod machines;
@@ -330,15 +331,16 @@ pub struct Catalogue {
     origin: Arc<origin::Origin>,
 }
 
-/// The releases whose changes to the catalogue had different effects.
+/// The releases whose changes to the catalogue had different effects. Each is stored under its number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Rules {
     #[default]
-    V1,
+    V1 = 1,
     V2,
     V3,
     V4,
     V5,
+    V6,
 }
 
 fn no_such_run(id: RunId) -> ApiError {

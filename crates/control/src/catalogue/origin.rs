@@ -9,7 +9,7 @@ use ripplecast_net::Release;
 use ripplecast_trace::ServerId;
 use serde::{Deserialize, Serialize};
 
-use super::{Catalogue, Change, Command, Kernel, Member, Profile, Rules};
+use super::{Catalogue, Change, Command, Kernel, Member, Profile};
 
 const MOST_MOUNTS: usize = 8192;
 
@@ -58,7 +58,7 @@ impl Catalogue {
     /// Makes this the catalogue of a new cluster, in which only the founders are up and none votes yet.
     pub(crate) fn refound(&mut self, founding: Founding) -> Result<(), ApiError> {
         let Founding { founders, token_salt, keeps_tokens, unix_ms, roll } = founding;
-        self.rules = Rules::V5;
+        self.rules = self.agreed_rules();
         if self.version > 0 {
             // Whatever the earlier cluster went on to do, nothing new is taken for it.
             self.skip_lost_history(unix_ms / 1000);
@@ -85,7 +85,7 @@ impl Catalogue {
             for command in
                 [Command::Enter(founder), Command::SetAlive { server, boot, alive: true }]
             {
-                self.apply(&Change { unix_ms, command })?;
+                self.apply_as_agreed(&Change { unix_ms, command })?;
             }
         }
         Ok(())

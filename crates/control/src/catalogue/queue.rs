@@ -204,7 +204,7 @@ impl Catalogue {
         let awaited = |job: &Job| {
             let first = match self.rules {
                 Rules::V1 | Rules::V2 => Some(JobId::Build(job.trace)),
-                Rules::V3 | Rules::V4 | Rules::V5 => self.pending_job(&self.traces[&job.trace]),
+                _ => self.pending_job(&self.traces[&job.trace]),
             };
             first.filter(|first| job.id != *first && self.jobs.contains_key(first))
         };
@@ -291,9 +291,7 @@ impl Catalogue {
         let slots = limit.events / SMALL_EVENTS_PER_CORE / CORES_PER_SMALL_SLOT;
         match self.rules {
             Rules::V1 | Rules::V2 => SMALL_SLOTS,
-            Rules::V3 | Rules::V4 | Rules::V5 => {
-                (slots as usize).clamp(SMALL_SLOTS, JOB_LEADERS - LARGE_SLOTS)
-            }
+            _ => (slots as usize).clamp(SMALL_SLOTS, JOB_LEADERS - LARGE_SLOTS),
         }
     }
 
@@ -357,7 +355,7 @@ impl Catalogue {
         let (candidates, turn): (Vec<_>, _) = match self.rules {
             Rules::V1 | Rules::V2 => (self.workers().map(|it| it.id).collect(), self.version),
             Rules::V3 => (self.job_leaders().collect(), job.attempt.into()),
-            Rules::V4 | Rules::V5 => (self.leaders_with_room(job), job.attempt.into()),
+            _ => (self.leaders_with_room(job), job.attempt.into()),
         };
         let leaders: Vec<ServerId> = self.jobs.values().filter_map(|job| job.leader).collect();
         let load = |id: ServerId| leaders.iter().filter(|&&leader| leader == id).count();

@@ -10,7 +10,7 @@ use ripplecast_common::ApiError;
 use ripplecast_net::Release;
 use ripplecast_trace::ServerId;
 
-use super::{Catalogue, Member};
+use super::{Catalogue, Member, Rules};
 
 impl Catalogue {
     /// The members that take new data, in the order of their ids.
@@ -26,6 +26,11 @@ impl Catalogue {
     /// Whether a server is up and has the working release. It may be draining.
     pub fn is_at_work(&self, server: ServerId) -> bool {
         self.members.get(&server).is_some_and(|it| it.alive && it.release == self.working_release)
+    }
+
+    /// The latest rules that every member knows, under which new changes are made.
+    pub(super) fn agreed_rules(&self) -> Rules {
+        if self.protocol >= 6 { Rules::V6 } else { Rules::V5 }
     }
 
     pub(super) fn check_release(&self, release: Release) -> Result<(), ApiError> {

@@ -9,10 +9,10 @@ use ripplecast_common::ApiError;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Catalogue, Change, Outcome, Rules, v1, v2, v3, v4};
-use crate::records;
+use super::{Catalogue, Change, Command, Outcome, Rules, v1, v2, v3, v4};
+use crate::{Time, records};
 
-const VERSION: u8 = 5;
+const VERSION: u8 = Rules::V6 as u8;
 /// The first whose changes have tags, and whose snapshots have a heading.
 const FIRST_TAGGED: u8 = 4;
 /// Version 1 begins with the number of changes applied, which in a snapshot is never zero.
@@ -24,11 +24,6 @@ fn too_new(version: u8) -> io::Error {
 }
 
 impl Change {
-    /// The ids that it gives out get this `tag`.
-    pub(crate) fn encode(&self, tag: u32) -> Vec<u8> {
-        records::encode(&(self, VERSION, tag))
-    }
-
     /// A change and its tag, unless a release without tags made it.
     pub(crate) fn tagged(encoded: &[u8]) -> Option<(Self, u32)> {
         let (change, version, tag): (_, u8, _) = records::decode(encoded).ok()?;
@@ -37,18 +32,34 @@ impl Change {
 }
 
 impl Catalogue {
+    /// A change for the log, in a form that every member reads. The ids that it gives out get this `tag`.
+    pub(crate) fn encode_change(&self, command: Command, time: Time, tag: u32) -> Vec<u8> {
+        let (change, rules) =
+            (Change { unix_ms: time.latest.unix_ms(), command }, self.agreed_rules());
+        let doubt_ms = change.unix_ms - time.earliest.unix_ms();
+        match rules {
+            Rules::V5 => records::encode(&(change, rules as u8, tag)),
+            _ => records::encode(&(change, rules as u8, tag, doubt_ms)),
+        }
+    }
+
     /// Applies a change from the log. One without a version leaves the rules as they are.
     pub(crate) fn replay(&mut self, encoded: &[u8]) -> io::Result<Result<Outcome, ApiError>> {
         match postcard::take_from_bytes(encoded).map_err(io::Error::other)? {
-            (change, []) => Ok(self.apply_by_present_rules(&change)),
+            (change, []) => Ok(self.apply_by_present_rules(&change, 0)),
             (change, [version @ (2 | 3)]) => {
                 self.rules = self.rules.max(if *version == 2 { Rules::V2 } else { Rules::V3 });
-                Ok(self.apply_by_present_rules(&change))
+                Ok(self.apply_by_present_rules(&change, 0))
             }
-            (change, [version @ (4 | VERSION), tag @ ..]) => {
+            (change, [version @ (4 | 5), tag @ ..]) => {
                 self.tag = records::decode(tag)?;
                 self.rules = self.rules.max(if *version == 4 { Rules::V4 } else { Rules::V5 });
-                Ok(self.apply_by_present_rules(&change))
+                Ok(self.apply_by_present_rules(&change, 0))
+            }
+            (change, [VERSION, rest @ ..]) => {
+                let (tag, doubt_ms) = records::decode(rest)?;
+                (self.tag, self.rules) = (tag, Rules::V6);
+                Ok(self.apply_by_present_rules(&change, doubt_ms))
             }
             (_, [version, ..]) => Err(too_new(*version)),
         }
@@ -56,7 +67,8 @@ impl Catalogue {
 
     /// A snapshot of the catalogue, and of whatever goes with it.
     pub(crate) fn snapshot(&self, heading: &impl Serialize, beside: &impl Serialize) -> Vec<u8> {
-        let all = (SNAPSHOT_MARK, VERSION, records::encode(heading), self, beside);
+        let version = self.rules.max(Rules::V5) as u8;
+        let all = (SNAPSHOT_MARK, version, records::encode(heading), self, beside);
         records::encode_large(&all, self.memory_bytes())
     }
 
@@ -68,7 +80,7 @@ impl Catalogue {
 
     pub(crate) fn from_snapshot<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<(Self, T)> {
         let (old, beside): (v3::Catalogue, T) = match bytes {
-            [SNAPSHOT_MARK, VERSION, rest @ ..] => {
+            [SNAPSHOT_MARK, 5 | VERSION, rest @ ..] => {
                 let (_heading, catalogue, beside): (Vec<u8>, _, _) = records::decode(rest)?;
                 return Ok((catalogue, beside));
             }
@@ -90,7 +102,7 @@ mod tests {
     use ripplecast_common::{RunId, RunState, TraceId};
 
     use super::*;
-    use crate::{Caller, Command, Fence, Finished, JobId, Needs, Profile, Submission};
+    use crate::{Caller, Fence, Finished, JobId, Needs, Profile, Submission};
 
     #[test]
     fn a_run_that_overtook_the_as_recorded_one_in_an_older_log_stays_published() {
@@ -115,7 +127,7 @@ mod tests {
             for command in commands.clone() {
                 let change = Change { unix_ms: 0, command };
                 let encoded = match version {
-                    VERSION => change.encode(0),
+                    VERSION => records::encode(&(change, version, 0, 0)),
                     _ => records::encode(&(change, version)),
                 };
                 catalogue.replay(&encoded).unwrap().ok();

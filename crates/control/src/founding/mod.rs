@@ -153,7 +153,9 @@ impl Node {
             choose_voters(catalogue, &none, self.contact.id, |_| false, &BTreeMap::new(), |_| true);
         assert!(voters.contains(&self.contact.id), "the server that is called is a founder");
         let command = Command::SetVoters(voters);
-        catalogue.apply(&crate::Change { unix_ms, command }).expect("it is never refused");
+        catalogue
+            .apply_as_agreed(&crate::Change { unix_ms, command })
+            .expect("it is never refused");
         plan.restores.into_iter().for_each(|backup| catalogue.begin_restore(backup));
         Ok(ClusterId(self.settings.entropy ^ u128::from(self.dice.roll())))
     }

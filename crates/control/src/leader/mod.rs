@@ -16,6 +16,7 @@ use ripplecast_net::memory::Dice;
 use ripplecast_net::{Lane, NetError, Request};
 use ripplecast_store::Owner;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 pub(crate) use self::detector::{Suspect, Unanswered};
 pub(crate) use self::voters::choose as choose_voters;
@@ -23,10 +24,10 @@ use crate::control::until;
 use crate::discovery::Lead;
 use crate::gate::Card;
 use crate::identity::ClusterId;
-use crate::node::Node;
+use crate::node::{LEADER_TIMEOUT, Node};
 use crate::raft::{Proposal, Raft};
 use crate::replica::Delta;
-use crate::{Change, Command, Outcome};
+use crate::{Command, Outcome};
 
 /// A proposal, or with no command a read.
 #[derive(Serialize, Deserialize)]
@@ -96,8 +97,12 @@ async fn commit(
     id: u64,
     command: Command,
 ) -> Option<Result<Outcome, ApiError>> {
+    if !raft.server_metrics().borrow_watched().state.is_leader() {
+        return None;
+    }
+    timeout(LEADER_TIMEOUT, node.until_time_is_known()).await.ok()?;
     let tag = node.tag(raft.server_metrics().borrow_watched().vote.leader_id.term);
-    let change = Change { unix_ms: node.unix_ms(), command }.encode(tag).into();
+    let change = node.replica.get().encode_change(command, node.time(), tag).into();
     Some(raft.client_write(Proposal { id, change }).await.ok()?.data)
 }
 

@@ -1,5 +1,6 @@
 //! Faults that random ones would rarely line up, each on several seeds.
 
+mod clocks;
 mod founding;
 mod large;
 mod names;

@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use ripplecast_common::{ApiError, RunState, TraceId};
+use ripplecast_common::{ApiError, RunState, Timestamp, TraceId};
 use ripplecast_control::*;
 use ripplecast_net::memory::{Dice, MemoryNetwork};
 use ripplecast_net::{Lane, Net};
 use ripplecast_store::Store;
 use ripplecast_store::disk::{Disk, DiskFile, SimDisk, Space};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 pub const STEPS: u8 = 3;
 const VOLUME: &str = "/data";
@@ -102,8 +102,9 @@ pub struct World {
     pub all_join: AtomicBool,
     /// Whether servers are started with `--alone`.
     pub alone: AtomicBool,
-    /// What the clock shows as a server starts.
-    pub unix_ms: AtomicU64,
+    /// By how much some servers' clocks are wrong.
+    pub clock_errors_ms: Arc<Mutex<BTreeMap<usize, i64>>>,
+    begun: Instant,
     /// Addresses that some servers are given to join instead.
     joins: Mutex<BTreeMap<usize, Option<usize>>>,
     slots: Mutex<Vec<Slot>>,
@@ -145,7 +146,8 @@ impl World {
             disk_delay_ms: Arc::default(),
             all_join: false.into(),
             alone: false.into(),
-            unix_ms: 0.into(),
+            clock_errors_ms: Arc::default(),
+            begun: Instant::now(),
             joins: Mutex::default(),
             versions: Mutex::default(),
             violations: Mutex::default(),
@@ -161,6 +163,14 @@ impl World {
 
     pub fn size(&self) -> usize {
         self.slots.lock().len()
+    }
+
+    pub fn clock(&self, index: usize) -> Clock {
+        let (errors_ms, begun) = (self.clock_errors_ms.clone(), self.begun);
+        Clock(Arc::new(move || {
+            let error_ms = errors_ms.lock().get(&index).copied().unwrap_or(0);
+            Timestamp::from_unix_ms((1_800_000_000_000 + error_ms) as u64).after(begun.elapsed())
+        }))
     }
 
     pub fn any(&self) -> usize {
@@ -248,7 +258,7 @@ impl World {
             mount: slot.mount.into(),
             entropy: self.dice.roll().into(),
             snapshot_every: self.snapshot_every,
-            unix_ms: self.unix_ms.load(Relaxed),
+            clock: self.clock(index),
             ..Settings::default()
         };
         let net = self.network.attach(identity.id, &address(index));

@@ -148,7 +148,8 @@ pub(super) async fn nodes(
         })
     });
     let span_ms = span.transpose()?.and_then(|span| u64::try_from(span.as_millis()).ok());
-    let since_unix_ms = Timestamp::now().unix_ms().saturating_sub(span_ms.unwrap_or(u64::MAX));
+    let since_unix_ms =
+        server.control.time().earliest.unix_ms().saturating_sub(span_ms.unwrap_or(u64::MAX));
     let since = Timestamp::from_unix_ms(since_unix_ms);
     let catalogue = server.control.read().await?;
     let (mut known, mut missing, mut outdated) = (Vec::new(), Vec::new(), 0u64);

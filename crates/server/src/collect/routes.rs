@@ -15,7 +15,7 @@ use ripplecast_api::upload::{
     Acknowledgement, Batch, DiscardRequest, MAX_BATCH_BYTES, MAX_BATCH_ITEMS, SealReply,
     SealRequest, UploadInfo, UploadRequest,
 };
-use ripplecast_api::{ApiError, Deleted, ErrorKind, Provenance, Timestamp, TraceId, TraceState};
+use ripplecast_api::{ApiError, Deleted, ErrorKind, Provenance, TraceId, TraceState};
 use ripplecast_control::{Command, Maker, Opening, Trace};
 use ripplecast_net::{Buffer, claim};
 use ripplecast_schedule::Cost;
@@ -155,7 +155,9 @@ async fn upload_chunks(
     // A body may take any time, so only now does the leader's word on the token cover all of it.
     let mut confirmed = None;
     if by.token.is_some() {
-        confirmed.insert(server.control.read_paced().await?).check_token(&by, Timestamp::now())?;
+        confirmed
+            .insert(server.control.read_paced().await?)
+            .check_token(&by, server.control.time().earliest)?;
     }
     let Batch { chunks, declarations } = Batch::decode(bytes.freeze())?;
     let reply =
@@ -165,7 +167,7 @@ async fn upload_chunks(
     let upload = Upload { chunks, declarations };
     let save = super::save::save(&server, &trace, confirmed, upload, admission);
     server.store.unless_cut_off(Owner::Trace(trace.id.0), ranks, save).await?;
-    server.control.catalogue().check_token(&by, Timestamp::now())?;
+    server.control.catalogue().check_token(&by, server.control.time().earliest)?;
     Ok(Json(reply))
 }
 

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use futures::FutureExt;
 use futures::future::join_all;
-use ripplecast_api::{ApiError, ClusterStatus, ServerInfo, Timestamp, Wait};
+use ripplecast_api::{ApiError, ClusterStatus, ServerInfo, Wait};
 use ripplecast_control::{Caller, Catalogue, Command, LostChunks, Member};
 use ripplecast_store::{COPIES, Health, StoreError};
 use serde::Deserialize;
@@ -139,7 +139,7 @@ async fn status(
         true => server.control.catalogue(),
         false => server.control.last_known().await,
     };
-    catalogue.check_token(&caller, Timestamp::now())?;
+    catalogue.check_token(&caller, server.control.time().earliest)?;
     let Unreachable { chunks, open_traces } = unreachable(&catalogue, &stored);
     let losses = server.control.lost_chunks(&catalogue);
     let (lost, lost_earlier, unchecked) =

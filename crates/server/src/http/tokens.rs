@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, State};
 use ripplecast_api::{
-    ApiError, OwnerProof, Revoked, Timestamp, Token, TokenRequest, check_trace_name, hash_token,
+    ApiError, OwnerProof, Revoked, Token, TokenRequest, check_trace_name, hash_token,
     parse_lifetime,
 };
 use ripplecast_control::{Caller, Catalogue, Command, Grant, Role};
@@ -71,12 +71,12 @@ async fn make(
     if request.groups.len() > MAX_GROUPS {
         return Err(ApiError::invalid(format!("a token has at most {MAX_GROUPS} groups")).into());
     }
-    let (now, lifetime) = (Timestamp::now(), request.expires.as_deref().map(parse_lifetime));
-    let expires_at = lifetime.transpose()?.map(|lifetime| now.after(lifetime));
+    let (now, lifetime) = (server.control.time(), request.expires.as_deref().map(parse_lifetime));
+    let expires_at = lifetime.transpose()?.map(|lifetime| now.latest.after(lifetime));
     let inherits_groups = request.upload.is_some() && request.groups.is_empty();
     let groups = match inherits_groups {
         true if user == by.user => by.groups.clone(),
-        true => server.control.read().await?.groups_of(&user, now),
+        true => server.control.read().await?.groups_of(&user, now.earliest),
         false => request.groups.into_iter().collect(),
     };
     let role = match (request.admin, request.upload) {
