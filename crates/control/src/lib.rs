@@ -41,5 +41,6 @@ pub use losses::LostChunks;
 pub fn add_stored_shapes(shapes: &mut ripplecast_net::Shapes) {
     shapes.add::<Change>("an entry of the log");
     shapes.add::<raft::Edit>("a record of the log");
+    shapes.add::<catalogue::Additions>("the end of a catalogue");
     shapes.add::<Identity>("a folder's identity");
 }

@@ -80,7 +80,11 @@ impl Catalogue {
 
     /// Servers and clients that outlive a recovery then take nothing new for what they knew.
     pub(super) fn skip_lost_history(&mut self, reign: u64) {
-        self.version = (self.version + SKIPPED).max(reign * SKIPPED);
+        let skipped = self.version + 1..(self.version + SKIPPED).max(reign * SKIPPED);
+        self.version = skipped.end;
+        if let Some(additions) = self.additions_mut() {
+            additions.skipped_versions.push(skipped);
+        }
         self.members_version = self.version;
         self.note_all_lapses();
         self.skip_runs();

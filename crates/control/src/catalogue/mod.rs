@@ -3,6 +3,7 @@
 //! The catalogue is a pure function of the commands applied to it, so two copies with the same
 //! version are equal. It holds no chunk, event or result, only small references to them.
 
+mod additions;
 mod apply;
 mod builds;
 mod caller;
@@ -50,6 +51,7 @@ use ripplecast_store::{Era, Owner, Relabelling};
 use ripplecast_trace::{ServerId, StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use additions::Additions;
 pub use caller::{Caller, Role};
 pub use command::{Change, Command, Finished, Outcome, Submission};
 pub use crashes::{Crashes, LastMemory};
@@ -282,6 +284,7 @@ impl Job {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Catalogue {
     /// The latest that every member speaks. It never goes down. It comes first, so that a later release
     /// can choose by it how the rest is encoded.
@@ -329,6 +332,8 @@ pub struct Catalogue {
     /// Those of the latest change. One that is replayed must keep the effect that it had.
     rules: Rules,
     origin: Arc<origin::Origin>,
+    #[serde(skip)]
+    additions: Arc<Additions>,
 }
 
 /// The releases whose changes to the catalogue had different effects. Each is stored under its number.

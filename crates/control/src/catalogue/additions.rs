@@ -1,0 +1,86 @@
+//! What the catalogue has beyond that of release 0.5.0.
+//!
+//! It is encoded after the rest, and only once every member reads it. Until then it must stay empty.
+
+use std::fmt;
+use std::ops::Range;
+
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::ser::SerializeTuple;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use super::{Catalogue, Rules};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Additions {
+    /// Those that recoveries have left to other histories.
+    pub skipped_versions: Vec<Range<u64>>,
+}
+
+impl Catalogue {
+    /// None while some member could not keep them.
+    pub(super) fn additions_mut(&mut self) -> Option<&mut Additions> {
+        self.has_additions().then(|| std::sync::Arc::make_mut(&mut self.additions))
+    }
+
+    fn has_additions(&self) -> bool {
+        self.agreed_rules() >= Rules::V6
+    }
+}
+
+impl Serialize for Catalogue {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        #[derive(Serialize)]
+        #[serde(transparent)]
+        struct Start<'a>(#[serde(with = "Catalogue")] &'a Catalogue);
+
+        let mut parts = serializer.serialize_tuple(1 + usize::from(self.has_additions()))?;
+        parts.serialize_element(&Start(self))?;
+        if self.has_additions() {
+            parts.serialize_element(&self.additions)?;
+        }
+        parts.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for Catalogue {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, Parts)
+    }
+}
+
+struct Parts;
+
+impl<'de> Visitor<'de> for Parts {
+    type Value = Catalogue;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a catalogue")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Catalogue, A::Error> {
+        #[derive(Deserialize)]
+        #[serde(transparent)]
+        struct Start(#[serde(with = "Catalogue")] Catalogue);
+
+        let missing = |at| Error::invalid_length(at, &self);
+        let Start(mut catalogue) = parts.next_element()?.ok_or_else(|| missing(0))?;
+        if catalogue.has_additions() {
+            catalogue.additions = parts.next_element()?.ok_or_else(|| missing(1))?;
+        }
+        Ok(catalogue)
+    }
+}
+
+#[test]
+fn additions_follow_the_rest_once_every_member_reads_them() {
+    use crate::records::{decode, encode};
+    let sizes = [5, 6].map(|protocol| {
+        let mut catalogue = Catalogue { protocol, ..Catalogue::default() };
+        catalogue.skip_lost_history(0);
+        let bytes = encode(&(&catalogue, 7_u8));
+        assert_eq!(decode::<(Catalogue, u8)>(&bytes).unwrap(), (catalogue, 7));
+        bytes.len()
+    });
+    assert!(sizes[0] < sizes[1]);
+}
