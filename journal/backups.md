@@ -26,7 +26,7 @@ One object for each 30 kB chunk would be a hundred million for an hour of the oc
 Cutting the list at fixed or content-defined places needs no earlier backup, but a job that adds one chunk to each rank changes the last bundle of every group, which for a young trace is all of it.
 So a backup reads the previous index, keeps each bundle whose records all still exist, and bundles only the rest. It then copies exactly the new bytes.
 
-Reading everything back each time would make no backup incremental, and trusting all that is there would report success over a damaged object. It reads back what is newer than the last manifest or has another size, and `--verify` the rest.
+Reading everything back each time would make no backup incremental, and trusting all that is there would report success over a damaged object. It reads back what has another size or time than when it was last known to be sound, and `--verify` the rest.
 
 ## Deletions during a backup
 
@@ -42,6 +42,7 @@ All hashes are checked before the restore begins, which reads the backup twice. 
 ## Freeing space
 
 Object stores have no locks, and conditional writes are missing from some. `--keep` therefore frees nothing while another backup's mark is under a day old, and a backup whose mark has been removed takes its manifest back.
+That was [not enough](bug-keep-deletes-needed-data.md).
 
 ## Times
 

@@ -14,11 +14,7 @@ def check_backups(t):
     """Restores the one that `--keep` left on two servers, and one that met faults on three."""
     assert len(t.backups) == 2, "too few backups were taken"
     binary, url = t.cluster.binary, t.folder / "backup/pruned"
-    large = [it for lives in t.traces.values() for it in lives if it.kind.startswith("long-job")]
     for later in t.backups["all"][1:] + t.backups["pruned"][1:]:
-        # What is deleted meanwhile may have been copied, and is not in `bytes`.
-        if any(it.deleting < later.end and it.deleted > later.start for it in large):
-            continue
         is_incremental = later.json["copied_bytes"] < later.json["bytes"]
         expect("N9", is_incremental, "a backup copies everything again", later)
     with Cluster(binary, t.folder / "last", 2, tls=True, watch=watch) as c:

@@ -1,7 +1,10 @@
 //! What the calls of a backup and a restore exchange. Lists of records are the store's own, and opaque here.
 
+use ripplecast_trace::ChunkHash;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+
+use crate::ApiError;
 
 /// What there is to copy, as of one version of the catalogue.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,6 +16,17 @@ pub struct BackupPlan {
     pub holdings: Vec<Holding>,
     /// The traces and runs, in the catalogue's stored format.
     pub catalogue: bytes::Bytes,
+    /// The cluster's id.
+    pub cluster: String,
+    /// The backup that it was restored from.
+    pub restored_from: Option<ChunkHash>,
+}
+
+/// The refusal of a cluster that does not continue the backups at a URL.
+pub fn another_cluster() -> ApiError {
+    let cause = "the backups there are of another cluster, or of a later state than this one was \
+        restored from";
+    ApiError::conflict(cause).cure("back up to another URL")
 }
 
 /// The stored data of one trace or run.

@@ -62,13 +62,12 @@ impl<'a> Archiver<'a> {
 
     /// An archive of the previous backup, if it is still right and sound.
     fn keep(&self, archive: &Archive) -> Result<Option<Archive>, ApiError> {
-        let Copier { repository, stored, trusted_before, mended_objects, .. } = self.copier;
+        let Copier { shelf, mended_objects, .. } = self.copier;
         if self.mark(archive.owners()) != Some(archive.mark) {
             return Ok(None);
         }
-        let stored = stored.get(&archive.object()).filter(|it| it.bytes == archive.object_bytes);
-        let is_untouched = stored.zip(*trusted_before).is_some_and(|(it, end)| it.modified < end);
-        if !is_untouched && repository.read_archive(archive)?.is_err() {
+        let is_untouched = self.copier.is_untouched(&[archive.object()], archive.stamp);
+        if !is_untouched && shelf.read_archive(archive)?.is_err() {
             mended_objects.fetch_add(1, Relaxed);
             return Ok(None);
         }
@@ -87,7 +86,9 @@ impl<'a> Archiver<'a> {
             batch.iter().any(|it| it.owner == *owner) && bundle.is_whole()
         });
         let archive = self.store(&members)?;
-        self.copier.copied_bytes.fetch_add(archive.as_ref().map_or(0, |it| it.bytes), Relaxed);
+        for (owner, bundle) in &members {
+            self.copier.note_copied(owner, bundle.bytes.len() as u64);
+        }
         self.copier.note_done(members.len() as u64);
         Ok(archive)
     }
@@ -104,8 +105,9 @@ impl<'a> Archiver<'a> {
             object_bytes: bytes.len() as u64,
             chunks: items.filter(|item| item.is_chunk()).count() as u64,
             bytes: members.iter().map(|(_, bundle)| bundle.bytes.len() as u64).sum(),
+            stamp: None,
         };
-        self.copier.repository.put(archive.object(), bytes).map(|()| Some(archive))
+        self.copier.shelf.put(archive.object(), bytes).map(|()| Some(archive))
     }
 
     /// The same archive without the owners that have been deleted since it was made.
@@ -118,7 +120,7 @@ impl<'a> Archiver<'a> {
             return Ok(Some(archive));
         }
         let mut members: Members =
-            decode(&self.copier.repository.read_archive(&archive)?.map_err(|_| {
+            decode(&self.copier.shelf.read_archive(&archive)?.map_err(|_| {
                 ApiError::invalid(format!("{} is missing or damaged", archive.object()))
                     .cure("run the backup again with --verify")
             })?)?;

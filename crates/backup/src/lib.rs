@@ -4,7 +4,9 @@
 //!
 //! | Object | Holds |
 //! |---|---|
-//! | `backups/NUMBER-RANDOM.begun` | Nothing. It marks a backup that is going, or was cut short |
+//! | `backups/NUMBER-RANDOM.begun` | Nothing. It marks a backup that is going, or was killed |
+//! | `backups/NUMBER-RANDOM.failed` | Nothing. It replaces the mark of a backup that ended with an error |
+//! | `backups/NUMBER-HASH.freeing` | The keys that a `--keep` may be removing. No backup relies on them |
 //! | `backups/NUMBER-HASH.json` | The manifest, written last: the hashes of the catalogue, the indexes and the archives |
 //! | `indexes/XX/HASH` | The catalogue, or the index of one page of a trace or run: its records' keys, sizes and hashes, bundle by bundle |
 //! | `bundles/XX/HASH` | The bytes of about 4 MiB of records, one after another. The hash is that of their list |
@@ -17,12 +19,20 @@
 mod archive;
 mod check;
 mod format;
+mod lineage;
+mod needs;
 mod prune;
+mod register;
 mod repository;
 mod restore;
+mod shelf;
+mod survey;
 mod take;
+mod turn;
 
-use ripplecast_api::ApiError;
+use ripplecast_api::backup::BackupPlan;
+use ripplecast_api::{ApiError, Client};
+use ripplecast_store::backup::Item;
 use serde::de::DeserializeOwned;
 
 pub use check::Backup;
@@ -44,6 +54,15 @@ fn with_transfers<T: Send>(
 ) -> Result<T, ApiError> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(TRANSFERS).build();
     pool.map_err(ApiError::internal)?.install(work)
+}
+
+/// It is refused unless the cluster has given out the ids in the history `after`.
+fn plan(client: &Client, after: &str) -> Result<BackupPlan, ApiError> {
+    decode(&client.get_bytes("/v1/backup", &[("after", after)])?)
+}
+
+fn list_page(client: &Client, owner: &str, number: u32) -> Result<Vec<Item>, ApiError> {
+    decode(&client.get_bytes(&format!("/v1/backup/{owner}/pages/{number}"), &())?)
 }
 
 /// Decodes a server's reply.

@@ -1,21 +1,26 @@
 //! Removing old backups, and then the objects that no other needs.
 //!
-//! A backup that is still going relies on objects that no manifest names yet, and object stores have no
-//! locks. So no object is removed while another backup's mark is recent. An older mark is removed
-//! first, and a backup that finds its own gone takes its manifest back.
+//! The keys that are to go are first *condemned* in a mark, and are removed only if the register then
+//! shows no backup that is going or new. A backup that begins later reads the mark, and avoids them.
+//! Only its writer takes that mark away, since nobody else can know that its removals are over.
+//!
+//! The mark of a backup is removed after a day. If that one was still going, it finds that out and
+//! fails, so a wrong clock loses nothing.
 
 use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
+use std::sync::Arc;
 
 use chrono::TimeDelta;
-use rayon::prelude::*;
-use ripplecast_api::{ApiError, ErrorKind};
-use ripplecast_trace::ChunkHash;
+use ripplecast_api::ApiError;
 use serde::Serialize;
 
-use crate::check::finished;
-use crate::format::{Archive, BACKUPS, BUNDLES, INDEXES, Index, Name};
-use crate::{Backup, Repository, encode, with_transfers};
+use crate::check::refusal;
+use crate::format::{Key, Name};
+use crate::register::Register;
+use crate::shelf::Shelf;
+use crate::survey::{Survey, Verdict};
+use crate::{Repository, Taken, with_transfers};
 
 /// A backup that began this long before the latest ended is taken to have been cut short.
 const ABANDONED_AFTER: TimeDelta = TimeDelta::days(1);
@@ -26,52 +31,98 @@ pub struct Pruned {
     pub freed_bytes: u64,
     /// A backup that may still be going. While there is one, no space is freed.
     pub waits_for_backup: Option<u64>,
+    /// They stay for now, and do not count among those that are kept.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub damaged_backups: Vec<u64>,
 }
 
-/// Keeps the latest `keep` backups.
-pub fn prune(repository: &Repository, keep: NonZeroUsize) -> Result<Pruned, ApiError> {
-    // Before the marks, so that whoever wrote one of these has a mark or a manifest by then.
-    let mut objects = repository.list(BUNDLES)?;
-    objects.append(&mut repository.list(INDEXES)?);
-    let (backups, mut pruned) = (repository.list(BACKUPS)?, Pruned::default());
-    for (number, hash) in finished(&backups).skip(keep.get()) {
-        repository.remove(Name::Manifest(number, hash))?;
-        pruned.removed_backups += 1;
-    }
-    let latest = backups.values().map(|it| it.modified).max().unwrap_or_default();
-    for (&name, mark) in backups.iter().filter(|it| matches!(it.0, Name::Begun(..))) {
-        if latest - mark.modified < ABANDONED_AFTER {
-            return Ok(Pruned { waits_for_backup: name.number(), ..pruned });
-        }
-        repository.remove(name)?;
-    }
+/// Keeps the backup that was just `taken`, any later one, and earlier ones until `keep` are sound.
+pub fn prune(
+    repository: &Repository,
+    taken: &Taken,
+    keep: NonZeroUsize,
+) -> Result<Pruned, ApiError> {
+    let (number, own) = (taken.summary.backup, Name::Manifest(taken.summary.backup, taken.id));
+    let flawed = |flaw| refusal(repository, number, (own, flaw), "its manifest");
     with_transfers(|| {
-        // What a damaged backup needs is not known, and no later one mends its manifest.
-        let needed = needed(repository).map_err(|error| match error.kind {
-            ErrorKind::Invalid => {
-                error.cure("no space is freed until --keep has removed that backup")
+        loop {
+            let register = Register::read(repository)?;
+            if !register.has(own) {
+                // The `--keep` of a later one has done the work.
+                let is_superseded = register.finished().any(|it| it.0 > number);
+                let missing = || flawed(crate::repository::Flaw::Missing);
+                return is_superseded.then(Pruned::default).ok_or_else(missing);
             }
-            _ => error,
-        })?;
-        objects.retain(|name, _| !needed.contains(name));
-        objects.par_iter().try_for_each(|(name, _)| repository.remove(*name))
-    })?;
-    Ok(Pruned { freed_bytes: objects.values().map(|it| it.bytes).sum(), ..pruned })
+            let shelf = Arc::new(Shelf::list(repository, BTreeSet::new())?);
+            let manifest = register.manifest(number, taken.id)?.map_err(flawed);
+            let verdict =
+                manifest.and_then(|it| Survey::new(&register, shelf.clone()).judge(&it, keep));
+            // Otherwise another `--keep` may have removed what seemed to be missing.
+            let now = Register::read(repository)?;
+            if register.finished().all(|(number, id)| now.has(Name::Manifest(number, id))) {
+                return carry_out(&register, &shelf, taken, verdict?);
+            }
+        }
+    })
 }
 
-fn needed(repository: &Repository) -> Result<BTreeSet<Name>, ApiError> {
-    // A backup that begins now may write this one again, for any page that is empty.
-    let mut needed = BTreeSet::from([Name::Index(ChunkHash::of(&encode(&Index::new())))]);
-    for (number, hash) in finished(&repository.list(BACKUPS)?) {
-        let backup = Backup::open(repository, number, hash)?;
-        needed.insert(Name::Index(backup.manifest.catalogue.0));
-        needed.extend(backup.manifest.archives.iter().map(Archive::object));
-        let mut pages = Vec::from_iter(&backup.manifest.pages);
-        pages.retain(|page| needed.insert(Name::Index(page.index.0)));
-        let bundles = pages.into_par_iter().map(|page| {
-            Ok(Vec::from_iter(backup.index(page)?.iter().map(|items| Name::of_bundle(items))))
-        });
-        needed.extend(bundles.collect::<Result<Vec<_>, ApiError>>()?.into_iter().flatten());
+fn carry_out(
+    register: &Register<'_>,
+    shelf: &Shelf<'_>,
+    taken: &Taken,
+    Verdict { old_manifests, needed, doubt, damaged }: Verdict,
+) -> Result<Pruned, ApiError> {
+    let (repository, number) = (register.repository, taken.summary.backup);
+    let old = old_manifests.iter().map(|name| Key::from(*name));
+    repository.remove_all(&Vec::from_iter(old.chain(remains(register, taken))))?;
+    doubt.map_or(Ok(()), Err)?;
+    let mut pruned = Pruned {
+        removed_backups: old_manifests.len() as u64,
+        damaged_backups: damaged,
+        ..Pruned::default()
+    };
+    let unknown_backup = |now: &Register<'_>| {
+        now.names().find_map(|name| match name {
+            Name::Manifest(..) if register.has(name) && !old_manifests.contains(&name) => None,
+            Name::Begun(number, _) | Name::Manifest(number, _) => Some(number),
+            _ => None,
+        })
+    };
+    let unused = Vec::from_iter(
+        shelf.listing.keys().copied().filter(|it| it.draft.is_some() || !needed.contains(&it.name)),
+    );
+    pruned.waits_for_backup = unknown_backup(&Register::read(repository)?);
+    if unused.is_empty() || pruned.waits_for_backup.is_some() {
+        return Ok(pruned);
     }
-    Ok(needed)
+    let mark = register.condemn(number, &unused)?;
+    let now = Register::read(repository).inspect_err(|_| _ = repository.remove(mark))?;
+    if !now.has(mark) {
+        return Err(ApiError::internal(format!(
+            "{repository} does not list {mark}, which was just written"
+        ))
+        .cure("run the command again"));
+    }
+    pruned.waits_for_backup = unknown_backup(&now);
+    if pruned.waits_for_backup.is_some() {
+        return repository.remove(mark).map(|()| pruned);
+    }
+    let freed = repository.remove_all(&unused);
+    if !repository.may_remove_late() {
+        repository.remove(mark)?;
+    }
+    pruned.freed_bytes = unused.iter().map(|key| shelf.listing[key].bytes).sum();
+    freed.map(|()| pruned)
+}
+
+/// What failed and killed commands have left in the register.
+fn remains(register: &Register<'_>, taken: &Taken) -> Vec<Key> {
+    let own = taken.summary.backup;
+    let now = register.written_at(Name::Manifest(own, taken.id));
+    let left = register.listing.iter().filter(|(key, stored)| match (key.name, key.draft) {
+        (Name::Begun(..), _) | (_, Some(_)) => (now - stored.modified).abs() >= ABANDONED_AFTER,
+        (Name::Failed(number, _), _) => number < own,
+        _ => false,
+    });
+    left.map(|it| *it.0).collect()
 }

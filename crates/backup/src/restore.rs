@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use rayon::prelude::*;
-use ripplecast_api::backup::{FinishRestore, RestoreState};
+use ripplecast_api::backup::{FinishRestore, Holding, RestoreState};
 use ripplecast_api::{ApiError, Client};
 use ripplecast_store::backup::Item;
 use serde::Serialize;
@@ -33,6 +33,22 @@ impl Backup<'_> {
     /// How far a cluster has got with this backup. It fails if the cluster cannot take it.
     pub fn state_on(&self, client: &Client) -> Result<RestoreState, ApiError> {
         client.get(&self.path(), &())
+    }
+
+    /// Refuses a cluster that once restored it, and has since lost any of these `holdings` of it.
+    pub fn check_is_still_on(&self, client: &Client, holdings: &[Holding]) -> Result<(), ApiError> {
+        let now = crate::plan(client, "")?.holdings;
+        let left = BTreeSet::from_iter(now.iter().filter(|it| it.is_listed).map(|it| &it.owner));
+        let Some(gone) = holdings.iter().find(|it| it.is_listed && !left.contains(&it.owner))
+        else {
+            return Ok(());
+        };
+        Err(ApiError::conflict(format!(
+            "backup {} was restored here before, and {} has since been deleted or has expired",
+            self.summary().backup,
+            gone.name
+        ))
+        .cure("restore on empty servers, or with RIPPLECAST_HOME set to a new folder"))
     }
 }
 

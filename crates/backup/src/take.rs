@@ -8,21 +8,21 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use chrono::{DateTime, SubsecRound, Utc};
+use chrono::{DateTime, Utc};
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use ripplecast_api::backup::{BackupPlan, Holding};
-use ripplecast_api::{ApiError, Client, ErrorKind, request_key};
+use ripplecast_api::backup::Holding;
+use ripplecast_api::{ApiError, Client, ErrorKind};
 use ripplecast_schedule::Backoff;
 use ripplecast_store::backup::{Bundle, Item};
 use ripplecast_trace::ChunkHash;
 use serde::Serialize;
 
 use crate::archive::Archiver;
-use crate::check::finished;
-use crate::format::{BACKUPS, BUNDLES, Hex, Index, Manifest, Name, Page, Summary, VERSION};
-use crate::repository::Listing;
-use crate::{Progress, Repository, decode, encode, with_transfers};
+use crate::format::{Hex, Index, Manifest, Name, Page, Summary, VERSION, bundles_of};
+use crate::shelf::Shelf;
+use crate::turn::Turn;
+use crate::{Progress, Repository, encode, list_page, plan, with_transfers};
 
 /// How long a page is tried again while the cluster is unavailable, and nothing of it gets copied.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
@@ -45,6 +45,9 @@ pub struct Taken {
     pub copied_bytes: u64,
     /// Objects of earlier backups that were missing or damaged, and have been copied again.
     pub mended_objects: u64,
+    /// The hash of its manifest.
+    #[serde(skip)]
+    pub(crate) id: ChunkHash,
 }
 
 /// Adds a backup of the cluster to `repository`.
@@ -55,56 +58,37 @@ pub fn take(
     progress: Progress<'_>,
 ) -> Result<Taken, ApiError> {
     loop {
-        if let Some(taken) = try_to_take(client, repository, verify, progress)? {
+        let turn = Turn::begin(client, repository)?;
+        let taken = try_to_take(client, &turn, verify, progress).inspect_err(|_| turn.fail())?;
+        turn.end()?;
+        if let Some(taken) = taken {
             return Ok(taken);
         }
     }
 }
 
-fn plan(client: &Client, after: &str) -> Result<BackupPlan, ApiError> {
-    decode(&client.get_bytes("/v1/backup", &[("after", after)])?)
-}
-
-/// The latest backup whose manifest is sound, and when that was written.
-fn previous(
-    repository: &Repository,
-    backups: &Listing,
-) -> Result<Option<(Manifest, DateTime<Utc>)>, ApiError> {
-    for (number, hash) in finished(backups) {
-        if let Ok(manifest) = repository.read_manifest(number, hash)? {
-            return Ok(Some((manifest, backups[&Name::Manifest(number, hash)].modified)));
-        }
-    }
-    Ok(None)
-}
-
 /// None if a trace has lost its events or an as-recorded run meanwhile, so the catalogue must be read again.
 fn try_to_take(
     client: &Client,
-    repository: &Repository,
+    turn: &Turn<'_>,
     verify: Verify,
     progress: Progress<'_>,
 ) -> Result<Option<Taken>, ApiError> {
-    let backups = repository.list(BACKUPS)?;
-    let (previous, previous_end) = previous(repository, &backups)?.unzip();
-    let begun_at = Utc::now().trunc_subsecs(0);
-    let first = plan(client, previous.as_ref().map_or("", |it| &it.history))?;
-    let number = 1 + backups.keys().filter_map(|name| name.number()).max().unwrap_or(0);
-    let mark = Name::Begun(number, ChunkHash::of(request_key().as_bytes()));
-    repository.put(mark, Bytes::new())?;
-
+    let (first, shelf) = (&turn.plan, &turn.shelf()?);
+    let previous = turn.previous.as_ref().map(|it| &it.manifest);
+    let previous_end = turn.previous.as_ref().map(|it| it.ended_at);
     let earlier = previous.iter().flat_map(|manifest| &manifest.pages);
     let copier = Copier {
         client: client.with_patience(Duration::ZERO),
-        repository,
+        shelf,
         earlier: earlier.map(|page| ((page.owner.as_str(), page.number), page)).collect(),
-        stored: repository.list(BUNDLES)?,
         trusted_before: previous_end.filter(|_| verify == Verify::Changed),
         sound: Mutex::default(),
         progress,
         pages: first.holdings.iter().map(|it| it.pages.len() as u64).sum(),
         done_pages: 0.into(),
         copied_bytes: 0.into(),
+        copied_by_owner: Mutex::default(),
         mended_objects: 0.into(),
     };
     let archiver = Archiver::new(&copier, &first.holdings);
@@ -116,12 +100,13 @@ fn try_to_take(
     let left = BTreeMap::from_iter(last.holdings.iter().map(|it| (&*it.owner, it.is_listed)));
     let is_listed = |owner: &String| left.get(&**owner) == Some(&true);
     let deleted = first.holdings.iter().filter(|it| it.is_listed && !is_listed(&it.owner));
-    if deleted.clone().any(|it| it.part_of.as_ref().is_some_and(is_listed)) {
-        return repository.remove(mark).map(|()| None);
+    let is_torn = deleted.clone().any(|it| it.part_of.as_ref().is_some_and(is_listed));
+    if is_torn || last.cluster != first.cluster {
+        return Ok(None);
     }
     let mut summary = Summary {
-        backup: number,
-        begun_at,
+        backup: turn.number,
+        begun_at: turn.begun_at,
         traces: first.traces,
         published_runs: first.published_runs,
         chunks: 0,
@@ -134,15 +119,22 @@ fn try_to_take(
             summary.published_runs -= holding.pages.len() as u64;
         }
     }
-    let mut pages = Vec::new();
+    let retain = |archive| archiver.retain(archive, |owner| left.contains_key(owner)).transpose();
+    let mut archives = archives.into_iter().filter_map(retain).collect::<Result<Vec<_>, _>>()?;
+    let catalogue = put_index(shelf, first.catalogue.clone())?;
+    let (filled, mut pages) = (shelf.list_again()?, Vec::new());
     for (_, copy) in paged.iter().zip(copies).filter(|it| left.contains_key(&*it.0.owner)) {
-        for Copied { page, chunks, bytes } in copy? {
-            pages.push(page);
+        for Copied { page, bundles, chunks, bytes } in copy? {
+            pages.push(Page { stamp: Some(filled.stamp(&bundles)?), ..page });
             (summary.chunks, summary.bytes) = (summary.chunks + chunks, summary.bytes + bytes);
         }
     }
-    let retain = |archive| archiver.retain(archive, |owner| left.contains_key(owner)).transpose();
-    let archives = archives.into_iter().filter_map(retain).collect::<Result<Vec<_>, _>>()?;
+    for archive in &mut archives {
+        archive.stamp = Some(filled.stamp(&[archive.object()])?);
+    }
+    for Hex(index) in pages.iter().map(|page| page.index).chain([catalogue]) {
+        filled.require(Name::Index(index))?;
+    }
     summary.chunks += archives.iter().map(|it| it.chunks).sum::<u64>();
     summary.bytes += archives.iter().map(|it| it.bytes).sum::<u64>();
     let manifest = Manifest {
@@ -150,36 +142,25 @@ fn try_to_take(
         release: env!("CARGO_PKG_VERSION").into(),
         summary: summary.clone(),
         history: first.history.clone(),
-        catalogue: put_index(repository, first.catalogue.clone())?,
+        lineage: turn.lineage(),
+        restored_from: first.restored_from.map(Hex),
+        catalogue,
         deleted: deleted.map(|it| it.owner.clone()).collect(),
         pages,
         archives,
     };
-    publish(repository, &manifest, mark)?;
+    let copied = copier.copied_by_owner.lock();
     Ok(Some(Taken {
+        id: turn.publish(client, &manifest)?,
         summary,
-        copied_bytes: copier.copied_bytes.into_inner(),
-        mended_objects: copier.mended_objects.into_inner(),
+        copied_bytes: copied.iter().filter(|it| left.contains_key(&**it.0)).map(|it| it.1).sum(),
+        mended_objects: copier.mended_objects.load(Relaxed),
     }))
 }
 
-fn publish(repository: &Repository, manifest: &Manifest, mark: Name) -> Result<(), ApiError> {
-    let bytes = serde_json::to_vec_pretty(manifest).expect("a manifest serialises");
-    let name = Name::Manifest(manifest.summary.backup, ChunkHash::of(&bytes));
-    repository.put(name, bytes.into())?;
-    if repository.get(mark)?.is_some() {
-        return repository.remove(mark);
-    }
-    repository.remove(name)?;
-    let cause =
-        format!("{mark} was removed while this backup was going, and its data may have been too");
-    Err(ApiError::conflict(cause)
-        .cure("run it again; another backup's --keep does that after a day"))
-}
-
-fn put_index(repository: &Repository, bytes: Bytes) -> Result<Hex, ApiError> {
+fn put_index(shelf: &Shelf<'_>, bytes: Bytes) -> Result<Hex, ApiError> {
     let hash = ChunkHash::of(&bytes);
-    repository.put(Name::Index(hash), bytes).map(|()| Hex(hash))
+    shelf.put(Name::Index(hash), bytes).map(|()| Hex(hash))
 }
 
 pub(crate) fn not_copied(holding: &Holding, error: ApiError) -> ApiError {
@@ -188,6 +169,7 @@ pub(crate) fn not_copied(holding: &Holding, error: ApiError) -> ApiError {
 
 struct Copied {
     page: Page,
+    bundles: Vec<Name>,
     chunks: u64,
     bytes: u64,
 }
@@ -200,22 +182,32 @@ enum Failure {
 pub(crate) struct Copier<'a> {
     /// It tries each server once, since a page must be listed again after a failure.
     pub client: Client,
-    pub repository: &'a Repository,
+    pub shelf: &'a Shelf<'a>,
     /// The pages of the previous backup.
     pub earlier: BTreeMap<(&'a str, u32), &'a Page>,
-    pub stored: Listing,
-    /// A bundle of the previous backup is not read again, unless it was changed after this time.
-    pub trusted_before: Option<DateTime<Utc>>,
-    /// The bundles that this backup has read back or written.
+    /// When the previous backup ended. Times are coarse, so a later one may hide a change.
+    trusted_before: Option<DateTime<Utc>>,
+    /// The bundles that this backup has read back, written, or found untouched.
     sound: Mutex<BTreeSet<Name>>,
     progress: Progress<'a>,
     pages: u64,
     done_pages: AtomicU64,
-    pub copied_bytes: AtomicU64,
+    copied_bytes: AtomicU64,
+    /// Some of them may be deleted before the backup ends.
+    copied_by_owner: Mutex<BTreeMap<String, u64>>,
     pub mended_objects: AtomicU64,
 }
 
 impl Copier<'_> {
+    /// Whether bundles of the previous backup are as it left them, and so need not be read again.
+    pub fn is_untouched(&self, bundles: &[Name], stamp: Option<Hex>) -> bool {
+        let is_old = |name: &Name| {
+            let times = self.shelf.stored(*name).zip(self.trusted_before);
+            times.is_some_and(|(it, end)| it.modified < end)
+        };
+        bundles.iter().all(is_old) && self.shelf.stamp(bundles).is_ok_and(|it| Some(it) == stamp)
+    }
+
     /// The inner error stands only if the owner turns out not to have been deleted.
     fn copy(&self, holding: &Holding) -> Result<Result<Vec<Copied>, ApiError>, ApiError> {
         let pages = holding.pages.par_iter().enumerate();
@@ -239,7 +231,7 @@ impl Copier<'_> {
         mark: Option<Hex>,
     ) -> Result<Copied, Failure> {
         let earlier = self.earlier.get(&(holding.owner.as_str(), number));
-        let read = earlier.map(|page| self.repository.read_index(page.index.0));
+        let read = earlier.map(|page| self.shelf.read_index(page.index.0));
         let read = read.transpose().map_err(Failure::Repository)?;
         self.mended_objects.fetch_add(matches!(read, Some(Err(_))).into(), Relaxed);
         let earlier = earlier.zip(read.and_then(Result::ok));
@@ -248,7 +240,11 @@ impl Copier<'_> {
 
         let (mut backoff, mut since, mut losses) =
             (Backoff::from_millis(50, 1000), Instant::now(), 0);
-        let earlier_bundles = BTreeSet::from_iter(index.iter().map(|items| Name::of_bundle(items)));
+        let bundles = bundles_of(&index);
+        if earlier.as_ref().is_some_and(|it| self.is_untouched(&bundles, it.0.stamp)) {
+            self.sound.lock().extend(&bundles);
+        }
+        let earlier_bundles = BTreeSet::from_iter(bundles);
         loop {
             let is_sound = |items: &&Vec<Item>| self.sound.lock().contains(&Name::of_bundle(items));
             let before = index.iter().filter(is_sound).count();
@@ -274,12 +270,13 @@ impl Copier<'_> {
 
         let hash = match earlier.filter(|it| it.1 == index) {
             Some((page, _)) => page.index,
-            None => put_index(self.repository, encode(&index)).map_err(Failure::Repository)?,
+            None => put_index(self.shelf, encode(&index)).map_err(Failure::Repository)?,
         };
         self.note_done(1);
         let (owner, name) = (holding.owner.clone(), holding.name.clone());
         Ok(Copied {
-            page: Page { owner, name, number, mark, index: hash },
+            page: Page { owner, name, number, mark, index: hash, stamp: None },
+            bundles: bundles_of(&index),
             chunks: index.iter().flatten().filter(|item| item.is_chunk()).count() as u64,
             bytes: index.iter().map(|items| Item::size_bytes(items)).sum(),
         })
@@ -287,9 +284,8 @@ impl Copier<'_> {
 
     /// Makes `index` name what the page holds now, with as few new bundles as it can.
     fn relist(&self, holding: &Holding, number: u32, index: &mut Index) -> Result<(), Failure> {
-        let listed =
-            self.client.get_bytes(&format!("/v1/backup/{}/pages/{number}", holding.owner), &());
-        let mut items: Vec<Item> = listed.and_then(|it| decode(&it)).map_err(Failure::Cluster)?;
+        let mut items =
+            list_page(&self.client, &holding.owner, number).map_err(Failure::Cluster)?;
         let listed = BTreeSet::from_iter(&items);
         index.retain(|bundle| bundle.iter().all(|item| listed.contains(item)));
         let bundled = BTreeSet::from_iter(index.iter().flatten().copied());
@@ -306,18 +302,14 @@ impl Copier<'_> {
         earlier: &BTreeSet<Name>,
     ) -> Result<(), Failure> {
         let (name, bytes) = (Name::of_bundle(items), Item::size_bytes(items));
-        let stored = self.stored.get(&name).filter(|stored| stored.bytes == bytes);
-        let is_untouched =
-            stored.zip(self.trusted_before).is_some_and(|(it, end)| it.modified < end);
-        if is_untouched && earlier.contains(&name) || self.sound.lock().contains(&name) {
+        if self.sound.lock().contains(&name) {
             return Ok(());
         }
-        let read = stored.map(|_| self.repository.read_bundle(items));
-        if !matches!(read.transpose().map_err(Failure::Repository)?, Some(Ok(_))) {
+        if self.shelf.read_bundle(items).map_err(Failure::Repository)?.is_err() {
             let bundle = self.fetch(holding, items).map_err(Failure::Cluster)?;
-            self.repository.put(name, bundle.bytes).map_err(Failure::Repository)?;
-            self.copied_bytes.fetch_add(bytes, Relaxed);
-            let was_there = earlier.contains(&name) || self.stored.contains_key(&name);
+            self.shelf.put(name, bundle.bytes).map_err(Failure::Repository)?;
+            self.note_copied(&holding.owner, bytes);
+            let was_there = earlier.contains(&name) || self.shelf.stored(name).is_some();
             self.mended_objects.fetch_add(was_there.into(), Relaxed);
         }
         self.sound.lock().insert(name);
@@ -331,6 +323,11 @@ impl Copier<'_> {
         let bundle = Some(Bundle { items: items.to_vec(), bytes: bytes.into() });
         let damaged = || ApiError::unavailable("its data was damaged on the way from the server");
         bundle.filter(Bundle::is_whole).ok_or_else(damaged)
+    }
+
+    pub fn note_copied(&self, owner: &str, bytes: u64) {
+        self.copied_bytes.fetch_add(bytes, Relaxed);
+        *self.copied_by_owner.lock().entry(owner.to_owned()).or_default() += bytes;
     }
 
     pub fn note_done(&self, pages: u64) {

@@ -34,6 +34,7 @@ pub mod web;
 
 use std::sync::Arc;
 
+pub use backup::BackupContents;
 pub use config::Config;
 pub use context::Server;
 pub use folder::Folder;

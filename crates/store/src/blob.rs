@@ -35,6 +35,18 @@ fn split(owner: Owner, blobs: Vec<Bytes>) -> (Vec<BlobRef>, Vec<Record>) {
     (references, records)
 }
 
+impl BlobRef {
+    /// Whether its own record only lists the [`pieces`] that have its bytes.
+    pub fn has_pieces(&self) -> bool {
+        self.bytes > PIECE_BYTES as u64
+    }
+}
+
+/// The hashes in the record of a blob that has pieces.
+pub fn pieces(list: &[u8]) -> impl Iterator<Item = ChunkHash> {
+    list.as_chunks().0.iter().map(|hash| ChunkHash(*hash))
+}
+
 impl Store {
     /// Returns once `bytes` would survive the loss of any one machine.
     pub async fn put(&self, owner: Owner, bytes: Bytes) -> Result<BlobRef, StoreError> {
@@ -88,9 +100,9 @@ impl Store {
     pub(crate) async fn records_of(&self, blob: &BlobRef) -> Result<Vec<Id>, StoreError> {
         let id = |hash| Id { key: Key::Blob, hash };
         let mut ids = vec![id(blob.hash)];
-        if blob.bytes > PIECE_BYTES as u64 {
+        if blob.has_pieces() {
             let list = self.read_one(blob.owner, ids[0], 0).await?;
-            ids.extend(list.as_chunks().0.iter().map(|hash| id(ChunkHash(*hash))));
+            ids.extend(pieces(&list).map(id));
         }
         Ok(ids)
     }

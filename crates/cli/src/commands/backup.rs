@@ -3,8 +3,9 @@
 use anyhow::Context;
 use clap::Args;
 use ripplecast_api::backup::RestoreState;
-use ripplecast_api::{ApiError, ClientConfig, Founded};
+use ripplecast_api::{ApiError, ClientConfig, ErrorKind, Founded};
 use ripplecast_backup::{self as backup, Pruned, Repository, Restored, S3, Summary, Taken, Verify};
+use ripplecast_server::BackupContents;
 
 use super::founding::{self, Servers};
 use crate::output::progress::Meter;
@@ -31,10 +32,10 @@ pub struct Backup {
     /// Also read back what earlier backups stored, and copy again whatever is damaged
     #[arg(long)]
     verify: bool,
-    /// Afterwards remove all but the latest N backups, and the data that only they used
+    /// Afterwards remove all but the latest N sound backups, and the data that only they used
     #[arg(long, value_name = "N")]
     keep: Option<std::num::NonZeroUsize>,
-    /// Take no backup, but check every hash of the latest one. It needs no cluster
+    /// Take no backup, but check that the latest one has all that a restore needs. It needs no cluster
     #[arg(long, conflicts_with_all = ["verify", "keep"])]
     check: bool,
     /// Check this backup instead of the latest
@@ -55,6 +56,8 @@ impl Backup {
         if self.check {
             let backup = find(&repository, self.backup.as_deref())?;
             metered(|progress| backup.check(progress))?;
+            let BackupContents { holdings, needs } = due(&backup)?;
+            backup.check_has(&holdings, &needs)?;
             return output.show(backup.summary(), |text, summary| {
                 text.line(format!("Backup {} at {repository} is whole.", summary.backup));
                 text.line(format!("It has {}.", contents(summary)));
@@ -71,14 +74,20 @@ impl Backup {
             ));
         }
         let number = taken.summary.backup;
-        let pruned = self.keep.map(|keep| backup::prune(&repository, keep)).transpose();
+        let pruned = self.keep.map(|keep| backup::prune(&repository, &taken, keep)).transpose();
         let pruned =
             pruned.with_context(|| format!("backup {number} is made, but --keep failed"))?;
+        for damaged in pruned.iter().flat_map(|it| &it.damaged_backups) {
+            note(format!(
+                "warning: backup {damaged} is damaged, so --keep does not count it; \
+                 `--check --backup {damaged}` says how"
+            ));
+        }
         output.show(&Outcome { taken, pruned }, |text, Outcome { taken, pruned }| {
             let copied = units::bytes(taken.copied_bytes);
             text.line(format!("Made backup {number} at {repository}, and copied {copied} for it."));
             text.line(format!("It has {}.", contents(&taken.summary)));
-            let Some(Pruned { removed_backups, freed_bytes, waits_for_backup }) = pruned else { return };
+            let Some(Pruned { removed_backups, freed_bytes, waits_for_backup, .. }) = pruned else { return };
             let removed = counted(*removed_backups, "earlier backup");
             text.line(match waits_for_backup {
                 None => format!("Removed {removed}, and freed {}.", units::bytes(*freed_bytes)),
@@ -109,6 +118,10 @@ fn find<'a>(
     Ok(backup)
 }
 
+fn due(backup: &backup::Backup<'_>) -> Result<BackupContents, ApiError> {
+    BackupContents::of(&backup.catalogue()?, backup.deleted())
+}
+
 fn contents(summary: &Summary) -> String {
     format!(
         "{} and {} as of {}, in {}",
@@ -132,7 +145,7 @@ pub struct Source {
 
 #[derive(serde::Serialize)]
 struct Restoration {
-    /// Unless the servers were in a cluster already.
+    /// Unless the servers were in a cluster before any restore.
     #[serde(flatten)]
     founded: Option<Founded>,
     #[serde(flatten)]
@@ -144,10 +157,21 @@ impl Source {
     pub fn restore(&self, url: &str, servers: &Servers, output: Output) -> anyhow::Result<()> {
         let repository = Repository::open(url, &S3::from_env(), false)?;
         let backup = find(&repository, self.backup.as_deref())?;
-        let check = || metered(|progress| backup.check(progress));
+        let check = || {
+            metered(|progress| backup.check(progress))?;
+            let BackupContents { holdings, needs } = due(&backup)?;
+            // Nothing can mend a gap in what a backup lists, so that withholds none of the rest.
+            match backup.check_has(&holdings, &needs) {
+                Err(gap) if gap.kind == ErrorKind::Invalid => {
+                    note(format!("warning: {}", gap.cause))
+                }
+                checked => checked?,
+            }
+            Ok::<_, ApiError>(())
+        };
         let mut session =
             if servers.are_named() { Session::remote(servers.config()?) } else { Session::open() }?;
-        let mut founded = None;
+        let (mut founded, mut state) = (None, RestoreState::NotBegun);
         if servers.are_named() && !founding::is_founded(&session.client)? {
             check()?;
             let config = servers.config()?;
@@ -158,8 +182,18 @@ impl Source {
                 note(format!("note: the new cluster's admin token is {token}"));
             }
             session = Session::remote(ClientConfig { token: token.clone(), ..config })?;
-        } else if backup.state_on(&session.client)? == RestoreState::NotBegun {
-            check()?;
+        } else {
+            state = backup.state_on(&session.client)?;
+            match state {
+                RestoreState::NotBegun => check()?,
+                RestoreState::Begun => {}
+                RestoreState::Complete => {
+                    backup.check_is_still_on(&session.client, &due(&backup)?.holdings)?;
+                }
+            }
+            if state != RestoreState::NotBegun {
+                founded = founding::recall(servers, &session.client)?;
+            }
         }
         let restored = metered(|progress| backup::restore(&session.client, &backup, progress))?;
         // As shell code, like the output of any founding.
@@ -167,11 +201,13 @@ impl Source {
             &Restoration { founded, restored },
             |text, Restoration { founded, restored }| {
                 let summary = &restored.summary;
-                text.line(format!(
-                    "# Restored backup {}, with {}.",
-                    summary.backup,
-                    contents(summary)
-                ));
+                let (number, contents) = (summary.backup, contents(summary));
+                text.line(match state {
+                    RestoreState::Complete => {
+                        format!("# Backup {number} was already restored, with {contents}.")
+                    }
+                    _ => format!("# Restored backup {number}, with {contents}."),
+                });
                 founded.iter().for_each(|founded| founding::describe(text, founded));
             },
         )

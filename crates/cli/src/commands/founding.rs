@@ -98,6 +98,24 @@ pub fn init(servers: &Servers, restore: Option<String>) -> anyhow::Result<Founde
     Ok(founded)
 }
 
+/// What [`init`] gave an earlier command, which may have ended before it could say so.
+/// None for the user's usual cluster, whose token is set already.
+pub fn recall(servers: &Servers, client: &Client) -> anyhow::Result<Option<Founded>> {
+    if servers.addresses.is_empty() && servers.access.is_none() {
+        return Ok(None);
+    }
+    let status = client.status()?;
+    let founded = Founded {
+        cluster: status.cluster,
+        servers: status.servers.into_iter().map(|server| server.address).collect(),
+        left_out: Vec::new(),
+        source: None,
+        token: servers.config()?.token,
+    };
+    servers.note_token(&founded);
+    Ok(Some(founded))
+}
+
 /// Whether the first of these servers that answers is in a cluster.
 pub fn is_founded(client: &Client) -> Result<bool, ApiError> {
     patiently(|| {

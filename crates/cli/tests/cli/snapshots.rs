@@ -152,3 +152,23 @@ fn watchers_share_a_temporary_snapshot_which_goes_with_its_trace() {
     eventually("it is gone", || client.trace(&first.trace).is_err());
     answers(&site, &kept.trace);
 }
+
+#[test]
+fn a_backup_has_the_results_that_a_restepped_snapshot_keeps_under_its_job() {
+    let site = Site::cluster(2);
+    let job = Job::start(&site);
+    job.send(|_, number| number < 20);
+    site.json("snapshot job");
+    job.end();
+    site.json("wait job");
+    site.json("nodes");
+    site.json("backup backups");
+    site.json("restep job@1 --name finer --step-region halo");
+    site.json("backup backups");
+    site.json("backup backups --check");
+    let home = Site::embedded();
+    home.json(&format!("cluster init --from {}", site.path("backups").display()));
+    let digest =
+        |site: &Site| site.json("run finer --slow-compute rank=3,by=20%")["digest"].clone();
+    assert_eq!(digest(&home), digest(&site));
+}

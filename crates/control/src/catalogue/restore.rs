@@ -46,6 +46,26 @@ impl Catalogue {
         kept.snapshot(&(), &())
     }
 
+    /// The traces and runs that the restore of a backup gives.
+    pub fn of_backup(bytes: &[u8], deleted: &[Owner]) -> Result<Self, ApiError> {
+        let mut saved = decode(bytes)?;
+        for owner in deleted {
+            match *owner {
+                // Its chunks are still in the backup if another trace shares them.
+                Owner::Trace(id) | Owner::Summary(id) => saved.remove_trace(TraceId(id)),
+                Owner::Run(_) => saved.remove_runs(&[RunId(owner.number())]),
+            }
+        }
+        Ok(saved)
+    }
+
+    pub fn restored_from(&self) -> Option<ChunkHash> {
+        match self.restore {
+            Restore::Complete { backup } => Some(backup),
+            Restore::None | Restore::Begun { .. } => None,
+        }
+    }
+
     fn adopt_history(&mut self, other: &Self) {
         (self.traces, self.runs) = (other.traces.clone(), other.runs.clone());
         (self.last_trace, self.last_run) = (other.last_trace, other.last_run);
@@ -122,24 +142,20 @@ impl Catalogue {
                 pieces.insert(number, bytes);
             }
             (Restore::Begun { pieces, .. }, RestoreStep::Finish { catalogue, deleted, roll }) => {
-                let saved = decode(&Vec::from_iter(pieces.values().cloned()).concat(), catalogue)?;
-                self.finish_restore(saved, &deleted, roll);
+                let bytes = Vec::from_iter(pieces.values().cloned()).concat();
+                if ChunkHash::of(&bytes) != catalogue {
+                    return Err(ApiError::conflict("the backup's catalogue has not arrived whole"));
+                }
+                self.finish_restore(&Self::of_backup(&bytes, &deleted)?, roll);
                 self.restore = Restore::Complete { backup };
             }
         }
         Ok(())
     }
 
-    fn finish_restore(&mut self, mut saved: Self, deleted: &[Owner], roll: u64) {
+    fn finish_restore(&mut self, saved: &Self, roll: u64) {
         assert!(self.traces.is_empty() && self.jobs.is_empty(), "a restore adds to nothing");
-        for owner in deleted {
-            match *owner {
-                // Its chunks are still in the backup if another trace shares them.
-                Owner::Trace(id) | Owner::Summary(id) => saved.remove_trace(TraceId(id)),
-                Owner::Run(_) => saved.remove_runs(&[RunId(owner.number())]),
-            }
-        }
-        self.adopt_history(&saved);
+        self.adopt_history(saved);
         // The cluster that was backed up may have gone on to give out more.
         self.skip_runs_at_random(roll);
         self.note_restored_data();
@@ -156,10 +172,7 @@ impl Catalogue {
     }
 }
 
-fn decode(bytes: &[u8], hash: ChunkHash) -> Result<Catalogue, ApiError> {
-    if ChunkHash::of(bytes) != hash {
-        return Err(ApiError::conflict("the backup's catalogue has not arrived whole"));
-    }
+fn decode(bytes: &[u8]) -> Result<Catalogue, ApiError> {
     let (catalogue, ()) = Catalogue::from_snapshot(bytes).map_err(|error| {
         ApiError::invalid(format!("the backup's catalogue cannot be read: {error}"))
             .cure("restore it with the release that made it, or a later one")

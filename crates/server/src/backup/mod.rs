@@ -2,6 +2,7 @@
 //!
 //! Lists of records and the plan travel as postcard, since a large trace has a hundred million.
 
+mod needs;
 mod plan;
 mod restore;
 
@@ -11,6 +12,7 @@ use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use ripplecast_api::ApiError;
+use ripplecast_api::backup::another_cluster;
 use ripplecast_api::upload::MAX_BATCH_BYTES;
 use ripplecast_store::Owner;
 use ripplecast_store::backup::{Item, SMALL_OWNERS};
@@ -19,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
+pub use self::needs::BackupContents;
 use crate::Server;
 use crate::auth::Auth;
 use crate::http::{Failure, Routes};
@@ -46,10 +49,6 @@ fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, ApiError> {
     })
 }
 
-fn owner_name(owner: Owner) -> String {
-    format!("{}-{}", owner.kind(), owner.id())
-}
-
 fn parse_owner(name: &str) -> Result<Owner, ApiError> {
     let owner = name.split_once('-').and_then(|(kind, id)| Owner::of_kind(kind, id.parse().ok()?));
     owner.ok_or_else(|| ApiError::invalid("an owner is a kind and an id, as the plan gives it"))
@@ -75,11 +74,11 @@ async fn plan_backup(
     catalogue.check_restored()?;
     let earlier = after.iter().flat_map(|it| it.split_terminator(',')).map(parse_owner);
     if !earlier.collect::<Result<Vec<_>, _>>()?.into_iter().all(|id| catalogue.has_issued(id)) {
-        let cause = "the backups there are of another cluster, or of a later state than this one \
-            was restored from";
-        return Err(ApiError::conflict(cause).cure("back up to another URL").into());
+        return Err(another_cluster().into());
     }
-    Ok(server.compute(move || encode(&plan::plan(&catalogue))).await)
+    let cluster = server.control.cluster().map(|it| it.to_string());
+    let cluster = cluster.ok_or_else(|| ApiError::unavailable("this server is in no cluster"))?;
+    Ok(server.compute(move || encode(&plan::plan(&catalogue, cluster))).await)
 }
 
 /// For `backup` alone: all records of one page of an owner that were acknowledged before this call.
@@ -94,7 +93,7 @@ async fn list_page(
     by.may_administer()?;
     let (owner, catalogue) = (parse_owner(&owner)?, server.control.read_paced().await?);
     server.store.reach(catalogue.members_version).await;
-    let expected = plan::expected(&server, &catalogue, owner, page).await?;
+    let expected = needs::expected(&server, &catalogue, owner, page).await?;
     Ok(encode(&server.store.list_page(owner, page, &expected).await?))
 }
 
@@ -137,12 +136,14 @@ async fn read_small_owners(
     server.store.reach(catalogue.members_version).await;
     // The listing of its page says why one is left out.
     let expect = |owner| async move {
-        Some((owner, plan::expected(server, catalogue, owner, 0).await.ok()?))
+        Some((owner, needs::expected(server, catalogue, owner, 0).await.ok()?))
     };
     let owners: Vec<_> = stream::iter(owners).map(expect).buffered(OWNERS_AT_ONCE).collect().await;
     let owners = Vec::from_iter(owners.into_iter().flatten());
     let bundles = server.store.read_small(&owners).await?;
-    let named =
-        owners.iter().zip(bundles).filter_map(|(it, bundle)| Some((owner_name(it.0), bundle?)));
+    let named = owners
+        .iter()
+        .zip(bundles)
+        .filter_map(|(it, bundle)| Some((it.0.name_in_backups(), bundle?)));
     Ok(encode(&Vec::from_iter(named)))
 }

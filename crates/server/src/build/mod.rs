@@ -13,6 +13,7 @@ mod growth;
 mod holders;
 mod late;
 mod leader;
+mod needs;
 mod pass;
 mod peers;
 mod placement;
@@ -45,6 +46,7 @@ use serde::{Deserialize, Serialize};
 
 use self::gather::Sliced;
 pub(crate) use self::leader::SERVER_EVENTS;
+pub(crate) use self::needs::needs;
 pub(crate) use self::peers::usable_workers;
 pub(crate) use self::placement::{CREW_SERVERS, SERVER_RANKS};
 pub use self::placement::{Cell, Placement, Row};
@@ -150,19 +152,6 @@ pub fn summary(trace: &Trace) -> Option<TraceSummary> {
 /// The same from what the catalogue keeps of any of its builds.
 pub(crate) fn summary_of(graph: &[u8]) -> Option<TraceSummary> {
     Published::from_earlier(graph).or_else(|| decode(graph).ok()).map(|it| it.summary)
-}
-
-/// All that a trace's graphs need of the store. Only the present one makes tiles, from its recipe.
-pub(crate) async fn blobs(server: &Server, trace: &Trace) -> Result<Vec<BlobRef>, ApiError> {
-    let blob =
-        |graph: &[u8]| Some(Published::from_earlier(graph).or_else(|| decode(graph).ok())?.graph);
-    let mut blobs = Vec::from_iter(trace.former.iter().filter_map(|former| blob(&former.graph)));
-    blobs.extend(blob(&trace.graph));
-    if let Some(graph) = blob(&trace.graph).filter(|_| !is_outdated(trace)) {
-        let graph = load::<Graph>(server, graph).await?;
-        blobs.extend([graph.sliced.basis.recipe].into_iter().chain(graph.progress));
-    }
-    Ok(blobs)
 }
 
 /// Whether the trace has a graph of an earlier version.

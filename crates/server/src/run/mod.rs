@@ -16,6 +16,7 @@ mod manners;
 mod measure;
 mod member;
 mod messages;
+mod needs;
 mod notes;
 mod partition;
 mod pass;
@@ -48,14 +49,13 @@ use ripplecast_control::{JobId, JobKind};
 use ripplecast_sim::SimError;
 
 pub(crate) use kept::drop_kept;
+pub(crate) use needs::need;
 pub use published::{PublishedRun, open};
 pub(crate) use published::{is_former, open_with};
 #[cfg(all(test, debug_assertions))]
 pub(crate) use record::shapes;
 pub use record::{Stretch, summary};
-pub(crate) use record::{
-    blobs, has_comparable_digest, has_stored_totals, is_outdated, model_version,
-};
+pub(crate) use record::{has_comparable_digest, has_stored_totals, is_outdated, model_version};
 pub(crate) use removals::removals;
 pub use spec::{Gives, Spec, as_recorded, submit, submit_for};
 pub use tables::Keepers;

@@ -12,11 +12,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
+use ripplecast_common::ApiError;
 use ripplecast_net::Payload;
-use ripplecast_trace::RankId;
+use ripplecast_trace::{ChunkHash, RankId};
 use serde::{Deserialize, Serialize};
 
 pub use self::small::SMALL_OWNERS;
+pub use crate::blob::pieces;
 use crate::inventory::{Selection, Sightings, Sources, changing};
 use crate::read::Wanted;
 use crate::record::{BLOB_GROUPS, Entry, GROUP_RANKS, Group, Id, Key, Record, batches};
@@ -39,6 +41,22 @@ pub struct Bundle {
     pub bytes: Bytes,
 }
 
+/// A blob that a trace or run cannot do without.
+#[derive(Clone, Copy)]
+pub struct Need {
+    pub blob: BlobRef,
+    pub refers_to: Option<References>,
+}
+
+/// Finds in a blob's bytes the further blobs that are needed with it.
+pub type References = fn(&[u8]) -> Result<Vec<BlobRef>, ApiError>;
+
+impl From<BlobRef> for Need {
+    fn from(blob: BlobRef) -> Self {
+        Self { blob, refers_to: None }
+    }
+}
+
 /// What a listing must show, because the catalogue refers to it.
 #[derive(Default)]
 pub struct Expected {
@@ -58,7 +76,17 @@ fn groups_of(page: u32) -> Range<u32> {
     page.saturating_mul(PAGE_GROUPS)..page.saturating_add(1).saturating_mul(PAGE_GROUPS)
 }
 
+impl Owner {
+    pub fn name_in_backups(self) -> String {
+        format!("{}-{}", self.kind(), self.id())
+    }
+}
+
 impl Item {
+    pub fn blob_hash(&self) -> Option<ChunkHash> {
+        (self.id.key == Key::Blob).then_some(self.id.hash)
+    }
+
     pub fn is_chunk(&self) -> bool {
         matches!(self.id.key, Key::Chunk { .. })
     }

@@ -1,6 +1,9 @@
 //! `backup` and `cluster init --from`, between homes and clusters of any size.
 
+mod keep;
 mod load;
+mod meddling;
+mod odd_bucket;
 mod released;
 mod s3;
 
@@ -402,4 +405,19 @@ fn a_trace_that_is_deleted_during_a_backup_takes_none_that_shares_its_chunks() {
     assert!(backup.wait().unwrap().success());
     restore(&home, &site.path("saved"));
     assert_eq!(home.json("why copy --step 7"), site.json("why copy --step 7"));
+}
+
+#[test]
+fn a_repeated_restore_gives_the_token_and_is_refused_once_a_trace_has_been_deleted() {
+    let (home, cluster) = (Site::embedded(), Site::cluster(2));
+    home.json(GENERATE);
+    home.json("backup backups");
+    restore(&cluster, &home.path("backups"));
+    let up = cluster.cluster.as_ref().unwrap();
+    let (url, backups) = (up["url"].as_str().unwrap(), home.path("backups"));
+    let again = format!("cluster init {url} --from {}", backups.display());
+    assert_eq!(cluster.json(&again)["token"].as_str().unwrap(), up["token"]);
+    assert!(cluster.text(&again).contains("already restored"));
+    cluster.json("delete sea");
+    assert!(cluster.error(&again).contains("\"sea\" has since been deleted"));
 }

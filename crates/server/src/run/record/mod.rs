@@ -182,7 +182,7 @@ pub(super) fn publication(run: &Run) -> Result<Publication, ApiError> {
     Ok(publication)
 }
 
-fn decode_any<T: Released + DeserializeOwned>(bytes: &[u8]) -> Result<T, ApiError> {
+pub(super) fn decode_any<T: Released + DeserializeOwned>(bytes: &[u8]) -> Result<T, ApiError> {
     T::from_earlier(bytes).map_or_else(|| decode(bytes), Ok)
 }
 
@@ -199,36 +199,6 @@ pub(super) async fn load_any<T: Released + DeserializeOwned + Send + 'static>(
 pub(super) async fn manifest(server: &Server, blob: BlobRef) -> Result<Manifest, ApiError> {
     let bytes = server.read_hot(blob).await?;
     server.compute(move || decode_any(&bytes)).await
-}
-
-/// All that a published run needs of the store. Every field is named, so that no new one is missed.
-pub(crate) async fn blobs(server: &Server, run: &Run) -> Result<Vec<BlobRef>, ApiError> {
-    let Publication { manifest: root, model_version: _, summary: _ } = decode_any(&run.result)?;
-    let Manifest { stretches, variant_steps, tally, recorded, outline: _ } =
-        load_any(server, &root).await?;
-    let mut blobs = vec![Some(root), variant_steps, tally];
-    blobs.extend(recorded.into_iter().map(|(_, blob)| Some(blob)));
-    for stretch in stretches {
-        let Stretch {
-            totals,
-            baseline,
-            baton,
-            end,
-            windows: _,
-            pass: _,
-            servers: _,
-            task: _,
-            owner: _,
-        } = stretch;
-        let totals = match totals {
-            Sums::Own(blob) => Some(blob),
-            Sums::Relative(blob) => blob,
-            Sums::Simulated | Sums::AsRecorded => None,
-        };
-        let [baton, end] = [baton, end].map(|own| own?.rest);
-        blobs.extend([totals, baseline, baton, end]);
-    }
-    Ok(blobs.into_iter().flatten().collect())
 }
 
 /// A run's summary, once it is published.

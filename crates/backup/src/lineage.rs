@@ -1,0 +1,83 @@
+//! Which cluster may add to the backups at a URL, and so remove the earlier ones.
+//!
+//! It must have given out the ids of the latest backup, which its servers check. But uploads, pins and
+//! seals take no id. So it must also be that backup's cluster, or have been restored from that
+//! backup, or have been recovered from that cluster with all the chunks of its open traces.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use chrono::{DateTime, Utc};
+use ripplecast_api::backup::{BackupPlan, another_cluster};
+use ripplecast_api::{ApiError, Client};
+use ripplecast_trace::ChunkHash;
+
+use crate::check::refusal;
+use crate::format::{Hex, Manifest, Name};
+use crate::register::Register;
+use crate::repository::Flaw;
+use crate::shelf::Shelf;
+use crate::{Backup, Repository, list_page};
+
+/// The latest backup whose manifest is sound.
+pub(crate) struct Previous {
+    pub manifest: Manifest,
+    pub ended_at: DateTime<Utc>,
+    id: ChunkHash,
+}
+
+impl Previous {
+    pub fn of(register: &Register<'_>) -> Result<Option<Self>, ApiError> {
+        let repository = register.repository;
+        for (number, id) in register.finished() {
+            let name = Name::Manifest(number, id);
+            match register.manifest(number, id)? {
+                Ok(manifest) => {
+                    return Ok(Some(Self { manifest, ended_at: register.written_at(name), id }));
+                }
+                Err(Flaw::Missing) if Register::read(repository)?.has(name) => {
+                    return Err(refusal(repository, number, (name, Flaw::Missing), "its manifest"));
+                }
+                Err(_) => {}
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn check_heir(
+        &self,
+        client: &Client,
+        repository: &Repository,
+        plan: &BackupPlan,
+    ) -> Result<(), ApiError> {
+        let (cluster, source) = (self.manifest.cluster(), plan.restored_from);
+        let has_same_source = self.manifest.restored_from == source.map(Hex);
+        let is_heir = cluster == plan.cluster
+            || source == Some(self.id)
+            || (has_same_source || cluster.is_empty())
+                && self.open_traces_are_in(client, repository, plan)?;
+        is_heir.then_some(()).ok_or_else(another_cluster)
+    }
+
+    /// Whether the cluster has each chunk of the traces that were open, unless it has deleted them.
+    fn open_traces_are_in(
+        &self,
+        client: &Client,
+        repository: &Repository,
+        plan: &BackupPlan,
+    ) -> Result<bool, ApiError> {
+        let shelf = Arc::new(Shelf::list(repository, BTreeSet::new())?);
+        let backup = Backup::on(shelf, self.id, self.manifest.clone());
+        let held = BTreeMap::from_iter(plan.holdings.iter().map(|it| (&it.owner, it)));
+        for page in self.manifest.pages.iter().filter(|page| page.mark.is_none()) {
+            let Some(holding) = held.get(&page.owner) else { continue };
+            let listed = list_page(client, &page.owner, page.number);
+            let listed = listed.map_err(|error| crate::take::not_copied(holding, error))?;
+            let (listed, index) = (BTreeSet::from_iter(listed), backup.index(page)?);
+            if index.iter().flatten().any(|item| item.is_chunk() && !listed.contains(item)) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}

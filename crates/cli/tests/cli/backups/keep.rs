@@ -1,0 +1,133 @@
+//! What `--keep` removes, and who may use a URL.
+
+use std::path::PathBuf;
+
+use serde_json::{Value, json};
+
+use super::{GENERATE, chunk, flip_a_bit, largest, restore};
+use crate::accidents::{copy, files};
+use crate::support::{Site, int};
+use crate::uploads::{open, upload};
+
+fn ending_in(site: &Site, end: &str) -> Vec<PathBuf> {
+    let mut all = files(&site.path("backups"));
+    all.retain(|file| file.to_str().unwrap().ends_with(end));
+    all.sort();
+    all
+}
+
+#[test]
+fn a_damaged_backup_does_not_count_among_those_that_are_kept() {
+    for has_damaged_manifest in [true, false] {
+        let home = Site::embedded();
+        home.json("generate ring --name only --ranks 4 --steps 4");
+        home.json("backup backups");
+        home.json(GENERATE);
+        home.json("backup backups");
+        home.json("delete only");
+        home.json("delete sea");
+        if has_damaged_manifest {
+            flip_a_bit(&ending_in(&home, ".json")[1]);
+            assert!(home.error("backup backups --keep 2").contains("backup 3 is made"));
+        } else {
+            flip_a_bit(&largest(&home.path("backups/bundles")));
+            assert_eq!(
+                home.json("backup backups --keep 2")["pruned"]["damaged_backups"],
+                json!([2])
+            );
+        }
+        assert_eq!(home.json("backup backups --check --backup 1")["traces"], 1);
+        assert_eq!(home.json("backup backups --keep 2")["pruned"]["removed_backups"], 2);
+    }
+}
+
+#[test]
+fn what_failed_and_killed_backups_have_left_is_freed() {
+    let home = Site::embedded();
+    home.json("generate ring --name damaged --ranks 512 --steps 400");
+    flip_a_bit(&largest(&home.path("home/data/store/packs")));
+    home.error("backup backups");
+    home.json("delete damaged");
+    std::fs::create_dir_all(home.path("backups/bundles/00")).unwrap();
+    std::fs::write(home.path(&format!("backups/bundles/00/{:032}#1", 0)), "half").unwrap();
+    assert_eq!(home.json("backup backups --keep 1")["backup"], 2);
+    assert_eq!(ending_in(&home, "").len(), 2, "a manifest and a catalogue");
+}
+
+#[test]
+fn damage_with_an_earlier_time_is_mended_by_a_plain_backup() {
+    let home = Site::embedded();
+    home.json(GENERATE);
+    home.json("backup backups");
+    let bundle = largest(&home.path("backups/bundles"));
+    flip_a_bit(&bundle);
+    std::fs::File::open(&bundle).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    assert_eq!(home.json("backup backups")["mended_objects"], 1);
+    home.json("backup backups --check");
+}
+
+#[test]
+fn objects_that_give_io_errors_are_copied_again() {
+    let home = Site::embedded();
+    home.json(GENERATE);
+    home.json("backup backups");
+    for object in ["indexes", "bundles"].iter().flat_map(|it| files(&home.path("backups").join(it)))
+    {
+        // Nothing is mapped at address 0, so a read gives EIO.
+        std::fs::remove_file(&object).unwrap();
+        std::os::unix::fs::symlink("/proc/self/mem", &object).unwrap();
+        assert!(home.error("backup backups --check").contains("I/O error"));
+        home.json("backup backups --verify");
+        home.json("backup backups --check");
+    }
+}
+
+#[test]
+fn a_restore_of_an_earlier_backup_is_refused_the_url_though_no_id_was_given_out_since() {
+    let (site, earlier, latest) = (Site::cluster(2), Site::embedded(), Site::embedded());
+    let (client, backups) = (site.client(), site.path("backups").display().to_string());
+    let trace = open(&client, "job", 1);
+    for (number, target) in (0..).zip([&earlier, &latest]) {
+        upload(&client, trace, [chunk(0, number, 100)]).unwrap();
+        site.json("backup backups");
+        restore(target, backups.as_ref());
+    }
+    assert!(earlier.error(&format!("backup {backups} --keep 1")).contains("later state"));
+    assert_eq!(latest.json(&format!("backup {backups} --keep 1"))["pruned"]["removed_backups"], 2);
+}
+
+#[test]
+fn a_home_that_was_moved_goes_on_at_its_url() {
+    let (home, moved) = (Site::embedded(), Site::embedded());
+    home.json("generate ring --name open --ranks 32 --steps 5 --part 0/2");
+    home.json("backup backups");
+    copy(&home.path("home"), &moved.path("home"));
+    let made = moved.json(&format!("backup {} --keep 1", home.path("backups").display()));
+    assert_eq!([&made["copied_bytes"], &made["pruned"]["removed_backups"]], [0, 1]);
+}
+
+#[test]
+fn homes_of_releases_whose_ids_had_no_tags_do_not_share_a_url() {
+    let [(one, _), (other, _)] = ["0.3.0"; 2].map(|it| crate::upgrade::stored(it, "home"));
+    one.json("backup backups");
+    let refusal = other.error(&format!("backup {}", one.path("backups").display()));
+    assert!(refusal.contains("another cluster"), "{refusal}");
+}
+
+#[test]
+fn check_fails_on_a_backup_whose_hashes_hold_but_which_lacks_a_result() {
+    let home = Site::embedded();
+    home.json(GENERATE);
+    home.json("run sea --jitter share=2%");
+    let made = home.json("backup backups");
+    let path = ending_in(&home, ".json").remove(0);
+    let mut manifest: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    let pages = manifest["pages"].as_array_mut().unwrap();
+    let other = pages[0]["index"].clone();
+    pages.iter_mut().find(|page| page["name"] == "run-2").unwrap()["index"] = other;
+    std::fs::remove_file(&path).unwrap();
+    let hash = ripplecast_trace::ChunkHash::of(manifest.to_string().as_bytes());
+    let name = format!("{:06}-{hash}.json", int(&made["backup"]));
+    std::fs::write(path.with_file_name(name), manifest.to_string()).unwrap();
+    assert!(home.error("backup backups --check").contains("lacks data of run-2"));
+}
