@@ -23,6 +23,7 @@ use crate::repeats::Repeats;
 use crate::sampler::Sampler;
 use crate::source::Source;
 use crate::spool::{Arrival, slurm};
+use crate::suspension::Suspension;
 use crate::upload::{Name, Upload};
 use crate::wire::{Ring, Slot, VERSION, stage};
 use crate::work::WorkMeter;
@@ -83,6 +84,7 @@ pub fn run() -> ! {
     }
     *RANK.lock().unwrap_or_else(PoisonError::into_inner) = Some(ring);
     std::panic::set_hook(Box::new(|panic| warn(&format!("an agent {panic}"))));
+    crate::loaded::RANK_PROCESS.store(ring.process.load(Relaxed), Relaxed);
     cores::widen_to_allocation(ring.process.load(Relaxed));
     let proxy = launch::hydra_proxy(ring.process.load(Relaxed));
     let arrival = Arrival::at(&match spool_root() {
@@ -207,8 +209,12 @@ fn serve(
     rank.timeline.line.output.sampler = Some(Sampler::start(hello.process, hello.main_thread));
     let mut work = WorkMeter::start(hello.main_thread, now());
     let mut lent = None;
+    let (mut suspension, mut waited_from) = (Suspension::new(now()), now());
     let ended = loop {
         let woken = now();
+        if let Some(span) = suspension.until(waited_from, woken) {
+            rank.watch.note_suspension(span);
+        }
         // A rank that has lent its core is only waiting for this, and a look takes 70 us.
         match lent {
             Some(_) => rank.watch.core = lent,
@@ -254,7 +260,7 @@ fn serve(
             upload.iter().for_each(Upload::send_all);
         }
         if began.elapsed() > next_thread_count {
-            rank.watch.look_at_threads();
+            rank.look_at_threads();
             next_thread_count += next_thread_count.min(COUNT_THREADS_EVERY);
         }
         if uploaded.elapsed() > UPLOAD_EVERY {
@@ -263,6 +269,7 @@ fn serve(
         }
         let (has_core, batch) = (cores.review(), cores.account());
         rank.watch.core.filter(|_| cores.are_full()).into_iter().for_each(|it| cores.borrow(it));
+        waited_from = now();
         lent = source.wait(has_core).inspect(|&core| cores.borrow(core));
         // The second is that of its uploads while it waited.
         for (span, ns) in [batch, cores.account()].into_iter().flatten() {

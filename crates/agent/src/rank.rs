@@ -169,6 +169,12 @@ impl<'a> Rank<'a> {
         }
     }
 
+    /// Notes the threads that compute and have not called MPI. The line forgets callers in time.
+    pub fn look_at_threads(&mut self) {
+        self.watch.look_at_threads();
+        self.timeline.line.helpers().for_each(|thread| _ = self.watch.busy.remove(&thread));
+    }
+
     /// Counts the threads that computed and never called MPI. Only their rank's wait for them shows.
     /// That is enough for workers beside a thread that computes too. It is not if the program itself
     /// runs on such a thread, or if the threads that call MPI sleep for much of the time.
@@ -241,7 +247,8 @@ impl<'a> Rank<'a> {
             // The agent watches only the main thread, but a stop is the whole process's.
             let spells =
                 self.watch.spells.iter().filter(|it| is_main || it.state == OffCpu::Stopped);
-            let lost = Lost::new(at, usage, spells);
+            let missed = self.watch.missed_spells(at - time(usage.wall_ns)..at);
+            let lost = Lost::new(at, usage, spells.chain(&missed));
             if usage.blocks > 0 && usage.wall_ns >= LONG_STRETCH_NS {
                 line.output.measure(at, Measure::FileBytes(usage.blocks.saturating_mul(512)));
             }

@@ -13,7 +13,7 @@ use crate::process::now;
 use crate::wire::{RING_WORDS, Ring};
 
 /// A stop that is shorter than this may be taken for a sleep.
-const LOOK_EVERY: Duration = Duration::from_millis(20);
+pub const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// How long work waits for a rank that hands nothing over: one that polls, makes few calls, or
 /// makes them on other threads.
 const PATIENCE: Duration = Duration::from_millis(500);

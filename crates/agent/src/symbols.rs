@@ -2,11 +2,9 @@
 //!
 //! An agent's memory counts as its job's. So files are mapped, which a host's agents share, and debug
 //! information is parsed for one source file at a time.
-#![allow(unsafe_code, reason = "mapped files")]
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
-use std::fs::File;
 use std::ops::Range;
 use std::path::Path;
 
@@ -17,6 +15,8 @@ use object::{Endianness, Object, ObjectSection, ObjectSymbol, SymbolKind};
 use ripplecast_trace::CallSite;
 use rustc_hash::FxHashMap;
 
+use crate::loaded;
+
 /// Each agent would have to unpack a compressed section for itself.
 const MOST_UNPACKED_BYTES: u64 = 4 << 20;
 const PARSED_UNITS: usize = 4;
@@ -24,20 +24,16 @@ const PARSED_UNITS: usize = 4;
 type Elf = ElfFile64<'static, Endianness>;
 type Reader = EndianSlice<'static, LittleEndian>;
 
-/// A file that the rank has loaded. It stays mapped until the agent ends.
-pub fn map(path: &str) -> Option<&'static [u8]> {
-    // SAFETY: the rank runs this file's code, so changing it in place would break the job too.
-    let mapping = unsafe { memmap2::Mmap::map(&File::open(path).ok()?) }.ok()?;
-    Some(Box::leak(Box::new(mapping)))
-}
-
 /// The symbol tables of the files that have been asked about.
 #[derive(Default)]
 pub struct Symbols(FxHashMap<String, Option<Elf>>);
 
 impl Symbols {
     fn elf(&mut self, path: &str) -> Option<&Elf> {
-        self.0.entry(path.to_owned()).or_insert_with(|| Elf::parse(map(path)?).ok()).as_ref()
+        self.0
+            .entry(path.to_owned())
+            .or_insert_with(|| Elf::parse(loaded::map(path)?.1).ok())
+            .as_ref()
     }
 
     /// The function that a call returns to at `address`, or else the file and that address.
@@ -51,7 +47,8 @@ impl Symbols {
                 symbols.find(|symbol| call.wrapping_sub(symbol.address()) < symbol.size())?;
             Some(plain(symbol.name().ok()?))
         });
-        let file_name = Path::new(path).file_name().unwrap_or_default().to_string_lossy();
+        let file_name =
+            Path::new(loaded::path_of(path)).file_name().unwrap_or_default().to_string_lossy();
         named.unwrap_or_else(|| format!("{file_name}+{address:#x}"))
     }
 }
@@ -151,7 +148,7 @@ impl Lines {
         let mut frames =
             frames.unwrap_or(vec![CallSite { function: String::new(), file: None, line: None }]);
         for site in &mut frames {
-            site.file.get_or_insert_with(|| path.into());
+            site.file.get_or_insert_with(|| loaded::path_of(path).into());
             if site.function.is_empty() {
                 site.function = symbols.function(path, address);
             }

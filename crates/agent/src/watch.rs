@@ -5,16 +5,19 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::fs::{self, File};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use ripplecast_trace::{Nanos, OffCpu};
 
+use crate::source::LOOK_EVERY;
 use crate::spans::Spans;
 use crate::workers::Workers;
 
 /// Enough for any stretch in which a rank's state keeps changing to be judged by its end.
 const MAX_SPELLS: usize = 1024;
+const MAX_SUSPENSIONS: usize = 64;
 const LATEST_LOOKS: usize = 25;
 /// A thread counts as busy from this many ticks of 10 ms.
 const BUSY_TICKS: u64 = 5;
@@ -45,6 +48,8 @@ pub struct Watch {
     /// The processor time that the agent took on the main thread's core.
     pub agent_work: Spans,
     pub spells: VecDeque<Spell>,
+    /// When the agent was suspended, and the main thread was not seen to sleep through that.
+    suspensions: VecDeque<Range<Nanos>>,
     /// The threads that have been seen to compute.
     pub busy: BTreeSet<u32>,
     /// The threads at the last look, and whether those that had ended by then had computed.
@@ -105,9 +110,7 @@ impl Watch {
         if !is_silent {
             return;
         }
-        let counts = read(self.schedstat.as_ref(), &mut buffer).split_whitespace();
-        let mut counts = counts.map(|count| count.parse::<u64>().ok());
-        let progress = counts.next().flatten().zip(counts.nth(1).flatten());
+        let progress = self.read_progress();
         let still = std::mem::replace(&mut self.progress, progress) == progress;
         match self.spells.back_mut() {
             Some(spell) if still && progress.is_some() && spell.state == state => {
@@ -123,6 +126,33 @@ impl Watch {
                 self.spells.push_back(Spell { state, first: now, last: now, looks: 1 });
             }
         }
+    }
+
+    fn read_progress(&self) -> Option<(u64, u64)> {
+        let mut buffer = [0; 80];
+        let counts = read(self.schedstat.as_ref(), &mut buffer).split_whitespace();
+        let mut counts = counts.map(|count| count.parse::<u64>().ok());
+        counts.next().flatten().zip(counts.nth(1).flatten())
+    }
+
+    pub fn note_suspension(&mut self, span: Range<Nanos>) {
+        // Stopping or freezing a thread that sleeps gives it a turn on a core.
+        if self.read_progress() != self.progress {
+            self.suspensions.truncate(MAX_SUSPENSIONS - 1);
+            self.suspensions.push_front(span);
+        }
+    }
+
+    /// The looks that the agent missed, for each of its suspensions that lies almost wholly in one
+    /// `stretch` of the rank. A rank that went on with its calls meanwhile was not suspended.
+    pub fn missed_spells(&self, stretch: Range<Nanos>) -> Vec<Spell> {
+        let spell = |span: &Range<Nanos>| {
+            let (first, last) = (span.start.max(stretch.start), span.end.min(stretch.end));
+            let looks = ((last - first).0 / LOOK_EVERY.as_nanos() as i64) as u32;
+            let is_shared = (last - first).0 > (span.end - span.start).0 / 4 * 3;
+            is_shared.then_some(Spell { state: OffCpu::Stopped, first, last, looks })
+        };
+        self.suspensions.iter().filter_map(spell).collect()
     }
 
     pub fn look_at_threads(&mut self) {

@@ -1,6 +1,7 @@
 //! A call that is being recorded: its times, its parts, and what its thread keeps for the next.
 
-use std::ffi::c_int;
+use std::ffi::{c_int, c_uint, c_void};
+use std::sync::OnceLock;
 
 use crate::clock::Clock;
 use crate::entry::{Arguments, Binding, Entry, Word};
@@ -9,7 +10,7 @@ use crate::mpi::{Handle, Mpi};
 use crate::stack::Stacks;
 use crate::table::Family;
 use crate::usage::Meter;
-use crate::wire::{LONG_EVENT_NS, Slot, mode, record, verb};
+use crate::wire::{LONG_EVENT_NS, READ_EVERY_NS, Slot, mode, record, verb};
 use crate::{collectives, communicators, point, session, sys, world};
 
 const RECENT_SITES: usize = 256;
@@ -26,6 +27,8 @@ pub struct Scratch {
     stacks: Stacks,
     /// When its last call ended.
     left_ns: u64,
+    /// When it last prepared for a call from Python.
+    prepared_ns: u64,
     /// A thread that cannot hand its core over need not ask again until then.
     offers_from_ns: u64,
     /// Those of the call at hand.
@@ -44,6 +47,7 @@ impl Scratch {
             sites: None,
             stacks: Stacks::new(),
             left_ns: 0,
+            prepared_ns: 0,
             offers_from_ns: 0,
             parts: Vec::new(),
             requests: Vec::new(),
@@ -110,8 +114,41 @@ impl Scratch {
         if self.thread == 0 {
             self.thread = sys::thread_id();
             session::note_thread(self.thread);
+            self.free_with_thread();
         }
         self.meter.read(self.thread, &mut self.clock, now_ns)
+    }
+
+    /// Has the buffers freed when the thread ends. The scratch stays usable, since a later destructor
+    /// may call MPI, and then this is arranged anew.
+    fn free_with_thread(&mut self) {
+        static KEY: OnceLock<Option<c_uint>> = OnceLock::new();
+        unsafe extern "C" fn free(scratch: *mut c_void) {
+            // SAFETY: it is the ending thread's own, and that is in no call.
+            let scratch = unsafe { &mut *scratch.cast::<Scratch>() };
+            scratch.meter = std::mem::replace(scratch, Scratch::new()).meter;
+            scratch.meter.due_ns = 0;
+        }
+        let mut new = 0;
+        // SAFETY: a scratch is thread-local, so it outlasts the thread's destructors.
+        unsafe {
+            let create = || (sys::pthread_key_create(&mut new, free) == 0).then_some(new);
+            if let Some(key) = *KEY.get_or_init(create) {
+                sys::pthread_setspecific(key, std::ptr::from_mut(self).cast());
+            }
+        }
+    }
+
+    /// Does the slow part of recording the next call, before mpi4py gives the interpreter's lock up.
+    pub fn prepare_for_python_call(&mut self) {
+        let now_ns = self.clock.now_ns();
+        // It also does so for calls that are not recorded, of which there may be many in a row.
+        let is_due = self.thread != 0 && now_ns >= self.prepared_ns + READ_EVERY_NS;
+        self.stacks.read_python_ahead(is_due && now_ns >= self.left_ns + READ_EVERY_NS);
+        if is_due && now_ns >= self.meter.due_ns {
+            self.prepared_ns = now_ns;
+            self.meter.read_ahead(self.clock.now_ns());
+        }
     }
 }
 

@@ -173,6 +173,16 @@ thread_local! {
     };
 }
 
+/// Gives `action` this thread's scratch, if its calls are being recorded and it is in none.
+pub fn between_calls(action: impl FnOnce(&mut Scratch)) {
+    THREAD.with(|thread| {
+        if thread.inside.get().is_none() && session::recording().is_some() {
+            // SAFETY: outside a call, nothing else borrows it.
+            action(unsafe { &mut *thread.scratch.get() });
+        }
+    });
+}
+
 /// Puts a cell back when the call ends, also by a C++ exception from an error handler.
 struct Restore<'a, T: Copy>(&'a Cell<T>, T);
 

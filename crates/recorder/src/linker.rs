@@ -60,6 +60,7 @@ const PAGE: usize = 4096;
 
 const PT_LOAD: u32 = 1;
 const PT_DYNAMIC: u32 = 2;
+const PT_NOTE: u32 = 4;
 const PT_GNU_RELRO: u32 = 0x6474_e552;
 
 const DT_PLTRELSZ: usize = 2;
@@ -157,7 +158,8 @@ pub fn place(address: usize) -> (String, u64) {
                 true => std::env::current_exe().unwrap_or_default().to_string_lossy().into_owned(),
                 false => object.path().to_string_lossy().into_owned(),
             };
-            place = (path, address.wrapping_sub(object.bias) as u64);
+            let name = format!("{path}\t{}", object.fingerprint());
+            place = (name, address.wrapping_sub(object.bias) as u64);
         }
     });
     place
@@ -171,8 +173,6 @@ pub unsafe fn redirect(
     mut stand_in: impl FnMut(&CStr, usize) -> Option<usize>,
 ) -> bool {
     const FUNCTION: u8 = 2;
-    /// `R_X86_64_64`, `GLOB_DAT` and `JUMP_SLOT`.
-    const ADDRESSES: [u32; 3] = [1, 6, 7];
     let (mut replaced, mut all) = (HashMap::new(), true);
     each_object(|object| unsafe {
         let (Some(_), Some(names)) = (object.segment(library), object.table(DT_STRTAB)) else {
@@ -191,30 +191,58 @@ pub unsafe fn redirect(
             }
         }
     });
-    each_object(|object| unsafe {
-        for relocation in object.relocations().filter(|it| ADDRESSES.contains(&it.kind)) {
-            let slot = object.bias.wrapping_add(relocation.place) as *mut usize;
-            if slot.is_aligned()
-                && let Some(&ours) = replaced.get(&slot.read_volatile())
-            {
-                all &= object.overwrite(slot, ours);
-            }
-        }
-    });
+    each_object(|object| all &= unsafe { object.replace_addresses(&replaced) });
     all
 }
 
+/// Has the library that holds `library`, and no other, call `ours` in place of `real`.
+pub unsafe fn redirect_calls_of(library: usize, real: usize, ours: usize) {
+    each_object(|object| {
+        if object.segment(library).is_some() {
+            unsafe { object.replace_addresses(&HashMap::from([(real, ours)])) };
+        }
+    });
+}
+
 impl Object {
+    /// Where the linker has put them. Returns whether all could be replaced.
+    unsafe fn replace_addresses(&self, replaced: &HashMap<usize, usize>) -> bool {
+        /// `R_X86_64_64`, `GLOB_DAT` and `JUMP_SLOT`.
+        const ADDRESSES: [u32; 3] = [1, 6, 7];
+        let mut all = true;
+        for relocation in self.relocations().filter(|it| ADDRESSES.contains(&it.kind)) {
+            let slot = self.bias.wrapping_add(relocation.place) as *mut usize;
+            if slot.is_aligned()
+                && let Some(&ours) = replaced.get(&unsafe { slot.read_volatile() })
+            {
+                all &= unsafe { self.overwrite(slot, ours) };
+            }
+        }
+        all
+    }
+
     /// The program's is empty.
     fn path(&self) -> &CStr {
         // SAFETY: the linker names every object.
         unsafe { CStr::from_ptr(self.name) }
     }
 
+    fn headers(&self) -> &[Segment] {
+        // SAFETY: the linker has given both.
+        unsafe { std::slice::from_raw_parts(self.segments, self.segment_count.into()) }
+    }
+
     fn segments(&self, kind: u32) -> impl Iterator<Item = &Segment> {
-        // SAFETY: the linker gives the table and its length.
-        let all = unsafe { std::slice::from_raw_parts(self.segments, self.segment_count.into()) };
-        all.iter().filter(move |segment| segment.kind == kind)
+        self.headers().iter().filter(move |segment| segment.kind == kind)
+    }
+
+    fn fingerprint(&self) -> u64 {
+        let place = |note: &Segment| (self.bias.wrapping_add(note.address), note.file_bytes);
+        let notes = self.segments(PT_NOTE).map(place).filter(|it| self.segment(it.0).is_some());
+        let headers = (self.headers().as_ptr() as usize, size_of_val(self.headers()));
+        // SAFETY: these are loaded, and the linker's lock keeps them so.
+        let bytes = |(start, length)| unsafe { std::slice::from_raw_parts(start as _, length) };
+        crate::wire::fingerprint([headers].into_iter().chain(notes).map(bytes))
     }
 
     /// The loaded segment that holds `address`.

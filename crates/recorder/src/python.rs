@@ -1,12 +1,17 @@
 //! Reads the frames of a Python program, through the stable interface of CPython 3.9 and later.
 //!
-//! It takes the interpreter's lock only once MPI has returned, when mpi4py is about to take it too.
+//! mpi4py gives the interpreter's lock up around a call. A few more microseconds there let a busy
+//! thread take it, which then keeps it for a switch interval of 5 ms. So after a long compute block,
+//! the recorder does its slow work before mpi4py lets go. Only after a long call does it take the lock.
 //! It runs none of the program's code: the garbage collector is held off meanwhile.
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::fmt::Write;
 use std::ptr::null_mut;
-use std::sync::OnceLock;
+use std::sync::{Once, OnceLock};
+
+use crate::call::Scratch;
+use crate::{entry, linker, session};
 
 const MOST_FRAMES: usize = 16;
 
@@ -15,7 +20,7 @@ type Object = *mut c_void;
 /// `F` must be the function's own type.
 unsafe fn function<F>(name: &CStr) -> Option<F> {
     const GLOBAL_SCOPE: isize = 0;
-    let address = crate::linker::ask(GLOBAL_SCOPE, name);
+    let address = linker::ask(GLOBAL_SCOPE, name);
     (address != 0).then(|| unsafe { std::mem::transmute_copy(&address) })
 }
 
@@ -24,6 +29,8 @@ pub struct Python {
     this_thread: unsafe extern "C" fn() -> Object,
     lock: unsafe extern "C" fn() -> c_int,
     unlock: unsafe extern "C" fn(c_int),
+    has_lock: unsafe extern "C" fn() -> c_int,
+    give_up_lock: unsafe extern "C" fn() -> Object,
     take_error: unsafe extern "C" fn(&mut Object, &mut Object, &mut Object),
     restore_error: unsafe extern "C" fn(Object, Object, Object),
     top_frame: unsafe extern "C" fn(Object) -> Object,
@@ -48,6 +55,8 @@ impl Python {
                 this_thread: function(c"PyGILState_GetThisThreadState")?,
                 lock: function(c"PyGILState_Ensure")?,
                 unlock: function(c"PyGILState_Release")?,
+                has_lock: function(c"PyGILState_Check")?,
+                give_up_lock: function(c"PyEval_SaveThread")?,
                 take_error: function(c"PyErr_Fetch")?,
                 restore_error: function(c"PyErr_Restore")?,
                 top_frame: function(c"PyThreadState_GetFrame")?,
@@ -64,9 +73,27 @@ impl Python {
         PYTHON.get_or_init(find).as_ref()
     }
 
-    /// This thread's frames, as the text of a `STACK` record. The thread must hold the interpreter's
-    /// lock, or be free to take it.
-    pub unsafe fn frames(&self) -> Option<String> {
+    /// Has mpi4py, which holds the address `caller`, say whenever it is about to give the lock up.
+    pub fn follow_lock(&self, caller: usize) {
+        static FOLLOWED: Once = Once::new();
+        unsafe extern "C" fn give_up_lock() -> Object {
+            entry::between_calls(Scratch::prepare_for_python_call);
+            // SAFETY: this is the call that mpi4py meant to make.
+            Python::get().map_or(null_mut(), |python| unsafe { (python.give_up_lock)() })
+        }
+        let (real, ours) = (self.give_up_lock as usize, give_up_lock as *const () as usize);
+        // SAFETY: the two have one type.
+        FOLLOWED.call_once(|| unsafe { linker::redirect_calls_of(caller, real, ours) });
+    }
+
+    pub fn has_lock(&self) -> bool {
+        // SAFETY: any thread may ask at any time.
+        unsafe { (self.has_lock)() != 0 }
+    }
+
+    /// The number of this thread's stack of frames. The thread must hold the interpreter's lock, or be
+    /// free to take it.
+    pub unsafe fn stack(&self) -> Option<u16> {
         unsafe {
             let thread = ((self.is_initialized)() != 0).then(|| (self.this_thread)());
             let thread = thread.filter(|thread| !thread.is_null())?;
@@ -87,8 +114,9 @@ impl Python {
             (self.release)(frame);
             self.enable_collector.filter(|_| collected).map(|enable| enable());
             (self.restore_error)(kind, error, traceback);
+            let number = session::stack(text);
             (self.unlock)(held);
-            Some(text)
+            Some(number)
         }
     }
 

@@ -41,6 +41,8 @@ pub struct Stacks {
     remembered: usize,
     /// By their return addresses alone, since a function's frame may differ in size from call to call.
     numbers: BTreeMap<Vec<usize>, u16>,
+    /// Python's frames, if they were read when mpi4py last gave the interpreter's lock up.
+    of_python: Option<u16>,
 }
 
 struct Known {
@@ -51,7 +53,20 @@ struct Known {
 
 impl Stacks {
     pub const fn new() -> Self {
-        Self { extent: None, known: BTreeMap::new(), remembered: 0, numbers: BTreeMap::new() }
+        Self {
+            extent: None,
+            known: BTreeMap::new(),
+            remembered: 0,
+            numbers: BTreeMap::new(),
+            of_python: None,
+        }
+    }
+
+    /// mpi4py is about to make a call.
+    pub fn read_python_ahead(&mut self, needs_frames: bool) {
+        let python = Python::get().filter(|_| needs_frames);
+        // SAFETY: the thread holds the interpreter's lock.
+        self.of_python = python.and_then(|python| unsafe { python.stack() });
     }
 
     /// The number of the current stack from `caller` outwards, or 0. `depth` is an address in the
@@ -72,7 +87,7 @@ impl Stacks {
         let of_python = || {
             let python = Python::get().filter(|_| length_ns >= READ_EVERY_NS)?;
             // SAFETY: the call comes from mpi4py.
-            Some(session::stack(unsafe { python.frames() }?))
+            self.of_python.filter(|_| !python.has_lock()).or_else(|| unsafe { python.stack() })
         };
         number.or_else(of_python).unwrap_or(0)
     }
@@ -82,6 +97,9 @@ impl Stacks {
             (self.known, self.remembered) = (BTreeMap::new(), 0);
         }
         let is_python = linker::place(caller).0.contains("/mpi4py/");
+        if is_python && let Some(python) = Python::get() {
+            python.follow_lock(caller);
+        }
         let frames = if is_python { Vec::new() } else { unwind(caller, live.clone()) };
         let number = (!is_python).then(|| self.number_of(&frames));
         self.known.entry((caller, live.start)).or_default().push(Known { frames, number });

@@ -21,6 +21,11 @@ unsafe extern "C" {
     pub fn getrusage(who: c_int, usage: &mut [u64; 18]) -> c_int;
     pub fn send(fd: c_int, bytes: *const c_void, len: usize, flags: c_int) -> isize;
     pub fn pthread_atfork(before: usize, parent: usize, child: extern "C" fn()) -> c_int;
+    pub fn pthread_key_create(
+        key: &mut c_uint,
+        at_exit: unsafe extern "C" fn(*mut c_void),
+    ) -> c_int;
+    pub fn pthread_setspecific(key: c_uint, value: *mut c_void) -> c_int;
     pub fn sched_getcpu() -> c_int;
     pub fn poll(fds: &mut PollFd, count: u64, timeout_ms: c_int) -> c_int;
 }

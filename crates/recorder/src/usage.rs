@@ -16,12 +16,14 @@ pub struct Meter {
     pub due_ns: u64,
     /// The thread's totals at the last reading.
     last: Option<Usage>,
+    /// Totals that were read early, for a reading that may follow at once.
+    ahead: Option<Usage>,
     schedstat: Option<File>,
 }
 
 impl Meter {
     pub const fn new() -> Self {
-        Self { due_ns: 0, last: None, schedstat: None }
+        Self { due_ns: 0, last: None, ahead: None, schedstat: None }
     }
 
     /// Tells the agent what has changed, unless the thread has simply been running for a short while. Returns when
@@ -38,14 +40,19 @@ impl Meter {
         times
     }
 
+    pub fn read_ahead(&mut self, now_ns: u64) {
+        self.ahead = Some(self.totals(now_ns));
+    }
+
     /// Takes a reading. Returns what has changed since the last, and when it began and ended. One
-    /// that was interrupted is taken again, since its counts and its time are not of one moment.
+    /// that was interrupted or came too early is taken again, since its counts and its time are not of one moment.
     pub fn change(&mut self, clock: &mut Clock, now_ns: u64) -> (Option<Usage>, [u64; 2]) {
         const TRIES: usize = 4;
         if self.last.is_none() {
             self.schedstat = open_schedstat();
         }
-        let (mut now, mut after_ns) = (self.totals(now_ns), clock.now_ns());
+        let (mut now, mut after_ns) =
+            (self.ahead.take().unwrap_or_else(|| self.totals(now_ns)), clock.now_ns());
         for _ in 1..TRIES {
             if after_ns - now.wall_ns >= LEAST_LOST_NS / 2 {
                 (now, after_ns) = (self.totals(after_ns), clock.now_ns());

@@ -83,7 +83,8 @@ pub mod record {
     /// `aux` is the version. Rank, ranks, the time, the handles of the world and of the rank's own
     /// communicator, the process, the thread that started MPI, and MPI's name as text.
     pub const HELLO: u8 = 1;
-    /// `aux` numbers the site. Its offset in its file, then "call\nfile" as text.
+    /// `aux` numbers the site. Its offset in its file, then "call\nfile" as text. Here and in
+    /// stacks, a file of code is its path, a tab and its [`super::fingerprint`].
     pub const SITE: u8 = 2;
     /// `aux` is the site. Verb, mode and stack under the thread, start, end, a request or message handle,
     /// then parts.
@@ -115,6 +116,11 @@ pub mod record {
     pub const FILE_BYTES: u8 = 14;
     /// Threads may call MPI at once.
     pub const CONCURRENT: u8 = 15;
+}
+
+/// Tells builds of a file apart, given its program headers and then its notes, with any build id.
+pub fn fingerprint<'a>(pieces: impl Iterator<Item = &'a [u8]>) -> u64 {
+    pieces.flatten().fold(0, |hash, &byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3))
 }
 
 /// A thread's usage is read at most once in each such period.

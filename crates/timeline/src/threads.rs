@@ -29,6 +29,8 @@ impl Usage {
 
 /// Senders are looked at for so many waits of other threads at once.
 const MAX_SENDERS: usize = 64;
+/// A program may start a thread for every call. Past so many, half of them are forgotten.
+const MAX_HELPERS: usize = 8192;
 
 /// A thread's current run of empty polls: when that began, and its last op.
 type Polling = (Nanos, Op);
@@ -157,6 +159,7 @@ impl Threads {
     }
 
     pub fn note_poll(&mut self, &Held { call, .. }: &Held) {
+        self.make_room();
         let polling = match call.thread == self.main {
             true => &mut self.main_polling,
             false => &mut self.helpers.entry(call.thread).or_default().polling,
@@ -185,6 +188,7 @@ impl Threads {
 
     /// Returns when the polls began that led to the call.
     fn note_helper_call(&mut self, &Held { call, .. }: &Held, traits: &Traits) -> Option<Nanos> {
+        self.make_room();
         let helper = self.helpers.entry(call.thread).or_default();
         let polling = helper.polling.take();
         // Tests cannot have been for what was posted after them.
@@ -217,6 +221,20 @@ impl Threads {
         }
         self.has_suspects |= helper.was_left_behind || helper.was_passed || helper.sends_idly;
         waiting_since
+    }
+
+    /// Keeps the helpers that have called last, and before those any that may be in the background.
+    #[inline]
+    fn make_room(&mut self) {
+        if self.helpers.len() < MAX_HELPERS {
+            return;
+        }
+        let mut ranked = Vec::from_iter(self.helpers.iter().map(|(&thread, helper)| {
+            let last = helper.lifetime.map(|it| it.1).max(helper.polling.map(|it| it.0));
+            (self.senders.contains(&thread), helper.listens() || helper.sends_idly, last, thread)
+        }));
+        ranked.sort_unstable();
+        ranked[..MAX_HELPERS / 2].iter().for_each(|(.., thread)| _ = self.helpers.remove(thread));
     }
 
     /// Looks at the helpers that have sent during a wait which has just ended.

@@ -36,7 +36,8 @@ pub struct State<'a> {
 
 impl State<'_> {
     pub fn word_at(&self, address: u64) -> Option<u64> {
-        let copied = self.stack.get(usize::try_from(address.checked_sub(self.rsp)? / 8).ok()?);
+        let copied =
+            address.checked_sub(self.rsp).and_then(|above| self.stack.get(above as usize / 8));
         copied.copied().or_else(|| {
             let mut word = [0; 8];
             self.memory?.read_exact_at(&mut word, address).ok().map(|()| u64::from_le_bytes(word))

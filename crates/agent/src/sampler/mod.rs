@@ -4,6 +4,7 @@
 //! a running one's registers at a timer's interrupt. Where a host allows neither, there are no samples.
 
 mod capture;
+mod code;
 mod unwind;
 
 use std::collections::{BTreeMap, VecDeque};

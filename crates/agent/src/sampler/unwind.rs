@@ -1,4 +1,7 @@
 //! Walks another process's stack by the call frame information in its files.
+//!
+//! The kernel does not give a blocked thread's frame pointer. Where a function needs that, its frame
+//! is searched for, and counts only if every call from there to the stack's end leads to its callee.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -14,8 +17,11 @@ use object::read::elf::ElfFile64;
 use object::{Endianness, Object, ObjectSection, ObjectSegment};
 
 use super::capture::State;
+use super::code::{self, Target};
 
 const MOST_FRAMES: usize = 128;
+/// How much a frame may have grown since its function began, for the search to find it.
+const SEARCHED_WORDS: u64 = 2048;
 const VDSO: &str = "[vdso]";
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -30,6 +36,8 @@ pub struct Frame {
 /// A file's code, as the process has it mapped.
 struct Module {
     range: Range<u64>,
+    /// Where that starts in the file.
+    offset: u64,
     path: Arc<str>,
     bytes: &'static [u8],
     /// What the process's addresses lie above the file's.
@@ -45,42 +53,47 @@ struct Registers {
     rbp: Option<u64>,
 }
 
+#[derive(Clone, Copy)]
+enum Caller {
+    Found(Registers),
+    /// The frame is the outermost.
+    None,
+    Unknown,
+}
+
 pub struct Unwinder {
     process: u32,
     modules: Vec<Module>,
     unreadable_pages: BTreeSet<u64>,
 }
 
-/// The addresses, the offset and the file of the first mapping that `is_it`.
-fn mapping(
-    process: &str,
-    is_it: impl Fn(&Range<u64>, &str) -> bool,
-) -> Option<(Range<u64>, u64, String)> {
+/// The addresses, the offset and the file of each mapping of code.
+fn mappings(process: &str) -> Vec<(Range<u64>, u64, String)> {
     let number = |digits| u64::from_str_radix(digits, 16).ok();
-    let maps = fs::read_to_string(format!("/proc/{process}/maps")).ok()?;
-    maps.lines().find_map(|line| {
-        let [range, _, offset, _, _, path] = Vec::from_iter(line.splitn(6, ' '))[..] else {
+    let maps = fs::read_to_string(format!("/proc/{process}/maps")).unwrap_or_default();
+    Vec::from_iter(maps.lines().filter_map(|line| {
+        let [range, rights, offset, _, _, path] = Vec::from_iter(line.splitn(6, ' '))[..] else {
             return None;
         };
         let (start, end) = range.split_once('-')?;
         let (range, offset, path) =
             (number(start)?..number(end)?, number(offset)?, path.trim_start());
-        is_it(&range, path).then(|| (range, offset, path.to_owned()))
-    })
+        rights.contains('x').then(|| (range, offset, path.to_owned()))
+    }))
 }
 
 impl Module {
     fn at(process: u32, address: u64) -> Option<Self> {
         let (range, offset, path) =
-            mapping(&process.to_string(), |range, _| range.contains(&address))?;
-        let bytes = if path == VDSO {
+            mappings(&process.to_string()).into_iter().find(|it| it.0.contains(&address))?;
+        let (path, bytes) = if path == VDSO {
             // Every process has the same one.
-            let (own, ..) = mapping("self", |_, path| path == VDSO)?;
+            let (own, ..) = mappings("self").into_iter().find(|it| it.2 == VDSO)?;
             let mut bytes = vec![0; (own.end - own.start) as usize];
             File::open("/proc/self/mem").ok()?.read_exact_at(&mut bytes, own.start).ok()?;
-            &*bytes.leak()
+            (path, &*bytes.leak())
         } else {
-            crate::symbols::map(&path)?
+            crate::loaded::map(&path)?
         };
         let elf = ElfFile64::<Endianness>::parse(bytes).ok()?;
         let in_file = address - range.start + offset;
@@ -97,11 +110,11 @@ impl Module {
             address.wrapping_sub(own_address?),
             [section(".eh_frame_hdr")?, section(".eh_frame")?],
         );
-        Some(Self { range, path: path.into(), bytes, bias, sections })
+        Some(Self { range, offset, path: path.into(), bytes, bias, sections })
     }
 
     /// The frame that has these registers, and those of its caller if they can be found.
-    fn step(&self, own: Registers, state: &State) -> Option<(Frame, Option<Registers>)> {
+    fn step(&self, own: Registers, state: &State) -> Option<(Frame, Caller)> {
         let [(index_at, index), (table_at, table)] = self.sections.clone();
         let bases = BaseAddresses::default().set_eh_frame_hdr(index_at).set_eh_frame(table_at);
         let index = EhFrameHdr::new(self.bytes.get(index)?, LittleEndian).parse(&bases, 8).ok()?;
@@ -142,6 +155,9 @@ impl Module {
         let caller = || {
             let mut context = UnwindContext::new();
             let rules = entry.unwind_info_for_address(&table, &bases, &mut context, within).ok()?;
+            if rules.register(X86_64::RA) == RegisterRule::Undefined {
+                return Some(Caller::None);
+            }
             let rsp = match rules.cfa() {
                 CfaRule::RegisterAndOffset { register: base, offset } => {
                     register(*base)?.wrapping_add_signed(*offset)
@@ -154,10 +170,14 @@ impl Module {
                 RegisterRule::Undefined | RegisterRule::SameValue => unchanged,
                 _ => None,
             };
-            Some(Registers { rip: saved(X86_64::RA, None)?, rsp, rbp: saved(X86_64::RBP, own.rbp) })
+            let (rip, rbp) = (saved(X86_64::RA, None)?, saved(X86_64::RBP, own.rbp));
+            Some(Caller::Found(Registers { rip, rsp, rbp }))
         };
         let function = entry.initial_address().wrapping_add(self.bias);
-        Some((Frame { file: self.path.clone(), function, address }, caller()))
+        Some((
+            Frame { file: self.path.clone(), function, address },
+            caller().unwrap_or(Caller::Unknown),
+        ))
     }
 }
 
@@ -179,19 +199,75 @@ impl Unwinder {
         self.modules.iter().find(|module| module.range.contains(&address))
     }
 
-    /// Outermost first, as far as they can be found.
-    pub fn unwind(&mut self, state: &State) -> Vec<Frame> {
-        let mut next =
-            Some(Registers { rip: state.rip.wrapping_add(1), rsp: state.rsp, rbp: state.rbp });
-        let mut frames = Vec::new();
-        while let Some(own) = next.filter(|_| frames.len() < MOST_FRAMES)
+    /// The code before `address`, and that from it on.
+    fn code_around(&mut self, address: u64) -> Option<(&'static [u8], &'static [u8])> {
+        let module = self.module(address)?;
+        module.bytes.split_at_checked((address - module.range.start + module.offset) as usize)
+    }
+
+    /// Whether the call that returns to `address` leads to `function`. None if it is through a pointer.
+    fn calls(&mut self, address: u64, function: u64, state: &State) -> Option<bool> {
+        let target = match self.code_around(address).and_then(|code| code::call_before(code.0)) {
+            None => None,
+            Some(Target::Unknown) => return None,
+            Some(Target::StoredAt(slot)) => state.word_at(address.wrapping_add_signed(slot)),
+            Some(Target::At(distance)) => {
+                let target = address.wrapping_add_signed(distance);
+                let slot = self.code_around(target).and_then(|code| code::linkage_slot(code.1));
+                slot.map_or(Some(target), |slot| state.word_at(target.wrapping_add_signed(slot)))
+            }
+        };
+        Some(target == Some(function))
+    }
+
+    /// Innermost first, each with its registers, and whether the last is the outermost.
+    fn walk(&mut self, first: Registers, state: &State) -> (Vec<(Frame, Registers)>, bool) {
+        let (mut frames, mut next) = (Vec::new(), Caller::Found(first));
+        while let Caller::Found(own) = next
+            && frames.len() < MOST_FRAMES
             && let Some((frame, caller)) =
                 self.module(own.rip).and_then(|module| module.step(own, state))
         {
-            frames.push(frame);
+            frames.push((frame, own));
             next = caller;
         }
-        frames.reverse();
-        frames
+        (frames, matches!(next, Caller::None))
+    }
+
+    /// The frames from that of `function` outwards, for which `known` lacks the frame pointer. Unused
+    /// variables still hold the return addresses of earlier calls, which must not pass.
+    fn search(
+        &mut self,
+        function: u64,
+        known: Registers,
+        state: &State,
+    ) -> Option<Vec<(Frame, Registers)>> {
+        let lowest = known.rsp.wrapping_add(code::least_frame_bytes(self.code_around(function)?.1));
+        let mappings = mappings(&self.process.to_string());
+        (0..SEARCHED_WORDS).map(|word| lowest.wrapping_add(8 * word)).find_map(|rbp| {
+            let address = state.word_at(rbp.wrapping_add(8))?;
+            let is_code = mappings.iter().any(|(range, ..)| range.contains(&address));
+            if !is_code || !self.calls(address, function, state).unwrap_or(rbp == lowest) {
+                return None;
+            }
+            let (frames, is_whole) = self.walk(Registers { rbp: Some(rbp), ..known }, state);
+            let mut links = frames.iter().zip(frames.iter().skip(1));
+            let holds = links.all(|((callee, _), (_, caller))| {
+                self.calls(caller.rip, callee.function, state) != Some(false)
+            });
+            (is_whole && holds).then_some(frames)
+        })
+    }
+
+    /// Outermost first, as far as they can be found.
+    pub fn unwind(&mut self, state: &State) -> Vec<Frame> {
+        let first = Registers { rip: state.rip.wrapping_add(1), rsp: state.rsp, rbp: state.rbp };
+        let (mut frames, is_whole) = self.walk(first, state);
+        if let Some((last, known)) = frames.last().filter(|it| !is_whole && it.1.rbp.is_none())
+            && let Some(outer) = self.search(last.function, *known, state)
+        {
+            frames.extend(outer.into_iter().skip(1));
+        }
+        frames.into_iter().rev().map(|(frame, _)| frame).collect()
     }
 }

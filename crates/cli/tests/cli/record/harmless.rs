@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::process::Stdio;
 
-use ripplecast_trace::{Collective, Op};
+use ripplecast_trace::{Collective, OffCpu, Op, PartKind};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::{MPIS, PROGRAMS, RECORDER, Recorded, build, compile, launcher, record, script};
@@ -81,14 +81,46 @@ fn writer_of(file: &Path) -> Option<Pid> {
     })
 }
 
+struct Stopped(Pid);
+
+impl Drop for Stopped {
+    fn drop(&mut self) {
+        let _ = kill_process(self.0, Signal::CONT);
+    }
+}
+
+#[test]
+fn a_rank_that_is_suspended_with_its_agent_was_stopped() {
+    let site = Site::embedded();
+    if !build(&site, "mpich", "steps") {
+        return;
+    }
+    script(&site, "rank", "echo $$ > pid-$PMI_RANK; exec ./steps 9 pause");
+    let mut record =
+        site.command("record --name t --offline --spool s -- mpirun.mpich -n 2 ./rank");
+    let (mut record, file) =
+        (record.stdout(Stdio::null()).spawn().unwrap(), site.path("s/rank-1.spool"));
+    let mut sizes = std::collections::BTreeSet::from([0]);
+    eventually("its agent has saved", || {
+        sizes.extend(file.metadata().map(|file| file.len()));
+        sizes.len() > 2
+    });
+    let rank = std::fs::read_to_string(site.path("pid-1")).unwrap().trim().parse().unwrap();
+    let both = [Pid::from_raw(rank), writer_of(&file)].map(|process| Stopped(process.unwrap()));
+    both.iter().rev().for_each(|process| kill_process(process.0, Signal::STOP).unwrap());
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    drop(both);
+    std::fs::write(site.path("go-on"), []).unwrap();
+    assert!(record.wait().unwrap().success());
+    let absences = Recorded::new(&site, "s", 1).absences;
+    assert!(
+        absences.iter().any(|it| it.1.kind == PartKind::OffCpu(OffCpu::Stopped)),
+        "{absences:?}"
+    );
+}
+
 #[test]
 fn a_job_ends_though_an_agent_stands_still() {
-    struct Stopped(Pid);
-    impl Drop for Stopped {
-        fn drop(&mut self) {
-            let _ = kill_process(self.0, Signal::CONT);
-        }
-    }
     for mpi in MPIS {
         let site = Site::embedded();
         if !build(&site, mpi, "steps") {
@@ -154,4 +186,46 @@ fn programs_that_are_built_for_other_tools_run_and_are_recorded() {
         succeeded(name, site.command("record --name t -- ./job").output().unwrap());
         assert_eq!(site.json("traces t")["health"]["messages"], 6);
     }
+}
+
+#[test]
+fn a_thread_that_has_ended_leaves_nothing_allocated() {
+    let site = Site::embedded();
+    if build(&site, "mpich", "passing") {
+        site.text("record --name t --offline --spool t -- mpirun.mpich -n 1 ./passing");
+        let calls = Recorded::new(&site, "t", 0).calls;
+        assert_eq!(calls.iter().filter(|call| call.0 == "call").count(), 10_010);
+    }
+}
+
+#[test]
+fn a_busy_python_thread_is_given_no_time_to_take_the_interpreters_lock() {
+    let (site, source) = (Site::embedded(), format!("{PROGRAMS}/locked.c"));
+    if crate::installed::installed("/usr/lib/python3/dist-packages/mpi4py")
+        && compile(&site, "/usr/bin/cc", &["-shared", "-fPIC", &source, "-o", "locked.so"])
+    {
+        let python = format!("/usr/bin/python3 {PROGRAMS}/locked.py");
+        script(&site, "rank", &format!("LD_PRELOAD=$LD_PRELOAD:./locked.so exec {python}"));
+        record(&site, "t", &format!("{} ./rank", launcher("openmpi", 1)));
+    }
+}
+
+#[test]
+fn a_rank_does_not_wait_anew_for_an_agent_that_has_long_stood_still() {
+    let site = Site::embedded();
+    let arguments = [&format!("{PROGRAMS}/impatient.c"), "-rdynamic"];
+    if !compile(&site, "/usr/bin/mpicc.mpich", &arguments) {
+        return;
+    }
+    let mut record =
+        site.command("record --name t --offline --spool s -- mpirun.mpich -n 1 ./a.out");
+    let (mut record, file) =
+        (record.stdout(Stdio::null()).spawn().unwrap(), site.path("s/rank-0.spool"));
+    eventually("the rank is recorded", || writer_of(&file).is_some());
+    let agent = Stopped(writer_of(&file).unwrap());
+    kill_process(agent.0, Signal::STOP).unwrap();
+    let stat = format!("/proc/{}/stat", agent.0.as_raw_nonzero());
+    eventually("it has stopped", || std::fs::read_to_string(&stat).unwrap().contains(") T "));
+    std::fs::write(site.path("go-on"), []).unwrap();
+    assert!(record.wait().unwrap().success());
 }

@@ -16,9 +16,10 @@ fn frames(path: &Value) -> Vec<String> {
     path.as_array().unwrap().iter().map(frame).collect()
 }
 
-fn record(mpi: &str, compiler: &str, source: &str, debug: &str) -> Option<Site> {
+fn record(mpi: &str, compiler: &str, source: &str, flags: &str) -> Option<Site> {
     let (site, source) = (Site::embedded(), format!("{PROGRAMS}/{source}"));
-    let arguments = [debug, &source, &format!("-I{RECORDER}/include"), "-o", "job"];
+    let include = format!("-I{RECORDER}/include");
+    let arguments = Vec::from_iter(flags.split(' ').chain([&source, &include, "-o", "job"]));
     compile(&site, &format!("/usr/bin/{compiler}.{mpi}"), &arguments).then(|| {
         site.text(&format!("record --name t -- {} ./job", launcher(mpi, 3)));
         site
@@ -84,7 +85,39 @@ fn python_has_its_own_frames() {
 
 #[test]
 fn a_long_block_is_placed_by_samples_as_far_as_the_host_allows_and_a_write_has_its_bytes() {
-    let Some(site) = record("openmpi", "mpicc", "inside.c", "-g") else { return };
+    assert_placed_by_samples("-g");
+}
+
+#[test]
+fn so_is_it_in_a_program_that_keeps_frame_pointers() {
+    assert_placed_by_samples("-g -O0");
+}
+
+#[test]
+fn a_file_that_is_rebuilt_under_its_job_gives_no_names_of_the_new_build() {
+    for id in ["-Wl,--build-id", "-Wl,--build-id=none"] {
+        let (site, source) = (Site::embedded(), format!("{PROGRAMS}/rebuilt.c"));
+        let build = |more: &[&str]| {
+            compile(&site, "/usr/bin/mpicc.mpich", &[&["-g", id, &source], more].concat())
+        };
+        for (name, library, program) in
+            [("-DSUM=old", "model.so", "job"), ("-DSUM=new", "model.new", "job.new")]
+        {
+            if !(build(&[name, "-DLIBRARY", "-shared", "-fPIC", "-o", library])
+                && build(&[name, "./model.so", "-o", program]))
+            {
+                return;
+            }
+        }
+        super::record(&site, "t", "mpirun.mpich -n 1 ./job");
+        let calls = super::Recorded::new(&site, "t", 0).calls;
+        assert!(calls[0].0.starts_with("model.so+0x"), "{}", calls[0].0);
+        assert_eq!(calls[1].0, "old");
+    }
+}
+
+fn assert_placed_by_samples(flags: &str) {
+    let Some(site) = record("openmpi", "mpicc", "inside.c", flags) else { return };
     let setting = |name| {
         std::fs::read_to_string(format!("/proc/sys/kernel/{name}")).ok()?.trim().parse::<i32>().ok()
     };
