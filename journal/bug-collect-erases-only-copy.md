@@ -13,14 +13,10 @@ and a rank reads the claim again after it has made its file. A job of one rank j
 that has lost files to its trace completes only that trace. Listing folders and ranks, and reading claims, flags, labels, endings and locks, now
 take only "not found" for absence. The prolog's look for its library does too.
 
-By reading, `collect` would also have sealed a running job where there are no locks, given a wrong clock or a suspended job. It now checks that
-the files do not grow for 12 s, or for `--idle` if that is less. If a lock fails, for it or for an agent, or the mount's locks are local to a host, `squeue` must
-say that the job has ended. No mount with local locks was at hand, so that case has not been run.
-
 **Left.** Launches of several ranks under an unknown launcher share one spool. If one starts in the instant in which another frees the first folder,
 its ranks can land in two recordings. Both are kept.
 
 **Tests.** In `record::only_copy`: `short_launches_that_share_a_spool_each_have_a_trace`, `a_ready_trace_of_the_same_recording_is_no_proof_unless_it_has_every_chunk`
 and `collect_leaves_a_running_job_whatever_its_file_system_cannot_tell`. In the agent: `a_job_that_starts_as_another_is_saved_has_its_own_identity`.
 
-**Cost.** If there is an unfinished spool, `collect` waits up to 12 s once, and sends that spool twice. That was not timed.
+**Cost.** `collect` sends an unfinished spool twice. That was not timed.

@@ -31,6 +31,7 @@ mod repeats;
 #[cfg(test)]
 mod reuse;
 mod sampler;
+mod settings;
 mod setup;
 pub mod signals;
 mod sites;
@@ -68,6 +69,11 @@ pub mod variable {
     /// Without that, where each launch [makes its own](crate::spool::slurm), and how many bytes that may hold.
     pub const SPOOL_ROOT: &str = "RIPPLECAST_SPOOL_ROOT";
     pub const SPOOL_LIMIT: &str = "RIPPLECAST_SPOOL_LIMIT";
+    /// The cluster of the job's own commands, and of `record`.
+    pub const CLUSTER: [&str; 3] = ["RIPPLECAST_URL", "RIPPLECAST_TOKEN", "RIPPLECAST_CA"];
+    /// The same for launches that a prolog records. Only agents read these.
+    pub const PROLOGS_CLUSTER: [&str; 3] =
+        ["RIPPLECAST_PROLOG_URL", "RIPPLECAST_PROLOG_TOKEN", "RIPPLECAST_PROLOG_CA"];
     /// The name under which agents upload, if `RIPPLECAST_URL` is set as well.
     pub const TRACE: &str = "RIPPLECAST_TRACE";
     /// What the uploaded trace's steps are: each visit to a region, or so many of a pattern.

@@ -7,7 +7,6 @@
 use std::io::{self, ErrorKind, Write};
 use std::os::fd::FromRawFd;
 use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
 use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
@@ -21,6 +20,7 @@ use crate::cores::{self, Cores};
 use crate::rank::{Error, Hello, Rank, records};
 use crate::repeats::Repeats;
 use crate::sampler::Sampler;
+use crate::settings::{share_of_limit, spool_root};
 use crate::source::Source;
 use crate::spool::{Arrival, slurm};
 use crate::suspension::Suspension;
@@ -53,6 +53,15 @@ pub(crate) fn warn(message: &str) {
         said += 1;
     }
     ring.said_bytes.store(said, Release);
+}
+
+/// Runs `write`, and lets the rank know that it would be waiting for a disk meanwhile.
+pub(crate) fn at_disk<T>(write: impl FnOnce() -> T) -> T {
+    let ring = *RANK.lock().unwrap_or_else(PoisonError::into_inner);
+    ring.inspect(|ring| ring.writing_since_ns.store(now().0 as u64, Relaxed));
+    let outcome = write();
+    ring.inspect(|ring| ring.writing_since_ns.store(0, Relaxed));
+    outcome
 }
 
 /// The clock that the library reads.
@@ -100,19 +109,6 @@ pub fn run() -> ! {
         warn(&format!("a rank is not recorded: {error}"));
     }
     std::process::exit(0)
-}
-
-/// Where the job makes a spool of its own, unless it was given one.
-fn spool_root() -> Option<PathBuf> {
-    let root = std::env::var_os(variable::SPOOL_ROOT);
-    root.filter(|_| std::env::var_os(variable::SPOOL).is_none()).map(PathBuf::from)
-}
-
-/// What one rank may keep in such a spool.
-fn share_of_limit(ranks: u32) -> Option<u64> {
-    const LEAST_BYTES: u64 = 256 << 10;
-    let limit: u64 = spool_root().and(std::env::var(variable::SPOOL_LIMIT).ok())?.parse().ok()?;
-    Some((limit / u64::from(ranks)).max(LEAST_BYTES))
 }
 
 fn detach() -> io::Result<(&'static Ring, UnixStream)> {
@@ -177,7 +173,7 @@ fn serve(
     }
     if seat.claim.is_some()
         && spool_root().is_some()
-        && let Err(error) = slurm::Cluster::write(&seat.folder)
+        && let Err(error) = slurm::Destination::write(&seat.folder)
     {
         warn(&format!("the spool will not name its cluster: {error}"));
     }

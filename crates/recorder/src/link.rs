@@ -17,8 +17,9 @@ use crate::{handover, spawn, sys};
 /// How long an agent that stands still may hold the rank up, in all. It counts from when the agent
 /// stopped, so ranks whose agents stop together do not hold the job up one after another.
 const PATIENCE: Duration = Duration::from_millis(4500);
-/// A shorter wait is for an agent that is at work, and uses up no patience.
+/// A shorter wait is for an agent that is at work, and uses up no patience, except during a slow write.
 const GRACE: Duration = Duration::from_millis(200);
+const SLOW_WRITE_NS: u64 = 2_000_000;
 /// How long an agent may keep its rank's core. One that is slower is waiting for a disk.
 const HANDOVER_PATIENCE: Duration = Duration::from_millis(20);
 /// The agent comes by itself every few milliseconds. Only a rank that outruns that wakes it.
@@ -108,10 +109,13 @@ impl Link {
     }
 
     fn spend(&self, waited: Duration) {
-        if waited >= GRACE {
-            let left = self.patience().saturating_sub(waited);
-            self.ring.patience_ns.store(left.as_nanos() as u64, Relaxed);
-        }
+        let left_ns = self.ring.patience_ns.load(Relaxed).saturating_sub(waited.as_nanos() as u64);
+        self.ring.patience_ns.store(left_ns, Relaxed);
+    }
+
+    fn is_in_slow_write(&self) -> bool {
+        let since_ns = self.ring.writing_since_ns.load(Relaxed);
+        since_ns != 0 && sys::now_ns().saturating_sub(since_ns) > SLOW_WRITE_NS
     }
 
     /// For how long the agent has been seen not to come to the ring.
@@ -186,7 +190,7 @@ impl Link {
     #[cold]
     fn write_slowly(&mut self, words: &[u64]) -> bool {
         for piece in words.chunks(PIECE_WORDS as usize) {
-            let began = Instant::now();
+            let (began, mut for_disk) = (Instant::now(), Duration::ZERO);
             self.standstill();
             self.limit = self.written + PIECE_WORDS;
             if self.unread() >= WAKE_WORDS {
@@ -197,14 +201,18 @@ impl Link {
                 }
             }
             while self.unread() + PIECE_WORDS > RING_WORDS as u64 {
-                if !self.wake() || self.standstill() > self.patience() {
+                if self.is_in_slow_write() {
+                    for_disk = began.elapsed();
+                }
+                let is_spent = for_disk.as_nanos() as u64 > self.ring.patience_ns.load(Relaxed);
+                if !self.wake() || is_spent || self.standstill() > self.patience() {
                     self.ring.abandoned.store(1, Release);
                     return false;
                 }
                 self.waited = true;
                 std::thread::sleep(Duration::from_micros(200));
             }
-            self.spend(began.elapsed());
+            self.spend(if began.elapsed() < GRACE { for_disk } else { began.elapsed() });
             self.copy(piece);
         }
         true

@@ -34,7 +34,9 @@ pub struct Ring {
     pub has_core: AtomicU32,
     /// When the agent last came to the ring.
     pub beat_ns: AtomicU64,
-    _rest_of_second_line: [u64; 13],
+    /// When the write to the spool began that the agent is in, or 0.
+    pub writing_since_ns: AtomicU64,
+    _rest_of_second_line: [u64; 12],
     /// How far the agent has got, as a [`stage`].
     pub stage: AtomicU32,
     /// The agent's warnings, and their length. The library prints them, since a launcher would wait

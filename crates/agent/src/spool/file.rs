@@ -17,7 +17,7 @@ use ripplecast_trace::{
 use serde::{Deserialize, Serialize};
 
 use crate::events::Store;
-use crate::process::warn;
+use crate::process::{at_disk, warn};
 
 /// With the dash, no flipped bit makes it an earlier version's.
 const MAGIC: &[u8] = b"ripplecast-spool 3\n";
@@ -48,6 +48,15 @@ impl Frame {
         let (length, checksum) = (body.len() as u32, crc32c::crc32c(&body));
         [&length.to_le_bytes()[..], &checksum.to_le_bytes(), &body].concat()
     }
+
+    fn decode(body: &[u8], checksum: u32) -> Option<Self> {
+        postcard::from_bytes(body).ok().filter(|_| crc32c::crc32c(body) == checksum)
+    }
+}
+
+/// The length and the checksum in the 8 bytes before a frame.
+fn numbers_of(prefix: &[u8]) -> [u32; 2] {
+    [0, 1].map(|at| u32::from_le_bytes(prefix.as_chunks().0[at]))
 }
 
 pub(crate) fn path_of(spool: &Path, rank: RankId) -> PathBuf {
@@ -139,7 +148,7 @@ impl RankFile {
                 self.limit_bytes
             )));
         }
-        open.file.write_all(&encoded).map_err(failed)?;
+        at_disk(|| open.file.write_all(&encoded)).map_err(failed)?;
         open.bytes += more;
         self.extent.written.fetch_add(more, Relaxed);
         match frame {
@@ -262,6 +271,22 @@ impl Frames {
         Ok(None)
     }
 
+    /// For when no further frame can be read: whether the rest is only the torn end that a kill or a
+    /// power loss leaves. If a sound frame follows, the file is damaged.
+    pub fn is_at_torn_end(&self) -> io::Result<bool> {
+        let length = self.file.metadata()?.len().saturating_sub(self.position) as usize;
+        if length > 2 * MAX_CHUNK_BYTES {
+            return Ok(false);
+        }
+        let rest = self.read(0, length)?.unwrap_or_default();
+        let frame_at = |start: usize| {
+            let (prefix, after) = rest[start..].split_at_checked(8)?;
+            let [length, checksum] = numbers_of(prefix);
+            Frame::decode(after.get(..length as usize)?, checksum)
+        };
+        Ok((0..rest.len()).find_map(frame_at).is_none())
+    }
+
     /// None where the file ends, also within a frame.
     pub fn next_frame(&mut self) -> io::Result<Option<Frame>> {
         let bad = |cause: String| io::Error::new(ErrorKind::InvalidData, cause);
@@ -276,13 +301,12 @@ impl Frames {
         }
         let damaged = || bad(format!("it is damaged at byte {}", self.position));
         let Some(prefix) = self.read(0, 8)? else { return Ok(None) };
-        let [length, checksum] = [0, 1].map(|at| u32::from_le_bytes(prefix.as_chunks().0[at]));
+        let [length, checksum] = numbers_of(&prefix);
         if length as usize > MAX_CHUNK_BYTES + 64 {
             return Err(damaged());
         }
         let Some(body) = self.read(8, length as usize)? else { return Ok(None) };
-        let frame = postcard::from_bytes(&body).ok().filter(|_| crc32c::crc32c(&body) == checksum);
-        let frame = frame.ok_or_else(damaged)?;
+        let frame = Frame::decode(&body, checksum).ok_or_else(damaged)?;
         self.position += 8 + u64::from(length);
         Ok(Some(frame))
     }

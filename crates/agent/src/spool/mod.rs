@@ -35,6 +35,11 @@ const AGENT_PATIENCE: Duration = Duration::from_secs(20);
 pub enum SpoolError {
     #[error("cannot read {0}: {1}")]
     Read(PathBuf, io::Error),
+    #[error(
+        "{0} cannot be read from byte {1} on, though it goes on; restore it, or keep a copy and use \
+         its start, after `truncate -s {1}`"
+    )]
+    Damaged(PathBuf, u64),
     #[error("cannot remove the files in {0}: {1}")]
     Remove(PathBuf, io::Error),
     #[error("its trace has not confirmed that it holds all of it: {0}")]
@@ -76,17 +81,6 @@ pub struct Spool {
     folder: PathBuf,
     ranks: BTreeSet<RankId>,
     header: TraceHeader,
-}
-
-/// How a file that ends early is sent.
-#[derive(Clone, Copy, PartialEq)]
-enum Cut {
-    /// Up to its last whole frame.
-    Refused,
-    /// With stand-ins for the chunks that were reserved.
-    AtEnd,
-    /// The same, and damage counts as its end.
-    AtDamage,
 }
 
 /// None only if the system says that there is no such file. Any other failure stays one.
@@ -283,15 +277,14 @@ impl Spool {
             }
             std::thread::sleep(Duration::from_millis(20));
         }
-        // A host that lost power may leave anything after what it had synced.
-        self.send_frames(rank, frames, if partial { Cut::AtDamage } else { Cut::Refused }, sink)
+        self.send_frames(rank, frames, partial, sink)
     }
 
     fn send_frames(
         &self,
         rank: RankId,
         mut frames: Frames,
-        cut: Cut,
+        partial: bool,
         sink: &dyn ChunkSink,
     ) -> Result<bool, SpoolError> {
         let (path, mut fallbacks) = (file::path_of(&self.folder, rank), BTreeMap::new());
@@ -315,13 +308,14 @@ impl Spool {
                 Ok(Some(Frame::Uploaded)) => return Ok(true),
                 Ok(Some(_)) => return Err(SpoolError::Foreign(path)),
                 Ok(None) => break,
-                Err(error) if cut == Cut::AtDamage && error.kind() == ErrorKind::InvalidData => {
-                    break;
-                }
+                Err(error) if partial && error.kind() == ErrorKind::InvalidData => break,
                 Err(error) => return Err(SpoolError::Read(path, error)),
             }
         }
-        if cut != Cut::Refused {
+        if !frames.is_at_torn_end().map_err(|error| SpoolError::Read(path.clone(), error))? {
+            return Err(SpoolError::Damaged(path, frames.position));
+        }
+        if partial {
             fallbacks.into_values().try_for_each(|chunk| sink.chunk(chunk))?;
         }
         Ok(false)
@@ -373,6 +367,7 @@ mod tests {
                 let kept = trace.chunks(RankId(0));
                 assert_eq!(kept, chunks[..kept.len()]);
                 assert_eq!(trace.declarations(), []);
+                assert!(bytes.len() < good.len() || kept.len() == 3, "damage at {at} cut it");
                 most_kept = most_kept.max(kept.len());
             }
         }

@@ -15,8 +15,7 @@ use ripplecast_trace::{Chunk, ChunkSink, RankDeclaration, SinkError, TraceHeader
 
 use super::claim::{self, Claim};
 use super::{
-    Cut, Flag, Frame, Frames, Spool, SpoolError, if_present, job, path_of, provenance, ranks_in,
-    slurm,
+    Flag, Frame, Frames, Spool, SpoolError, if_present, job, path_of, provenance, ranks_in, slurm,
 };
 
 /// Passes one rank on, and counts the chunks that it must have.
@@ -64,7 +63,7 @@ impl Spool {
             match frames.ending().map_err(unreadable)? {
                 // Its hash covers every chunk, and the seal has checked them against it.
                 Some(Frame::Declaration(end)) if is_whole => counter.declare(end)?,
-                _ => _ = self.send_frames(rank, frames, Cut::AtEnd, &counter)?,
+                _ => _ = self.send_frames(rank, frames, true, &counter)?,
             }
             chunks += u64::from(counter.1.into_inner());
             files.push((path, before));
@@ -113,7 +112,7 @@ impl Spool {
 /// Removes all that agents keep beside the ranks' files and the claim.
 fn remove_notes(folder: &Path) {
     let _ = fs::remove_dir_all(folder.join(crate::CLOCKS_FOLDER));
-    let notes = [provenance::FILE, provenance::DRAFT, slurm::CLUSTER_FILE];
+    let notes = [provenance::FILE, provenance::DRAFT, slurm::DESTINATION_FILE];
     for name in Flag::ALL.map(|flag| flag.0).into_iter().chain(notes) {
         let _ = fs::remove_file(folder.join(name));
     }

@@ -7,36 +7,36 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use ripplecast_api::upload::Uploader;
-use ripplecast_api::{ApiError, Client, ClientConfig, ErrorKind};
-use ripplecast_trace::{ChunkSink, TraceHeader};
+use ripplecast_api::{ApiError, Client, ErrorKind};
+use ripplecast_trace::{ChunkSink, StepChoice, TraceHeader};
 use serde::{Deserialize, Serialize};
 
 use super::{Flag, if_present};
-use crate::launch;
+use crate::{launch, settings};
 
 pub const PREFIX: &str = "slurm-";
-pub(super) const CLUSTER_FILE: &str = "ripplecast-cluster.json";
+pub(super) const DESTINATION_FILE: &str = "ripplecast-destination.json";
 
-/// Where a launch uploads, so that its rest can follow from a shell that does not know.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Cluster {
+/// Where and how a launch uploads, so that its rest can follow from a shell that does not know.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Destination {
     /// None if the launch was given no cluster.
     pub url: Option<String>,
     pub ca_file: Option<PathBuf>,
+    pub steps: Option<StepChoice>,
 }
 
-impl Cluster {
+impl Destination {
     pub(crate) fn write(folder: &Path) -> io::Result<()> {
-        let cluster = ClientConfig::from_env().map(|config| Self {
-            url: Some(config.url),
-            ca_file: config.ca_file.and_then(|file| std::path::absolute(file).ok()),
-        });
-        fs::write(folder.join(CLUSTER_FILE), serde_json::to_vec(&cluster.unwrap_or_default())?)
+        let (url, ca_file) = settings::cluster().map(|config| (config.url, config.ca_file)).unzip();
+        let ca_file = ca_file.flatten().and_then(|file| std::path::absolute(file).ok());
+        let destination = Self { url, ca_file, steps: settings::steps() };
+        fs::write(folder.join(DESTINATION_FILE), serde_json::to_vec(&destination)?)
     }
 
     /// None if the spool does not say, as those of releases before 0.6 do not.
     pub fn read(folder: &Path) -> io::Result<Option<Self>> {
-        let bytes = if_present(fs::read(folder.join(CLUSTER_FILE)))?;
+        let bytes = if_present(fs::read(folder.join(DESTINATION_FILE)))?;
         Ok(bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
     }
 }
@@ -158,7 +158,8 @@ fn only_a_name_that_is_taken_is_given_up() {
     let one_machine = ApiError::conflict("saving data needs servers on 2 machines");
     for (refusal, is_kept) in [(one_machine, true), (ApiError::name_is_taken("slurm-7.0"), false)] {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let config = ClientConfig::new(listener.local_addr().unwrap().to_string(), None);
+        let config =
+            ripplecast_api::ClientConfig::new(listener.local_addr().unwrap().to_string(), None);
         let body = serde_json::to_string(&refusal).unwrap();
         std::thread::spawn(move || {
             for mut stream in listener.incoming().flatten() {

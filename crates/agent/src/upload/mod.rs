@@ -14,15 +14,15 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
 use ripplecast_api::upload::{UploadLimits, Uploader};
-use ripplecast_api::{Client, ClientConfig, Provenance};
-use ripplecast_trace::{RankId, StepChoice, TraceHeader};
+use ripplecast_api::{Client, Provenance};
+use ripplecast_trace::{RankId, TraceHeader};
 
 use self::host::Member;
 pub use self::tail::{Cursor, Tail};
 use self::tidy::Declared;
 use crate::process::warn;
+use crate::settings;
 use crate::spool::{Extent, Flag, RankFile, slurm};
-use crate::variable;
 
 /// How long an agent whose rank has ended goes on trying.
 const END_PATIENCE: Duration = Duration::from_secs(5);
@@ -76,7 +76,7 @@ impl Upload {
         name: Name,
         provenance: Provenance,
     ) -> Option<Self> {
-        let config = ClientConfig::from_env()?;
+        let config = settings::cluster()?;
         // One rank speaks for all.
         let say = move |cause: &dyn std::fmt::Display| {
             if rank == RankId(0) {
@@ -133,12 +133,6 @@ impl Upload {
     }
 }
 
-fn chosen_steps() -> Option<StepChoice> {
-    let region = std::env::var(variable::STEP_REGION).ok().map(StepChoice::Region);
-    let count = || Some(StepChoice::Count(std::env::var(variable::STEP_COUNT).ok()?.parse().ok()?));
-    region.filter(|region| region.check().is_ok()).or_else(count)
-}
-
 impl Destination {
     fn tail(&self) -> Tail {
         let destination = self.clone();
@@ -149,7 +143,7 @@ impl Destination {
         let uploader_for = |name: &str| {
             let limits = UploadLimits { batch_bytes: BATCH_BYTES, lanes: 1 };
             let uploader = Uploader::with_limits(self.client.clone(), name, limits);
-            uploader.with_steps(chosen_steps()).with_provenance(self.provenance.clone())
+            uploader.with_steps(settings::steps()).with_provenance(self.provenance.clone())
         };
         Ok(match &self.name {
             Name::Given(name) => uploader_for(name),

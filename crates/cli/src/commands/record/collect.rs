@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use anyhow::{Context, ensure};
-use ripplecast_agent::spool::slurm::{self, Cluster};
+use ripplecast_agent::spool::slurm::{self, Destination};
 use ripplecast_agent::spool::{self, SendOptions, Spool, SpoolError};
 use ripplecast_api::upload::Uploader;
 use ripplecast_api::{Client, ClientConfig, Provenance, TraceInfo, TraceList, TraceState};
@@ -34,8 +34,8 @@ struct Candidate {
 struct Collector<'a> {
     root: &'a Path,
     idle: Duration,
-    /// The default cluster stands for the one that any other command would use.
-    sessions: BTreeMap<Cluster, Session>,
+    /// By URL. None stands for the cluster or home that any other command would use.
+    sessions: BTreeMap<Option<String>, Session>,
 }
 
 pub fn collect(root: &Path, idle: Duration, output: Output) -> anyhow::Result<()> {
@@ -118,11 +118,12 @@ impl Collector<'_> {
                 return Ok(None);
             }
         }
-        let (recording, cluster) = (Spool::open(folder)?, Cluster::read(folder)?);
+        let (recording, destination) = (Spool::open(folder)?, Destination::read(folder)?);
         // Before 0.6, a spool named no cluster, and each rank removed its file when it ended.
         let needs_own_trace =
-            recording.lacks_ranks() && (cluster.is_none() || recording.is_partly_removed()?);
-        let (client, header) = (self.client(cluster)?, recording.header());
+            recording.lacks_ranks() && (destination.is_none() || recording.is_partly_removed()?);
+        let Destination { url, ca_file, steps } = destination.unwrap_or_default();
+        let (client, header) = (self.client(url, ca_file)?, recording.header());
         if needs_own_trace || recording.has_dropped()? {
             ensure!(
                 slurm::has_trace(&client, (spool, folder), header)?,
@@ -136,7 +137,7 @@ impl Collector<'_> {
         let mut trace = client.trace(&name)?;
         if trace.state != TraceState::Ready {
             let options = SendOptions { partial: !recording.is_whole()?, ..SendOptions::default() };
-            trace = import_spool(&client, folder, &name, options, None, &Provenance::default())?;
+            trace = import_spool(&client, folder, &name, options, steps, &Provenance::default())?;
         }
         recording.remove_saved(&uploader).with_context(|| {
             format!(
@@ -147,12 +148,12 @@ impl Collector<'_> {
     }
 
     /// For the cluster that the job uploaded to, unless the user has named one.
-    fn client(&mut self, of_job: Option<Cluster>) -> anyhow::Result<Client> {
-        let cluster = of_job.filter(|_| ClientConfig::from_env().is_none()).unwrap_or_default();
+    fn client(&mut self, url: Option<String>, ca_file: Option<PathBuf>) -> anyhow::Result<Client> {
+        let cluster = url.filter(|_| ClientConfig::from_env().is_none());
         if !self.sessions.contains_key(&cluster) {
             let session = match cluster.clone() {
-                Cluster { url: None, .. } => Session::open()?,
-                Cluster { url: Some(url), ca_file } => {
+                None => Session::open()?,
+                Some(url) => {
                     ensure!(
                         super::slurm::is_private(self.root)?,
                         "others can write in {}, so your token does not go to the cluster that it \

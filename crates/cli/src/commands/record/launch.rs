@@ -14,7 +14,6 @@ use super::signals::Job;
 use super::{exports, reach};
 
 pub const LIBRARY_FILE: &str = "libripplecast_recorder.so";
-pub const CLUSTER_VARIABLES: [&str; 3] = ["RIPPLECAST_URL", "RIPPLECAST_TOKEN", "RIPPLECAST_CA"];
 
 pub type Variables = Vec<(&'static str, OsString)>;
 
@@ -94,7 +93,7 @@ pub fn quoted(word: &OsStr) -> String {
 
 /// `variables`, and the cluster's as far as they are set.
 fn names(variables: &Variables) -> Vec<&'static str> {
-    let inherited = CLUSTER_VARIABLES.into_iter().filter(|name| std::env::var_os(name).is_some());
+    let inherited = variable::CLUSTER.into_iter().filter(|name| std::env::var_os(name).is_some());
     variables.iter().map(|&(name, _)| name).chain(inherited).collect()
 }
 

@@ -93,11 +93,9 @@ impl Slurm {
         Prepared::new(&root, &Task::Root)?;
         variables.push((variable::SPOOL_ROOT, root.into()));
         variables.push((variable::SPOOL_LIMIT, limit_bytes.to_string().into()));
-        variables.extend(
-            launch::CLUSTER_VARIABLES
-                .into_iter()
-                .filter_map(|name| Some((name, std::env::var_os(name)?))),
-        );
+        // Under other names, so that the job's own commands keep their cluster.
+        let cluster = variable::CLUSTER.map(|name| std::env::var_os(name).unwrap_or_default());
+        variables.extend(variable::PROLOGS_CLUSTER.into_iter().zip(cluster));
         let line = |(name, value): &(&str, std::ffi::OsString)| {
             let value = value.to_str().filter(|value| !value.contains('\n'));
             Ok(format!(

@@ -11,6 +11,7 @@ use serde_json::Value;
 use super::{PROGRAMS, build, compile, script};
 use crate::support::{Site, eventually, free_address, int, succeeded};
 
+const OFFLINE: &str = "RIPPLECAST_URL= RIPPLECAST_PROLOG_URL=";
 const COLLECT: &str = "--json slurm collect --spools spools --idle 0s";
 
 fn site(servers: usize) -> Option<Site> {
@@ -50,6 +51,14 @@ fn recordings(site: &Site) -> Vec<PathBuf> {
     spools.iter().flat_map(|spool| spool::recordings(spool).unwrap()).collect()
 }
 
+/// It leaves a spool whose agents have yet to end.
+fn collect_all(site: &Site) {
+    eventually("all is collected", || {
+        site.text(COLLECT);
+        recordings(site).is_empty()
+    });
+}
+
 fn ready_traces(site: &Site) -> Vec<Value> {
     for trace in site.client().traces().unwrap().traces {
         site.text(&format!("wait {}", trace.trace));
@@ -69,7 +78,7 @@ fn chunks(site: &Site) -> usize {
 fn short_launches_that_share_a_spool_each_have_a_trace() {
     let Some(site) = site(2) else { return };
     finish(&site, start(&site, "seq 3 32 | xargs -P 6 -L 1 ./steps"));
-    site.text(COLLECT);
+    collect_all(&site);
     let mut steps = Vec::from_iter(ready_traces(&site).iter().map(|trace| int(&trace["steps"])));
     steps.sort_unstable();
     assert_eq!(steps, Vec::from_iter(3..=32));
@@ -78,7 +87,7 @@ fn short_launches_that_share_a_spool_each_have_a_trace() {
 #[test]
 fn a_ready_trace_of_the_same_recording_is_no_proof_unless_it_has_every_chunk() {
     let Some(site) = site(2) else { return };
-    finish(&site, start(&site, "RIPPLECAST_URL= SLURM_STEP_ID=0 ./steps 1500"));
+    finish(&site, start(&site, &format!("{OFFLINE} SLURM_STEP_ID=0 ./steps 1500")));
     let file = recordings(&site)[0].join("rank-0.spool");
     let whole = fs::read(&file).unwrap();
     fs::create_dir(site.path("start")).unwrap();
@@ -89,13 +98,36 @@ fn a_ready_trace_of_the_same_recording_is_no_proof_unless_it_has_every_chunk() {
 }
 
 #[test]
+fn collect_keeps_the_steps_that_the_job_chose() {
+    let Some(site) = site(2) else { return };
+    finish(
+        &site,
+        start(&site, &format!("{OFFLINE} RIPPLECAST_STEP_COUNT=10 mpirun.mpich -n 2 ./steps 40")),
+    );
+    collect_all(&site);
+    assert_eq!(ready_traces(&site)[0]["steps"], 10);
+}
+
+#[test]
+fn a_prolog_leaves_the_jobs_own_commands_their_cluster() {
+    let Some(site) = site(2) else { return };
+    let lines = site.text("slurm prolog --spools spools");
+    assert!(
+        !ripplecast_agent::variable::CLUSTER.iter().any(|name| lines.contains(name)),
+        "{lines}"
+    );
+    let own = format!("RIPPLECAST_URL={} RIPPLECAST_TOKEN=own", free_address());
+    let job = start(&site, &format!("{own} mpirun.mpich -n 2 ./steps 9 pause"));
+    eventually("it uploads to the prolog's cluster", || chunks(&site) > 0);
+    finish(&site, job);
+}
+
+#[test]
 fn a_launch_with_an_unrecorded_rank_keeps_its_spool_for_a_partial_trace() {
     let Some(site) = site(2) else { return };
     finish(&site, start(&site, "mpirun.mpich -n 2 ./steps 9 : -n 1 env -u LD_PRELOAD ./steps 9"));
     assert_eq!(Spool::open(&recordings(&site)[0]).unwrap().ranks().len(), 2);
-    eventually("it is collected", || {
-        !site.text(COLLECT).is_empty() && recordings(&site).is_empty()
-    });
+    collect_all(&site);
     assert!(ready_traces(&site)[0]["partial"].is_string());
 }
 
@@ -150,7 +182,7 @@ fn a_job_sends_a_restored_cluster_what_the_backup_lacks() {
     let _second = serve("second");
     eventually("the gap is filled", || chunks(&site) > saved + 1);
     finish(&site, job);
-    site.text(COLLECT);
+    collect_all(&site);
     assert_eq!(ready_traces(&site)[0]["steps"], 12);
 }
 
@@ -201,4 +233,14 @@ fn a_job_starts_though_its_spool_hangs_or_cannot_be_written() {
         let record = with_fault(&site, "hang", "record --name t --spool frozen -- echo ran");
         assert_eq!((record.status.code(), &record.stdout[..]), (Some(1), &b"ran\n"[..]));
     }
+}
+
+#[test]
+fn a_spool_that_stays_too_slow_ends_the_recording() {
+    let Some(site) = site(0).filter(|site| build(site, "mpich", "chatty")) else { return };
+    let tool = env!("CARGO_BIN_EXE_ripplecast");
+    script(&site, "agent", &format!("FAULT=slow LD_PRELOAD=./faulty.so exec {tool} \"$@\""));
+    let job = "mpirun.mpich -n 1 env RIPPLECAST_AGENT=./agent ./chatty 20000 0";
+    site.text(&format!("record --name t --offline --spool s -- {job}"));
+    assert!(!Spool::open(&site.path("s")).unwrap().is_whole().unwrap());
 }

@@ -1,5 +1,5 @@
 /* Preloaded, it gives the spool's file system the fault that FAULT names: "locks" has none, "hang"
- * never makes a folder, and "stat" cannot examine a folder job-2. */
+ * never makes a folder, "slow" takes 0.1 s for a large write, and "stat" cannot examine a folder job-2. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -16,6 +16,11 @@ int flock(int file, int how) { return is("locks") ? (errno = ENOSYS, -1) : REAL(
 int mkdir(const char *path, unsigned mode) {
     while (is("hang") && strstr(path, "frozen") && !access("is-frozen", F_OK)) usleep(100000);
     return is("hang") && strstr(path, "frozen") ? (errno = EIO, -1) : REAL(mkdir)(path, mode);
+}
+
+ssize_t write(int file, const void *bytes, size_t count) {
+    if (is("slow") && count > 1000) usleep(100000);
+    return REAL(write)(file, bytes, count);
 }
 
 int statx(int folder, const char *path, int flags, unsigned mask, void *out) {

@@ -1,0 +1,13 @@
+# A failed last upload warned nobody
+
+**Found by** a tester of the clients (a model) that had not written the code.
+
+**How it showed.** The job printed nothing, and its trace stayed open.
+
+**Cause.** The outcome of the last upload was dropped, and the rank stopped waiting at the same moment as its agent.
+
+**Fix.** The agent warns 0.3 s before its rank's patience ends, and names the spool and the cure. A file in the spool lets only the first rank speak.
+
+**Test.** `record::only_copy::a_failed_last_upload_warns_and_is_collected_into_the_jobs_own_cluster`.
+
+**Cost.** None.
