@@ -155,9 +155,11 @@ pub(super) async fn nodes(
     let (mut known, mut missing, mut outdated) = (Vec::new(), Vec::new(), 0u64);
     let all = catalogue.clone();
     for trace in server.compute(move || latest_traces(&all, &caller)).await {
-        match trace.summary.clone() {
+        // One from before the period only tells which later traces are copies of it.
+        let is_early = trace.recorded_at() < since;
+        match if is_early { trace.summary.clone() } else { summary::current(&catalogue, &trace) } {
             Some(summary) => known.push((trace, summary)),
-            None if trace.recorded_at() < since => {}
+            None if is_early => {}
             None if upgrade::is_outdated(&catalogue, &trace) => outdated += 1,
             None => missing.push(trace),
         }

@@ -4,20 +4,34 @@ use std::sync::Arc;
 
 use ripplecast_api::queries::DiagnosisQuery;
 use ripplecast_api::{ApiError, RunId, TraceId};
-use ripplecast_control::{Command, KeptSummary};
+use ripplecast_control::{Catalogue, Command, KeptSummary, Trace};
 use ripplecast_diff::{JobHosts, TraceSummary};
 use ripplecast_store::Owner;
 
 use super::fingerprint::TakeFingerprint;
 use super::questions::{Summarise, ask};
-use crate::{Server, lull};
+use crate::{Server, lull, upgrade};
 
 /// A large trace's summary takes as much as several runs, so it gives way to users' work.
 const LARGE_EVENTS: u64 = 50_000_000;
 
-/// Gives a trace a summary, unless it has one. Its recording must have been published.
+/// Follows the fingerprint in a summary, and tells which of the trace's graphs that was made from.
+fn stamp(trace: &Trace) -> Vec<u8> {
+    format!(" of graph {}", trace.generation()).into_bytes()
+}
+
+/// Its summary, unless a rebuild has since given it a recording from which a newer one can be made.
+pub(super) fn current(catalogue: &Catalogue, trace: &Trace) -> Option<KeptSummary> {
+    let can_be_made = || catalogue.answers(trace) && !upgrade::is_outdated(catalogue, trace);
+    trace.summary.clone().filter(|it| it.fingerprint.ends_with(&stamp(trace)) || !can_be_made())
+}
+
+/// Gives a trace a [`current`] summary, unless it has one. Its recording must have been published.
 pub(crate) async fn ensure(server: &Arc<Server>, id: TraceId) -> Result<KeptSummary, ApiError> {
-    match server.control.catalogue().trace(id)?.summary.clone() {
+    let catalogue = server.control.catalogue();
+    let known = current(&catalogue, catalogue.trace(id)?);
+    drop(catalogue);
+    match known {
         Some(summary) => Ok(summary),
         None => make(server, id).await,
     }
@@ -45,7 +59,8 @@ async fn make(server: &Arc<Server>, id: TraceId) -> Result<KeptSummary, ApiError
     let owner = Owner::Summary(id.0);
     let store = async {
         let bytes = ask(server, run, Summarise).await?.bytes()?;
-        let fingerprint = ask(server, run, TakeFingerprint).await?.encode().into();
+        let fingerprint = ask(server, run, TakeFingerprint).await?.encode();
+        let fingerprint = [fingerprint, stamp(&trace)].concat().into();
         Ok((server.store.put(owner, bytes.clone()).await?, bytes, fingerprint))
     };
     let ((blob, bytes, fingerprint), diagnosis) =
@@ -59,4 +74,33 @@ async fn make(server: &Arc<Server>, id: TraceId) -> Result<KeptSummary, ApiError
     let command = Command::KeepSummary { trace: id, generation, summary: summary.clone() };
     server.control.propose(command).await?;
     Ok(summary)
+}
+
+#[cfg(test)]
+mod tests {
+    use ripplecast_synth::{Pattern, Spec};
+
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn the_summary_of_a_replaced_graph_is_made_again_when_it_is_needed() {
+        let (folder, spec) = (tempfile::tempdir().unwrap(), Spec::new(Pattern::Ocean, 16, 8, 1));
+        let (server, built) = crate::testing::server_with(folder.path(), &spec).await;
+        let trace = built.id;
+        let summary_but = async |known: Option<&KeptSummary>| {
+            let is_new = |own: &KeptSummary| Some(own) != known;
+            server.control.until(|all| all.traces[&trace].summary.clone().filter(is_new)).await
+        };
+        let old = summary_but(None).await;
+        let build_attempts = server.control.catalogue().traces[&trace].build_attempts;
+        let rebuild = Command::Rebuild { trace, build_attempts, needs: Default::default() };
+        server.control.propose(rebuild).await.unwrap();
+        let new = summary_but(Some(&old)).await;
+        // As if the server had stopped before it could replace the old one.
+        let keep = Command::KeepSummary { trace, generation: 1, summary: old };
+        server.control.propose(keep).await.unwrap();
+        assert_eq!(ensure(&server, trace).await, Ok(new.clone()));
+        assert_eq!(server.control.catalogue().traces[&trace].summary, Some(new));
+        server.stop().await;
+    }
 }
