@@ -40,6 +40,8 @@ pub enum Quirk {
     SendInit(Op),
     /// Makes a request that tracers do not follow, such as a persistent collective's.
     BlindInit,
+    /// Starts to read or write a file, by itself.
+    FileRequest,
 }
 
 const BLIND: Op = Op::Unmodelled(Unmodelled::Other);
@@ -121,9 +123,13 @@ const TABLE: &[(Op, Quirk, &str)] = &[
     (
         Op::Unmodelled(Unmodelled::FileIo),
         Quirk::None,
-        "file_read file_read_at file_read_shared file_iread file_iread_at file_iread_shared \
-         file_write file_write_at file_write_shared file_iwrite file_iwrite_at file_iwrite_shared \
+        "file_read file_read_at file_read_shared file_write file_write_at file_write_shared \
          file_delete file_get_size file_get_position_shared",
+    ),
+    (
+        Op::Unmodelled(Unmodelled::FileIo),
+        Quirk::FileRequest,
+        "file_iread file_iread_at file_iread_shared file_iwrite file_iwrite_at file_iwrite_shared",
     ),
 ];
 

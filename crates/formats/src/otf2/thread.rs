@@ -79,6 +79,8 @@ pub(super) struct Thread<'a> {
     off: bool,
     /// Whether it has made a request of which the tracer records neither start nor end.
     has_blind_requests: bool,
+    /// At most so many requests of file calls are open. They have no records.
+    file_requests: u32,
     has_persistent_messages: bool,
     /// What is left of [`SET_UP_COMMS`].
     set_up_comms: u32,
@@ -108,6 +110,7 @@ impl<'a> Thread<'a> {
             resume: false,
             off: false,
             has_blind_requests: false,
+            file_requests: 0,
             has_persistent_messages: false,
             has_peeked: false,
             set_up_comms: SET_UP_COMMS,
@@ -286,6 +289,7 @@ impl<'a> Thread<'a> {
             && quirk != Quirk::Exchange
             && (op != Op::Start || self.has_persistent_messages)
             && (flush.is_some() || end.0.saturating_sub(start.0) < NULL_CALL_NS);
+        self.file_requests += u32::from(quirk == Quirk::FileRequest);
         let counter = match (op, quirk) {
             (_, Quirk::SendInit(_) | Quirk::RecvInit) => {
                 if let Quirk::SendInit(mode) = quirk {
@@ -318,6 +322,10 @@ impl<'a> Thread<'a> {
                 "defect: matched receives with no record, as before Score-P 9"
             }
             (Op::Wait, _) if self.has_blind_requests => return BLIND,
+            (Op::Wait, _) if self.file_requests > 0 => {
+                self.file_requests -= 1;
+                return Op::Unmodelled(Unmodelled::FileIo);
+            }
             // Some tracers record a non-blocking receive only where it completes.
             (Op::Send | Op::Ssend | Op::Bsend | Op::Isend | Op::Issend | Op::Ibsend, _)
             | (Op::Recv | Op::Sendrecv | Op::Start, _)

@@ -3,8 +3,8 @@
 //!
 //! A mention travels from the parser as a part that no cell can spell, and never reaches a chunk.
 
-use ripplecast_trace::{Op, Part, PartKind, Quirk, RankId};
-use rustc_hash::FxHashSet;
+use ripplecast_trace::{Op, Part, PartKind, Quirk, RankId, Unmodelled};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Mention {
@@ -12,6 +12,8 @@ pub(super) enum Mention {
     Blind,
     Cancel,
     Free,
+    /// The same as `Blind`, in a file call.
+    File,
 }
 
 impl Mention {
@@ -21,6 +23,7 @@ impl Mention {
             (_, Quirk::Cancel) => Some(Self::Cancel),
             (_, Quirk::RequestFree) => Some(Self::Free),
             (_, Quirk::Peek) => None,
+            (Op::Unmodelled(Unmodelled::FileIo), _) => Some(Self::File),
             (Op::Unmodelled(_), _) | (_, Quirk::Exchange) => Some(Self::Blind),
             _ => None,
         }
@@ -32,24 +35,38 @@ impl Mention {
 
     fn of(part: &Part) -> Option<Self> {
         let is_mention = part.kind == PartKind::Probe && part.peer == RankId::NONE;
-        is_mention.then(|| [Self::Blind, Self::Cancel, Self::Free][part.tag as usize])
+        is_mention.then(|| [Self::Blind, Self::Cancel, Self::Free, Self::File][part.tag as usize])
     }
 }
 
 /// One rank's requests that have been mentioned and not ended.
 #[derive(Default)]
 pub(super) struct Mentions {
-    blind: FxHashSet<u64>,
+    blind: FxHashMap<u64, Mention>,
     cancelled: FxHashSet<u64>,
 }
 
 impl Mentions {
+    /// A wait or a test that completes only file requests is a file call itself. Its parts, which
+    /// are not settled yet, would no longer show that.
+    pub fn op_of(&self, op: Op, parts: &[Part], is_open: impl Fn(u64) -> bool) -> Op {
+        let is_of_file = |own| !is_open(own) && self.blind.get(&own) == Some(&Mention::File);
+        let ends_file =
+            |it: &Part| it.kind == PartKind::Complete && it.request.is_some_and(is_of_file);
+        match op {
+            Op::Wait | Op::Test if !parts.is_empty() && parts.iter().all(ends_file) => {
+                Op::Unmodelled(Unmodelled::FileIo)
+            }
+            _ => op,
+        }
+    }
+
     /// Whether to keep a part, which it may change. `is_open` is about the table's other requests.
     pub fn settle(&mut self, part: &mut Part, is_open: impl Fn(u64) -> bool) -> bool {
         let Some(request) = part.request else { return true };
         let freed = Part { kind: PartKind::Freed, ..Part::complete(request) };
         match Mention::of(part) {
-            Some(Mention::Blind) => _ = self.blind.insert(request),
+            Some(own @ (Mention::Blind | Mention::File)) => _ = self.blind.insert(request, own),
             Some(Mention::Cancel) => self.cancelled.extend(is_open(request).then_some(request)),
             Some(Mention::Free) => {
                 self.blind.remove(&request);
@@ -65,7 +82,7 @@ impl Mentions {
             }
             // A persistent request is waited for many times.
             None if part.kind.ends_request() => {
-                return is_open(request) || !self.blind.contains(&request);
+                return is_open(request) || !self.blind.contains_key(&request);
             }
             None => {
                 self.blind.remove(&request);

@@ -67,7 +67,12 @@ struct Context<'a> {
 }
 
 impl Checker {
-    fn check(&mut self, row: &Row, parts: &mut Vec<Part>, context: &Context) -> Result<(), String> {
+    fn check(
+        &mut self,
+        row: &mut Row,
+        parts: &mut Vec<Part>,
+        context: &Context,
+    ) -> Result<(), String> {
         let Row { line, rank, start_ns, .. } = *row;
         if let Some((earlier, _)) = self.last.filter(|_| self.is_kept || !row.is_event) {
             return Err(format!(
@@ -98,6 +103,7 @@ impl Checker {
             None => self.check_step(row)?,
         }
         let is_open = |request| self.open.contains_key(&request) || self.probes.is_open(request);
+        row.op = self.mentions.op_of(row.op, parts, is_open);
         parts.retain_mut(|part| self.mentions.settle(part, is_open));
         self.probes.number(parts);
         parts.iter().for_each(|part| self.sizes.note(rank, part));
@@ -190,7 +196,7 @@ impl Context<'_> {
             if !wanted(row.rank) {
                 return Ok(());
             }
-            let checker = checkers.entry(row.rank).or_default();
+            let (checker, row) = (checkers.entry(row.rank).or_default(), &mut { *row });
             let checked = checker.check(row, parts, self);
             checked.map_err(|cause| Fault { line: row.line, cause }.of(self.table.path))?;
             if row.is_event { visit(row, parts, checker) } else { Ok(()) }
