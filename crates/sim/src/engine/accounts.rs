@@ -6,6 +6,7 @@ use std::hint::cold_path;
 use ripplecast_tile::program::{Class, LANES, Mask, lanes_of};
 use ripplecast_tile::{GraphPlan, Phase, RegionId, ShardId, WaitKind, WindowId};
 use ripplecast_trace::{Nanos, RankId};
+use rustc_hash::FxHashMap;
 
 use super::memory::{Bundle, ByKind};
 use super::slots::Origins;
@@ -14,6 +15,8 @@ use crate::vector::{Lanes, Narrow, Vector, Word, prefetch};
 use crate::{Digest, LongestWait, PhaseOutline, Probe, RankTotals, RegionTotals, Totals, Waits};
 
 const CAUSES: usize = 256;
+/// Most tiles have no more phases, and so need no index of them.
+const SCANNED_PHASES: usize = 8;
 
 /// The waiting of one row.
 pub(super) struct Waiting<V: Vector> {
@@ -201,14 +204,17 @@ pub(super) struct Accounts {
     pub counts_waiting: bool,
     pub wait_digest: Lanes,
     phase_digest: Lanes,
+    /// In the order in which they were met.
     phases: Vec<(Phase, PhaseOutline)>,
+    /// Where those are that follow the first [`SCANNED_PHASES`].
+    places: FxHashMap<Phase, usize>,
     /// The one of those that was used last, if any still is.
     recent: usize,
 }
 
 impl Accounts {
     pub fn new(window: WindowId, shard: ShardId, zero_ns: i64, counts_waiting: bool) -> Self {
-        let (wait_digest, phase_digest, phases) = Default::default();
+        let (wait_digest, phase_digest, phases, places) = Default::default();
         Self {
             window,
             shard,
@@ -217,6 +223,7 @@ impl Accounts {
             wait_digest,
             phase_digest,
             phases,
+            places,
             recent: 0,
         }
     }
@@ -231,9 +238,11 @@ impl Accounts {
 
     #[inline(never)]
     fn find(&mut self, phase: Phase) {
-        let found = self.phases.binary_search_by_key(&phase, |&(own, _)| own);
-        self.recent = found.unwrap_or_else(|at| {
-            self.phases.insert(at, (phase, PhaseOutline::default()));
+        let found = self.phases.iter().take(SCANNED_PHASES).position(|own| own.0 == phase);
+        self.recent = found.or_else(|| self.places.get(&phase).copied()).unwrap_or_else(|| {
+            let at = self.phases.len();
+            self.phases.push((phase, PhaseOutline::default()));
+            self.places.extend((at >= SCANNED_PHASES).then_some((phase, at)));
             at
         });
     }
@@ -372,6 +381,8 @@ impl Accounts {
         }
         let [waits, phases] = [&mut self.wait_digest, &mut self.phase_digest]
             .map(|lanes| std::mem::take(lanes).0.into_iter().fold(0, i64::wrapping_add));
+        self.places.clear();
+        self.phases.sort_unstable_by_key(|own| own.0);
         Booked { digest: Digest { waits, phases }, phases: std::mem::take(&mut self.phases) }
     }
 }
