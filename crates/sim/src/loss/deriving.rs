@@ -154,7 +154,9 @@ impl<E> Maker<'_, E> {
         // The peers were right unless a piece has vanished or appeared.
         let is_right =
             |table: &LossTable| are_known || !are_likely || table.pieces == recorded.pieces;
-        let table = self.among(peers, pass, (least, Some(recorded)))?.filter(is_right);
+        // Among other peers no column is kept, and the totals may be of other ranks.
+        let kept = have_not_changed.then_some(recorded);
+        let table = self.among(peers, pass, (least, kept))?.filter(is_right);
         table.map_or_else(|| self.afresh(Pass::default(), least), Ok)
     }
 

@@ -256,8 +256,13 @@ impl Sweeper<'_> {
             Ok::<_, ApiError>(parts.concat())
         };
         batons.give_way(server.config.threads).await;
+        // The model is measured only in these windows, so it is asked about no later one.
+        let mut left = windows.clone();
         let mut windows = stream::iter(windows).map(read).buffered(READ_AHEAD);
-        while unpacker.takes_more() && unpacker.bytes() <= request.most_bytes {
+        while left.next().is_some()
+            && unpacker.takes_more()
+            && unpacker.bytes() <= request.most_bytes
+        {
             let began = Instant::now();
             let Some(tiles) = windows.next().await.transpose()? else { break };
             effort.reading_ns += since(began);
