@@ -18,11 +18,10 @@ from pathlib import Path
 
 MS = 1_000_000
 GENERATED = [
-    "ocean 4096 60",
-    "solver 512 40",
-    "solver 128 400",
-    "hotspot 2048 40",
-    "coupled 1024 60",
+    "ocean 4096 400",
+    "solver 4096 40",
+    "hotspot 4096 400",
+    "coupled 4096 600",
 ]
 TICKS = "detours=0 40us\n25ms 60us\n41ms 1700us\n75ms 200us,period=100ms"
 DAEMON = "detours=0 40us\n250ms 600us\n410ms 10ms\n750ms 200us,period=1s"

@@ -1,6 +1,7 @@
 //! Submitting a run, and what the cluster says about it.
 
 use ripplecast_scenario::Scenario;
+use ripplecast_scenario::{Clause, ScenarioError, refuse};
 use ripplecast_trace::{Nanos, RankId, ServerId, Step};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -46,6 +47,30 @@ pub struct StallAt {
     pub rank: Option<RankId>,
     /// Its step group. Left out, that of `rank`, or the main one.
     pub group: Option<u32>,
+}
+
+impl TryFrom<&Clause> for StallAt {
+    type Error = ScenarioError;
+
+    fn try_from(Clause(settings): &Clause) -> Result<Self, ScenarioError> {
+        let number = |key: &str| {
+            let number = settings.get(key).map(|digits| digits.parse()).transpose();
+            number.or_else(|_| refuse(format!("{key} is no whole number")))
+        };
+        let Some(step) = number("step")? else { return refuse("it needs step") };
+        if settings.keys().any(|key| !["step", "rank", "group"].contains(&key.as_str())) {
+            return refuse("it takes only step, rank and group");
+        }
+        Ok(Self { step: Step(step), rank: number("rank")?.map(RankId), group: number("group")? })
+    }
+}
+
+impl From<StallAt> for Clause {
+    fn from(StallAt { step, rank, group }: StallAt) -> Self {
+        let all = [("step", Some(step.0)), ("rank", rank.map(|rank| rank.0)), ("group", group)];
+        let setting = |(key, value): (&str, Option<u32>)| Some((key.into(), value?.to_string()));
+        Self(all.into_iter().filter_map(setting).collect())
+    }
 }
 
 /// Holds a reply back until the work is done, so that waiting needs no polling.

@@ -8,13 +8,23 @@ use serde::de::{Deserializer, Error};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{ScenarioError, refuse};
+use super::{ScenarioError, refuse, whole};
 
 /// Settings by name. It can also be given as the flag's text, `node=417,share=2%`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, ToSchema)]
 pub struct Clause(pub BTreeMap<String, String>);
 
 impl Clause {
+    /// That of `--remove-stall`, where a number alone is a step.
+    pub fn of_stall(text: &str) -> Result<Self, ScenarioError> {
+        if text.parse::<u32>().is_ok() { format!("step={text}").parse() } else { text.parse() }
+    }
+
+    /// That of a `--mend`.
+    pub fn round(&self) -> u32 {
+        self.0.get("round").and_then(|text| whole(text).ok()).unwrap_or(1)
+    }
+
     /// The value of a setting that lists these texts.
     pub fn list(texts: &[String]) -> String {
         let write = |text: &String| match text.is_empty() {

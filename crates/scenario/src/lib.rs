@@ -5,6 +5,7 @@
 
 mod clause;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
@@ -67,9 +68,35 @@ pub struct Shorten {
     pub by: Nanos,
 }
 
+/// What takes some stalls' origins out of the recording, before any other change.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Origins {
+    /// For those that lie in single events.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub shorten: Vec<Clause>,
+    /// For those that many events share.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub mend: Vec<Clause>,
+}
+
+impl Origins {
+    /// The same changes with no others, where their order makes no difference.
+    pub fn scenario(&self) -> Scenario {
+        Scenario { shorten: self.shorten.clone(), mend: self.mend.clone(), ..Scenario::default() }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Scenario {
+    /// Stalls of the recording to take out, each by `step`, and perhaps `rank` or `group`.
+    #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "clause::clauses")]
+    #[serde(alias = "remove-stall")]
+    pub remove_stall: Vec<Clause>,
+    /// Where those began. The server finds that anew for each request.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub origins: Option<Origins>,
     #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "clause::clauses")]
     pub jitter: Vec<Clause>,
     #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "clause::clauses")]
@@ -216,6 +243,7 @@ impl Scenario {
                     _ => return refuse("use restarted or exact").map_err(named),
                 });
             }
+            "remove-stall" => self.remove_stall.push(Clause::of_stall(text).map_err(named)?),
             "seed" => self.seed = Some(whole(text).map_err(named)?),
             "seeds" => self.seeds = Some(whole(text).map_err(named)?),
             "sweep" => {
@@ -223,9 +251,31 @@ impl Scenario {
                     return refuse("write it as jitter.share=1%,2%,4%").map_err(named);
                 };
                 let values = clause::read_values(values);
-                self.sweep = Some(Sweep { setting: setting.trim().to_owned(), values });
+                let sweep = Sweep { setting: setting.trim().to_owned(), values };
+                let first = self.sweep.get_or_insert_with(|| sweep.clone());
+                if *first != sweep {
+                    let cause = format!("a run takes one sweep, and has one of {}", first.setting);
+                    return refuse(cause).map_err(named);
+                }
             }
             _ => self.add_clause(flag, text.parse().map_err(named)?)?,
+        }
+        Ok(())
+    }
+
+    /// Adds several flags. One that takes a single value may not come again with another.
+    pub fn add_flags<'a>(
+        &mut self,
+        flags: impl IntoIterator<Item = (&'a str, &'a str)>,
+    ) -> Result<(), ScenarioError> {
+        let mut given = BTreeMap::new();
+        for (flag, text) in flags {
+            if ["costs", "noise-clock", "seed", "seeds"].contains(&flag)
+                && let Some(first) = given.insert(flag, text).filter(|&first| first != text)
+            {
+                return refuse(format!("--{flag} is given as both {first} and {text}; keep one"));
+            }
+            self.add_flag(flag, text)?;
         }
         Ok(())
     }
@@ -271,8 +321,7 @@ impl Scenario {
                 clause.0.insert("times".to_owned(), "predicted".to_owned());
             }
         }
-        let round = |clause: &Clause| clause.0.get("round").and_then(|text| whole(text).ok());
-        if let Some(last) = self.mend.iter().map(|clause| round(clause).unwrap_or(1u32)).max() {
+        if let Some(last) = self.mend.iter().map(Clause::round).max() {
             for clause in &mut mends.mend {
                 clause.0.insert("round".to_owned(), (last + 1).to_string());
             }
@@ -282,7 +331,8 @@ impl Scenario {
 
     /// The command-line arguments that make it, but for the text of measured detours.
     pub fn words(&self) -> Vec<String> {
-        let clauses = self.clauses().map(|(flag, clause)| (flag, clause.to_string()));
+        let stalls = self.remove_stall.iter().map(|clause| ("remove-stall", clause));
+        let clauses = stalls.chain(self.clauses()).map(|(flag, clause)| (flag, clause.to_string()));
         let others = [
             (self.costs == Some(Costs::Model)).then(|| ("costs", "model".to_owned())),
             (self.noise_clock == Some(NoiseClock::Exact))

@@ -11,7 +11,7 @@ use crate::loss::Cuts;
 use crate::model::{Rule, Rules};
 use crate::replay::task;
 use crate::rewrite::{Edit, Regions, rewrite};
-use crate::scenario::changes::{Change, Times};
+use crate::scenario::changes::{Change, Times, Trimmed};
 use crate::{Model, Probe, Replayer, SimError, Tally, Wait};
 
 /// Waits are handed over after about so many events, which bounds the memory that they take.
@@ -21,7 +21,9 @@ impl Rule {
     /// The edit of a trim that a program can show.
     pub(crate) fn program_trim(&self) -> Option<Edit<'_>> {
         let Change::Trim { of, over_ns, to_ns } = self.change else { return None };
-        let kinds = of.in_pieces().filter(|_| self.times == Times::Recorded)?;
+        // A program divides calls wherever they post, and that depends on the windows.
+        let is_of_calls = matches!(of, Trimmed::Calls | Trimmed::Io);
+        let kinds = of.in_pieces().filter(|_| self.times == Times::Recorded && !is_of_calls)?;
         let regions = Regions::Selected(&self.selection);
         Some(Edit { over_ns, most_ns: to_ns, ..Edit::keeping(kinds, regions, 1.) })
     }

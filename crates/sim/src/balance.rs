@@ -3,17 +3,20 @@
 //! That is what earlier mends leave of it, so the ranks' sum is the same before and after.
 //! These are sums over whole steps, so they do not depend on windows, shards or partitions. A task
 //! therefore measures only the steps of its own windows, whose tiles mostly lie on its server.
+//! A trim's [`divided`] pieces are measured and kept in the same way.
 
 use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::{Range, RangeInclusive};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
+use itertools::Itertools;
 use rayon::prelude::*;
 use ripplecast_tile::{GraphPlan, Lengths, Part, Phase, ShardId, Tile, WindowId, WorkKind};
 use ripplecast_trace::RankId;
 use rustc_hash::FxHashMap;
 
+use crate::divided::{self, Divided};
 use crate::effects::{ONE, fixed};
 use crate::model::{Rule, Rules};
 use crate::scenario::changes::{Change, Times};
@@ -89,6 +92,8 @@ struct Loads {
     bounds: RangeInclusive<f64>,
     /// Of all ranks and phases.
     total_ns: f64,
+    /// All that a trim has of these.
+    divided: Divided,
 }
 
 type Idle = BTreeSet<(RankId, Phase)>;
@@ -155,7 +160,18 @@ impl Balance {
     }
 
     pub fn has_idle(&self, shard: ShardId) -> bool {
-        self.loads.get().is_some_and(|loads| !loads.idle[shard.index()].is_empty())
+        self.loads
+            .get()
+            .is_some_and(|loads| loads.idle.get(shard.index()).is_some_and(|own| !own.is_empty()))
+    }
+
+    pub fn has_divided(&self, tile: (WindowId, ShardId)) -> bool {
+        self.loads.get().is_some_and(|loads| loads.divided.contains_key(&tile))
+    }
+
+    /// What a trim leaves of a tile's parts of the pieces that go on in other windows.
+    pub fn divided(&self, tile: (WindowId, ShardId)) -> &[(usize, i64)] {
+        self.loads().divided.get(&tile).map_or(&[], Vec::as_slice)
     }
 
     /// `None` unless it has been measured.
@@ -180,23 +196,76 @@ pub(crate) fn fill_idle(rules: &[Rule], place: (&GraphPlan, ShardId, &Tile), all
 fn edited(
     (plan, read): (&GraphPlan, ReadTiles<'_>),
     (shard, window): (ShardId, WindowId),
-    (rules, index, idle): (&[Rule], usize, &Idle),
+    (rules, index, idle): (&Rules, usize, &Idle),
     take: &mut impl FnMut(Piece),
 ) -> Result<(), SimError> {
-    let read = read(&Read { window, shards: shard.0..shard.0 + 1, part: Part::Detail })?.pop();
-    let tile = Tile::decode(&read.ok_or(SimError::Inconsistent("no such tile"))?)?;
-    let mut lengths = Lengths::of(&tile);
-    let (place, edits) =
-        ((plan, shard, &tile), rules[..index].iter().filter(|own| own.times == Times::Recorded));
-    edits::apply(edits, place, &mut lengths, &mut edits::Owed::new());
-    fill_idle(&rules[..index], place, &mut lengths);
+    let tile = work::detail(read, window, shard)?;
+    let place = (plan, (window, shard), &tile);
+    let mut lengths = edits::recorded((rules, index), place, &mut edits::Owed::new());
     let is_idle = |rank, phase| idle.contains(&(rank, phase));
-    edits::fill_idle((&rules[index], is_idle), place, &mut lengths);
+    edits::fill_idle((&rules.rules[index], is_idle), (plan, shard, &tile), &mut lengths);
     work::in_tile((window, &tile), (&lengths.gap_ns, &lengths.residual_ns), take);
     Ok(())
 }
 
+/// For each step group, the steps that a balance has in some windows; and all the windows of those.
+fn steps_in(
+    plan: &GraphPlan,
+    rule: &Rule,
+    wanted: &Range<u32>,
+) -> (Vec<Range<usize>>, Vec<WindowId>) {
+    let only = plan.phases_in(wanted.clone());
+    let mut spans = spans(plan, &rule.selection);
+    for (group, span) in spans.iter_mut().enumerate() {
+        let own = only.iter().find(|own| plan.group_at(*own.start()) == group);
+        let own = own.map_or(0..0, |own| own.start().index()..own.end().index() + 1);
+        let start = span.start.max(own.start);
+        *span = start..span.end.min(own.end).max(start);
+    }
+    let is_needed = |at: WindowId| {
+        let meets = |own: &RangeInclusive<Phase>| {
+            spans
+                .iter()
+                .any(|it| it.start.max(own.start().index()) < it.end.min(own.end().index() + 1))
+        };
+        rule.reaches(plan, at) && plan.windows[at.index()].phases.iter().any(meets)
+    };
+    let windows = (0..plan.windows.len() as u32).map(WindowId);
+    let windows = Vec::from_iter(windows.filter(|&at| is_needed(at)));
+    (spans, windows)
+}
+
 impl Loads {
+    /// Those of the trim at `index`. They also serve the balances, which read whole steps.
+    fn of_trim(
+        (model, read): (&Model, ReadTiles<'_>),
+        (rules, index): (&Rules, usize),
+        wanted: Range<u32>,
+        threads: Threads,
+    ) -> Result<Self, SimError> {
+        let (plan, selection) = (model.plan(), &rules.rules[index].selection);
+        let balances = rules.rules.iter().filter(|rule| rule.balances());
+        let needed = (balances.flat_map(|rule| steps_in(plan, rule, &wanted).1))
+            .fold(wanted.clone(), |all, WindowId(at)| all.start.min(at)..all.end.max(at + 1));
+        let selected = selection.windows(plan);
+        let windows = needed.start.max(selected.start)..needed.end.min(selected.end);
+        let shards = (0..plan.shards.len() as u32).map(ShardId);
+        let shards =
+            Vec::from_iter(shards.filter(|&it| selection.has_shard(it) && !windows.is_empty()));
+        let of_shard = |&shard: &ShardId| {
+            divided::measure((model, read), (rules, index), (shard, windows.clone()))
+        };
+        let each: Vec<_> = match threads {
+            Threads::Pool => shards.par_iter().map(of_shard).collect::<Result<_, _>>()?,
+            Threads::Own => shards.iter().map(of_shard).collect::<Result<_, _>>()?,
+        };
+        let divided = Divided::from_iter(each.into_iter().flatten());
+        let bytes = divided.values().map(|own| 2 * size_of_val(own) + size_of_val(&**own)).sum();
+        let (own_ns, idle, mean_ns) = Default::default();
+        let (bounds, total_ns) = (1.0..=1., 0.);
+        Ok(Self { windows: wanted, bytes, own_ns, idle, mean_ns, bounds, total_ns, divided })
+    }
+
     fn covers(&self, windows: &Range<u32>) -> bool {
         self.windows.start <= windows.start && windows.end <= self.windows.end
     }
@@ -204,28 +273,13 @@ impl Loads {
     /// The loads that the rule at `index` meets in some windows. Earlier balances must have been measured there.
     fn read(
         (plan, read): (&GraphPlan, ReadTiles<'_>),
-        (rules, index): (&[Rule], usize),
+        (all, index): (&Rules, usize),
         wanted: Range<u32>,
         threads: Threads,
     ) -> Result<Self, SimError> {
-        let (rule, only) = (&rules[index], plan.phases_in(wanted.clone()));
-        let (selection, mut spans) = (&rule.selection, spans(plan, &rule.selection));
-        for (group, span) in spans.iter_mut().enumerate() {
-            let own = only.iter().find(|own| plan.group_at(*own.start()) == group);
-            let own = own.map_or(0..0, |own| own.start().index()..own.end().index() + 1);
-            let start = span.start.max(own.start);
-            *span = start..span.end.min(own.end).max(start);
-        }
-        let is_needed = |at: WindowId| {
-            let meets = |own: &RangeInclusive<Phase>| {
-                spans
-                    .iter()
-                    .any(|it| it.start.max(own.start().index()) < it.end.min(own.end().index() + 1))
-            };
-            rule.reaches(plan, at) && plan.windows[at.index()].phases.iter().any(meets)
-        };
-        let windows = (0..plan.windows.len() as u32).map(WindowId);
-        let windows = Vec::from_iter(windows.filter(|&at| is_needed(at)));
+        let (rules, rule) = (&all.rules, &all.rules[index]);
+        let ((spans, windows), selection) = (steps_in(plan, rule, &wanted), &rule.selection);
+        let removing = Vec::from_iter(all.cuts().take(all.removing_cuts()));
         // Also gives the ranks and phases whose selected compute takes no time.
         let add_up = |read: ReadTiles<'_>, shard: ShardId, idle: &Idle| {
             let ranks = &plan.shards[shard.index()].ranks;
@@ -236,7 +290,7 @@ impl Loads {
             let (mut tracks, mut zeros) = (Vec::from_iter(ranks.iter().map(empty)), Idle::new());
             let earlier = rules[..index].iter().filter(|own| own.selection.has_shard(shard));
             let edits = earlier.clone().filter(|own| {
-                own.edits() && own.times == Times::Recorded || own.balance.has_idle(shard)
+                own.edits() && own.times != Times::Predicted || own.balance.has_idle(shard)
             });
             let edits = Vec::from_iter(edits);
             let scalings = Vec::from_iter(earlier.filter(|own| match own.change {
@@ -267,15 +321,18 @@ impl Loads {
                 }
             };
             let windows = windows.iter().copied().filter(|_| selection.has_shard(shard));
-            let (changed, plain): (Vec<_>, Vec<_>) = windows
-                .partition(|&at| !idle.is_empty() || edits.iter().any(|own| own.reaches(plan, at)));
+            let (changed, plain): (Vec<_>, Vec<_>) = windows.partition(|&at| {
+                !idle.is_empty()
+                    || removing.iter().any(|cuts| cuts.reach(plan, (at, shard)))
+                    || edits.iter().any(|own| own.reaches(plan, at))
+            });
             work::recorded(read, (shard, plain.iter().map(|at| at.0)), |work: Work<'_>| {
                 if work.class.kind == WorkKind::Compute && selection.has_region(work.class.region) {
                     work.each().for_each(&mut take);
                 }
             })?;
             for window in changed {
-                edited((plan, read), (shard, window), (rules, index, idle), &mut take)?;
+                edited((plan, read), (shard, window), (all, index, idle), &mut take)?;
             }
             let by_rank = FxHashMap::from_iter(ranks.iter().zip(&tracks));
             zeros.retain(|(rank, phase)| by_rank[rank].1[phase.index() - by_rank[rank].0] == 0);
@@ -342,20 +399,33 @@ impl Loads {
         let total_ns = sums.iter().map(|&(sum, ..)| sum).sum::<i128>() as f64 / ONE as f64;
         let bytes = size_of_val(&*mean_ns)
             + own_ns.iter().map(|own| size_of_val(own) + size_of_val(&*own.1)).sum::<usize>();
-        Ok(Self { windows: wanted, bytes, own_ns, idle, mean_ns, bounds, total_ns })
+        Ok(Self {
+            windows: wanted,
+            bytes,
+            own_ns,
+            idle,
+            mean_ns,
+            bounds,
+            total_ns,
+            divided: Divided::new(),
+        })
     }
 }
 
 impl Rules {
     fn are_measured_in(&self, windows: &Range<u32>) -> bool {
-        self.rules.iter().all(|rule| !rule.balances() || rule.balance.covers(windows))
+        self.rules.iter().all(|rule| !rule.needs_measuring() || rule.balance.covers(windows))
     }
 
     /// The windows to measure for the sake of some.
     fn blocks_of(&self, plan: &GraphPlan, windows: &Range<u32>) -> Range<u32> {
         let all = plan.windows.len() as u64;
         // Whether it moves too much work must not depend on how the run is divided.
-        if limits::may_balance_too_much(plan, self) {
+        // And a trim of balanced work needs the fractions that any earlier step may have left.
+        let trims_last = |own: &Rule| own.trims_across_windows && own.times == Times::Predicted;
+        if limits::may_balance_too_much(plan, self)
+            || self.rules.iter().any(trims_last) && self.rules.iter().any(Rule::balances)
+        {
             return 0..all as u32;
         }
         let block =
@@ -366,20 +436,25 @@ impl Rules {
     /// Measures those of its balances that are not yet.
     fn measure(
         &self,
-        (plan, read): (&GraphPlan, ReadTiles<'_>),
+        (model, read): (&Model, ReadTiles<'_>),
         windows: &Range<u32>,
         threads: Threads,
     ) -> Result<(), SimError> {
-        let mut moved_ns = 0.;
-        for (index, rule) in self.rules.iter().enumerate().filter(|own| own.1.balances()) {
+        let (plan, mut moved_ns) = (&**model.plan(), 0.);
+        let comes_last = |(_, it): &(_, &Rule)| !it.balances() && it.times == Times::Predicted;
+        let measured = self.rules.iter().enumerate().filter(|own| own.1.needs_measuring());
+        for (index, rule) in measured.sorted_by_key(comes_last) {
             let Balance { loads, recent } = &*rule.balance;
             let _turn = (threads == Threads::Own)
                 .then(|| recent.turn.lock().unwrap_or_else(PoisonError::into_inner));
             let own = match loads.get().cloned().or_else(|| recent.covering(windows)) {
                 Some(known) => known,
                 None => {
-                    let new =
-                        Loads::read((plan, read), (&self.rules, index), windows.clone(), threads)?;
+                    let (place, windows) = ((self, index), windows.clone());
+                    let new = match rule.balances() {
+                        true => Loads::read((plan, read), place, windows, threads)?,
+                        false => Loads::of_trim((model, read), place, windows, threads)?,
+                    };
                     limits::check_work(plan, self, moved_ns + new.total_ns)?;
                     let new = Arc::new(new);
                     recent.add(new.clone());
@@ -396,7 +471,7 @@ impl Rules {
     /// The same rules, with balances that are good for at least some windows.
     pub(crate) fn balanced_in(
         &self,
-        (plan, read): (&GraphPlan, ReadTiles<'_>),
+        (model, read): (&Model, ReadTiles<'_>),
         windows: &Range<u32>,
         threads: Threads,
     ) -> Result<Cow<'_, Self>, SimError> {
@@ -404,10 +479,10 @@ impl Rules {
             return Ok(Cow::Borrowed(self));
         }
         let mut copy = self.clone();
-        for Rule { balance, .. } in copy.rules.iter_mut().filter(|rule| rule.balances()) {
+        for Rule { balance, .. } in copy.rules.iter_mut().filter(|rule| rule.needs_measuring()) {
             *balance = Arc::new(Balance { loads: OnceLock::new(), recent: balance.recent.clone() });
         }
-        copy.measure((plan, read), &self.blocks_of(plan, windows), threads)?;
+        copy.measure((model, read), &self.blocks_of(model.plan(), windows), threads)?;
         Ok(Cow::Owned(copy))
     }
 }
@@ -415,11 +490,10 @@ impl Rules {
 impl Model {
     /// Reads what its `--balance` and `--mend` clauses need in all windows, once, on rayon's current pool.
     pub fn measure(&self, read: ReadTiles<'_>) -> Result<(), SimError> {
+        // Stalls are removed before work is balanced.
+        self.measure_mends(read)?;
         let all = 0..self.plan().windows.len() as u32;
-        for variant in &self.variants {
-            variant.measure((self.plan(), read), &all, Threads::Pool)?;
-        }
-        self.measure_mends(read)
+        self.variants.iter().try_for_each(|own| own.measure((self, read), &all, Threads::Pool))
     }
 
     pub fn is_balanced_in(&self, windows: &Range<u32>) -> bool {
@@ -444,7 +518,7 @@ impl Model {
     ) -> Result<Arc<Self>, SimError> {
         let mut copy = self.clone();
         for (at, variant) in self.variants.iter().enumerate() {
-            if let Cow::Owned(rules) = variant.balanced_in((self.plan(), read), windows, threads)? {
+            if let Cow::Owned(rules) = variant.balanced_in((self, read), windows, threads)? {
                 Arc::make_mut(&mut copy).variants[at] = rules;
             }
         }

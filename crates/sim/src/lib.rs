@@ -10,6 +10,7 @@ mod balance;
 mod calibration;
 mod detail;
 mod digest;
+mod divided;
 mod effects;
 mod engine;
 mod local;
@@ -52,8 +53,8 @@ pub use replay::{Replayer, Source, Walk, Walked};
 pub use rerun::{Probe, Rerun, Wait};
 pub use ripplecast_tile::{Arrival, WaitKind};
 pub use scenario::{
-    Clause, ClauseKind, Costs, NoiseClock, Scenario, ScenarioError, Shorten, Sweep, Variants,
-    duration_ns, percent,
+    Clause, ClauseKind, Costs, NoiseClock, Origins, Scenario, ScenarioError, Shorten, Sweep,
+    Variants, duration_ns, percent,
 };
 pub use tolerance::LatencySearch;
 pub use totals::{RankTotals, RegionTotals, Totals, TotalsPlan};

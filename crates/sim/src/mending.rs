@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::loss::{Column, LossTable, Mend, TimeKind};
 use crate::model::{Rule, Rules};
-use crate::scenario::changes::Change;
+use crate::scenario::changes::{Change, REMOVING_ROUND, Times};
 use crate::{Costs, Model, ReadTiles, Scenario, SimError, Source, WorkSource};
 
 /// The work that one round of `--mend` is measured on: the trace with every change that comes before it.
@@ -108,17 +108,24 @@ impl Model {
     }
 
     fn unmended(&self, rules: &Rules, place: usize) -> Unmended {
-        if place == 0 && self.has_recorded_work(rules) {
+        let round = rounds(&rules.rules).into_iter().nth(place).expect("it has such a round");
+        let kept = || &**rules.mended.as_ref().expect("a change comes first");
+        let (scenario, end) = if round == REMOVING_ROUND {
+            if !rules.rules.iter().any(|rule| rule.times == Times::Removal && rule.edits()) {
+                return Unmended::default();
+            }
+            // What has come out of single events must not come out again.
+            let shorten = kept().origins.iter().flat_map(|own| own.shorten.clone()).collect();
+            (Scenario { shorten, ..Scenario::default() }, None)
+        } else if place == 0 && self.has_recorded_work(rules) {
             return Unmended::default();
-        }
-        let mut scenario = Scenario::clone(rules.mended.as_ref().expect("a change comes first"));
-        let earlier = BTreeSet::from_iter(rounds(&rules.rules).into_iter().take(place));
-        let mut each = rules.rules.iter().filter_map(round_of);
-        scenario.mend.retain(|_| earlier.contains(&each.next().expect("a clause has one rule")));
-        Unmended {
-            scenario: serde_json::to_string(&scenario).expect("a scenario is plain data"),
-            end: rules.end.as_ref().map(|(end, _)| *end),
-        }
+        } else {
+            let mut scenario = kept().clone();
+            scenario.mend.retain(|clause| clause.round() < round);
+            (scenario, rules.end.as_ref().map(|(end, _)| *end))
+        };
+        let scenario = serde_json::to_string(&scenario).expect("a scenario is plain data");
+        Unmended { scenario, end }
     }
 
     /// Measures each round of `--mend` whose table `table_of` gives, first to last.
@@ -154,9 +161,16 @@ impl Model {
     /// Reads the whole trace for the table of each round that is not measured yet, on rayon's current pool.
     pub fn measure_mends(&self, read: ReadTiles<'_>) -> Result<(), SimError> {
         for (rules, place) in self.unmeasured_rounds() {
-            let before = Rules { cuts: rules.cuts[..place].to_vec(), ..rules.clone() };
-            let source = WorkSource { model: self, rules: &before, read, by_events: false };
-            let (work, table) = (self.unmended(rules, place), Arc::new(LossTable::read(&source)?));
+            let work = self.unmended(rules, place);
+            let table_of = |model: &Self, rules: &Rules| {
+                LossTable::read(&WorkSource { model, rules, read, by_events: false })
+            };
+            let table = Arc::new(if place < rules.removing_cuts() {
+                let (_, recording) = work.model(self.plan())?;
+                table_of(&recording, &recording.variants[0])?
+            } else {
+                table_of(self, &Rules { cuts: rules.cuts[..place].to_vec(), ..rules.clone() })?
+            });
             self.take_tables(|other| Ok::<_, SimError>((*other == work).then(|| table.clone())))?;
         }
         Ok(())

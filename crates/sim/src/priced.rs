@@ -13,7 +13,7 @@ use crate::effects::{Effect, Effects, HALF, ONE, scale};
 use crate::model::Rules;
 use crate::scenario::changes::{Change, Times};
 use crate::scenario::edits;
-use crate::{Costs, Model, balance};
+use crate::{Costs, Model};
 
 /// The cost of an edge that model costs leave out.
 pub(crate) const LEFT_OUT: i64 = -1;
@@ -73,14 +73,9 @@ impl Pricing {
         let classes: Vec<_> = tile.actions.iter().flat_map(classes_of).collect();
         let mut effects = Effects::new(rules, shard, &classes);
         let noise = Vec::with_capacity(tile.entries());
-        let mut all = Self { lengths: Lengths::of(tile), noise, ..Self::default() };
-        let mut owed = edits::Owed::new();
-        let mut edit = |times: Times, lengths: &mut Lengths| {
-            let own = rules.rules.iter().filter(|rule| rule.times == times);
-            edits::apply(own, (model.plan(), shard, tile), lengths, &mut owed);
-        };
-        edit(Times::Recorded, &mut all.lengths);
-        balance::fill_idle(&rules.rules, (model.plan(), shard, tile), &mut all.lengths);
+        let (place, mut owed) = ((&**model.plan(), (window, shard), tile), edits::Owed::new());
+        let lengths = edits::recorded((rules, rules.rules.len()), place, &mut owed);
+        let mut all = Self { lengths, noise, ..Self::default() };
         let Lengths { gap_ns, residual_ns, cost_ns } = &mut all.lengths;
         let (network, by_model) = (&rules.network, model.costs() == Costs::Model);
         let prices: Vec<_> = tile.links.iter().map(|link| link_price(model, rules, link)).collect();
@@ -166,8 +161,10 @@ impl Pricing {
                 }
             }
         }
-        edit(Times::Predicted, &mut all.lengths);
-        rules.cuts().for_each(|cuts| cuts.in_events(ranks, (window, tile), &mut all.lengths));
+        edits::apply((&rules.rules, Times::Predicted), place, &mut all.lengths, &mut owed);
+        for cuts in rules.cuts().skip(rules.removing_cuts()) {
+            cuts.in_events(ranks, (window, tile), &mut all.lengths);
+        }
         all
     }
 }

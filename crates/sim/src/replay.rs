@@ -259,6 +259,7 @@ impl Walk {
             return Ok(None);
         }
         // The detail needs it later.
+        self.run.measure_mends()?;
         let model =
             &model.balanced_in(&(window.0..window.0 + 1), &|it| self.run.source.read(it))?;
         let keeps = if detail { Keeps::Detail } else { Keeps::Tallies };

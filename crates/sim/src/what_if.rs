@@ -31,7 +31,7 @@ impl Replayer {
 
     /// Asks the source for the tables that another scenario's `--mend` clauses need.
     pub fn ask_for_tables(&self, scenario: &Scenario) -> Result<(), SimError> {
-        match scenario.mend.is_empty() {
+        match scenario.mend.is_empty() && scenario.origins.iter().all(|it| it.mend.is_empty()) {
             true => Ok(()),
             false => self.model_of(scenario)?.take_tables(|work| self.source.table_of(work)),
         }

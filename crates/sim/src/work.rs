@@ -109,6 +109,10 @@ fn tile(
         .ok_or(SimError::Inconsistent("no such tile"))
 }
 
+pub(crate) fn detail(read: ReadTiles<'_>, at: WindowId, shard: ShardId) -> Result<Tile, SimError> {
+    Ok(Tile::decode(&tile(read, at, shard, Part::Detail)?)?)
+}
+
 /// Hands over the recorded work in some windows of one shard, compute of no length included.
 pub(crate) fn recorded(
     read: ReadTiles<'_>,
@@ -472,7 +476,7 @@ impl WorkSource<'_> {
         windows: &Range<u32>,
         take: impl FnOnce(&WorkSource<'_>) -> Result<T, SimError>,
     ) -> Result<T, SimError> {
-        let rules = &*self.rules.balanced_in((self.plan(), self.read), windows, Threads::Pool)?;
+        let rules = &*self.rules.balanced_in((self.model, self.read), windows, Threads::Pool)?;
         take(&WorkSource { rules, ..*self })
     }
 
@@ -503,7 +507,7 @@ impl WorkSource<'_> {
         mut take: impl FnMut(Work<'_>),
     ) -> Result<bool, SimError> {
         let (Self { model, rules, read, by_events }, plan) = (*self, self.plan());
-        let rules = &*rules.balanced_in((plan, read), &windows, Threads::Own)?;
+        let rules = &*rules.balanced_in((model, read), &windows, Threads::Own)?;
         let ranks = &plan.shards[shard.index()].ranks;
         let mut reader = Reader { with_transfers, pieces, ..Reader::default() };
         // Under one shard's name it keeps a single wiring, which the thread's next shard may well repeat.

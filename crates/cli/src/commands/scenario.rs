@@ -8,7 +8,6 @@ use anyhow::{Context, ensure};
 use clap::Args;
 use ripplecast_api::{Scenario, StallAt};
 use ripplecast_sim::{Clause, Variants};
-use ripplecast_trace::{RankId, Step};
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
 
@@ -120,16 +119,5 @@ fn read_text(path: &Path) -> anyhow::Result<String> {
 }
 
 pub fn stall_at(text: &str) -> anyhow::Result<StallAt> {
-    if let Ok(step) = text.parse() {
-        return Ok(StallAt { step: Step(step), rank: None, group: None });
-    }
-    let Clause(mut settings) = text.parse()?;
-    let mut take = |key| {
-        let number = settings.remove(key).map(|digits| digits.parse()).transpose();
-        number.with_context(|| format!("{key} is no whole number"))
-    };
-    let (step, rank) = (take("step")?.context("it needs step")?, take("rank")?);
-    let group = take("group")?;
-    ensure!(settings.is_empty(), "it takes only step, rank and group");
-    Ok(StallAt { step: Step(step), rank: rank.map(RankId), group })
+    Ok(StallAt::try_from(&Clause::of_stall(text)?)?)
 }

@@ -4,6 +4,7 @@ mod absent_data;
 mod accidents;
 mod backups;
 mod capacity;
+mod combined;
 mod containers;
 mod description;
 mod diff;

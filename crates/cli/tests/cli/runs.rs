@@ -173,7 +173,8 @@ fn servers_that_join_later_take_part_in_a_stored_traces_runs() {
         logs.flat_map(std::fs::read_to_string).any(|log| log.contains("build::spread"))
     };
     eventually("the trace was spread", is_spread);
-    eventually("all servers took part", || run(each[0])["servers"] == 6);
+    // The noise keeps one clock here, so only the last run has a segment for every server.
+    eventually("all servers took part", || run(each[2])["servers"] == 6);
     for fault in [None, Some((4, Signal::STOP)), Some((4, Signal::KILL)), Some((1, Signal::KILL))] {
         fault.inspect(|&(server, signal)| site.signal(server, signal));
         for (flags, before) in each.iter().zip(&before) {

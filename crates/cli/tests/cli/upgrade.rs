@@ -10,7 +10,19 @@ use serde_json::{Value, json};
 
 use crate::support::{Site, eventually, int};
 
-const RELEASES: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
+const RELEASES: [&str; 5] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"];
+
+/// Its random noise restarts elsewhere now, so it has only what its release stored.
+const NOISY: &str = "run-3";
+
+fn stores_totals(said: &Value) -> bool {
+    text(&said["release"]) < "0.3.0"
+}
+
+/// Since 0.5.0, a cluster's folders show that they are copies, and go on as a new cluster.
+fn keeps_tokens(site: &Site, said: &Value) -> bool {
+    site.cluster.is_none() || text(&said["release"]) < "0.5.0"
+}
 
 /// A site with both stored copies, and what the release said about the one called `name`.
 pub fn stored(release: &str, name: &str) -> (Site, Value) {
@@ -63,7 +75,7 @@ fn assert_old_waits_are_kept(site: &Site, said: &Value, is_asked: fn(&str) -> bo
     let waits = |run: &str| site.json(&format!("waits {run}"))["ranks"].take();
     for (run, ranks) in said["ranks"].as_object().into_iter().flatten() {
         let then = find(said, "run", &json!(run));
-        if !is_asked(text(&then["trace"])) {
+        if !is_asked(text(&then["trace"])) || run == NOISY && !stores_totals(said) {
             continue;
         }
         let (now, mut ranks) = (waits(run), ranks.clone());
@@ -76,7 +88,7 @@ fn assert_old_waits_are_kept(site: &Site, said: &Value, is_asked: fn(&str) -> bo
                     waits(text(&successor["run"]))
                 }
                 // Its noise falls otherwise now. Without detail, both are the rank that was waited for.
-                "run-15" => ranks.clone(),
+                "run-15" | NOISY => ranks.clone(),
                 _ => {
                     assert_eq!(find(&LATER, "run", &then["run"])["digest"], then["digest"]);
                     LATER["ranks"][run].clone()
@@ -105,10 +117,11 @@ fn assert_old_runs_are_kept(site: &Site, said: &Value) {
     for (run, steps) in said["steps"].as_object().unwrap() {
         assert_eq!(times(&site.json(&format!("steps {run}"))["steps"]), times(steps));
     }
-    let waits = site.json("waits run-3");
-    let waits: Value =
-        waits["ranks"].as_array().unwrap().iter().map(|it| it["waiting_ns"].clone()).collect();
-    assert_eq!(waits, said["waits"]);
+    if stores_totals(said) {
+        let ranks = site.json(&format!("waits {NOISY}"))["ranks"].take();
+        let waits = ranks.as_array().unwrap().iter().map(|it| it["waiting_ns"].clone());
+        assert_eq!(Value::from_iter(waits), said["waits"]);
+    }
     assert_old_waits_are_kept(site, said, |trace| trace != "cg");
     assert_eq!(site.json("stalls run-1")["stalls"][0]["step"], 8);
     assert_eq!(site.json("compare run-3")["base"], "run-1");
@@ -135,14 +148,15 @@ fn assert_whole_but_cg(site: &Site, said: &Value) {
 
     assert_old_runs_are_kept(site, said);
     if said.get("ranks").is_some() {
-        let why = site.json("why run-3 --step 8");
-        assert_eq!((&why["run"], &why["origin"]["rank"]), (&json!("run-3"), &json!(7)));
-    } else {
-        let no_detail = site.error("why run-3 --step 8");
-        let again = "`ripplecast run sea --jitter node=1,share=2% --seeds 3`";
-        assert!(no_detail.contains("earlier release") && no_detail.contains(again), "{no_detail}");
+        let why = site.json("why run-7 --step 8");
+        assert_eq!((&why["run"], &why["origin"]["rank"]), (&json!("run-7"), &json!(7)));
     }
-    assert_eq!(site.json("access revoke ana")["tokens"], 1);
+    let no_detail = site.error(&format!("why {NOISY} --step 8"));
+    let again = "`ripplecast run sea --jitter node=1,share=2% --seeds 3`";
+    assert!(no_detail.contains("earlier release") && no_detail.contains(again), "{no_detail}");
+    if keeps_tokens(site, said) {
+        assert_eq!(site.json("access revoke ana")["tokens"], 1);
+    }
     site.json("delete run-3");
 }
 
@@ -264,7 +278,7 @@ fn a_released_cluster_rebuilds_every_trace_by_itself() {
         });
         let mut as_ana = site.command("traces");
         as_ana.env("RIPPLECAST_TOKEN", text(&said["token"]));
-        assert!(as_ana.output().unwrap().status.success());
+        assert_eq!(as_ana.output().unwrap().status.success(), keeps_tokens(&site, &said));
         if let Some(submit) = said.get("submit") {
             let repeated: Value = site.client().post("/v1/runs", submit).unwrap();
             assert_eq!(repeated["run"], said["unfinished"]);

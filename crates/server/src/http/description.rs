@@ -64,7 +64,7 @@ fn allow_short_scenarios(schemas: &mut Map<String, Value>) {
     schemas["Clause"]["additionalProperties"] = setting.clone();
     schemas["Sweep"]["properties"]["values"]["items"] = setting;
     let fields = &mut schemas["Scenario"]["properties"];
-    for flag in Scenario::CLAUSE_FLAGS {
+    for flag in Scenario::CLAUSE_FLAGS.into_iter().chain(["remove-stall"]) {
         let clauses = json!({ "anyOf": [{ "type": "array", "items": clause }, clause] });
         fields[flag.replace('-', "_")] = clauses.clone();
         fields[flag] = clauses;

@@ -1,11 +1,10 @@
 //! Submitting scenarios. One that removes a stall first asks where that began.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Query, State};
-use ripplecast_api::{ApiError, RunInfo, RunRequest, Wait};
+use ripplecast_api::{ApiError, RunInfo, RunRequest, Scenario, StallAt, Wait};
 use ripplecast_trace::words::shorten;
 use utoipa_axum::routes;
 
@@ -38,37 +37,40 @@ async fn submit_run(
     let trace = catalogue.find_trace(&caller, &request.trace)?;
     trace.check_has_events()?;
     add_flags(&mut request)?;
-    let stalls = std::mem::take(&mut request.remove_stalls);
-    if stalls.len() > MAX_REMOVED_STALLS {
-        return Err(ApiError::invalid(format!(
-            "a run removes at most {MAX_REMOVED_STALLS} stalls"
-        ))
-        .into());
-    }
-    let mut removed = BTreeSet::new();
-    for stall in stalls {
-        for removal in
-            run::removals(&server, find_run(&catalogue, &caller, &request.trace)?, stall).await?
-        {
-            // One origin may lie behind several stalls, and must be taken out only once.
-            if removed.insert(removal.place()) {
-                removal.add_to(&mut request.scenario);
-            }
+    request.scenario.remove_stall.extend(request.remove_stalls.drain(..).map(Into::into));
+    request.scenario.origins = match stalls_of(&request.scenario)? {
+        stalls if stalls.is_empty() => None,
+        stalls => {
+            let recorded = find_run(&catalogue, &caller, &request.trace)?;
+            Some(run::origins(&server, recorded, stalls).await?)
         }
-    }
+    };
     follow(&server, run::submit(&server, caller, trace, request).await?, wait).await
 }
 
+fn stalls_of(scenario: &Scenario) -> Result<Vec<StallAt>, ApiError> {
+    if scenario.remove_stall.len() > MAX_REMOVED_STALLS {
+        let cause = format!("a run removes at most {MAX_REMOVED_STALLS} stalls");
+        return Err(ApiError::invalid(cause));
+    } else if scenario.remove_stall.is_empty() && scenario.origins.is_some() {
+        return Err(ApiError::invalid("the scenario has origins, and no stall that they are of")
+            .cure("leave out origins, or give remove_stall"));
+    }
+    let read = |clause| {
+        StallAt::try_from(clause)
+            .map_err(|error| ApiError::invalid(format!("--remove-stall {clause}: {error}")))
+    };
+    scenario.remove_stall.iter().map(read).collect()
+}
+
 fn add_flags(request: &mut RunRequest) -> Result<(), ApiError> {
-    for pair in std::mem::take(&mut request.flags).chunks(2) {
+    let (words, mut flags) = (std::mem::take(&mut request.flags), Vec::new());
+    for pair in words.chunks(2) {
         let (Some(flag), Some(text)) = (pair[0].strip_prefix("--"), pair.get(1)) else {
             let cause = format!("{:?} is no flag with its text", shorten(&pair[0]));
             return Err(ApiError::invalid(cause).cure(r#"write them as ["--jitter", "share=2%"]"#));
         };
-        request
-            .scenario
-            .add_flag(flag, text)
-            .map_err(|error| ApiError::invalid(error.to_string()))?;
+        flags.push((flag, text.as_str()));
     }
-    Ok(())
+    request.scenario.add_flags(flags).map_err(|error| ApiError::invalid(error.to_string()))
 }

@@ -56,7 +56,7 @@ pub(crate) use published::{is_former, open_with};
 pub(crate) use record::shapes;
 pub use record::{Stretch, summary};
 pub(crate) use record::{has_comparable_digest, has_stored_totals, is_outdated, model_version};
-pub(crate) use removals::removals;
+pub(crate) use removals::origins;
 pub use spec::{Gives, Spec, as_recorded, submit, submit_for};
 pub use tables::Keepers;
 

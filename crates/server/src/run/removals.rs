@@ -1,17 +1,36 @@
 //! Finds what `--remove-stall` takes out, here or on a server that has the memory.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ripplecast_api::queries::{Verdict, WhyQuery};
 use ripplecast_api::{ApiError, RunId, StallAt};
 use ripplecast_blame::Removal;
 use ripplecast_net::Request;
+use ripplecast_sim::{Origins, Scenario};
 use ripplecast_trace::{RankId, Step};
 use serde::{Deserialize, Serialize};
 
 use crate::{Server, memory, query};
 
-pub(crate) async fn removals(
+pub(crate) async fn origins(
+    server: &Arc<Server>,
+    recorded: RunId,
+    stalls: Vec<StallAt>,
+) -> Result<Origins, ApiError> {
+    // One origin may lie behind several stalls, and must be taken out only once.
+    let mut by_place = BTreeMap::new();
+    for stall in stalls {
+        for removal in removals(server, recorded, stall).await? {
+            let most = by_place.entry(removal.place()).or_insert_with(|| removal.clone());
+            *most = removal.max(most.clone());
+        }
+    }
+    let Scenario { shorten, mend, .. } = Removal::scenario(&Vec::from_iter(by_place.into_values()));
+    Ok(Origins { shorten, mend })
+}
+
+async fn removals(
     server: &Arc<Server>,
     recorded: RunId,
     StallAt { step, rank, group }: StallAt,

@@ -52,6 +52,8 @@ pub(crate) struct Rule {
     pub times: Times,
     /// Whether the selected regions have compute blocks. If not, a delay goes into a gap.
     pub has_compute: bool,
+    /// Whether it trims pieces, and the end of a window may divide one.
+    pub trims_across_windows: bool,
     pub balance: Arc<Balance>,
 }
 
@@ -68,6 +70,11 @@ impl Rule {
     /// Whether it changes how long work takes, before any `--mend` and apart from noise.
     pub fn changes_lengths(&self) -> bool {
         !matches!(self.change, Change::Jitter { .. } | Change::Mend(_))
+    }
+
+    /// Whether what it does in a tile depends on others, which must be read first.
+    pub fn needs_measuring(&self) -> bool {
+        self.balances() || self.trims_across_windows
     }
 
     /// Whether it changes single events.
@@ -123,7 +130,8 @@ pub(crate) struct Rules {
     /// If it is an end of the range of a change of network: which, and the networks that may have been recorded.
     pub end: Option<(End, Vec<Rival>)>,
     pub node_links: Option<NodeLinks>,
-    /// What shortens it last: each round of `--mend` once it is measured, and then a question's own.
+    /// Each round of `--mend` once it is measured, and then a question's own. They come after all other
+    /// changes, but for a first one that [removes stalls](Self::removing_cuts).
     pub cuts: Vec<Arc<OnceLock<Arc<Cuts>>>>,
     /// Its scenario without the noise, if a round of `--mend` comes after another change.
     pub mended: Option<Arc<Scenario>>,
@@ -176,6 +184,11 @@ impl Rules {
         self.cuts.iter().map(|cuts| &**cuts.get().expect("a model is measured before it is used"))
     }
 
+    /// How many of the cuts come before all other changes: one, if a removed stall lies in many events.
+    pub fn removing_cuts(&self) -> usize {
+        usize::from(self.rules.iter().any(|own| own.times == Times::Removal && !own.edits()))
+    }
+
     /// Whether a tile has a change that its program cannot show: one to a single event, or a factor
     /// that is too large for the kernel, or any that cuts come after.
     pub fn changes_an_event(&self, plan: &GraphPlan, window: WindowId, shard: ShardId) -> bool {
@@ -183,6 +196,7 @@ impl Rules {
             assert!(!rule.balance.is_measured_elsewhere(window), "a task keeps to its windows");
             (rule.edits() && rule.program_trim().is_none()
                 || rule.balance.has_idle(shard)
+                || rule.balance.has_divided((window, shard))
                 || rule.balances() && self.most_factor(shard) > MAX_KERNEL_FACTOR)
                 && rule.reaches(plan, window)
         }) || self.cuts.iter().filter_map(|cuts| cuts.get()).any(|cuts| {
@@ -282,6 +296,9 @@ impl Model {
         scenario: &Scenario,
         end: Option<End>,
     ) -> Result<Self, ScenarioError> {
+        if !scenario.remove_stall.is_empty() && scenario.origins.is_none() {
+            return refuse("the origins of the stalls to remove have not been found yet");
+        }
         let changes = Changes::read(scenario)?;
         let network_note = changes.check_network(plan.network)?;
         let mut rules = Vec::new();
@@ -297,7 +314,7 @@ impl Model {
                 .any(|(id, region)| region.has_compute && selection.has_region(RegionId(id)));
             if let Change::Jitter { pattern, sharing } = change {
                 let mut pattern = pattern.clone();
-                restarts.push(pattern.restart_among(sharing.owners(&plan, &selection)));
+                restarts.push(pattern.restart(&plan, *sharing, &selection));
                 patterns.push(pattern);
             }
             if *change == Change::Balance {
@@ -308,6 +325,8 @@ impl Model {
                 change: change.clone(),
                 times: *times,
                 has_compute,
+                trims_across_windows: matches!(change, Change::Trim { of, .. } if of.in_pieces().is_some())
+                    && plan.windows.iter().rev().skip(1).any(|window| !window.cut),
                 balance: Arc::default(),
             });
         }

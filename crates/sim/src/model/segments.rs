@@ -1,22 +1,20 @@
 //! Where a run may be divided: in time into segments, and between shards into partitions.
 
 use ripplecast_tile::GraphPlan;
-use ripplecast_trace::Nanos;
 
-use crate::noise::restart::{Restart, Span};
+use crate::noise::restart::Restart;
 use crate::scenario::Costs;
 
 /// Noise and NICs start afresh with a segment, so then only cuts that the trace alone fixes may end one.
 pub(super) fn segment_starts(plan: &GraphPlan, restarts: &[Restart], costs: Costs) -> Vec<u32> {
     let has_memory = !restarts.is_empty() || costs == Costs::Model;
-    let (mut starts, mut started, mut cuts) = (vec![0], Nanos::ZERO, 0);
+    let (mut starts, mut cuts) = (vec![0], 0);
     for (next, window) in (1..plan.windows.len() as u32).zip(&plan.windows) {
         let may_end = window.cut && (window.fixed || !has_memory);
         cuts += u32::from(may_end);
-        let span = Span { ns: (window.end - started).0, cuts };
-        if may_end && restarts.iter().all(|restart| restart.may_follow(span)) {
+        if may_end && Restart::all_allow(restarts, cuts, next) {
             starts.push(next);
-            (started, cuts) = (window.end, 0);
+            cuts = 0;
         }
     }
     starts

@@ -1,9 +1,15 @@
-//! How often a source of noise may restart.
+//! Where noise may restart.
 //!
-//! A restart forgets where the job stood among the detours, which moves the run by up to about one
-//! detour. The rule keeps that within 1% of the time that the noise adds, as `benches/restarts.py`
-//! measures it. It reads the trace's fixed cuts and the noise, and nothing else: a further
-//! change must meet the same detours, or its effect would be lost among theirs.
+//! Random noise has no memory, so all that a restart forgets is which detours were under way at its
+//! cut. That depends on how long each rank had waited there, and may decide all that the noise costs
+//! until the next cut: a step that begins with exchanges passes any such detour on to everyone.
+//! So restarts are rare among the cuts, which keeps them within 1% of the time that the noise adds,
+//! as `benches/restarts.py` measures it.
+//!
+//! The rule counts cuts and reads no times. It so holds however other changes shorten the steps, and
+//! a further change meets the same detours, among which its effect would otherwise be lost.
+
+use std::ops::Range;
 
 use ripplecast_tile::GraphPlan;
 use ripplecast_trace::RankId;
@@ -11,63 +17,42 @@ use ripplecast_trace::RankId;
 use super::{Pattern, Sharing};
 use crate::scenario::select::Selection;
 
-/// Noise is *crowded* if about so many ranks or nodes are in a long detour at any time. Then every
-/// cut meets one, and no one phase matters.
-const CROWD: f64 = 8.;
-/// So many fixed cuts of crowded noise make a segment, however short they were in the recording.
-const CROWDED_CUTS: u32 = 4;
-/// A cut is followed by a lull about so many times as often as nobody is in a detour.
-const LULL_CHANCE: f64 = 3.;
-const SHORTEST_CUT_NS: f64 = 1000.;
-/// The share of the noise's time that lost lulls may add.
-const ALLOWANCE: f64 = 0.005;
-/// The recorded length of a segment, in longest detours.
-const RANDOM_DETOURS: i64 = 50;
-const CROWDED_DETOURS: i64 = 100;
-
-/// A segment as far as one of its fixed cuts, in the recording.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Span {
-    pub ns: i64,
-    pub cuts: u32,
-}
+/// The fewest fixed cuts in a segment. It is a prime, so that restarts keep no rhythm with the job.
+const SEGMENT_CUTS: u32 = 127;
+/// No job passes cuts faster.
+const SHORTEST_CUT_NS: f64 = 100.;
+/// The share of a crowd's cuts that may come while nobody is in a detour.
+const CUTS_IN_LULLS: f64 = 0.002;
 
 /// When one source may restart.
 #[derive(Clone, Debug)]
 pub(crate) enum Restart {
-    /// A segment lasts at least `least_ns`.
-    Crowded {
-        detour_ns: i64,
-        least_ns: i64,
-    },
-    Random {
-        detour_ns: i64,
-    },
+    /// So many ranks are in detours that some always are, as they are when a segment begins.
+    Crowded,
+    /// A segment begins with no detour under way. Otherwise, so many are on average.
+    Sparse { under_way: f64 },
+    /// Noise in some steps keeps one clock through their windows, and arrives there with detours under way.
+    Outside(Range<u32>),
     /// Repeating detours can delay some rounds of work until they last whole periods, and then keep
-    /// falling into the same waits, even in a crowd. Every restart would undo that. Any change of pace
-    /// can bring it about, and a trace's cuts do not show whether it can happen.
+    /// falling into the same waits. Every restart would undo that. And a detour that counts only in
+    /// some regions can last through any number of cuts.
     Never,
 }
 
 impl Restart {
-    pub fn may_follow(&self, span: Span) -> bool {
-        match self {
-            Self::Crowded { detour_ns, least_ns } => {
-                span.cuts >= CROWDED_CUTS && span.ns >= *least_ns
-                    || span.ns / CROWDED_DETOURS >= *detour_ns
-            }
-            Self::Random { detour_ns } => span.ns / RANDOM_DETOURS >= *detour_ns,
+    /// Whether a segment of so many fixed cuts may end before the window `next`.
+    pub fn all_allow(sources: &[Self], cuts: u32, next: u32) -> bool {
+        let sparse =
+            |own: &Self| if let &Self::Sparse { under_way } = own { under_way } else { 0. };
+        // While a cut waits out some detours others begin, so one quiet start spares several cuts.
+        let spared = libm::exp(sources.iter().map(sparse).sum::<f64>() - 1.).max(1.);
+        sources.iter().all(|own| match own {
+            Self::Crowded => cuts >= SEGMENT_CUTS,
+            Self::Sparse { .. } => f64::from(cuts / SEGMENT_CUTS) >= spared,
+            Self::Outside(windows) => next <= windows.start || windows.end <= next,
             Self::Never => false,
-        }
+        })
     }
-}
-
-/// Now and then nobody in a crowd is in a detour, and the job races through cut after cut. A restart
-/// ends such a lull. This is the length of a segment that keeps the loss within its allowance.
-fn least_crowded_ns(detour_ns: i64, crowd: f64) -> i64 {
-    let lull_ns = detour_ns as f64 / crowd;
-    let cuts_in_lulls = (LULL_CHANCE * libm::exp(-crowd) * lull_ns / SHORTEST_CUT_NS).min(1.);
-    if cuts_in_lulls > ALLOWANCE { (lull_ns * cuts_in_lulls / ALLOWANCE) as i64 } else { 0 }
 }
 
 impl Sharing {
@@ -87,20 +72,22 @@ impl Sharing {
 }
 
 impl Pattern {
-    /// Fits it to the number of ranks or nodes that have detours of their own.
-    pub fn restart_among(&mut self, owners: usize) -> Restart {
-        let (detour_ns, share) = self.longest();
-        let crowd = owners as f64 * share;
-        let (is_crowded, least_ns) = (crowd >= CROWD, least_crowded_ns(detour_ns, crowd));
-        match self {
-            // In a crowd some detours are under way at every cut. Otherwise a cut shows that none is.
-            Self::Random { lead_ns, .. } if is_crowded => {
-                *lead_ns = detour_ns;
-                Restart::Crowded { detour_ns, least_ns }
-            }
-            Self::Random { .. } => Restart::Random { detour_ns },
-            Self::Cycle(_) => Restart::Never,
-        }
+    /// Also decides whether its segments begin with detours under way.
+    pub fn restart(&mut self, plan: &GraphPlan, sharing: Sharing, of: &Selection) -> Restart {
+        let Self::Random { detour_ns, mean_gap_ns, lead_ns, .. } = self else {
+            return Restart::Never;
+        };
+        let under_way = sharing.owners(plan, of) as f64 * *detour_ns as f64 / *mean_gap_ns as f64;
+        // In a lull the job races through cut after cut, and a start among detours would end that.
+        let in_lulls = libm::exp(-under_way) * *detour_ns as f64 / SHORTEST_CUT_NS;
+        let restart = match of.limits() {
+            [_, true, _] => Restart::Outside(of.windows(plan)),
+            [_, _, true] => Restart::Never,
+            _ if in_lulls <= CUTS_IN_LULLS => Restart::Crowded,
+            _ => return Restart::Sparse { under_way },
+        };
+        *lead_ns = *detour_ns;
+        restart
     }
 
     /// Its longest detour, and the share of the time in detours, each weighted by its length against that.

@@ -1,8 +1,10 @@
 //! One variant of a scenario with its values read and checked, before it meets a trace.
 
-use ripplecast_tile::{LogGps, Network};
+use std::cmp::Reverse;
+use std::mem::discriminant;
 
-use ripplecast_tile::WorkKind;
+use itertools::Itertools;
+use ripplecast_tile::{LogGps, Network, WorkKind};
 use serde::Serialize;
 
 use super::reader::{Reader, missing};
@@ -22,6 +24,8 @@ const MAX_JITTERS: usize = 32;
 pub(super) const MAX_BALANCES: usize = 8;
 /// Each round of `--mend` reads the whole trace.
 const MAX_ROUNDS: u32 = 64;
+/// That of the mends which remove stalls. It comes before all other changes.
+pub(crate) const REMOVING_ROUND: u32 = 0;
 /// A second for each kilobyte.
 const MAX_PER_BYTE_FS: i64 = 1_000_000_000_000;
 const MAX_LATENCY_NS: i64 = 86_400_000_000_000;
@@ -66,6 +70,8 @@ impl Trimmed {
 /// The lengths that a `--shorten`, `--trim` or `--balance` goes by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub(crate) enum Times {
+    /// It takes a stall's origin out of the trace, before anything else.
+    Removal,
     /// It mends the trace, and the other changes apply to what is left.
     Recorded,
     /// It mends what the other changes have made of the trace, before noise.
@@ -86,6 +92,23 @@ pub(crate) enum Change {
     Mend(Scope),
 }
 
+impl Change {
+    /// Those of one flag apply in this order, however they were written. Jitters and balances keep theirs.
+    fn order(&self) -> (u64, i64, i64) {
+        match *self {
+            // Products and shares are rounded.
+            Self::SlowComm { factor, .. }
+            | Self::SlowCompute { factor }
+            | Self::SlowIo { factor }
+            | Self::ShortenCompute { share: factor }
+            | Self::Mend(Scope { of: Mended::Share(factor), .. }) => (factor.to_bits(), 1, 0),
+            // Of the trims that a length is over, the shortest so holds.
+            Self::Trim { of, over_ns, to_ns } => (of.in_pieces().is_some().into(), to_ns, over_ns),
+            _ => (0, 0, 0),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub(super) enum PathChange {
     AddLatency(i64),
@@ -99,6 +122,24 @@ pub(super) enum PathChange {
 }
 
 impl PathChange {
+    /// Values are set, then scaled and then added to, however the flags were written.
+    fn put_in_order(all: &mut [Self], flag: &str) -> Read<()> {
+        let order = |change: &Self| match *change {
+            Self::ScaleLatency(by) | Self::ScaleBandwidth(by) => Some((0, by.to_bits() as i64)),
+            Self::AddLatency(ns) => Some((1, ns)),
+            _ => None,
+        };
+        // The largest come first, so that nothing is rounded or held to zero on the way.
+        all.sort_by_key(|change| order(change).map(|(stage, size)| (stage, Reverse(size))));
+        let set = all.iter().filter(|change| order(change).is_none());
+        if set.array_combinations().any(|[a, b]| discriminant(a) == discriminant(b) && a != b) {
+            return refuse(format!(
+                "two --{flag} flags set one cost to different values; keep one"
+            ));
+        }
+        Ok(())
+    }
+
     fn apply(self, path: &mut LogGps) {
         let per_byte = |fs: f64| libm::round(fs) as i64;
         match self {
@@ -211,6 +252,7 @@ impl Changes {
         let (rules, both_paths, off_node, of_nodes) = Default::default();
         let mut changes = Self { rules, costs, seed, noise_clock, both_paths, off_node, of_nodes };
         for (kind, (flag, clauses)) in KINDS.iter().zip(scenario.clause_lists()) {
+            let first = changes.rules.len();
             for clause in clauses {
                 match Reader::read(flag, clause, |reader| kind.read(reader))? {
                     Meaning::Rule(selector, change, times) => {
@@ -221,6 +263,23 @@ impl Changes {
                     Meaning::OffNode(Some(nodes), own) => changes.add_for_nodes(nodes, own)?,
                 }
             }
+            changes.rules[first..].sort_by_key(|(_, change, _)| change.order());
+        }
+        PathChange::put_in_order(&mut changes.both_paths, "loggp")?;
+        PathChange::put_in_order(&mut changes.off_node, "network")?;
+        if let Some((_, own)) = &mut changes.of_nodes {
+            PathChange::put_in_order(own, "network")?;
+        }
+        if let Some(origins) = &scenario.origins {
+            let mut removals = Self::read(&origins.scenario())?.rules;
+            for (_, change, times) in &mut removals {
+                *times = Times::Removal;
+                if let Change::Mend(scope) = change {
+                    scope.round = REMOVING_ROUND;
+                }
+            }
+            // Sources of noise stay the first rules.
+            changes.rules.splice(scenario.jitter.len()..scenario.jitter.len(), removals);
         }
         Ok(changes)
     }

@@ -9,27 +9,52 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ripplecast_tile::program::Class;
-use ripplecast_tile::{GraphPlan, Lengths, Phase, ShardId, Tile, WorkKind};
+use ripplecast_tile::{Action, GraphPlan, Lengths, Phase, ShardId, Tile, WindowId, WorkKind};
 use ripplecast_trace::{Op, RankId};
 
-use super::changes::Change;
-use crate::model::Rule;
+use super::changes::{Change, Times};
+use crate::balance;
+use crate::model::{Rule, Rules};
 use crate::rewrite::Kinds;
 
 /// What each `--shorten` found no time for, by entry and by whether it is in the gap. That comes
 /// off a `--delay` in the same place, so that the two cancel.
 pub(crate) type Owed = BTreeMap<(usize, bool), i64>;
 
-/// Applies those of the rules that edit events, in their order, to the lengths of a tile's entries.
-pub(crate) fn apply<'a>(
-    rules: impl Iterator<Item = &'a Rule>,
-    (plan, shard, tile): (&GraphPlan, ShardId, &Tile),
+/// A tile, and where it lies.
+pub(crate) type TileAt<'a> = (&'a GraphPlan, (WindowId, ShardId), &'a Tile);
+
+/// A tile's lengths before any scaling, as the first so many rules leave them.
+pub(crate) fn recorded(
+    (all, count): (&Rules, usize),
+    place @ (plan, (window, shard), tile): TileAt<'_>,
+    owed: &mut Owed,
+) -> Lengths {
+    let (rules, mut lengths) = (&all.rules[..count], Lengths::of(tile));
+    apply((rules, Times::Removal), place, &mut lengths, &mut Owed::new());
+    for cuts in all.cuts().take(all.removing_cuts()) {
+        cuts.in_events(&plan.shards[shard.index()].ranks, (window, tile), &mut lengths);
+    }
+    apply((rules, Times::Recorded), place, &mut lengths, owed);
+    balance::fill_idle(rules, (plan, shard, tile), &mut lengths);
+    lengths
+}
+
+/// Applies those of the rules that edit events by these times, in their order, to the lengths of a tile's entries.
+pub(crate) fn apply(
+    (rules, times): (&[Rule], Times),
+    (plan, at @ (_, shard), tile): TileAt<'_>,
     lengths: &mut Lengths,
     owed: &mut Owed,
 ) {
     let ranks = &plan.shards[shard.index()].ranks;
     let events = vec![OnceCell::new(); tile.tracks.len()];
-    for rule in rules.filter(|rule| rule.edits() && rule.selection.has_shard(shard)) {
+    let applies = |it: &&Rule| it.times == times && it.edits() && it.selection.has_shard(shard);
+    for rule in rules.iter().filter(applies) {
+        if rule.trims_across_windows {
+            // What this leaves of a piece is too short to be trimmed again below.
+            rule.balance.divided(at).iter().for_each(|&(part, ns)| *part_ns(lengths, part) = ns);
+        }
         let tracks = tile.track_spans().enumerate();
         for (track, (spans, entries)) in tracks.filter(|own| rule.selection.has_rank(ranks[own.0]))
         {
@@ -83,16 +108,33 @@ pub(crate) struct EventPiece {
     pub class: Class,
     pub ns: i64,
     /// Its gaps and bodies, at twice their entries' numbers, and one more for a body.
-    parts: Range<usize>,
+    pub parts: Range<usize>,
 }
 
-fn part_ns(lengths: &mut Lengths, part: usize) -> &mut i64 {
+pub(crate) fn part_ns(lengths: &mut Lengths, part: usize) -> &mut i64 {
     let all = if part.is_multiple_of(2) { &mut lengths.gap_ns } else { &mut lengths.residual_ns };
     &mut all[part / 2]
 }
 
-/// The pieces in the entries of one span.
+/// Where a trim's pieces end. A program's also end at posts, some of which only a window's end makes.
+pub(crate) fn sends_or_waits(action: &Action) -> bool {
+    action.sends > 0
+        || action.edges > 0
+        || matches!(action.op, Op::Collective(_) | Op::Icollective(_))
+}
+
+/// A program's pieces in the entries of one span.
 pub(crate) fn pieces_of(tile: &Tile, entries: Range<usize>, lengths: &Lengths) -> Vec<EventPiece> {
+    pieces_between(tile, entries, lengths, |action| action.posts || action.edges > 0)
+}
+
+/// The same, if the start of any call that `divides` ends one.
+pub(crate) fn pieces_between(
+    tile: &Tile,
+    entries: Range<usize>,
+    lengths: &Lengths,
+    divides: impl Fn(&Action) -> bool,
+) -> Vec<EventPiece> {
     let (mut pieces, mut is_open, mut seen) = (Vec::<EventPiece>::new(), false, Vec::new());
     for entry in entries {
         let action = tile.action_of(entry);
@@ -110,7 +152,7 @@ pub(crate) fn pieces_of(tile: &Tile, entries: Range<usize>, lengths: &Lengths) -
             add(is_open, WorkKind::Compute, 2 * entry, lengths.gap_ns[entry]);
             is_open = true;
         }
-        is_open &= !action.posts && action.edges == 0;
+        is_open &= !divides(action);
         if action.events > 0 {
             add(is_open, WorkKind::of(action.op), 2 * entry + 1, lengths.residual_ns[entry]);
             is_open = true;
@@ -119,17 +161,21 @@ pub(crate) fn pieces_of(tile: &Tile, entries: Range<usize>, lengths: &Lengths) -
     pieces
 }
 
-/// Takes what is over `to_ns` out of a piece's longest parts.
-pub(crate) fn shorten_piece(piece: &EventPiece, to_ns: i64, lengths: &mut Lengths) {
-    let mut more_ns = piece.ns - to_ns;
-    if more_ns <= 0 {
-        return;
+/// Takes what is over `to_ns` out of the longest of a piece's parts, and first out of the earlier of equal ones.
+pub(crate) fn shorten_parts<T>(parts: &mut [(T, i64)], to_ns: i64) {
+    let mut more_ns = parts.iter().map(|part| part.1).sum::<i64>() - to_ns;
+    parts.sort_by_key(|part| Reverse(part.1));
+    for (_, ns) in parts {
+        let taken_ns = more_ns.max(0).min(*ns);
+        (*ns, more_ns) = (*ns - taken_ns, more_ns - taken_ns);
     }
-    let mut parts = Vec::from_iter(piece.parts.clone());
-    parts.sort_by_key(|&part| Reverse(*part_ns(lengths, part)));
-    for part in parts {
-        let ns = part_ns(lengths, part);
-        (*ns, more_ns) = ((*ns - more_ns).max(0), (more_ns - *ns).max(0));
+}
+
+pub(crate) fn shorten_piece(piece: &EventPiece, to_ns: i64, lengths: &mut Lengths) {
+    if piece.ns > to_ns {
+        let mut parts = Vec::from_iter(piece.parts.clone().map(|at| (at, *part_ns(lengths, at))));
+        shorten_parts(&mut parts, to_ns);
+        parts.into_iter().for_each(|(part, ns)| *part_ns(lengths, part) = ns);
     }
 }
 
@@ -188,7 +234,7 @@ impl Place<'_> {
         (over_ns, to_ns): (i64, i64),
         all: &mut Lengths,
     ) {
-        for piece in pieces_of(self.tile, self.own.clone(), all) {
+        for piece in pieces_between(self.tile, self.own.clone(), all, sends_or_waits) {
             let Class { region, kind } = piece.class;
             if piece.ns > over_ns && of.has(kind) && rule.selection.has_region(region) {
                 shorten_piece(&piece, to_ns, all);

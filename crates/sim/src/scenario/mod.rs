@@ -12,6 +12,8 @@ mod variants;
 
 pub use kinds::ClauseKind;
 pub(crate) use ripplecast_scenario::refuse;
-pub use ripplecast_scenario::{Clause, Costs, NoiseClock, Scenario, ScenarioError, Shorten, Sweep};
+pub use ripplecast_scenario::{
+    Clause, Costs, NoiseClock, Origins, Scenario, ScenarioError, Shorten, Sweep,
+};
 pub use units::{duration_ns, percent};
 pub use variants::Variants;

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use ripplecast_scenario::{has_blank_value, read_values};
-use ripplecast_tile::{GraphPlan, Phase, RegionId, ShardId};
+use ripplecast_tile::{GraphPlan, Phase, RegionId, ShardId, Window};
 use ripplecast_trace::words::near_names;
 use ripplecast_trace::{RankId, Step};
 use serde::Serialize;
@@ -142,6 +142,22 @@ impl Selection {
 
     pub fn has_any_phase(&self, first: Phase, last: Phase) -> bool {
         self.phases.as_ref().is_none_or(|ranges| overlaps(ranges, &(first..=last)))
+    }
+
+    /// From the first window that has reached a selected step to the last that has not left them all behind.
+    pub fn windows(&self, plan: &GraphPlan) -> Range<u32> {
+        let group = |phase: Phase| &plan.groups[plan.group_at(phase)];
+        let has_begun = |window: &Window| {
+            (window.phases.iter().map(|own| *own.end()))
+                .any(|last| self.has_any_phase(group(last).start_up, last))
+        };
+        let goes_on = |window: &Window| {
+            (window.phases.iter().map(|own| *own.start()))
+                .any(|first| self.has_any_phase(first, group(first).shut_down()))
+        };
+        let (first, last) =
+            (plan.windows.iter().position(has_begun), plan.windows.iter().rposition(goes_on));
+        first.zip(last).map_or(0..0, |(first, last)| first as u32..last as u32 + 1)
     }
 
     pub fn has_region(&self, region: RegionId) -> bool {

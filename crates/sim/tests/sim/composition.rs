@@ -187,8 +187,9 @@ fn a_mended_trace_answers_any_what_if_as_its_twin_does() {
         let (job, twin) = (job.graph(rng.u64(20..400)), twin.graph(3_000));
         for _ in 0..4 {
             let changes = what_if(rng).join(" ");
-            // Beside other changes, only random noise restarts.
+            // Beside other changes, only random noise restarts, and in so short a job only outside its steps.
             let random = changes.replace(",pattern=periodic", "").replace("period=1ms", "share=5%");
+            let random = random.replace("--jitter ", "--jitter step=2..5,");
             let cut_alike = with_restarts_of(&job, &twin);
             for (twin, changes, clock) in [
                 (&twin, &changes, "exact"),

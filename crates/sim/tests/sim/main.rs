@@ -6,6 +6,7 @@ mod difference;
 mod ends;
 mod engine;
 mod files;
+mod laws;
 mod model_costs;
 mod node_links;
 mod noise;

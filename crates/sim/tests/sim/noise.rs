@@ -7,7 +7,7 @@ use ripplecast_sim::{
 };
 use ripplecast_synth::{Pattern, Spec};
 use ripplecast_tile::WindowId;
-use ripplecast_trace::{RankId, TraceBuilder};
+use ripplecast_trace::{MemoryTrace, RankId, TraceBuilder};
 
 use crate::oracle::{self, Case};
 use crate::support::{graph, laid_out, scenario, timeline};
@@ -105,19 +105,55 @@ fn stacked_sources_add_to_short_steps_what_merged_ones_do() {
     }
 }
 
+/// A build looks for no cuts that are fewer events apart.
+const BLOCKS: i64 = 25;
+
+/// Each step has so many `rounds` of exchanges around a ring, then its work, and an allreduce. Rank 0
+/// works for twice as long as the others.
+fn ring(ranks: u32, steps: u32, rounds: u32, work_ns: i64) -> MemoryTrace {
+    let (mut trace, mut start_ns) = (TraceBuilder::new(ranks).ranks_per_node(4), 0);
+    for step in 0..steps {
+        let end_ns = start_ns + i64::from(rounds) * 2_000 + 2 * work_ns + 3_000;
+        for rank in 0..ranks {
+            let own = trace.rank(rank).step(step).region("halo");
+            for sent_ns in (0..i64::from(rounds)).map(|round| start_ns + round * 2_000) {
+                own.send((rank + 1) % ranks, sent_ns + 500);
+                own.recv((rank + ranks - 1) % ranks, sent_ns + 2_000);
+            }
+            let block_ns = if rank == 0 { 2 * work_ns } else { work_ns } / BLOCKS;
+            (0..BLOCKS).for_each(|_| _ = own.region("work").compute(block_ns));
+            own.region("sum").allreduce(end_ns);
+        }
+        start_ns = end_ns;
+    }
+    trace.finish()
+}
+
+/// With a fixed cut after each step, as a job of thousands of ranks has.
+fn cut_at_each_step(trace: &MemoryTrace, window_events: u64, joined: usize) -> MemoryGraph {
+    let mut graph = laid_out(trace, Some(window_events), joined);
+    let plan = Arc::make_mut(&mut graph.plan);
+    plan.windows.iter_mut().for_each(|window| window.fixed = window.cut);
+    let cuts = plan.windows.iter().filter(|window| window.cut).count();
+    assert!(cuts + 1 >= plan.main_group().steps.len(), "it has only {cuts} cuts");
+    graph
+}
+
 #[test]
 fn restarted_noise_gives_the_oracles_timeline_in_any_windows_and_partitions() {
-    let trace = Spec { ranks_per_node: 8, ..Spec::new(Pattern::Ocean, 64, 12, 5) }.in_memory();
-    let graphs = [laid_out(&trace, None, 4), laid_out(&trace, Some(700), 9)];
+    let trace = ring(32, 520, 1, 100_000);
+    let graphs = [cut_at_each_step(&trace, 896, 4), cut_at_each_step(&trace, 500, 9)];
     for (jitter, restarts) in [
         (vec!["node=1,share=2%,pattern=periodic"], false),
         (vec!["share=2%,pattern=coscheduled", "rank=3,share=5%"], false),
         (vec!["node=1..7,share=20%,pattern=periodic", "rank=3,share=5%"], false),
         (vec!["share=20%,pattern=periodic"], false),
-        (vec!["node=1..7,share=20%", "rank=3,share=5%"], true),
+        (vec!["share=20%"], false),
+        (vec!["node=1..7,share=50%", "rank=3,share=5%"], true),
         (vec!["share=20%,detour=1ms,shared=all", "rank=3,share=5%"], true),
-        (vec!["share=20%,detour=3ms"], true),
-        (vec!["share=20%,detour=20us"], true),
+        (vec!["share=50%,detour=3ms"], true),
+        (vec!["share=40%,detour=20us"], true),
+        (vec!["share=2%"], true),
     ] {
         let mut digests = Vec::new();
         for exact_clock in [false, true] {
@@ -155,13 +191,15 @@ fn repeating_noise_keeps_one_clock_where_steps_could_lock_on_to_it() {
     let (short, long) = (lockstep(2, 2_000, 45_000_000), lockstep(2, 2_000, 110_000_000));
     let segments = |graph, flags: &str| model(graph, &format!("--jitter {flags}")).segments().len();
     assert_eq!(segments(&short, "rank=1,detour=1ms,period=57ms"), 1);
-    assert_eq!(segments(&short, "rank=1,share=2%"), 16);
     assert_eq!(segments(&long, "rank=1,detour=1ms,period=220100us"), 1);
     assert_eq!(segments(&long, "rank=1,detour=1ms,period=275100us"), 1);
     assert_eq!(segments(&long, "rank=1,detour=1ms,period=237ms"), 1);
     assert_eq!(segments(&long, "rank=1,detour=1ms,period=237ms --shorten by=7.7%"), 1);
     assert_eq!(segments(&long, "rank=1,detour=1ms,period=237ms --slow-compute by=7.7%"), 1);
-    assert_eq!(segments(&short, "rank=1,share=2% --slow-compute by=7.7%"), 16);
+    let many_cuts = cut_at_each_step(&ring(2, 2_000, 1, 45_000_000), 56, 1);
+    assert_eq!(segments(&many_cuts, "rank=1,detour=1ms,period=57ms"), 1);
+    assert_eq!(segments(&many_cuts, "rank=1,share=2%"), 16);
+    assert_eq!(segments(&many_cuts, "rank=1,share=2% --slow-compute by=7.7%"), 16);
     // Each detour then costs the 0.1 ms by which the period is over two steps, and not 0.3.
     let run = long.run(&scenario("--jitter rank=1,detour=1ms,period=220100us"), 1, Protocol::Ahead);
     let added_ns = run.unwrap().outlines[0].total().0 - 220_000_000_000;
@@ -188,9 +226,9 @@ fn a_further_change_meets_the_same_repeating_detours() {
 /// A restart would end each lull in which nobody is in a detour, and in which many steps pass.
 #[test]
 fn a_crowd_keeps_one_clock_if_its_detours_dwarf_its_steps() {
-    let crowd = lockstep(256, 384, 720_000);
+    let crowd = cut_at_each_step(&ring(64, 640, 0, 360_000), 1_664, 1);
     let segments =
-        |detour| model(&crowd, &format!("--jitter share=4%,detour={detour}")).segments().len();
+        |detour| model(&crowd, &format!("--jitter share=20%,detour={detour}")).segments().len();
     assert!(segments("100us") > 4);
     assert_eq!(segments("1s"), 1);
 }
@@ -249,28 +287,43 @@ fn steps_of_many_unequal_rounds_keep_one_clock_with_or_without_marks() {
             let graph = laid_out(&trace.finish(), None, 1);
             let segments = |flags| model(&graph, flags).segments().len();
             assert_eq!(segments("--jitter detour=1ms,period=57ms"), 1, "{rounds_ms:?}");
-            assert!(segments("--jitter detour=1ms,share=2%") > 4, "{rounds_ms:?}");
+            assert!(segments("--jitter detour=1ms,share=2%,step=0") > 4, "{rounds_ms:?}");
         }
     }
 }
 
+/// The two clocks draw other detours, so their means may also differ by three standard errors.
 #[test]
 fn restarts_move_the_time_that_noise_adds_by_under_a_hundredth() {
-    let (few, crowd) = (lockstep(4, 600, 105_000_000), lockstep(256, 384, 720_000));
-    for (graph, jitter, seeds) in [
-        (&few, "share=2%", 256),
-        (&few, "share=2%,shared=all", 256),
-        (&crowd, "share=4%,detour=100us", 32),
+    // The others wait for rank 0 at each cut, and their exchanges pass any detour on to it.
+    let exchanges_first = cut_at_each_step(&ring(16, 640, 8, 30_000_000), 672, 16);
+    let work_first = cut_at_each_step(&ring(16, 640, 0, 30_000_000), 416, 16);
+    for (graph, jitter, change, restarts) in [
+        (&exchanges_first, "share=4%", "", true),
+        (&exchanges_first, "rank=1..,share=4%", "", true),
+        (&exchanges_first, "share=4%", "--slow-compute by=-99.9%", true),
+        (&exchanges_first, "share=4%,region=halo", "", false),
+        (&exchanges_first, "rank=1..,share=4%,step=100..400", "", true),
+        (&exchanges_first, "share=20%", "--slow-compute by=-90%", false),
+        (&exchanges_first, "share=70%", "--slow-compute by=-99%", true),
+        (&work_first, "share=2%", "", true),
+        (&work_first, "share=2%,shared=all", "", true),
+        (&work_first, "share=70%", "--slow-compute by=-99.9%", true),
     ] {
-        let flags = format!("--jitter {jitter} --seeds {seeds}");
-        assert!(model(graph, &flags).segments().len() > 4, "{jitter}");
-        let [restarted, exact] = ["restarted", "exact"].map(|clock| {
-            let scenario = scenario(&format!("{flags} --noise-clock {clock}"));
-            let outlines = graph.run(&scenario, 1, Protocol::Ahead).unwrap().outlines;
-            let recorded = graph.plan.windows.last().unwrap().end;
-            outlines.iter().map(|own| (own.total() - recorded).0).sum::<i64>() as f64
+        let flags = format!("--jitter {jitter} {change} --seeds 64");
+        assert_eq!(model(graph, &flags).segments().len() > 4, restarts, "{flags}");
+        let outlines =
+            |flags: &str| graph.run(&scenario(flags), 1, Protocol::Ahead).unwrap().outlines;
+        let quiet = outlines(change)[0].total();
+        let [(restarted, one), (exact, other)] = ["restarted", "exact"].map(|clock| {
+            let all = outlines(&format!("{flags} --noise-clock {clock}"));
+            let added = all.iter().map(|own| (own.total() - quiet).0 as f64);
+            let mean = added.clone().sum::<f64>() / 64.;
+            (mean, added.map(|ns| (ns - mean).powi(2)).sum::<f64>() / (63. * 64.))
         });
-        assert!((restarted / exact - 1.).abs() < 0.01, "{jitter}: {restarted} for {exact}");
+        let allowed = 0.01 * exact + 3. * (one + other).sqrt();
+        assert!(allowed < 0.1 * exact, "{flags}: the seeds cannot tell");
+        assert!((restarted - exact).abs() < allowed, "{flags}: {restarted} for {exact}");
     }
 }
 
