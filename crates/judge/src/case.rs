@@ -219,9 +219,10 @@ impl Case {
 
     fn trouble(&self, fault: &Fault) -> Trouble {
         match (self.family, fault) {
-            (Some(Family::AllStall | Family::AllTurnSlow | Family::AllDrift), _) => {
-                Trouble::AllRanks
-            }
+            (
+                Some(Family::AllStall | Family::AllTurnSlow | Family::AllDrift | Family::AllEarly),
+                _,
+            ) => Trouble::AllRanks,
             (Some(Family::MoreWork), _) | (_, Fault::Slow { .. }) => Trouble::Slow,
             // Writes that are always as slow make no step unusual.
             (_, Fault::FileSystem { steps, .. }) if steps.start == 0 => Trouble::None,

@@ -4,7 +4,7 @@ use fastrand::Rng;
 
 use crate::fault::ONCE_A_STEP;
 use crate::generate::pick;
-use crate::{Case, Fault, Program, Scale, Shape};
+use crate::{Case, FIRST_WIDER_SEED, Fault, Program, Scale, Shape};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Family {
@@ -22,6 +22,14 @@ pub enum Family {
     Throttled,
     /// Collective writes take long, throughout or for a stretch.
     FileCalls,
+    /// All ranks of a group turn slow for good, within the first tenth of a long run.
+    AllEarly,
+    /// The same for one node.
+    NodeEarly,
+    /// The same for the network.
+    NetworkEarly,
+    /// All output servers take longer, for one write or from one on.
+    Servers,
 }
 
 impl Family {
@@ -38,6 +46,16 @@ impl Family {
     ];
 
     pub(crate) fn of(seed: u64) -> Option<Self> {
+        let wider = &mut Rng::with_seed(seed ^ 0x7769_6465);
+        if seed >= FIRST_WIDER_SEED {
+            match (Shape::of(seed), wider.u32(..24)) {
+                (Shape::OutputServers, 12..) => return Some(Self::Servers),
+                (_, 0) => return Some(Self::AllEarly),
+                (_, 1) => return Some(Self::NodeEarly),
+                (_, 2) => return Some(Self::NetworkEarly),
+                _ => {}
+            }
+        }
         let drawn = Rng::with_seed(seed ^ 0x6661_6d69).u32(..3 * Self::ALL.len() as u32);
         Self::ALL.get(drawn as usize).copied().filter(|_| seed >= Self::FIRST_SEED)
     }
@@ -45,6 +63,9 @@ impl Family {
     pub(crate) fn scale(self, usual: Scale) -> Scale {
         match self {
             Self::Late => Scale { ranks: 4..=12, steps: 400..=900, ..Scale::SIMULATED },
+            Self::AllEarly | Self::NodeEarly | Self::NetworkEarly => {
+                Scale { ranks: 4..=16, steps: 120..=300, ..Scale::SIMULATED }
+            }
             _ if *usual.steps.start() < 16 => Scale::SIMULATED,
             _ => usual,
         }
@@ -76,7 +97,23 @@ impl Family {
         let (percent, maybe_region) = (pick(rng, &[20, 30, 50, 100]), rng.bool().then_some(region));
         let pace =
             |ranks, region, steps| Fault::Pace { ranks, region, steps, percent, rising: false };
+        let early = |rng: &mut Rng| rng.u32(10..=(steps / 10).max(10))..steps;
         match self {
+            Self::AllEarly => pace(all, maybe_region, early(rng)),
+            Self::NodeEarly => pace(node, None, early(rng)),
+            Self::NetworkEarly => Fault::Network {
+                extra_latency_ns: step_ns * i64::from(percent) / 400,
+                bandwidth_percent: 100,
+                steps: Some(early(rng)),
+            },
+            Self::Servers => {
+                let ranks = Vec::from_iter((0..program.ranks()).filter(|rank| !all.contains(rank)));
+                let writes = program.visits(ranks[0], "write");
+                let first = rng.u32(writes / 4..=writes * 3 / 4);
+                let visits = (first..if rng.bool() { writes } else { first + 1 }).collect();
+                let extra_ns = case.undisturbed.total_ns() / i64::from(writes) * rng.i64(1..=5);
+                Fault::Stall { ranks, region: "write", visits, extra_ns }
+            }
             Self::AllStall => {
                 let extra_ns = step_ns * rng.i64(1..=30);
                 Fault::Stall { ranks: all, region, visits: vec![rng.u32(1..steps - 1)], extra_ns }

@@ -42,7 +42,7 @@ pub use disguise::Disguise;
 pub use execute::{Execution, execute};
 pub use family::Family;
 pub use fault::Fault;
-pub use generate::{Scale, Shape, generate};
+pub use generate::{FIRST_WIDER_SEED, Scale, Shape, generate};
 pub use machine::Machine;
 pub use mixed::{Mark, Marked, Mixed, Price};
 pub use pairs::{Pair, PairScore, opposes_its_price};

@@ -22,6 +22,10 @@ const LATE_PARTS: i64 = 10;
 /// `lost_ns` must have this much of what all faults cost. A drift loses some to its usual steps.
 const LEAST_LOST_PERCENT: i64 = 70;
 
+/// So many steps are judged alone, if the faults cost one part in so many of them.
+const JUDGED_STEPS: usize = 5;
+const JUDGED_PARTS: i64 = 8;
+
 pub struct Mixed {
     case: Case,
     /// One of the case's family comes first.
@@ -40,6 +44,8 @@ pub enum Mark {
     InRange,
     /// A job without faults has none reported.
     Clean,
+    /// The steps that the faults cost most are judged alone, and `lost_ns` has that cost.
+    Counted,
     /// Beside the planted faults, one is reported on other ranks, and the rows show that work of theirs.
     Unplanted,
     /// Such a one is reported, and the rows do not show it.
@@ -54,6 +60,8 @@ pub enum Mark {
     /// The first fault that is reported is none of the planted ones.
     NotFirst,
     Missed,
+    /// It says that no fault was found, of a run or of steps that the faults cost much.
+    Denied,
     /// A job without faults has one reported.
     FalseAlarm,
 }
@@ -69,7 +77,7 @@ impl Mark {
 pub struct Marked {
     pub mark: Mark,
     /// `farm`; `calls` for a fault in them, or a price beside a slower network; `polling` for a job
-    /// with long pauses between polls; or else `compute`.
+    /// with long pauses between polls; `steps` for some steps alone; or else `compute`.
     pub class: &'static str,
     pub about: String,
     pub price: Option<Price>,
@@ -99,6 +107,10 @@ fn is_fault(finding: &Value) -> bool {
 /// A slow majority has the rows of a few lighter ranks, so its finding is no fault.
 fn is_of_majority(finding: &Value) -> bool {
     finding["kind"] == "imbalance" && !finding["least"].is_null()
+}
+
+fn denies_a_loss(diagnosis: &Value) -> bool {
+    diagnosis["answer"].as_str().is_some_and(|answer| answer.contains("No fault"))
 }
 
 /// What a finding says may be lost beyond the replay's figure.
@@ -221,6 +233,11 @@ impl Mixed {
         if self.is_understated(int(&diagnosis["lost_ns"]) + open.map(open_ns).sum::<i64>()) {
             mark(Mark::Understated, &diagnosis["answer"]);
         }
+        if denies_a_loss(diagnosis)
+            && self.unusual_cost_ns() > self.execution.total_ns() / COSTLY_PARTS
+        {
+            mark(Mark::Denied, &diagnosis["answer"]);
+        }
         if has_costly && self.excluded().is_some_and(|hosts| hosts != words(&diagnosis["exclude"]))
         {
             mark(Mark::Misexcluded, &diagnosis["exclude"]);
@@ -229,6 +246,40 @@ impl Mixed {
             marks.extend(self.prices(answers, findings)?);
         }
         Ok(marks)
+    }
+
+    /// Asks about the few steps, of any group, that the faults cost most. None if that is little.
+    pub fn score_steps(
+        &self,
+        answers: &dyn Answers,
+        checker: &mut Checker,
+    ) -> Result<Option<Marked>> {
+        let sound = self.with_faults(&self.faults[..self.has_ordinary_cost().into()]);
+        let costs = self.case.program.groups.iter().flat_map(|group| {
+            let [with, without] = [&self.execution, &sound].map(|run| {
+                let steps = run.steps(&group.ranks);
+                Vec::from_iter(
+                    steps.windows(JUDGED_STEPS).map(|it| it[JUDGED_STEPS - 1].end - it[0].start),
+                )
+            });
+            with.into_iter()
+                .zip(without)
+                .zip(0..)
+                .map(|((ns, sound_ns), first)| (ns - sound_ns, first))
+        });
+        let Some((cost_ns @ 1.., first)) = costs.max() else { return Ok(None) };
+        let diagnosis = answers.diagnose_steps([first, first + JUDGED_STEPS as u32 - 1])?;
+        checker.judged_steps(&diagnosis)?;
+        let lost_ns = int(&diagnosis["lost_ns"])
+            + list(&diagnosis["findings"]).iter().map(open_ns).sum::<i64>();
+        let mark = match denies_a_loss(&diagnosis) {
+            true => Mark::Denied,
+            false if 100 * lost_ns < LEAST_LOST_PERCENT * cost_ns => Mark::Understated,
+            false => Mark::Counted,
+        };
+        let about = format!("the faults cost {cost_ns} ns: {}", diagnosis["answer"]);
+        let marked = Marked { mark, class: "steps", about, price: None };
+        Ok((JUDGED_PARTS * cost_ns > int(&diagnosis["judged_ns"])).then_some(marked))
     }
 
     /// Whether it is found. One that the executor cannot mend as a finding does is also priced here.
@@ -288,8 +339,12 @@ impl Mixed {
         matches!(self.faults.first(), Some(Fault::FileSystem { steps, .. }) if steps.start == 0)
     }
 
+    fn unusual_cost_ns(&self) -> i64 {
+        self.cost_ns(!u32::from(self.has_ordinary_cost()))
+    }
+
     fn is_understated(&self, lost_ns: i64) -> bool {
-        let cost_ns = self.cost_ns(!u32::from(self.has_ordinary_cost()));
+        let cost_ns = self.unusual_cost_ns();
         cost_ns > self.execution.total_ns() / COSTLY_PARTS
             && 100 * lost_ns < LEAST_LOST_PERCENT * cost_ns
             && self.case.program.shape != Shape::Farm

@@ -95,6 +95,14 @@ impl Answers for About<'_> {
         self.0.ask(&["diagnose", self.1])
     }
 
+    fn diagnose_steps(&self, [first, last]: [u32; 2]) -> Result<Value> {
+        self.0.ask(&["diagnose", self.1, &format!("--steps={first}..{last}")])
+    }
+
+    fn why_in_group(&self, group: u32, step: u32) -> Result<Value> {
+        self.0.ask(&["why", self.1, &format!("--group={group}"), &format!("--step={step}")])
+    }
+
     fn stalls(&self) -> Result<Value> {
         self.0.ask(&["stalls", self.1])
     }

@@ -32,7 +32,12 @@ impl Program {
     }
 
     pub(crate) fn computes_in(&self, rank: u32, region: &str) -> bool {
-        self.code[rank as usize].iter().any(|it| it.region == region)
+        self.visits(rank, region) > 0
+    }
+
+    /// How many calls and blocks a rank has in a region.
+    pub(crate) fn visits(&self, rank: u32, region: &str) -> u32 {
+        self.code[rank as usize].iter().filter(|it| it.region == region).count() as u32
     }
 
     /// Ends every so many steps of the first group with a collective write.

@@ -1,6 +1,7 @@
 //! Answers the judge's questions about one of its tables, without a server.
 
 use anyhow::Result;
+use ripplecast_blame::answer::Interval;
 use ripplecast_formats::Clocks;
 use ripplecast_graph::build_in_memory;
 use ripplecast_judge::{Answers, Rows, Table};
@@ -43,6 +44,14 @@ impl Answers for InMemory<'_> {
 
     fn diagnose(&self) -> Result<Value> {
         Ok(to_value(self.built.run.diagnose()?)?)
+    }
+
+    fn diagnose_steps(&self, [first, last]: [u32; 2]) -> Result<Value> {
+        Ok(to_value(self.built.run.diagnose_steps(Some(Interval { first, last }))?)?)
+    }
+
+    fn why_in_group(&self, group: u32, step: u32) -> Result<Value> {
+        Ok(to_value(self.built.run.of_group(group as usize).why(Step(step), None)?)?)
     }
 
     fn stalls(&self) -> Result<Value> {

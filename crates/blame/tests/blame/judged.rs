@@ -76,7 +76,8 @@ pub fn diagnosed(job: &Mixed) -> (Value, Vec<Marked>, Vec<FalseClaim>) {
     let answers = InMemory::new(&job.execution.table);
     let (diagnosis, mut checker) = (answers.diagnose().unwrap(), Checker::new(&answers).unwrap());
     checker.diagnosis(&diagnosis).unwrap();
-    let marks = job.score(&answers, &checker, &diagnosis).unwrap();
+    let mut marks = job.score(&answers, &checker, &diagnosis).unwrap();
+    marks.extend(job.score_steps(&answers, &mut checker).unwrap());
     (diagnosis, marks, checker.take_rejected())
 }
 

@@ -53,6 +53,11 @@ impl Checker<'_> {
         let (ranks, text) = (numbers(&finding["ranks"]), &finding["text"]);
         self.sentence(finding, "text");
         self.evidence(finding);
+        let (range, total_ns) = (list(&finding["gain_range_ns"]), self.rows.total_ns());
+        self.hold(Claim::Gain, range.iter().all(|end| int(end) <= total_ns), || {
+            format!("the run took only {total_ns}: {range:?} for {text}")
+        });
+        self.throughout(finding);
         let hosts = BTreeSet::from_iter(ranks.iter().filter_map(|&rank| self.host(rank)));
         let is_placed = hosts == BTreeSet::from_iter(words(&finding["hosts"]))
             && hosts.len() == list(&finding["nodes"]).len();
@@ -95,6 +100,22 @@ impl Checker<'_> {
             self.each_is_above_its_peers(&ranks, finding, &changes);
         }
         Ok(())
+    }
+
+    /// What is said to go on throughout is run in nearly all steps.
+    fn throughout(&mut self, finding: &Value) {
+        let (text, steps) = (finding["text"].as_str().unwrap_or(""), ranges(&finding["steps"]));
+        let Some(region) = finding["region_path"].as_str().and_then(|path| self.rows.name(path))
+        else {
+            return;
+        };
+        let ranks = numbers(&finding["ranks"]);
+        let is_run = |step: &&u32| {
+            ranks.iter().any(|&rank| self.cells.get(rank, region, Phase::Step(**step)).is_some())
+        };
+        let run = steps.iter().filter(is_run).count();
+        let is_true = !text.contains("throughout") || 8 * run >= 7 * steps.len();
+        self.hold(Claim::Words, is_true, || format!("only {run} steps have that region: {text}"));
     }
 
     /// Its cost with all other findings mended.

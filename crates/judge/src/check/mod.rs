@@ -5,6 +5,7 @@
 
 mod cells;
 mod chain;
+mod denials;
 mod diagnosis;
 mod evidence;
 mod links;
@@ -42,6 +43,10 @@ pub enum Claim {
     Mend,
     /// That nothing else exceeds a bound.
     Bound,
+    /// That nothing was lost, or that nobody waited.
+    Denial,
+    /// How far a delay spread.
+    Reach,
     /// Why a rank was not running.
     Cause,
     /// That a host is at fault.
@@ -96,6 +101,7 @@ impl<'a> Checker<'a> {
         for step in [longest, steps.get(steps.len() / 2), steps.last()].into_iter().flatten() {
             let step = number(&step["step"]);
             checker.why(&answers.why(step, None)?)?;
+            checker.judged_steps(&answers.diagnose_steps([step; 2])?)?;
             let has_step =
                 |rank: &u32| checker.rows.of(*rank).iter().any(|row| row.step == Some(step));
             let rank = (0..checker.rows.ranks.len() as u32).find(has_step);

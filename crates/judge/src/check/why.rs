@@ -18,11 +18,11 @@ const WITHOUT_DELAYS: [&str; 4] = ["--mend", "of=delays", "--mend", "of=slowdown
 
 /// A step group's ranks, and the time of each of its steps.
 pub(super) struct Group {
-    ranks: Vec<u32>,
-    steps: BTreeMap<u32, Range<i64>>,
+    pub ranks: Vec<u32>,
+    pub steps: BTreeMap<u32, Range<i64>>,
 }
 
-fn duration_ns(steps: &BTreeMap<u32, Range<i64>>, step: u32) -> i64 {
+pub(super) fn duration_ns(steps: &BTreeMap<u32, Range<i64>>, step: u32) -> i64 {
     steps.get(&step).map_or(0, |time| time.end - time.start)
 }
 
@@ -39,7 +39,7 @@ fn named_ranks(members: &str) -> Vec<u32> {
 impl Checker<'_> {
     /// Holds the times that `steps` gives to the rows. None if the rows do not tell the group's
     /// ranks, as when `steps` names only some and others have the same steps.
-    fn group(&mut self, index: u32) -> Result<Option<Group>> {
+    pub(super) fn group(&mut self, index: u32) -> Result<Option<Group>> {
         let reply = self.answers.steps(index)?;
         let stated =
             list(&reply["groups"]).iter().find(|it| it["group"] == index).unwrap_or(&Value::Null);
@@ -79,6 +79,7 @@ impl Checker<'_> {
         self.hold(Claim::Time, adds_up, || format!("its excess is not {excess_ns}: {answer}"));
         if let Some(group) = group.as_ref().filter(|_| why["rank"].is_null()) {
             self.step(why, group);
+            self.healthy(why, group);
         }
         if why["verdict"] == "healthy" {
             let is_within = excess_ns == 0 || excess_ns < int(&why["bound_ns"]);
@@ -173,6 +174,9 @@ impl Checker<'_> {
         let mut ranks = numbers(&origin["companion_ranks"]);
         let are_all_named = origin["companions"] == ranks.len();
         ranks.push(number(&origin["rank"]));
+        if are_all_named {
+            self.reach(answer, &ranks, &after);
+        }
         let changes = self.changes(None, &after);
         let is_named = |change: &Change| {
             let is_then = match change.phase {
@@ -240,6 +244,7 @@ impl Checker<'_> {
         for stall in stalls.iter().take(REPLAYED_STALLS) {
             if stall["kind"] == "work" {
                 self.removal(stall, group.as_ref())?;
+                self.pointer(stall)?;
                 continue;
             }
             let rank = stall["rank"].as_u64().map(|rank| rank as u32);
@@ -250,6 +255,18 @@ impl Checker<'_> {
             });
             self.why(&why)?;
         }
+        Ok(())
+    }
+
+    /// `why` finds a loss in the step that an entry of other work points to.
+    fn pointer(&mut self, stall: &Value) -> Result<()> {
+        let step = [&stall["why_step"], &stall["step"]].into_iter().find(|it| !it.is_null());
+        let group = stall["why_group"].as_u64().unwrap_or(0) as u32;
+        let why = self.answers.why_in_group(group, step.map_or(0, number))?;
+        let is_denied = why["verdict"] == "healthy" && why["absorbed"].is_null();
+        self.hold(Claim::Denial, !is_denied, || {
+            format!("`why` says {}, and not {}", why["answer"], stall["answer"])
+        });
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! Draws a program from a seed: a shape, and within it phases of compute and communication.
 //!
-//! Every rank that steps starts each step with one block of [`WORK`]. Ranks of one group have the
+//! Every rank that steps has one block of [`WORK`] in each step. Ranks of one group have the
 //! same work to within 1%, so an undisturbed run has no slow rank.
 
 mod phases;
@@ -54,11 +54,27 @@ impl Scale {
     pub const REAL: Self = Self { ranks: 4..=6, steps: 16..=30, work_ns: 8_000_000..=12_000_000 };
 }
 
+/// From this seed on, steps may begin with a halo, two models may meet only at the ends of the run, and
+/// there are more families of faults. Earlier seeds keep their programs.
+pub const FIRST_WIDER_SEED: u64 = 100_000_000;
+
+impl Shape {
+    fn draw(rng: &mut Rng) -> Self {
+        use Shape::*;
+        pick(
+            rng,
+            &[Halo, Halo, Solver, Pipeline, Tree, Farm, OutputServers, Coupled, Subcommunicators],
+        )
+    }
+
+    pub(crate) fn of(seed: u64) -> Self {
+        Self::draw(&mut Rng::with_seed(seed))
+    }
+}
+
 pub fn generate(seed: u64, scale: Scale) -> Program {
-    use Shape::*;
     let mut rng = Rng::with_seed(seed);
-    let all = [Halo, Halo, Solver, Pipeline, Tree, Farm, OutputServers, Coupled, Subcommunicators];
-    let shape = pick(&mut rng, &all);
+    let (shape, is_wider) = (Shape::draw(&mut rng), seed >= FIRST_WIDER_SEED);
     // Small jobs are as likely as large ones, by their order of magnitude.
     let (least, most) = (f64::from(*scale.ranks.start()), f64::from(*scale.ranks.end() + 1));
     let ranks = (least * (most / least).powf(rng.f64())) as u32;
@@ -73,7 +89,7 @@ pub fn generate(seed: u64, scale: Scale) -> Program {
     };
     let speeds = (0..ranks).map(|_| 1.0 + 0.01 * rng.f64()).collect();
     let (steps, work_ns) = (rng.u32(scale.steps), rng.i64(scale.work_ns));
-    let mut writer = Writer { rng, program, speeds, steps, work_ns, next_number: 0 };
+    let mut writer = Writer { rng, program, speeds, steps, work_ns, next_number: 0, is_wider };
     writer.write(shape);
     writer.program.features.sort_unstable();
     writer.program.features.dedup();
@@ -96,6 +112,8 @@ struct Writer {
     work_ns: i64,
     /// The next unused tag and request.
     next_number: u32,
+    /// See [`FIRST_WIDER_SEED`].
+    is_wider: bool,
 }
 
 impl Writer {
@@ -116,6 +134,13 @@ impl Writer {
 
     fn chance(&mut self, share: f64) -> bool {
         self.rng.f64() < share
+    }
+
+    /// Gives some of the wider programs a feature. It draws nothing for the others.
+    fn may_have(&mut self, feature: &'static str) -> bool {
+        let has_it = self.is_wider && self.chance(0.4);
+        self.program.features.extend(has_it.then_some(feature));
+        has_it
     }
 
     fn compute(&self, ranks: &[u32], region: &'static str, length_ns: i64) -> Phase {

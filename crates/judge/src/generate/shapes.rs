@@ -47,10 +47,12 @@ impl Writer {
     fn stencil(&mut self, comm: usize, work_ns: i64) -> Phase {
         let ranks = self.members(comm);
         let regions = [(WORK, "halo"), ("advect", "halo_tracers"), ("mix", "halo_edges")];
-        let mut step = Phase::new();
+        let (mut step, is_halo_first) = (Phase::new(), self.may_have("halo-first"));
         for (number, (work, halo)) in (1..=self.rng.i64(1..=3)).zip(regions) {
-            step.extend(self.compute(&ranks, work, work_ns / number));
-            step.extend(self.exchange(comm, halo));
+            let mut both =
+                [self.compute(&ranks, work, work_ns / number), self.exchange(comm, halo)];
+            both.rotate_left(is_halo_first.into());
+            step.extend(both.concat());
             step.extend(self.maybe_collective(comm, 0.45));
         }
         step
@@ -171,7 +173,9 @@ impl Writer {
         let mut fast = self.members(WORLD);
         let slow = fast.split_off(self.rng.usize(2..=fast.len() - 2));
         let ratio = self.rng.u32(1..=3);
-        let meeting = if self.chance(0.4) {
+        let meeting = if self.may_have("apart") {
+            Phase::new()
+        } else if self.chance(0.4) {
             self.program.features.push("intercommunicator");
             let both = self.communicator(self.members(WORLD), Some(fast.len()));
             self.allreduce(both)
