@@ -105,7 +105,7 @@ impl Lost {
     }
 
     /// For a compute block. Another thread's time at a disk stands for this one's sleep first, and
-    /// then alike for its running and its waits for a core, since it would only have spun.
+    /// then alike for its running and its waits for a core, since it may only have spun.
     pub fn parts(&self) -> Vec<Part> {
         use OffCpu::{Io, Preempted, Sleeping};
         let ns_of =
@@ -124,7 +124,12 @@ impl Lost {
                 }
                 _ => share.ns,
             };
-            let tag = share.switches.try_into().unwrap_or(i32::MAX);
+            let switches = match share.reason {
+                Io if 2 * spun_ns > ns => 0,
+                Io => share.switches.max(1),
+                _ => share.switches,
+            };
+            let tag = switches.try_into().unwrap_or(i32::MAX);
             Part { bytes: ns, tag, ..Part::new(PartKind::OffCpu(share.reason)) }
         };
         self.shares.iter().map(part).filter(|part| part.bytes >= LEAST_LOST_NS).collect()
@@ -178,6 +183,20 @@ mod tests {
         assert_eq!(parts(shared, 0, 240), [(preempted, 10), (io, 240)]);
         assert_eq!(parts(shared, 20, 0), [(preempted, 30), (tracer, 20)]);
         assert_eq!(parts(shared, 40, 0), [(preempted, 20), (tracer, 30)]);
+    }
+
+    #[test]
+    fn a_disk_wait_that_the_thread_ran_beside_has_no_stretches() {
+        let at = |ms: u64| Nanos((ms * MS) as i64);
+        let stretches = |cpu_ms| {
+            let mut watch = Watch::default();
+            watch.disk_waits.add(at(0)..at(300), 300 * MS);
+            let usage =
+                Usage { wall_ns: 300 * MS, cpu_ns: cpu_ms * MS, sleeps: 2, ..Usage::default() };
+            let parts = Lost::new(at(300), usage, [].iter()).explained_by(&mut watch).parts();
+            parts.iter().find(|part| part.kind == PartKind::OffCpu(Io)).unwrap().tag
+        };
+        assert_eq!([290, 10].map(stretches), [0, 2]);
     }
 
     #[test]

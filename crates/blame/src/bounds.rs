@@ -23,6 +23,8 @@ const UNTOLD_WAIT_NS: i64 = 50_000;
 /// which not every step has.
 const NEAR_STEPS: u32 = 2;
 const FAR_STEPS: u32 = 16;
+/// Five deviations, as a multiple of the table's bound.
+const MARGIN: f64 = 5. / DEVIATIONS;
 /// Two losses are of one kind unless one is so many times the other.
 pub(crate) const OTHER_KIND: f64 = 2.5;
 
@@ -103,6 +105,15 @@ impl Bounds {
     /// Whether a loss stands out from one that nearly all steps have.
     pub fn is_beyond(&self, routine_ns: i64, ns: i64) -> bool {
         ns >= self.notable_ns + routine_ns + routine_ns / 2
+    }
+}
+
+impl Entry<'_> {
+    /// Whether a loss that lies mostly in it only just passes the ranks' scatter, as some cell of many does by chance.
+    pub fn is_marginal(self, table: &LossTable, lost_ns: i64) -> bool {
+        let share = (MARGIN * table.bound.share).min(DEVIATIONS * MOST_SCATTER);
+        matches!(self, Self::Delay(delay) if delay.steps() == 1)
+            && (lost_ns as f64) < share * self.reference_ns() as f64
     }
 }
 

@@ -179,6 +179,27 @@ impl Run {
         Ok(Replay::new(self, &tally, account))
     }
 
+    /// What some cuts take off each of some ranges of steps. Only the segments that hold those are simulated.
+    pub(crate) fn gains_to_phases(
+        &self,
+        cuts: Arc<Cuts>,
+        each: &[RangeInclusive<Phase>],
+    ) -> Result<Vec<i64>> {
+        let (plan, windows) = (&self.summary.plan, self.summary.windows_of_any(each));
+        let segments = self
+            .replayer
+            .model()
+            .segments()
+            .filter(|it| it.start < windows.end && windows.start < it.end);
+        let parts = segments.filter(|it| cuts.touch(plan, it.clone())).collect();
+        let (tally, account) = self.replay_cut((parts, cuts), None)?;
+        let Replay { earlier_ns, .. } = Replay::new(self, &tally, account);
+        Ok(each
+            .iter()
+            .map(|it| earlier_ns[it.end().index()] - earlier_ns[it.start().index() - 1])
+            .collect())
+    }
+
     /// The time that each of some cuts takes off the run. A question replays a segment only once for all
     /// cuts that do the same there.
     pub(crate) fn gains_of_cuts(&self, each: Vec<Arc<Cuts>>) -> Result<Vec<i64>> {

@@ -31,6 +31,7 @@ impl Summary {
             evidence: Vec::new(),
             events: 0,
             usual_events: 0,
+            slow_steps: None,
         }
     }
 
@@ -68,7 +69,16 @@ impl Summary {
         let sums_ns =
             [levels.iter().map(|it| it.spent.ns).sum(), levels.iter().map(|it| it.excess_ns).sum()];
         let a_step_ns = sums_ns.map(|ns: i64| (ns as f64 / steps.max(1.)) as i64);
+        let (first, last) = table.levelled_steps(&self.plan, rank).into_inner();
+        let is_part = last.index() - first.index() + 1 < self.plan.group_of(rank).steps.len();
+        let slow_steps = self
+            .plan
+            .step_of(first)
+            .zip(self.plan.step_of(last))
+            .filter(|_| is_part)
+            .map(Into::into);
         Some(Cause {
+            slow_steps,
             evidence: levels
                 .iter()
                 .map(|level| evidence::of_level((&self.plan, table), level))

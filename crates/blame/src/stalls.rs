@@ -109,9 +109,19 @@ impl Summary {
             };
             let (excess_ns, duration_ns) = (Nanos(*excess_ns), duration_ns.max(Nanos(*excess_ns)));
             let usual_ns = duration_ns - excess_ns;
+            let (why_group, why_step) = match what {
+                What::Work(Incident { phase, .. }) if !self.group().phases().contains(phase) => {
+                    self.plan
+                        .step_of(*phase)
+                        .map(|step| (self.plan.group_at(*phase) as u32, step))
+                        .unzip()
+                }
+                _ => (None, None),
+            };
             #[rustfmt::skip]
             stalls.push(Stall {
                 step, kind, rank, duration_ns, usual_ns, excess_ns, verdict, origin, candidates, answer, alike,
+                why_group, why_step,
             });
         }
         let lengths = self.step_indices(query.steps)?.map(|step| self.lengths.value_ns(step));
@@ -221,8 +231,13 @@ impl Run {
                 listing.explain(what)
             })?;
         found.slow_ranks = summary.always_slow(&table);
+        let when = if found.slow_ranks.iter().any(|it| it.slow_steps.is_none()) {
+            "Throughout"
+        } else {
+            "For most of"
+        };
         let slow = words::always_slow(&summary.plan, &found.slow_ranks)
-            .map(|text| format!("Throughout the run, {text}."));
+            .map(|text| format!("{when} the run, {text}."));
         found.notes.splice(..0, slow);
         found.notes.extend(listing.heavier_note());
         found.notes.extend(listing.slight_note(steps));
@@ -313,7 +328,9 @@ impl<'a> Listing<'a> {
         let adds_up = shared_ns > stall_ns && 2 * replayed_ns >= summary.lengths.value_ns(step);
         // Where ranks seldom meet, a stall also changes which of them is last in other steps.
         let is_its_own = 4 * stall_ns >= replayed_ns
-            && !stall.is_some_and(|it| it.may_be_late_poll(table))
+            && !stall.is_some_and(|it| {
+                it.may_be_late_poll(table) || it.entries[0].is_marginal(table, stall_ns)
+            })
             && bounds.is_beyond(bounds.routine_ns, stall_ns.max(replayed_ns))
             || (4 * shared_ns >= replayed_ns || adds_up)
                 && (replayed_ns >= (2 * bound_ns).min(summary.lengths.usual_ns / LARGE_PARTS)
@@ -453,7 +470,8 @@ impl<'a> Listing<'a> {
     /// Adds the incidents that lie in no step of the group, unless a listed step began with them.
     fn add_others(&mut self, steps: Range<usize>) -> Result<()> {
         let (summary, table) = (&*self.run.summary, self.table);
-        let span_ns = match steps.len() == summary.group().steps.len() {
+        let are_all = steps.len() == summary.group().steps.len();
+        let span_ns = match are_all {
             true => i64::MIN..i64::MAX,
             false => summary.span_ns(
                 &(summary.group().phase_at(steps.start)..=summary.group().phase_at(steps.end - 1)),
@@ -464,13 +482,24 @@ impl<'a> Listing<'a> {
         };
         let phases = summary.plan.all_phases().filter(|phase| !is_listed(phase));
         let is_meanwhile = |phase: &Phase| {
-            let own_ns = summary.span_ns(&(*phase..=*phase));
+            let (own_ns, group) = (
+                summary.span_ns(&(*phase..=*phase)),
+                &summary.plan.groups[summary.plan.group_at(*phase)],
+            );
             own_ns.start < span_ns.end && own_ns.end >= span_ns.start
+                || group.step_index(*phase).is_some_and(|step| steps.contains(&step))
         };
         let mut others = Vec::from_iter(
             phases.filter(is_meanwhile).flat_map(|phase| Incident::all_in(table, phase)),
         );
         others.retain(|incident| self.is_stall(incident));
+        if !are_all {
+            // A rank without steps has one phase for the whole run.
+            for incident in std::mem::take(&mut others) {
+                let step = self.run.step_beside(table, &incident)?;
+                others.extend(step.is_some_and(|step| steps.contains(&step)).then_some(incident));
+            }
+        }
         if others.is_empty() || summary.group().steps.is_empty() {
             return Ok(());
         }
@@ -528,12 +557,14 @@ impl<'a> Listing<'a> {
             Some(_) => self.bounds.notable_ns,
             None => peers.least_ns,
         };
+        // Without steps, nothing shows whether other ranks' messages held up a call at that time.
+        let may_have_queued = !peers.has_steps && 2 * size_ns < self.run.summary.lengths.usual_ns;
         // Start-up and shut-down have no like, so only a record tells a stall there from reading input.
         size_ns >= least_ns
             && (is_away
                 || (is_in_step || group.steps.is_empty() || peers.master.is_some())
                     && !incident.is_network(self.run, self.table)
-                    && !(incident.is_in_calls() && plan.clocks_are_estimated)
+                    && !(incident.is_in_calls() && (plan.clocks_are_estimated || may_have_queued))
                     && (has_cost
                         || peers.master.is_some()
                         || group.steps == self.run.summary.group().steps && peers.has_steps))

@@ -8,7 +8,7 @@ use std::ops::Range;
 use fastrand::Rng;
 
 use crate::fault::ONCE_A_STEP;
-use crate::generate::pick;
+use crate::generate::{APART, pick};
 use crate::score::{Ask, Trouble};
 use crate::{Execution, Family, Fault, Machine, Program, Scale, Shape, Size, Truth};
 use crate::{execute, generate};
@@ -188,8 +188,10 @@ impl Case {
         let meets = |a: &Range<i64>, b: &Range<i64>| {
             2 * (a.end.min(b.end) - a.start.max(b.start)) > length(a).min(length(b))
         };
-        let everywhere =
-            |step| hits.iter().all(|hit| hit.iter().any(|(_, other)| meets(step, other)));
+        let are_apart = self.program.features.contains(&APART);
+        let everywhere = |step| {
+            are_apart || hits.iter().all(|hit| hit.iter().any(|(_, other)| meets(step, other)))
+        };
         let mut hit: Vec<_> =
             hits[0].iter().filter(|(_, step)| everywhere(step)).map(|hit| hit.0).collect();
         // A drift's early steps are the usual ones.

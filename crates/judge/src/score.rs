@@ -305,6 +305,12 @@ impl Truth {
             Some(worst) if worst["origin"].is_object() => {
                 (self.of_origin(&worst["origin"]), worst["answer"].to_string())
             }
+            Some(worst)
+                if worst["verdict"] == "always_slow"
+                    && let Some(outcome) = self.of_slow(list(slow)) =>
+            {
+                (outcome, worst["answer"].to_string())
+            }
             Some(worst) if worst["verdict"] == "undecided" => {
                 (self.of_why(worst), worst["answer"].to_string())
             }

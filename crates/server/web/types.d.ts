@@ -67,7 +67,7 @@ interface StepChart { columns: StepColumn[]; bands: StepBand[]; groups: GroupSte
 interface Placed { nodes: number[]; hosts: string[]; node_count?: number }
 interface Finding extends Placed {
   kind: string; text: string; group: number; first_step: number | null; last_step: number | null;
-  gain_ns: number; alone_ns: number; farm_gain_ns: number | null; gain_range_ns: [number, number] | null;
+  gain_ns: number; alone_ns: number; judged_cost_ns: number | null; farm_gain_ns: number | null; gain_range_ns: [number, number] | null;
   scenario: string[] | null;
 }
 interface Hang { text: string; is_deadlock: boolean; places: { text: string }[]; chain: { text: string }[]; links: number }
@@ -110,7 +110,7 @@ interface Why {
   causes: Cause[]; chain: ChainEntry[]; chain_length: number; chain_summary: string; notes: string[];
   reach: { text: string; spread_ns: number; last_hit_step: number | null } | null;
 }
-interface Stall { step: number; rank: number | null; excess_ns: number; answer: string }
+interface Stall { step: number; rank: number | null; why_group: number | null; why_step: number | null; excess_ns: number; answer: string }
 interface Stalls { stalls: Stall[]; found: number; notes: string[] }
 
 interface HeatRow { first: number; last: number; waiting_ns: number[] }

@@ -126,7 +126,8 @@ pub enum PartKind {
     From,
     /// The same for `bytes` that go to `peer`.
     To,
-    /// The rank was not running for `bytes` nanoseconds, in `tag` stretches.
+    /// The rank was not running for `bytes` nanoseconds, in `tag` stretches. In a recording, I/O in no
+    /// stretch is that of another thread, while the one that calls MPI kept running.
     OffCpu(OffCpu),
 }
 

@@ -83,6 +83,9 @@ pub struct Finding {
     pub gain_ns: Nanos,
     /// What it costs with all other findings mended.
     pub alone_ns: Nanos,
+    /// What it cost the steps that were asked about. Null unless it is listed for that alone: it lies outside
+    /// their own work, or the end of the run does not show it. Its other fields are then of the whole run.
+    pub judged_cost_ns: Option<Nanos>,
     /// In a task farm, an estimate of the gain if the tasks were dealt anew. A replay keeps who did which.
     pub farm_gain_ns: Option<Nanos>,
     /// The least and the most that the real job would gain. Null unless it would not go as the replay does:
@@ -135,6 +138,7 @@ impl Finding {
             period: None,
             gain_ns: Nanos::ZERO,
             alone_ns: Nanos::ZERO,
+            judged_cost_ns: None,
             farm_gain_ns: None,
             gain_range_ns: None,
             evidence: Vec::new(),
@@ -142,6 +146,11 @@ impl Finding {
             behind: None,
             scenario: Vec::new(),
         }
+    }
+
+    /// The one figure to show for it, beside the time that was judged.
+    pub fn shown_gain_ns(&self) -> Nanos {
+        self.judged_cost_ns.or(self.farm_gain_ns).unwrap_or(self.gain_ns)
     }
 
     /// Time outside all regions has an empty path, and no region to name.
@@ -185,13 +194,14 @@ pub struct Diagnosis {
     /// How long those took, or else the run. Shares in the answer are of this.
     pub judged_ns: Nanos,
     /// The run less a replay with all work at its reference and no waiting for a bottleneck, and the
-    /// arguments for that. Ordinary communication and file calls are not lost time.
+    /// arguments for that. Ordinary communication and file calls are not lost time. With `steps`, it is
+    /// how much shorter those are in that replay.
     pub lost_ns: Nanos,
     pub lost_scenario: Vec<String>,
     pub bound: Bound,
     /// The groups of ranks that are compared with each other, as the first and last of each run of ranks.
     pub peers: Vec<Vec<[u32; 2]>>,
-    /// `lost_ns` less `gain_ns`, and at least 0.
+    /// `lost_ns` less `gain_ns`, and at least 0. With `steps`, it is less what the findings cost those.
     pub unexplained_ns: Nanos,
     /// The ranks that have no steps to compare, or work in a task farm. The bound is not about them.
     pub without_steps: Vec<[u32; 2]>,

@@ -90,7 +90,9 @@ pub enum GainDoubt {
 }
 
 /// Why a rank was not running, or that it was.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema,
+)]
 #[serde(rename_all = "snake_case")]
 pub enum OffCpuCause {
     Preempted,
@@ -98,6 +100,8 @@ pub enum OffCpuCause {
     Sleeping,
     PageFaults,
     Io,
+    /// It kept running while another of its threads waited for I/O. It may have worked, or spun for that.
+    ThreadIo,
     /// The recorder's agent had the rank's core.
     Tracer,
     /// It was on its processor, so it had more work or a slower core.
@@ -303,6 +307,8 @@ pub struct Cause {
     /// How many events of the region lie on the critical path, and how many usually do.
     pub events: u64,
     pub usual_events: u64,
+    /// For a slow rank that kept its peers' pace at either end of the run, the first and last of its other steps.
+    pub slow_steps: Option<[Step; 2]>,
 }
 
 /// How far an origin's delay spread, by comparing the run with and without it.
@@ -325,6 +331,9 @@ pub struct Reach {
     /// The step by whose end slack had absorbed it. Null if it outlived `followed_to_step`.
     pub died_in_step: Option<Step>,
     pub followed_to_step: Option<Step>,
+    /// Whether it could still spread after that step. The counts and the sum are then lower bounds.
+    #[serde(default)]
+    pub is_partial: bool,
     /// The same in a sentence.
     pub text: String,
 }
@@ -420,6 +429,9 @@ pub struct Stall {
     pub answer: String,
     /// Null unless it stands for several steps.
     pub alike: Option<AlikeSteps>,
+    /// The step group and the step to ask `why` about, if it lies in another group's steps.
+    pub why_group: Option<u32>,
+    pub why_step: Option<Step>,
 }
 
 /// Neighbouring steps that lost time alike: to no one rank, or for eight steps or more to one node.

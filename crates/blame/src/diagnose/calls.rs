@@ -54,6 +54,18 @@ fn lost_in(spans: &[Span], phase: u32) -> i64 {
     next.filter(|it| it.phases.contains(&phase)).map_or(0, |it| it.step_ns)
 }
 
+impl Case<'_> {
+    /// A rank without steps has no step in which to compare, and many long calls are no one stall.
+    pub fn has_many_long_calls(&self, rank: RankId) -> bool {
+        !self.table.peers_of(rank).has_steps
+            && self
+                .table
+                .delays_of(rank)
+                .iter()
+                .any(|it| it.column.kind.is_call() && it.spent.pieces > 2)
+    }
+}
+
 impl Calls {
     pub fn new(case: &Case) -> Self {
         let mut all = vec![Worst::default(); case.plan.phases()];
@@ -87,6 +99,11 @@ impl Calls {
         phase.saturating_sub(ECHO_STEPS)..=(phase + ECHO_STEPS).min(self.worst.len() as u32 - 1)
     }
 
+    fn share(&mut self, phase: u32, ns: i64) {
+        let shared_ns = self.shared_ns.entry(phase).or_default();
+        *shared_ns = ns.max(*shared_ns);
+    }
+
     /// What one rank lost, without the steps in which that is mostly time in calls that is not its own.
     pub fn own_spans(&mut self, case: &Case, delays: &[Delay]) -> Vec<Span> {
         let own = delays
@@ -98,6 +115,12 @@ impl Calls {
         // A rank that is slower for long is so in its compute too, where its links are not.
         let mut stretches = joined(calls.iter().map(|it| it.phases.clone()));
         stretches.retain(|it| it.clone().count() > FEWEST && case.plan.nodes.len() > 1);
+        if case.has_many_long_calls(delays[0].rank) {
+            for (at, ns) in each(&calls) {
+                self.share(at as u32, ns);
+            }
+            return case.spans(own.filter(|it| it.column.kind != TimeKind::Calls));
+        }
         let mut spans = case.spans(own);
         spans.retain(|span| {
             let (first, ns) = (*span.phases.start(), span.step_ns);
@@ -114,14 +137,10 @@ impl Calls {
                     .unwrap_or(0)
                     >= ns
             });
-            // A rank without steps has no step in which to compare, and many long calls are no one stall.
-            let is_many = !case.table.peers_of(delays[0].rank).has_steps
-                && delays.iter().any(|it| it.column.kind.is_call() && it.spent.pieces > 2);
-            let is_own =
-                3 * calls_ns <= 2 * ns || !(is_shared || is_many || is_of_links || is_asleep);
+
+            let is_own = 3 * calls_ns <= 2 * ns || !(is_shared || is_of_links || is_asleep);
             for at in span.phases.clone().filter(|_| !is_own) {
-                let shared_ns = self.shared_ns.entry(at).or_default();
-                *shared_ns = calls_ns.max(*shared_ns);
+                self.share(at, calls_ns);
             }
             is_own
         });

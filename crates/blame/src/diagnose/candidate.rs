@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use itertools::Itertools;
 use ripplecast_sim::loss::{Selected, Stage, TimeKind};
 use ripplecast_sim::{Scenario, SimError};
-use ripplecast_tile::Phase;
+use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::{Nanos, RankId};
 
 use super::case::Case;
@@ -126,6 +126,9 @@ impl Case<'_> {
             .iter()
             .copied()
             .filter(|kind| !matches!(kind, TimeKind::Tracer | TimeKind::Transfers))
+            .filter(|&kind| {
+                kind != TimeKind::Calls || !ranks.iter().any(|&it| self.has_many_long_calls(it))
+            })
             .collect_vec();
         match own.len() < kinds.len() && !own.is_empty() {
             true => Mend::delays().kinds(&own),
@@ -168,7 +171,11 @@ impl Case<'_> {
                     .losing(None, just_above(with_delays_ns));
                 let small =
                     self.sparing((self.in_judged_steps(small), ranks), None, &suspect.spared);
-                let levels = self.in_judged_steps(Mend::levels().ranks(plan, ranks));
+                let (levels, extent) = (Mend::levels().ranks(plan, ranks), suspect.line.extent());
+                let levels = match extent.clone().count() < plan.group_of(ranks[0]).steps.len() {
+                    true => levels.steps(plan, [phases(&extent)]),
+                    false => self.in_judged_steps(levels),
+                };
                 [levels]
                     .into_iter()
                     .chain(small.into_iter().filter(|_| with_delays_ns > 0))
@@ -284,14 +291,43 @@ impl Case<'_> {
         finding.set_region(path);
     }
 
-    pub fn add_steps(
+    /// The phases in which some entries have any time, in some of their regions.
+    fn phases_of(
         &self,
-        finding: &mut Finding,
-        phases: impl Iterator<Item = RangeInclusive<Phase>>,
-    ) {
+        selected: &Selected,
+        has: impl Fn(RegionId) -> bool,
+    ) -> Vec<RangeInclusive<Phase>> {
+        let delays = selected
+            .delays
+            .iter()
+            .filter(|it| has(it.0.column.region))
+            .flat_map(|it| it.1.iter().cloned());
+        let levels = selected.levels.iter().filter(|it| has(it.0.column.region));
+        let levels = levels.unique_by(|(level, phases)| {
+            (self.table.peers_index(level.rank), level.column, phases)
+        });
+        let levels = levels.flat_map(|(level, phases)| {
+            let run = self.table.phases_beneath(self.plan, level).into_iter();
+            run.filter(|phase| phases.iter().any(|it| it.contains(phase)))
+        });
+        let slowdowns =
+            selected.slowdowns.iter().flat_map(|set| &set.1).filter(|it| has(it.column.region));
+        delays
+            .chain(levels.chain(slowdowns.map(|it| it.phase)).map(|phase| phase..=phase))
+            .collect()
+    }
+
+    fn add_steps(&self, finding: &mut Finding, phases: Vec<RangeInclusive<Phase>>) {
+        let ends = phases
+            .iter()
+            .flat_map(|it| [it.start().index(), it.end().index()])
+            .minmax()
+            .into_option();
         finding.set_steps(evidence::steps_of(self.plan, phases));
-        finding.period =
-            period(&finding.steps.iter().flat_map(|&[first, last]| first..=last).collect_vec());
+        let steps = finding.steps.iter().flat_map(|&[first, last]| first..=last).collect_vec();
+        // Steps that follow each other have no period, however they are numbered.
+        finding.period = period(&steps)
+            .filter(|_| ends.is_some_and(|(first, last)| last - first >= steps.len()));
     }
 
     /// The kind that a loss's shape gives it.
@@ -340,7 +376,7 @@ impl Case<'_> {
         let mends = self.mends(suspect);
         let own = self.selected(&mends[..mends.len() - suspect.elsewhere.len()])?;
         let mut finding = self.blank(FindingKind::Stall, suspect.ranks.clone());
-        let slowdowns = own.slowdowns.iter().flat_map(|set| &set.1).copied();
+
         let mut each = Vec::from_iter(self.evidence_by_rank(&own)?.into_values());
         let widest =
             own.slowdowns.iter().max_by_key(|set| set.0.len()).into_iter().flat_map(|set| &set.1);
@@ -350,11 +386,7 @@ impl Case<'_> {
         }
         each.push(of_all);
         self.add_evidence(&mut finding, each);
-        let listed = own.delays.iter().map(|it| &it.1).chain(own.levels.iter().map(|it| &it.1));
-        self.add_steps(
-            &mut finding,
-            listed.flatten().cloned().chain(slowdowns.map(|it| it.phase..=it.phase)),
-        );
+        self.add_steps(&mut finding, self.phases_of(&own, |_| true));
         if !self.table.peers_of(suspect.ranks[0]).has_steps && self.plan.steps_are_found {
             // Each of a farm's workers has its own tasks for steps.
             (finding.first_step, finding.last_step, finding.steps, finding.period) =
@@ -365,15 +397,26 @@ impl Case<'_> {
             (finding.ranks, finding.nodes, finding.hosts) = Default::default();
         }
         let time = finding.evidence.first().map(|evidence| evidence.time);
-        if let (Entries::Delays(_), Some(time @ (TimeSpent::OffCpu | TimeSpent::Compute))) =
-            (suspect.entries, time)
+        if let (
+            Entries::Delays(_) | Entries::Slowdowns { .. },
+            Some(time @ (TimeSpent::OffCpu | TimeSpent::Compute)),
+        ) = (suspect.entries, time)
         {
             let kind = if time == TimeSpent::OffCpu { TimeKind::OffCpu } else { TimeKind::Compute };
-            let delays = own.delays.iter().map(|it| it.0).filter(|delay| delay.column.kind == kind);
-            finding.cause = self.run.cause_among(delays.collect())?;
+            finding.cause = self.cause_among(&own, kind)?;
         }
         let farm_errors_ns = self.deal_anew(&mut finding, farm::saving(self.table, &own))?;
-        finding.text = words::loss(self, &finding);
+        let mut told = finding.clone();
+        // The sentence is about its region, which may run in fewer steps than the rank's other levels.
+        if let (Entries::Levels { .. }, Some(path), Some(_)) =
+            (suspect.entries, &finding.region_path, finding.first_step)
+        {
+            self.add_steps(
+                &mut told,
+                self.phases_of(&own, |it| self.plan.regions[it.index()].path == *path),
+            );
+        }
+        (finding.text, finding.period) = (words::loss(self, &told), told.period);
         let (mend, line) = (self.mend_of(suspect), Some(suspect.line.clone()));
         Ok(Candidate {
             finding,

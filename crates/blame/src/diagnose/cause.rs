@@ -1,47 +1,74 @@
-//! Why ranks were not running during their delays, where the trace has a record of that.
+//! Why ranks were not running during their losses, where the trace has a record of that.
 
 use itertools::Itertools;
-use ripplecast_sim::loss::{Delay, TimeKind};
-use ripplecast_trace::Op;
+use ripplecast_sim::loss::{Delay, Selected, TimeKind};
+use ripplecast_tile::Phase;
+use ripplecast_trace::{Op, RankId};
 
 use super::candidate::most;
+use super::case::Case;
+use crate::Result;
 use crate::answer::OffCpuCause;
+use crate::incident::Entry;
 use crate::view::track_rows;
-use crate::{Result, Run};
 
-/// So many of a finding's delays are looked up, evenly spaced by their size.
-const MOST_DELAYS: usize = 5;
-/// A finding has a cause only if that holds over this share of those delays.
+/// So many of a finding's cells are looked up, evenly spaced by their size.
+const MOST_CELLS: usize = 5;
+/// A finding has a cause only if that holds over this share of those. A slowdown is of most ranks alone.
 const ONE_CAUSE: f64 = 0.75;
+const OF_MOST_RANKS: f64 = 0.5;
 
-impl Run {
-    fn cause_of(&self, delay: &Delay) -> Result<Option<OffCpuCause>> {
-        let (shard, track) = self.summary.place_of(delay.rank);
-        let sheet = self.sheet(delay.window, shard)?;
-        let rows = track_rows(&sheet.tile, track);
-        let rows =
-            rows.filter(|row| (row.phase, row.action.region) == (delay.phase, delay.column.region));
-        let rows = rows.map(|row| (row.action.op, row.event, sheet.priced.body_ns[row.entry]));
-        let is_its = |&(op, ..): &(Op, u64, i64)| match delay.column.kind {
-            TimeKind::OffCpu => matches!(op, Op::OffCpu(_)),
-            _ => op == Op::Compute,
-        };
-        match rows.filter(is_its).min_by_key(|&(.., ns)| ns.abs_diff(delay.longest_ns)) {
-            Some((Op::OffCpu(reason), ..)) => Ok(Some(reason.into())),
-            Some((_, event, ns)) => {
-                self.absence_in((delay.rank, event), [ns, delay.step_ns().min(ns)])
-            }
-            None => Ok(None),
-        }
+fn some_of<T>(all: &[T]) -> impl Iterator<Item = &T> + Clone {
+    all.iter().step_by(all.len().div_ceil(MOST_CELLS).max(1))
+}
+
+impl Case<'_> {
+    /// Of time off the processor inside a call.
+    fn marked_cause(&self, delay: &Delay) -> Result<Option<OffCpuCause>> {
+        let (shard, track) = self.run.summary.place_of(delay.rank);
+        let sheet = self.run.sheet(delay.window, shard)?;
+        let rows = track_rows(&sheet.tile, track)
+            .filter(|row| (row.phase, row.action.region) == (delay.phase, delay.column.region));
+        let marks = rows.filter_map(|row| match row.action.op {
+            Op::OffCpu(reason) => Some((reason, sheet.priced.body_ns[row.entry])),
+            _ => None,
+        });
+        Ok(marks
+            .min_by_key(|(_, ns)| ns.abs_diff(delay.longest_ns))
+            .map(|(reason, _)| reason.into()))
     }
 
-    /// The cause that nearly all of some delays have, by their excess.
-    pub(super) fn cause_among(&self, mut all: Vec<&Delay>) -> Result<Option<OffCpuCause>> {
-        all.retain(|delay| delay.column.kind == TimeKind::OffCpu || self.chunks.is_some());
-        all.sort_by_key(|delay| -delay.excess_ns);
-        let some = all.iter().step_by(all.len().div_ceil(MOST_DELAYS).max(1));
-        let causes: Vec<_> =
-            some.map(|delay| self.cause_of(delay).map(|it| (it, delay.excess_ns))).try_collect()?;
-        Ok(most(causes.into_iter(), ONE_CAUSE).flatten())
+    fn cause_of(
+        &self,
+        (place, entry): ((RankId, Phase), Entry),
+    ) -> Result<(Option<OffCpuCause>, i64)> {
+        let cause = match entry {
+            Entry::Delay(delay) if delay.column.kind == TimeKind::OffCpu => {
+                self.marked_cause(delay)?
+            }
+            _ => self.run.absence_in(self.table, place, &[entry])?,
+        };
+        Ok((cause, entry.excess_ns()))
+    }
+
+    /// The cause that nearly all of some delays or slowdowns have in one kind of time, by their excess.
+    pub fn cause_among(&self, selected: &Selected, kind: TimeKind) -> Result<Option<OffCpuCause>> {
+        let delays = selected.delays.iter().map(|it| it.0).filter(|it| it.column.kind == kind);
+        let delays = delays.sorted_by_key(|delay| -delay.excess_ns).collect_vec();
+        let mut cells =
+            some_of(&delays).map(|it| ((it.rank, it.phase), Entry::Delay(it))).collect_vec();
+        if let Some((ranks, all)) = selected.slowdowns.iter().max_by_key(|set| set.0.len()) {
+            let all = all
+                .iter()
+                .filter(|it| it.column.kind == kind)
+                .sorted_by_key(|it| -it.excess_ns)
+                .collect_vec();
+            let count = some_of(ranks).count().max(some_of(&all).count());
+            let pairs = some_of(ranks).cycle().zip(some_of(&all).cycle()).take(count);
+            cells.extend(pairs.map(|(&rank, it)| ((rank, it.phase), Entry::Slowdown(it, None))));
+        }
+        let causes: Vec<_> = cells.into_iter().map(|cell| self.cause_of(cell)).try_collect()?;
+        Ok(most(causes.into_iter(), if delays.is_empty() { OF_MOST_RANKS } else { ONE_CAUSE })
+            .flatten())
     }
 }

@@ -10,6 +10,7 @@ mod case;
 mod cause;
 mod exclude;
 mod farm;
+mod judged;
 mod lines;
 mod majority;
 mod overheads;
@@ -30,14 +31,13 @@ use ripplecast_sim::loss::Stage;
 use ripplecast_sim::loss::thresholds::RARE_STEPS;
 use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::Nanos;
+use ripplecast_trace::words::time;
 
 use self::candidate::Candidate;
 use self::case::Case;
 use self::price::{Priced, Pricer, together};
 use self::suspects::{Entries, Suspect, Suspects};
-use self::thresholds::{
-    FEWEST, FIRST_FINDINGS, LATE_PARTS, LEAST_PARTS, LONG_STALL_NS, MORE_WORK_PARTS, SLIGHT_PARTS,
-};
+use self::thresholds::{FEWEST, LATE_PARTS, LEAST_PARTS, MORE_WORK_PARTS};
 use crate::answer::{Bound, Diagnosis, Finding, Interval, MoreWork};
 use crate::{Mend, Result, Run, evidence};
 
@@ -51,18 +51,26 @@ impl Case<'_> {
     /// The least gain that is worth a line. A stall that shows in any plot of the steps needs less, and a
     /// loss that still lasts at the end goes by what it costs now.
     fn least_ns(&self, Suspect { line, ranks, entries, is_stretch, .. }: &Suspect) -> i64 {
-        let (share_ns, slight_ns) = (self.judged_ns / LEAST_PARTS, self.judged_ns / SLIGHT_PARTS);
+        let share_ns = self.judged_ns / LEAST_PARTS;
         let [first, last] = [*line.extent().start(), *line.extent().end()].map(Phase);
-        let step_ns = self.table.peers_of(ranks[0]).step_ns;
+        let peers = self.table.peers_of(ranks[0]);
+        // An output server is held to the steps of those who wait for it.
+        let stepping =
+            self.table.peers.iter().filter(|it| it.has_steps).max_by_key(|it| it.ranks.len());
+        let step_ns = stepping.filter(|_| !peers.has_steps).unwrap_or(peers).step_ns;
+        let stall_ns = match entries {
+            // All ranks of many a program do more in their first step, or where two rhythms meet.
+            Entries::Slowdowns { .. } if ranks.len() > 1 => RARE_STEPS[1] * step_ns,
+            _ => step_ns / 2,
+        };
+        let has_stall = *entries != Entries::Calls && *line.sizes_ns().end() >= stall_ns;
         let judged = self.phases[self.plan.group_at(first)].as_ref().map_or(last, |it| *it.end());
         let end = self.plan.groups[self.plan.group_at(first)].shut_down().0 - 1;
         let least_ns = match line.steps as usize {
-            _ if step_ns == 0 || Stage::of(self.plan, first) != Stage::Steps => share_ns,
-            // All ranks of many a program do more in their first step, or where two rhythms meet.
-            ..FEWEST if ranks.len() > 1 && matches!(entries, Entries::Slowdowns { .. }) => {
-                (RARE_STEPS[1] * step_ns).max(slight_ns.min(LONG_STALL_NS))
-            }
-            ..FEWEST => (step_ns / 2).max(slight_ns.min(LONG_STALL_NS)),
+            _ if step_ns == 0 => share_ns,
+            _ if *entries == Entries::Delays(None) => stall_ns,
+            _ if Stage::of(self.plan, first) != Stage::Steps => share_ns,
+            steps if steps < FEWEST || has_stall => stall_ns,
             steps
                 if last.0 + 1 >= judged.0.min(end)
                     && (*is_stretch || 8 * steps >= 7 * line.extent().count()) =>
@@ -83,8 +91,11 @@ impl Case<'_> {
 
     /// Largest gain first, with the place of the loss that the answer leads with.
     fn findings(&self, listed: &[Priced]) -> (Vec<Finding>, Option<usize>) {
-        let gain =
-            |finding: &Finding| finding.gain_ns.max(finding.farm_gain_ns.unwrap_or_default());
+        let gain = |finding: &Finding| {
+            finding
+                .judged_cost_ns
+                .unwrap_or(finding.gain_ns.max(finding.farm_gain_ns.unwrap_or_default()))
+        };
         let order = (0..listed.len())
             .sorted_by_key(|&at| Reverse(gain(&listed[at].candidate.finding)))
             .collect_vec();
@@ -93,17 +104,20 @@ impl Case<'_> {
             let place = |at: u32| order.iter().position(|&other| other == at as usize);
             finding.behind = finding.behind.and_then(place).map(|place| place as u32);
             finding.scenario = self.arguments(&listed[at].scenario);
+            if let Some(cost_ns) = finding.judged_cost_ns {
+                finding.text += &format!(", which cost these steps {}", time(cost_ns));
+            }
             if let Some(place) = finding.behind {
                 finding.text += &format!("; this gains only once finding {} is mended", place + 1);
             }
             finding
         };
         // A fault is news, where uneven load and bottlenecks are the program's own.
-        let leads = order.iter().map(|&at| &listed[at]).enumerate().filter(|it| it.1.may_lead());
+        let leads = order.iter().map(|&at| &listed[at]).enumerate().filter(|it| it.1.is_mendable());
         let weight = |it: &Priced| {
             it.worth_ns() * if it.candidate.finding.kind.is_fault() { FAULT_WEIGHT } else { 1 }
         };
-        let lead = leads.rev().max_by_key(|it| weight(it.1)).map(|it| it.0);
+        let lead = leads.rev().max_by_key(|it| (it.1.may_lead(), weight(it.1))).map(|it| it.0);
         (order.iter().map(finding).collect(), lead)
     }
 
@@ -117,11 +131,14 @@ impl Case<'_> {
             .then_some(MoreWork { extra_ns: Nanos(sum(regions)), region_path })
     }
 
+    /// Takes all work back to its reference.
+    fn ideal(&self) -> Vec<Mend> {
+        [self.in_judged_steps(Mend::all())].into_iter().chain(self.tracer_mend()).collect()
+    }
+
     /// The mends of all that is lost, and the bottlenecks among that.
     fn lost(&self, pricer: &mut Pricer) -> Result<(Scenario, Vec<Candidate>)> {
-        let ideal = Vec::from_iter(
-            [self.in_judged_steps(Mend::all())].into_iter().chain(self.tracer_mend()),
-        );
+        let ideal = self.ideal();
         let awaitable = self.awaitable();
         let accounted = self.phases.iter().flatten().next().filter(|_| self.steps.is_some());
         let accounted = accounted.cloned().map_or_else(|| self.run.summary.phases(None), Ok)?;
@@ -177,19 +194,12 @@ impl Case<'_> {
         priced.truncate(2 * MOST_PRICED);
         let mut candidates: Vec<_> = priced.iter().map(|it| self.candidate(it)).try_collect()?;
         if !rest.is_empty() {
+            let least_ns = rest.iter().map(|it| self.least_ns(it)).fold(i64::MAX, i64::min);
             priced.push(Suspect::joined(rest));
-            candidates.push(self.candidate(&priced[priced.len() - 1])?.of_the_rest());
-        }
-        for candidate in
-            candidates.iter_mut().skip(FIRST_FINDINGS).filter(|it| it.least_ns < LONG_STALL_NS)
-        {
-            let is_brief =
-                candidate.line.as_ref().is_some_and(|line| (line.steps as usize) < FEWEST);
-            candidate.least_ns = if is_brief {
-                (self.judged_ns / LEAST_PARTS).clamp(1, LONG_STALL_NS)
-            } else {
-                candidate.least_ns
-            };
+            candidates.push(Candidate {
+                least_ns,
+                ..self.candidate(&priced[priced.len() - 1])?.of_the_rest()
+            });
         }
         let mends = candidates.iter().map(|it| it.mend.clone()).collect_vec();
         candidates.extend(bottlenecks.into_iter().chain(self.tracer()).chain(self.file_calls()));
@@ -212,7 +222,6 @@ impl Case<'_> {
         if listed.iter().all(|it| it.candidate.mend.mend.is_empty()) {
             listed = pricer.add_listed(listed, self.scatter().into_iter().collect())?;
         }
-        pricer.finish(&mut listed, lost_ns)?;
         Ok(listed)
     }
 
@@ -220,15 +229,23 @@ impl Case<'_> {
         let (mut pricer, mut notes) = (Pricer::new(self), Vec::new());
         let (lost, bottlenecks) = self.lost(&mut pricer)?;
         let lost_ns = pricer.gains_ns(std::slice::from_ref(&lost))?[0];
-        let listed = self.listed(&mut pricer, bottlenecks, lost_ns)?;
+        let of_steps = self.steps.map(|_| self.loss_of_steps(&lost, &bottlenecks)).transpose()?;
+        let (mut listed, mut left_ns) = (self.listed(&mut pricer, bottlenecks, lost_ns)?, None);
+        if let Some(loss) = &of_steps {
+            let (further, unexplained_ns) = self.further_causes(loss, &listed)?;
+            (listed, left_ns) = (pricer.add_listed(listed, further)?, Some(unexplained_ns));
+        }
+        pricer.finish(&mut listed, lost_ns)?;
+        let (lost_ns, lost) = of_steps.map_or((lost_ns, lost), |loss| (loss.ns(), loss.mend));
         let mend = together(listed.iter().map(|it| &it.candidate.mend));
         let gain_ns = pricer.gains_ns(std::slice::from_ref(&mend))?[0];
+        let unexplained_ns = left_ns.unwrap_or(lost_ns - gain_ns).max(0);
         if !self.run.replayer.scenario().jitter.is_empty() {
             notes.push(
                 "The scenario's jitter is not among the findings. `compare` gives its cost.".into(),
             );
         }
-        if (lost_ns - gain_ns) * LEAST_PARTS >= self.judged_ns && self.loses_in_polls() {
+        if unexplained_ns * LEAST_PARTS >= self.judged_ns && self.loses_in_polls() {
             notes.push(
                 "The unexplained time may be in polls that ended late. Either ranks slept between \
                  polls after a long wait, or some links were slower now and then."
@@ -251,7 +268,7 @@ impl Case<'_> {
             judged_ns: Nanos(self.judged_ns),
             lost_ns: Nanos(lost_ns),
             lost_scenario: self.arguments(&lost),
-            unexplained_ns: Nanos((lost_ns - gain_ns).max(0)),
+            unexplained_ns: Nanos(unexplained_ns),
             gain_ns: Nanos(gain_ns),
             scenario: self.arguments(&mend),
             exclude: self.sick_hosts(listed.iter().map(|it| &it.candidate))?,

@@ -49,7 +49,9 @@ impl Priced {
     /// The most that any of its prices says it is worth.
     pub fn worth_ns(&self) -> i64 {
         let finding = &self.candidate.finding;
-        finding.gain_ns.max(finding.alone_ns).max(finding.farm_gain_ns.unwrap_or_default()).0
+        let most_ns =
+            finding.gain_ns.max(finding.alone_ns).max(finding.farm_gain_ns.unwrap_or_default());
+        finding.judged_cost_ns.unwrap_or(most_ns).0
     }
 
     /// Of its worst rank, if it is a fault.
@@ -61,6 +63,9 @@ impl Priced {
     /// A large excess is listed if the real job may gain that much, though no replay does.
     fn is_listed(&self) -> bool {
         let Candidate { finding, line, least_ns, .. } = &self.candidate;
+        if finding.judged_cost_ns.is_some() {
+            return true;
+        }
         // Scattered slow calls that a late rank hides would mostly go with it.
         let is_scattered =
             line.as_ref().is_some_and(|it| 3 * it.steps as usize <= 2 * it.extent().count());
@@ -147,8 +152,11 @@ impl<'a> Pricer<'a> {
         wanted.iter().try_for_each(|&at| self.range(all, at, unexplained_ns).map(drop))?;
         let noted = self.noted.take().unwrap_or_default();
         self.gains_ns(&noted)?;
+        let total_ns = self.case.run.summary.outline.total();
         for at in wanted {
-            all[at].candidate.finding.gain_range_ns = self.range(all, at, unexplained_ns)?;
+            let range = self.range(all, at, unexplained_ns)?;
+            all[at].candidate.finding.gain_range_ns =
+                range.map(|ends| ends.map(|ns| ns.min(total_ns)));
         }
         Ok(())
     }
@@ -174,6 +182,22 @@ impl<'a> Pricer<'a> {
         Ok(all)
     }
 
+    /// A costlier finding in other steps, or in another group's, without which one would gain much.
+    fn distant_hider(&mut self, all: &[Priced], at: usize) -> Result<Option<usize>> {
+        let Candidate { finding, mend, least_ns, .. } = &all[at].candidate;
+        let may_hide = |&other: &usize| {
+            all[other].candidate.line.is_some() && all[other].scenario.mend.len() <= MOST_AHEAD
+        };
+        let tried = Vec::from_iter((0..at).rev().filter(may_hide).take(MOST_AHEAD));
+        let pairs = tried
+            .iter()
+            .map(|&it| &all[it].scenario)
+            .flat_map(|ahead| [ahead.clone(), together([ahead, mend])]);
+        let gains_ns = self.gains_ns(&Vec::from_iter(pairs))?;
+        let frees = |pair: &[i64]| pair[1] - pair[0] >= (finding.alone_ns.0 / 2).max(*least_ns);
+        Ok(gains_ns.chunks(2).position(frees).map(|place| tried[place]))
+    }
+
     /// Gives those that are listed their last prices. A fault that a costlier one hides is priced with that
     /// one mended.
     pub fn finish(&mut self, all: &mut [Priced], lost_ns: i64) -> Result<()> {
@@ -191,7 +215,11 @@ impl<'a> Pricer<'a> {
             let hider =
                 all[..at].iter().rposition(|it| shares(it) && it.scenario.mend.len() <= MOST_AHEAD);
             let is_hidden = OTHER_KIND * (finding.gain_ns.0 as f64) < finding.alone_ns.0 as f64;
-            if let Some(hider) = hider.filter(|_| is_hidden && finding.farm_gain_ns.is_none()) {
+            if !is_hidden || finding.farm_gain_ns.is_some() {
+                continue;
+            }
+            if let Some(hider) = if hider.is_some() { hider } else { self.distant_hider(all, at)? }
+            {
                 let both = together([&all[hider].scenario, mend]);
                 all[at].scenario = both;
                 all[at].candidate.finding.behind = Some(hider as u32);

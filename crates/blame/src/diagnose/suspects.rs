@@ -399,12 +399,11 @@ impl Case<'_> {
                         && excess(left) <= 2. * ALIKE * excess(right)
             };
             for set in ranks.chunk_by(goes_on) {
-                let (group, ranks) =
-                    (self.plan.group_of(set[0]), set.iter().copied().sorted().collect_vec());
-                let all = match self.table.peers_of(set[0]).has_steps {
-                    true => group.phase_at(0)..=group.phase_at(group.steps.len() - 1),
-                    false => group.phases(),
-                };
+                let ranks = set.iter().copied().sorted().collect_vec();
+                let each = set.iter().map(|&rank| self.table.levelled_steps(self.plan, rank));
+                let all = each
+                    .reduce(|a, b| *a.start().min(b.start())..=*a.end().max(b.end()))
+                    .expect("a set has a rank");
                 let Some(phases) = self.judged(&all) else { continue };
                 // A level holds beneath the rank's delays too.
                 let lost_ns = self.table.levels_of(set[0]).iter().map(|level| {

@@ -28,17 +28,15 @@ pub const HEADROOM: f64 = 0.5;
 pub const SICK_NODE: f64 = 0.75;
 /// A finding gains one part in so many of the run, and a run that loses less is healthy.
 pub const LEAST_PARTS: i64 = 100;
-/// The tracer needs less, since it is easily mended. So does a stall that gains half a usual step, and a
-/// long one needs no share at all.
+/// The tracer needs less, since it is easily mended.
 pub const SLIGHT_PARTS: i64 = 1_000;
-pub const LONG_STALL_NS: i64 = 50_000_000;
+
 /// More work than usual is worth a sentence from one part in so many of the run.
 pub const MORE_WORK_PARTS: i64 = 20;
 /// Balancing is worth a simulation if the table's bound is this wide.
 pub const WIDE_SCATTER: f64 = 0.1;
 /// Work that ranks do in turn is looked for if they wait for one part in so many of the run.
 pub const SERIAL_PARTS: i64 = 10;
-/// In a long list, only so many findings are listed for less than that first share.
-pub const FIRST_FINDINGS: usize = 5;
+
 /// A loss that still lasts at the end gains one part in so many of its own steps.
 pub const LATE_PARTS: i64 = 25;

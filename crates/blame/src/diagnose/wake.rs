@@ -121,8 +121,11 @@ impl Case<'_> {
     pub fn is_ordinary(&self, line: &Line) -> bool {
         let steps = self.plan.groups[self.plan.group_at(Phase(*line.extent().start()))].steps.len();
         let is_dense = f64::from(line.steps) >= DENSE_SHARE * steps as f64;
+        // Eight steps without it show that it is no part of the job, however long it then lasts.
+        let spared =
+            if is_dense { (steps / USUAL_PARTS).min(USUAL_PARTS) } else { steps / USUAL_PARTS };
         steps >= USUAL_PARTS
-            && line.extent().count() > steps - steps / USUAL_PARTS
+            && line.extent().count() > steps - spared
             && if is_dense {
                 self.in_calls(&line.spans).is_of_few()
             } else {

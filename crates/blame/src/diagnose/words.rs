@@ -7,7 +7,9 @@ use ripplecast_trace::words::{count, counted, ranks, time};
 
 use super::case::Case;
 use super::thresholds::LEAST_PARTS;
-use crate::answer::{Diagnosis, Evidence, Finding, FindingKind, Outside, Reference, TimeSpent};
+use crate::answer::{
+    Diagnosis, Evidence, Finding, FindingKind, OffCpuCause, Outside, Reference, TimeSpent,
+};
 
 fn sum(evidence: &[Evidence], of: fn(&Evidence) -> i64) -> i64 {
     evidence.iter().map(of).sum()
@@ -202,6 +204,10 @@ pub(super) fn loss(case: &Case, finding: &Finding) -> String {
             };
             format!("{who} spent {amount} on work{place} that {whose} not have{during}")
         }
+        TimeSpent::Compute if finding.cause == Some(OffCpuCause::ThreadIo) => {
+            let beside = crate::why::words::BESIDE_IO.replace("its", their);
+            format!("{who} {beside}, and took {amount} longer {than}{place}{during}")
+        }
         TimeSpent::Compute if finding.cause.is_some() => {
             format!("{who} {was} {state}, and took {amount} longer {than}{place}{during}")
         }
@@ -319,7 +325,11 @@ pub(super) fn answer(diagnosis: &Diagnosis, mended: usize, lead: Option<usize>) 
         String::new()
     };
     let lost = format!("{} against the median rank and the usual step", time(*lost_ns));
-    let gain = share(*gain_ns);
+    // What mending some steps' losses gives the run may lie outside those steps.
+    let is_theirs = diagnosis.steps.is_none()
+        || gain_ns <= judged_ns && findings.iter().all(|it| it.judged_cost_ns.is_none());
+    let gain =
+        if is_theirs { share(*gain_ns) } else { format!("{} of the whole run", time(*gain_ns)) };
     let sums = match findings.iter().any(|it| it.gain_range_ns.is_some()) {
         true => {
             format!("{took}. By its replay it lost {lost}, and mending {which} gives back {gain}")

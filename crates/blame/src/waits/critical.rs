@@ -176,13 +176,17 @@ impl Followed {
     ) {
         let (Self { sums, free_ns }, elapsed_ns) = (self, waits.elapsed_ns.0);
         if elapsed_ns > 0 && busiest.0 > 0 {
-            // A rank that runs behind the others can be busy for longer than the steps last.
-            let elapsed_ns = (elapsed_ns as f64).max(busiest.0 as f64);
-            let free_ns = (free_ns as f64).clamp(busiest.0 as f64, elapsed_ns);
             let groups =
                 summary.plan.group_at(*phases.start())..=summary.plan.group_at(*phases.end());
             let ranks: usize = groups.map(|group| summary.plan.group_ranks(group).count()).sum();
             let mean_ns = waits.compute_ns.0 as f64 / ranks as f64;
+            // A rank that runs behind the others can be busy for longer than the steps last. Those that run
+            // ahead can wait in them before they begin, which no faster network would spare them.
+            let early_ns = (mean_ns + waits.total.waiting_ns.0 as f64 / ranks as f64
+                - elapsed_ns as f64)
+                .max(0.);
+            let elapsed_ns = (elapsed_ns as f64 + early_ns).max(busiest.0 as f64);
+            let free_ns = (free_ns as f64 + early_ns).clamp(busiest.0 as f64, elapsed_ns);
             waits.efficiency = Some(Efficiency {
                 parallel: mean_ns / elapsed_ns,
                 load_balance: mean_ns / busiest.0 as f64,

@@ -55,6 +55,14 @@ pub(super) fn is_loss(kind: CauseKind) -> bool {
     !matches!(kind, MoreWork | WorkOrStall | OneAfterAnother | Bottleneck)
 }
 
+/// Whether it is compute that the table has no entry for, and that is not more work.
+pub(super) fn is_unbooked(cause: &Cause) -> bool {
+    matches!(
+        cause.kind,
+        CauseKind::OneAfterAnother | CauseKind::ManySmallDelays | CauseKind::Bottleneck
+    ) && cause.evidence.is_empty()
+}
+
 fn is_origins(heading: Heading, origin: Option<&Finding>) -> bool {
     origin.is_some_and(|origin| match heading {
         Heading::Incident(phase, rank) => {
@@ -253,12 +261,7 @@ impl<'a> Search<'a> {
     fn trace_back(&self, causes: &mut Vec<Cause>, origin: Option<&Finding>, wanted_ns: i64) {
         let net =
             Vec::from_iter(self.booked(&self.net, origin).into_iter().map(|(_, cause)| cause));
-        let is_unbooked = |cause: &Cause| {
-            matches!(
-                cause.kind,
-                CauseKind::OneAfterAnother | CauseKind::ManySmallDelays | CauseKind::Bottleneck
-            ) && cause.evidence.is_empty()
-        };
+
         if causes.iter().any(is_unbooked)
             && 2 * net.iter().map(|cause| cause.excess_ns.0).sum::<i64>() >= wanted_ns
         {

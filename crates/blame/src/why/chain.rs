@@ -3,6 +3,7 @@
 //! Ranks that are already late go on waiting briefly for each other. Of a rank's waits the chain
 //! keeps the one that brought the delay to it: the wave's first, or else the critical path's.
 
+use ripplecast_tile::WindowId;
 use ripplecast_trace::{Nanos, RankId};
 use rustc_hash::FxHashMap;
 
@@ -15,7 +16,7 @@ use crate::{Result, Run};
 
 /// Adds a finding's chain and, if it is the origin, its reach.
 pub(super) fn trace(run: &Run, why: &mut Why, target: &Target, finding: &Finding) -> Result<()> {
-    let (mut victim, mut hops) = (None, None);
+    let (mut victim, mut hops, mut first_hop) = (None, None, None);
     if let Some(place) = target.wait {
         let view = run.view(place.window)?;
         let call = view.call(place)?;
@@ -30,8 +31,13 @@ pub(super) fn trace(run: &Run, why: &mut Why, target: &Target, finding: &Finding
         if victim.is_none() {
             victim = wave.victim()?;
         }
-        hops = victim.map_or(Ok(Some(Vec::new())), |victim| wave.hops_from(victim))?;
-        why.reach = Some(wave.reach());
+        hops = victim.map_or(Ok(None), |victim| wave.hops_from(victim))?;
+        if hops.is_none() {
+            first_hop = wave.first_hop()?.filter(|_| target.wait.is_none());
+        }
+        if why.reach.insert(wave.reach()).ranks_hit == 0 && victim.is_none() {
+            hops = Some(Vec::new());
+        }
     }
     let on_path = &finding.on_path;
     let last = if finding.is_undecided() { on_path } else { &finding.piece };
@@ -40,12 +46,17 @@ pub(super) fn trace(run: &Run, why: &mut Why, target: &Target, finding: &Finding
     for anchor in victim.map(|victim| Anchor::Wait(victim.place)).into_iter().chain(leg) {
         if hops.is_none() {
             hops = hops_to(run, anchor, on_path)?;
+            if let (Some([]), Anchor::Cut(window), true) =
+                (hops.as_deref(), anchor, on_path.is(last) && !finding.is_undecided())
+            {
+                hops = hops_from_cut(run, window, on_path)?;
+            }
             if let Some(hops) = hops.as_mut().filter(|_| !on_path.is(last)) {
                 hops.push(finding.hop_to(on_path));
             }
         }
     }
-    let hops = hops.unwrap_or_default();
+    let hops = hops.filter(|hops| !hops.is_empty()).unwrap_or_else(|| Vec::from_iter(first_hop));
     let last = &last_before(run, &hops, last)?;
     if !finding.is_undecided() || !hops.is_empty() {
         why.chain = chain(run, &hops, last, !finding.is_undecided());
@@ -88,6 +99,14 @@ pub(super) fn trace_without_origin(run: &Run, why: &mut Why, pieces: &[Piece], v
             pieces[..index].iter().filter(|piece| piece.hop.is_some()).copied().collect();
         why.chain = chain(run, &hops, last, false);
     }
+}
+
+/// The path to a cut ends on the rank that came last, and so lacks the others' waits for it.
+fn hops_from_cut(run: &Run, window: WindowId, origin: &Piece) -> Result<Option<Vec<Piece>>> {
+    let (view, next) =
+        (run.view(window)?, RankId((origin.rank().0 + 1) % run.summary.plan.ranks()));
+    let wait = view.calls(next)?.last().filter(|call| call.waited_ns() > 0);
+    wait.map_or(Ok(None), |call| hops_to(run, Anchor::Wait(call.place), origin))
 }
 
 /// The hops from `anchor` back to `origin`, or `None` if the path misses it.

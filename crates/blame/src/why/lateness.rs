@@ -41,8 +41,42 @@ pub(super) struct Hit {
     pub cause: Option<RankId>,
 }
 
-/// Orders the waits that the delay made longer: the best victim is in the step and released last.
-pub(super) type Rating = (bool, i64, i64, Reverse<RankId>);
+/// Orders the waits that the delay made longer. The best victim's is the greatest.
+pub(super) type Rating = (Standing, Reverse<RankId>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Standing {
+    /// It began after the step.
+    Later { has_most: bool, released_ns: Reverse<i64> },
+    /// It has one part of a delay that came in many.
+    Part { is_in_step: bool, grown_ns: i64, released_ns: i64 },
+    /// It has half of the delay or more.
+    Most { is_by_step: bool, released_ns: i64, waited_ns: i64 },
+}
+
+/// The least and the most by which any rank or message is late when a window ends.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Spread {
+    pub least_ns: i64,
+    pub most_ns: i64,
+}
+
+impl Default for Spread {
+    fn default() -> Self {
+        Self { least_ns: i64::MAX, most_ns: i64::MIN }
+    }
+}
+
+impl Spread {
+    pub fn merge(&mut self, other: Self) {
+        self.least_ns = self.least_ns.min(other.least_ns);
+        self.most_ns = self.most_ns.max(other.most_ns);
+    }
+
+    fn add(&mut self, late_ns: i64) {
+        self.merge(Self { least_ns: late_ns, most_ns: late_ns });
+    }
+}
 
 /// What the delay did to one shard in one window. Phases are those of the question's group.
 #[derive(Default)]
@@ -55,8 +89,7 @@ pub(super) struct Lateness {
     /// The last phase in which a rank was late, and the first in which one ends the window.
     pub late_phase: Option<Phase>,
     pub slowest_phase: Option<Phase>,
-    /// Whether a rank or a message is still late when the window ends.
-    pub is_alive: bool,
+    pub ends: Spread,
     pub is_by_events: bool,
 }
 
@@ -71,8 +104,8 @@ pub(super) struct Comparison<'a> {
     expanded: AtomicUsize,
 }
 
-/// Whether a late call is its rank's first to be late, and whether the delay made it longer.
-type News = (bool, bool);
+/// Whether a late call is its rank's first to be late, and by how much the delay made it longer.
+type News = (bool, i64);
 
 impl<'a> Comparison<'a> {
     pub fn new(
@@ -134,14 +167,13 @@ impl<'a> Comparison<'a> {
     /// Takes in how late some track ends, and in which phase.
     fn add_end(&self, own: &mut Lateness, late_ns: i64, phase: Option<Phase>) {
         let (is_late, phase) = (late_ns >= self.least_ns, phase.and_then(|it| self.in_group(it)));
-        own.is_alive |= is_late;
+        own.ends.add(late_ns);
         own.slowest_phase = phase.into_iter().chain(own.slowest_phase).min();
         own.late_phase = phase.filter(|_| is_late).max(own.late_phase);
     }
 
     fn compare_ends(&self, own: &mut Lateness, [with, without]: &[Alone; 2]) {
-        own.is_alive =
-            with.carry().zip(without.carry()).any(|(a, b)| (a.time - b.time).0 >= self.least_ns);
+        with.carry().zip(without.carry()).for_each(|(a, b)| own.ends.add((a.time - b.time).0));
         for track in 0..own.latest_ns.len() {
             let (clock, phase) = with.end(track);
             self.add_end(own, (clock - without.end(track).0).0, phase);
@@ -150,7 +182,7 @@ impl<'a> Comparison<'a> {
 
     fn compare_cut(&self, own: &mut Lateness, shard: ShardId, tile: Unreached<'_>) {
         let (cut, late_ns) = tile.cut.map_or((None, 0), |(cut, late)| (Some(cut), late.0));
-        own.is_alive = late_ns >= self.least_ns;
+        own.ends.add(late_ns);
         tile.end_phases.iter().for_each(|&phase| self.add_end(own, late_ns, Some(phase)));
         own.hits.reserve(tile.cut_waits.len());
         for wait in tile.cut_waits {
@@ -235,20 +267,31 @@ impl<'a> Comparison<'a> {
         }
         let latest_ns = &mut own.latest_ns[track];
         let is_first = std::mem::replace(latest_ns, late_ns.max(*latest_ns)) == 0;
-        let grew = 2 * (late_ns - start_late_ns) >= self.origin.gain_ns;
-        (is_first || grew).then_some((is_first, grew))
+        (is_first || late_ns > start_late_ns).then_some((is_first, late_ns - start_late_ns))
     }
 
     #[inline]
-    fn book(&self, own: &mut Lateness, hit: Hit, (is_first, grew): News) {
+    fn book(&self, own: &mut Lateness, hit: Hit, (is_first, grown_ns): News) {
         let Hit { rank, phase, start_ns, released_ns, .. } = hit;
         own.hits.extend(is_first.then_some(hit));
-        if grew && released_ns > start_ns && start_ns < self.target.span_ns.end {
-            let within = (self.run.summary.group().start_up..=self.target.phase).contains(&phase);
-            let rating = (within, released_ns, released_ns - start_ns, Reverse(rank));
-            if own.victim.is_none_or(|(best, _)| rating > best) {
-                own.victim = Some((rating, hit));
+        if grown_ns <= 0 || released_ns <= start_ns {
+            return;
+        }
+        let Self { origin, target, .. } = *self;
+        let has_most = 2 * grown_ns >= origin.gain_ns;
+        let standing = match start_ns < target.span_ns.end {
+            true if has_most => {
+                let is_by_step =
+                    (self.run.summary.group().start_up..=target.phase).contains(&phase);
+                Standing::Most { is_by_step, released_ns, waited_ns: released_ns - start_ns }
             }
+            _ if rank == origin.rank() || origin.companions.contains(&rank) => return,
+            true => Standing::Part { is_in_step: phase == target.phase, grown_ns, released_ns },
+            false => Standing::Later { has_most, released_ns: Reverse(released_ns) },
+        };
+        let rating = (standing, Reverse(rank));
+        if own.victim.is_none_or(|(best, _)| rating > best) {
+            own.victim = Some((rating, hit));
         }
     }
 }

@@ -93,6 +93,19 @@ impl Run {
         Ok(blocks.iter().map(|block| block.ns).sum())
     }
 
+    /// Its pieces there, each with its length and, unless it is a gap, its event.
+    pub(crate) fn pieces_of(
+        &self,
+        cell: (RankId, Column, Phase),
+        windows: Range<u32>,
+    ) -> Result<Vec<(i64, Option<u64>)>> {
+        Ok(self
+            .blocks(cell, windows)?
+            .iter()
+            .map(|it| (it.ns, (!it.gap).then_some(it.event)))
+            .collect())
+    }
+
     /// Pairs some events with the same ones in a nearby step in which the table has nothing on them.
     /// Polling varies the number of short events, so those under `trifle_ns` may be left out.
     fn with_usual(

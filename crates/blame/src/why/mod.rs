@@ -79,7 +79,7 @@ impl Run {
         }
         why.excess_ns = (why.duration_ns - why.usual_ns).max(Nanos::ZERO);
         why.chain_length = why.chain.len() as u32;
-        why.chain_summary = words::chain(&why.chain);
+        why.chain_summary = words::chain(&why.chain, why.reach.as_ref());
         why.answer = words::answer(&self.summary.plan, &why);
         if let Some(rank) = rank {
             notes::own_delay(&mut why, losses, (rank, phase));
@@ -100,20 +100,43 @@ impl Run {
         }
     }
 
-    /// The answer about an incident that no step of the group shows, with the step that it ended in.
+    /// The index of the group's step that an incident belongs to, or else of the one that has most of its time.
+    pub(crate) fn step_beside(
+        &self,
+        table: &LossTable,
+        incident: &Incident,
+    ) -> Result<Option<usize>> {
+        let (summary, group, entry) = (&*self.summary, self.summary.group(), incident.entries[0]);
+        let own = &summary.plan.groups[summary.plan.group_at(incident.phase)];
+        if let Some(step) = own.step_index(incident.phase).filter(|_| own.steps == group.steps) {
+            return Ok(Some(step));
+        }
+        let (Some(rank), Some(last)) = (entry.rank(), group.steps.len().checked_sub(1)) else {
+            return Ok(None);
+        };
+        let Some(located) = self.locate(table, (rank, incident.phase), entry)? else {
+            return Ok(None);
+        };
+        let (piece, ends) = (located.piece(self)?, &summary.outline.phases_of(group)[1..=last]);
+        let [first, last] = [piece.own_start_ns(), piece.end_ns]
+            .map(|ns| ends.partition_point(|phase| phase.end.0 < ns));
+        Ok((first..=last).max_by_key(|&step| {
+            piece.within_ns(&summary.span_ns(&(group.phase_at(step)..=group.phase_at(step))))
+        }))
+    }
+
+    /// The answer about an incident that no step of the group shows, with [its step](Self::step_beside).
     pub(crate) fn explain_incident<'a>(
         &'a self,
         losses: Losses<'a>,
         incident: &Incident<'a>,
     ) -> Result<Option<Why>> {
         let (summary, group) = (&*self.summary, self.summary.group());
-        let Some(last) = group.steps.len().checked_sub(1) else { return Ok(None) };
+        let Some(step) = self.step_beside(losses.0, incident)? else { return Ok(None) };
         let target = Target::step(self, group.phase_at(0));
         let mut search = Search::new(self, losses, &target);
         let Some(finding) = search.price(incident, None, GainTo::Run)? else { return Ok(None) };
-        let ends = &summary.outline.phases_of(group)[1..=last];
-        let during = ends.partition_point(|phase| phase.end.0 < finding.piece.end_ns);
-        let step = group.step_index(incident.phase).unwrap_or(during);
+
         let mut why = self.blank(losses, step, None);
         why.duration_ns = Nanos(finding.piece.length_ns().max(finding.excess_ns));
         search.name(&mut why, &finding)?;
@@ -228,7 +251,12 @@ impl<'a> Search<'a> {
                 + if self.target.wait.is_some() { self.lasting_ns() } else { 0 };
             let is_priced = origin.gain_to != GainTo::Run && self.doubt(&origin).is_none();
             let weight_ns = if is_priced { origin.gain_ns } else { origin.excess_ns };
-            if 3 * weight_ns >= lost_ns.min(self.target.excess_ns()) {
+            let is_chance = origin
+                .entries
+                .first()
+                .is_some_and(|it| it.is_marginal(self.table, origin.excess_ns))
+                && 8 * weight_ns < self.target.excess_ns();
+            if !is_chance && 3 * weight_ns >= lost_ns.min(self.target.excess_ns()) {
                 return Ok((Some(origin), causes));
             }
             self.priced.insert(0, origin);
@@ -335,6 +363,24 @@ impl<'a> Search<'a> {
             causes.sort_by_key(|cause| Reverse(cause.excess_ns));
         }
         let mut slow = self.run.summary.always_slow(self.table);
+        let is_slow_in = |cause: &Cause, step: usize| {
+            cause.slow_steps.is_none_or(|[first, last]| {
+                (first..=last).contains(&self.run.summary.group().steps[step])
+            })
+        };
+        slow.retain(|cause| is_slow_in(cause, self.target.step));
+        let ranks = slow.len() as u32;
+        slow.iter_mut().for_each(|cause| cause.ranks = ranks);
+        // A level that the usual step lacks is what made this one long, though the table has no delay for it.
+        let is_new = |cause: &Cause| {
+            self.run.summary.lengths.usual_step.is_some_and(|usual| !is_slow_in(cause, usual))
+        };
+        if slow
+            .iter()
+            .any(|cause| is_new(cause) && 2 * cause.excess_ns.0 >= self.target.excess_ns())
+        {
+            causes.retain(|cause| !causes::is_unbooked(cause));
+        }
         if self.target.wait.is_some() && !self.meets_any(&slow) {
             slow.clear();
         }

@@ -27,10 +27,15 @@ impl Search<'_> {
         if !finding.is_undecided() {
             let mut origin =
                 Origin { recurrence: self.recurrence(finding), ..self.origin(finding) };
-            if (finding.kind, piece.op, piece.gap) == (OriginKind::Compute, Op::Compute, false) {
-                let times_ns = [piece.length_ns(), finding.excess_ns];
-                origin.cause = match self.run.absence_in((piece.rank(), piece.event), times_ns)? {
-                    None => self.was_running(finding)?.then_some(OffCpuCause::Running),
+            if finding.kind == OriginKind::Compute {
+                origin.cause = match self.run.absence_in(
+                    self.table,
+                    (piece.rank(), piece.phase),
+                    &finding.entries,
+                )? {
+                    None if !piece.gap => {
+                        self.was_running(finding)?.then_some(OffCpuCause::Running)
+                    }
                     cause => cause,
                 };
             }

@@ -8,7 +8,7 @@ use ripplecast_tile::{Phase, ShardId, WindowId};
 use ripplecast_trace::Nanos;
 
 use super::finding::Finding;
-use super::lateness::{Comparison, Hit, Lateness, Number, Rating};
+use super::lateness::{Comparison, Hit, Lateness, Number, Rating, Spread};
 use super::target::Target;
 use super::trial::Trial;
 use super::words;
@@ -17,7 +17,7 @@ use crate::path::Piece;
 use crate::view::{Call, View};
 use crate::{Removal, Result, Run};
 
-/// The most events to follow a wave through, unless the chain needs more.
+/// The most events to follow a wave through, once it has passed the step that was asked about.
 const WAVE_EVENTS: u64 = 8_000_000;
 
 pub(super) struct Wave<'a> {
@@ -38,6 +38,8 @@ pub(super) struct Wave<'a> {
     late_phase: Phase,
     seen_phase: Phase,
     died: bool,
+    /// Whether it was left while it could still delay ranks further.
+    is_partial: bool,
 }
 
 impl<'a> Wave<'a> {
@@ -59,33 +61,34 @@ impl<'a> Wave<'a> {
             late_phase: own_phase,
             seen_phase: own_phase,
             died: false,
+            is_partial: false,
         };
         for rank in origin.companions.iter().chain([&origin.rank()]) {
             wave.latest_ns[rank.index()] = i64::MAX;
         }
-        let last = match target.wait {
-            Some(wait) => wait.window.0,
-            None => summary.windows_of(&(target.phase..=target.phase)).end - 1,
-        };
+        let last = summary.windows_of(&(target.phase..=target.phase)).end - 1;
         let (mut trial, mut events) = (Trial::new(run, origin), 0);
         for (window, planned) in (0..).zip(&summary.plan.windows).skip(trial.first.index()) {
-            // A chain needs the wait that was asked about, or else any victim.
-            let needed = window <= last && (target.wait.is_some() || wave.victim.is_none());
             events += planned.events;
-            if !needed && (events > WAVE_EVENTS || window > last && wave.hit_everyone()) {
+            if window > last && events > WAVE_EVENTS {
+                wave.is_partial = true;
                 break;
             }
             let window_id = WindowId(window);
             let (with, without) = rayon::join(|| run.view(window_id), || trial.view(window_id));
-            wave.compare([&*with?, &*without?])?;
-            if window + 1 >= origin.windows.end && (wave.died || planned.cut) {
+            let ends = wave.compare([&*with?, &*without?])?;
+            wave.died = ends.most_ns < wave.least_ns;
+            // Once everything is equally late it stays so, unless noise falls otherwise for that.
+            let is_settled =
+                planned.cut || ends.least_ns == ends.most_ns && !wave.is_noisy.contains(&true);
+            if window + 1 >= origin.windows.end && (wave.died || is_settled) {
                 break;
             }
         }
         Ok(wave)
     }
 
-    /// The last wait of the step that the delay made longer, or failing that one of a later step.
+    /// The wait that shows the delay best, among all that it made longer.
     pub fn victim(&self) -> Result<Option<Piece>> {
         let wait = |call: &Call| {
             self.origin.held_call(call).unwrap_or_else(|| Piece::of(call, call.awaited().as_ref()))
@@ -113,6 +116,13 @@ impl<'a> Wave<'a> {
         [Ok(wait)].into_iter().chain(pieces).collect::<Result<_>>().map(Some)
     }
 
+    /// The first call that the origin's own rank held up, if only by a message that was already under way.
+    pub fn first_hop(&self) -> Result<Option<Piece>> {
+        let direct = self.hits.iter().filter(|hit| hit.cause == Some(self.origin.rank()));
+        let first = direct.min_by_key(|hit| (hit.released_ns, hit.rank));
+        first.map(|hit| self.piece_of(hit, |call| self.origin.released(call))).transpose()
+    }
+
     fn piece_of(&self, hit: &Hit, of: impl Fn(&Call) -> Piece) -> Result<Piece> {
         let view = self.run.view(hit.window)?;
         let mut calls = view.calls(hit.rank)?;
@@ -128,7 +138,7 @@ impl<'a> Wave<'a> {
         self.hits.len() + self.stalled >= self.latest_ns.len()
     }
 
-    fn compare(&mut self, views: [&View; 2]) -> Result<()> {
+    fn compare(&mut self, views: [&View; 2]) -> Result<Spread> {
         let (plan, Self { run, target, origin, least_ns, .. }) = (&self.run.summary.plan, &*self);
         let comparison = Comparison::new((run, target, origin), views, *least_ns);
         let of_shard = |tiles: &mut _, at: usize| {
@@ -138,13 +148,13 @@ impl<'a> Wave<'a> {
         let each = (0..plan.shards.len()).into_par_iter().map_init(|| comparison.tiles(), of_shard);
         let (each, mut slowest) = (each.collect::<Result<Vec<_>>>()?, None);
         self.hits.reserve(each.iter().map(|own| own.hits.len()).sum());
-        self.died = true;
+        let mut all_ends = Spread::default();
         for ((shard, mut own), planned) in (0..).map(ShardId).zip(each).zip(&plan.shards) {
             // Only single events tell in which phase a rank is late between two waits.
             if !own.is_by_events && own.late_phase > Some(self.late_phase) {
                 own = comparison.by_events(shard, &self.latest_ns)?;
             }
-            let Lateness { hits, victim, latest_ns, late_phase, slowest_phase, is_alive, .. } = own;
+            let Lateness { hits, victim, latest_ns, late_phase, slowest_phase, ends, .. } = own;
             self.hits.extend(hits);
             if victim.map(|it| it.0) > self.victim.map(|it| it.0) {
                 self.victim = victim;
@@ -154,10 +164,10 @@ impl<'a> Wave<'a> {
             }
             self.late_phase = self.late_phase.max(late_phase.unwrap_or_default());
             slowest = slowest_phase.into_iter().chain(slowest).min();
-            self.died &= !is_alive;
+            all_ends.merge(ends);
         }
         self.seen_phase = self.seen_phase.max(slowest.unwrap_or_default());
-        Ok(())
+        Ok(all_ends)
     }
 
     pub fn reach(mut self) -> Reach {
@@ -202,6 +212,7 @@ impl<'a> Wave<'a> {
             last_hit_step: last.and_then(|hit| step(hit.phase)),
             died_in_step: step(self.late_phase).filter(|_| self.died),
             followed_to_step: step(self.seen_phase),
+            is_partial: self.is_partial,
             text: String::new(),
         };
         reach.text = words::reach(&reach, self.hit_everyone());

@@ -15,8 +15,11 @@ use crate::answer::{
 /// The most ranks that a sentence names.
 const NAMED_RANKS: usize = 8;
 
+/// What is true both of a rank that worked on, and of one that spun until its thread was done.
+pub(crate) const BESIDE_IO: &str = "worked or spun while another of its threads waited for I/O";
+
 pub(crate) fn step(step: Option<Step>) -> String {
-    step.map_or_else(|| "start-up".to_owned(), |step| format!("step {step}"))
+    step.map_or_else(|| "outside the steps".to_owned(), |step| format!("step {step}"))
 }
 
 pub(crate) fn in_region(region: &str) -> String {
@@ -54,7 +57,7 @@ pub(crate) fn not_running(cause: Option<OffCpuCause>) -> &'static str {
         Some(OffCpuCause::PageFaults) => "taking page faults",
         Some(OffCpuCause::Io) => "waiting for I/O",
         Some(OffCpuCause::Tracer) => "held up by the recorder",
-        Some(OffCpuCause::Running) | None => "not running",
+        Some(OffCpuCause::Running | OffCpuCause::ThreadIo) | None => "not running",
     }
 }
 
@@ -107,6 +110,8 @@ fn verdict(plan: &GraphPlan, why: &Why) -> String {
             if first.excess_ns
                 > if origin.gain_to == GainTo::Run {
                     origin.excess_ns + origin.excess_ns
+                } else if origin.gain_doubt.is_some() {
+                    origin.excess_ns
                 } else {
                     origin.gain_ns
                 } =>
@@ -176,12 +181,18 @@ pub(crate) fn always_slow(plan: &GraphPlan, slow: &[Cause]) -> Option<String> {
         ));
     }
     let mostly = if region.is_empty() { "" } else { ", mostly" };
+    let ends = slow
+        .iter()
+        .map(|it| it.slow_steps)
+        .reduce(|a, b| a.zip(b).map(|(a, b)| [a[0].min(b[0]), a[1].max(b[1])]));
+    let when = ends?
+        .map_or("always slow".into(), |[first, last]| format!("slow in steps {first}..{last}"));
     let who = match all {
-        1 => format!("rank {rank} on node {node} is always slow: it"),
+        1 => format!("rank {rank} on node {node} is {when}: it"),
         _ => {
             let slow = || slow.iter().map(|own| own.rank);
             let all = whole_nodes(plan, slow()).unwrap_or_else(|| ranks(slow(), *all));
-            format!("{all} are always slow: rank {rank} on node {node}")
+            format!("{all} are {when}: rank {rank} on node {node}")
         }
     };
     let (excess, region) = (time(*excess_ns), in_region(region));
@@ -242,6 +253,9 @@ fn blame(plan: &GraphPlan, origin: &Origin, asked: Step) -> String {
                 "{who} stayed on its processor and computed {excess} longer than {}",
                 reference(origin)
             )
+        }
+        OriginKind::Compute if origin.cause == Some(OffCpuCause::ThreadIo) => {
+            format!("{who} {BESIDE_IO}, and took {excess} longer than {}", reference(origin))
         }
         OriginKind::Compute if origin.cause.is_some() => {
             format!("{who} was {} for {excess}", not_running(origin.cause))
@@ -349,10 +363,10 @@ fn cause(cause: &Cause) -> String {
             "{excess} went to {} working one after another{region}, as while a pipeline fills",
             counted(cause.ranks, "rank")
         ),
-        CauseKind::AlwaysSlow => {
+        CauseKind::AlwaysSlow if cause.slow_steps.is_none() => {
             format!("rank {} always computes {excess} a step longer than its peers", cause.rank)
         }
-        CauseKind::Imbalance => {
+        CauseKind::AlwaysSlow | CauseKind::Imbalance => {
             format!("rank {} computes {excess} longer than its peers{region}", cause.rank)
         }
         CauseKind::ManySmallDelays => {
@@ -361,12 +375,19 @@ fn cause(cause: &Cause) -> String {
     }
 }
 
-pub(crate) fn chain(chain: &[ChainEntry]) -> String {
-    let [victim, .., last] = chain else {
-        return chain
-            .first()
-            .map(|only| format!("No other rank waited for rank {} in this step.", only.rank))
-            .unwrap_or_default();
+pub(crate) fn chain(chain: &[ChainEntry], reach: Option<&Reach>) -> String {
+    let (victim, last) = match (chain, reach) {
+        ([], _) => return String::new(),
+        ([victim, .., last], _) => (victim, last),
+        ([only], Some(Reach { ranks_hit: 0, .. })) => {
+            return format!(
+                "No other rank waited for a tenth or more of the delay of rank {} in this step.",
+                only.rank
+            );
+        }
+        ([only], _) => {
+            return format!("No chain of waits could be traced from rank {}.", only.rank);
+        }
     };
     let mut kinds = BTreeMap::<WaitKind, u32>::new();
     chain
@@ -399,25 +420,31 @@ pub(crate) fn chain(chain: &[ChainEntry]) -> String {
 }
 
 pub(crate) fn reach(reach: &Reach, everyone: bool) -> String {
-    let fate = match (reach.died_in_step, everyone) {
-        (Some(_), _) => {
-            format!("Slack had absorbed it by the end of {}.", step(reach.died_in_step))
+    let fate = match reach.died_in_step {
+        Some(step) => format!("Slack had absorbed it by the end of step {step}."),
+        None if reach.is_partial => {
+            let until = reach.followed_to_step.map(|step| format!(" in step {step}"));
+            format!(
+                "It was still alive{}, and was not followed further.",
+                until.unwrap_or_default()
+            )
         }
-        (None, true) => "Nothing absorbed it.".to_owned(),
-        (None, false) => format!(
-            "It was still alive in {}, and was not followed further.",
-            step(reach.followed_to_step)
-        ),
+        None => "Nothing absorbed it.".to_owned(),
     };
+    let [at_least, so_far] = if reach.is_partial { ["at least ", " so far"] } else { [""; 2] };
     if reach.ranks_hit == 0 {
-        return format!("It delayed no other rank. {fate}");
+        return format!("It delayed no other rank{so_far}. {fate}");
     }
     let speed = reach
         .hops_per_second
         .map(|speed| format!(", one every {}", time(Nanos((1e9 / speed) as i64))));
     format!(
-        "It delayed {}{} on {} by {} in all, {}{}. {fate}",
-        if everyone && reach.ranks_hit > 1 { "all " } else { "" },
+        "It delayed {}{} on {} by {at_least}{} in all, {}{}. {fate}",
+        match (everyone, reach.ranks_hit) {
+            (false, _) => at_least,
+            (true, 1) => "",
+            (true, _) => "all ",
+        },
         counted(reach.ranks_hit, "other rank"),
         counted(reach.nodes_hit, "node"),
         time(reach.time_lost_ns),

@@ -97,6 +97,7 @@ fn false_claims_of_diagnose_are_rejected() {
         ("/lost_ns", one_more, Claim::Gain),
         ("/findings/0/gain_ns", one_more, Claim::Gain),
         ("/findings/0/alone_ns", one_more, Claim::Gain),
+        ("/findings/0/gain_range_ns", |_| json!([0, 60_000 * MS]), Claim::Gain),
         ("/findings/0/evidence", |_| json!([]), Claim::Spent),
         ("/findings/0/evidence/0/spent_ns", one_more, Claim::Spent),
         ("/findings/0/evidence/0/pieces", one_more, Claim::Spent),
@@ -141,6 +142,10 @@ fn false_claims_of_why_are_rejected() {
         ("/origin/cause", |_| json!("stopped"), Claim::Cause),
         ("/origin/scenario", |_| json!(["--mend", "of=delays"]), Claim::Mend),
         ("/chain/0/start_ns", halved, Claim::Event),
+        ("/chain_summary", |_| json!("No other rank waited."), Claim::Denial),
+        ("/chain_length", |_| json!(1), Claim::Hop),
+        ("/reach/ranks_hit", halved, Claim::Reach),
+        ("/reach/time_lost_ns", halved, Claim::Reach),
         ("/chain/0/waited_ns", one_more, Claim::Hop),
         ("/chain/0/wait", |_| json!("collective"), Claim::Hop),
         ("/chain/1/released_ns", one_more, Claim::Hop),
@@ -149,6 +154,7 @@ fn false_claims_of_why_are_rejected() {
     ];
     assert_rejected(&answers, &answers.why(STALLED_STEP, None).unwrap(), check, edits);
     let edits: &[Edit] = &[
+        ("/verdict", |_| json!("healthy"), Claim::Denial),
         ("/causes/0/evidence", |_| json!([]), Claim::Spent),
         ("/causes/0/evidence/0/reference_ns", halved, Claim::Reference),
     ];
@@ -169,4 +175,17 @@ fn false_claims_of_stalls_are_rejected() {
     ];
     let truth = answers.stalls().unwrap();
     assert_rejected(&answers, &truth, |checker, answer| checker.stalls(answer), edits);
+}
+
+#[test]
+fn false_claims_about_some_steps_are_rejected() {
+    let table = table();
+    let answers = InMemory::new(&table);
+    let edits: &[Edit] = &[
+        ("/judged_ns", one_more, Claim::Time),
+        ("/lost_ns", one_more, Claim::Gain),
+        ("/answer", |it| with_words(it, "So under 1% of it was lost."), Claim::Denial),
+    ];
+    let truth = answers.diagnose_steps([STALLED_STEP, STALLED_STEP + 2]).unwrap();
+    assert_rejected(&answers, &truth, |checker, answer| checker.judged_steps(answer), edits);
 }

@@ -14,11 +14,21 @@ pub struct Job {
 }
 
 impl Job {
-    pub fn run(ranks: u32, steps: u32, mut program: impl FnMut(&mut Self)) -> MemoryTrace {
+    pub fn run(ranks: u32, steps: u32, program: impl FnMut(&mut Self)) -> MemoryTrace {
+        Self::with_servers([ranks, 0], steps, program)
+    }
+
+    /// The servers come last, and mark no steps.
+    pub fn with_servers(
+        [clients, servers]: [u32; 2],
+        steps: u32,
+        mut program: impl FnMut(&mut Self),
+    ) -> MemoryTrace {
+        let ranks = clients + servers;
         let mut job = Self { trace: TraceBuilder::new(ranks), ranks, step: 0 };
         for step in 0..steps {
             job.step = step;
-            (0..ranks).for_each(|rank| _ = job.rank(rank).step(step));
+            (0..clients).for_each(|rank| _ = job.rank(rank).step(step));
             program(&mut job);
         }
         job.trace.finish()

@@ -14,13 +14,13 @@ use crate::in_memory::InMemory;
 use crate::support::{Built, assert_near};
 
 /// The single seeds up to 196 are task farms. The others were once missed or mispriced: they poll, deal
-/// out tasks, have a slower network, or have faults that overlap.
+/// out tasks, have a slower network, have faults that overlap or begin early, or have slow servers.
 const DIAGNOSED: &str = "\
     0..11,35,61,81,97,101,196,30009,30101,40017,40028,40091,40103,40120,40211,40439,\
     40468,40507,40519,40540,40587,50086,9100430,9100804,9100988,20020031,42002290,42002564,\
     42002921,42002973,43000087,43000117,43000574,43001086,43001524,43002378,43002425,44000587,\
     44000966,45000019,45000495,45000887,45001177,46000249,47000211,47000453,47000698,47000805,\
-    45000521,48000387,48000836";
+    45000521,48000387,48000836,100000006,100000049,100000081,100000091,100000544";
 const BLOCKS: [&str; 2] = ["0..39", "1000000..1000059"];
 const ONCE_MISSED: &str = "\
     765,1224,2786,4077,5217,5493,10203,13828,14871,14885,15152,26773,28631,29429,29493,30720,\
@@ -40,6 +40,8 @@ const MISSED_BY_REPLAY_ALONE: &str = "\
     41004607,41005768,41005813,42001799,41006061,42002090,42002742,8300034,50001425";
 /// Losses after the last mark, two models whose calls share a count, and regions of one or two ranks.
 const SLIGHT_OR_LATE: &str = "41004565,41006422,41006933,42002741,50000111,50000877,50001773";
+/// A queue at a farm's master, cells that pass the scatter by chance, and late polls beside a slow rank.
+const LED_WITH_INNOCENT: &str = "52002792,52001254,52000743,52003213";
 /// These were once missed too, and now end in "cannot tell".
 const UNDECIDED: &str = "\
     517,25778,2000006,2000583,2002402,2002956,2003898,2006770,2007346,2008747,2012466,2014080,\
@@ -183,6 +185,11 @@ fn assert_outcomes(seeds: &str, judge: impl FnOnce(&[(Size, Outcome)]) -> bool) 
 #[test]
 fn seeds_that_were_once_missed_are_right() {
     assert_outcomes(ONCE_MISSED, |all| all.iter().all(|it| it.1 == Outcome::Right));
+}
+
+#[test]
+fn no_innocent_rank_leads() {
+    assert_outcomes(LED_WITH_INNOCENT, |all| all.iter().all(|it| it.1 == Outcome::Right));
 }
 
 #[test]

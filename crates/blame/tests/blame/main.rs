@@ -1,8 +1,10 @@
 //! Answers on hand-built, generated and real traces.
 
+mod absences;
 mod books;
 mod carriers;
 mod decoys;
+mod denials;
 mod diagnosed;
 mod doctored;
 mod frequent;

@@ -14,7 +14,7 @@ use crate::support::{Built, MS, US, assert_near};
 type Work = Vec<(&'static str, f64)>;
 
 /// Ranks, four to a node, compute so many milliseconds in each region and then meet.
-fn lockstep([ranks, steps]: [u32; 2], work: impl Fn(u32, u32) -> Work) -> Built {
+pub fn lockstep([ranks, steps]: [u32; 2], work: impl Fn(u32, u32) -> Work) -> Built {
     let mut trace = TraceBuilder::new(ranks).ranks_per_node(4);
     for step in 0..steps {
         let enter = |rank| {
@@ -31,7 +31,7 @@ fn lockstep([ranks, steps]: [u32; 2], work: impl Fn(u32, u32) -> Work) -> Built 
     Built::new(&trace.finish())
 }
 
-fn loaded(size: [u32; 2], load: impl Fn(u32, u32) -> f64) -> Diagnosis {
+pub fn loaded(size: [u32; 2], load: impl Fn(u32, u32) -> f64) -> Diagnosis {
     diagnosis(&lockstep(size, |rank, step| vec![("work", 10. * load(rank, step))]))
 }
 
@@ -56,7 +56,7 @@ fn time_that_all_ranks_lose_together_is_a_slowdown() {
     let cases: [(Load, i64); 3] = [
         (|step| if step == 100 { 101. } else { 1. }, 1_000),
         (|step| if step >= 140 { 1.5 } else { 1. }, 300),
-        (|step| 1. + f64::from(step) / 200., 880),
+        (|step| 1. + f64::from(step) / 200., 995),
     ];
     for (load, lost_ms) in cases {
         let found = loaded([16, 200], |_, step| load(step));
@@ -178,7 +178,7 @@ fn models_that_never_meet_each_have_their_stall() {
     })));
     let each = found.findings.iter().filter(|it| it.kind.is_fault());
     let each = Vec::from_iter(each.map(|it| (it.ranks[0].0, (it.alone_ns.0 + MS / 2) / MS)));
-    assert_eq!(each, [(9, 90), (3, 60)]);
+    assert_eq!((each, found.findings[0].behind), (vec![(3, 60), (9, 90)], Some(1)));
 }
 
 #[test]

@@ -96,7 +96,7 @@ impl Demo {
         transcript.ask(
             ("stalls", "Did anything stall?", &format!("stalls {TRACE}")),
             || session.ask(TRACE, "stalls", &StallsQuery::default()),
-            |text, reply| why::describe_stalls(text, reply, TRACE, 0),
+            |text, reply| why::describe_stalls(text, reply, (TRACE, None), 0),
         )?;
         transcript.ask(
             (

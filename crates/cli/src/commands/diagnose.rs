@@ -94,8 +94,7 @@ pub fn list_findings<'a>(
         sources.extend(
             known.map(|(how, path)| format!("  {number}  {how} {}", CallSite::describe(path))),
         );
-        // A farm's workers make up for each other, which the replay does not show.
-        let gain = finding.farm_gain_ns.unwrap_or(finding.gain_ns);
+        let gain = finding.shown_gain_ns();
         let about = if finding.gain_range_ns.is_some() { "~" } else { "" };
         let share = 100. * gain.0 as f64 / judged.0 as f64;
         let range = finding.gain_range_ns.map_or(String::new(), |[least, most]| {

@@ -46,12 +46,18 @@ impl Stalls {
         let Self { run, steps, group, offset, limit } = self;
         let reply =
             Session::open()?.ask(&run, "stalls", &StallsQuery { steps, group, offset, limit })?;
-        let run = group.map_or(run.clone(), |group| format!("{run} --group {group}"));
-        output.show(&reply, |text, reply| describe_stalls(text, reply, &run, offset.unwrap_or(0)))
+        output.show(&reply, |text, reply| {
+            describe_stalls(text, reply, (&run, group), offset.unwrap_or(0))
+        })
     }
 }
 
-pub fn describe_stalls(text: &mut Text, reply: &Reply<queries::Stalls>, run: &str, offset: u32) {
+pub fn describe_stalls(
+    text: &mut Text,
+    reply: &Reply<queries::Stalls>,
+    (run, group): (&str, Option<u32>),
+    offset: u32,
+) {
     let queries::Stalls { stalls, found, median_step_ns, notes, .. } = &reply.body;
     let how_many = if *found == 0 { "No stalls".into() } else { counted(*found, "stall") };
     text.line(format!("{how_many}. The median step takes {}.", time(*median_step_ns)));
@@ -94,10 +100,12 @@ pub fn describe_stalls(text: &mut Text, reply: &Reply<queries::Stalls>, run: &st
         if shown < *found {
             text.line(format!("{} more with --offset {shown}.", count(found - shown)));
         }
+        let group =
+            worst.why_group.or(group).map_or_else(String::new, |it| format!(" --group {it}"));
         let rank = worst.rank.map_or_else(String::new, |rank| format!(" --rank {rank}"));
         text.line(format!(
-            "For the chain of waits: ripplecast why {run} --step {}{rank}",
-            worst.step
+            "For the chain of waits: ripplecast why {run}{group} --step {}{rank}",
+            worst.why_step.unwrap_or(worst.step)
         ));
     }
     notes.iter().for_each(|note| text.paragraph(note));

@@ -11,8 +11,9 @@ use super::why::{Group, duration_ns};
 use super::{Checker, Claim, Rows};
 use crate::json::{int, list, number, words};
 
-/// A job's opening is so many steps after its first.
+/// A job's opening is so many steps after its first, and its pace is one that eight of them keep.
 const OPENING_STEPS: usize = 10;
+const KEEPING_STEPS: usize = 8;
 
 impl Checker<'_> {
     /// The claims of `diagnose --steps` about what those steps took and lost.
@@ -49,12 +50,16 @@ impl Checker<'_> {
         Ok(())
     }
 
-    /// A healthy step is not far longer than all those that the job opened with.
+    /// A healthy step is not far longer than those that the job opened with.
     pub(super) fn healthy(&mut self, why: &Value, group: &Group) {
         let opening =
             group.steps.values().skip(1).take(OPENING_STEPS).map(|time| time.end - time.start);
-        let (opening_ns, took_ns) =
-            (opening.fold(0, i64::max), duration_ns(&group.steps, number(&why["step"])));
+        let mut opening = Vec::from_iter(opening);
+        opening.sort_unstable();
+        let (opening_ns, took_ns) = (
+            opening.get(KEEPING_STEPS - 1).copied().unwrap_or(0),
+            duration_ns(&group.steps, number(&why["step"])),
+        );
         let is_denied =
             why["verdict"] == "healthy" && group.steps.len() > OPENING_STEPS && opening_ns > 0;
         self.hold(

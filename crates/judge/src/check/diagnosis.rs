@@ -114,7 +114,8 @@ impl Checker<'_> {
             ranks.iter().any(|&rank| self.cells.get(rank, region, Phase::Step(**step)).is_some())
         };
         let run = steps.iter().filter(is_run).count();
-        let is_true = !text.contains("throughout") || 8 * run >= 7 * steps.len();
+        let is_true =
+            !text.contains("throughout") || ranks.is_empty() || 8 * run >= 7 * steps.len();
         self.hold(Claim::Words, is_true, || format!("only {run} steps have that region: {text}"));
     }
 

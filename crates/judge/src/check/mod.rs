@@ -147,6 +147,7 @@ impl<'a> Checker<'a> {
     ) {
         // Exports do not have the processor time that `running` rests on.
         let Some(cause) = answer["cause"].as_str().filter(|&it| it != "running") else { return };
+        let cause = cause.trim_start_matches("thread_");
         let rows =
             ranks.iter().flat_map(|&rank| self.rows.of(rank)).filter(|row| is_then(row.step));
         let records = rows.flat_map(|row| self.rows.off_cpu(row)).filter(|it| it.0 == cause);

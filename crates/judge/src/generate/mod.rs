@@ -17,6 +17,8 @@ use crate::fault::WORK;
 
 /// The region in which rank 0 of some programs works alone, before the first step.
 pub(crate) const START_UP: &str = "read_input";
+/// The feature of two models that do not meet in their steps.
+pub(crate) const APART: &str = "apart";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Shape {

@@ -1,6 +1,6 @@
 //! Puts phases together into whole programs.
 
-use super::{Phase, START_UP, Shape, Writer, at, pick};
+use super::{APART, Phase, START_UP, Shape, Writer, at, pick};
 use crate::fault::WORK;
 use crate::program::{ANY_PEER, ANY_TAG, Call, Group, LAST_PEER, Message, Mode};
 
@@ -173,7 +173,8 @@ impl Writer {
         let mut fast = self.members(WORLD);
         let slow = fast.split_off(self.rng.usize(2..=fast.len() - 2));
         let ratio = self.rng.u32(1..=3);
-        let meeting = if self.may_have("apart") {
+        // Answers go by the steps of the larger group, and so must the truth if the two lose apart.
+        let meeting = if fast.len() > slow.len() && self.may_have(APART) {
             Phase::new()
         } else if self.chance(0.4) {
             self.program.features.push("intercommunicator");

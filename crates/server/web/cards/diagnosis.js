@@ -37,7 +37,7 @@ export function findingList(findings, judgedNs, actions) {
   return findings.length > 0 && h('ol', { class: 'findings', 'aria-label': 'Findings' }, findings.map((finding, index) => {
     const { kind, text, farm_gain_ns: farmNs, gain_range_ns: range, alone_ns } = finding;
     // A farm's workers make up for each other, which the replay does not show.
-    const gainNs = farmNs ?? finding.gain_ns;
+    const gainNs = finding.judged_cost_ns ?? farmNs ?? finding.gain_ns;
     return findingItem({
       price: kind === 'hang' ? h('strong', { class: 'alarm' }, 'Hang') : [h('strong', {}, farmNs !== null || range ? '~' : '', time(gainNs)), ' ', faint(share(gainNs, judgedNs))],
       bar: kind !== 'hang' && meter(gainNs, judgedNs),

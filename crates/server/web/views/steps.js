@@ -67,8 +67,8 @@ export function stallsCard(visit, actions) {
     // Every step of a recurring stall ends with the same sentence about them all.
     const told = new Set();
     const untold = (/** @type {string} */ answer) => answer.split(/(?<=\.) (?=[A-Z])/).filter((sentence) => !told.has(sentence) && told.add(sentence)).join(' ');
-    const rows = stalls.map(({ step, rank, excess_ns, answer }) => [
-      link(viewAddress(visit, 'why', { step, rank }), `Step ${step}${rank === null ? '' : `, rank ${rank}`}`), signedTime(excess_ns), unbroken(untold(answer)),
+    const rows = stalls.map(({ step, rank, why_group: group, why_step, excess_ns, answer }) => [
+      link(viewAddress(visit, 'why', why_step === null ? { step, rank } : { step: why_step, rank, group }), `Step ${step}${rank === null ? '' : `, rank ${rank}`}`), signedTime(excess_ns), unbroken(untold(answer)),
     ]);
     return [table(['Where', '>Lost', 'Why'], rows, true), pager('offset', offset, STALLS_A_PAGE, found), notes(sentences)];
   }));

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::column::{Amount, Column, TimeKind};
 use super::sinks::{EachPiece, WithDivided, read_into};
-use super::stats::usual_level;
+use super::stats::kept_level;
 use super::thresholds::USUAL_PARTS;
 use crate::SimError;
 use crate::work::{self, Piece, WorkSource};
@@ -28,7 +28,7 @@ pub(super) struct Pieces {
     /// Descending.
     pub longest_ns: [i64; LONGEST_KEPT],
     /// The longest of each run of pieces, in order. A run has two to the power of `run_bits`.
-    peaks_ns: Vec<i64>,
+    pub peaks_ns: Vec<i64>,
     run_bits: u32,
 }
 
@@ -59,7 +59,7 @@ impl Pieces {
             // Short pieces that come between long ones all along, as from a rank's own node, are no level.
             let eighths = peaks.windows(peaks.len().div_ceil(USUAL_PARTS));
             let highest = eighths.map(|eighth| eighth.iter().copied().fold(0., f64::max));
-            highest.fold(f64::MAX, f64::min).max(usual_level(&peaks, 0.5))
+            highest.fold(f64::MAX, f64::min).max(kept_level(&peaks, 0.5))
         })
     }
 

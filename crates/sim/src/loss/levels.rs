@@ -11,7 +11,7 @@ use super::column::{Column, TimeKind};
 use super::peers::PeerGroup;
 use super::references::{Median, SeriesKey, median_in};
 use super::sorted_ratios::SortedRatios;
-use super::stats::{Histogram, bar, bucket, quiet_scatter, scatter, usual_level, usual_level_of};
+use super::stats::{Histogram, bar, bucket, kept_level, kept_level_of, quiet_scatter, scatter};
 use super::thresholds::{DEVIATIONS, FEWEST, LEAST_SHARE, MOST_SCATTER, SPIKE, WIDEST_SCATTER};
 use crate::work::lanes_where;
 
@@ -102,7 +102,7 @@ impl Survey {
         let quiet = if DEVIATIONS * own > least { SPIKE * quiet_scatter(&telling) } else { own };
         let capped = own.min(MOST_SCATTER.max(least)).min(quiet);
         self.set_level((lane, key.1, steps.len()), [capped, own], |reach| {
-            usual_level(&ratios, reach)
+            kept_level(&ratios, reach)
         });
         // Of two peers, the one that tells may be the one that stalls all the time.
         let are_two = steps.iter().all(|step| (step.median.ranks as usize) < FEWEST);
@@ -128,7 +128,7 @@ impl Survey {
         for lane in lanes_of(sure) {
             let (own, steps) = (ratios.scatters[lane], ratios.steps[lane] as usize);
             let scatters = [own.min(MOST_SCATTER.max(least)), own];
-            self.set_level((lane, key.1, steps), scatters, |reach| ratios.usual_level(lane, reach));
+            self.set_level((lane, key.1, steps), scatters, |reach| ratios.kept_level(lane, reach));
         }
         let scatter = |lane: usize| match 4 * ratios.telling[lane] >= ratios.steps[lane] {
             true => bucket((ratios.scatters[lane].min(WIDEST_SCATTER) / UNIT) as i64),
@@ -140,15 +140,15 @@ impl Survey {
         lanes & !sure & lanes_where(|lane| ratios.steps[lane] > 0)
     }
 
-    /// Takes a rank's scatter with its caps and without, and gives `usual_level` the reach of each.
+    /// Takes a rank's scatter with its caps and without, and gives `kept_level` the reach of each.
     fn set_level(
         &mut self,
         (lane, column, steps): (usize, Column, usize),
         [capped, own]: [f64; 2],
-        usual_level: impl Fn(f64) -> f64,
+        kept_level: impl Fn(f64) -> f64,
     ) {
         let least = column.kind.least_share();
-        let level = |scatter: f64| (usual_level((DEVIATIONS * scatter).max(least)) / UNIT) as u32;
+        let level = |scatter: f64| (kept_level((DEVIATIONS * scatter).max(least)) / UNIT) as u32;
         let (narrow, wide) = (level(capped), (own > capped).then(|| level(own)));
         let epoch = self.levels.0.get_mut(&column).and_then(|epochs| epochs.last_mut());
         epoch.expect("it has begun")[lane] = ([narrow, wide.unwrap_or(narrow)], steps as u32);
@@ -191,7 +191,7 @@ fn in_whole_run(epochs: &mut Vec<EpochLevel>, scatter: f64, least: f64) -> u32 {
             .last()
             .map_or(0, |epoch| epoch.1 as usize)
     };
-    let level = usual_level_of(copies, at, up_to, scatter.max(least));
+    let level = kept_level_of(copies, at, up_to, scatter.max(least));
     if level * UNIT > 1. { level as u32 } else { 0 }
 }
 

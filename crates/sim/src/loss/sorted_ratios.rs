@@ -9,7 +9,7 @@ use ripplecast_tile::program::{LANES, Mask};
 use super::cells::Block;
 use super::column::TimeKind;
 use super::references::{Median, median_in};
-use super::stats::{MEDIAN_CHANGE, QUARTILE_CHANGE, usual_level_of};
+use super::stats::{MEDIAN_CHANGE, QUARTILE_CHANGE, kept_level_of};
 use super::thresholds::{FEWEST, SPIKE};
 use crate::InstructionSet;
 use crate::vector::{Lanes, Vector, Vectorised};
@@ -149,11 +149,11 @@ impl SortedRatios {
         Self { sorted, steps, telling, scatters, steady, among_many }
     }
 
-    /// As [`super::usual_level`].
-    pub fn usual_level(&self, lane: usize, reach: f64) -> f64 {
+    /// As [`super::stats::kept_level`].
+    pub fn kept_level(&self, lane: usize, reach: f64) -> f64 {
         let all = &self.sorted[..self.steps[lane] as usize];
         let up_to = |most: f64| all.partition_point(|ratios| ratios.0[lane] <= most);
-        usual_level_of(all.len(), |place| all[place].0[lane], up_to, reach)
+        kept_level_of(all.len(), |place| all[place].0[lane], up_to, reach)
     }
 }
 

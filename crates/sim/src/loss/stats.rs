@@ -4,7 +4,7 @@ use itertools::{EitherOrBoth, Itertools};
 use serde::{Deserialize, Serialize};
 
 use super::select_nth::nth;
-use super::thresholds::{DEVIATIONS, ERRORS, FEWEST, SPIKE, USUAL_PARTS};
+use super::thresholds::{DEVIATIONS, ERRORS, FEWEST, QUICK_SPELL, SPIKE, USUAL_PARTS};
 use crate::vector::in_lanes;
 
 /// A histogram keeps so many leading bits of a value, so a median is at most 0.05% too low.
@@ -155,16 +155,32 @@ pub fn quiet_scatter(values: &[f64]) -> f64 {
     }
 }
 
+/// The usual one of positive values that are in order of time. It is their [`kept_level`], unless they open
+/// with a lower one or have a far lower one for a spell. So a loss does not become usual by lasting.
+pub fn usual_level(values: &[f64], reach: f64) -> f64 {
+    // An eighth of it is eight values.
+    const SPELL: usize = USUAL_PARTS * USUAL_PARTS - 1;
+    let usual = kept_level(values, reach);
+    let Some(last @ 1..) = values.len().checked_sub(SPELL) else { return usual };
+    let lower = (0..last).step_by(SPELL / 2).chain([last]).filter_map(|first| {
+        let most = usual / (1. + reach).max(if first == 0 { 1. } else { QUICK_SPELL });
+        let spell = &values[first..first + SPELL];
+        let is_kept = spell.iter().filter(|&&value| value < most).count() >= USUAL_PARTS;
+        is_kept.then(|| kept_level(spell, reach)).filter(|&level| level < most)
+    });
+    lower.fold(usual, f64::min)
+}
+
 /// The lowest level that positive values keep for an eighth of their number, which is one of them.
 /// Values that lie up to `reach`, a share, above the lowest eighth belong to that level. A level that
 /// eight values keep is enough, if it is [`SPIKE`] times as low.
-pub fn usual_level(values: &[f64], reach: f64) -> f64 {
+pub(super) fn kept_level(values: &[f64], reach: f64) -> f64 {
     let up_to = |most: f64| values.iter().filter(|&&value| value <= most).count();
-    usual_level_of(values.len(), |place| nth(values, place), up_to, reach)
+    kept_level_of(values.len(), |place| nth(values, place), up_to, reach)
 }
 
 /// The same for so many values, given the one at each place in their order, and how many are up to some value.
-pub(super) fn usual_level_of(
+pub(super) fn kept_level_of(
     count: usize,
     at: impl Fn(usize) -> f64,
     up_to: impl Fn(f64) -> usize,

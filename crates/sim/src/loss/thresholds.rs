@@ -31,6 +31,9 @@ pub const FEWEST: usize = 3;
 /// The usual level is the lowest that is kept for one step in so many, or else for so many steps if
 /// those are [`SPIKE`] times as fast.
 pub const USUAL_PARTS: usize = 8;
+/// Eight steps close together are enough if the job opens with them, and anywhere if they are so many times as
+/// fast. A machine's pace wanders by less.
+pub const QUICK_SPELL: f64 = 1.5;
 /// Ranks are peers if this share of their work, and of their collectives, is alike. A rank at the edge
 /// of the grid, or one that also writes the log, is still a peer.
 pub const SAME_WORK: f64 = 0.75;

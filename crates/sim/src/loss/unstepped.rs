@@ -1,7 +1,8 @@
 //! Ranks that have too few steps to compare, or that work in a task farm, go piece by piece.
 //!
 //! A piece is a delay if it is far longer than the longest that the rank's peers have, or without peers
-//! than its own ordinary ones. The rest of the rank's time gives its level.
+//! than its own ordinary ones. A server beside ranks that step is also held to its own other pieces, since
+//! all servers may turn slow together. The rest of the rank's time gives its level.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -16,9 +17,9 @@ use super::delays::{Found, Sums, least_outside_ns};
 use super::entries::{Delay, Trim};
 use super::peers::PeerGroup;
 use super::sinks::{EachPiece, read_into};
-use super::stats::median;
+use super::stats::{median, quiet_scatter, usual_level};
 use super::thresholds::{
-    DEVIATIONS, FEWEST, LEAST_NS, LEAST_SHARE, LONG_PIECE, RUN_PARTS, SPIKE, USUAL_PARTS,
+    DEVIATIONS, FEWEST, LEAST_NS, LEAST_SHARE, LONG_PIECE, RUN_PARTS, SPIKE, USUAL_PARTS, WIDE_GAP,
 };
 use crate::SimError;
 use crate::work::{self, Piece, WorkSource};
@@ -28,8 +29,8 @@ use crate::work::{self, Piece, WorkSource};
 struct Bar {
     over_ns: i64,
     to_ns: i64,
-    /// Whether that is a mean, which is taken again once the delays are known and can be left out.
-    is_mean: bool,
+    /// Once the delays are known, the mean of the other pieces replaces that, unless it is less than this.
+    least_mean_ns: i64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -60,7 +61,7 @@ fn bar(kind: TimeKind, pieces: &Pieces, peers: Option<&[f64; 2]>, are_tasks: boo
     let [common_ns, mean_ns, deviation_ns] = pieces.ordinary_ns();
     let count = pieces.amount.pieces as usize;
     let (longest_ns, mean_ns) = match peers {
-        _ if kind.is_away() => return Some(Bar { over_ns: 0, to_ns: 0, is_mean: false }),
+        _ if kind.is_away() => return Some(Bar { over_ns: 0, to_ns: 0, least_mean_ns: i64::MAX }),
         _ if kind == TimeKind::Polling => return None,
         // A slower network is slow for all peers.
         _ if kind.is_call()
@@ -69,7 +70,7 @@ fn bar(kind: TimeKind, pieces: &Pieces, peers: Option<&[f64; 2]>, are_tasks: boo
             return Some(Bar {
                 over_ns: 2 * peak_ns as i64,
                 to_ns: peak_ns as i64,
-                is_mean: false,
+                least_mean_ns: i64::MAX,
             });
         }
         // A slow rank's pieces are all longer. If its longest are out of proportion, they raised its mean.
@@ -93,7 +94,53 @@ fn bar(kind: TimeKind, pieces: &Pieces, peers: Option<&[f64; 2]>, are_tasks: boo
     };
     let is_mean = SPIKE * mean_ns > longest_ns;
     let to_ns = if is_mean { mean_ns } else { longest_ns };
-    Some(Bar { over_ns: over_ns as i64, to_ns: to_ns as i64, is_mean })
+    Some(Bar {
+        over_ns: over_ns as i64,
+        to_ns: to_ns as i64,
+        least_mean_ns: if is_mean { 0 } else { i64::MAX },
+    })
+}
+
+/// Whether the marked runs of pieces come in spells at about one distance, from the start to the end.
+fn is_rhythm(marks: &[bool], are_single: bool) -> bool {
+    let starts =
+        Vec::from_iter((0..marks.len()).filter(|&at| marks[at] && (at == 0 || !marks[at - 1])));
+    let [first, _, .., last] = starts[..] else { return false };
+    let distances = starts.windows(2).map(|pair| pair[1] - pair[0]);
+    let least = distances.clone().fold(usize::MAX, usize::min);
+    distances
+        .chain([first, marks.len() - last])
+        .all(|it| it <= if are_single { least } else { 2 * least + 1 })
+}
+
+/// From the lowest level that a rank's longest pieces keep. `None` if they keep it all along, but for a
+/// rhythm. Outside all regions, the first and the last may be start-up and shut-down.
+fn bar_in_time(plan: &GraphPlan, Column { region, kind }: Column, pieces: &Pieces) -> Option<Bar> {
+    let (lasting, single) = match kind {
+        TimeKind::Compute => (WIDE_GAP, LONG_PIECE),
+        TimeKind::Files => (kind.least_share().max(WIDE_GAP), SPIKE),
+        _ => return None,
+    };
+    let peaks = Vec::from_iter(pieces.peaks_ns.iter().map(|&ns| ns.max(1) as f64));
+    if peaks.len() < FEWEST {
+        return None;
+    }
+    let reach = (DEVIATIONS * quiet_scatter(&peaks)).clamp(lasting, SPIKE - 1.);
+    let over = |ns: f64| Vec::from_iter(peaks.iter().map(|&peak| peak > ns));
+    let mut usual_ns = usual_level(&peaks, reach);
+    if is_rhythm(&over(usual_ns * (1. + reach)), peaks.len() as u64 == pieces.amount.pieces) {
+        let heavy = peaks.iter().copied().filter(|&peak| peak > usual_ns * (1. + reach));
+        usual_ns = usual_level(&Vec::from_iter(heavy), reach);
+    }
+    let lasts = over(usual_ns * (1. + reach)).windows(FEWEST).any(|marks| !marks.contains(&false));
+    let over_ns = usual_ns * if lasts { 1. + reach } else { single.max(1. + reach) };
+    let least_mean_ns = (usual_ns / (1. + reach)) as i64;
+    let ends = usize::from(plan.regions[region.index()].path.is_empty());
+    over(over_ns)[ends..peaks.len() - ends].contains(&true).then_some(Bar {
+        over_ns: over_ns as i64,
+        to_ns: usual_ns as i64,
+        least_mean_ns,
+    })
 }
 
 impl Bars {
@@ -105,6 +152,7 @@ impl Bars {
             return bars;
         }
         let of_job = middles(census, census.0.keys(), false);
+        let are_servers = unstepped.len() < groups.len();
         for peers in unstepped {
             let of_peers = middles(census, peers.ranks.iter(), peers.master.is_some());
             for &rank in &peers.ranks {
@@ -113,7 +161,11 @@ impl Bars {
                     let is_lost = pieces.amount.pieces < FEWEST as u64
                         && 2 * pieces.longest_ns[0] > least_ns * RUN_PARTS;
                     let middle = of_peers.get(column).or(of_job.get(column).filter(|_| is_lost));
-                    if let Some(bar) = bar(column.kind, pieces, middle, peers.master.is_some()) {
+                    let both = [
+                        bar(column.kind, pieces, middle, peers.master.is_some()),
+                        are_servers.then(|| bar_in_time(plan, *column, pieces)).flatten(),
+                    ];
+                    if let Some(bar) = both.into_iter().flatten().min_by_key(|it| it.over_ns) {
                         // Slight delays count where there are enough pieces for them to add up.
                         let runs = (pieces.amount.pieces as i64 / USUAL_PARTS as i64).max(1);
                         let over_ns = bar.over_ns.max(bar.to_ns + (least_ns / runs).max(LEAST_NS));
@@ -217,7 +269,8 @@ pub(super) fn finish(
         let (key, all) =
             ((delay.rank, delay.column), census.0[&delay.rank].columns[&delay.column].amount);
         let others = all - long[&key];
-        if bars.0[&key].is_mean && others.pieces >= FEWEST as u64 {
+        if others.piece_ns() as i64 >= bars.0[&key].least_mean_ns && others.pieces >= FEWEST as u64
+        {
             let mean_ns = others.piece_ns() as i64 * delay.spent.pieces as i64;
             delay.reference.ns = delay.reference.ns.min(mean_ns);
             delay.excess_ns = delay.spent.ns - delay.reference.ns;

@@ -114,7 +114,8 @@ fn so_it_does_for_a_rank_that_only_polls() {
 
 #[test]
 fn a_rank_whose_worker_waits_for_a_disk_does_so_whether_it_spins_or_sleeps() {
-    for policy in ["active", "passive"] {
+    // A thread that spins leaves the trace of one that works.
+    for (policy, cause) in [("active", "thread_io"), ("passive", "io")] {
         let (site, source) = (Site::embedded(), format!("{PROGRAMS}/worker.c"));
         if compile(&site, "/usr/bin/mpicc.openmpi", &[&source, "-fopenmp"]) {
             record(
@@ -128,7 +129,7 @@ fn a_rank_whose_worker_waits_for_a_disk_does_so_whether_it_spins_or_sleeps() {
                 "{policy}"
             );
             assert_rank_1_is_the_origin(&site);
-            assert_eq!(site.json("why t --step 8")["origin"]["cause"], "io", "{policy}");
+            assert_eq!(site.json("why t --step 8")["origin"]["cause"], cause, "{policy}");
         }
     }
 }

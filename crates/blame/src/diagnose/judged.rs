@@ -1,0 +1,129 @@
+//! What the steps that were asked about lost, measured on their own length.
+//!
+//! Their own entries need not explain that. They may have waited for a rank without steps, for another
+//! group's steps, or for the wave of an earlier stall. And the end of the run may not show their loss.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use itertools::Itertools;
+use ripplecast_sim::{Scenario, SimError};
+use ripplecast_tile::Phase;
+use ripplecast_trace::Nanos;
+
+use super::MOST_PRICED;
+use super::candidate::Candidate;
+use super::case::Case;
+use super::price::{Priced, together};
+use super::suspects::{Entries, Suspect};
+use super::thresholds::{LEAST_PARTS, SLIGHT_PARTS};
+use crate::answer::FindingKind;
+use crate::{Mend, Result};
+
+/// What a mend takes off the judged steps.
+pub(super) struct StepsLoss {
+    pub mend: Scenario,
+    /// For each step group that has those steps.
+    each_ns: Vec<i64>,
+}
+
+impl StepsLoss {
+    pub fn ns(&self) -> i64 {
+        self.each_ns.iter().copied().fold(0, i64::max)
+    }
+
+    fn beyond_ns(&self, other: &Self) -> i64 {
+        self.each_ns
+            .iter()
+            .zip(&other.each_ns)
+            .map(|(ns, other_ns)| ns - other_ns.max(&0))
+            .fold(0, i64::max)
+    }
+}
+
+/// Whether a finding in the judged steps is a part of a suspect of the whole run.
+fn is_part(Candidate { finding, line, .. }: &Candidate, suspect: &Suspect) -> bool {
+    let has_its_ranks = match suspect.entries {
+        Entries::Calls => finding.kind == FindingKind::Communication,
+        _ => finding.ranks == suspect.ranks,
+    };
+    has_its_ranks && line.as_ref().is_some_and(|it| it.shared_steps(&suspect.line) > 0)
+}
+
+impl Case<'_> {
+    fn taken_by(&self, mend: Scenario) -> Result<StepsLoss> {
+        let cuts = self.table.cuts(self.plan, &mend).map_err(SimError::from)?;
+        let asked = self.run.summary.phases_in_all_groups(self.steps)?;
+        Ok(StepsLoss { each_ns: self.run.gains_to_phases(Arc::new(cuts), &asked)?, mend })
+    }
+
+    /// Takes the mend of their own entries, which it keeps if the others add nothing.
+    pub fn loss_of_steps(&self, own: &Scenario, bottlenecks: &[Candidate]) -> Result<StepsLoss> {
+        let ideal = Mend::scenario(&Case::new(self.run, self.table, None)?.ideal());
+        let all = self.taken_by(together(
+            [&ideal].into_iter().chain(bottlenecks.iter().map(|it| &it.mend)),
+        ))?;
+        let own = self.taken_by(own.clone())?;
+        let counts = |loss: &StepsLoss| loss.ns() * LEAST_PARTS >= self.judged_ns;
+        let is_more =
+            all.beyond_ns(&own) * SLIGHT_PARTS > self.judged_ns || counts(&all) && !counts(&own);
+        Ok(if is_more { all } else { own })
+    }
+
+    /// The suspects that began before the judged steps ended, the larger and nearer first.
+    fn before_their_end(&self, all: Vec<Suspect>) -> Result<impl Iterator<Item = Suspect>> {
+        let summary = &self.run.summary;
+        let spans_ns = summary
+            .phases_in_all_groups(self.steps)?
+            .iter()
+            .map(|it| summary.span_ns(it))
+            .collect_vec();
+        let weighed = all.into_iter().filter_map(|suspect| {
+            let (first, last) = suspect.line.extent().into_inner();
+            let own_ns = summary.span_ns(&(Phase(first)..=Phase(last)));
+            // A rank that runs ahead does a step's work before that step's time.
+            let met = spans_ns.iter().filter(|it| own_ns.start < it.end || self.judges(first));
+            let distance_ns = met.map(|it| (it.start - own_ns.end).max(0)).min()?;
+            Some((suspect.line.lost_ns / (1 + distance_ns / self.judged_ns.max(1)), suspect))
+        });
+        Ok(weighed.sorted_by_key(|it| Reverse(it.0)).map(|it| it.1))
+    }
+
+    /// The losses of the whole run that explain what those `listed` leave, and what is left then.
+    pub fn further_causes(
+        &self,
+        loss: &StepsLoss,
+        listed: &[Priced],
+    ) -> Result<(Vec<Candidate>, i64)> {
+        let least_ns = (self.judged_ns / LEAST_PARTS).max(1);
+        let mut mends = listed.iter().map(|it| it.candidate.mend.clone()).collect_vec();
+        let left_by =
+            |mends: &[Scenario]| self.taken_by(together(mends)).map(|it| loss.beyond_ns(&it));
+        let mut left_ns = left_by(&mends)?;
+        if left_ns < least_ns {
+            return Ok((Vec::new(), left_ns));
+        }
+        let whole = Case { judged_ns: self.judged_ns, ..Case::new(self.run, self.table, None)? };
+        let (known, mut others): (Vec<_>, Vec<_>) = self
+            .before_their_end(whole.suspects().apart)?
+            .partition(|suspect| listed.iter().any(|it| is_part(&it.candidate, suspect)));
+        others.truncate(MOST_PRICED);
+        mends.extend(known.iter().chain(&others).map(|it| whole.mend_of(it)));
+        left_ns = left_by(&mends)?;
+        // Waves that have merged hide each other, so each is priced with the others mended.
+        let (mut found, first) = (Vec::new(), mends.len() - others.len());
+        for (at, suspect) in others.iter().enumerate().rev() {
+            let mend = mends.remove(first + at);
+            let cost_ns = left_by(&mends)? - left_ns;
+            if cost_ns < least_ns {
+                left_ns += cost_ns;
+                continue;
+            }
+            mends.push(mend);
+            let mut candidate = whole.candidate(suspect)?;
+            candidate.finding.judged_cost_ns = Some(Nanos(cost_ns));
+            found.insert(0, candidate);
+        }
+        Ok((found, left_ns))
+    }
+}

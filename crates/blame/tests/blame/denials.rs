@@ -1,0 +1,246 @@
+//! No answer denies a loss or a wait that the run has, or puts it in other steps.
+
+use ripplecast_blame::answer::{Diagnosis, FindingKind, Interval, StallsQuery, Verdict};
+use ripplecast_trace::{RankId, Step};
+
+use crate::diagnosed::diagnosis;
+use crate::job::Job;
+use crate::sizes::faults;
+use crate::statements::{loaded, lockstep};
+use crate::support::{Built, MS, assert_near, chain, place};
+
+fn judged(built: &Built, first: u32, last: u32) -> Diagnosis {
+    built.run.diagnose_steps(Some(Interval { first, last })).unwrap()
+}
+
+/// Ranks 0..8 take 60 steps of 10 ms. In every third, ranks 0 and 1 wait until their servers, ranks 8 and 9,
+/// have written the last output. `write_ms` takes a server and a step.
+fn served(write_ms: impl Fn(u32, u32) -> i64) -> Built {
+    let clients = Vec::from_iter(0..8);
+    Built::new(&Job::with_servers([8, 2], 60, |job| {
+        let step = job.step;
+        for &rank in &clients {
+            job.rank(rank).region("work").compute(10 * MS).region("talk");
+        }
+        for (client, server) in [(0, 8), (1, 9)].into_iter().filter(|_| step % 3 == 2) {
+            job.message(client, server);
+            job.message(server, client);
+            job.rank(server).region("write").compute(write_ms(server, step) * MS).region("talk");
+        }
+        job.allreduce_of(1, &clients);
+    }))
+}
+
+/// Ranks 0..6 take 40 steps of 10 ms, and ranks 6..10 take 100 of 4 ms. They never meet.
+fn apart(stalls: &[(u32, u32, i64)]) -> Built {
+    Built::new(&Job::with_servers([0, 10], 100, |job| {
+        let step = job.step;
+        for (comm, ranks, steps, ms) in [(1, 0..6, 40, 10), (2, 6..10, 100, 4)] {
+            if step >= steps {
+                continue;
+            }
+            for rank in ranks.clone() {
+                let stall = stalls.iter().find(|it| (it.0, it.1) == (rank, step));
+                job.rank(rank)
+                    .step(step)
+                    .region("work")
+                    .compute((ms + stall.map_or(0, |it| it.2)) * MS)
+                    .region("talk");
+            }
+            job.allreduce_of(comm, &Vec::from_iter(ranks));
+        }
+    }))
+}
+
+#[test]
+fn a_delay_that_comes_in_many_iterations_has_a_chain() {
+    for iterations in [3, 10, 100] {
+        let trace = Job::run(8, 8, |job| {
+            for _ in 0..iterations {
+                job.work("solver", &[(6, 4, 3_000 * MS / iterations)]);
+                job.allreduce();
+            }
+        });
+        for built in Built::variants(&trace) {
+            let why = built.why(4);
+            assert_eq!(chain(&why)[1..], [6], "{why:?}");
+            assert_near(why.chain[0].waited_ns.0, 3_000 * MS / iterations, MS);
+            assert_near(why.reach.unwrap().time_lost_ns.0, 7 * 3_000 * MS, 20 * MS);
+        }
+    }
+}
+
+#[test]
+fn a_detour_before_a_global_sum_has_a_chain() {
+    let built = lockstep([8, 40], |_, _| vec![("work", 10.)])
+        .under(&[("jitter", "rank=3,share=20%,detour=50ms,pattern=periodic")]);
+    let why = built.why(built.stalls().stalls[0].step.0);
+    assert_eq!(chain(&why)[1..], [3], "{why:?}");
+}
+
+#[test]
+fn a_wave_is_followed_for_as_long_as_its_delays_grow() {
+    // What rank 0 sends is needed four steps later, so slack hides a part of its stall until the last sum.
+    let mut sent = Vec::new();
+    let trace = Job::run(4, 40, |job| {
+        job.work("work", &[(0, 10, 80 * MS)]);
+        sent.push([1, 2, 3].map(|to| job.send(0, to)));
+        let due = if job.step == 39 { sent.len() } else { sent.len().saturating_sub(4) };
+        for arrivals in sent.drain(..due) {
+            (1..).zip(arrivals).for_each(|(to, at)| job.recv(to, 0, at));
+        }
+        if job.step == 39 {
+            job.allreduce();
+        }
+    });
+    for built in Built::variants(&trace) {
+        let reach = built.why(10).reach.unwrap();
+        assert!(!reach.is_partial);
+        assert_near(reach.time_lost_ns.0, 3 * 80 * MS, MS);
+    }
+}
+
+#[test]
+fn a_slowdown_does_not_become_usual_by_lasting() {
+    for (first, last, pace) in [(40, 399, 2.5), (10, 399, 1.1), (0, 379, 2.)] {
+        let built = lockstep([4, 400], |_, step| {
+            vec![("work", if (first..=last).contains(&step) { 10. * pace } else { 10. })]
+        });
+        let (found, lost_ns) =
+            (diagnosis(&built), (f64::from(last - first + 1) * (pace - 1.) * 1e7) as i64);
+        assert_eq!(faults(&found), [(FindingKind::Slowdown, vec![0, 1, 2, 3], [first, last])]);
+        assert_near(found.lost_ns.0, lost_ns, lost_ns / 20);
+        assert_ne!(built.why(200).verdict, Verdict::Healthy);
+    }
+}
+
+#[test]
+fn a_rank_that_turns_slow_early_is_not_slow_throughout() {
+    let built = lockstep([8, 400], |rank, step| {
+        vec![("work", if rank == 5 && step >= 30 { 15. } else { 10. })]
+    });
+    assert_eq!(faults(&diagnosis(&built)), [(FindingKind::Slow, vec![5], [30, 399])]);
+    assert_eq!(built.why(10).verdict, Verdict::Healthy);
+    let [slow] = &built.why(200).causes[..] else { panic!("{:?}", built.why(200)) };
+    assert_eq!((slow.rank, slow.slow_steps), (RankId(5), Some([30, 399].map(Step))));
+}
+
+#[test]
+fn stalls_of_some_steps_are_findings_however_long_the_run_is() {
+    for hit in [&[8_112][..], &[100, 5_000, 8_112]] {
+        let found = loaded(
+            [4, 10_000],
+            |rank, step| if rank == 3 && hit.contains(&step) { 9. } else { 1. },
+        );
+        assert_eq!(found.findings[0].ranks, [RankId(3)]);
+        assert_near(found.findings[0].gain_ns.0, hit.len() as i64 * 80 * MS, MS);
+    }
+}
+
+#[test]
+fn what_all_servers_lose_together_is_lost_unless_it_is_their_rhythm() {
+    let sound_ns = served(|_, _| 12).total_ns();
+    for slow in [45..60, 29..30] {
+        let built = served(|_, step| if slow.contains(&step) { 90 } else { 12 });
+        let found = diagnosis(&built);
+        assert_eq!(found.findings[0].ranks, [8, 9].map(RankId));
+        assert!(found.findings[0].kind.is_fault());
+        assert_near(found.findings[0].gain_ns.0, built.total_ns() - sound_ns, MS);
+    }
+    let found = diagnosis(&served(|_, step| if step % 12 == 11 { 90 } else { 12 }));
+    assert!(!found.findings.iter().any(|it| it.kind.is_fault()), "{found:?}");
+}
+
+#[test]
+fn a_servers_stall_belongs_to_the_steps_that_it_held_up() {
+    let built = served(|server, step| if (server, step) == (8, 20) { 330 } else { 12 });
+    let held = judged(&built, 21, 25);
+    assert_eq!((&held.findings[0].ranks[..], held.unexplained_ns.0), (&[RankId(8)][..], 0));
+    assert_near(held.lost_ns.0, 300 * MS, MS);
+    assert_eq!(held.findings[0].judged_cost_ns, Some(held.lost_ns));
+    assert_eq!(judged(&built, 30, 40).findings, []);
+    let listed = |first, last| {
+        built
+            .run
+            .stalls(&StallsQuery {
+                steps: Some(Interval { first, last }),
+                ..StallsQuery::default()
+            })
+            .unwrap()
+            .found
+    };
+    assert_eq!([listed(1, 10), listed(21, 25), listed(30, 40)], [0, 1, 0]);
+    let why = built.why(23);
+    assert!(why.chain.len() > 1 && !why.chain_summary.contains("start-up"), "{why:?}");
+}
+
+#[test]
+fn steps_keep_a_loss_that_another_group_hides_from_the_end_of_the_run() {
+    let built = apart(&[(7, 60, 80), (3, 7, 100)]);
+    let found = judged(&built, 55, 65);
+    assert_eq!(faults(&found), [(FindingKind::Stall, vec![7], [60, 60])]);
+    assert_near(found.lost_ns.0, 80 * MS, MS);
+    let hidden = &diagnosis(&built).findings[0];
+    assert_eq!((&hidden.ranks[..], hidden.behind), (&[RankId(7)][..], Some(1)));
+}
+
+#[test]
+fn steps_keep_what_the_wave_of_an_earlier_stall_cost_them() {
+    // Rank 0 runs ahead, and its stall reaches the others only with its message of step 19.
+    let built = Built::new(&Job::with_servers([0, 7], 40, |job| {
+        let step = job.step;
+        for rank in 0..7 {
+            let (own, ms) = if rank < 3 {
+                (step / 2, if (rank, step) == (0, 4) { 210 } else { 10 })
+            } else {
+                (step, 10)
+            };
+            job.rank(rank)
+                .step(own)
+                .region(if rank < 3 { "ice" } else { "ocean" })
+                .compute(ms * MS)
+                .region("talk");
+        }
+        if step % 20 == 19 {
+            job.message(0, 3);
+        }
+        job.allreduce_of(1, &[0, 1, 2]);
+        job.allreduce_of(2, &[3, 4, 5, 6]);
+    }));
+    let found = judged(&built, 18, 22);
+    assert_eq!(faults(&found), [(FindingKind::Stall, vec![0], [2, 2])]);
+    assert_near(found.lost_ns.0, 200 * MS, MS);
+}
+
+#[test]
+fn stalls_points_to_steps_for_which_why_names_another_groups_stall() {
+    let built = apart(&[(7, 60, 80)]);
+    let stall = &built.stalls().stalls[0];
+    let theirs = built.run.of_group(stall.why_group.unwrap() as usize);
+    assert_eq!(place(&theirs.why(stall.why_step.unwrap(), None).unwrap()), Some((7, 60)));
+    assert_eq!(place(&built.why(stall.step.0)), Some((7, 60)));
+}
+
+#[test]
+fn a_level_in_rare_output_has_the_steps_of_that_output() {
+    let found = diagnosis(&lockstep([8, 240], |rank, step| {
+        let output = (step % 24 == 23).then_some(("output", if rank == 0 { 20. } else { 1. }));
+        [("work", 10.)].into_iter().chain(output).collect()
+    }));
+    let finding = &found.findings[0];
+    assert_eq!(
+        (finding.first_step, finding.steps.len(), finding.period),
+        (Some(Step(23)), 10, Some(24))
+    );
+    assert!(!finding.text.contains("throughout"), "{}", finding.text);
+}
+
+#[test]
+fn no_range_passes_the_length_of_the_run() {
+    let found = diagnosis(&Built::new(&Job::run(8, 60, |job| {
+        job.work("work", &[]);
+        let end_ns = job.now(0) + if (20..40).contains(&job.step) { 900 * MS } else { MS / 50 };
+        (0..8).for_each(|rank| _ = job.rank(rank).allreduce(end_ns));
+    })));
+    assert_eq!(found.findings.iter().find_map(|it| it.gain_range_ns).unwrap()[1], found.total_ns);
+}
