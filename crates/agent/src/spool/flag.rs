@@ -14,15 +14,24 @@ impl Flag {
     pub const RENAMED: Self = Self("ripplecast-renamed");
     /// An agent could not lock its file, so it may run unseen.
     pub const UNLOCKED: Self = Self("ripplecast-unlocked");
+    /// A rank has warned that it cannot upload for now.
+    pub const OFFLINE: Self = Self("ripplecast-offline");
     /// A rank has warned that its last upload failed.
     pub const UNSENT: Self = Self("ripplecast-unsent");
     /// A rank has warned that it cannot send dropped chunks again.
     pub const GAP: Self = Self("ripplecast-gap");
-    pub const ALL: [Self; 5] =
-        [Self::MIXED, Self::RENAMED, Self::UNLOCKED, Self::UNSENT, Self::GAP];
+    pub const ALL: [Self; 6] =
+        [Self::MIXED, Self::RENAMED, Self::UNLOCKED, Self::OFFLINE, Self::UNSENT, Self::GAP];
 
     pub fn is_set(self, folder: &Path) -> io::Result<bool> {
         folder.join(self.0).try_exists()
+    }
+
+    /// The first rank to which it happens speaks for all.
+    pub fn warn_once(self, folder: &Path, message: &str) {
+        if self.set(folder).unwrap_or(true) {
+            crate::process::warn(message);
+        }
     }
 
     /// Returns whether this call was the first.

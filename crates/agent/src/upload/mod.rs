@@ -20,7 +20,6 @@ use ripplecast_trace::{RankId, TraceHeader};
 use self::host::Member;
 pub use self::tail::{Cursor, Tail};
 use self::tidy::Declared;
-use crate::process::warn;
 use crate::settings;
 use crate::spool::{Extent, Flag, RankFile, slurm};
 
@@ -77,11 +76,10 @@ impl Upload {
         provenance: Provenance,
     ) -> Option<Self> {
         let config = settings::cluster()?;
-        // One rank speaks for all.
+        let folder = file.path.parent()?.to_owned();
         let say = move |cause: &dyn std::fmt::Display| {
-            if rank == RankId(0) {
-                warn(&format!("the trace goes to the spool for now: {cause}"));
-            }
+            Flag::OFFLINE
+                .warn_once(&folder, &format!("the trace goes to the spool for now: {cause}"));
         };
         let client = Client::new(&config).inspect_err(|error| say(error)).ok()?;
         let (client, path) = (client.with_patience(END_PATIENCE / 2), file.path.clone());
@@ -127,7 +125,7 @@ impl Upload {
             };
             let message =
                 format!("the trace's end is only in {folder}, until {cure} sends it: {cause}");
-            self.destination.warn_once(Flag::UNSENT, &message);
+            Flag::UNSENT.warn_once(&self.destination.folder, &message);
         }
         while self.ended.recv_timeout(deadline.saturating_duration_since(Instant::now())).is_ok() {}
     }
@@ -151,13 +149,6 @@ impl Destination {
                 slurm::begin(&self.client, (spool, &self.folder), &self.header, uploader_for)?.1
             }
         })
-    }
-
-    /// The first rank to which it happens speaks for all.
-    fn warn_once(&self, flag: Flag, message: &str) {
-        if flag.set(&self.folder).unwrap_or(true) {
-            warn(message);
-        }
     }
 }
 
@@ -211,7 +202,7 @@ impl Follower {
             let message = "the trace has been deleted, restored or recovered, and the chunks that \
                 were dropped to keep --spool-limit cannot be sent again. If it lacks them, it \
                 stays open and the spool is kept";
-            self.destination.warn_once(Flag::GAP, message);
+            Flag::GAP.warn_once(&self.destination.folder, message);
         }
         outcome
     }

@@ -85,12 +85,18 @@ fn python_has_its_own_frames() {
 
 #[test]
 fn a_long_block_is_placed_by_samples_as_far_as_the_host_allows_and_a_write_has_its_bytes() {
-    assert_placed_by_samples("-g");
+    let Some(site) = record("openmpi", "mpicc", "inside.c", "-g") else { return };
+    assert_placed_by_samples(&site);
+    let write = origin(&site, 15);
+    assert_eq!(
+        (frames(&write["call_path"]), &write["file_bytes"]),
+        (vec!["main: writes".to_owned()], &json!(160_000_000))
+    );
 }
 
 #[test]
 fn so_is_it_in_a_program_that_keeps_frame_pointers() {
-    assert_placed_by_samples("-g -O0");
+    record("openmpi", "mpicc", "inside.c", "-g -O0").inspect(assert_placed_by_samples);
 }
 
 #[test]
@@ -116,8 +122,7 @@ fn a_file_that_is_rebuilt_under_its_job_gives_no_names_of_the_new_build() {
     }
 }
 
-fn assert_placed_by_samples(flags: &str) {
-    let Some(site) = record("openmpi", "mpicc", "inside.c", flags) else { return };
+fn assert_placed_by_samples(site: &Site) {
     let setting = |name| {
         std::fs::read_to_string(format!("/proc/sys/kernel/{name}")).ok()?.trim().parse::<i32>().ok()
     };
@@ -134,12 +139,7 @@ fn assert_placed_by_samples(flags: &str) {
             ["coupling: sleeps", "main: to coupling"],
         ),
     ] {
-        let sampled = frames(&origin(&site, step)["sampled_call_path"]);
+        let sampled = frames(&origin(site, step)["sampled_call_path"]);
         assert!(sampled == expected || !is_allowed && sampled.is_empty(), "{sampled:?}");
     }
-    let write = origin(&site, 15);
-    assert_eq!(
-        (frames(&write["call_path"]), &write["file_bytes"]),
-        (vec!["main: writes".to_owned()], &json!(160_000_000))
-    );
 }

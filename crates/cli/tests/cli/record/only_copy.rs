@@ -244,3 +244,15 @@ fn a_spool_that_stays_too_slow_ends_the_recording() {
     site.text(&format!("record --name t --offline --spool s -- {job}"));
     assert!(!Spool::open(&site.path("s")).unwrap().is_whole().unwrap());
 }
+
+#[test]
+fn any_rank_that_cannot_upload_says_so() {
+    let Some(site) = site(0) else { return };
+    // It has no certificate for that.
+    let unusable = format!("env RIPPLECAST_PROLOG_URL=https://{}", free_address());
+    let said = finish(
+        &site,
+        start(&site, &format!("mpirun.mpich -n 1 ./steps 9 : -n 1 {unusable} ./steps 9")),
+    );
+    assert!(said.contains("goes to the spool for now"), "{said}");
+}
