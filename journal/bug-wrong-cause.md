@@ -14,3 +14,13 @@ OpenMP's spinning by the block's samples was tried, and failed: samples keep onl
 **Tests.** `absences::` in `crates/blame`, `lost::tests` in `crates/agent`, and `record::time::a_rank_whose_worker_waits_for_a_disk_does_so_whether_it_spins_or_sleeps`.
 
 **Cost.** Not measured. A cell that has any absence reads up to six other cells and their chunks.
+
+## A rank that was suspended with its agent
+
+A tester of live jobs (a model) that had not written the code stopped both for 4 s, and the rank "was asleep". The agent took no look
+meanwhile, and time off the core with no look counted as sleep.
+
+The agent now notices that it stood still itself for 0.1 s or more: by a `SIGCONT`, or by a wait that overran without its queueing for a core.
+That counts as `stopped` if the rank made no call meanwhile, and was not seen to sleep through it. The second sign is for frozen control groups,
+which were not tried. The test is `record::harmless::a_rank_that_is_suspended_with_its_agent_was_stopped`. The agent reads one more small file
+in `/proc` every 0.1 s, which was not timed.

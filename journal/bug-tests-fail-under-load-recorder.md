@@ -1,0 +1,17 @@
+# Checks of recorded jobs that failed under load
+
+**Found by** testers (models) that ran two comparisons of a predicted delay with the real program's, on a busy machine: one of large rooted
+collectives, and one of members with no data. Each failed once.
+
+**Repeated** on 0.5.0, once each, with the whole check on one core beside three busy loops. Both failed.
+
+**Cause.** The measured cost is the difference of two runs' wall times, each the best of two, and load changes those by more than the 110 and 75 ms allowed.
+For the rooted collectives, all eight predictions lay between 274 and 310 ms, and the measurements between -30 and 597 ms. For the empty members, two runs
+with no delay differed by up to 76 ms, and the failure was 239 ms for 324. Every prediction was right about who waits. Where the delayed rank comes early,
+predictions were 231 to 257 ms and measurements 248 to 324 ms, which is too few runs to rule a small bias out.
+
+**Fix.** None in the product. Such a comparison needs idle cores.
+
+**Another failure** showed meanwhile, in `record::lines::a_long_block_is_placed_by_samples_as_far_as_the_host_allows_and_a_write_has_its_bytes`.
+Its write also takes page faults, and `why` then may split the one call into two causes, and say "no single origin". On two busy cores that
+happened in 1 of 8 runs of 0.5.0, and 2 of 8 with the new recorder. It is not fixed here.
