@@ -49,7 +49,7 @@ impl Control {
     pub async fn count_copies(&self, store: &Store) -> Health {
         let health = self.count_with_losses(store).await;
         let catalogue = self.catalogue();
-        if health.complete
+        if health.is_caught_up
             && health.epoch == catalogue.members_version
             && catalogue.awaits_count()
             && catalogue.can_cover(&health.in_doubt)
@@ -157,7 +157,7 @@ impl Control {
             }
             let (missing, in_doubt) = (health.under_replicated, health.in_doubt.len());
             tracing::debug!(unix_ms = self.0.unix_ms(), missing, in_doubt, "counted the copies");
-            if health.complete && health.in_doubt.is_empty() && !catalogue.awaits_count() {
+            if health.is_caught_up && health.in_doubt.is_empty() && !catalogue.awaits_count() {
                 settled = health.epoch;
             }
             let waits = catalogue.needed().any(|member| store.is_awaited(member.id));

@@ -46,6 +46,8 @@ pub struct Health {
     pub epoch: u64,
     /// Every live server answered, and all that they have is on all of its holders.
     pub complete: bool,
+    /// The same for all that they had as this epoch began. Uploads under way do not matter.
+    pub is_caught_up: bool,
     /// Whatever was written before this epoch is on three machines. Uploads under way do not matter.
     pub is_threefold: bool,
     /// The live servers that may have lost something.
@@ -402,6 +404,8 @@ impl Store {
         let machines = layout.machines(layout.with(|it| it == Standing::Up));
         let complete =
             !unknown && missing.is_empty() && unlisted.is_none() && machines >= self.quorum();
+        let is_caught_up =
+            complete || !unknown && are_backed && blind.is_empty() && machines >= self.quorum();
         let mut in_doubt: Vec<_> = doubters.iter().map(|(server, _)| *server).collect();
         in_doubt.sort_unstable();
         let hidden = self.may_hide_data(&layout, None, &layout.down(), &[], &in_doubt);
@@ -439,6 +443,7 @@ impl Store {
             silent,
             epoch,
             complete,
+            is_caught_up,
             is_threefold,
             in_doubt,
             with_lost_packs,

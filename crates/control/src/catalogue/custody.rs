@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 use super::{Catalogue, Member, Rules};
 
 const MOST_FORMER: usize = 1024;
+/// Where the second copies of a server that was alone would have been. No machine has this name.
+const NO_MACHINE: &str = "\0";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Custody {
@@ -138,11 +140,30 @@ impl Catalogue {
         self.members_version = self.version;
         let now = self.now();
         Arc::make_mut(&mut self.relabelled).values_mut().for_each(|it| it.when = now);
-        let custody = Arc::make_mut(&mut self.custody);
+        self.date_all_changes_now();
+        self.note_all_lapses();
+    }
+
+    fn date_all_changes_now(&mut self) {
+        let (now, custody) = (self.now(), Arc::make_mut(&mut self.custody));
         custody.tenures.values_mut().for_each(|tenure| tenure.changed = now);
         custody.lost_machines.values_mut().for_each(|moment| *moment = now);
         custody.last_removal = now;
-        self.note_all_lapses();
+    }
+
+    /// To be called before a new server is listed. One that was alone saved one copy of everything, so
+    /// until a complete count, it is as if the machine with the others had been lost.
+    pub(super) fn note_single_copies(&mut self) {
+        if self.rules >= Rules::V6 && self.members.len() == 1 && !self.traces.is_empty() {
+            let now = self.now();
+            Arc::make_mut(&mut self.custody).lost_machines.insert(NO_MACHINE.into(), now);
+        }
+    }
+
+    /// After a recovery: in the lost history, any server may have been up, and have taken any trace's data.
+    pub(super) fn note_unknown_past(&mut self) {
+        self.members.values_mut().for_each(|member| Arc::make_mut(member).covered = false);
+        self.date_all_changes_now();
     }
 
     /// To be called before a member is taken off the list.

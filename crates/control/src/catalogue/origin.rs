@@ -63,6 +63,7 @@ impl Catalogue {
             // Whatever the earlier cluster went on to do, nothing new is taken for it.
             self.skip_lost_history(unix_ms / 1000);
             self.skip_runs_at_random(roll);
+            self.note_unknown_past();
         }
         let origin = Arc::make_mut(&mut self.origin);
         origin.named_since = Some(self.version);

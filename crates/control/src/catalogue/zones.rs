@@ -9,28 +9,47 @@ use std::sync::Arc;
 use ripplecast_store::COPIES;
 use ripplecast_trace::ServerId;
 
-use super::{Catalogue, MAX_VOTERS, Member};
+use super::{Catalogue, MAX_VOTERS, Member, Rules};
 
 /// The most that leaves a majority of [`MAX_VOTERS`].
 const VOTERS_PER_ZONE: usize = MAX_VOTERS / 2;
+
+impl Member {
+    /// Servers on one machine must never count as apart, whatever zones they were given.
+    fn zone_in<'a>(
+        &'a self,
+        of_machine: &'a BTreeMap<String, String>,
+        rules: Rules,
+    ) -> Option<&'a String> {
+        self.zone.as_ref().filter(|_| rules < Rules::V6).or(of_machine.get(&self.machine))
+    }
+}
 
 impl Catalogue {
     /// How many zones copies are spread over. Zero if there are too few for one copy in each.
     ///
     /// A zone that is down still counts, so that its loss changes no server's domain.
     pub fn zones(&self) -> usize {
-        let staying = self.members.values().filter(|member| !member.draining);
-        let zones = BTreeSet::from_iter(staying.filter_map(|member| member.zone.as_ref())).len();
+        let of_machine = self.zones_of_machines();
+        let staying = self.members.values().filter(|it| !it.draining && it.zone.is_some());
+        let zones =
+            BTreeSet::from_iter(staying.map(|it| it.zone_in(&of_machine, self.rules))).len();
         if zones >= COPIES { zones } else { 0 }
     }
 
+    /// While a machine's servers are restarted into another zone, the latest start speaks for all.
+    fn zones_of_machines(&self) -> BTreeMap<String, String> {
+        let mut zoned = Vec::from_iter(self.members.values().filter(|it| it.zone.is_some()));
+        if self.rules >= Rules::V6 {
+            zoned.sort_by_key(|member| member.starts);
+        }
+        zoned.iter().filter_map(|it| Some((it.machine.clone(), it.zone.clone()?))).collect()
+    }
+
     pub(super) fn name_domains(&mut self) {
-        let has_zones = self.zones() > 0;
-        // A server that has no zone yet must not count as apart from another on its machine.
-        let zoned = self.members.values().filter_map(|it| Some((it.zone.clone()?, &it.machine)));
-        let of_machine = BTreeMap::from_iter(zoned.map(|(zone, machine)| (machine.clone(), zone)));
+        let (has_zones, of_machine) = (self.zones() > 0, self.zones_of_machines());
         for member in self.members.values_mut() {
-            let zone = member.zone.as_ref().or(of_machine.get(&member.machine));
+            let zone = member.zone_in(&of_machine, self.rules);
             let domain = zone.filter(|_| has_zones).unwrap_or(&member.machine);
             if *domain != member.domain {
                 Arc::make_mut(member).domain = domain.clone();
@@ -109,6 +128,17 @@ mod tests {
 
     fn domains(catalogue: &Catalogue) -> Vec<&str> {
         catalogue.members.values().map(|member| member.domain.as_str()).collect()
+    }
+
+    #[test]
+    fn a_machine_is_in_one_zone_while_its_servers_move_one_at_a_time() {
+        let mut catalogue = with_zones(&[2, 1, 1]);
+        start(&mut catalogue, 4, 0, Some(0));
+        start(&mut catalogue, 0, 0, Some(1));
+        assert_eq!(domains(&catalogue), ["z1", "z0", "z1", "z2", "z1"]);
+        // The server that is still to move keeps no zone in being.
+        start(&mut catalogue, 1, 1, Some(2));
+        assert_eq!(domains(&catalogue), ["m0", "m1", "m2", "m3", "m0"]);
     }
 
     #[test]

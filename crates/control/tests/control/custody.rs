@@ -334,3 +334,17 @@ fn servers_given_one_machines_name_stay_apart_until_a_count_under_it() {
     set_rack(&mut catalogue, false);
     assert!(catalogue.can_cover(&[]));
 }
+
+#[test]
+fn a_server_that_was_alone_is_needed_until_its_data_has_been_counted_on_others() {
+    let mut catalogue = Catalogue::default();
+    start(&mut catalogue, 1, 1, 1);
+    apply(&mut catalogue, create("t")).unwrap();
+    (2..=3).for_each(|id| start(&mut catalogue, id, id, id));
+    set_alive(&mut catalogue, A, false);
+    assert!(!catalogue.can_cover(&[]) && !catalogue.membership().lost_machines.is_empty());
+    set_alive(&mut catalogue, A, true);
+    cover(&mut catalogue);
+    set_alive(&mut catalogue, A, false);
+    assert!(catalogue.can_cover(&[]));
+}

@@ -302,3 +302,46 @@ fn a_wiped_server_whose_disk_fills_before_it_has_joined_joins_once_there_is_room
         assert!(world.get(1).unwrap().is_ready());
     });
 }
+
+#[test]
+fn a_recovery_needs_a_server_again_that_its_catalogue_had_released() {
+    on_virtual_clock(0, async {
+        let world = &Loaded::new(0, 5, 16).await.world;
+        let (survivor, away) = (world.get(0).unwrap(), world.get(1).unwrap().id());
+        world.kill(1, SimDisk::restart);
+        survivor.until(|it| it.members[&away].covered.then_some(())).await;
+        let later = Owner::Trace(survivor.propose(create("later")).await.unwrap().trace().0);
+        (2..5).for_each(|index| world.kill(index, SimDisk::restart));
+        world.recover([0]).await.unwrap();
+        let members = survivor.read().await.unwrap().membership().members;
+        let away = members.iter().find(|it| it.id == away).unwrap();
+        assert!(away.standing == ripplecast_store::Standing::Down && away.changed.concerns(later));
+    });
+}
+
+#[test]
+fn a_dead_server_is_covered_while_uploads_go_on() {
+    const GROUPS: u32 = 16;
+    on_virtual_clock(0, async {
+        let cluster = Loaded::new(0, 6, GROUPS).await;
+        let (world, dead) = (&cluster.world, cluster.workers()[0]);
+        let (id, leader) = (world.get(dead).unwrap().id(), world.get(cluster.leader()).unwrap());
+        let store = &world.store(cluster.leader()).unwrap();
+        world.network.set_max_delay_ms(30);
+        let send = async |group| {
+            for number in 1.. {
+                let upload =
+                    Upload { chunks: vec![Chunk { number, ..chunk(group) }], ..Upload::default() };
+                let admission = store.admit(1).await.unwrap();
+                store.upload(TRACE, GROUPS * GROUP_RANKS, upload, admission).await.ok();
+            }
+        };
+        world.kill(dead, SimDisk::restart);
+        let covered = leader.until(|it| it.members[&id].covered.then_some(()));
+        tokio::select! {
+            biased;
+            covered = timeout(ms(25_000), covered) => covered.expect("it is covered"),
+            _ = futures::future::join_all((0..GROUPS).map(send)) => unreachable!(),
+        }
+    });
+}
