@@ -14,7 +14,7 @@ use crate::common::start;
 /// Restores the backup of a cluster that has had so many traces.
 async fn age(server: &Server, traces: u64) {
     let mut catalogue = serde_json::to_value(Catalogue::default()).unwrap();
-    catalogue["last_trace"] = Owner::join_id(traces, 1).into();
+    catalogue[0]["last_trace"] = Owner::join_id(traces, 1).into();
     let bytes = serde_json::from_value::<Catalogue>(catalogue).unwrap().for_backup();
     let backup = ChunkHash::of(&bytes);
     for step in [
