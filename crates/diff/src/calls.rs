@@ -45,7 +45,8 @@ pub fn align(runs: &mut [TraceSummary; 2]) {
                     RankTime { rank, pieces, steady_ns: own.steady_ns.max(pieces as i64), ..own }
                 });
                 let (region, steps) = (calls.region.clone(), counted.steps.clone());
-                Series { region, kind, ranks: ranks.collect(), steps }
+                let once_share = known.map_or(0., |series| series.once_share);
+                Series { region, kind, ranks: ranks.collect(), steps, once_share }
             })
         };
         run.series.iter().filter(|it| it.kind == Kind::Calls).flat_map(of_calls).collect_vec()

@@ -20,11 +20,13 @@ pub struct Label {
     pub is_brief: bool,
     /// Whether it is only that ranks poll more often, as they do when they wait longer.
     pub is_waiting: bool,
+    /// For file calls, whether their number changed, and not their pace.
+    pub is_count: bool,
 }
 
 impl From<DiffCause> for Label {
     fn from(cause: DiffCause) -> Self {
-        Self { cause, slower: None, is_brief: false, is_waiting: false }
+        Self { cause, slower: None, is_brief: false, is_waiting: false, is_count: false }
     }
 }
 

@@ -11,12 +11,9 @@ use crate::factors::{Factors, Pair};
 use crate::links::{Affected, Links, slower_run};
 use crate::scatter::Scatter;
 use crate::stats::{common, spread};
-use crate::summary::{Kind, RankTime, Steps, TraceSummary};
+use crate::summary::{Kind, RankTime, TraceSummary};
 use crate::thresholds::{LISTED_PART_SHARE, NAMED_PARTS, RANK_ERRORS};
-use crate::{NEW, OLD, Plan, SIDES, calls};
-
-const LIKE_RATIO: f64 = 1.1;
-const UNLIKE_RATIO: f64 = 1.5;
+use crate::{NEW, OLD, Plan, SIDES, UnlikeSteps, calls, like_steps, once, renames};
 
 /// What differs between two runs.
 #[derive(Debug)]
@@ -29,18 +26,17 @@ pub struct Comparison {
 type Ranks = [Option<u32>; 2];
 
 impl Comparison {
-    pub fn new(mut runs: [TraceSummary; 2]) -> Self {
-        match have_like_steps(&runs) {
-            true => runs.iter_mut().for_each(TraceSummary::keep_to_steps),
-            false => runs.iter_mut().for_each(TraceSummary::join_steps),
-        }
+    pub fn new(mut runs: [TraceSummary; 2]) -> Result<Self, UnlikeSteps> {
+        renames::align(&mut runs);
+        like_steps::choose(&mut runs)?;
+        once::set_aside(&mut runs);
         calls::align(&mut runs);
         let all = runs.iter().flat_map(|run| &run.series);
         let keys = BTreeSet::from_iter(all.map(|series| (series.region.clone(), series.kind)));
         let noise = Noise::of(&runs);
         let factors =
             keys.into_iter().map(|key| Factors::new(runs.each_ref(), key, noise)).collect_vec();
-        Self { runs, factors, noise }
+        Ok(Self { runs, factors, noise })
     }
 
     /// About the most memory that it and the making of its plan take.
@@ -60,8 +56,15 @@ impl Comparison {
     }
 
     /// `has_events` says which runs can be replayed. The others have no routes.
-    pub fn plan(self, routes: &[Vec<Route>; 2], has_events: [bool; 2]) -> Plan {
-        let links = SIDES.into_iter().filter_map(|side| self.affected(side)?.links(routes));
+    pub fn plan(self, mut routes: [Vec<Route>; 2], has_events: [bool; 2]) -> Plan {
+        let paths =
+            BTreeMap::from_iter(self.runs[OLD].own_paths.iter().map(|(new, old)| (old, new)));
+        for route in &mut routes[OLD] {
+            if let Some(path) = paths.get(&route.region_path) {
+                route.region_path.clone_from(path);
+            }
+        }
+        let links = SIDES.into_iter().filter_map(|side| self.affected(side)?.links(&routes));
         let links = links.collect_vec();
         let delayed = self.delayed_ranks();
         let (mut changes, mut chance_ns) = (Vec::new(), 0.);
@@ -167,7 +170,8 @@ impl Comparison {
             _ => DiffCause::Iterations,
         };
         for pair in &factors.pairs {
-            add(Verdict::Change, of_counts.into(), part(pair, pair.count, false));
+            let label = Label { is_count: *kind == Kind::Files, ..of_counts.into() };
+            add(Verdict::Change, label, part(pair, pair.count, false));
             let waiting = Label { is_waiting: true, ..DiffCause::Iterations.into() };
             add(Verdict::Change, waiting, part(pair, pair.polls, false));
         }
@@ -251,17 +255,4 @@ impl Comparison {
 
 fn part(pair: &Pair, factor: f64, has_delays: bool) -> Part<'_> {
     Part { pair, factor, has_delays, dealt: 0. }
-}
-
-/// Steps that were found may be rounds of different loops. They are if the runs make about as many calls, and
-/// their steps do not.
-fn have_like_steps(runs: &[TraceSummary; 2]) -> bool {
-    let calls = runs.each_ref().map(|run| {
-        let calls = run.series.iter().filter(|it| it.kind == Kind::Calls).flat_map(|it| &it.ranks);
-        calls.map(|time| time.pieces).sum::<u64>() as f64 / run.ranks.len() as f64
-    });
-    let ratio = |[old, new]: [f64; 2]| old.max(new) / old.min(new);
-    let is_other_loop = ratio(calls) < LIKE_RATIO
-        && ratio(runs.each_ref().map(TraceSummary::step_count)) > UNLIKE_RATIO;
-    runs.iter().all(|run| run.steps == Steps::Marked || run.steps == Steps::Found && !is_other_loop)
 }

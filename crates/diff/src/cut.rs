@@ -79,7 +79,7 @@ impl Cut {
         let slow = |flag, factor: f64, kind: Option<&str>| {
             let settings = [
                 ("by", Some(format!("{:.4}%", 100. * (factor - 1.)))),
-                ("only", Some(self.series.0.clone())),
+                ("only", Some(other.own_path(&self.series.0))),
                 ("rank", (!has_all).then(|| listed(&self.ranks))),
                 ("kind", kind.map(str::to_owned)),
             ];
@@ -119,6 +119,18 @@ pub fn most_ns(run: &TraceSummary, cuts: &[Cut]) -> f64 {
     cuts.iter().map(of_cut).sum()
 }
 
+/// The share of what some cuts take off `replayed` that lies in its mean step, and not in what it does once.
+pub fn share_in_steps(run: &TraceSummary, cuts: &[Cut], replayed: &TraceSummary) -> f64 {
+    let (mut own_ns, mut all_ns) = (0., 0.);
+    for cut in cuts {
+        let series = replayed.series(&cut.series).filter(|_| cut.taken != Taken::Delays);
+        let ns = most_ns(run, std::slice::from_ref(cut));
+        own_ns += ns;
+        all_ns += ns / (1. - series.map_or(0., |it| it.once_share)).max(1. / MILLION);
+    }
+    if all_ns > 0. { own_ns / all_ns } else { 1. }
+}
+
 /// As few `--mend` clauses as make these cuts.
 pub fn mends(run: &TraceSummary, cuts: &[Cut]) -> Scenario {
     let mut alike = BTreeMap::<_, Vec<String>>::new();
@@ -129,7 +141,7 @@ pub fn mends(run: &TraceSummary, cuts: &[Cut]) -> Scenario {
             if !ranks.is_empty() {
                 let has_all = ranks.len() == cut.ranks.len() && cut.has_all(run);
                 let whose = (cut.taken, has_steps, (!has_all).then(|| listed(&ranks)));
-                alike.entry((whose, cut.series.1)).or_default().push(cut.series.0.clone());
+                alike.entry((whose, cut.series.1)).or_default().push(run.own_path(&cut.series.0));
             }
         }
     }

@@ -14,7 +14,7 @@ use crate::stats::{
 use crate::summary::{Kind, RankTime, Role, Series, SeriesKey, StepTime, TraceSummary};
 use crate::thresholds::{
     ALIKE_SHARE, ERRORS, LEAST_COUNT_SHARE, LEAST_RANK_SHARE, LEAST_SHARE, LONGEST_SHARE,
-    RANK_ERRORS, WANDERINGS,
+    MAIN_SHARE, RANK_ERRORS, WANDERINGS,
 };
 use crate::{NEW, OLD, SIDES, farm};
 
@@ -44,6 +44,10 @@ impl PerStep {
 
     fn without_delays(self) -> Self {
         Self { delay_ns: 0., delay_error_ns: 0., stretch_ns: 0., ..self }
+    }
+
+    fn with_steady_delays(self) -> Self {
+        Self { steady_ns: self.all_ns(), ..self.without_delays() }
     }
 
     fn new(time: &RankTime, steps: f64) -> Self {
@@ -324,6 +328,7 @@ impl Factors {
             margins.of_ranks = margins.of_ranks.min(ALIKE_SHARE);
         }
         let mut factors = Self { key, pairs, is_farm, has_moved: false, chance_ns: 0., margins };
+        factors.fold_delays_of_every_visit(&both);
         factors.drop_like_delays(runs.map(TraceSummary::step_count));
         factors.drop_wandering_delays(noise);
         factors.split_off_counts(&both);
@@ -334,6 +339,23 @@ impl Factors {
             farm::share_out(&mut factors.pairs);
         }
         factors
+    }
+
+    /// A rank that is above its peers whenever it enters a rare region has work there, such as writing for all.
+    fn fold_delays_of_every_visit(&mut self, both: &Both) {
+        let visits = SIDES.map(|side| both.steps(side).len() as f64);
+        let rates = SIDES.map(|side| visits[side] / both.runs[side].step_count());
+        if factor(rates).abs() <= both.rounding().max(LEAST_COUNT_SHARE) {
+            return;
+        }
+        for pair in &mut self.pairs {
+            // So many equal delays would have the same sum and variance.
+            let counts =
+                pair.times.map(|it| (it.delay_ns / it.delay_error_ns.max(NOTHING)).powi(2));
+            if SIDES.into_iter().all(|side| counts[side] >= MAIN_SHARE * visits[side]) {
+                pair.times = pair.times.map(PerStep::with_steady_delays);
+            }
+        }
     }
 
     /// A stall that recurs in both runs may fit once more into a run of another length.
@@ -363,8 +385,7 @@ impl Factors {
                 && (time.delay_error_ns <= noise.most_ns() || 2. * time.stretch_ns > time.delay_ns)
         };
         for pair in self.pairs.iter_mut().filter(|pair| pair.times.iter().all(is_within)) {
-            pair.times =
-                pair.times.map(|it| PerStep { steady_ns: it.all_ns(), ..it.without_delays() });
+            pair.times = pair.times.map(PerStep::with_steady_delays);
         }
     }
 

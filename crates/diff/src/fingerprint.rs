@@ -69,7 +69,7 @@ pub(crate) enum Clocks {
     Estimated,
 }
 
-fn hash(value: &impl Serialize) -> u64 {
+pub(crate) fn hash(value: &impl Serialize) -> u64 {
     let bytes = postcard::to_stdvec(value).expect("numbers and names serialise");
     let hash = blake3::hash(&bytes);
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))

@@ -3,15 +3,17 @@
 //! These types are a [stored](crate::stored) layout.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
 use std::ops::Range;
 
 use itertools::Itertools;
+use ripplecast_trace::host;
 use ripplecast_wire::{Diagnosis, Finding, FindingKind};
 use serde::{Deserialize, Serialize};
 
 use crate::TraceSummary;
+use crate::fingerprint::hash;
 use crate::stored::{self, Unreadable};
+use crate::summary::Kind;
 
 /// A longer number at the end of a name counts as text.
 const MOST_DIGITS: usize = 9;
@@ -21,6 +23,46 @@ pub struct JobHosts<'a> {
     #[serde(borrow)]
     pub(crate) seen: Vec<HostList<'a>>,
     pub(crate) hurt: Vec<Hurt<'a>>,
+    #[serde(skip)]
+    pub(crate) addition: Addition<'a>,
+}
+
+/// What release 0.5 did not store.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Addition<'a> {
+    /// A hash of the regions that have the job's compute.
+    pub program: u64,
+    pub ranks: u32,
+    /// The first rank of the host that has the last.
+    pub last_place: u32,
+    /// For each list of hosts.
+    #[serde(borrow)]
+    pub traits: Vec<Traits<'a>>,
+    /// For each hurt.
+    pub domains: Vec<&'a str>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Traits<'a> {
+    pub domain: &'a str,
+    /// Whether the job would have shown that the host is slow.
+    pub is_judged: bool,
+}
+
+/// A part of a program's work, which may be heavier than the others whichever host has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Spot {
+    program: u64,
+    /// The job's size. The first and the last host's work is the same part at any size.
+    size: Option<u32>,
+    rank: u32,
+}
+
+impl Spot {
+    /// What the jobs that have it have in common.
+    pub fn kind_of_job(self) -> (u64, Option<u32>) {
+        (self.program, self.size)
+    }
 }
 
 /// Names such as `nid0001` to `nid0064`, as in Slurm's `nid[0001-0064]`.
@@ -80,52 +122,107 @@ impl<'a> Family<'a> {
     }
 }
 
-/// Slurm knows a node by its name without the domain. An address has none to leave out.
-fn short(host: &str) -> &str {
-    host.split('.').next().filter(|_| host.parse::<IpAddr>().is_err()).unwrap_or(host)
-}
-
-pub(crate) fn lists<'a>(hosts: impl Iterator<Item = &'a str>) -> Vec<HostList<'a>> {
-    let all = hosts.filter(|it| !it.is_empty()).map(Family::split).sorted().dedup().collect_vec();
-    let list = |hosts: &[(Family<'a>, u32)]| {
-        let mut end = 0;
+/// Takes hosts, each with whether it [is judged](Traits::is_judged).
+pub(crate) fn lists<'a>(
+    hosts: impl Iterator<Item = (&'a str, bool)>,
+) -> (Vec<HostList<'a>>, Vec<Traits<'a>>) {
+    let parts = hosts.filter(|it| !it.0.is_empty()).map(|(host, is_judged)| {
+        let (name, domain) = host::split(host);
+        let (family, number) = Family::split(name);
+        ((family, Traits { domain, is_judged }), number)
+    });
+    let all = parts.sorted().dedup().collect_vec();
+    let list = |hosts: &[((Family<'a>, Traits<'a>), u32)]| {
+        let (mut end, (family, traits)) = (0, hosts[0].0);
         let ranges = hosts.chunk_by(|host, next| host.1 + 1 == next.1).map(|run| {
             let count = run.len() as u32;
             [run[0].1 - std::mem::replace(&mut end, run[0].1 + count), count]
         });
-        HostList { family: hosts[0].0, ranges: ranges.collect() }
+        (HostList { family, ranges: ranges.collect() }, traits)
     };
-    all.chunk_by(|host, next| host.0 == next.0).map(list).collect()
+    all.chunk_by(|host, next| host.0 == next.0).map(list).unzip()
+}
+
+/// The numbers of the nodes whose ranks were held against as many on other nodes, and were not slow with most.
+fn judged_nodes(run: &TraceSummary, diagnosis: &Diagnosis) -> BTreeSet<u32> {
+    let mut judged = BTreeSet::new();
+    for peers in &diagnosis.peers {
+        let ranks = peers.iter().flat_map(|&[first, last]| first..=last);
+        let nodes = ranks.map(|rank| run.nodes[run.node_of(rank) as usize].0).counts();
+        let all = nodes.values().sum::<usize>();
+        judged.extend(nodes.into_iter().filter(|&(_, own)| 2 * own <= all).map(|it| it.0));
+    }
+    let is_lasting = |it: &&Finding| matches!(it.kind, FindingKind::Slow | FindingKind::Recurring);
+    for node in diagnosis.findings.iter().filter(is_lasting).flat_map(|it| &it.nodes) {
+        judged.remove(&node.0);
+    }
+    judged
+}
+
+fn program(run: &TraceSummary) -> u64 {
+    let in_most_steps = run.series.iter().filter(|it| 2 * it.steps.len() > run.steps_ns.len());
+    hash(&in_most_steps.filter(|it| it.kind == Kind::Compute).map(|it| &it.region).collect_vec())
 }
 
 impl<'a> JobHosts<'a> {
     pub fn new(run: &'a TraceSummary, diagnosis: &'a Diagnosis) -> Self {
-        // What most of a job's hosts share tells nothing about any of them.
-        let is_of_hosts = |finding: &&Finding| {
-            matches!(finding.kind, FindingKind::Stall | FindingKind::Recurring | FindingKind::Slow)
-                && 2 * finding.nodes.len() <= run.nodes.len()
-        };
+        // Ranks that wait for each other are the program's fault.
+        let hang = diagnosis.hang.as_ref().filter(|hang| !hang.is_deadlock);
         let cost_ns = |finding: &Finding| {
-            finding.farm_gain_ns.unwrap_or(finding.gain_ns).0 / finding.hosts.len().max(1) as i64
+            let all_ns = match finding.kind {
+                FindingKind::Hang => hang?.for_ns,
+                FindingKind::Stall | FindingKind::Recurring | FindingKind::Slow => {
+                    finding.farm_gain_ns.unwrap_or(finding.gain_ns)
+                }
+                _ => return None,
+            };
+            // What most of a job's hosts share tells nothing about any of them.
+            (2 * finding.nodes.len() <= run.nodes.len())
+                .then(|| all_ns.0.max(0) / finding.hosts.len().max(1) as i64)
         };
         let mut first_ranks = BTreeMap::new();
         for (number, rank) in (0..).zip(&run.ranks) {
             first_ranks.entry(run.nodes[rank.node as usize].0).or_insert(number);
         }
         let mut hurt = BTreeMap::<&str, Hurt>::new();
-        let findings = diagnosis.findings.iter().filter(is_of_hosts);
-        for finding in findings.sorted_by_key(|finding| -cost_ns(finding)) {
-            for (host, node) in finding.hosts.iter().map(|host| short(host)).zip(&finding.nodes) {
-                let region = finding.region_path.as_deref().unwrap_or_default();
-                let place = Place { rank: first_ranks[&node.0], region };
-                let is_sick = diagnosis.exclude.iter().any(|sick| sick == host);
+        let findings = diagnosis.findings.iter().filter_map(|it| Some((it, cost_ns(it)?)));
+        for (finding, cost_ns) in findings.sorted_by_key(|it| -it.1) {
+            for (whole, node) in finding.hosts.iter().zip(&finding.nodes) {
+                let (host, region) = (host::split(whole).0, finding.region_path.as_deref());
+                let place =
+                    Place { rank: first_ranks[&node.0], region: region.unwrap_or_default() };
+                let is_sick = diagnosis.exclude.iter().any(|sick| sick == host || sick == whole);
                 let new = Hurt { host, lost_ns: 0, is_sick, place };
-                hurt.entry(host).or_insert(new).lost_ns += cost_ns(finding).max(0);
+                hurt.entry(whole).or_insert(new).lost_ns += cost_ns;
             }
         }
         hurt.remove("");
-        let seen = lists(run.nodes.iter().map(|node| short(&node.1)));
-        Self { seen, hurt: hurt.into_values().collect() }
+        let judged = judged_nodes(run, diagnosis);
+        let (seen, traits) =
+            lists(run.nodes.iter().map(|(node, host)| {
+                (&**host, judged.contains(node) || hurt.contains_key(&**host))
+            }));
+        let addition = Addition {
+            program: program(run),
+            ranks: run.ranks.len() as u32,
+            last_place: run
+                .ranks
+                .last()
+                .map_or(0, |it| first_ranks[&run.nodes[it.node as usize].0]),
+            traits,
+            domains: hurt.keys().map(|whole| host::split(whole).1).collect(),
+        };
+        Self { seen, hurt: hurt.into_values().collect(), addition }
+    }
+
+    /// That of the host whose first rank this is.
+    pub(crate) fn spot(&self, rank: u32) -> Spot {
+        let Addition { program, ranks, last_place, .. } = self.addition;
+        match rank {
+            0 => Spot { program, size: None, rank },
+            _ if rank == last_place => Spot { program, size: None, rank: u32::MAX },
+            _ => Spot { program, size: Some(ranks), rank },
+        }
     }
 
     /// Whether this job has every host of `part`.
@@ -139,10 +236,21 @@ impl<'a> JobHosts<'a> {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        stored::encode(self)
+        stored::encode(&(self, &self.addition))
     }
 
     pub fn decode(bytes: &'a [u8]) -> Result<Self, Unreadable> {
-        stored::decode(bytes)
+        let (hosts, addition) = stored::decode_with_addition(bytes)?;
+        let mut hosts = Self { addition, ..hosts };
+        if hosts.addition.ranks == 0 {
+            // Its hosts stand for its size. If it has but one, that may be several whose names were cut alike.
+            let size = hosts.seen.iter().flat_map(|list| &list.ranges).map(|it| it[1]).sum();
+            hosts.hurt.retain(|_| size > 1);
+            hosts.addition.ranks = size;
+            hosts.addition.traits =
+                vec![Traits { domain: "", is_judged: size > 1 }; hosts.seen.len()];
+            hosts.addition.domains = vec![""; hosts.hurt.len()];
+        }
+        Ok(hosts)
     }
 }

@@ -9,7 +9,7 @@ use ripplecast_tile::GraphPlan;
 use ripplecast_trace::RankId;
 
 use crate::summary::{
-    Kind, OutsideSteps, Rank, RankTime, Role, Series, StepTime, Steps, TraceSummary,
+    Groups, Kind, OutsideSteps, Rank, RankTime, Role, Series, StepTime, Steps, TraceSummary,
 };
 
 const KINDS: [(TimeKind, Kind); TimeKind::ALL.len()] = [
@@ -93,6 +93,7 @@ impl TraceSummary {
                 kind: Kind::of(column.kind),
                 ranks,
                 steps: steps.remove(&column).unwrap_or_default(),
+                once_share: 0.,
             }));
         let ranks = Vec::from_iter((0..).zip(&plan.rank_node).map(|(rank, &node)| {
             let peers = table.peers_of(RankId(rank));
@@ -113,12 +114,16 @@ impl TraceSummary {
             (false, false) => Steps::Marked,
         };
         let total_ns = outline.total().0;
+        let durations_ns = |group| Vec::from_iter(outline.step_durations(group).map(|ns| ns.0));
         let steps_ns = match steps {
             Steps::None => vec![total_ns],
-            _ => outline.step_durations(plan.main_group()).map(|ns| ns.0).collect(),
+            _ => durations_ns(plan.main_group()),
         };
         let nodes = plan.nodes.iter().map(|node| (node.id.0, node.host.clone())).collect();
-        let mut summary = Self { steps_ns, steps, total_ns, nodes, ranks, series };
+        let of_ranks = plan.rank_group.iter().map(|&group| group.into()).collect();
+        let groups = Groups { steps_ns: plan.groups.iter().map(durations_ns).collect(), of_ranks };
+        let mut summary =
+            Self { steps_ns, steps, total_ns, nodes, ranks, series, groups, ..Self::default() };
         summary.sort();
         summary
     }

@@ -4,6 +4,7 @@
 //! the prices add up, even where one change hides another. Which of two gets their common part depends on
 //! the order, so the largest are also taken in reverse, and get the mean.
 
+use itertools::izip;
 use ripplecast_sim::Scenario;
 use ripplecast_wire::DiffCause;
 
@@ -209,8 +210,12 @@ impl Plan {
         for (side, (pricing, gains_ns)) in self.pricings.iter().zip(gains_ns).enumerate() {
             let sign = |side: usize| if side == NEW { 1. } else { -1. };
             let run = pricing.replays.run;
-            for (price, gain_ns) in prices.iter_mut().zip(pricing.gains_ns(gains_ns)) {
-                price.step_ns += sign(run) * gain_ns / self.runs[run].step_count();
+            for (price, change, gain_ns) in
+                izip!(&mut prices, &self.changes, pricing.gains_ns(gains_ns))
+            {
+                let share =
+                    cut::share_in_steps(&self.runs[side], &change.cuts[side], &self.runs[run]);
+                price.step_ns += sign(run) * share * gain_ns / self.runs[run].step_count();
             }
             for (price, ns) in prices.iter_mut().zip(&pricing.measured_ns) {
                 price.step_ns += sign(side) * ns;

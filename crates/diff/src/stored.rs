@@ -1,7 +1,7 @@
 //! How summaries are stored: a byte for the version, and then postcard.
 //!
 //! A summary outlives its trace's events, so it cannot be made again. A new layout gets a new version,
-//! and every earlier one must still be read.
+//! and every earlier one must still be read. What is only added follows the value, where release 0.5 does not look.
 
 use serde::{Deserialize, Serialize};
 
@@ -20,8 +20,19 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub(crate) fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Unreadable> {
+    Ok(decode_with_addition::<T, ()>(bytes)?.0)
+}
+
+/// The addition is the default if its writer knew none.
+pub(crate) fn decode_with_addition<'a, T: Deserialize<'a>, A: Deserialize<'a> + Default>(
+    bytes: &'a [u8],
+) -> Result<(T, A), Unreadable> {
+    let both = |bytes| match postcard::take_from_bytes(bytes)? {
+        (value, []) => Ok((value, A::default())),
+        (value, rest) => postcard::from_bytes(rest).map(|addition| (value, addition)),
+    };
     match bytes {
-        [VERSION, rest @ ..] => postcard::from_bytes(rest).or(Err(Unreadable::Damaged)),
+        [VERSION, rest @ ..] => both(rest).or(Err(Unreadable::Damaged)),
         &[version, ..] if version > VERSION => Err(Unreadable::Later(version)),
         _ => Err(Unreadable::Damaged),
     }

@@ -2,11 +2,13 @@
 //!
 //! These types are a [stored](crate::stored) layout, so they hold none of another crate's.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::stored::{self, Unreadable};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TraceSummary {
     /// The length of each step of the main group, or of the whole run if it has none.
     pub(crate) steps_ns: Vec<i64>,
@@ -17,6 +19,22 @@ pub struct TraceSummary {
     pub(crate) ranks: Vec<Rank>,
     /// Ascending by region and kind.
     pub(crate) series: Vec<Series>,
+    /// It is stored as an addition.
+    #[serde(skip)]
+    pub(crate) groups: Groups,
+    /// Sentences on what was done to it for a comparison.
+    #[serde(skip)]
+    pub(crate) notes: Vec<String>,
+    /// Its own paths of the regions that were given the other run's.
+    #[serde(skip)]
+    pub(crate) own_paths: BTreeMap<String, String>,
+}
+
+/// The step groups, with the main one first. A summary of release 0.5 has none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Groups {
+    pub steps_ns: Vec<Vec<i64>>,
+    pub of_ranks: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,7 +83,7 @@ impl Kind {
 }
 
 /// One kind of time in one region, without the regions inside it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Series {
     pub region: String,
     pub kind: Kind,
@@ -73,6 +91,9 @@ pub(crate) struct Series {
     pub ranks: Vec<RankTime>,
     /// The median rank in each step that has any, among the peers that have it most often.
     pub steps: Vec<StepTime>,
+    /// The share of its time in the steps that was [set aside](crate::once).
+    #[serde(skip)]
+    pub once_share: f64,
 }
 
 /// Sums over all steps. An error is a sum's standard deviation.
@@ -113,11 +134,21 @@ pub(crate) type SeriesKey = (String, Kind);
 
 impl TraceSummary {
     pub fn encode(&self) -> Vec<u8> {
-        zstd::bulk::compress(&stored::encode(self), 1).expect("memory takes any bytes")
+        zstd::bulk::compress(&stored::encode(&(self, &self.groups)), 1)
+            .expect("memory takes any bytes")
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Unreadable> {
-        stored::decode(&zstd::decode_all(bytes).or(Err(Unreadable::Damaged))?)
+        let bytes = zstd::decode_all(bytes).or(Err(Unreadable::Damaged))?;
+        let (summary, groups) = stored::decode_with_addition(&bytes)?;
+        Ok(Self { groups, ..summary })
+    }
+
+    /// Says that a user chose its steps, which are then as good as marked.
+    pub fn trust_steps(&mut self) {
+        if self.steps == Steps::Found {
+            self.steps = Steps::Marked;
+        }
     }
 
     pub(crate) fn step_count(&self) -> f64 {
@@ -162,6 +193,11 @@ impl TraceSummary {
     pub(crate) fn series(&self, (region, kind): &SeriesKey) -> Option<&Series> {
         let found = self.series.binary_search_by(|it| (&it.region, &it.kind).cmp(&(region, kind)));
         Some(&self.series[found.ok()?])
+    }
+
+    /// What a scenario of this run calls a region.
+    pub(crate) fn own_path(&self, path: &str) -> String {
+        self.own_paths.get(path).map_or(path, String::as_str).to_owned()
     }
 
     pub(crate) fn node_of(&self, rank: u32) -> u32 {

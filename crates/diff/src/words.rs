@@ -92,7 +92,9 @@ pub fn finding(plan: &Plan, change: &Change, finding: &DiffFinding) -> String {
     let who = who(run, finding);
     let regions = change.sizes_ns.keys().map(|key| &key.0).dedup().count();
     let place = match (&finding.region, change.region()) {
-        (Some(name), Some(path)) if has_namesake(run, name, path) => within(path),
+        (Some(name), Some(path)) if plan.runs.iter().any(|it| has_namesake(it, name, path)) => {
+            within(path)
+        }
         (Some(name), _) => within(name),
         (None, None) => format!(" in {regions} regions"),
         (None, Some(_)) => String::new(),
@@ -105,6 +107,24 @@ pub fn finding(plan: &Plan, change: &Change, finding: &DiffFinding) -> String {
     }
     let step =
         |word: &str| finding.first_step.map_or(String::new(), |it| format!("{word} step {it}"));
+    let of_counts = |work: &str, calls: &str| {
+        let ranks = plan.counterparts(&finding.ranks, slower);
+        let largest_first = change.sizes_ns.iter().sorted_by(|a, b| b.1.total_cmp(a.1));
+        let mut pieces = largest_first.map(|(series, _)| {
+            SIDES.map(|side| plan.mean((ranks[side], side), series, |it| it.pieces as f64))
+        });
+        match pieces.find(|pieces| pieces[slower] > pieces[1 - slower]) {
+            Some([0., _]) => format!("{who} had new {work}{place}: {times}"),
+            Some([_, 0.]) => format!("{who} no longer had some {work}{place}: {times}"),
+            Some(pieces) => {
+                format!(
+                    "{who} made {} {calls}{place}: {times}",
+                    compared(pieces, ["fewer", "more"])
+                )
+            }
+            None => format!("{who} had {more} work{place}: {times}"),
+        }
+    };
     match (finding.cause, finding.kind) {
         (DiffCause::Nodes, FindingKind::Stall) => {
             let length = time(Nanos((change.delays_ns * run.step_count()) as i64));
@@ -124,22 +144,7 @@ pub fn finding(plan: &Plan, change: &Change, finding: &DiffFinding) -> String {
                 if is_slower || finding.first_step.is_none() { "" } else { " of the old run" };
             format!("{who} computed {longer}{place}{}{whose}: {times}", step(", mainly from"))
         }
-        (DiffCause::Iterations, _) => {
-            let ranks = plan.counterparts(&finding.ranks, slower);
-            let largest_first = change.sizes_ns.iter().sorted_by(|a, b| b.1.total_cmp(a.1));
-            let mut pieces = largest_first.map(|(series, _)| {
-                SIDES.map(|side| plan.mean((ranks[side], side), series, |it| it.pieces as f64))
-            });
-            match pieces.find(|pieces| pieces[slower] > pieces[1 - slower]) {
-                Some([0., _]) => format!("{who} had new work{place}: {times}"),
-                Some([_, 0.]) => format!("{who} no longer had some work{place}: {times}"),
-                Some(pieces) => {
-                    let more = compared(pieces, ["fewer", "more"]);
-                    format!("{who} made {more} calls or iterations{place}: {times}")
-                }
-                None => format!("{who} had {more} work{place}: {times}"),
-            }
-        }
+        (DiffCause::Iterations, _) => of_counts("work", "calls or iterations"),
         (DiffCause::Imbalance, _) => {
             format!("compute{place} changed unevenly, and took {longer} on {who}: {times}")
         }
@@ -155,6 +160,7 @@ pub fn finding(plan: &Plan, change: &Change, finding: &DiffFinding) -> String {
             let how = if is_slower { "slower" } else { "faster" };
             format!("transfers to and from {} were {how}{place}: {times}", nodes(finding))
         }
+        (DiffCause::Files, _) if change.label.is_count => of_counts("file calls", "file calls"),
         (DiffCause::Files, _) => format!("file calls{place} took {longer} on {who}: {times}"),
         (DiffCause::Tracer, _) => format!("the tracer took {longer}{place}: {times}"),
     }
@@ -210,7 +216,8 @@ pub fn answer(plan: &Plan, diff: &Diff) -> String {
 }
 
 pub fn notes(plan: &Plan, diff: &Diff, sources: &[Source; 2]) -> Vec<String> {
-    let (Diff { old, new, .. }, mut notes) = (diff, Vec::new());
+    let Diff { old, new, .. } = diff;
+    let mut notes = plan.runs.iter().flat_map(|run| run.notes.clone()).collect_vec();
     if old.ranks != new.ranks {
         notes.push(format!(
             "{} has {} and {} has {}, so they are compared by region, and not rank by rank.",

@@ -11,6 +11,7 @@ mod cpu;
 mod event;
 pub mod evidence;
 mod function;
+pub mod host;
 mod ids;
 mod measures;
 mod mpi;

@@ -22,10 +22,10 @@ pub struct HurtJob {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HostHarm {
-    /// Without its domain.
+    /// Without its domain, unless that tells it from another. A node's number, if the traces name no hosts.
     pub host: String,
     pub jobs_seen: u32,
-    /// Those in which `diagnose` names it for a stall, a recurring stall or slow ranks.
+    /// Those in which `diagnose` names it for a stall, a recurring stall, slow ranks or a hang.
     pub jobs_hurt: u32,
     /// What those findings cost the jobs. Hosts that share a finding share its cost.
     pub lost_ns: Nanos,
@@ -43,7 +43,7 @@ pub struct Nodes {
     pub answer: String,
     /// How many were counted. A job counts once, however many traces hold it.
     pub jobs: u32,
-    /// Every host of those jobs, by `lost_ns`, worst first.
+    /// Every host of those jobs, by `lost_ns`, worst first. Nodes that have only numbers come last.
     pub nodes: Vec<HostHarm>,
     /// The hosts to avoid, for Slurm's `--exclude`. Each hurt several jobs.
     pub exclude: Vec<String>,

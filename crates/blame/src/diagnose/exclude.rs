@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 use ripplecast_sim::SimError;
 use ripplecast_sim::loss::{Column, TimeKind};
-use ripplecast_trace::RankId;
+use ripplecast_trace::{RankId, host};
 
 use super::candidate::Candidate;
 use super::case::Case;
@@ -22,15 +22,23 @@ impl Case<'_> {
         slower: &BTreeMap<Column, [i64; 2]>,
         kept_up: bool,
     ) -> bool {
-        let totals = self.table.totals_of(rank).iter().filter(|it| it.0.kind == TimeKind::Compute);
+        // What it loses in its start-up and shut-down is a finding of its own.
+        let has_steps = self.table.peers_of(rank).has_steps;
+        let totals = self.table.compute_of(rank).map(|(region, all, in_steps)| {
+            (
+                Column { region, kind: TimeKind::Compute },
+                if has_steps { in_steps.amount } else { all },
+            )
+        });
+        let totals = totals.collect_vec();
         let share = |[excess_ns, spent_ns]: [i64; 2]| excess_ns as f64 / spent_ns.max(1) as f64;
         let overall =
             share(slower.values().fold([0, 0], |sum, it| [sum[0] + it[0], sum[1] + it[1]]));
         let is_alike = |column| {
             slower.get(column).is_some_and(|&it| (overall / 2.0..2. * overall).contains(&share(it)))
         };
-        let alike = totals.clone().filter(|it| is_alike(&it.0)).map(|it| it.1.ns).collect_vec();
-        let all_ns = totals.map(|it| it.1.ns).sum::<i64>();
+        let alike = totals.iter().filter(|it| is_alike(&it.0)).map(|it| it.1.ns).collect_vec();
+        let all_ns = totals.iter().map(|it| it.1.ns).sum::<i64>();
         alike.iter().sum::<i64>() as f64 >= DENSE_SHARE.sqrt() * all_ns as f64
             && (alike.len() > 1 || kept_up)
     }
@@ -78,7 +86,21 @@ impl Case<'_> {
             let kept_up = selected.levels.is_empty() && (pace - 1.) * ns < excess_ns;
             self.is_slower_in_all(rank, slower, kept_up)
         });
-        Ok(ranks.into_keys().collect())
+        let ranks = ranks.into_keys().collect_vec();
+        // Slow ranks in a row that goes on into a part of another node are a part of the program's domain.
+        let whole = self.whole_nodes(&ranks);
+        let rows = ranks.chunk_by(|rank, next| rank.0 + 1 == next.0).filter(|row| {
+            row.iter().all(|rank| whole.contains(&(self.plan.rank_node[rank.index()] as usize)))
+        });
+        Ok(rows.flatten().copied().collect())
+    }
+
+    /// The nodes of which these are most ranks.
+    fn whole_nodes<'r>(&self, ranks: impl IntoIterator<Item = &'r RankId>) -> BTreeSet<usize> {
+        let mut nodes =
+            ranks.into_iter().map(|it| self.plan.rank_node[it.index()] as usize).counts();
+        nodes.retain(|&node, count| *count as f64 >= SICK_NODE * self.node_sizes[node] as f64);
+        nodes.into_keys().collect()
     }
 
     pub fn sick_hosts<'c>(
@@ -91,13 +113,10 @@ impl Case<'_> {
         {
             sick.extend(self.sick_ranks(candidate)?);
         }
-        let nodes = sick.iter().map(|rank| self.plan.rank_node[rank.index()] as usize).counts();
-        let nodes = nodes
-            .into_iter()
-            .filter(|&(node, count)| count as f64 >= SICK_NODE * self.node_sizes[node] as f64);
-        // Slurm knows a node by its name without the domain.
-        let hosts =
-            nodes.sorted().filter_map(|(node, _)| self.plan.nodes[node].host.split('.').next());
-        Ok(hosts.filter(|host| !host.is_empty()).map(str::to_owned).collect())
+        let namesakes = self.plan.nodes.iter().map(|node| host::split(&node.host).0).counts();
+        let hosts = self.whole_nodes(&sick).into_iter().map(|node| &*self.plan.nodes[node].host);
+        let shortest =
+            |whole| Some(host::split(whole).0).filter(|it| namesakes[it] == 1).unwrap_or(whole);
+        Ok(hosts.filter(|it| !it.is_empty()).map(shortest).map(str::to_owned).collect())
     }
 }

@@ -14,8 +14,8 @@ const HOSTS_SHOWN: usize = 20;
 
 /// List the hosts that held up jobs, and those to exclude
 ///
-/// A host is charged with the stalls and slow ranks that `diagnose` finds on it. It is excluded only if several jobs
-/// show that the fault follows the host.
+/// A host is charged with the stalls, hangs and slow ranks that `diagnose` finds on it. Its links are not looked at.
+/// It is excluded only if several jobs show that the fault follows the host.
 #[derive(Debug, Args)]
 #[command(after_help = "Examples:
   ripplecast nodes --since 30d

@@ -162,6 +162,18 @@ fn a_home_on_a_full_disk_answers_refuses_and_deletes() {
 }
 
 #[test]
+fn nodes_refuses_rather_than_leave_out_a_job_that_it_cannot_summarise() {
+    // A copy gets its summary only when that is needed.
+    let script = format!(
+        "mkdir home; mount -t tmpfs -o size=64m tmpfs home
+        ripplecast {GENERATE}; ripplecast restep t --name copy
+        cat /dev/zero >>home/fill || true; refused disk nodes
+        rm home/fill; ripplecast nodes | grep 'In 1 job'"
+    );
+    in_namespace(&Site::embedded(), &script);
+}
+
+#[test]
 fn a_home_that_may_have_no_more_files_answers_refuses_and_deletes() {
     let script = format!(
         "mkdir home; mount -t tmpfs -o nr_inodes=100 tmpfs home

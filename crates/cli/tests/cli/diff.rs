@@ -12,11 +12,16 @@ const JOB: &str = "generate ocean --ranks 64 --ranks-per-node 8";
 
 const SLOW_NODE: &str = "--slow-compute node=5,by=40%";
 
-/// Stores a job as if it had been recorded under a scenario.
+/// Stores a job as if it had been recorded under a scenario, on hosts with names.
 fn record(site: &Site, name: &str, job: &str, scenario: &str) {
     site.text(&format!("{job} --name source"));
     let run = site.json(&format!("run source {scenario}"))["run"].clone();
     site.text(&format!("export {} --output {name}.csv", run.as_str().unwrap()));
+    let path = site.path(&format!("{name}.csv"));
+    let table = std::fs::read_to_string(&path).unwrap();
+    let is_row = |line: &str| line.starts_with(|first: char| first.is_ascii_digit());
+    let with_host = |line: &str| line.replacen(',', ",cn", is_row(line).into()) + "\n";
+    std::fs::write(path, String::from_iter(table.lines().map(with_host))).unwrap();
     site.text(&format!("import {name}.csv --name {name}"));
     site.text("delete source");
 }
@@ -133,7 +138,7 @@ fn a_job_counts_once_and_a_host_is_excluded_after_two() {
     record(&site, "a", &format!("{JOB} --steps 20"), SLOW_NODE);
     site.text("restep a --name copy --step-count 10");
     assert_eq!(worst(""), ([1, 1], 0));
-    site.text(&format!("{JOB} --name b --steps 20 --seed 2"));
+    record(&site, "b", &format!("{JOB} --steps 20 --seed 2"), "");
     record(&site, "c", &format!("{JOB} --steps 20 --seed 3"), SLOW_NODE);
     assert_eq!(worst("--since 30d"), ([3, 2], 1));
     site.text("delete a");

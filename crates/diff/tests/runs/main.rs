@@ -2,6 +2,7 @@
 
 mod expired;
 mod farms;
+mod hangs;
 mod hidden;
 mod links;
 mod noise;
@@ -45,7 +46,7 @@ fn diff(runs: [&Run; 2], has_events: [bool; 2]) -> Diff {
     });
     let routes =
         [OLD, NEW].map(|it| if has_events[it] { runs[it].routes().unwrap() } else { Vec::new() });
-    let plan = Comparison::new(summaries).plan(&routes, has_events);
+    let plan = Comparison::new(summaries).unwrap().plan(routes, has_events);
     let gains_ns = plan.replays().map(|replays| {
         assert!(has_events[replays.run] || replays.scenarios.is_empty());
         runs[replays.run].gains_of(&replays.scenarios).unwrap()

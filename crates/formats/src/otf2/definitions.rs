@@ -291,7 +291,9 @@ impl Raw {
         let name = |&host: &u32| {
             let mut path: Vec<&str> = names(host).take(if unique { 1 } else { 16 }).collect();
             path.reverse();
-            Some(path.join(".")).filter(|name| !name.is_empty()).unwrap_or("unknown".to_owned())
+            Some(path.join("."))
+                .filter(|name| !name.is_empty())
+                .unwrap_or(ripplecast_trace::host::UNKNOWN.to_owned())
         };
         hosts.iter().map(name).collect()
     }

@@ -7,6 +7,7 @@ use axum::extract::{Query, State};
 use ripplecast_api::queries::{Diff, DiffQuery, Route};
 use ripplecast_api::{ApiError, RunId};
 use ripplecast_diff::{Comparison, Replays, Source, TraceSummary};
+use ripplecast_trace::StepChoice;
 use tokio::try_join;
 
 use super::questions::{FindRoutes, Price, Summarise, ask};
@@ -48,7 +49,10 @@ async fn side(server: &Arc<Server>, by: &Caller, name: &str) -> Result<Side, Api
         }
     };
     let summary = server.compute(move || TraceSummary::decode(&bytes)).await;
-    let summary = summary.map_err(|error| ApiError::conflict(format!("{name}: {error}")))?;
+    let mut summary = summary.map_err(|error| ApiError::conflict(format!("{name}: {error}")))?;
+    if trace.steps.as_ref().is_some_and(|choice| *choice != StepChoice::Pattern) {
+        summary.trust_steps();
+    }
     let source = Source { trace: name, run: run.map(|run| run.to_string()), partial };
     Ok(Side { run, source, summary })
 }
@@ -72,14 +76,17 @@ pub(crate) async fn diff(
     let summaries = [old.summary, new.summary];
     let memory = query::reserve(&server, Comparison::bytes(&summaries)).await?;
     let has_events = runs.map(|run| run.is_some());
-    let compare = move || {
-        let comparison = Comparison::new(summaries);
-        (comparison.needs_routes(), comparison)
-    };
-    let (needs_routes, comparison) = server.compute(compare).await;
+    let compare = move || Comparison::new(summaries).map(|it| (it.needs_routes(), it));
+    let (needs_routes, comparison) = server.compute(compare).await.map_err(|unlike| {
+        let [old, new] = sources.each_ref().map(|source| &source.trace);
+        ApiError::invalid(format!("{old} and {new} have no like steps: {unlike}")).cure(
+            "give both the same loop with `ripplecast restep TRACE --name NAME` and --step-count or \
+             --step-region, and compare those",
+        )
+    })?;
     let [old, new] = runs.map(|run| routes(&server, run.filter(|_| needs_routes)));
     let routes = try_join!(old, new)?.into();
-    let plan = server.compute(move || comparison.plan(&routes, has_events)).await;
+    let plan = server.compute(move || comparison.plan(routes, has_events)).await;
     drop(memory);
     let [faster, slower] = plan.replays().map(|replays| gains_ns(&server, runs, replays));
     let gains_ns = try_join!(faster, slower)?.into();

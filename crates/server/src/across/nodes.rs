@@ -8,10 +8,10 @@ use axum::Json;
 use axum::extract::{Query, State};
 use futures::{StreamExt, stream};
 use ripplecast_api::queries::{Nodes, NodesQuery};
-use ripplecast_api::{ApiError, ErrorKind, Timestamp};
+use ripplecast_api::{ApiError, Timestamp};
 use ripplecast_control::{Catalogue, KeptSummary, Trace};
 use ripplecast_diff::{Fingerprint, HostTally, JobHosts, Jobs, StepEnds, TraceSummary, Unreadable};
-use ripplecast_trace::words::{counted, shorten};
+use ripplecast_trace::words::shorten;
 
 use super::summary;
 use crate::auth::{Auth, Caller};
@@ -127,7 +127,24 @@ fn tally(traces: &[Summarised], jobs: &Jobs, since: Timestamp) -> Result<Nodes, 
         note("Counted once, since they have the same times on the same hosts", "with", &copies),
         note("Left out, as tables that lack ranks", "may be a part of", &left_out),
     ];
-    Ok(Nodes { notes: notes.into_iter().flatten().collect(), ..tally.finish() })
+    let mut nodes = tally.finish();
+    nodes.notes.splice(..0, notes.into_iter().flatten());
+    Ok(nodes)
+}
+
+/// A trace of an earlier release is first built again.
+async fn summarise(
+    server: &Arc<Server>,
+    by: &Caller,
+    trace: &Trace,
+) -> Result<KeptSummary, ApiError> {
+    upgrade::catalogue_for(server, by, &trace.name).await?;
+    let summary = summary::ensure(server, trace.id).await;
+    if summary.is_err() {
+        // Another server may know of the trace's deletion before this one.
+        server.control.read().await?;
+    }
+    summary
 }
 
 /// Hosts by the harm that they did to the jobs that the caller may read.
@@ -152,39 +169,36 @@ pub(super) async fn nodes(
         server.control.time().earliest.unix_ms().saturating_sub(span_ms.unwrap_or(u64::MAX));
     let since = Timestamp::from_unix_ms(since_unix_ms);
     let catalogue = server.control.read().await?;
-    let (mut known, mut missing, mut outdated) = (Vec::new(), Vec::new(), 0u64);
-    let all = catalogue.clone();
-    for trace in server.compute(move || latest_traces(&all, &caller)).await {
+    let (mut known, mut missing) = (Vec::new(), Vec::new());
+    let (all, by) = (catalogue.clone(), caller.clone());
+    for trace in server.compute(move || latest_traces(&all, &by)).await {
         // One from before the period only tells which later traces are copies of it.
         let is_early = trace.recorded_at() < since;
         match if is_early { trace.summary.clone() } else { summary::current(&catalogue, &trace) } {
             Some(summary) => known.push((trace, summary)),
             None if is_early => {}
-            None if upgrade::is_outdated(&catalogue, &trace) => outdated += 1,
             None => missing.push(trace),
         }
     }
-    let mut notes = Vec::from_iter((outdated > 0).then(|| {
-        let jobs = counted(outdated, "job");
-        format!("Left out: {jobs} of an earlier release. Any question about a trace brings it in.")
-    }));
     let make = |trace: Arc<Trace>| {
-        let server = server.clone();
-        async move { (summary::ensure(&server, trace.id).await, trace) }
+        let (server, caller) = (server.clone(), caller.clone());
+        async move { (summarise(&server, &caller, &trace).await, trace) }
     };
     let mut made = stream::iter(missing).map(make).buffered(MADE_AT_ONCE);
     while let Some((summary, trace)) = made.next().await {
         match summary {
             Ok(summary) => known.push((trace, summary)),
-            Err(error) if error.kind == ErrorKind::NotFound => {}
+            Err(_) if server.control.catalogue().trace_is_deleted(trace.id) => {}
             Err(error) if error.is_transient() => return Err(error.into()),
-            Err(error) => notes.push(format!("{} is left out: {error}.", trace.name)),
+            Err(error) => {
+                let cause = format!("the job {} cannot be read: {}", trace.name, error.cause);
+                let cure = error.cure.or(Some("delete it, or leave it out with --since".into()));
+                return Err(ApiError { cause, cure, ..error }.into());
+            }
         }
     }
     known.sort_by_key(|(trace, _)| trace.id);
     let traces = Arc::<[_]>::from(known);
     let jobs = sort_into_jobs(&server, traces.clone()).await?;
-    let mut nodes = server.compute(move || tally(&traces, &jobs, since)).await?;
-    nodes.notes.extend(notes);
-    Ok(Json(nodes))
+    Ok(Json(server.compute(move || tally(&traces, &jobs, since)).await?))
 }

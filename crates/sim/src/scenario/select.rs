@@ -1,7 +1,6 @@
 //! Which ranks, steps and regions of a trace a clause is about. Selecting nothing is an error.
 
 use std::collections::BTreeSet;
-use std::net::IpAddr;
 use std::ops::{Range, RangeInclusive};
 
 use ripplecast_scenario::{has_blank_value, read_values};
@@ -216,12 +215,9 @@ fn select_nodes(text: &str, plan: &GraphPlan) -> Result<Vec<bool>, ScenarioError
         }
         let mut found = false;
         for (selected, node) in nodes.iter_mut().zip(&plan.nodes) {
-            // An address has no domain to leave out.
-            let short =
-                node.host.split('.').next().filter(|_| node.host.parse::<IpAddr>().is_err());
             let matches = match numbers.first() {
                 Some(range) => range.contains(&node.id.0),
-                None => node.host == name || short == Some(name),
+                None => node.host == name || ripplecast_trace::host::split(&node.host).0 == name,
             };
             *selected |= matches;
             found |= matches;

@@ -1,0 +1,144 @@
+//! `diff` compares the same work, whatever its steps, its regions' names and the runs' lengths.
+
+use serde_json::{Value, json};
+
+use crate::lockstep::{OUTPUT, Piece, import, model};
+use crate::support::{Site, int};
+
+fn host(rank: u32) -> String {
+    format!("cn{}", rank / 4)
+}
+
+fn assert_change(diff: &Value, ratio: f64) {
+    let percent = diff["change_percent"].as_f64().unwrap();
+    assert!((percent - 100. * (ratio - 1.)).abs() < 3., "{ratio}: {diff}");
+}
+
+fn first_text(diff: &Value) -> &str {
+    diff["findings"][0]["text"].as_str().unwrap()
+}
+
+#[test]
+fn a_coupled_job_is_compared_by_one_models_steps() {
+    let site = Site::embedded();
+    let coupled = |name: &str, air: u32, substeps: u32| {
+        import(&site, name, [18, 24], host, |rank, round| match rank < air {
+            true => {
+                let ms = 200. / f64::from(air);
+                (0..substeps)
+                    .map(|it| (Some(substeps * round + it), "compute", "air", ms))
+                    .collect()
+            }
+            false => vec![(Some(round), "compute", "sea", 1_000. / f64::from(18 - air))],
+        })
+    };
+    let before_ns = coupled("before", 10, 4);
+    for (name, air, substeps) in [("moved", 8, 4), ("finer", 10, 8)] {
+        let ratio = coupled(name, air, substeps) / before_ns;
+        assert_change(&site.json(&format!("diff before {name}")), ratio);
+        assert_change(&site.json(&format!("diff {name} before")), 1. / ratio);
+    }
+}
+
+#[test]
+fn steps_that_were_found_between_outputs_are_not_taken_for_the_same_work() {
+    let site = Site::embedded();
+    let unmarked = |name: &str, rounds: u32, every: u32| {
+        let cycle = 3 * every + 4;
+        import(&site, name, [4, rounds / every * cycle], host, |_, round| {
+            match (round - 1) % cycle {
+                at if at < 3 * every => {
+                    vec![(None, "compute", ["dyn", "phys", "ice"][at as usize % 3], 20.)]
+                }
+                _ => vec![(None, "compute", OUTPUT, 25.)],
+            }
+        })
+    };
+    let ratio = unmarked("new", 48, 3) / unmarked("old", 48, 12);
+    unmarked("longer", 96, 3);
+    assert_change(&site.json("diff old new"), ratio);
+    assert!(site.error("diff old longer --max-slowdown 5%").contains("--step-count"));
+    site.text("restep old --name old-48 --step-region phys");
+    site.text("restep longer --name longer-96 --step-region phys");
+    // The last output follows the last of these steps.
+    let step_ms = |steps: f64, outputs: f64| 60. + 100. * (outputs - 1.) / steps;
+    assert_change(&site.json("diff old-48 longer-96"), step_ms(96., 32.) / step_ms(48., 4.));
+}
+
+#[test]
+fn what_happens_once_weighs_no_more_in_a_shorter_run() {
+    let site = Site::embedded();
+    type Once = fn(u32, u32, u32) -> Option<Piece>;
+    let cases: [Once; 4] = [
+        |_, step, _| (step == 1).then_some((Some(step), "compute", "run/phys", 500.)),
+        |_, step, last| {
+            (step == last).then_some((Some(step), "MPI_File_write_at", "restart", 600.))
+        },
+        |rank, step, last| {
+            ((rank, step) == (0, last)).then_some((Some(step), "compute", "save", 600.))
+        },
+        |rank, step, _| {
+            ((rank, step) == (0, 1)).then_some((Some(step), "compute", "run/phys", 600.))
+        },
+    ];
+    for (case, once) in cases.iter().enumerate() {
+        for (name, steps, pace) in [("short", 24, 1.), ("long", 120, 1.), ("slower", 120, 1.1)] {
+            import(&site, &format!("{name}{case}"), [8, steps], host, |rank, step| {
+                model(step, pace).into_iter().chain(once(rank, step, steps)).collect()
+            });
+        }
+        let same = site.json(&format!("diff long{case} short{case} --max-slowdown 1%"));
+        assert_eq!(same["findings"], json!([]), "{same}");
+        let slower = site.json(&format!("diff short{case} slower{case}"));
+        assert_change(&slower, 1.1);
+        assert!(20 * int(&slower["unexplained_ns"]).abs() < int(&slower["extra_ns"]), "{slower}");
+    }
+}
+
+#[test]
+fn a_renamed_region_hides_no_cause() {
+    let site = Site::embedded();
+    import(&site, "old", [32, 24], host, |_, step| model(step, 1.));
+    for (name, regions) in
+        [("outer", ["loop/dyn", "loop/phys"]), ("inner", ["run/dyn", "run/physics"])]
+    {
+        import(&site, name, [32, 24], host, |rank, step| {
+            let pieces = model(step, if rank / 4 == 5 { 1.3 } else { 1. });
+            pieces.iter().zip(regions).map(|(it, region)| (it.0, it.1, region, it.3)).collect()
+        });
+        for pair in [format!("old {name}"), format!("{name} old")] {
+            let diff = site.json(&format!("diff {pair}"));
+            let findings = diff["findings"].as_array().unwrap();
+            assert!(findings.iter().all(|it| it["hosts"] == json!(["cn5"])), "{diff}");
+            assert!(
+                20 * int(&diff["unexplained_ns"]).abs() < int(&diff["extra_ns"]).abs(),
+                "{diff}"
+            );
+        }
+    }
+}
+
+#[test]
+fn more_output_is_neither_slower_output_nor_a_stall() {
+    let site = Site::embedded();
+    let job = |name: &str, every: u32, output: &dyn Fn(u32) -> (&'static str, f64)| {
+        import(&site, name, [16, 96], host, |rank, step| {
+            let (op, ms) = output(rank);
+            let output = (step % every == 0).then_some((Some(step), op, "history", ms));
+            model(step, 1.).into_iter().chain(output).collect()
+        })
+    };
+    for (name, every, ms) in [("old", 24, 200.), ("often", 4, 200.), ("slow", 24, 1_200.)] {
+        job(name, every, &|_| ("MPI_File_write_at", ms));
+    }
+    let [often, slow] = ["often", "slow"].map(|new| site.json(&format!("diff old {new}")));
+    assert!(first_text(&often).contains("made 500% more file calls"), "{often}");
+    assert!(first_text(&slow).contains("took 500% longer"), "{slow}");
+    for (name, every) in [("serial", 24), ("serial-often", 4)] {
+        job(name, every, &|rank| ("compute", if rank == 0 { 200. } else { 0.1 }));
+    }
+    let serial = site.json("diff serial serial-often");
+    let [finding] = &serial["findings"].as_array().unwrap()[..] else { panic!("{serial}") };
+    assert_eq!(finding["cause"], "iterations", "{serial}");
+    assert!(20 * int(&serial["unexplained_ns"]).abs() < int(&serial["extra_ns"]), "{serial}");
+}

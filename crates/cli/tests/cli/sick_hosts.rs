@@ -1,0 +1,107 @@
+//! `nodes` and `diagnose` exclude a host by its real name, and only if the fault follows it.
+
+use serde_json::{Value, json};
+
+use crate::lockstep::{import, model};
+use crate::support::Site;
+
+/// A job on eight nodes, one of which is 60% slower in all its work.
+fn job(site: &Site, name: &str, slow_node: u32, host: impl Fn(u32) -> String) {
+    let pace = |rank| if rank / 4 == slow_node { 1.6 } else { 1. };
+    import(site, name, [32, 12], |rank| host(rank / 4), |rank, step| model(step, pace(rank)));
+}
+
+fn excluded(site: &Site, line: &str) -> Value {
+    site.json(line)["exclude"].clone()
+}
+
+#[test]
+fn hosts_that_held_the_heavy_ranks_stay_and_a_sick_one_goes() {
+    let site = Site::embedded();
+    for (number, heavy) in ["twice", "once", "twice", "other"].into_iter().enumerate() {
+        let host = |node| if node == 3 { heavy.to_owned() } else { format!("cn{number}{node}") };
+        job(&site, &format!("heavy{number}"), 3, host);
+    }
+    assert_eq!(excluded(&site, "nodes"), json!([]));
+    for place in [1, 5] {
+        let host = |node| if node == place { "sick".to_owned() } else { format!("cn0{node}") };
+        job(&site, &format!("sick{place}"), place, host);
+    }
+    assert_eq!(excluded(&site, "nodes"), json!(["sick"]));
+}
+
+#[test]
+fn heavy_ranks_that_reach_into_the_next_node_exclude_no_host() {
+    let site = Site::embedded();
+    let work = |rank, step| model(step, if (12..18).contains(&rank) { 1.6 } else { 1. });
+    import(&site, "job", [32, 12], |rank| format!("cn{}", rank / 4), work);
+    assert_eq!(excluded(&site, "diagnose job"), json!([]));
+}
+
+#[test]
+fn a_name_is_cut_only_where_the_rest_is_a_domain() {
+    let names =
+        [("10.0.3.#", "10.0.3.5"), ("cn#.lab", "cn5"), ("big.rack#.node0", "big.rack5.node0")];
+    for (pattern, sick) in names {
+        let site = Site::embedded();
+        for name in ["a", "b"] {
+            job(&site, name, 5, |node| pattern.replace('#', &node.to_string()));
+        }
+        for line in ["diagnose a", "nodes"] {
+            assert_eq!(excluded(&site, line), json!([sick]), "{line}");
+        }
+    }
+}
+
+#[test]
+fn hosts_are_told_apart_by_domains_and_not_by_case_or_numbers() {
+    for (patterns, sick) in [
+        (["cn#.alpha", "cn#.beta"], json!([])),
+        (["cn#.alpha", "cn#"], json!(["cn5"])),
+        (["NID#", "nid#"], json!(["nid5"])),
+        (["#", "#"], json!([])),
+    ] {
+        let site = Site::embedded();
+        for (name, pattern) in ["a", "b"].into_iter().zip(patterns) {
+            job(&site, name, 5, |node| pattern.replace('#', &node.to_string()));
+        }
+        assert_eq!(excluded(&site, "nodes"), sick, "{patterns:?}");
+    }
+}
+
+#[test]
+fn neither_a_long_start_up_nor_jobs_of_one_node_clear_a_host() {
+    let site = Site::embedded();
+    for name in ["a", "b", "c"] {
+        import(
+            &site,
+            name,
+            [32, 24],
+            |rank| format!("cn{}", rank / 4),
+            |rank, step| {
+                let pace = if rank / 4 == 5 { 1.5 } else { 1. };
+                if step > 1 {
+                    model(step, pace)
+                } else {
+                    vec![(None, "compute", "init", 1_000. * pace)]
+                }
+            },
+        );
+    }
+    assert_eq!(excluded(&site, "diagnose a"), json!(["cn5"]));
+    for name in ["d", "e", "f"] {
+        import(&site, name, [4, 12], |_| "cn5".to_owned(), |_, step| model(step, 1.5));
+    }
+    assert_eq!(excluded(&site, "nodes"), json!(["cn5"]));
+    for name in ["g", "h", "i"] {
+        job(&site, name, u32::MAX, |node| format!("cn{node}"));
+    }
+    assert_eq!(excluded(&site, "nodes"), json!([]));
+}
+
+#[test]
+fn a_clean_answer_says_what_was_not_looked_at() {
+    let site = Site::embedded();
+    job(&site, "sound", u32::MAX, |node| format!("cn{node}"));
+    assert!(site.json("nodes")["answer"].as_str().unwrap().contains("links were not looked at"));
+}
