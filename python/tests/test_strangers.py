@@ -4,6 +4,7 @@ import json
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from unittest.mock import patch
 
 import ripplecast
 from ripplecast.run import Run
@@ -78,3 +79,13 @@ class Strangers:
             with self.assertRaises(ripplecast.Error) as refused:
                 ripplecast.connect(f"https://127.0.0.1:{port}")
             self.assertEqual(refused.exception.kind, "invalid")
+
+    def test_a_call_whose_connection_alone_is_silent_is_repeated(self):
+        def deaf(call):
+            if "healthz" not in call.path:
+                call.rfile.read()
+            return cluster("a")(call)
+
+        run = run_at(self.server(deaf), self.server(cluster("a")))
+        with patch("ripplecast.transport.SOCKET_S", 5):
+            self.assertEqual(run.ask("steps"), INFO)

@@ -6,12 +6,12 @@ use std::process::Command;
 use crate::support::{Site, succeeded};
 
 /// Runs a command again and again, each time failing the next of its calls on a path with `part`.
-/// `check` gets the try's number, and whether the command succeeded.
+/// `check` gets the try's number, and what the command said if it failed.
 fn fail_each_call(
     site: &Site,
     part: &str,
     line: impl Fn(u32) -> String,
-    check: impl Fn(u32, bool),
+    check: impl Fn(u32, Option<&str>),
 ) {
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/failed_looks.c");
     let mut compile = Command::new("cc");
@@ -21,8 +21,9 @@ fn fail_each_call(
         let mut command = site.command(&line(at));
         command.env("LD_PRELOAD", site.path("fail.so")).env("FAIL_PATH", part);
         let output = command.env("FAIL_AT", at.to_string()).output().unwrap();
-        check(at, output.status.success());
-        if !String::from_utf8_lossy(&output.stderr).contains("injected") {
+        let said = String::from_utf8_lossy(&output.stderr);
+        check(at, (!output.status.success()).then_some(&said));
+        if !said.contains("injected") {
             return assert!(at > 5 && output.status.success(), "{at}: {output:?}");
         }
     }
@@ -43,16 +44,22 @@ fn access_setup_keeps_the_secret_and_the_authority_whichever_call_fails() {
 
 #[test]
 fn an_archive_is_imported_whole_or_refused_whichever_call_fails() {
+    import_through_failures("odd/job", "--partial");
+    import_through_failures("eight/job", "--step-region step");
+}
+
+fn import_through_failures(archive: &str, flags: &str) {
     let site = Site::embedded();
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/../formats/tests/data/odd/job.otf2");
-    let line = |at| format!("--json import {archive} --partial --name t{at}");
+    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../formats/tests/data");
+    let line = |at| format!("--json import {folder}/{archive}.otf2 {flags} --name t{at}");
     let read = |at| {
         let health = site.json(&format!("traces t{at}"))["health"].take();
         (health, site.text(&format!("export t{at} --output -")))
     };
     site.text(&line(0));
     let whole = read(0);
-    fail_each_call(&site, "odd/job", line, |at, is_in| {
-        assert!(!is_in || read(at) == whole, "call {at}")
+    fail_each_call(&site, archive, line, |at, failure| match failure {
+        Some(said) => assert!(said.contains("Input/output error"), "call {at}: {said}"),
+        None => assert!(read(at) == whole, "call {at}"),
     });
 }

@@ -81,6 +81,10 @@ pub struct Context {
 pub struct Communicator {
     /// The ranks that take part in its collectives, in ascending order.
     members: Vec<RankId>,
+    /// The places that scans give their members. It is empty in a communicator without scans.
+    scan_places: FxHashMap<RankId, i32>,
+    /// The members in that order.
+    scan_order: std::sync::OnceLock<Vec<RankId>>,
     /// Whether any member of an all-to-all does not list its peers.
     has_dense_alltoalls: bool,
     /// Whether any member of a collective with a root is not told it.
@@ -113,6 +117,7 @@ impl Context {
                 comm.members.push(rank);
                 comm.file_turn = 0;
             }
+            comm.scan_places.extend((kind == Some(Collective::Scan)).then_some((rank, part.tag)));
             comm.has_dense_alltoalls |= kind == Some(Collective::Alltoall);
             comm.hides_roots |= kind.is_some_and(has_root) && part.peer == RankId::NONE;
         }

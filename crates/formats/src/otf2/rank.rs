@@ -167,7 +167,8 @@ fn check_end(
     job: &Job<'_>,
     counters: &mut Counters,
 ) -> Result<(), ImportError> {
-    let Thread { damage, location, records, .. } = thread;
+    let Thread { damage, damage_ahead, location, records, .. } = thread;
+    let damage = damage.or(damage_ahead.into_inner());
     let cure = format!("It holds rank {rank}. Copy the archive again, {TRY_PARTIAL}");
     match damage.map(|damage| damage.of(&archive.file(location.id, "evt"), &cure)) {
         Some(ImportError::Refused(_)) if job.options.partial => counters.add(RANKS_CUT_OFF),

@@ -66,6 +66,8 @@ pub(super) struct Thread<'a> {
     pub now: Nanos,
     /// What ended the records early.
     pub damage: Option<Damage>,
+    /// What ended a look ahead. Reading on need not meet it again, if it was a failed read.
+    pub damage_ahead: std::cell::OnceCell<Damage>,
     /// The MPI regions that are open. Wrappers, and MPI-IO, call MPI from within MPI.
     open: Vec<u32>,
     /// Other regions that are open within them, such as a user's reduction.
@@ -103,6 +105,7 @@ impl<'a> Thread<'a> {
             first: None,
             now: Nanos(i64::MIN),
             damage: None,
+            damage_ahead: Default::default(),
             open: Vec::new(),
             inner: 0,
             bare: false,
@@ -143,7 +146,8 @@ impl<'a> Thread<'a> {
     /// Whether a step region is entered again.
     pub fn has_another_step(&self) -> bool {
         let mut records = self.records.clone();
-        let ahead = std::iter::from_fn(|| records.next().ok().flatten());
+        let ahead =
+            std::iter::from_fn(|| records.next().map_err(|it| self.damage_ahead.set(it)).ok()?);
         let is_step = |r| matches!(r, Record::Enter(r) if self.regions[r as usize].is_step);
         self.again.into_iter().chain(ahead).any(is_step)
     }

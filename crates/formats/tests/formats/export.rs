@@ -162,3 +162,11 @@ fn the_largest_communicator_ids_keep_their_sign() {
         assert!(read.contains(&comm.to_string()), "{read}");
     }
 }
+
+#[test]
+fn a_goal_scan_goes_in_its_communicators_order() {
+    let rows = (0..3).map(|rank| format!("{rank},scan,0,50,{},7,8\n", 2 - rank));
+    let text = format!("rank,op,start_ns,end_ns,tag,comm,bytes\n{}", String::from_iter(rows));
+    let heard = run_goal(&table(text).unwrap().text(Format::Goal));
+    assert_eq!(heard, [0, 1, 2].map(|rank| BTreeSet::from_iter(rank..3)));
+}

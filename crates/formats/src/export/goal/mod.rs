@@ -212,6 +212,15 @@ impl Writer {
             let hop =
                 |p: &Part| Hop { sends: p.kind == PartKind::To, peer: p.peer, bytes: p.bytes };
             vec![peers.map(hop).collect()]
+        } else if kind == Collective::Scan {
+            let key = |rank: &RankId| (comm.scan_places.get(rank), *rank);
+            let order = comm.scan_order.get_or_init(|| {
+                let mut order = comm.members.clone();
+                order.sort_by_key(key);
+                order
+            });
+            let place = order.partition_point(|rank| key(rank) < key(&comm.members[place]));
+            rounds(kind, order, place, 0, part.bytes)
         } else {
             let kind = if comm.hides_roots && has_root(kind) { Collective::Sync } else { kind };
             let root = comm.members.binary_search(&part.peer).unwrap_or(0);
