@@ -28,8 +28,7 @@ pub const CERTIFICATE_FILE: &str = "server.pem";
 const KEY_FILE: &str = "server.key";
 /// The hosts of this setup and of earlier ones, latest first.
 const HOSTS_FILE: &str = "hosts";
-/// Earlier hosts are kept up to this size of the list. A handshake has room for twice as much.
-const HOSTS_BYTES: usize = 32 << 10;
+/// A handshake has room for no more. Earlier hosts are kept as far as they fit.
 const MAX_HOSTS_BYTES: usize = 60 << 10;
 pub const SECRET_FILE: &str = "cluster.secret";
 /// Held while the other files are written, and while a server reads them.
@@ -270,7 +269,7 @@ fn add_hosts(folder: &Path, hosts: &[String]) -> io::Result<Vec<String>> {
     let mut size_bytes = listed_bytes(hosts);
     let fits = |host: &&str| {
         size_bytes += host.len() + 2;
-        size_bytes <= HOSTS_BYTES
+        size_bytes <= MAX_HOSTS_BYTES
     };
     all.extend(earlier.take_while(fits).map(String::from));
     write(folder, HOSTS_FILE, &all.join("\n")).map(|()| all)

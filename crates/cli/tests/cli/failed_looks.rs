@@ -44,21 +44,21 @@ fn access_setup_keeps_the_secret_and_the_authority_whichever_call_fails() {
 
 #[test]
 fn an_archive_is_imported_whole_or_refused_whichever_call_fails() {
-    import_through_failures("odd/job", "--partial");
-    import_through_failures("eight/job", "--step-region step");
+    import_through_failures("--partial");
+    import_through_failures("--partial --step-region step");
 }
 
-fn import_through_failures(archive: &str, flags: &str) {
+fn import_through_failures(flags: &str) {
     let site = Site::embedded();
     let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/../formats/tests/data");
-    let line = |at| format!("--json import {folder}/{archive}.otf2 {flags} --name t{at}");
+    let line = |at| format!("--json import {folder}/odd/job.otf2 {flags} --name t{at}");
     let read = |at| {
         let health = site.json(&format!("traces t{at}"))["health"].take();
         (health, site.text(&format!("export t{at} --output -")))
     };
     site.text(&line(0));
     let whole = read(0);
-    fail_each_call(&site, archive, line, |at, failure| match failure {
+    fail_each_call(&site, "odd/job", line, |at, failure| match failure {
         Some(said) => assert!(said.contains("Input/output error"), "call {at}: {said}"),
         None => assert!(read(at) == whole, "call {at}"),
     });

@@ -121,9 +121,12 @@ impl Keepers {
 
     /// The table from the first keeper that has it. Those that turn out to lack it get it again.
     pub async fn load(&self) -> Option<LossTable> {
-        let (request, mut lacking) = (Get(self.place), Vec::new());
+        // This server's own answer may come after another's.
+        let own = self.servers.iter().copied().filter(|&id| id == self.server.id);
+        let (request, mut lacking) = (Get(self.place), Vec::from_iter(own));
         let ask = |id| self.server.net.call(id, &request, KEEPER_TIMEOUT);
         let take = |id, reply: Result<Option<Payload>, _>| {
+            lacking.retain(|&other| other != id);
             lacking.extend(matches!(reply, Ok(None)).then_some(id));
             reply.ok().flatten()
         };

@@ -173,6 +173,16 @@ async fn later_setups_keep_the_latest_hosts_that_a_handshake_has_room_for() {
 }
 
 #[test]
+fn adding_a_host_drops_no_other_within_the_limit() {
+    let folder = tempfile::tempdir().unwrap();
+    let hosts =
+        Vec::from_iter((0..1500).map(|node| format!("compute-{node:04}.cluster.halvard.example")));
+    access::set_up(folder.path(), &hosts).unwrap();
+    access::set_up(folder.path(), &["127.0.0.2".into()]).unwrap();
+    assert_eq!(std::fs::read_to_string(folder.path().join("hosts")).unwrap().lines().count(), 1501);
+}
+
+#[test]
 fn a_wildcard_that_would_match_nothing_is_refused() {
     let folder = tempfile::tempdir().unwrap();
     let set_up = |host: &str| access::set_up(folder.path(), &[host.into()]).is_ok();

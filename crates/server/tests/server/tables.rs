@@ -43,8 +43,9 @@ async fn a_table_is_kept_on_several_servers_and_made_again_if_all_lose_it() {
     // Any one server may lose it, and gets it back when it next needs it.
     for server in &servers {
         lose(server);
+        assert!(Keepers::new(server, &graph, owner).load().await == Some(table.clone()));
         while !keepers.all_have_it().await {
-            assert!(Keepers::new(server, &graph, owner).load().await == Some(table.clone()));
+            tokio::time::sleep(Duration::from_millis(20)).await;
         }
     }
     servers.iter().for_each(lose);
