@@ -19,6 +19,8 @@ const USUAL_AFTER_STEPS: usize = 4;
 pub(crate) struct Defect {
     /// The last step that every rank finished, if anything must be left out.
     pub last_step: Option<Step>,
+    /// Ascending.
+    pub cut_off: Vec<u32>,
     pub label: String,
 }
 
@@ -136,16 +138,17 @@ fn stop_before_sending(
     BTreeSet::from_iter(ranks).into_iter().map(|rank| &survey.ranks[rank as usize]).collect()
 }
 
-/// Whether every rank has fewer calls in its last step than in any before, by a `factor` unless
-/// those are all alike.
+/// Whether most ranks have fewer calls in their last step than in any before, by a `factor` unless
+/// those are all alike. Others, such as output servers, may have made all of theirs early in it.
 fn last_step_is_short(survey: &Survey, factor: u64) -> bool {
     let steps: usize = survey.steps.iter().map(|run| run.len()).sum();
     let is_short = |rank: &RankSurvey| {
         let factor = if rank.fewest_step_calls == rank.most_step_calls { 1 } else { factor };
         Some(factor * rank.last_step_calls) < rank.fewest_step_calls
     };
+    let stepping = || survey.ranks.iter().filter(|it| it.last_step.is_some());
     steps >= USUAL_AFTER_STEPS
-        && survey.ranks.iter().filter(|it| it.last_step.is_some()).all(is_short)
+        && 2 * stepping().filter(|it| is_short(it)).count() > stepping().count()
 }
 
 /// `survey` lists its channels if any is uneven. Steps that were `found` are whole by their nature,
@@ -227,8 +230,8 @@ pub(crate) fn find(
         let is_short = findings.ends_within_a_step && last_step_is_short(survey, 1);
         if let Some(step) = last_step.filter(|_| is_short) {
             let text = format!(
-                "Every rank ends within step {step}, after fewer calls than in any step before. \
-                 Unless the job ended so, the trace is cut off, and that step is not whole."
+                "Most ranks end their last step after fewer calls than any before. Unless the job \
+                 ended so, the trace is cut off, and step {step} is not whole."
             );
             // The shortest of some unlike steps may well come last.
             findings.add("last_step_is_short", 1, last_step_is_short(survey, 2), text);
@@ -261,7 +264,7 @@ pub(crate) fn find(
     }
 
     if cut_off.is_empty() {
-        return Ok(Some(Defect { last_step: None, label: lacks }));
+        return Ok(Some(Defect { last_step: None, cut_off: Vec::new(), label: lacks }));
     }
     let finished = |rank: &&RankSurvey| match rank.last_step {
         // A rank with no steps is either outside the loop, or was cut off before it.
@@ -277,11 +280,13 @@ pub(crate) fn find(
     match cut_off.iter().map(finished).min().flatten() {
         Some(step) => Ok(Some(Defect {
             last_step: Some(step),
-            label: format!("trimmed to step {step}, since {lacks}"),
+            cut_off: cut_off.iter().map(|rank| rank.rank).collect(),
+            label: lacks,
         })),
         // A job may hang in its first step, and its reports still show where.
         None if cut_off.iter().any(|rank| rank.reported_ns.is_some()) => Ok(Some(Defect {
             last_step: None,
+            cut_off: Vec::new(),
             label: format!("no step is complete, since {lacks}"),
         })),
         None => Err(BuildError::refused(

@@ -19,7 +19,7 @@ use crate::{
     BuildError, Chunks, Partners, Recipe, Report, Seam, StretchReport, StretchSpec, Survey,
     SurveySpec,
 };
-use crate::{defects, plan, remnant, shards, steps, trim, windows};
+use crate::{defects, killed, plan, remnant, shards, steps, trim, windows};
 
 /// About how many events are sampled to notice wrong clocks.
 const SAMPLED_EVENTS: u64 = 1 << 16;
@@ -39,6 +39,8 @@ pub struct Input {
     pub undeclared: Vec<RankId>,
     /// Overrides the marks of the events.
     pub steps: Option<StepChoice>,
+    /// Whether `steps` were chosen for just these events, and not for a job of which they may be a part.
+    pub is_restepped: bool,
     /// Whether the job is still running, so that only its complete steps are wanted.
     pub is_snapshot: bool,
     /// That of an earlier snapshot of the same job. It saves work. A snapshot also keeps the loop
@@ -293,7 +295,7 @@ pub(crate) async fn settle_end(
     mut spec: SurveySpec,
     input: &Input,
 ) -> Result<(SurveySpec, Survey, Findings), BuildError> {
-    let (ranks, is_running) = (input.header.ranks, input.is_running());
+    let is_running = input.is_running();
     let choice = input.steps.as_ref().unwrap_or(&StepChoice::Pattern);
     let mut survey = workers.look(&spec).await?;
     let mut findings = Findings::new(input.accepted != Accepted::Nothing);
@@ -364,15 +366,22 @@ pub(crate) async fn settle_end(
         false => defects::find(&survey, input, found_steps, clocks_agree, &mut findings),
     };
     if let Some(defect) = findings.waive(defect)? {
-        spec.reading.trims =
-            defect.last_step.map_or(Vec::new(), |step| vec![Trim::Step(step); ranks as usize]);
-        findings.partial = Some(defect.label);
         spec.scale(survey.events());
         spec.sample(survey.events().max(survey.messages()), true);
-        survey = workers.look(&spec).await?;
+        survey = match defect.last_step.map(|step| (step, &defect.cut_off[..])) {
+            Some(cut) => {
+                killed::to_complete_steps(workers, &mut spec, (survey, input), cut).await?
+            }
+            None => workers.look(&spec).await?,
+        };
+        findings.partial = Some(match (defect.last_step, trim::last_step_of_all(&survey)) {
+            (None, _) => defect.label,
+            (_, Some(step)) => format!("trimmed to step {step}, since {}", defect.label),
+            (_, None) => format!("trimmed to its complete steps, since {}", defect.label),
+        });
         survey = list_uneven_channels(workers, &spec, survey, false).await?;
     }
-    spec.reading.limits = findings.count_unmatched(&survey, is_running)?;
+    spec.reading.limits = findings.count_unmatched(&survey, spec.reading.is_running)?;
     Ok((spec, survey, findings))
 }
 
@@ -431,7 +440,12 @@ async fn settle_steps(
     drop(glance.ranks);
     let mut choose = |ragged| {
         let paths = paths.values().map(String::as_str);
-        steps::Rule::choose(choice, &mut clues, paths, input.header.first_step, ragged)
+        match ragged && input.header.partial {
+            true => steps::choose_for_part((input, choice), &mut clues, paths, ragged),
+            false => {
+                steps::Rule::choose(choice, &mut clues, paths, input.header.first_step, ragged)
+            }
+        }
     };
     let guess = choose(seems_ragged);
     spec.reading.rule = Some(guess.as_ref().cloned().unwrap_or_default());

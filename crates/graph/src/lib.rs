@@ -19,6 +19,7 @@ mod fit;
 mod forward;
 mod habits;
 mod health;
+mod killed;
 mod memory;
 mod plan;
 mod read;

@@ -44,17 +44,11 @@ pub(crate) async fn to_complete_steps(
     all: &Survey,
     input: &Input,
 ) -> Result<Survey, BuildError> {
-    let has_ended = |rank: &RankSurvey| has_ended(rank, input);
-    let finished =
-        |rank: &RankSurvey| if has_ended(rank) { last_passage(rank) } else { rank.finished };
+    let finished = |rank: &RankSurvey| finished(rank, input);
     let Some(common) = all.ranks.iter().filter_map(finished).map(|(step, _)| step).min() else {
         return Err(too_early("no rank has finished one"));
     };
-    let is_in_first = |rank: &&RankSurvey| rank.last_step.is_some() && finished(rank).is_none();
-    let lagging = Vec::from_iter(all.ranks.iter().filter(is_in_first));
-    if !lagging.is_empty() {
-        return Err(too_early(&format!("{} still in the first", name(&lagging))));
-    }
+    refuse_lagging(all, input)?;
     // A model that counts faster than another passed that step long ago, and all since would be read again.
     let first_ns =
         all.ranks.iter().filter_map(finished).map(|(_, end_ns)| end_ns).min().unwrap_or(0);
@@ -74,9 +68,19 @@ pub(crate) async fn to_complete_steps(
             return Ok(trimmed);
         }
     }
+    to_one_time(workers, spec, all, input).await
+}
 
+/// The same, with each step group at a step of its own.
+pub(crate) async fn to_one_time(
+    workers: &mut impl Looks,
+    spec: &mut SurveySpec,
+    all: &Survey,
+    input: &Input,
+) -> Result<Survey, BuildError> {
+    refuse_lagging(all, input)?;
     // The slowest group's last step before the earliest end of any rank's upload.
-    let going = || all.ranks.iter().filter(|rank| !has_ended(rank));
+    let going = || all.ranks.iter().filter(|rank| !has_ended(rank, input));
     let horizon_ns = going().filter_map(heard_until_ns).min().unwrap_or(i64::MAX);
     spec.reading.trims = vec![Trim::Time(horizon_ns); all.ranks.len()];
     let heard = workers.look(spec).await?;
@@ -100,16 +104,37 @@ pub(crate) async fn to_complete_steps(
     let (groups, rank_group) = steps::groups(&paces, &begun.step_lists);
     let mut last_steps = vec![Step::NONE; groups.len()];
     for ((rank, begun), &group) in all.ranks.iter().zip(&begun.ranks).zip(&rank_group) {
-        let own = begun.last_step.min(finished(rank).map(|(step, _)| step));
+        let own = begun.last_step.min(finished(rank, input).map(|(step, _)| step));
         let last = &mut last_steps[usize::from(group)];
         *last = own.unwrap_or(Step::NONE).min(*last);
     }
-    let trim = |&group: &u8| match last_steps[usize::from(group)] {
-        Step::NONE => Trim::Time(end_ns),
+    // Polls that have found nothing yet would wait for nobody, and so fix the time at which a run ends.
+    let to_last_exchange =
+        |rank: &RankSurvey| Trim::Time(rank.exchanged_ns.unwrap_or(rank.start_ns));
+    let trim = |(&group, rank): (&u8, _)| match last_steps[usize::from(group)] {
+        Step::NONE => to_last_exchange(rank),
         step => Trim::Step(step),
     };
-    spec.reading.trims = rank_group.iter().map(trim).collect();
+    spec.reading.trims = rank_group.iter().zip(&begun.ranks).map(trim).collect();
     workers.look(spec).await
+}
+
+fn finished(rank: &RankSurvey, input: &Input) -> Option<(Step, i64)> {
+    if has_ended(rank, input) { last_passage(rank) } else { rank.finished }
+}
+
+fn refuse_lagging(all: &Survey, input: &Input) -> Result<(), BuildError> {
+    let is_in_first = |it: &&RankSurvey| it.last_step.is_some() && finished(it, input).is_none();
+    match &Vec::from_iter(all.ranks.iter().filter(is_in_first))[..] {
+        [] => Ok(()),
+        lagging => Err(too_early(&format!("{} still in the first", name(lagging)))),
+    }
+}
+
+/// If all ranks that have steps end with the same.
+pub(crate) fn last_step_of_all(trimmed: &Survey) -> Option<Step> {
+    let mut steps = trimmed.ranks.iter().filter_map(|rank| rank.last_step);
+    steps.next().filter(|&first| steps.all(|step| step == first))
 }
 
 /// `all` as it would be if no rank had been heard from after `time_ns`.
@@ -139,8 +164,7 @@ pub(crate) fn refuse_silence(survey: &Survey, input: &Input) -> Result<(), Build
 
 /// What every answer says of a snapshot.
 pub(crate) fn label(trimmed: &Survey) -> String {
-    let mut steps = trimmed.ranks.iter().filter_map(|rank| rank.last_step);
-    match steps.next().filter(|&first| steps.all(|step| step == first)) {
+    match last_step_of_all(trimmed) {
         Some(step) => format!("a snapshot of a running job, up to step {step}"),
         None => "a snapshot of a running job's complete steps".to_owned(),
     }
@@ -165,10 +189,11 @@ fn heard_until_ns(rank: &RankSurvey) -> Option<i64> {
 
 /// Whether all ranks end within two steps of each other. A coupler may be a few more ahead, which in an
 /// older job cannot come of counting faster.
-fn ends_together(survey: &Survey) -> bool {
-    let ends_ns = || survey.ranks.iter().map(|rank| rank.end_ns);
+pub(crate) fn ends_together(survey: &Survey) -> bool {
+    let present = || survey.ranks.iter().filter(|rank| rank.events > 0);
+    let ends_ns = || present().map(|rank| rank.end_ns);
     let spread_ns = ends_ns().max().zip(ends_ns().min()).map_or(0, |(last, first)| last - first);
-    let steps_ns = || survey.ranks.iter().map(|rank| rank.pace.median_ns());
+    let steps_ns = || present().map(|rank| rank.pace.median_ns());
     let Some((Some(shortest_ns), Some(longest_ns))) = steps_ns().min().zip(steps_ns().max()) else {
         return false;
     };

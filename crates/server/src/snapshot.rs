@@ -7,12 +7,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ripplecast_api::upload::SealRequest;
-use ripplecast_api::{ApiError, SnapshotRequest, TraceId, TraceState};
+use ripplecast_api::{ApiError, ErrorKind, SnapshotRequest, TraceId, TraceState};
 use ripplecast_control::{Caller, Catalogue, Command, Maker, SnapshotOrder, Trace};
 
 use crate::{Server, collect};
 
 const EXPIRY_PERIOD: Duration = Duration::from_secs(5);
+/// A temporary snapshot is given out again only if it will stay for so long.
+const LEAST_STAY_MS: u64 = 60_000;
+/// One that its maker has not filled by then would have steps from long after it was taken.
+const FILLED_WITHIN_MS: u64 = 60_000;
 
 pub(crate) fn register(server: &Arc<Server>) {
     server.spawn(keep_expiring(server.clone()));
@@ -40,6 +44,7 @@ pub async fn take(
             return Ok(pending);
         }
         if let Some(latest) = catalogue.snapshots_of(source.id).rfind(|it| it.is_temporary())
+            && (!catalogue.answers(latest) || will_stay(server, &catalogue, latest.id))
             && let Ok(prefix) = server.open_trace(latest).await
             && !server.store.has_outgrown(&prefix).await?
         {
@@ -49,9 +54,41 @@ pub async fn take(
     let id = server.control.propose(Command::BeginSnapshot { by, order }).await?.trace();
     let snapshot = server.control.catalogue().trace(id)?.clone();
     if snapshot.state == TraceState::Uploading {
-        collect::seal(server, Caller::admin(), &snapshot, SealRequest::default()).await?;
+        fill(server, &snapshot).await?;
     }
     Ok(id)
+}
+
+fn will_stay(server: &Server, catalogue: &Catalogue, id: TraceId) -> bool {
+    let until_ms = server.control.time().earliest.unix_ms() + LEAST_STAY_MS;
+    !catalogue.expired_snapshots(until_ms).contains(&id)
+}
+
+/// If that fails, the snapshot is taken back.
+async fn fill(server: &Arc<Server>, snapshot: &Trace) -> Result<(), ApiError> {
+    let sealed = collect::seal(server, Caller::admin(), snapshot, SealRequest::default()).await;
+    let Err(error) = sealed else { return Ok(()) };
+    take_back(server, snapshot).await;
+    match server.control.catalogue().traces.get(&snapshot.id) {
+        Some(snapshot) if !snapshot.is_unfilled() => Ok(()),
+        None if error.kind == ErrorKind::NotFound => {
+            Err(ApiError::unavailable("another try has just taken the snapshot back"))
+        }
+        _ => Err(error),
+    }
+}
+
+/// The catalogue refuses if another server has filled it meanwhile.
+async fn take_back(server: &Server, snapshot: &Trace) -> bool {
+    let (by, trace, maker) = (Caller::admin(), snapshot.id, Maker::of(&snapshot.name));
+    server.control.propose(Command::DiscardTrace { by, trace, maker }).await.is_ok()
+}
+
+/// Takes back a snapshot that a call has left unfilled long ago, and says whether it did.
+pub(crate) async fn drop_if_abandoned(server: &Server, trace: &Trace) -> bool {
+    trace.is_unfilled()
+        && trace.created_unix_ms + FILLED_WITHIN_MS < server.control.time().earliest.unix_ms()
+        && take_back(server, trace).await
 }
 
 /// The newest snapshot of a trace that answers questions.

@@ -3,7 +3,7 @@
 use ripplecast_api::upload::Uploader;
 use ripplecast_api::{SnapshotRequest, TraceInfo};
 use ripplecast_synth::{Pattern, Spec};
-use ripplecast_trace::{ChunkSink, MemoryTrace, Nanos, RankId};
+use ripplecast_trace::{ChunkSink, MemoryTrace, Nanos, RankId, StepChoice};
 use serde_json::Value;
 
 use crate::support::{Site, eventually, int};
@@ -17,9 +17,15 @@ struct Job {
 
 impl Job {
     fn start(site: &Site) -> Self {
+        Self::with_steps(site, None)
+    }
+
+    fn with_steps(site: &Site, steps: Option<StepChoice>) -> Self {
         let spec = Spec::new(Pattern::Ocean, RANKS, 60, 3).with_stall(7, 8, 300_000_000);
-        let (trace, uploader) =
-            (spec.in_memory().saved_every(Nanos(700_000_000)), Uploader::new(site.client(), "job"));
+        let (trace, uploader) = (
+            spec.in_memory().saved_every(Nanos(700_000_000)),
+            Uploader::new(site.client(), "job").with_steps(steps),
+        );
         uploader.begin(&trace.header()).unwrap();
         Self { trace, uploader }
     }
@@ -112,6 +118,41 @@ fn a_snapshot_ends_before_a_gap_and_outlives_its_trace_also_in_a_backup() {
         assert_eq!(answers(site, "early"), before[0]);
         assert_eq!(answers(site, "found"), before[2]);
     }
+}
+
+#[test]
+fn a_jobs_number_of_steps_leaves_its_snapshots_the_steps_so_far() {
+    let site = Site::cluster(2);
+    let job = Job::with_steps(&site, Some(StepChoice::Count(60)));
+    job.send(|_, number| number < 20);
+    let given = site.json("snapshot job --name s");
+    let found = site.json("restep s --name found");
+    assert!(int(&given["steps"]) < 59 && given["steps"] == found["steps"], "{given}");
+}
+
+#[test]
+fn a_restepped_snapshot_of_a_long_job_counts_from_its_own_first_step() {
+    let (site, steps) = (Site::cluster(2), StepChoice::Region("momentum".into()));
+    let trace = Spec::new(Pattern::Ocean, 128, 400, 3).in_memory();
+    let uploader = Uploader::new(site.client(), "job").with_steps(Some(steps));
+    uploader.begin(&trace.header()).unwrap();
+    (0..128).flat_map(|rank| trace.chunks(RankId(rank))).for_each(|it| uploader.chunk(it).unwrap());
+    uploader.flush().unwrap();
+    site.json("snapshot job --name s");
+    let restepped = site.json("restep s --name r --step-region momentum --first-step 1000");
+    assert_eq!(restepped["first_step"], 1000);
+}
+
+#[test]
+fn a_temporary_snapshot_that_will_go_within_a_minute_is_not_given_again() {
+    let site = Site::cluster(2);
+    site.text("generate ocean --name job --ranks 8 --steps 20");
+    let take = || {
+        let request = SnapshotRequest { temporary: true, ..SnapshotRequest::default() };
+        let name = site.client().snapshot("job", request).unwrap().trace;
+        site.json(&format!("wait {name}"))["id"].clone()
+    };
+    assert_ne!(take(), take());
 }
 
 #[test]

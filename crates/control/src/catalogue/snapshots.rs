@@ -9,7 +9,7 @@ use ripplecast_common::{ApiError, TraceId, TraceState};
 use serde::{Deserialize, Serialize};
 
 use super::apply::name_is_taken;
-use super::{Caller, Catalogue, Maker, Trace};
+use super::{Caller, Catalogue, Maker, Rules, Trace};
 
 /// How long a temporary snapshot stays once a newer one answers, so that its name can still be used.
 const SUPERSEDED_MS: u64 = 60_000;
@@ -55,6 +55,16 @@ impl Trace {
     /// The trace under which its seal's manifests are stored.
     pub fn listed_under(&self) -> TraceId {
         self.snapshot.as_ref().map_or(self.chunks_of, |snapshot| snapshot.listed_under)
+    }
+
+    /// Whether it was made from a sealed trace, by another choice of steps.
+    pub fn is_restepped(&self) -> bool {
+        self.listed_under() != self.id
+    }
+
+    /// Whether it is a snapshot that holds nothing yet. No call has returned such a one to keep.
+    pub fn is_unfilled(&self) -> bool {
+        self.state == TraceState::Uploading && self.snapshot.is_some()
     }
 
     /// Whether its job may still be uploading it.
@@ -172,9 +182,17 @@ impl Catalogue {
         }
     }
 
+    /// Whether its removal leaves no mark, so that the call which failed to fill it can be repeated.
+    pub(super) fn goes_unnoted(&self, id: TraceId) -> bool {
+        self.rules >= Rules::V6 && self.traces.get(&id).is_some_and(|it| it.is_unfilled())
+    }
+
     /// A snapshot that was refused has answered nothing, so the next one may have its number.
     pub(super) fn give_back_number(&mut self, id: TraceId) {
-        if let Some(trace) = self.traces.get(&id).filter(|it| it.state == TraceState::Failed)
+        if let Some(trace) = self
+            .traces
+            .get(&id)
+            .filter(|it| it.state == TraceState::Failed || self.goes_unnoted(id))
             && let Some(Snapshot { source, .. }) = trace.snapshot
             && let Some(count @ 1..) = self.traces.get(&source).map(|job| job.snapshot_counts.kept)
             && trace.name.ends_with(&format!("@{count}"))

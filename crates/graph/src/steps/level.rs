@@ -36,7 +36,7 @@ const PIECES: u64 = 8;
 /// Up to this many unlike periods that take turns are the phases of one step.
 const PHASES: u64 = 3;
 /// Start-up may make the calls of a loop this often.
-const START_UP_PERIODS: u32 = 8;
+pub(super) const START_UP_PERIODS: u32 = 8;
 const FEWEST_SOLVES: u32 = 8;
 /// Output adds a few calls to a step. A step has at least so many times the marks of its iteration.
 const RICHER: u16 = 3;

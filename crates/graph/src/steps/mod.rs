@@ -13,8 +13,10 @@ mod period;
 mod recurrences;
 mod rule;
 mod running;
+mod unfinished;
 mod visits;
 
 pub(crate) use groups::{Pace, PaceMeter, StepLists, describe_groups, groups};
 pub(crate) use rule::{Clues, Labeller, Rule, Seeker};
 pub(crate) use running::{computed_at_ns, so_far};
+pub(crate) use unfinished::choose_for_part;

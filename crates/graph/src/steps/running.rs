@@ -5,7 +5,7 @@
 
 use ripplecast_trace::{ChunkBody, StepChoice};
 
-use super::Rule;
+use super::choose_for_part;
 use crate::defects::collective_counts;
 use crate::driver::Looks;
 use crate::read::{Reading, is_mpi};
@@ -60,7 +60,7 @@ pub(crate) async fn so_far(
     let mut clues = Vec::from_iter(glance.ranks.into_iter().filter_map(|rank| Some(*rank.clues?)));
     clues.iter_mut().for_each(|clues| clues.pattern.end_at_marks());
     let paths = glance.paths.values().map(String::as_str);
-    let rule = Rule::choose(choice, &mut clues, paths, input.header.first_step, meeting.is_none())?;
+    let rule = choose_for_part((input, choice), &mut clues, paths, meeting.is_none())?;
     spec.reading.rule = Some(rule.clone().continued());
     meeting.iter_mut().for_each(|meeting| meeting.reading.rule = Some(rule.clone()));
     Ok(meeting)

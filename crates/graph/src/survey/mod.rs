@@ -69,6 +69,8 @@ pub(crate) struct RankSurvey {
     pub most_let_go: u32,
     pub start_ns: i64,
     pub end_ns: i64,
+    /// The end of its last call that posts or completes anything.
+    pub exchanged_ns: Option<i64>,
     pub pace: Pace,
     pub last_step: Option<Step>,
     /// The last step that it has left, and when.

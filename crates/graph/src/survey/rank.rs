@@ -282,6 +282,9 @@ impl<'a> Surveyor<'a> {
     fn read_calls(&mut self, batch: &Batch) {
         let (kinds, sums) = (batch.kinds.items.as_slice(), self.ends.count(batch));
         self.rank.events += batch.kind.len() as u64;
+        let exchanges = |&kind: &u32| kinds[kind as usize].opens + kinds[kind as usize].closes > 0;
+        let last = batch.kind.iter().rposition(exchanges);
+        self.rank.exchanged_ns = last.map(|at| batch.end[at].0).or(self.rank.exchanged_ns);
         if kinds.iter().any(|kind| kind.events > 1) {
             for more in batch.kind.iter().map(|&kind| kinds[kind as usize].events - 1) {
                 self.rank.events += u64::from(more);

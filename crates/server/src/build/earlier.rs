@@ -33,7 +33,8 @@ pub(super) async fn find(
         let bytes = server.store.get(&graph.progress?).await.ok()?;
         Some((graph, Arc::new(blocking(move || decode(&bytes)).await.ok()?)))
     };
-    let is_of_job = trace.snapshot.is_some() || trace.id == trace.chunks_of;
+    // Another choice of steps may number them otherwise, and means just the events at hand.
+    let is_of_job = !trace.is_restepped();
     let latest = catalogue.snapshots_of(trace.chunks_of).rev().filter(is_built);
     for snapshot in
         Vec::from_iter(latest.take(TRIED_SNAPSHOTS).filter(|_| is_of_job).map(|it| it.id))

@@ -140,8 +140,10 @@ async fn input(sealed: &SealedTrace, trace: &ripplecast_control::Trace) -> Resul
     let (header, steps) = (trace.header.clone(), trace.steps.clone());
     let seal = sealed.seal();
     let events = Input::events_of(seal.events, seal.bytes, seal.missing_ranks == 0);
+    let is_restepped = trace.is_restepped();
+    let whole = Input { header, events, steps, is_restepped, ..Input::default() };
     if seal.missing_ranks == 0 {
-        return Ok(Input { header, events, undeclared: Vec::new(), steps, ..Input::default() });
+        return Ok(whole);
     }
     let if_undeclared = |rank| async move {
         // Reading every manifest of a running job would take seconds.
@@ -154,12 +156,9 @@ async fn input(sealed: &SealedTrace, trace: &ripplecast_control::Trace) -> Resul
     let undeclared = ranks.try_filter_map(|rank| std::future::ready(Ok(rank)));
 
     Ok(Input {
-        header,
-        events,
         undeclared: undeclared.try_collect().await?,
         is_snapshot: trace.snapshot.is_some(),
-        steps,
-        ..Input::default()
+        ..whole
     })
 }
 

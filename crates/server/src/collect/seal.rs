@@ -14,7 +14,7 @@ use ripplecast_control::{Caller, Command, Needs, Trace};
 use ripplecast_store::{Owner, Seal, SealedTrace, Sealing};
 use tokio::time::{Instant, timeout};
 
-use crate::{Server, build};
+use crate::{Server, build, snapshot};
 
 const WATCH_PERIOD: Duration = Duration::from_secs(2);
 const UNLIKELY_PAUSE: Duration = Duration::from_secs(600);
@@ -152,7 +152,7 @@ pub(super) async fn seal_whole_traces(server: Arc<Server>) {
             if look.records != records {
                 *look = first;
             }
-            if Instant::now() < look.at {
+            if Instant::now() < look.at || snapshot::drop_if_abandoned(&server, &trace).await {
                 continue;
             }
             match seal(&server, Caller::admin(), &trace, SealRequest::default()).await {

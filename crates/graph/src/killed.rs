@@ -1,0 +1,58 @@
+//! Chooses where the trace of a job that was cut off ends.
+//!
+//! Ranks that step together end with one step. Otherwise a step's number says nothing about its time,
+//! and the trace ends as a [snapshot](crate::trim) does.
+
+use ripplecast_trace::Step;
+
+use crate::defects::collective_counts;
+use crate::driver::Looks;
+use crate::trim::{self, Trim};
+use crate::{BuildError, Input, Survey, SurveySpec, clock, remnant};
+
+/// Gives `spec` its trims, and surveys what is left. `all` is the survey without them, and all the
+/// ranks that are `cut_off`, ascending, have finished `step`.
+pub(crate) async fn to_complete_steps(
+    workers: &mut impl Looks,
+    spec: &mut SurveySpec,
+    (mut all, input): (Survey, &Input),
+    (step, cut_off): (Step, &[u32]),
+) -> Result<Survey, BuildError> {
+    spec.reading.trims = vec![Trim::Step(step); all.ranks.len()];
+    let by_number = workers.look(spec).await?;
+    let lacks_partners = by_number.balance != 0
+        || collective_counts(&by_number).values().any(|(fewest, most)| fewest < most);
+    // Only a recording is known to be sound beyond its last whole step.
+    let needs_remnants = lacks_partners && input.header.is_recording();
+    if trim::ends_together(&by_number) && !needs_remnants || clocks_differ(&all) {
+        return Ok(by_number);
+    }
+    for rank in all.ranks.iter_mut() {
+        let is_known = cut_off.binary_search(&rank.rank).is_ok();
+        // Another rank's last step need not be whole either, but its end cuts nobody else short.
+        rank.cut_off = is_known || rank.last_step.is_some() && !rank.left_last_step;
+        rank.reported_ns = if is_known { rank.reported_ns } else { Some(i64::MAX) };
+    }
+    let (input, mut own) = (&Input { undeclared: Vec::new(), ..input.clone() }, spec.clone());
+    own.reading.is_running = true;
+    let by_time = match trim::to_one_time(workers, &mut own, &all, input).await {
+        Err(BuildError::Refused { .. }) => return Ok(by_number),
+        by_time => by_time?,
+    };
+    *spec = own.clone();
+    match remnant::add(workers, spec, (&all, by_time), input).await {
+        Err(BuildError::Refused { .. }) => {
+            *spec = own;
+            workers.look(spec).await
+        }
+        whole => whole,
+    }
+}
+
+/// Whether the ranks' clocks may be further apart than a step is long, so that no time can be compared.
+fn clocks_differ(all: &Survey) -> bool {
+    let present = || all.ranks.iter().filter(|rank| rank.events > 0);
+    let starts_ns = || present().map(|rank| rank.start_ns);
+    let spread_ns = starts_ns().max().zip(starts_ns().min()).map(|(last, first)| last - first);
+    clock::breaks_causality(all) && spread_ns > present().filter_map(|it| it.pace.median_ns()).min()
+}
