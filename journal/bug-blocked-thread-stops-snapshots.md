@@ -1,9 +1,20 @@
-# Snapshots stop while one thread of a rank is blocked (open)
+# Snapshots stop while one thread of a rank is blocked (partly open)
 
-While a thread is in a send or a collective and another thread of its rank goes on calling MPI, the agent cannot lay the later calls on the rank's line.
-Its chunks have a gap until the call returns, so snapshots end there. Blocking receives are let go, and reports are read beyond the gap, so a hang is still seen.
+**Found by** the project itself: it was a known issue of 0.5.0. With a thread in `MPI_Ssend`, a snapshot had 50 of 300 steps.
 
-A snapshot cannot take the empty chunk that stands in for the gap: without the blocked call's post, later messages on its channel would be matched with the wrong receives.
-The cure is for the agent to fill the place early, from the thread's slot in shared memory, and to write the call as a completion once it returns. The slot has no sizes yet, and a post needs them.
+**Cause.** While a thread is in a send or a collective and another goes on calling MPI, the agent keeps a place for that call's post. The rank's chunks have a gap there until the call returns.
+A snapshot cannot pass over the gap: without the post, later messages on its channel would be matched with the wrong receives.
 
-**Expected failure.** `tests/known_issues/cluster/blocked-thread-stops-snapshots.py`: a snapshot has 50 of 300 steps.
+**Fix.** If threads may call MPI at once, a slot also has its thread and its call's size. After 5 s, the agent writes the post as that of a request, and later the call as the wait for it (`agent/src/blocked.rs`).
+That covers sends, `MPI_Sendrecv`, collectives with one count, those of files and windows, and copies and splits of a communicator.
+
+**Test.** `watching::snapshots_go_on_while_threads_are_blocked_and_the_whole_trace_has_their_calls` in `crates/cli`.
+
+**Cost.** Under `MPI_THREAD_MULTIPLE`, a blocking send or collective makes two more stores, and looks its datatype's size up once more. That is before MPI has checked the handle, unless it is null or of another kind. No time was measured.
+
+## Open
+
+The gap stays for a collective whose post is known only from arrays or from its result: those with a count for each peer, among neighbours or between two groups, and those that open or close a file or a window, or make a group's communicator.
+Reading those arrays before MPI has checked the call could crash a job that would have got an error code.
+
+**Expected failure.** `tests/known_issues/cluster/blocked-thread-stops-snapshots.py`, with a thread in `MPI_Allgatherv`.

@@ -131,7 +131,7 @@ pub fn raft(bytes: &[u8]) {
 /// The latest reports of a job's ranks, which any client may put into its chunks.
 pub fn reports(bytes: &[u8]) {
     if let Ok(reports) = postcard::from_bytes::<Vec<Option<RankReport>>>(bytes) {
-        let _ = (ripplecast_hang::judge(&reports), ripplecast_hang::standstill(&reports));
+        let _ = ripplecast_hang::judge(&reports, ripplecast_hang::Life::of(&reports));
     }
 }
 

@@ -155,7 +155,7 @@ fn report(rank: u32) -> RankReport {
 
 pub fn reports() -> Vec<Vec<u8>> {
     let reports = Vec::from_iter((0..3).map(report).map(Some));
-    assert!(ripplecast_hang::judge(&reports).hang.is_some());
+    assert!(ripplecast_hang::judge(&reports, ripplecast_hang::Life::Ended).hang.is_some());
     vec![postcard::to_stdvec(&reports).unwrap()]
 }
 

@@ -24,6 +24,8 @@ pub struct Members {
     /// The world ranks that peer numbers stand for, unless each stands for itself.
     peers: Option<Vec<RankId>>,
     pub size: u32,
+    /// How many there are in both groups.
+    pub all: u32,
     /// This rank's place in its own group.
     pub place: u32,
     pub inter: bool,
@@ -32,7 +34,7 @@ pub struct Members {
     hash: u64,
 }
 
-fn hash(words: &[u64]) -> u64 {
+pub fn hash(words: &[u64]) -> u64 {
     let bytes: Vec<u8> = words.iter().flat_map(|word| word.to_le_bytes()).collect();
     u64::from_le_bytes(*blake3::hash(&bytes).as_bytes().first_chunk().expect("a hash is longer"))
 }
@@ -73,6 +75,7 @@ impl Communicators {
         let world = Members {
             peers: None,
             size: ranks,
+            all: ranks,
             place: rank.0,
             inter: false,
             ascend: true,
@@ -124,6 +127,7 @@ impl Communicators {
         Some(Members {
             peers: (!same).then(|| peers.iter().map(|&rank| RankId(rank as u32)).collect()),
             size: peers.len() as u32,
+            all: (local.len() + remote.len()) as u32,
             place: local.iter().position(|&rank| rank == u64::from(self.rank.0))? as u32,
             inter,
             ascend: local.is_sorted(),

@@ -9,6 +9,7 @@
 
 #[cfg(test)]
 mod between_groups;
+mod blocked;
 mod by_handle;
 mod calls;
 mod clock;
@@ -16,12 +17,16 @@ mod communicators;
 mod cores;
 mod events;
 mod handles;
+mod headway;
 mod launch;
 mod linkage;
 mod listing;
 mod loaded;
 mod lost;
+mod meetings;
 mod perf;
+#[cfg(test)]
+mod planted;
 mod posts;
 mod process;
 #[cfg(test)]

@@ -4,6 +4,7 @@
 //! So a rank's n-th receive lacks its message for as long as the sender has posted fewer than n.
 
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
 
 use ripplecast_trace::{CommId, Counter, Entered, Nanos, Need, RankId};
 use rustc_hash::FxHashMap;
@@ -11,10 +12,14 @@ use rustc_hash::FxHashMap;
 use crate::by_handle::ByHandle;
 use crate::communicators::{Comm, Communicators};
 use crate::rank::{Call, Hello, RawPart};
-use crate::wire::{mode, part};
+use crate::wire::{mode, part, verb};
 
-/// A report has at most so many counters of messages, and as many of collectives.
+/// A report has at most so many counters of collectives. Of messages it has as many, and two for each
+/// request that the rank has had in flight at once, up to the second.
 const MOST_REPORTED: usize = 256;
+const MOST_IN_FLIGHT: usize = 4096;
+/// Others may still wait for the rank on a communicator that it has freed, so it reports the last few.
+const MOST_FREED: usize = 32;
 
 type Needs = Vec<Need>;
 
@@ -28,6 +33,8 @@ struct Count {
 /// The collectives of a communicator, window or file.
 #[derive(Default)]
 struct Collectives {
+    /// It outlasts the communicator.
+    id: Option<CommId>,
     entered: Count,
     /// Those that its last neighbourhood collective received from.
     neighbours: Vec<RankId>,
@@ -50,12 +57,14 @@ struct Persistent {
     series: Option<(CommId, Count)>,
 }
 
-/// A count of messages, or by their handles, of a communicator's collectives or of a persistent one's starts.
+/// A count of messages, or by their handles, of a communicator's collectives or of a persistent one's starts,
+/// or of a group's meetings.
 #[derive(Clone, Copy)]
 pub enum Tallied {
     Messages(Counter),
     Collectives(u64),
     Starts(u64),
+    Meetings(CommId),
 }
 
 pub struct Posts {
@@ -72,6 +81,10 @@ pub struct Posts {
     collectives: FxHashMap<u64, Collectives>,
     requests: ByHandle<Request>,
     persistent: FxHashMap<u64, Persistent>,
+    meetings: FxHashMap<CommId, Count>,
+    freed: VecDeque<(CommId, Count)>,
+    /// The most requests that one call has completed.
+    widest_wait: usize,
     /// The memory for the next request's.
     spare_needs: Needs,
 }
@@ -103,9 +116,19 @@ fn counter_of(key: u64) -> Counter {
     counter(RankId((key >> 32) as u32), (key >> 1) as u16)
 }
 
+/// The counter of all lanes that this one is a part of.
+fn total_of(counter: Counter) -> Option<Counter> {
+    const ALL: u16 = Counter::ALL_LANES;
+    match counter {
+        Counter::Sends(rank, ..ALL) => Some(Counter::Sends(rank, ALL)),
+        Counter::Receives(rank, ..ALL) => Some(Counter::Receives(rank, ALL)),
+        _ => None,
+    }
+}
+
 impl Posts {
     pub fn new(hello: &Hello) -> Self {
-        let (messages, requests, persistent) = Default::default();
+        let (messages, requests, persistent, meetings, freed) = Default::default();
         let collectives = FxHashMap::from_iter([(hello.world, Collectives::default())]);
         let (rank, tape, has_new_neighbours) = (hello.rank, None, false);
         Self {
@@ -117,19 +140,30 @@ impl Posts {
             collectives,
             requests,
             persistent,
+            meetings,
+            freed,
+            widest_wait: 0,
             spare_needs: Needs::new(),
         }
     }
 
-    pub fn create_comm(&mut self, handle: u64) {
+    pub fn create_comm(&mut self, handle: u64, comms: &Communicators) {
+        let id = comms.get(handle).map(|comm| comm.id);
         let entered = Count { count: 0, used: self.take_turns(1) };
-        self.collectives.insert(handle, Collectives { entered, neighbours: Vec::new() });
+        self.collectives.insert(handle, Collectives { id, entered, neighbours: Vec::new() });
     }
 
     /// With no `new` handle, it is freed.
     pub fn rename_comm(&mut self, old: u64, new: Option<u64>) {
         let moved = self.collectives.remove(&old);
-        self.collectives.extend(new.zip(moved));
+        let freed = match new {
+            Some(new) => moved.and_then(|moved| self.collectives.insert(new, moved)),
+            None => moved,
+        };
+        if let Some(Collectives { id: Some(id), entered, .. }) = freed {
+            self.freed.truncate(MOST_FREED - 1);
+            self.freed.push_front((id, entered));
+        }
     }
 
     /// Returns the collective's number.
@@ -145,7 +179,7 @@ impl Posts {
     }
 
     #[inline(always)]
-    fn add_one(&mut self, tallied: Tallied) -> u64 {
+    pub fn add_one(&mut self, tallied: Tallied) -> u64 {
         if let Some(tape) = &mut self.tape {
             tape.push(tallied);
         }
@@ -161,6 +195,7 @@ impl Posts {
             Tallied::Collectives(handle) => {
                 &mut self.collectives.entry(handle).or_default().entered
             }
+            Tallied::Meetings(id) => self.meetings.entry(id).or_default(),
             Tallied::Starts(handle) => {
                 let series = self.persistent.get_mut(&handle).and_then(|own| own.series.as_mut());
                 let Some((_, starts)) = series else { return 0 };
@@ -183,6 +218,7 @@ impl Posts {
                 self.open(call.handle, only(part::RECV, raw), None, call.end, comms)
             }
             (mode::BLOCKING, parts) if call.only_completes() => {
+                self.widest_wait = self.widest_wait.max(parts.len());
                 for raw in parts {
                     self.close(raw.into(), call, comms);
                 }
@@ -200,6 +236,11 @@ impl Posts {
                 (call.mode, self.requests.get_mut(call.handle))
             {
                 earlier.is_open = false;
+            }
+            if (call.verb, call.mode) == (verb::UNMODELLED, mode::IMMEDIATE) {
+                let (made, needs) = (call.end, vec![Need::UNKNOWN]);
+                *self.requests.entry(call.handle, |request| request.is_open) =
+                    Request { is_open: true, made, needs, ..Request::default() };
             }
             return;
         };
@@ -297,8 +338,9 @@ impl Posts {
         needs: &mut Needs,
     ) {
         let (counter, peer) = (Counter::Collectives(id), comm.world_rank(raw.peer));
-        let mut need = |rank, is_certain| {
-            needs.push(Need { rank, counter, count: number, is_certain, tag: None });
+        let mut need = |rank: Option<RankId>, is_certain| {
+            let tag = rank.is_none().then_some(comm.members.all as i32);
+            needs.push(Need { rank, counter, count: number, is_certain, tag });
         };
         let is_root = peer == Some(self.rank);
         match raw.kind {
@@ -337,6 +379,8 @@ impl Posts {
                 if raw.kind != part::BUFFERED_SEND {
                     needs.push(need);
                 }
+            } else if comms.get(raw.handle).is_none() {
+                needs.push(Need::UNKNOWN);
             }
         }
         let place = self.requests.entry(handle, |request| request.is_open);
@@ -369,13 +413,17 @@ impl Posts {
     /// For the parts in a slot. If they are not all, every open request may be among the rest.
     pub fn pending(&self, parts: &[RawPart], has_more: bool, comms: &Communicators) -> Pending {
         let (mut pending, mut needs) = (Pending::default(), Needs::new());
-        for &raw in parts {
+        for &raw in parts.iter().filter(|raw| raw.kind != part::MEETING) {
             if raw.kind == part::DONE {
                 let request = self.requests.get(raw.handle).filter(|request| request.is_open);
+                let request = request.filter(|request| !request.is_cancelling);
                 needs.extend(request.iter().flat_map(|request| &request.needs));
                 continue;
             }
-            let Some(comm) = comms.get(raw.handle) else { continue };
+            let Some(comm) = comms.get(raw.handle) else {
+                needs.push(Need::UNKNOWN);
+                continue;
+            };
             if is_collective(raw.kind) {
                 let own = self.collectives.get(&raw.handle);
                 let number = own.map_or(0, |own| own.entered.count) + 1;
@@ -394,6 +442,7 @@ impl Posts {
                 pending.posted.extend(own.filter(|_| raw.kind != part::PROBE));
             }
         }
+        needs.extend(self.needs_in_all_lanes(&needs));
         if has_more {
             let mut open = Vec::from_iter(self.open_requests());
             open.sort_by_key(|open| Reverse(open.made));
@@ -403,13 +452,58 @@ impl Posts {
         Pending { needs, ..pending }
     }
 
+    /// Whatever their tags, receives lack a message while their sender has posted fewer than they and
+    /// those that have ended take. That settles what no lane can: any tag, or one that a report leaves out.
+    fn needs_in_all_lanes(&self, needs: &[Need]) -> Needs {
+        let is_counted = |need: &&Need| matches!(need.counter, Counter::Sends(..));
+        let mut awaited = BTreeMap::<RankId, (u64, bool)>::new();
+        for need in needs.iter().filter(|it| is_counted(it) || it.count == Need::WILDCARD) {
+            let Some((count, has_any_tag)) = need.rank.map(|it| awaited.entry(it).or_default())
+            else {
+                continue;
+            };
+            (*count, *has_any_tag) = (*count + 1, *has_any_tag || need.tag.is_none());
+        }
+        awaited.retain(|_, &mut (count, has_any_tag)| count > 1 || has_any_tag);
+        let mut ended = self.totals();
+        for need in self.open_requests().flat_map(|open| &open.needs).filter(is_counted) {
+            let counter = need.rank.map(|from| Counter::Receives(from, Counter::ALL_LANES));
+            if let Some(total) = counter.and_then(|counter| ended.get_mut(&counter)) {
+                total.count = total.count.saturating_sub(1);
+            }
+        }
+        let counter = Counter::Sends(self.rank, Counter::ALL_LANES);
+        let need = |(from, (count, _)): (RankId, (u64, bool))| {
+            let ended = ended.get(&Counter::Receives(from, Counter::ALL_LANES));
+            let count = count + ended.map_or(0, |total| total.count);
+            Need { rank: Some(from), counter, count, is_certain: true, tag: None }
+        };
+        awaited.into_iter().map(need).collect()
+    }
+
+    fn totals(&self) -> BTreeMap<Counter, Count> {
+        let mut totals = BTreeMap::<_, Count>::new();
+        for (key, own) in self.messages.iter() {
+            if let Some(total) = total_of(counter_of(*key)).map(|it| totals.entry(it).or_default())
+            {
+                (total.count, total.used) = (total.count + own.count, total.used.max(own.used));
+            }
+        }
+        totals
+    }
+
+    fn most_lanes(&self) -> usize {
+        MOST_REPORTED + 2 * self.open_requests().count().max(self.widest_wait).min(MOST_IN_FLIGHT)
+    }
+
     fn open_requests(&self) -> impl Iterator<Item = &Request> {
         self.requests.iter().map(|(_, request)| request).filter(|request| request.is_open)
     }
 
     pub fn omits_counts(&self) -> bool {
-        self.messages.iter().len().max(self.collectives.len() + self.persistent.len())
-            > MOST_REPORTED
+        let others = self.persistent.len() + self.meetings.len() + self.freed.len();
+        self.messages.iter().len() > self.most_lanes()
+            || self.collectives.len() + others > MOST_REPORTED
     }
 
     pub fn has_wildcards(&self) -> bool {
@@ -425,20 +519,30 @@ impl Posts {
             .filter_map(|(&handle, own)| Some((comms.get(handle)?.id, &own.entered)));
         let series = self.persistent.values().flat_map(|own| &own.series);
         let collectives = ids.chain(series.map(|(id, starts)| (*id, starts)));
+        let meetings = self.meetings.iter().map(|(id, count)| (*id, count));
+        let past = self.freed.iter().map(|(id, count)| (*id, count)).chain(meetings);
+        let collectives = collectives.chain(past.take_while(|_| posted.is_some()));
+        let totals = posted.map(|_| self.totals()).unwrap_or_default();
         let collectives = collectives.map(|(id, count)| (Counter::Collectives(id), count));
         let messages = posted
             .iter()
             .flat_map(|_| self.messages.iter())
             .map(|(key, count)| (counter_of(*key), count));
         let (messages, posted) = (Vec::from_iter(messages), posted.unwrap_or_default());
-        let mut counts = std::collections::BTreeMap::new();
-        for mut all in [Vec::from_iter(collectives), messages] {
+        let sums = posted.iter().copied().filter_map(total_of);
+        let (posted, mut counts) =
+            (Vec::from_iter(posted.iter().copied().chain(sums)), BTreeMap::new());
+        for (mut all, most) in [
+            (Vec::from_iter(collectives), MOST_REPORTED),
+            (messages, self.most_lanes()),
+            (totals.iter().map(|(counter, count)| (*counter, count)).collect(), self.most_lanes()),
+        ] {
             all.sort_unstable_by_key(|&(counter, count)| {
                 let is_kept =
                     counter == Counter::Collectives(CommId::WORLD) || posted.contains(&counter);
                 (!is_kept, Reverse(count.used), counter)
             });
-            counts.extend(all.iter().take(MOST_REPORTED).map(|(counter, it)| (*counter, it.count)));
+            counts.extend(all.iter().take(most).map(|(counter, it)| (*counter, it.count)));
         }
         posted.iter().for_each(|&counter| *counts.entry(counter).or_default() += 1);
         counts.into_iter().collect()

@@ -25,7 +25,7 @@ use crate::source::Source;
 use crate::spool::{Arrival, slurm};
 use crate::suspension::Suspension;
 use crate::upload::{Name, Upload};
-use crate::wire::{Ring, Slot, VERSION, stage};
+use crate::wire::{Ring, VERSION, stage};
 use crate::work::WorkMeter;
 use crate::{launch, signals, variable};
 
@@ -247,11 +247,7 @@ fn serve(
             let next_by = Some(at + period + period);
             rank.timeline.writer().report(RankReport { at, next_by, ..report });
             rank.timeline.save(now() - UNSETTLED)?;
-            for since in slots.iter().filter_map(Slot::receives_since) {
-                if woken - since > RankReport::EVERY {
-                    rank.timeline.line.release_receive(since)?;
-                }
-            }
+            rank.close_gaps(slots, woken)?;
             sync_soon();
             upload.iter().for_each(Upload::send_all);
         }

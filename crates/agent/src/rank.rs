@@ -145,6 +145,8 @@ pub struct Rank<'a> {
     asleep_ns: u64,
     pub uncounted_calls: u64,
     pub whereabouts: Whereabouts,
+    /// The threads and starts of the calls that are under way, and whose posts have been written.
+    pub posted_early: Vec<(u32, Nanos)>,
     pub watch: Watch,
     /// Whether the rank has reached `MPI_Finalize`.
     pub ended: bool,
@@ -164,6 +166,7 @@ impl<'a> Rank<'a> {
             asleep_ns: 0,
             uncounted_calls: 0,
             whereabouts: Whereabouts::new(hello),
+            posted_early: Vec::new(),
             watch: Watch::new(hello.process, hello.main_thread),
             ended: false,
         }
@@ -220,17 +223,32 @@ impl<'a> Rank<'a> {
         let call = Call { verb, mode, start, end, handle, parts };
         // Recording a poll only takes the place of waiting.
         self.uncounted_calls += u64::from(!call.is_empty_poll());
-        let regions = self.site(number, (how >> 16) as u16)?;
-        let (line, Some(site)) = (&mut self.timeline.line, self.sites.get(number)) else {
-            return Err(Error::Damaged);
-        };
+        let site = (number, (how >> 16) as u16);
         match verb {
             verb::FLUSH => {
-                line.output.writer.count(TRACER_TIME, (end - start).0.max(0) as u64 / 1000)
+                self.timeline.writer().count(TRACER_TIME, (end - start).0.max(0) as u64 / 1000)
             }
             _ => self.whereabouts.call(thread, number, &call, &self.calls.communicators),
         }
-        let op = self.calls.translate(line, site, &call, thread != self.main_thread);
+        match self.posted_early.is_empty() {
+            true => self.write_call(thread, site, &call),
+            false => self.write_rest(thread, site, &{ call }),
+        }
+    }
+
+    /// Puts a call on the timeline, given the library's numbers for its site and its stack.
+    #[inline(always)]
+    pub fn write_call(
+        &mut self,
+        thread: u32,
+        (number, stack): (u32, u16),
+        call: &Call,
+    ) -> Result<(), Error> {
+        let (regions, &Call { start, end, .. }) = (self.site(number, stack)?, call);
+        let (line, Some(site)) = (&mut self.timeline.line, self.sites.get(number)) else {
+            return Err(Error::Damaged);
+        };
+        let op = self.calls.translate(line, site, call, thread != self.main_thread);
         Ok(line.call(ripplecast_timeline::Call { thread, op, site: regions, start, end })?)
     }
 
@@ -331,10 +349,10 @@ impl<'a> Rank<'a> {
                 })?;
                 *ended = true;
             }
-            (record::HELLO | record::JOINED, _) => {}
+            (record::HELLO | record::JOINED | record::MEETING, _) => {}
             _ => return Err(Error::Damaged),
         }
-        self.whereabouts.take(record, self.timeline.place().1);
+        self.whereabouts.take(record, self.timeline.place().1, &self.calls.communicators);
         Ok(())
     }
 }
@@ -357,7 +375,7 @@ mod tests {
         #[test]
         fn any_records_give_an_error_or_chunks_that_decode(
             input in prop::collection::vec(
-                (prop_oneof![4 => Just(record::CALL), 1 => 0u8..16], 0u32..2, prop::collection::vec(word(), 0..14)),
+                (prop_oneof![4 => Just(record::CALL), 1 => 0u8..17], 0u32..2, prop::collection::vec(word(), 0..14)),
                 0..60,
             ),
         ) {

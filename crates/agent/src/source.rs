@@ -4,12 +4,15 @@
 //! hands its core over, so that the trace shows whose time that was.
 #![allow(unsafe_code, reason = "shared memory")]
 
+use std::fs::File;
 use std::io::{self, ErrorKind, Read};
+use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::time::{Duration, Instant};
 
 use crate::process::now;
+use crate::watch;
 use crate::wire::{RING_WORDS, Ring};
 
 /// A stop that is shorter than this may be taken for a sleep.
@@ -35,6 +38,17 @@ pub struct Source {
     /// Words may be taken up to here.
     limit: u64,
     emptied: Instant,
+    /// The rank's file in /proc, unless that cannot be read. A child that it has forked keeps the socket open.
+    stat: Option<File>,
+}
+
+/// Whether a process is gone, or has ended with all its threads.
+fn has_died(stat: &File) -> bool {
+    let mut buffer = [0; 1024];
+    match watch::read(Some(stat), &mut buffer) {
+        "" => stat.read_at(&mut [0], 0).is_err_and(|it| it.raw_os_error() == Some(libc::ESRCH)),
+        stat => stat.starts_with(['Z', 'X']) && watch::field(stat, 20) <= Some(1),
+    }
 }
 
 impl Source {
@@ -42,7 +56,9 @@ impl Source {
         socket.set_read_timeout(Some(LOOK_EVERY))?;
         let (words, emptied) = (Vec::new(), Instant::now());
         let (open, is_silent) = (true, false);
+        let stat = File::open(format!("/proc/{}/stat", ring.process.load(Relaxed))).ok();
         Ok(Self {
+            stat: stat.filter(|stat| !has_died(stat)),
             ring,
             socket,
             words,
@@ -69,6 +85,8 @@ impl Source {
         let read = self.socket.read(&mut [0; 256]);
         let called = matches!(read, Ok(1..));
         self.open = called || read.is_err_and(|error| quiet.contains(&error.kind()));
+        let has_written = called || ring.written.load(Acquire) != self.written;
+        self.open &= has_written || !self.stat.as_ref().is_some_and(has_died);
         self.open &= ring.abandoned.load(Acquire) == 0;
         let served = std::mem::replace(&mut self.handovers, ring.handovers.load(Acquire));
         let written = ring.written.load(Acquire);

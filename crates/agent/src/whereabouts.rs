@@ -7,20 +7,23 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
-use ripplecast_trace::{Doing, Nanos, OffCpu, RankReport, RegionKey};
+use ripplecast_trace::{Doing, Nanos, Need, OffCpu, RankReport, RegionKey};
 use rustc_hash::FxHashMap;
 
 use crate::communicators::Communicators;
+use crate::headway::Headway;
+use crate::meetings::Meetings;
 use crate::posts::Posts;
 use crate::rank::{Call, Hello, Rank, RawPart, Record, time};
-use crate::wire::{Slot, mark, part, record, slot};
+use crate::wire::{Slot, mark, part, record, slot, verb};
 
-/// Another thread's wait is not the rank's if the rank has gone on for so long since it began.
+/// A wait is not the rank's if the rank has gone on for so long since it began, unless its thread leads.
 const LEFT_BEHIND: Nanos = Nanos(1_000_000_000);
 /// A running thread whose polls are further apart than this may be working between them.
 const TIGHT_POLLS_NS: u64 = 100_000;
 /// A master may wait for each of this many workers. They take at most half of a chunk's outline.
 const MOST_NEEDS: usize = 1 << 16;
+const TRANSFERS: [&str; 4] = ["MPI_Put", "MPI_Get", "MPI_Accumulate", "MPI_Get_accumulate"];
 /// The site before the first call.
 const INIT: u32 = u32::MAX;
 
@@ -29,6 +32,8 @@ type Place = (u8, u32, RegionKey);
 
 pub struct Whereabouts {
     pub posts: Posts,
+    meetings: Meetings,
+    headway: Headway,
     main_thread: u32,
     /// Whether another thread has sent or received, and so may yet end a wait of the main thread's partners.
     has_other_callers: bool,
@@ -60,10 +65,10 @@ struct Wait {
 }
 
 impl Slot {
-    /// Since when its thread has been in a blocking receive, if it is in one.
-    pub fn receives_since(&self) -> Option<Nanos> {
+    /// The start, the site and the parts of the call that its thread is in, unless that is a poll.
+    pub fn blocking_call(&self) -> Option<(Nanos, u32, Vec<RawPart>)> {
         let wait = Wait::read(self, false).filter(|wait| wait.state == slot::IN_CALL)?;
-        matches!(wait.parts[..], [RawPart { kind: part::RECV, .. }]).then_some(wait.since)
+        Some((wait.since, wait.site, wait.parts))
     }
 
     /// Whether its thread is neither in a call, nor between two polls that follow each other closely.
@@ -104,6 +109,8 @@ impl Whereabouts {
     pub fn new(hello: &Hello) -> Self {
         Self {
             posts: Posts::new(hello),
+            meetings: Meetings::new(hello.rank),
+            headway: Headway::new(hello.process),
             main_thread: hello.main_thread,
             has_other_callers: false,
             moved: hello.start,
@@ -119,9 +126,10 @@ impl Whereabouts {
     }
 
     /// Takes a record other than a call, after which the rank is in `region`.
-    pub fn take(&mut self, record: &Record, region: RegionKey) {
+    pub fn take(&mut self, record: &Record, region: RegionKey, comms: &Communicators) {
         match (record.kind, record.words) {
-            (record::MARK, &[at, ..]) => {
+            (record::MARK, &[at, word, ..]) => {
+                self.headway.mark(record.aux, time(at), word);
                 self.marked.insert(self.region, time(at));
                 if matches!(record.aux, mark::NEXT_STEP | mark::STEP) {
                     self.come_back(time(at));
@@ -130,7 +138,10 @@ impl Whereabouts {
                 }
                 self.region = region;
             }
-            (record::COMM, &[handle, ..]) => self.posts.create_comm(handle),
+            (record::COMM, &[handle, ..]) => self.posts.create_comm(handle, comms),
+            (record::MEETING, words) => {
+                self.meetings.take(record.aux, words, &mut self.posts, comms)
+            }
             (record::COMM_FREE, &[handle]) => self.posts.rename_comm(handle, None),
             (record::COMM_RENAME, &[old, new]) => self.posts.rename_comm(old, Some(new)),
             (record::JOINED, &[handle]) => _ = self.posts.join(handle),
@@ -143,6 +154,9 @@ impl Whereabouts {
         self.posts.call(call, comms);
         if !call.is_empty_poll() {
             self.has_other_callers |= thread != self.main_thread;
+            if self.has_other_callers {
+                self.headway.call(thread == self.main_thread, call.verb == verb::COLLECTIVE);
+            }
             return self.note_call(site, call.start..call.end);
         }
         if thread == self.main_thread {
@@ -219,7 +233,13 @@ impl Whereabouts {
         let all = slots.iter().enumerate().filter_map(|(at, slot)| Wait::read(slot, at == 0));
         let (mut own, others): (Vec<_>, _) = all.partition(|wait| {
             let is_current = wait.since >= self.stepped.max(self.moved - LEFT_BEHIND);
-            wait.doing(now) != Doing::OutsideMpi && (wait.is_main || is_current)
+            let listens = matches!(
+                wait.parts[..],
+                [RawPart { kind: part::RECV | part::PROBE, peer: ..0, .. }]
+            );
+            let leads =
+                wait.is_main && (!self.has_other_callers || self.headway.main_leads(listens));
+            wait.doing(now) != Doing::OutsideMpi && (leads || is_current)
         });
         own.sort_by_key(|wait| (!wait.is_main, std::cmp::Reverse(wait.since)));
         [own, others]
@@ -229,7 +249,8 @@ impl Whereabouts {
     fn place(&self, [own, others]: &[Vec<Wait>; 2], now: Nanos) -> (Doing, u32, Nanos) {
         let Some(wait) = own.first() else {
             // Polls that follow each other closely have no record until their run ends.
-            let polled = others.iter().find(|wait| wait.is_main && wait.last > self.left.1);
+            let has_polled = |it: &&Wait| it.is_main && it.doing(now) == Doing::OutsideMpi;
+            let polled = others.iter().filter(has_polled).find(|wait| wait.last > self.left.1);
             let (site, since) = polled.map_or(self.left, |wait| (wait.site, wait.last));
             return (Doing::OutsideMpi, site, since.max(self.stepped));
         };
@@ -243,7 +264,8 @@ impl Whereabouts {
 impl Rank<'_> {
     /// Where it is. The times are on this host's clock. The rank must have taken all records.
     pub fn report(&mut self, slots: &[Slot], now: Nanos, is_last: bool) -> RankReport {
-        let whereabouts = &self.whereabouts;
+        let whereabouts = &mut self.whereabouts;
+        whereabouts.headway.note_report(now);
         let (comms, mut report) = (&self.calls.communicators, RankReport::new(now));
         report.step = self.timeline.place().0;
         report.omits_counts = whereabouts.posts.omits_counts();
@@ -255,7 +277,9 @@ impl Rank<'_> {
         }
         let waits = whereabouts.waits(slots, now);
         let (doing, site, since) = whereabouts.place(&waits, now);
-        (report.doing, report.lasted) = (doing, (now - since).max(Nanos::ZERO));
+        (report.doing, report.lasted) = (doing, whereabouts.headway.seen(since, now));
+        let (stride, uses_a_core) =
+            (whereabouts.headway.stride(now), whereabouts.headway.uses_a_core(since, now));
         (report.call, report.caller) = match self.sites.get(site) {
             Some(site) => (site.call.clone(), site.caller.clone()),
             None if site == INIT => ("MPI_Init".into(), String::new()),
@@ -272,7 +296,7 @@ impl Rank<'_> {
         report.longest = whereabouts.longest;
         if report.lasted < RankReport::SETTLED && !is_last {
             report.counts = whereabouts.posts.counts(None, comms);
-            return report;
+            return report.with_stride(stride);
         }
         let events = &mut self.timeline.line.output;
         let stack = match doing {
@@ -288,10 +312,23 @@ impl Rank<'_> {
             posted.extend(pending.posted);
             if at < own.len() {
                 report.needs.extend(pending.needs);
+                let meetings = wait.parts.iter().filter(|raw| raw.kind == part::MEETING);
+                report
+                    .needs
+                    .extend(meetings.flat_map(|raw| whereabouts.meetings.needs(raw.handle)));
+                let call = self.sites.get(wait.site).map_or("", |site| &site.call);
+                if TRANSFERS.contains(&call) {
+                    report.needs.extend(whereabouts.meetings.transfer_needs());
+                }
+                report
+                    .needs
+                    .extend((wait.parts.is_empty() && own.len() > 1).then_some(Need::UNKNOWN));
                 report.entered = pending.entered.filter(|_| own.len() == 1);
             }
         }
-        report.needs.truncate(MOST_NEEDS);
+        if report.needs.len() > MOST_NEEDS {
+            report.needs.splice(MOST_NEEDS.., [Need::UNKNOWN]);
+        }
         report.counts = whereabouts.posts.counts(Some(&posted), comms);
         if let Some(first) = own.first() {
             report.needs_any = first.state & slot::ANY != 0 || own.len() > 1;
@@ -299,7 +336,10 @@ impl Rank<'_> {
             report.may_work = !first.is_main
                 || whereabouts.has_other_callers
                 || is_loose && report.off_cpu.is_none();
+        } else {
+            // A thread that waits in MPI uses a core too.
+            report.may_work = uses_a_core && others.iter().all(|it| it.doing(now) == doing);
         }
-        report
+        report.with_stride(stride)
     }
 }

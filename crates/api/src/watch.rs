@@ -12,8 +12,10 @@ use crate::RunId;
 pub enum JobState {
     #[default]
     Running,
-    /// It has stood still for unusually long, or nothing is heard of it.
+    /// Its ranks report that it has stood still for unusually long.
     Stuck,
+    /// Nothing is heard of it, so it may be running, stuck or dead.
+    Silent,
     Ended,
 }
 
@@ -40,6 +42,9 @@ pub struct Trend {
 pub struct Standstill {
     /// Whether the job has stood about as long at this place before, as for a restart file.
     pub is_usual: bool,
+    /// Whether other ranks make progress meanwhile, or may do so unheard.
+    #[serde(default)]
+    pub is_partial: bool,
     #[serde(flatten)]
     pub waits: Hang,
 }
@@ -67,12 +72,15 @@ pub struct JobStatus {
     /// How long the judged steps took, and how much of that was lost.
     pub judged_ns: Nanos,
     pub lost_ns: Nanos,
-    /// As `diagnose` gives them for the judged steps. A stuck job's first is a hang.
+    /// As `diagnose` gives them for the judged steps. The first is a hang if the last reports show one.
     pub findings: Vec<Finding>,
     pub exclude: Vec<String>,
-    /// Null unless the state is `stuck`. It has no ranks if none is heard from.
+    /// Null unless the state is `stuck`.
     pub stuck: Option<Standstill>,
-    /// A standstill of a running job, which is usual there or still short.
+    /// A standstill of a running job, which is not known to be a hang.
     pub pause: Option<Standstill>,
+    /// For how long nothing has been heard. Null unless the state is `silent`.
+    #[serde(default)]
+    pub silent_ns: Option<Nanos>,
     pub notes: Vec<String>,
 }

@@ -1,32 +1,70 @@
 //! Whether a job stands still, and for which ranks, from the latest [report](RankReport) of each.
 //!
-//! It is a pure function of the reports, so a killed job and a running one get the same answer.
+//! [`judge`] is a pure function of the reports, and `watch` and `diagnose` both say what it says.
 //! Its time and memory grow with the reports' size: a collective is one node of the graph of waits.
 //!
-//! No length of silence proves a hang, since a healthy job may write a restart file for minutes.
+//! No length of time proves a hang, since a healthy job may write a restart file for minutes.
 //! So a rank holds the job up only if it has been at its place for [`LEAST`], and for twice as long
 //! as ever before. Ranks that block on each other, or on one that has ended, need no such history.
+//! That a rank is not heard from says nothing about it.
 
+mod culprits;
+mod needs;
+mod progress;
 mod ranks;
 #[cfg(test)]
 mod tests;
 mod waits;
 mod words;
 
-use ripplecast_trace::{Doing, Nanos, OffCpu, RankId, RankReport};
-use ripplecast_wire::{Hang, RankState};
+use ripplecast_trace::{Nanos, RankId, RankReport};
+use ripplecast_wire::Hang;
 
+use self::culprits::Culprits;
+use self::progress::Progress;
 use self::ranks::Ranks;
 use self::waits::WaitGraph;
 
+const SECOND: i64 = 1_000_000_000;
 /// No shorter standstill is a hang. Launchers take a second to end a job one of whose ranks has died.
-pub const LEAST: Nanos = Nanos(2_000_000_000);
-const MOST_PLACES: usize = 16;
-const MOST_LINKS: usize = 32;
+pub const LEAST: Nanos = Nanos(2 * SECOND);
+/// A shorter one that is no hang is not worth a word.
+const LEAST_PAUSE: Nanos = Nanos(3 * SECOND);
+/// A job that may yet go on has not hung before all of it has stood for so long.
+const LEAST_RUNNING: Nanos = Nanos(10 * SECOND);
+/// Nor before this at a place where the rank has not been, such as where it reads its input.
+const LEAST_AT_NEW_PLACE: Nanos = Nanos(35 * SECOND);
+
+/// Whether a job can go on after its reports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Life {
+    Running,
+    Ended,
+}
+
+impl Life {
+    /// A job has ended once every rank's last report says so.
+    pub fn of(reports: &[Option<RankReport>]) -> Self {
+        let is_last = |it: &Option<RankReport>| it.as_ref().is_some_and(|it| it.next_by.is_none());
+        if !reports.is_empty() && reports.iter().all(is_last) { Self::Ended } else { Self::Running }
+    }
+}
+
+/// A standstill that is not known to be a hang.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Pause {
+    pub waits: Hang,
+    /// Whether the job has stood about as long there before.
+    pub is_usual: bool,
+}
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Verdict {
+    /// There is at most one of these two.
     pub hang: Option<Hang>,
+    pub pause: Option<Pause>,
+    /// Whether other ranks make progress beside it, or may do so unheard.
+    pub is_partial: bool,
     /// Without a hang, a sentence on the ranks that died before the others, if any did.
     pub died_first: Option<String>,
     /// Sentences on ranks that stand still or are silent, and that `hang` does not name.
@@ -34,155 +72,46 @@ pub struct Verdict {
 }
 
 /// `reports` has each rank's latest, if it has made one.
-pub fn judge(reports: &[Option<RankReport>]) -> Verdict {
-    let Some(ranks) = Ranks::new(reports) else { return Verdict::default() };
-    let graph = WaitGraph::new(&ranks);
-    let waiters = waiters(&ranks, &graph);
-    let hang = find(&ranks, &graph, &waiters, |rank, waited| {
-        ranks.is_unusual(rank) && outlasts(&ranks, rank, waited)
-    });
-    let notes = words::notes(&ranks, &graph, &waiters, hang.as_ref());
-    let died_first = words::died_first(&ranks).filter(|_| hang.is_none());
-    Verdict { hang, died_first, notes }
-}
-
-/// Who waits for whom in a running job that stands still, hang or not, and whether that is usual there.
-pub fn standstill(reports: &[Option<RankReport>]) -> Option<(Hang, bool)> {
-    let ranks = Ranks::new(reports)?;
-    if ranks.all().all(|rank| ranks.lasted(rank) < LEAST) {
-        return None;
+pub fn judge(reports: &[Option<RankReport>], life: Life) -> Verdict {
+    let Some(ranks) = &Ranks::new(reports) else { return Verdict::default() };
+    let graph = &WaitGraph::new(ranks);
+    let waits_long = |&rank: &RankId| graph.waits(rank) && ranks.lasted(rank) >= LEAST;
+    let waiters = &Vec::from_iter(ranks.all().filter(waits_long));
+    let progress = Progress::new(ranks, graph, waiters);
+    let found = Culprits::find(ranks, graph, waiters);
+    let mut verdict = found.map(|it| weigh(ranks, &progress, it, life)).unwrap_or_default();
+    if verdict.hang.is_none() && verdict.pause.is_none() {
+        let waits = progress.busy_without_steps();
+        verdict.pause = waits.map(|waits| Pause { waits, is_usual: false });
     }
-    if let Some(hang) = judge(reports).hang {
-        return Some((hang, false));
+    verdict.pause.take_if(|pause| pause.waits.for_ns < LEAST_PAUSE);
+    verdict.is_partial &= verdict.hang.is_some() || verdict.pause.is_some();
+    verdict.notes = words::notes(ranks, waiters, verdict.hang.as_ref());
+    verdict.died_first = words::died_first(ranks).filter(|_| verdict.hang.is_none());
+    verdict
+}
+
+/// Decides between a hang and a pause. What is a hang while the job runs is one after its end too.
+fn weigh(ranks: &Ranks, progress: &Progress, found: Culprits, life: Life) -> Verdict {
+    let Culprits { mut hang, is_usual, is_final, .. } = found;
+    let at_work = found.is_work || progress.is_all_work();
+    let advancing = progress.advancing();
+    let is_partial = !advancing.is_empty() || progress.is_mostly_unheard(found.awaits_silent);
+    let least = if found.is_at_new_place { LEAST_AT_NEW_PLACE } else { LEAST_RUNNING };
+    let is_stuck =
+        !is_usual && !is_partial && hang.for_ns >= least && progress.still_for() >= LEAST_RUNNING;
+    let steps_advance = progress.has_steps && !advancing.is_empty();
+    let has_hung = life == Life::Ended && found.is_unprecedented && (is_final || !steps_advance);
+    if at_work {
+        hang = words::all_at_work(ranks, hang);
+    } else if !advancing.is_empty() {
+        hang.text += &words::going_on(&advancing);
     }
-    let graph = WaitGraph::new(&ranks);
-    let waiters = waiters(&ranks, &graph);
-    let pause = find(&ranks, &graph, &waiters, |rank, _| ranks.lasted(rank) >= LEAST)?;
-    let waited = ranks.median_longest_here(&waiters);
-    let has_precedent = |&rank: &RankId| {
-        let has_been_here = ranks.report(rank).is_some_and(|report| report.longest_here.is_some());
-        has_been_here && !ranks.is_unusual(rank) || !outlasts(&ranks, rank, waited)
-    };
-    let is_usual = pause.ranks.iter().any(has_precedent);
-    Some((pause, is_usual))
-}
-
-fn waiters(ranks: &Ranks, graph: &WaitGraph) -> Vec<RankId> {
-    ranks.all().filter(|&rank| graph.waits(rank) && ranks.lasted(rank) >= LEAST).collect()
-}
-
-/// Ranks that write in turn each do so for the first time, but the others have `waited` as long before.
-fn outlasts(ranks: &Ranks, rank: RankId, waited: Nanos) -> bool {
-    ranks.lasted(rank).0 > waited.0 + waited.0 / 4
-}
-
-/// The ranks that hold the job up. `stands` says whether a live rank counts as standing still, given
-/// how long the waiters have waited before.
-fn find(
-    ranks: &Ranks,
-    graph: &WaitGraph,
-    waiters: &[RankId],
-    stands: impl Fn(RankId, Nanos) -> bool,
-) -> Option<Hang> {
-    let waited = ranks.median_longest_here(waiters);
-    let is_stuck = |rank| match ranks.state(rank) {
-        RankState::Finalized | RankState::Died => true,
-        RankState::Silent => ranks.silence(rank) > waited,
-        _ => stands(rank, waited),
-    };
-    let goes_on = graph.can_go_on(|rank| !is_stuck(rank));
-    let held = Vec::from_iter(waiters.iter().copied().filter(|&rank| !goes_on.has(rank)));
-    let causes = graph.causes(&held, &goes_on, |rank| !ranks.has_ended(rank));
-
-    let cycles = causes.cycles.iter().filter(|cycle| is_endless(ranks, cycle));
-    let cycles = Vec::from_iter(cycles.map(|cycle| suspects_in(ranks, graph, cycle)));
-    let mut roots = causes.roots;
-    if ranks
-        .all()
-        .all(|rank| !goes_on.has(rank) && (graph.waits(rank) || !ranks.has_left_early(rank)))
-    {
-        let is_awaited =
-            !held.is_empty() || ranks.all().any(|it| ranks.state(it) == RankState::Finalized);
-        let stands = |&rank: &RankId| !graph.waits(rank) && !ranks.has_ended(rank);
-        roots.extend(
-            ranks.all().filter(stands).filter(|&rank| is_awaited || is_suspect(ranks, rank)),
-        );
-        roots.sort_unstable();
-        roots.dedup();
-    }
-    // These two may be innocent: one has done its part, and the other may run on unrecorded.
-    for weaker in [RankState::Finalized, RankState::Silent] {
-        if !cycles.is_empty() || roots.iter().any(|&rank| ranks.state(rank) != weaker) {
-            roots.retain(|&rank| ranks.state(rank) != weaker);
+    match !at_work && (is_stuck || has_hung) {
+        true => Verdict { hang: Some(hang), is_partial, ..Verdict::default() },
+        false => {
+            let pause = Some(Pause { waits: hang, is_usual });
+            Verdict { pause, is_partial, ..Verdict::default() }
         }
     }
-    describe(ranks, graph, &goes_on, &cycles, roots)
-}
-
-/// A rank that polls may give up, or be at work, so it must have been at it for unusually long.
-fn is_endless(ranks: &Ranks, cycle: &[RankId]) -> bool {
-    cycle.iter().all(|&rank| {
-        let blocks = ranks.report(rank).is_some_and(|it| it.doing == Doing::InCall && !it.may_work);
-        if blocks { ranks.lasted(rank) >= LEAST } else { ranks.is_unusual(rank) }
-    })
-}
-
-/// If nobody waits for it, a rank that computes at a new place is doing nothing odd.
-fn is_suspect(ranks: &Ranks, rank: RankId) -> bool {
-    ranks.report(rank).is_some_and(|report| {
-        report.longest_here.is_some()
-            || report.doing != Doing::OutsideMpi
-            || matches!(report.off_cpu, Some(OffCpu::Io | OffCpu::Stopped))
-    })
-}
-
-/// The ranks of a cycle that stand out, or else all of them.
-fn suspects_in(ranks: &Ranks, graph: &WaitGraph, cycle: &[RankId]) -> Vec<RankId> {
-    let those =
-        |has: &dyn Fn(RankId) -> bool| Vec::from_iter(cycle.iter().copied().filter(|&it| has(it)));
-    let odd = those(&|rank| graph.is_odd(rank));
-    let working = those(&|rank| ranks.report(rank).is_some_and(|it| it.may_work));
-    let found = [odd, working, graph.named_within(cycle)].into_iter().find(|it| !it.is_empty());
-    found.unwrap_or_else(|| cycle.to_vec())
-}
-
-fn describe(
-    ranks: &Ranks,
-    graph: &WaitGraph,
-    goes_on: &waits::Nodes,
-    cycles: &[Vec<RankId>],
-    mut roots: Vec<RankId>,
-) -> Option<Hang> {
-    // Those that have stood for about as long are in order of rank, and not of chance.
-    roots.sort_by_key(|&rank| (std::cmp::Reverse(ranks.standstill(rank).0 / LEAST.0), rank));
-    let mut all = Vec::from_iter(cycles.iter().flatten().copied().chain(roots));
-    let first = *all.first()?;
-    let chain = if cycles.is_empty() {
-        graph.longest_way_to(first, goes_on)
-    } else {
-        graph.cycle_through(first, goes_on)
-    };
-    let places =
-        Vec::from_iter(all.iter().take(MOST_PLACES).map(|&rank| words::place(ranks, rank)));
-    all.sort_unstable();
-    let links = chain.len();
-    let shown = |&(at, _): &(usize, _)| at < MOST_LINKS / 2 || at + MOST_LINKS / 2 >= links;
-    let may_work = |link: &waits::Link| ranks.report(link.from).is_some_and(|it| it.may_work);
-    let mut hang = Hang {
-        text: String::new(),
-        is_deadlock: !cycles.is_empty() && !chain.iter().any(may_work),
-        for_ns: ranks.standstill(first),
-        waiting: graph.count_waiting_for(&all, goes_on),
-        ranks: all,
-        places,
-        chain: chain
-            .iter()
-            .enumerate()
-            .filter(shown)
-            .map(|(_, it)| words::link(ranks, it))
-            .collect(),
-        links: links as u32,
-    };
-    hang.text = words::hang(ranks, &hang, cycles.first().map(Vec::as_slice));
-    Some(hang)
 }

@@ -1,4 +1,4 @@
-use ripplecast_trace::{CommId, Counter, Need};
+use ripplecast_trace::{CommId, Counter, Doing, Need, OffCpu, Stride};
 
 use super::*;
 
@@ -38,8 +38,26 @@ fn finalized() -> RankReport {
     RankReport { doing: Doing::Finalized, at: END - Nanos(10_000 * MS), ..outside(0) }
 }
 
+fn asleep(report: RankReport) -> RankReport {
+    RankReport { off_cpu: Some(OffCpu::Sleeping), ..report }
+}
+
+/// It began its step so long ago, and none has taken over 50 ms.
+fn stepping(ms: i64, report: RankReport) -> RankReport {
+    report.with_stride(Some(Stride { lasted: Nanos(ms * MS), longest: Nanos(50 * MS) }))
+}
+
+fn killed(reports: &[Option<RankReport>]) -> Verdict {
+    judge(reports, Life::Ended)
+}
+
+fn running<const N: usize>(reports: [RankReport; N]) -> Verdict {
+    let live = |it: RankReport| RankReport { next_by: Some(it.at + Nanos(10_000 * MS)), ..it };
+    judge(&reports.map(live).map(Some), Life::Running)
+}
+
 fn hang(reports: impl IntoIterator<Item = RankReport>) -> Option<Hang> {
-    judge(&Vec::from_iter(reports.into_iter().map(Some))).hang
+    killed(&Vec::from_iter(reports.into_iter().map(Some))).hang
 }
 
 /// The ranks that are named, and whether it is a deadlock.
@@ -63,13 +81,15 @@ fn a_pause_is_a_hang_only_if_it_is_long_and_has_no_precedent() {
 }
 
 #[test]
-fn with_nobody_waiting_only_ranks_that_were_quicker_there_before_have_hung() {
-    assert_eq!(named([outside(10_000), outside(10_000)]), Some((vec![0, 1], false)));
+fn with_nobody_waiting_ranks_that_sleep_have_hung_and_those_that_compute_have_not() {
+    assert_eq!(named([outside(10_000), outside(10_000)].map(asleep)), Some((vec![0, 1], false)));
+    let verdict = killed(&[outside(10_000), outside(10_000)].map(Some));
+    assert_eq!((verdict.hang, verdict.pause.map(|it| it.waits.ranks)), (None, Some(Vec::new())));
     let first_time = RankReport { longest_here: None, ..outside(10_000) };
     assert_eq!(named([first_time.clone(), first_time.clone()]), None);
     assert_eq!(named([outside(10_000), outside(5)]), None);
     assert_eq!(named([finalized(), first_time]), Some((vec![1], false)));
-    assert_eq!(judge(&[Some(finalized()), None]), Verdict::default());
+    assert_eq!(killed(&[Some(finalized()), None]), Verdict::default());
 }
 
 #[test]
@@ -105,7 +125,7 @@ fn a_rank_that_died_just_before_the_rest_is_told_and_is_no_hang() {
     let verdict = |ms| {
         let crashed = RankReport { at: END - Nanos(ms * MS), ..outside(5) };
         let verdict =
-            judge(&[Some(RankReport { lasted: Nanos(ms * MS), ..in_barrier() }), Some(crashed)]);
+            killed(&[Some(RankReport { lasted: Nanos(ms * MS), ..in_barrier() }), Some(crashed)]);
         (verdict.died_first.is_some(), verdict.hang.is_some())
     };
     assert_eq!([10, 1_000, 3_000].map(verdict), [(false, false), (true, false), (false, true)]);
@@ -140,7 +160,7 @@ fn a_rank_that_was_killed_while_it_waited_is_not_the_cause() {
 
 #[test]
 fn a_rank_without_reports_is_named_only_if_no_other_is() {
-    let ranks = |last| Some(judge(&[Some(in_barrier()), None, Some(last)]).hang?.ranks);
+    let ranks = |last| Some(killed(&[Some(in_barrier()), None, Some(last)]).hang?.ranks);
     assert_eq!(ranks(in_barrier()), Some(vec![RankId(1)]));
     assert_eq!(ranks(outside(10_000)), Some(vec![RankId(2)]));
 }
@@ -219,7 +239,7 @@ fn any_reports_give_a_verdict_that_names_their_ranks() {
             Some(report).filter(|_| draw(8) > 0)
         };
         let reports = Vec::from_iter((0..ranks).map(&mut report));
-        let Some(hang) = judge(&reports).hang else { continue };
+        let Some(hang) = killed(&reports).hang else { continue };
         hangs += 1;
         assert!(
             hang.ranks.is_sorted_by(|a, b| a < b)
@@ -240,6 +260,41 @@ fn any_reports_give_a_verdict_that_names_their_ranks() {
 
 #[test]
 fn a_rank_that_keeps_making_calls_while_others_wait_for_it_is_no_hang_and_is_noted() {
-    let verdict = judge(&[in_barrier(), in_barrier(), outside(50)].map(Some));
-    assert!(verdict.hang.is_none() && verdict.notes.last().unwrap().contains("for rank 2"));
+    let verdict = killed(&[in_barrier(), in_barrier(), outside(50)].map(Some));
+    assert!(verdict.hang.is_none() && verdict.pause.unwrap().waits.text.contains("for rank 2"));
+}
+
+#[test]
+fn ranks_that_all_block_at_a_new_place_are_stuck_and_stay_so_once_killed() {
+    let after_slow_start =
+        |ms| asleep(RankReport { longest_here: None, longest: Nanos(600_000 * MS), ..outside(ms) });
+    let early = running([20_000; 2].map(after_slow_start));
+    assert!(early.hang.is_none() && !early.pause.unwrap().is_usual);
+    let late = [36_000; 2].map(after_slow_start);
+    assert_eq!(running(late.clone()).hang.unwrap().ranks.len(), 2);
+    assert_eq!(named(late), Some((vec![0, 1], false)));
+}
+
+#[test]
+fn a_job_that_makes_calls_and_no_steps_pauses_for_as_long() {
+    let job = |ms| running([outside(1), outside(1)].map(|it| stepping(ms, it)));
+    assert_eq!(job(40).pause, None);
+    let Pause { waits, is_usual } = job(60_000).pause.unwrap();
+    assert_eq!((waits.for_ns, waits.places.len(), is_usual), (Nanos(60_000 * MS), 2, false));
+}
+
+#[test]
+fn a_monitor_does_not_hide_that_the_steps_have_stopped() {
+    let [waiter, culprit] = [needing([message(1, 0)]), outside(10_000)];
+    assert!(running([waiter.clone(), culprit.clone(), outside(1)]).is_partial);
+    let marked = running([stepping(10_000, waiter), stepping(10_000, culprit), outside(1)]);
+    assert_eq!(marked.hang.unwrap().ranks, [RankId(1)]);
+}
+
+#[test]
+fn ranks_whose_partners_are_unknown_are_shown_and_nobody_is_blamed() {
+    for bystander in [finalized(), asleep(outside(10_000))] {
+        let hang = hang([needing([]), needing([Need::UNKNOWN]), bystander]).unwrap();
+        assert!(hang.ranks.is_empty() && hang.places[0].rank == RankId(0), "{hang:?}");
+    }
 }

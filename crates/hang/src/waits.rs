@@ -3,19 +3,16 @@
 //! The first nodes are the ranks. Each of the others stands for a set of ranks, such as the members
 //! that have not entered a collective, so that many ranks which wait for many make few edges.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::VecDeque;
 
 use petgraph::Direction::{self, Incoming, Outgoing};
 use petgraph::algo::kosaraju_scc;
 use petgraph::graph::{DiGraph, EdgeIndex, NodeIndex};
 use petgraph::visit::EdgeRef;
-use ripplecast_trace::{CommId, Counter, Doing, Need, RankId, RankReport};
-
-use crate::LEAST;
-use crate::ranks::Ranks;
+use ripplecast_trace::{Need, RankId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Needs {
+pub enum Needs {
     All,
     Any,
 }
@@ -32,10 +29,26 @@ pub enum Reason {
     Member,
 }
 
+/// How well an edge is known, from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+pub enum Basis {
+    Known,
+    /// Any of a set could end the wait, and it is not known which should.
+    Wildcard,
+    /// It is one of several, of which one at least holds the rank.
+    Possible,
+}
+
+#[derive(Clone, Copy)]
+pub struct Edge {
+    pub reason: Reason,
+    pub basis: Basis,
+}
+
 pub struct Link {
     pub from: RankId,
     pub to: RankId,
-    pub reason: Reason,
+    pub edge: Edge,
     pub is_certain: bool,
 }
 
@@ -48,187 +61,30 @@ impl Nodes {
     }
 }
 
-#[derive(Default)]
+/// All its lists are ascending.
 pub struct Causes {
-    /// Ranks that wait for nobody.
+    /// Ranks that wait for nobody, and those of them that another is known to wait for.
     pub roots: Vec<RankId>,
-    /// Ranks that wait for each other, and for no other such set. Both are ascending.
+    pub sure_roots: Vec<RankId>,
+    /// Ranks that wait for each other, and for no other such set.
+    pub knots: Vec<Vec<RankId>>,
+    /// Ranks that wait for each other by edges that are known.
     pub cycles: Vec<Vec<RankId>>,
 }
 
 pub struct WaitGraph {
-    graph: DiGraph<Needs, Reason>,
-    ranks: usize,
+    pub(crate) graph: DiGraph<Needs, Edge>,
+    pub(crate) ranks: usize,
     /// The ranks that are in another collective than most members.
-    odd: Vec<bool>,
+    pub(crate) odd: Vec<bool>,
+    pub(crate) has_all_partners: Vec<bool>,
 }
 
-fn node(rank: RankId) -> NodeIndex {
+pub fn node(rank: RankId) -> NodeIndex {
     NodeIndex::new(rank.index())
 }
 
-struct Builder<'a> {
-    ranks: &'a Ranks<'a>,
-    graph: DiGraph<Needs, Reason>,
-    /// With how many collectives each has entered, in order of that.
-    members: HashMap<CommId, Vec<(u64, RankId)>>,
-    /// For each count that a member has, the set of those that have at most that.
-    behind: HashMap<(CommId, Needs), Vec<(u64, NodeIndex)>>,
-}
-
-impl Builder<'_> {
-    fn set(
-        &mut self,
-        needs: Needs,
-        members: impl IntoIterator<Item = NodeIndex>,
-    ) -> Option<NodeIndex> {
-        let mut set = None;
-        for member in members {
-            let set = *set.get_or_insert_with(|| self.graph.add_node(needs));
-            self.graph.add_edge(set, member, Reason::Member);
-        }
-        set
-    }
-
-    /// The members that have not entered the collective with this number, if there are any.
-    fn members_before(&mut self, comm: CommId, number: u64, needs: Needs) -> Option<NodeIndex> {
-        if !self.behind.contains_key(&(comm, needs)) {
-            let (members, mut sets) = (self.members.get(&comm)?.clone(), Vec::new());
-            for alike in members.chunk_by(|a, b| a.0 == b.0) {
-                let earlier = sets.last().map(|&(_, set)| set);
-                let set = self.set(needs, alike.iter().map(|it| node(it.1)).chain(earlier))?;
-                sets.push((alike[0].0, set));
-            }
-            self.behind.insert((comm, needs), sets);
-        }
-        let sets = &self.behind[&(comm, needs)];
-        Some(sets[..sets.partition_point(|set| set.0 < number)].last()?.1)
-    }
-
-    /// Whom a need waits for, unless it has been met.
-    fn lacking(&mut self, need: &Need) -> Option<NodeIndex> {
-        match (need.rank, need.counter) {
-            (Some(rank), counter) => {
-                let count = self.ranks.report(rank).map_or(0, |report| report.count(counter));
-                let is_lacking = count < need.count || need.count == Need::WILDCARD;
-                (rank.index() < self.ranks.all().len() && is_lacking).then(|| node(rank))
-            }
-            (None, Counter::Collectives(comm)) => self.members_before(
-                comm,
-                need.count,
-                if need.is_certain { Needs::All } else { Needs::Any },
-            ),
-            (None, _) => None,
-        }
-    }
-
-    /// If some needs are certain, the rank waits for all of those. Of the rest, one at least holds it.
-    fn add_needs(&mut self, rank: RankId, report: &RankReport) {
-        let ranks = self.ranks;
-        let doubted = |need: &Need| {
-            let other = need.rank.and_then(|rank| ranks.report(rank));
-            let may_be_met = other.is_some_and(|other| other.may_undercount(need.counter));
-            Need { is_certain: need.is_certain && !may_be_met, ..*need }
-        };
-        let lacking =
-            report.needs.iter().filter_map(|need| Some((doubted(need), self.lacking(need)?)));
-        let mut lacking = Vec::from_iter(lacking);
-        if !report.needs_any && lacking.iter().any(|(need, _)| need.is_certain) {
-            lacking.retain(|(need, _)| need.is_certain);
-            self.graph[node(rank)] = Needs::All;
-        }
-        for (need, target) in lacking {
-            self.graph.add_edge(node(rank), target, Reason::Lacks(need));
-        }
-    }
-
-    /// Members that are in different calls, or name different roots, wait for each other.
-    /// Returns the ranks that differ from most.
-    fn add_mismatches(&mut self) -> Vec<bool> {
-        let (mut calls, mut odd) =
-            (BTreeMap::<_, BTreeMap<_, Vec<_>>>::new(), vec![false; self.ranks.all().len()]);
-        for rank in self.ranks.all() {
-            if let Some(RankReport { entered: Some(it), call, .. }) = self.ranks.waiting(rank) {
-                calls
-                    .entry((it.comm, it.number))
-                    .or_default()
-                    .entry((call, it.root))
-                    .or_default()
-                    .push(rank);
-            }
-        }
-        for mut groups in calls.into_values().map(|it| Vec::from_iter(it.into_values())) {
-            groups.sort_by_key(|group| std::cmp::Reverse(group.len()));
-            let [most, rest @ ..] = &groups[..] else { continue };
-            let Some(others) = self.set(Needs::All, rest.iter().flatten().copied().map(node))
-            else {
-                continue;
-            };
-            let edges = most.iter().map(|&rank| (rank, others));
-            for (rank, target) in
-                edges.chain(rest.iter().flatten().map(|&rank| (rank, node(most[0]))))
-            {
-                self.graph.add_edge(node(rank), target, Reason::Mismatch);
-                odd[rank.index()] = target != others && most.len() > rest[0].len();
-            }
-        }
-        odd
-    }
-
-    /// A transfer, a lock or a collective may still need a rank that is not making calls.
-    fn add_lack_of_progress(&mut self) {
-        let ranks = self.ranks;
-        let cannot_call = |rank| {
-            ranks.waiting(rank).is_none() && (ranks.has_left_early(rank) || ranks.is_frozen(rank))
-        };
-        let is_outside = |rank| ranks.report(rank).is_some_and(|it| it.doing == Doing::OutsideMpi);
-        let is_absent = |rank| cannot_call(rank) || is_outside(rank) && ranks.lasted(rank) >= LEAST;
-        let unable = self.set(Needs::Any, ranks.all().filter(|&rank| cannot_call(rank)).map(node));
-        let absent = self.set(Needs::Any, ranks.all().filter(|&rank| is_absent(rank)).map(node));
-        for rank in ranks.all() {
-            let Some(report) = ranks.waiting(rank) else { continue };
-            if self.graph.neighbors(node(rank)).next().is_some() || ranks.has_left_early(rank) {
-                continue;
-            }
-            let partners = report.needs.iter().filter_map(|need| need.rank);
-            let partners = partners.filter(|&it| it.index() < ranks.all().len() && is_absent(it));
-            let mut targets = Vec::from_iter(partners.map(node));
-            if targets.is_empty() {
-                // A file system needs no rank.
-                targets.extend(match report.call.starts_with("MPI_File_") {
-                    true => unable.filter(|_| !report.needs.is_empty()),
-                    false => absent,
-                });
-            }
-            for target in targets {
-                self.graph.add_edge(node(rank), target, Reason::Progress);
-            }
-        }
-    }
-}
-
 impl WaitGraph {
-    pub fn new(ranks: &Ranks) -> Self {
-        let (mut graph, mut members) = (DiGraph::new(), HashMap::<_, Vec<_>>::new());
-        for rank in ranks.all() {
-            graph.add_node(Needs::Any);
-            let unknown = [(Counter::Collectives(CommId::WORLD), 0)];
-            for &(counter, count) in ranks.report(rank).map_or(&unknown[..], |it| &it.counts) {
-                if let Counter::Collectives(comm) = counter {
-                    members.entry(comm).or_default().push((count, rank));
-                }
-            }
-        }
-        members.values_mut().for_each(|members| members.sort_unstable());
-        let mut builder = Builder { ranks, graph, members, behind: HashMap::new() };
-        for rank in ranks.all() {
-            ranks.waiting(rank).inspect(|report| builder.add_needs(rank, report));
-        }
-        let odd = builder.add_mismatches();
-        builder.add_lack_of_progress();
-        Self { graph: builder.graph, ranks: ranks.all().len(), odd }
-    }
-
     fn rank(&self, node: NodeIndex) -> Option<RankId> {
         (node.index() < self.ranks).then(|| RankId(node.index() as u32))
     }
@@ -237,10 +93,15 @@ impl WaitGraph {
         self.graph.neighbors(node(rank)).next().is_some()
     }
 
-    /// The nearest rank at the end of this one's waits, if they have an end.
+    /// The nearest rank at the end of this one's known waits, if they have an end.
     pub fn awaited_by(&self, rank: RankId) -> Option<RankId> {
-        let (reached, _) = self.search([node(rank)], Outgoing, |_, _| true);
+        let (reached, _) = self.search([node(rank)], (Outgoing, Basis::Known), |_, _| true);
         reached.into_iter().skip(1).filter_map(|it| self.rank(it)).find(|&it| !self.waits(it))
+    }
+
+    /// Whether it is in a collective which all members have entered.
+    pub fn has_all_partners(&self, rank: RankId) -> bool {
+        self.has_all_partners[rank.index()]
     }
 
     pub fn is_odd(&self, rank: RankId) -> bool {
@@ -267,12 +128,12 @@ impl WaitGraph {
         Nodes(lacking.into_iter().map(|count| count == 0).collect())
     }
 
-    /// The nodes that are reached from `starts` by edges that `may_take`, each with the edge that
-    /// reached it, and nearest first. A set of ranks adds no distance.
+    /// The nodes that are reached from `starts` by edges that are no worse than `worst` and that it
+    /// `may_take`, each with the edge that reached it, and nearest first. A set of ranks adds no distance.
     fn search(
         &self,
         starts: impl IntoIterator<Item = NodeIndex>,
-        direction: Direction,
+        (direction, worst): (Direction, Basis),
         may_take: impl Fn(NodeIndex, NodeIndex) -> bool,
     ) -> (Vec<NodeIndex>, Vec<Option<EdgeIndex>>) {
         let count = self.graph.node_count();
@@ -282,6 +143,7 @@ impl WaitGraph {
         while let Some(at) = queue.pop_front() {
             order.push(at);
             let mut edges = Vec::from_iter(self.graph.edges_directed(at, direction));
+            edges.retain(|edge| edge.weight().basis <= worst);
             edges.reverse();
             for edge in edges.into_iter().filter(|edge| may_take(edge.source(), edge.target())) {
                 let next = if direction == Outgoing { edge.target() } else { edge.source() };
@@ -310,43 +172,66 @@ impl WaitGraph {
         let holds = |from: NodeIndex, to: NodeIndex| {
             !goes_on.0[to.index()] && (hopeful[to.index()] || !hopeful[from.index()])
         };
-        let (reached, _) = self.search(held.iter().copied().map(node), Outgoing, holds);
-        let roots =
-            reached.iter().filter_map(|&it| self.rank(it)).filter(|&rank| !self.waits(rank));
-        let mut causes = Causes { roots: roots.collect(), cycles: Vec::new() };
-        causes.roots.sort_unstable();
+        let starts = held.iter().copied().map(node);
+        let (reached, _) = self.search(starts, (Outgoing, Basis::Possible), holds);
+        let roots_among = |nodes: &[NodeIndex]| {
+            let ranks = nodes.iter().filter_map(|&it| self.rank(it));
+            let mut roots = Vec::from_iter(ranks.filter(|&rank| !self.waits(rank)));
+            roots.sort_unstable();
+            roots
+        };
+        let waiting = reached.iter().filter(|&&it| self.rank(it).is_some_and(|it| self.waits(it)));
+        let (surely, _) = self.search(waiting.copied(), (Outgoing, Basis::Known), holds);
 
         let mut is_blocked = vec![false; self.graph.node_count()];
         reached.iter().for_each(|node| is_blocked[node.index()] = !hopeful[node.index()]);
-        let blocked =
-            self.graph.filter_map(|at, _| is_blocked[at.index()].then_some(at), |_, _| Some(()));
-        let mut component = vec![0; blocked.node_count()];
-        // Each component comes after all that it reaches.
-        for (number, nodes) in (1..).zip(kosaraju_scc(&blocked)) {
+        let knots = self.components(&is_blocked, Basis::Possible, true);
+        let mut is_in_knot = vec![false; self.graph.node_count()];
+        knots.iter().flatten().for_each(|node| is_in_knot[node.index()] = true);
+        let mut cycles = self.components(&is_in_knot, Basis::Wildcard, true);
+        if cycles.is_empty() {
+            cycles = self.components(&is_blocked, Basis::Known, false);
+        }
+        let [knots, cycles] = [knots, cycles].map(|sets| {
+            let ranks =
+                |set: Vec<_>| Vec::from_iter(set.into_iter().filter_map(|it| self.rank(it)));
+            let mut sets = Vec::from_iter(sets.into_iter().map(ranks));
+            sets.iter_mut().for_each(|set| set.sort_unstable());
+            sets.sort_unstable();
+            sets
+        });
+        Causes { roots: roots_among(&reached), sure_roots: roots_among(&surely), knots, cycles }
+    }
+
+    /// The sets of the nodes `among` that reach each other by edges no worse than `worst`. If they
+    /// must be `closed`, no such edge leads out of one.
+    fn components(&self, among: &[bool], worst: Basis, closed: bool) -> Vec<Vec<NodeIndex>> {
+        let part = self.graph.filter_map(
+            |at, _| among[at.index()].then_some(at),
+            |_, edge| (edge.basis <= worst).then_some(()),
+        );
+        let (mut component, mut found) = (vec![0; part.node_count()], Vec::new());
+        for (number, nodes) in (1..).zip(kosaraju_scc(&part)) {
             nodes.iter().for_each(|node| component[node.index()] = number);
-            let mut next = nodes.iter().flat_map(|&node| blocked.neighbors(node)).peekable();
-            if next.peek().is_some() && next.all(|node| component[node.index()] == number) {
-                let mut cycle =
-                    Vec::from_iter(nodes.iter().filter_map(|&it| self.rank(blocked[it])));
-                cycle.sort_unstable();
-                causes.cycles.push(cycle);
+            let next = || nodes.iter().flat_map(|&node| part.neighbors(node));
+            let is_within = |node: NodeIndex| component[node.index()] == number;
+            if next().any(is_within) && (!closed || next().all(is_within)) {
+                found.push(nodes.iter().map(|&node| part[node]).collect());
             }
         }
-        causes.cycles.sort_unstable();
-        causes
+        found
     }
 
     /// Those of a cycle's ranks that another waits for in particular, and not by a wildcard.
     pub fn named_within(&self, cycle: &[RankId]) -> Vec<RankId> {
-        let is_wildcard = |reason: &Reason| {
-            matches!(reason, Reason::Lacks(Need { rank: None, count: Need::WILDCARD, .. }))
-        };
         let edges = cycle.iter().flat_map(|&rank| self.graph.edges(node(rank)));
-        let mut targets =
-            Vec::from_iter(edges.filter(|it| !is_wildcard(it.weight())).map(|it| it.target()));
+        let mut targets = Vec::from_iter(
+            edges.filter(|it| it.weight().basis == Basis::Known).map(|it| it.target()),
+        );
         targets.sort_unstable();
         targets.dedup();
-        let (named, _) = self.search(targets, Outgoing, |from, _| self.rank(from).is_none());
+        let (named, _) =
+            self.search(targets, (Outgoing, Basis::Known), |from, _| self.rank(from).is_none());
         let mut named = Vec::from_iter(named.into_iter().filter_map(|node| self.rank(node)));
         named.retain(|rank| cycle.binary_search(rank).is_ok());
         named.sort_unstable();
@@ -357,32 +242,41 @@ impl WaitGraph {
         &self,
         ranks: &[RankId],
         goes_on: &Nodes,
+        worst: Basis,
     ) -> (Vec<NodeIndex>, Vec<Option<EdgeIndex>>) {
-        self.search(ranks.iter().copied().map(node), Incoming, |from, _| !goes_on.0[from.index()])
+        self.search(ranks.iter().copied().map(node), (Incoming, worst), |from, _| {
+            !goes_on.0[from.index()]
+        })
     }
 
     pub fn count_waiting_for(&self, ranks: &[RankId], goes_on: &Nodes) -> u32 {
-        let (reached, _) = self.search_back(ranks, goes_on);
+        let (reached, _) = self.search_back(ranks, goes_on, Basis::Possible);
         (reached.into_iter().filter_map(|node| self.rank(node)).count() - ranks.len()) as u32
     }
 
-    /// The shortest way to `rank`, from the rank that is farthest from it.
+    /// The shortest way to `rank`, from the rank that is farthest from it. It has possible edges
+    /// only if no other leads there.
     pub fn longest_way_to(&self, rank: RankId, goes_on: &Nodes) -> Vec<Link> {
-        let (order, by) = self.search_back(&[rank], goes_on);
-        let farthest = order.into_iter().rfind(|&node| self.rank(node).is_some());
-        self.links(self.way_on(farthest.unwrap_or(node(rank)), &by))
+        let way = |worst| {
+            let (order, by) = self.search_back(&[rank], goes_on, worst);
+            let farthest = order.into_iter().rfind(|&node| self.rank(node).is_some());
+            self.links(self.way_on(farthest.unwrap_or(node(rank)), &by))
+        };
+        Some(way(Basis::Wildcard))
+            .filter(|it| !it.is_empty())
+            .unwrap_or_else(|| way(Basis::Possible))
     }
 
     /// A short cycle from `rank` back to it, through another rank if there is one.
     pub fn cycle_through(&self, rank: RankId, goes_on: &Nodes) -> Vec<Link> {
-        let (_, back) = self.search_back(&[rank], goes_on);
-        let (order, forth) =
-            self.search([node(rank)], Outgoing, |_, to| back[to.index()].is_some());
+        let (_, back) = self.search_back(&[rank], goes_on, Basis::Wildcard);
+        let (order, forth) = self
+            .search([node(rank)], (Outgoing, Basis::Wildcard), |_, to| back[to.index()].is_some());
         let Some(&other) = order.iter().skip(1).find(|&&node| self.rank(node).is_some()) else {
-            let link = |edge: petgraph::graph::EdgeReference<Reason>| Link {
+            let link = |edge: petgraph::graph::EdgeReference<Edge>| Link {
                 from: rank,
                 to: rank,
-                reason: *edge.weight(),
+                edge: *edge.weight(),
                 is_certain: true,
             };
             return self.graph.edges(node(rank)).map(link).take(1).collect();
@@ -408,9 +302,14 @@ impl WaitGraph {
     fn links(&self, way: impl Iterator<Item = EdgeIndex>) -> Vec<Link> {
         let mut links = Vec::<Link>::new();
         for (edge, (from, to)) in way.filter_map(|it| Some((it, self.graph.edge_endpoints(it)?))) {
-            let reason = self.graph[edge];
+            let edge = self.graph[edge];
             if let Some(from) = self.rank(from) {
-                links.push(Link { from, to: from, reason, is_certain: reason != Reason::Progress });
+                links.push(Link {
+                    from,
+                    to: from,
+                    edge,
+                    is_certain: edge.basis != Basis::Possible,
+                });
             }
             let link = links.last_mut().expect("a way starts at a rank");
             link.to = self.rank(to).unwrap_or(link.to);

@@ -6,12 +6,13 @@ use ripplecast_wire::{Hang, HangLink, RankPlace, RankState};
 
 use crate::LEAST;
 use crate::ranks::Ranks;
-use crate::waits::{Link, Reason, WaitGraph};
+use crate::waits::{Basis, Edge, Link, Nodes, Reason, WaitGraph};
 
 /// Ranks that one signal ends die within this of each other.
 const TOGETHER: Nanos = Nanos(300_000_000);
 /// A deadlock's sentence names so many of its waits.
 const NAMED_LINKS: usize = 3;
+const MOST_PLACES: usize = 16;
 
 fn names(ranks: &[RankId]) -> String {
     words::ranks(ranks.iter().map(|rank| rank.0))
@@ -52,6 +53,7 @@ fn thread_state(report: &RankReport) -> &'static str {
     match (report.off_cpu, report.doing) {
         (Some(OffCpu::Stopped), _) => ", stopped by a signal or a debugger",
         (Some(OffCpu::Io), _) => ", waiting for a disk",
+        (Some(OffCpu::Sleeping), Doing::OutsideMpi) if report.may_work => ", running other threads",
         (Some(OffCpu::Sleeping), Doing::OutsideMpi) => ", asleep",
         (None, Doing::OutsideMpi) => ", running",
         _ => "",
@@ -68,7 +70,12 @@ fn history(report: &RankReport) -> String {
     }
 }
 
-pub fn place(ranks: &Ranks, rank: RankId) -> RankPlace {
+/// Where the first of them are.
+pub fn places(ranks: &Ranks, all: &[RankId]) -> Vec<RankPlace> {
+    all.iter().take(MOST_PLACES).map(|&rank| place(ranks, rank)).collect()
+}
+
+fn place(ranks: &Ranks, rank: RankId) -> RankPlace {
     let (state, for_ns, report) = (ranks.state(rank), ranks.standstill(rank), ranks.report(rank));
     let text = report.map_or(format!("rank {rank} has left no report"), |report| {
         let (location, lasted, span) = (location(report), time(report.lasted), time(for_ns));
@@ -101,12 +108,15 @@ pub fn place(ranks: &Ranks, rank: RankId) -> RankPlace {
 }
 
 pub fn link(ranks: &Ranks, link: &Link) -> HangLink {
-    let &Link { from, to, reason, is_certain } = link;
+    let &Link { from, to, edge: Edge { reason, basis }, is_certain } = link;
     let own = ranks.report(from).expect("a rank waits only by its report");
     let tag = |need: Need| need.tag.map_or(String::new(), |tag| format!(" with tag {tag}"));
     let what = match reason {
         Reason::Lacks(need @ Need { rank: None, count: Need::WILDCARD, .. }) => {
             format!("for a message{} from any rank, such as {to}", tag(need))
+        }
+        Reason::Lacks(Need { counter: Counter::Sends(_, Counter::CALL_LANES..), .. }) => {
+            format!("for rank {to} to make the matching call")
         }
         Reason::Lacks(
             need @ (Need { counter: Counter::Sends(..), .. } | Need { count: Need::WILDCARD, .. }),
@@ -121,14 +131,15 @@ pub fn link(ranks: &Ranks, link: &Link) -> HangLink {
             Some(other) => format!("for rank {to}, which has called {} in its place", other.call),
             None => format!("for rank {to}, which names another root"),
         },
-        Reason::Progress => format!("perhaps for rank {to} to make a call"),
+        Reason::Progress => format!("for rank {to} to make a call"),
     };
+    let what = if basis == Basis::Possible { format!("perhaps {what}") } else { what };
     let text = format!("Rank {from} has waited {} {what} ({})", time(own.lasted), location(own));
     HangLink { text, place: place(ranks, from), waits_for: to, is_certain }
 }
 
 /// `cycle` has the ranks that stand out in the first cycle, if there is one.
-pub fn hang(ranks: &Ranks, hang: &Hang, cycle: Option<&[RankId]>) -> String {
+pub fn hang(ranks: &Ranks, graph: &WaitGraph, hang: &Hang, cycle: Option<&[RankId]>) -> String {
     let (first, mut sentences) = (&hang.places[0], Vec::new());
     if hang.is_deadlock {
         let named = hang.chain.iter().take(NAMED_LINKS).map(|link| link.text.as_str());
@@ -142,10 +153,7 @@ pub fn hang(ranks: &Ranks, hang: &Hang, cycle: Option<&[RankId]>) -> String {
         sentences.extend(report.filter(|report| report.doing != Doing::Finalized).map(history));
         if cycle.is_some() {
             sentences.push("Either it is at work meanwhile, or this is a deadlock".into());
-        } else if report
-            .is_some_and(|report| report.doing != Doing::OutsideMpi && !report.needs.is_empty())
-            && !ranks.is_frozen(first.rank)
-        {
+        } else if graph.has_all_partners(first.rank) {
             sentences.push("Its partners have all come".into());
         }
     }
@@ -169,6 +177,65 @@ pub fn hang(ranks: &Ranks, hang: &Hang, cycle: Option<&[RankId]>) -> String {
     sentences.join(". ")
 }
 
+/// For a standstill whose cause the reports do not show. `hang` still has the ranks at which it was found.
+pub fn unknown_cause(ranks: &Ranks, goes_on: &Nodes, hang: &Hang) -> String {
+    use RankState::*;
+    let those = |states: &[RankState]| {
+        let stands = |&rank: &RankId| !goes_on.has(rank) || ranks.state(rank) == Silent;
+        Vec::from_iter(ranks.all().filter(stands).filter(|&it| states.contains(&ranks.state(it))))
+    };
+    let mut sentences = vec![hang.places[0].text.clone()];
+    sentences.push("It is not known which rank holds the job up".into());
+    for (what, states) in [
+        ("Waiting in MPI", &[InCall, Polling][..]),
+        ("Standing outside MPI", &[OutsideMpi]),
+        ("In MPI_Finalize", &[Finalized]),
+        ("Dead", &[Died]),
+        ("Not heard from", &[Silent]),
+    ] {
+        let all = those(states);
+        sentences.extend((!all.is_empty()).then(|| format!("{what}: {}", names(&all))));
+    }
+    sentences.join(". ")
+}
+
+pub fn going_on(advancing: &[RankId]) -> String {
+    let verb = if advancing.len() == 1 { "is" } else { "are" };
+    format!(". {} {verb} not held up", capital(names(advancing)))
+}
+
+pub fn all_at_work(ranks: &Ranks, Hang { places, for_ns, .. }: Hang) -> Hang {
+    let mut sentences = vec![places[0].text.clone()];
+    sentences.extend(ranks.report(places[0].rank).map(history));
+    sentences.push(
+        "No rank waits for a particular one, so this is either long work or an endless loop".into(),
+    );
+    Hang { text: sentences.join(". "), for_ns, places, ..Hang::default() }
+}
+
+/// `wait` is a rank that has waited for long, and the one at the end of its waits.
+pub fn busy_without_steps(
+    ranks: &Ranks,
+    all: &[RankId],
+    busy: &[RankId],
+    wait: Option<(RankId, RankId)>,
+    for_ns: Nanos,
+) -> Option<Hang> {
+    let (places, mut sentences) = (places(ranks, all), Vec::new());
+    let longest = all.iter().filter_map(|&rank| ranks.stride(rank)).map(|it| it.longest).max();
+    sentences.extend(longest.map(time).map(|longest| {
+        format!("No step has begun for {}, and the longest had taken {longest}", time(for_ns))
+    }));
+    sentences.extend(wait.map(|(waiter, awaited)| {
+        format!("Rank {waiter} has waited {} for rank {awaited}", time(ranks.lasted(waiter)))
+    }));
+    sentences.push(places.first()?.text.clone());
+    sentences.extend(busy.first().map(|_| {
+        format!("Calls still end on {}, so this is either a livelock or a long phase", names(busy))
+    }));
+    Some(Hang { text: sentences.join(". "), for_ns, places, ..Hang::default() })
+}
+
 pub fn died_first(ranks: &Ranks) -> Option<String> {
     let has_died =
         |report: &RankReport| report.next_by.is_none() && report.doing != Doing::Finalized;
@@ -183,12 +250,7 @@ pub fn died_first(ranks: &Ranks) -> Option<String> {
 }
 
 /// `waiters` are the ranks that have waited for long.
-pub fn notes(
-    ranks: &Ranks,
-    graph: &WaitGraph,
-    waiters: &[RankId],
-    hang: Option<&Hang>,
-) -> Vec<String> {
+pub fn notes(ranks: &Ranks, waiters: &[RankId], hang: Option<&Hang>) -> Vec<String> {
     let is_new = |rank: &RankId| hang.is_none_or(|hang| hang.ranks.binary_search(rank).is_err());
     let those = |has: &dyn Fn(RankId) -> bool| {
         Vec::from_iter(ranks.all().filter(is_new).filter(|&it| has(it)))
@@ -226,16 +288,5 @@ pub fn notes(
         }
         None => format!("No hang was found: at their last reports, no rank had been at one place for {}.", time(LEAST)),
     });
-    // A heartbeat on another thread, or a livelock, keeps a rank making calls while all wait for it.
-    let busy = longest(waiters).and_then(|waiter| Some((waiter, graph.awaited_by(waiter)?)));
-    if let Some((waiter, busy)) = busy.filter(|it| ranks.lasted(it.1) < LEAST)
-        && let Some(report) = ranks.report(busy).filter(|_| !ranks.has_left_early(busy))
-    {
-        notes.push(format!(
-            "Rank {waiter} had waited {} for rank {busy}, which was still making calls on some thread. It was last {}.",
-            time(ranks.lasted(waiter)),
-            location(report)
-        ));
-    }
     notes
 }

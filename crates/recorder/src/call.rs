@@ -11,7 +11,7 @@ use crate::stack::Stacks;
 use crate::table::Family;
 use crate::usage::Meter;
 use crate::wire::{LONG_EVENT_NS, READ_EVERY_NS, Slot, mode, record, verb};
-use crate::{collectives, communicators, point, session, sys, world};
+use crate::{collectives, communicators, meetings, point, session, sys, world};
 
 const RECENT_SITES: usize = 256;
 
@@ -20,7 +20,7 @@ pub struct Scratch {
     clock: Clock,
     meter: Meter,
     /// Known from the first reading of the meter.
-    thread: u32,
+    pub thread: u32,
     pub slot: Option<&'static Slot>,
     /// The callers, entries and numbers of the sites that it has used last, by a hash of the caller.
     sites: Option<Box<[(Word, Word, u32); RECENT_SITES]>>,
@@ -225,6 +225,7 @@ impl Call<'_> {
                 Family::Cancel => point::cancel(self),
                 Family::Begin => communicators::split(self, true),
                 Family::End => communicators::split(self, false),
+                Family::Epoch(kind) => meetings::epoch(self, kind),
                 Family::Detach => {
                     self.run();
                     self.emit(verb::DETACH, mode::BLOCKING, 0);

@@ -9,8 +9,8 @@ use std::hash::{DefaultHasher, Hasher};
 
 use crate::call::Call;
 use crate::mpi::{Handle, Mpi, Query, out};
-use crate::wire::{ANY, mode, part, record, verb};
-use crate::{session, sys};
+use crate::wire::{ANY, meeting, mode, part, record, verb};
+use crate::{meetings, session, sys};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Origin {
@@ -26,20 +26,39 @@ pub enum Origin {
     Named(usize),
 }
 
-/// The world ranks of the group that `query` gives for `comm`; negative for another job's.
-pub unsafe fn world_ranks(mpi: &Mpi, query: Query, comm: Handle) -> Vec<u64> {
-    let (mut group, mut world) = (0, 0);
+/// Lends the group that `query` gives for `comm`.
+pub unsafe fn with_group<T>(
+    mpi: &Mpi,
+    query: Query,
+    comm: Handle,
+    borrow: impl FnOnce(Handle) -> T,
+) -> T {
+    let mut group = 0;
+    unsafe { query.call([comm as usize, out::<Handle>(&mut group)]) };
+    let result = borrow(group);
+    unsafe { mpi.group_free.call([out(&mut group)]) };
+    result
+}
+
+pub unsafe fn translate(mpi: &Mpi, from: Handle, ranks: &[i32], to: Handle) -> Vec<i32> {
+    let (mut places, ranks_at) = (vec![0i32; ranks.len()], ranks.as_ptr() as usize);
+    let arguments = [from as usize, ranks.len(), ranks_at, to as usize, out(&mut places[..])];
+    unsafe { mpi.group_translate.call(arguments) };
+    places
+}
+
+/// The world ranks of a group; negative for another job's.
+pub unsafe fn group_in_world(mpi: &Mpi, group: Handle) -> Vec<i32> {
     unsafe {
-        query.call([comm as usize, out::<Handle>(&mut group)]);
-        mpi.comm_group.call([mpi.world as usize, out::<Handle>(&mut world)]);
-        let mut local: Vec<i32> = (0..mpi.group_size.number(group)).collect();
-        let mut ranks = vec![0i32; local.len()];
-        let (from, to) = (out(&mut local[..]), out(&mut ranks[..]));
-        mpi.group_translate.call([group as usize, ranks.len(), from, world as usize, to]);
-        mpi.group_free.call([out(&mut group)]);
-        mpi.group_free.call([out(&mut world)]);
-        ranks.into_iter().map(|rank| rank as u64).collect()
+        let all = Vec::from_iter(0..mpi.group_size.number(group));
+        with_group(mpi, mpi.comm_group, mpi.world, |world| translate(mpi, group, &all, world))
     }
+}
+
+/// The same for the group that `query` gives for `comm`.
+pub unsafe fn world_ranks(mpi: &Mpi, query: Query, comm: Handle) -> Vec<u64> {
+    let ranks = unsafe { with_group(mpi, query, comm, |group| group_in_world(mpi, group)) };
+    ranks.into_iter().map(|rank| rank as u64).collect()
 }
 
 unsafe fn tag(call: &Call, origin: Origin) -> u64 {
@@ -60,7 +79,19 @@ pub unsafe fn create(call: &mut Call, origin: Origin, position: usize) {
     let has_parent = matches!(origin, Origin::Copy | Origin::Parent | Origin::Group);
     let parent = if has_parent { call.handle(0) } else { mpi.no_comm };
     unsafe {
+        let meet =
+            |groups| meetings::of_groups(call, meeting::GROUP, parent, tag(call, origin), groups);
+        match origin {
+            Origin::Copy | Origin::Parent => {}
+            Origin::Members => meetings::of_leaders(call),
+            Origin::Group => meet(&[1]),
+            Origin::Named(1) => meet(&[0]),
+            Origin::Named(_) => meet(&[0, 2]),
+        }
         if call.run() {
+            if origin == Origin::Members {
+                call.joined(call.handle(0));
+            }
             let new = call.handle_at(position, 0);
             if new != mpi.no_comm {
                 let (mut words, mut local) = (vec![new, parent, tag(call, origin)], 0);

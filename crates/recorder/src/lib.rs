@@ -15,6 +15,7 @@ mod handover;
 mod link;
 mod linker;
 mod lock;
+mod meetings;
 mod mpi;
 mod options;
 mod point;

@@ -104,6 +104,8 @@ pub struct Mpi {
     pub own: Handle,
     pub no_comm: Handle,
     pub no_request: Handle,
+    pub no_group: Handle,
+    pub no_datatype: Handle,
     pub proc_null: i32,
     pub any_source: i32,
     pub in_place: usize,
@@ -164,6 +166,8 @@ impl Mpi {
             own: handle(c"ompi_mpi_comm_self", 0x4400_0001, 0x102),
             no_comm,
             no_request: handle(c"ompi_request_null", 0x2c00_0000, 0x180),
+            no_group: handle(c"ompi_mpi_group_null", 0x0800_0000, 0x108),
+            no_datatype: handle(c"ompi_mpi_datatype_null", 0x0c00_0000, 0x200),
             proc_null: pick([-2, -1, -3]),
             any_source: pick([-1, -2, -1]),
             in_place: pick([1, -1, 1]) as usize,
@@ -194,6 +198,12 @@ impl Mpi {
             dist_degrees: Query::named(c"PMPI_Dist_graph_neighbors_count")?,
             dist_neighbours: Query::named(c"PMPI_Dist_graph_neighbors")?,
         })
+    }
+
+    /// False for a handle about which MPI is sure to complain. `none` is the null handle of its kind.
+    pub fn may_be_valid(&self, handle: Handle, none: Handle) -> bool {
+        const MPICH_KIND: Handle = 0x3c00_0000;
+        ![0, none].contains(&handle) && (self.abi != Abi::Mpich || handle & MPICH_KIND == none)
     }
 
     /// A handle passed by value. Above a 32-bit one, the register holds anything.

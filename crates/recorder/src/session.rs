@@ -33,6 +33,8 @@ struct Session {
     rank: i32,
     /// The thread that started MPI.
     main_thread: u32,
+    /// Unlike its id, this tells the main thread without a system call.
+    main_pointer: usize,
     /// How many threads have been given a slot.
     threads: usize,
     /// Numbers by (caller, entry).
@@ -361,6 +363,7 @@ unsafe fn begin(link: Link, start_ns: impl FnOnce() -> u64) -> Result<(), String
         link,
         rank,
         main_thread,
+        main_pointer: sys::thread_pointer(),
         threads: 0,
         sites: HashMap::default(),
         stacks: HashMap::new(),
@@ -402,13 +405,13 @@ pub unsafe fn pcontrol(entry: &Entry, arguments: Arguments, now_ns: u64, stack: 
             _ => &[],
         };
         let name = &name[..name.len().min(200)];
-        let words = compose(
-            record::MARK,
-            level,
-            &[now_ns, u64::from(stack) << 32 | u64::from(value as u32)],
-            name,
-        );
-        with(|session| session.write(&words));
+        let number = u64::from(stack) << 32 | u64::from(value as u32);
+        let mut words = compose(record::MARK, level, &[now_ns, number], name);
+        with(|session| {
+            words[2] |=
+                if sys::thread_pointer() == session.main_pointer { 0 } else { mark::BESIDE };
+            session.write(&words)
+        });
         return 0;
     }
     unsafe { entry.call(arguments) }

@@ -1,11 +1,12 @@
 //! Shows the agent which call a thread is in, so that a call which never ends is known too.
 //!
 //! It is a few stores to memory that only this thread writes. The call has not been checked yet, so
-//! only arguments that are passed by value are read, and MPI is asked nothing.
+//! only arguments that are passed by value are read, and MPI is asked at most for a datatype's size.
 
 use std::sync::atomic::Ordering::{Relaxed, Release};
 
 use crate::call::Call;
+use crate::collectives::{Block, Layout};
 use crate::communicators::{Object, Origin};
 use crate::mpi::Handle;
 use crate::point::Which;
@@ -47,6 +48,29 @@ impl Filling {
             None => self.state |= slot::OVERFLOW,
         }
     }
+
+    #[inline(always)]
+    fn add_requests(&mut self, requests: &[Handle], none: Handle) {
+        if self.state & slot::OVERFLOW != 0 {
+            return;
+        }
+        for (at, &request) in requests.iter().enumerate().filter(|it| *it.1 != none) {
+            self.add(part::DONE, request, ANY, ANY);
+            if self.state & slot::OVERFLOW != 0 {
+                return self.spread(&requests[at..], none);
+            }
+        }
+    }
+
+    /// Gives half of a full slot to requests from all over the `rest`, so that more partners show.
+    #[cold]
+    fn spread(&mut self, rest: &[Handle], none: Handle) {
+        let places = self.slot.parts.len() / 2;
+        let chosen = rest.iter().step_by(rest.len().div_ceil(places) | 1).filter(|it| **it != none);
+        self.count -= chosen.clone().count();
+        self.polled = self.polled.min(self.count);
+        chosen.for_each(|&request| self.add(part::DONE, request, ANY, ANY));
+    }
 }
 
 impl Call<'_> {
@@ -67,11 +91,43 @@ impl Call<'_> {
         }
         if self.entry.mode == mode::BLOCKING {
             self.add_parts(&mut filling);
+            if self.mpi.is_concurrent && family.posts() {
+                slot.thread.store(self.scratch.thread.into(), Release);
+                slot.bytes.store(self.first_bytes().unwrap_or(slot::UNKNOWN_BYTES), Release);
+            }
         }
         slot.site.store(self.site, Relaxed);
         slot.last_ns.store(start_ns, Relaxed);
         slot.count.store(filling.count as u64, Relaxed);
         slot.state.store(filling.state | slot::IN_CALL, Release);
+    }
+
+    /// The size of the send or the collective, if arguments that count on every rank give it.
+    #[inline(always)]
+    fn first_bytes(&self) -> Option<u64> {
+        let block = match self.family {
+            Family::Send(_) | Family::Sendrecv { .. } => Block::Same(1, 2),
+            Family::Collective(layout) if layout.is_rooted() && self.int(layout.comm - 1) < 0 => {
+                return None;
+            }
+            Family::Collective(&Layout { in_place: Some((buffer, block)), .. })
+                if self.arguments[buffer] == self.mpi.in_place =>
+            {
+                block
+            }
+            Family::Collective(layout) => layout.block,
+            Family::Sync { .. } | Family::NewComm(Origin::Copy | Origin::Parent, _) => Block::Empty,
+            _ => return None,
+        };
+        match block {
+            Block::Empty => Some(0),
+            Block::Same(count, datatype) => {
+                let may_ask = self.mpi.may_be_valid(self.handle(datatype), self.mpi.no_datatype);
+                // SAFETY: the positions are those of the function's signature.
+                may_ask.then(|| unsafe { self.bytes(count, datatype) })
+            }
+            Block::Each(..) | Block::EachTyped(..) => None,
+        }
     }
 
     /// The tag is the argument after the peer.
@@ -96,14 +152,7 @@ impl Call<'_> {
             }
             Family::Complete(which, _) => {
                 filling.state |= if let Which::Any | Which::Some = which { slot::ANY } else { 0 };
-                for &request in &self.scratch.requests {
-                    if filling.state & slot::OVERFLOW != 0 {
-                        break;
-                    } else if request != self.mpi.no_request {
-                        filling.add(part::DONE, request, ANY, ANY);
-                    }
-                }
-                return;
+                return filling.add_requests(&self.scratch.requests, self.mpi.no_request);
             }
             Family::Collective(layout) => {
                 let root = if layout.is_rooted() { self.int(layout.comm - 1) } else { ANY };
@@ -111,6 +160,13 @@ impl Call<'_> {
             }
             Family::Neighbours(layout) => (part::NEIGHBOUR_RECV, self.handle(layout.comm), ANY),
             Family::NewComm(Origin::Copy | Origin::Parent, _) => (part::SYNC, self.handle(0), ANY),
+            Family::NewComm(Origin::Members, _) => {
+                filling.add(part::SYNC, self.handle(0), ANY, 0);
+                (part::MEETING, sys::thread_pointer() as Handle, ANY)
+            }
+            Family::NewComm(..) | Family::Epoch(_) => {
+                (part::MEETING, sys::thread_pointer() as Handle, ANY)
+            }
             Family::Open { comm, .. } => (part::SYNC, self.handle(comm), ANY),
             Family::Sync { object: Object::File, .. } | Family::Begin => {
                 (part::SYNC, self.arguments[0] as Handle, ANY)

@@ -12,7 +12,7 @@ use crate::communicators::Origin;
 use crate::entry::{Binding, Entry, enter};
 use crate::point::Which;
 use crate::stubs::{entry, functions};
-use crate::wire::{mode, part};
+use crate::wire::{meeting, mode, part};
 
 /// Functions that are recorded in the same way.
 #[derive(Clone, Copy)]
@@ -60,6 +60,8 @@ pub enum Family {
     Begin,
     End,
     Detach,
+    /// With its kind of [`meeting`].
+    Epoch(u32),
     /// With the position of its request, if it makes one.
     Unmodelled(usize),
 }
@@ -309,10 +311,10 @@ pub static MPI_3: &[&[&Entry]] = functions! {
     Rget_accumulate rget_accumulate IMMEDIATE large => Unmodelled(12);
     Fetch_and_op fetch_and_op BLOCKING => Unmodelled(0);
     Compare_and_swap compare_and_swap BLOCKING => Unmodelled(0);
-    Win_start win_start BLOCKING => Unmodelled(0);
-    Win_complete win_complete BLOCKING => Unmodelled(0);
-    Win_post win_post BLOCKING => Unmodelled(0);
-    Win_wait win_wait BLOCKING => Unmodelled(0);
+    Win_start win_start BLOCKING => Epoch(meeting::START);
+    Win_complete win_complete BLOCKING => Epoch(meeting::COMPLETE);
+    Win_post win_post BLOCKING => Epoch(meeting::POST);
+    Win_wait win_wait BLOCKING => Epoch(meeting::WAIT);
     Win_test win_test BLOCKING => Unmodelled(0);
     Win_lock win_lock BLOCKING => Unmodelled(0);
     Win_lock_all win_lock_all BLOCKING => Unmodelled(0);

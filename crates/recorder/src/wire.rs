@@ -4,7 +4,7 @@
 
 use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 
-pub const VERSION: u64 = 8;
+pub const VERSION: u64 = 9;
 /// 4 MiB, or about 65,000 calls.
 pub const RING_WORDS: usize = 1 << 19;
 /// About 500 calls. An agent gets through fewer than this too quickly for a rank to notice.
@@ -61,7 +61,11 @@ pub struct Slot {
     /// The call's parts as far as its arguments tell them, or those of all the run's polls.
     /// `DONE` stands for a request that it waits for.
     pub count: AtomicU64,
-    pub parts: [[AtomicU64; 3]; 41],
+    pub parts: [[AtomicU64; 3]; 40],
+    /// If threads may call MPI at once: its own, and the size of its call's first part.
+    pub thread: AtomicU64,
+    pub bytes: AtomicU64,
+    pub _rest_of_line: u64,
 }
 
 pub mod slot {
@@ -71,6 +75,7 @@ pub mod slot {
     pub const ANY: u32 = 4;
     /// It has more parts than fit.
     pub const OVERFLOW: u32 = 8;
+    pub const UNKNOWN_BYTES: u64 = u64::MAX;
 }
 
 pub mod stage {
@@ -118,6 +123,24 @@ pub mod record {
     pub const FILE_BYTES: u8 = 14;
     /// Threads may call MPI at once.
     pub const CONCURRENT: u8 = 15;
+    /// `aux` is a [`super::meeting`]. The thread's own number, a handle, a tag, then world ranks.
+    /// It comes before its call.
+    pub const MEETING: u8 = 16;
+}
+
+/// Calls that wait for some of a communicator's members.
+pub mod meeting {
+    /// A group makes a communicator. The handle is that of the parent, if there is one.
+    pub const GROUP: u32 = 0;
+    /// `MPI_Intercomm_create`. For ranks it has the local leader, the leaders' communicator and the other leader.
+    pub const LEADERS: u32 = 1;
+    // The handle is a window.
+    pub const POST: u32 = 2;
+    pub const START: u32 = 3;
+    pub const WAIT: u32 = 4;
+    pub const COMPLETE: u32 = 5;
+    /// It comes after that call.
+    pub const COMPLETED: u32 = 6;
 }
 
 /// Tells builds of a file apart, given its program headers and then its notes, with any build id.
@@ -265,6 +288,8 @@ pub mod part {
     pub const SPARSE_ALLTOALL: u8 = 24;
     pub const FROM: u8 = 25;
     pub const TO: u8 = 26;
+    /// Only in a slot: the last `MEETING` of the thread whose number is the handle.
+    pub const MEETING: u8 = 27;
 }
 
 /// The most `FROM` and `TO` parts that a trace keeps for one call.
@@ -292,6 +317,8 @@ pub const NOT_SKIPPED: i32 = 3;
 /// because some read a second argument.
 #[allow(dead_code, reason = "the library passes most levels on without looking")]
 pub mod mark {
+    /// Set beside the number of a mark that another thread than the main one has made.
+    pub const BESIDE: u64 = 1 << 48;
     pub const NEXT_STEP: u32 = 7001;
     pub const STEP: u32 = 7002;
     pub const STEPS_END: u32 = 7003;

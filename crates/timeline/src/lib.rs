@@ -285,6 +285,11 @@ impl<O: Output> Timeline<O> {
         self.insert_early(Early { at, posts: Posts::Unknown });
     }
 
+    /// Whether later events have been written beyond a call that was announced at `start`, and has not ended.
+    pub fn keeps_place(&self, start: Nanos) -> bool {
+        self.reserved.iter().any(|(kept, _)| kept.at.time == start)
+    }
+
     /// Gives up the place of a receive that was announced at `start` and still has no message, so that
     /// the events after it can be read. It is posted later instead, as one that was never announced.
     pub fn release_receive(&mut self, start: Nanos) -> Result<(), WriteError> {

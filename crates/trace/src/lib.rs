@@ -36,7 +36,7 @@ pub use ids::{CommId, MAX_RANKS, Nanos, NodeId, RankId, RegionKey, ServerId, Ste
 pub use measures::{Measure, Work};
 pub use mpi::{MpiCall, Quirk};
 pub use paths::{CallPath, CallSite};
-pub use report::{Counter, Doing, Entered, Need, RankReport};
+pub use report::{Counter, Doing, Entered, Need, RankReport, Stride};
 pub use requests::RequestNumbers;
 pub use share::{BadPart, TracePart};
 pub use sink::{ChunkSink, MemoryTrace, SinkError, TraceHeader};

@@ -31,9 +31,16 @@ pub enum Counter {
 }
 
 impl Counter {
+    /// The sum of the lanes before it, which are those of messages.
+    pub const ALL_LANES: u16 = 1021;
+    /// The lanes from here on count calls that answer another rank's, such as `MPI_Win_post`.
+    pub const CALL_LANES: u16 = Self::ALL_LANES + 1;
+    /// They name no rank, and hold the two times of a [`Stride`]. Readers that know none pass over them.
+    const STRIDE: [Self; 2] = [Self::Sends(RankId(u32::MAX), 0), Self::Sends(RankId(u32::MAX), 1)];
+
     /// Stands for a communicator and a tag, so that a job which keeps using new tags has few counters.
     pub fn lane(comm: CommId, tag: i32) -> u16 {
-        (comm.0.wrapping_add(tag as u64) % 1021) as u16
+        (comm.0.wrapping_add(tag as u64) % u64::from(Self::ALL_LANES)) as u16
     }
 }
 
@@ -47,12 +54,34 @@ pub struct Need {
     pub count: u64,
     /// False if MPI may end the call without it, as it may end a short send.
     pub is_certain: bool,
-    /// For a message, unless any tag will do.
+    /// For a message, unless any tag will do. A collective has its [number of members](Self::members) here.
     pub tag: Option<i32>,
 }
 
 impl Need {
     pub const WILDCARD: u64 = u64::MAX;
+    /// Stands for whatever the recorder cannot tell, such as the partners of a one-sided request.
+    pub const UNKNOWN: Self = Self {
+        rank: None,
+        counter: Counter::Sends(RankId(0), 0),
+        count: 0,
+        is_certain: false,
+        tag: None,
+    };
+
+    /// For a need of all members, how many they are. Recordings of 0.5.0 and before do not say.
+    pub fn members(&self) -> Option<usize> {
+        usize::try_from(self.tag?).ok()
+    }
+}
+
+/// How the steps of a rank that marks them come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stride {
+    /// How long ago it began its step.
+    pub lasted: Nanos,
+    /// The longest that it has finished.
+    pub longest: Nanos,
 }
 
 /// The blocking collective that a rank is in.
@@ -89,7 +118,7 @@ pub struct RankReport {
     /// The longest that it has stayed at this place before, if it has been here, and at any place.
     pub longest_here: Option<Nanos>,
     pub longest: Nanos,
-    /// Whether it may be at work beside its wait: between its polls, or on another thread.
+    /// Whether it may be at work beside its wait or its sleep: between its polls, or on another thread.
     pub may_work: bool,
     /// Whether one of `needs` is enough, as for `MPI_Waitany`.
     pub needs_any: bool,
@@ -149,8 +178,24 @@ impl RankReport {
 
     /// Whether the rank may have posted more than [`Self::count`] says.
     pub fn may_undercount(&self, counter: Counter) -> bool {
+        let is_moving = self.lasted < Self::SETTLED && self.next_by.is_some();
         self.omits_counts && self.count(counter) == 0
+            || is_moving && !matches!(counter, Counter::Collectives(_))
             || self.has_wildcards && matches!(counter, Counter::Receives(..))
+    }
+
+    /// None before the rank has finished a step that it marked, and after its steps have ended.
+    pub fn stride(&self) -> Option<Stride> {
+        let [lasted, longest] = Counter::STRIDE.map(|it| Nanos(self.count(it) as i64));
+        (longest > Nanos::ZERO).then_some(Stride { lasted, longest })
+    }
+
+    /// Adds it to the counts.
+    pub fn with_stride(mut self, stride: Option<Stride>) -> Self {
+        let times = stride.iter().flat_map(|it| [it.lasted, it.longest]);
+        self.counts.extend(Counter::STRIDE.into_iter().zip(times.map(|it| it.0.max(0) as u64)));
+        self.counts.sort_unstable();
+        self
     }
 
     pub fn count(&self, counter: Counter) -> u64 {

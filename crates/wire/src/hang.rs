@@ -63,11 +63,11 @@ pub struct Hang {
     pub is_deadlock: bool,
     /// How long the first of `places` has held the job up.
     pub for_ns: Nanos,
-    /// The ranks that the others wait for, ascending.
+    /// The ranks that the others wait for, ascending. Empty if the reports do not show them.
     pub ranks: Vec<RankId>,
     /// How many other ranks wait for them, directly or not.
     pub waiting: u32,
-    /// Where up to 16 of `ranks` are.
+    /// Where up to 16 of `ranks` are, or without those, of the ranks that stand still.
     pub places: Vec<RankPlace>,
     /// The cycle of a deadlock, or else the waits from the farthest rank to the first of `places`.
     /// Of over 32 links, it has the first and the last 16.

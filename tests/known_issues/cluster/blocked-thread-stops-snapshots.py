@@ -1,6 +1,6 @@
-"""A thread of rank 0 stays in MPI_Ssend from step 50 on, and a snapshot lacks the steps since.
+"""A thread of rank 0 stays in MPI_Allgatherv from step 50 on, and a snapshot ends there.
 
-The job stands still after its 300 steps. In the control, rank 1 receives the message at once.
+The job stands still after its 300 steps. In the control, rank 1 joins it at once.
 """
 
 import subprocess
@@ -15,22 +15,24 @@ PROGRAM = """
 #include <ripplecast.h>
 #include <unistd.h>
 
-static void *offer(void *unused) {
-  MPI_Ssend(0, 0, MPI_INT, 1, 9, MPI_COMM_WORLD);
+static MPI_Comm aside;
+
+static void *gather(void *unused) {
+  int words[2], counts[] = {1, 1}, places[] = {0, 1};
+  MPI_Allgatherv(MPI_IN_PLACE, 1, MPI_INT, words, counts, places, MPI_INT, aside);
   return 0;
 }
-
-static void take(void) { MPI_Recv(0, 0, MPI_INT, 0, 9, MPI_COMM_WORLD, MPI_STATUS_IGNORE); }
 
 int main(int argc, char **argv) {
   int rank, level;
   pthread_t helper;
   MPI_Init_thread(&argc, &argv, MPI_THREAD_MULTIPLE, &level);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  MPI_Comm_dup(MPI_COMM_WORLD, &aside);
   for (int step = 0; step < STEPS; step++) {
     ripplecast_next_step();
-    if (step == 50 && rank == 0) pthread_create(&helper, 0, offer, 0);
-    if (step == 50 && rank == 1 && CONTROL) take();
+    if (step == 50 && rank == 0) pthread_create(&helper, 0, gather, 0);
+    if (step == 50 && rank == 1 && CONTROL) gather(0);
     usleep(20000);
     MPI_Barrier(MPI_COMM_WORLD);
   }
@@ -38,7 +40,7 @@ int main(int argc, char **argv) {
   MPI_Barrier(MPI_COMM_WORLD);
   while (rank == 1 && access("run", F_OK) == 0) usleep(100000);
   MPI_Allreduce(MPI_IN_PLACE, &level, 1, MPI_INT, MPI_MIN, MPI_COMM_WORLD);
-  if (rank == 1 && !CONTROL) take();
+  if (rank == 1 && !CONTROL) gather(0);
   if (rank == 0) pthread_join(helper, 0);
   MPI_Finalize();
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use clap::Args;
 use ripplecast_api::queries::FindingKind;
-use ripplecast_api::watch::{JobState, JobStatus};
+use ripplecast_api::watch::{JobState, JobStatus, Standstill};
 use ripplecast_api::{ApiError, ErrorKind, Wait, segment};
 use ripplecast_trace::RankId;
 
@@ -117,8 +117,13 @@ impl Shown {
     }
 }
 
+/// One of the whole job.
+fn standstill(status: &JobStatus) -> Option<&Standstill> {
+    status.stuck.as_ref().or(status.pause.as_ref().filter(|pause| !pause.is_partial))
+}
+
 fn headway(status: &JobStatus) -> impl PartialEq + use<> {
-    (status.step, status.stuck.as_ref().or(status.pause.as_ref()).map(|it| it.waits.for_ns))
+    (status.step, standstill(status).map(|it| it.waits.for_ns))
 }
 
 fn describe(text: &mut Text, status: &JobStatus) {
@@ -145,7 +150,7 @@ fn describe(text: &mut Text, status: &JobStatus) {
 }
 
 fn brief(text: &mut Text, status: &JobStatus) {
-    match (status.stuck.as_ref().or(status.pause.as_ref()), &status.trend) {
+    match (standstill(status), status.trend.as_ref().filter(|_| status.silent_ns.is_none())) {
         (Some(standstill), _) => {
             text.line(format!("No progress for {}.", time(standstill.waits.for_ns)))
         }

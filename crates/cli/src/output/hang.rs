@@ -8,7 +8,8 @@ use super::Text;
 impl Text {
     pub fn hang(&mut self, hang: &Hang) {
         if hang.places.len() > 1 && !hang.is_deadlock {
-            self.line("The ranks that hold the job up:");
+            let verb = if hang.ranks.is_empty() { "stand still" } else { "hold the job up" };
+            self.line(format!("The ranks that {verb}:"));
             hang.places.iter().for_each(|place| self.line(format!("  {}", place.text)));
             self.gap();
         }

@@ -1,8 +1,8 @@
-//! Puts a hang at the head of a diagnosis, from the reports in the last chunks of a killed job.
+//! Puts a hang at the head of a diagnosis, from the reports in the last chunks of a killed job or a snapshot.
 
 use ripplecast_api::queries::{Diagnosis, Finding, FindingKind, Hang};
 use ripplecast_blame::BlameError;
-use ripplecast_hang::Verdict;
+use ripplecast_hang::{Life, Verdict};
 use ripplecast_tile::GraphPlan;
 use ripplecast_trace::words::time;
 
@@ -19,19 +19,31 @@ pub(super) fn lead(opened: &Opened, mut diagnosis: Diagnosis) -> Result<Diagnosi
     }
     let reports = reports::latest(&opened.server, &opened.trace);
     let reports = stopping::wait(&opened.runtime, reports).map_err(source_failure)?;
-    let Verdict { hang, died_first, notes } = ripplecast_hang::judge(&reports);
-    diagnosis.notes.splice(..0, notes);
-    if let Some(died) = died_first {
-        diagnosis.answer = format!("{died} Before that: {}", diagnosis.answer);
+    let life = if opened.trace.snapshot.is_some() { Life::of(&reports) } else { Life::Ended };
+    let verdict = ripplecast_hang::judge(&reports, life);
+    if let Some(ending) = ending(&verdict) {
+        diagnosis.answer = format!("{ending} Before that: {}", diagnosis.answer);
     }
+    let Verdict { hang, notes, .. } = verdict;
+    diagnosis.notes.splice(..0, notes);
     if let Some(hang) = &hang {
-        let (what, lasted) =
-            (if hang.is_deadlock { "was deadlocked" } else { "hung" }, time(hang.for_ns));
-        diagnosis.answer =
-            format!("The job {what} for its last {lasted}. Before that: {}", diagnosis.answer);
         put_first(hang, &opened.summary.plan, &mut diagnosis.findings);
     }
     Ok(Diagnosis { hang, ..diagnosis })
+}
+
+/// What was amiss at a job's last reports, if anything was.
+pub(crate) fn ending(
+    Verdict { hang, pause, is_partial, died_first, .. }: &Verdict,
+) -> Option<String> {
+    let who = if *is_partial { "Part of the job" } else { "The job" };
+    let hung = hang.as_ref().map(|hang| {
+        let what = if hang.is_deadlock { "was deadlocked" } else { "hung" };
+        format!("{who} {what} for its last {}.", time(hang.for_ns))
+    });
+    let paused = pause.as_ref().filter(|pause| !pause.is_usual);
+    let paused = paused.map(|it| format!("{who} paused at its last report. {}.", it.waits.text));
+    hung.or(died_first.clone()).or(paused)
 }
 
 pub(crate) fn put_first(hang: &Hang, plan: &GraphPlan, findings: &mut Vec<Finding>) {

@@ -121,18 +121,12 @@ impl Follower {
     }
 
     async fn listen(&self) {
-        let (mut retries, mut leader) = (RETRIES, self.server.control.leader());
+        let mut retries = RETRIES;
         loop {
             let (began, heard) = (time_of_day(), self.sight().await);
             let pause = if heard.is_ok() { LISTEN_EVERY } else { retries.next_pause() };
             retries = if heard.is_ok() { RETRIES } else { retries };
-            // No upload is acknowledged without a leader.
-            let former = std::mem::replace(&mut leader, self.server.control.leader());
-            let is_in_trouble = heard.is_err() || leader.is_none() || former != leader;
             self.known.send_modify(|known| {
-                if let Some(pulse) = known.pulse.as_mut().filter(|_| is_in_trouble) {
-                    pulse.note_outage(time_of_day());
-                }
                 known.listening_error = heard.as_ref().err().cloned();
                 let Ok(sighting) = heard else { return };
                 let pulse = known.pulse.get_or_insert_with(|| Pulse::new(began));
@@ -173,7 +167,7 @@ impl Follower {
             retries = if may_rest { RETRIES } else { retries };
             self.known.send_modify(|known| known.take(outcome, was_open));
             let is_stuck =
-                || may_rest && self.known.borrow().pulse.as_ref().is_some_and(Pulse::is_stuck);
+                || may_rest && self.known.borrow().pulse.as_ref().is_some_and(Pulse::shows_hang);
             let apart = || match may_rest && self.saves.lock().is_worth_waiting(Instant::now()) {
                 _ if is_stuck() => STUCK_SNAPSHOT_EVERY,
                 true => MOST_APART,

@@ -1,46 +1,41 @@
-//! Whether a job moves, stands still, has ended or is silent, from its ranks' reports over time.
+//! Whether a job's last reports are fresh enough to say how it is doing now.
 //!
 //! It reads no clock. Times are the server's time of day, unless they are said to be the job's.
 
 use std::ops::Range;
 
-use ripplecast_api::queries::Hang;
-use ripplecast_api::watch::Standstill;
-use ripplecast_trace::words::time;
+use ripplecast_api::watch::JobState;
+use ripplecast_hang::{Life, Verdict};
 use ripplecast_trace::{Doing, Nanos, RankReport};
 
 const SECOND: i64 = 1_000_000_000;
-/// A shorter standstill is not worth a word, and none is called stuck before the second.
-const LEAST_PAUSE: Nanos = Nanos(3 * SECOND);
-const LEAST_STUCK: Nanos = Nanos(10 * SECOND);
-/// At a place where the rank has not been before, such as where it reads its input.
-const LEAST_STUCK_AT_NEW_PLACE: Nanos = Nanos(35 * SECOND);
 /// Agents that have lost a server have found another by then.
 const LEAST_SILENCE: Nanos = Nanos(40 * SECOND);
+/// Somebody may kill a job that is called stuck, so that needs reports which are younger than this.
+const FRESH_HANG: Nanos = Nanos(15 * SECOND);
 /// A job whose clock is behind seems silent at first sight, but sends a report within this time.
 const CONFIRM_SILENCE: Nanos = Nanos(9 * SECOND);
+/// While a read of the reports takes longer than this, those before it grow old.
+const LONGEST_READ: Nanos = Nanos(15 * SECOND);
 
 /// What one set of reports says.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Sighting {
     /// On the job's clock. None if there is no report.
     newest: Option<Nanos>,
-    standstill: Option<Standstill>,
+    pub verdict: Verdict,
     /// If the process of every rank has ended, whether all reached `MPI_Finalize`.
     pub ended_whole: Option<bool>,
 }
 
 impl Sighting {
     pub fn of(reports: &[Option<RankReport>]) -> Self {
-        let all = |holds: fn(&RankReport) -> bool| {
-            !reports.is_empty() && reports.iter().all(|report| report.as_ref().is_some_and(holds))
-        };
-        let standstill = ripplecast_hang::standstill(reports);
+        let (life, all) = (Life::of(reports), || reports.iter().flatten());
         Self {
-            newest: reports.iter().flatten().map(time_of).max(),
-            standstill: standstill.map(|(waits, is_usual)| Standstill { is_usual, waits }),
-            ended_whole: all(|report| report.next_by.is_none())
-                .then(|| all(|report| report.doing == Doing::Finalized)),
+            newest: all().map(time_of).max(),
+            verdict: ripplecast_hang::judge(reports, life),
+            ended_whole: (life == Life::Ended)
+                .then(|| all().all(|it| it.doing == Doing::Finalized)),
         }
     }
 }
@@ -53,12 +48,11 @@ pub(super) fn time_of(report: &RankReport) -> Nanos {
 #[derive(Clone, Debug)]
 pub(super) struct Pulse {
     pub sighting: Sighting,
-    /// When the reports were first and last read, and when the newest was first seen.
+    /// When the first read began, and when the last one did and ended.
     began: Nanos,
-    seen: Nanos,
-    changed: Nanos,
-    /// When the cluster was last seen to be in trouble, so that it may have taken no uploads.
-    outage: Option<Nanos>,
+    read: Range<Nanos>,
+    /// The last read that did not find the newest report, unless the first one found it.
+    changed: Option<Nanos>,
     /// The most by which the server's clock can be ahead of the job's.
     offset: Nanos,
 }
@@ -66,27 +60,17 @@ pub(super) struct Pulse {
 impl Pulse {
     /// A job's clock is the time of day, unless a report is seen to come from the future.
     pub fn new(now: Nanos) -> Self {
-        Self {
-            sighting: Sighting::default(),
-            began: now,
-            seen: now,
-            changed: now,
-            outage: None,
-            offset: Nanos::ZERO,
-        }
+        let sighting = Sighting::default();
+        Self { sighting, began: now, read: now..now, changed: None, offset: Nanos::ZERO }
     }
 
     /// The reports were read at some time within `read`.
     pub fn take(&mut self, sighting: Sighting, read: Range<Nanos>) {
-        if sighting.newest != self.sighting.newest {
-            self.changed = read.start;
+        if self.sighting.newest.is_some() && sighting.newest > self.sighting.newest {
+            self.changed = Some(self.read.start);
         }
         self.offset = sighting.newest.map_or(self.offset, |at| self.offset.min(read.end - at));
-        (self.sighting, self.seen) = (sighting, read.start);
-    }
-
-    pub fn note_outage(&mut self, now: Nanos) {
-        self.outage = Some(now);
+        (self.sighting, self.read) = (sighting, read);
     }
 
     /// How long ago the job's clock read `at`.
@@ -94,50 +78,31 @@ impl Pulse {
         now - self.offset - at
     }
 
-    fn apparent_silence(&self) -> Option<Nanos> {
-        let newest = self.sighting.newest.filter(|_| self.sighting.ended_whole.is_none())?;
-        Some(self.since(newest, self.seen)).filter(|&silence| silence >= LEAST_SILENCE)
+    /// The age of the newest report, if there is one.
+    pub fn silence(&self, now: Nanos) -> Nanos {
+        let seen = if now - self.read.end > LONGEST_READ { now } else { self.read.start };
+        let apparent = self.sighting.newest.map_or(Nanos::ZERO, |at| self.since(at, seen));
+        // Once a new report has been seen to come, the job's own clock is not needed.
+        self.changed.map_or(apparent, |at| apparent.min(seen - at))
     }
 
     /// Whether it is too early to tell a silent job from one whose clock is behind.
     pub fn is_undecided(&self) -> bool {
-        self.apparent_silence().is_some() && self.seen - self.began < CONFIRM_SILENCE
+        self.state(self.read.end) == JobState::Silent
+            && self.read.start - self.began < CONFIRM_SILENCE
     }
 
-    fn silence(&self) -> Option<Nanos> {
-        // Once a new report has been seen to come, the job's own clock is not needed.
-        let least = if self.changed == self.began { CONFIRM_SILENCE } else { LEAST_SILENCE };
-        let could_be_heard = self.outage.is_none_or(|at| self.seen - at >= LEAST_SILENCE);
-        self.apparent_silence().filter(|_| could_be_heard && self.seen - self.changed >= least)
+    pub fn shows_hang(&self) -> bool {
+        self.sighting.verdict.hang.is_some()
     }
 
-    pub fn is_stuck(&self) -> bool {
-        let is_hang = |Standstill { is_usual, waits }: &Standstill| {
-            let is_new = !waits.is_deadlock && waits.places[0].longest_before_ns.is_none();
-            !is_usual && waits.for_ns >= if is_new { LEAST_STUCK_AT_NEW_PLACE } else { LEAST_STUCK }
-        };
-        self.silence().is_some() || self.sighting.standstill.as_ref().is_some_and(is_hang)
-    }
-
-    pub fn stuck(&self) -> Option<Standstill> {
-        let Some(for_ns) = self.silence() else { return self.pause().filter(|_| self.is_stuck()) };
-        let silence = format!(
-            "No rank has been heard from for {}: the job has been killed with its agents, or \
-             cannot reach its spool or the cluster",
-            time(for_ns)
-        );
-        let waits = match self.pause().filter(|pause| !pause.is_usual) {
-            Some(Standstill { waits, .. }) => {
-                Hang { text: format!("{silence}. At the last report: {}", waits.text), ..waits }
-            }
-            None => Hang { text: silence, for_ns, ..Hang::default() },
-        };
-        Some(Standstill { is_usual: false, waits })
-    }
-
-    /// Any standstill, also one that counts as stuck.
-    pub fn pause(&self) -> Option<Standstill> {
-        self.sighting.standstill.clone().filter(|pause| pause.waits.for_ns >= LEAST_PAUSE)
+    pub fn state(&self, now: Nanos) -> JobState {
+        match (self.silence(now), self.shows_hang()) {
+            _ if self.sighting.ended_whole.is_some() => JobState::Ended,
+            (silence, true) if silence < FRESH_HANG => JobState::Stuck,
+            (silence, false) if silence < LEAST_SILENCE => JobState::Running,
+            _ => JobState::Silent,
+        }
     }
 }
 
@@ -145,52 +110,80 @@ impl Pulse {
 mod tests {
     use super::*;
 
-    /// One rank, whose longest stay at its place has been 20 s.
+    fn at(seconds: i64) -> Nanos {
+        Nanos(seconds * SECOND)
+    }
+
+    /// One rank that sleeps, and whose longest stay at its place has been 20 s.
     fn sighting(at_s: i64, lasted_s: i64) -> Sighting {
-        let [at, lasted, longest] = [at_s, lasted_s, 20].map(|seconds| Nanos(seconds * SECOND));
-        let (next_by, longest_here) = (Some(at + RankReport::EVERY), Some(longest));
         Sighting::of(&[Some(RankReport {
-            next_by,
-            lasted,
-            longest_here,
-            longest,
-            ..RankReport::new(at)
+            next_by: Some(at(at_s) + RankReport::EVERY),
+            lasted: at(lasted_s),
+            longest_here: Some(at(20)),
+            longest: at(20),
+            off_cpu: Some(ripplecast_trace::OffCpu::Sleeping),
+            ..RankReport::new(at(at_s))
         })])
     }
 
     fn pulse(looks: &[(i64, Sighting)]) -> Pulse {
-        let mut pulse = Pulse::new(Nanos(looks[0].0 * SECOND));
-        looks.iter().for_each(|(now_s, seen)| {
-            pulse.take(seen.clone(), Nanos(now_s * SECOND)..Nanos(now_s * SECOND))
-        });
+        let mut pulse = Pulse::new(at(looks[0].0));
+        looks.iter().for_each(|(now, seen)| pulse.take(seen.clone(), at(*now)..at(*now)));
         pulse
     }
 
     #[test]
     fn a_stay_is_a_usual_pause_until_it_is_far_longer_than_before() {
         let usual = pulse(&[(1000, sighting(1000, 25))]);
-        assert_eq!((usual.stuck(), usual.pause().map(|pause| pause.is_usual)), (None, Some(true)));
-        let stuck = pulse(&[(1000, sighting(1000, 41))]).stuck().unwrap();
-        assert_eq!((stuck.waits.for_ns, stuck.waits.ranks.len()), (Nanos(41 * SECOND), 1));
+        assert_eq!(usual.state(at(1000)), JobState::Running);
+        assert!(usual.sighting.verdict.pause.unwrap().is_usual);
+        let stuck = pulse(&[(1000, sighting(1000, 41))]);
+        assert_eq!(stuck.state(at(1000)), JobState::Stuck);
+        let hang = stuck.sighting.verdict.hang.unwrap();
+        assert_eq!((hang.for_ns, hang.ranks.len()), (at(41), 1));
     }
 
+    /// The job stands still for a while. Uploads fail, reads fail, and the follower starts anew.
     #[test]
-    fn a_job_is_not_stuck_for_its_silence_while_the_cluster_is_in_trouble() {
-        let is_stuck_at = |now_s: i64| {
-            let mut pulse = pulse(&[(995, sighting(995, 0)), (1000, sighting(1000, 0))]);
-            pulse.note_outage(Nanos(1090 * SECOND));
-            pulse.take(sighting(1000, 0), Nanos(now_s * SECOND)..Nanos(now_s * SECOND));
-            pulse.stuck().is_some()
-        };
-        assert_eq!([1095, 1129, 1130].map(is_stuck_at), [false, false, true]);
+    fn no_fault_of_uploads_or_servers_makes_a_job_stuck_or_keeps_it_so() {
+        let mut seen = [0; 2];
+        for seed in 0..500 {
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let mut spell = |longest| {
+                let start = rng.i64(1010..1200);
+                start..start + rng.i64(0..longest)
+            };
+            let [stands, refused, unread, restart] = [200, 150, 60, 1].map(&mut spell);
+            let (mut pulse, mut newest) = (Pulse::new(at(1000)), 1000);
+            for now in (1000..1500).step_by(5) {
+                newest = if refused.contains(&now) { newest } else { now };
+                if (now..now + 5).contains(&restart.start) {
+                    pulse = Pulse::new(at(now));
+                }
+                let lasted = |time| if stands.contains(&time) { time - stands.start } else { 0 };
+                if !unread.contains(&now) {
+                    pulse.take(sighting(newest, lasted(newest)), at(now)..at(now));
+                }
+                let (state, has_hung) = (pulse.state(at(now)), |time| lasted(time) >= 40);
+                if newest == now && !unread.contains(&now) {
+                    let expected = if has_hung(now) { JobState::Stuck } else { JobState::Running };
+                    assert_eq!(state, expected, "seed {seed} at {now}");
+                }
+                assert!(state != JobState::Stuck || (now - 15..=now).any(has_hung), "seed {seed}");
+                seen[0] += u32::from(state == JobState::Stuck);
+                seen[1] += u32::from(state == JobState::Silent);
+            }
+        }
+        assert!(seen.iter().all(|&count| count > 1000), "{seen:?}");
     }
 
     #[test]
     fn a_job_whose_clock_is_behind_is_not_taken_for_silent() {
         let first = (1000, sighting(700, 0));
         assert!(pulse(std::slice::from_ref(&first)).is_undecided());
-        assert_eq!(pulse(&[first.clone(), (1010, sighting(710, 0))]).stuck(), None);
-        let silent = pulse(&[first, (1010, sighting(700, 0))]).stuck().unwrap();
-        assert_eq!((silent.waits.for_ns, silent.waits.ranks.len()), (Nanos(310 * SECOND), 0));
+        let moving = pulse(&[first.clone(), (1010, sighting(710, 0))]);
+        assert_eq!(moving.state(at(1010)), JobState::Running);
+        let silent = pulse(&[first, (1010, sighting(700, 0))]);
+        assert_eq!((silent.state(at(1010)), silent.silence(at(1010))), (JobState::Silent, at(310)));
     }
 }

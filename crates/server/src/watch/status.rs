@@ -1,8 +1,9 @@
 //! Words what a follower knows as a job's status.
 
-use ripplecast_api::watch::{JobState, JobStatus, Trend};
+use ripplecast_api::watch::{JobState, JobStatus, Standstill, Trend};
 use ripplecast_api::{ApiError, TraceState};
 use ripplecast_control::Trace;
+use ripplecast_hang::{Pause, Verdict};
 use ripplecast_trace::Nanos;
 use ripplecast_trace::words::time;
 
@@ -49,22 +50,25 @@ impl Known {
         let (is_open, age_ns) = (job.state == TraceState::Uploading, self.age(job, now));
         let pulse = self.pulse.as_ref().filter(|_| is_open);
         let ended_whole = pulse.and_then(|pulse| pulse.sighting.ended_whole);
-        let running = pulse.filter(|_| ended_whole.is_none());
-        let stuck = running.and_then(Pulse::stuck);
+        let unheard = if is_open { JobState::Silent } else { JobState::Ended };
+        let (state, nothing) = (pulse.map_or(unheard, |it| it.state(now)), Verdict::default());
+        let verdict = pulse.map_or(&nothing, |pulse| &pulse.sighting.verdict);
+        let standstill =
+            |waits, is_usual| Standstill { is_usual, is_partial: verdict.is_partial, waits };
+        let stuck = verdict.hang.clone().filter(|_| state == JobState::Stuck);
+        let pause = verdict.pause.clone().filter(|_| state == JobState::Running);
         let is_current = is_open && self.analysis.is_some() && age_ns <= CURRENT;
         let mut status = JobStatus {
             id: job.public_id(),
             trace: job.name.clone(),
-            state: match stuck {
-                Some(_) => JobState::Stuck,
-                None if is_open && ended_whole.is_none() => JobState::Running,
-                None => JobState::Ended,
-            },
+            state,
             age_ns,
             is_preparing: !is_current && self.concluded_open != Some(is_open)
                 || is_open && pulse.is_none_or(Pulse::is_undecided),
-            pause: running.and_then(Pulse::pause).filter(|_| stuck.is_none()),
-            stuck,
+            pause: pause.map(|Pause { waits, is_usual }| standstill(waits, is_usual)),
+            stuck: stuck.map(|waits| standstill(waits, false)),
+            silent_ns: (state == JobState::Silent)
+                .then(|| pulse.map_or(Nanos::ZERO, |it| it.silence(now))),
             ..JobStatus::default()
         };
         if let Some(Analysis { trace, run, summary, trend, diagnosis, .. }) = &self.analysis {
@@ -73,37 +77,58 @@ impl Known {
             (status.judged_ns, status.lost_ns) = (diagnosis.judged_ns, diagnosis.lost_ns);
             (status.trend, status.exclude) = (trend.clone(), diagnosis.exclude.clone());
             status.findings = diagnosis.findings.clone();
-            if let Some(stuck) = &status.stuck
-                && !stuck.waits.places.is_empty()
-                && diagnosis.hang.is_none()
-            {
-                hang::put_first(&stuck.waits, &summary.plan, &mut status.findings);
+            // A snapshot's own reports are older than the pulse's.
+            if is_open && diagnosis.hang.is_some() {
+                status.findings.clear();
+            }
+            if let Some(hang) = &verdict.hang {
+                hang::put_first(hang, &summary.plan, &mut status.findings);
             }
         }
-        status.answer = self.answer(&status);
+        status.answer = self.answer(&status, verdict);
         status.notes = self.notes(&status, is_open, ended_whole);
         status
     }
 
-    fn answer(&self, status: &JobStatus) -> String {
+    fn answer(&self, status: &JobStatus, verdict: &Verdict) -> String {
         let step = status.step.map_or(String::new(), |step| format!(" after step {step}"));
-        let state = match (&status.stuck, &status.pause, status.step) {
-            (Some(stuck), ..) => format!("The job is stuck. {}.", stuck.waits.text),
-            (_, Some(pause), _) if pause.is_usual => {
-                format!("The job pauses, as it has before. {}.", pause.waits.text)
+        let ending = hang::ending(verdict).map(|ending| match &verdict.hang {
+            Some(hang) => format!(" {ending} {}.", hang.text),
+            None => format!(" {ending}"),
+        });
+        let (is_amiss, ending) = (ending.is_some(), ending.unwrap_or_default());
+        let state = match (status.state, status.stuck.as_ref().or(status.pause.as_ref())) {
+            (state, Some(Standstill { is_usual, is_partial, waits })) => {
+                let what = match (is_partial, is_usual) {
+                    _ if state == JobState::Stuck => "The job is stuck",
+                    (true, _) => "Part of the job pauses",
+                    (_, true) => "The job pauses, as it has before",
+                    (_, false) => "The job pauses",
+                };
+                format!("{what}. {}.", waits.text)
             }
-            (_, Some(pause), _) => format!("The job pauses. {}.", pause.waits.text),
-            _ if status.state == JobState::Ended && status.age_ns == Nanos::ZERO => {
-                format!("The job has ended{step}.")
+            (JobState::Ended, _) if status.age_ns == Nanos::ZERO => {
+                format!("The job has ended{step}.{ending}")
             }
-            _ if status.state == JobState::Ended => "The job has ended.".into(),
-            (.., Some(step)) => format!("The job has finished step {step}."),
-            (.., None) => "The job is running, and no step has been analysed yet.".into(),
+            (JobState::Ended, _) => format!("The job has ended.{ending}"),
+            (JobState::Silent, _) => silence(status.silent_ns.unwrap_or_default(), &ending),
+            _ => match status.step {
+                Some(step) => format!("The job has finished step {step}."),
+                None => "The job is running, and no step has been analysed yet.".into(),
+            },
         };
-        let diagnosis = self.analysis.as_ref().map(|analysis| analysis.diagnosis.answer.clone());
-        let past =
-            status.trend.iter().map(trend).chain(diagnosis).filter(|_| status.stuck.is_none());
-        Vec::from_iter([state].into_iter().chain(past)).join(" ")
+        // Without judged steps, the diagnosis of a snapshot tells of its own last reports.
+        let is_told = |it: &&Analysis| {
+            verdict.hang.is_none() && (it.trend.is_some() || it.trace.snapshot.is_none())
+        };
+        let Some(analysis) = self.analysis.as_ref().filter(is_told) else { return state };
+        let is_past = match status.state {
+            JobState::Running => status.pause.as_ref().is_some_and(|it| !it.is_partial),
+            state => is_amiss || state == JobState::Silent,
+        };
+        let before = is_past.then(|| "Before that:".into());
+        let past = status.trend.iter().map(trend).chain([analysis.diagnosis.answer.clone()]);
+        Vec::from_iter([state].into_iter().chain(before).chain(past)).join(" ")
     }
 
     fn notes(&self, status: &JobStatus, is_open: bool, ended_whole: Option<bool>) -> Vec<String> {
@@ -127,6 +152,20 @@ impl Known {
             .extend(unheard.map(|error| format!("A hang would not be seen now: {}.", error.cause)));
         notes
     }
+}
+
+/// `ending` says what was amiss at the last reports.
+fn silence(lasted: Nanos, ending: &str) -> String {
+    if lasted == Nanos::ZERO {
+        return "No report of the job has been read yet.".into();
+    }
+    let then = if ending.is_empty() { "" } else { " When it was last heard from:" };
+    format!(
+        "No rank has been heard from for {}, so it is not known whether the job runs. It may have \
+         been killed or suspended with its agents. Or its uploads fail, as while the cluster is \
+         down or its disks are full: see `ripplecast cluster status`.{then}{ending}",
+        time(lasted)
+    )
 }
 
 fn trend(&Trend { judged, before, .. }: &Trend) -> String {

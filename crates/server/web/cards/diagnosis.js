@@ -27,7 +27,7 @@ export function hangDetails(hang) {
   const lines = chain.map(({ text }) => h('li', {}, unbroken(text)));
   if (links > chain.length) lines.splice(chain.length / 2, 0, h('li', { class: 'faint' }, `… and ${counted(links - chain.length, 'more wait')} …`));
   return [
-    places.length > 1 && !is_deadlock && [h('h3', {}, 'The ranks that hold the job up'), h('ul', {}, places.map(({ text }) => h('li', {}, unbroken(text))))],
+    places.length > 1 && !is_deadlock && [h('h3', {}, 'The ranks that stand still'), h('ul', {}, places.map(({ text }) => h('li', {}, unbroken(text))))],
     lines.length > 0 && [h('h3', {}, is_deadlock ? 'The cycle of waits' : 'The longest chain of waits'), h('ul', {}, lines)],
   ];
 }

@@ -10,7 +10,7 @@ import { count, share, span, time, unbroken } from '../words.js';
 import { actionButton } from './actions.js';
 import { badge } from './runs.js';
 
-const LOOKS = /** @type {const} */ ({ running: 'good', stuck: 'alarm', ended: 'faint' });
+const LOOKS = /** @type {const} */ ({ running: 'good', stuck: 'alarm', silent: 'faint', ended: 'faint' });
 
 /** @param {Visit} visit @param {StepSpan[]} history */
 function historyChart(visit, history) {

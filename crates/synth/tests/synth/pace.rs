@@ -79,7 +79,9 @@ fn a_long_stall_is_a_hang_of_its_rank_while_it_lasts() {
             ) == (
                 NOON, *now
             ))));
-            if let Some((hang, is_usual)) = ripplecast_hang::standstill(reports) {
+            let verdict = ripplecast_hang::judge(reports, ripplecast_hang::Life::Running);
+            let pause = verdict.pause.map(|pause| (pause.waits, pause.is_usual));
+            if let Some((hang, is_usual)) = verdict.hang.map(|hang| (hang, false)).or(pause) {
                 assert!((ends[24]..ends[25]).contains(now), "{pattern} at {now}");
                 assert_eq!((hang.ranks, is_usual), (vec![stall.rank], false), "{pattern} at {now}");
                 hangs += 1;

@@ -39,7 +39,7 @@ fn killed(site: Site, mpi: &str, how: &str, kill: Kill) -> Option<Value> {
     build(&site, mpi, "hangs").then_some(())?;
     // The launcher does not see a rank die, as Slurm by default does not mind it.
     script(&site, "rank", "./hangs $1; exec sleep 600");
-    let program = if how == "dies" { "./rank" } else { "./hangs" };
+    let program = if ["dies", "forks"].contains(&how) { "./rank" } else { "./hangs" };
     script(&site, "job", &format!("echo $$ > launcher; exec {} {program} {how}", launcher(mpi, 4)));
     let mut record = site.command("record --name t --partial --spool spool -- ./job");
     let mut record = record.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
@@ -122,6 +122,8 @@ fn a_deadlock_is_given_with_its_cycle_even_before_the_first_step() {
     let cases = [
         ("sends", &[0, 1][..], &["0 MPI_Send 1", "1 MPI_Send 0"][..]),
         ("tags", &[1, 2], &["1 MPI_Recv 2", "2 MPI_Recv 1"]),
+        ("many", &[1, 2], &["1 MPI_Recv 2", "2 MPI_Waitall 1"]),
+        ("any_tag", &[1, 2], &["1 MPI_Recv 2", "2 MPI_Waitall 1"]),
         ("mismatch", &[2], &["2 MPI_Barrier 0", "0 MPI_Allreduce 2"]),
         (
             "at_once",
@@ -139,15 +141,28 @@ fn a_deadlock_is_given_with_its_cycle_even_before_the_first_step() {
 fn a_rank_that_has_died_or_finalized_or_been_stopped_is_named() {
     let cases = [
         ("dies", Kill::Terminate, json!(["died", null])),
+        ("forks", Kill::Terminate, json!(["died", null])),
         ("finalize", Kill::Ranks, json!(["finalized", null])),
         ("stopped", Kill::Ranks, json!(["outside_mpi", "stopped"])),
     ];
     side_by_side(&cases, |(how, kill, expected)| {
         let Some(diagnosis) = killed(Site::embedded(), "openmpi", how, *kill) else { return };
         let place = &hang_of(&diagnosis, &[2], false)["places"][0];
-        let cause = if *how == "dies" { &Value::Null } else { &place["cause"] };
+        let cause = if expected[0] == "died" { &Value::Null } else { &place["cause"] };
         assert_eq!(&json!([place["state"], cause]), expected);
     });
+}
+
+#[test]
+fn a_rank_that_has_left_is_named_whichever_call_waits_for_it() {
+    for mpi in ["openmpi", "mpich"] {
+        side_by_side(&["freed", "group", "leaders", "epoch"], |how| {
+            let Some(diagnosis) = killed(Site::embedded(), mpi, how, Kill::Terminate) else {
+                return;
+            };
+            hang_of(&diagnosis, &[2], false);
+        });
+    }
 }
 
 #[test]

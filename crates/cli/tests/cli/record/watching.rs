@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use ripplecast_api::upload::Uploader;
 use ripplecast_synth::{JobClock, Pace, Pattern, Spec, generate_paced};
 use ripplecast_trace::{Nanos, SinkError};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use super::{build, launcher};
@@ -19,9 +19,13 @@ fn start(site: &Site, line: &str) -> Child {
 
 /// It ends when the site's folder is removed, at the latest.
 fn record(site: &Site) -> Option<Child> {
+    record_program(site, "told", 3)
+}
+
+fn record_program(site: &Site, name: &str, ranks: u32) -> Option<Child> {
     fs::write(site.path("run"), "").unwrap();
-    let line = format!("--json record --name t -- {} ./told", launcher("openmpi", 3));
-    build(site, "openmpi", "told").then(|| start(site, &line))
+    let line = format!("--json record --name t -- {} ./{name}", launcher("openmpi", ranks));
+    build(site, "openmpi", name).then(|| start(site, &line))
 }
 
 fn finish(job: Child) -> Value {
@@ -92,6 +96,30 @@ fn a_hang_is_seen_whichever_server_is_down_and_is_over_when_the_job_goes_on() {
 }
 
 #[test]
+fn snapshots_go_on_while_threads_are_blocked_and_the_whole_trace_has_their_calls() {
+    let site = Site::cluster(2);
+    let Some(job) = record_program(&site, "blocked", 2) else { return };
+    watched(&site, "it has all steps", |look| look["step"] == 300);
+    fs::remove_file(site.path("run")).unwrap();
+    let health = &finish(job)["health"];
+    assert_eq!(json!([health["messages"], health["unmatched"]]), json!([3, 0]), "{health}");
+}
+
+#[test]
+fn a_hang_outlasts_its_job() {
+    let site = Site::cluster(2);
+    let Some(mut job) = record(&site) else { return };
+    watched(&site, "it has steps", |look| look["step"].is_i64());
+    fs::write(site.path("hang"), "").unwrap();
+    watched(&site, "it is stuck", |look| look["state"] == "stuck");
+    kill_process(Pid::from_child(&job), Signal::TERM).unwrap();
+    job.wait().unwrap();
+    let look = watched(&site, "it has ended", |look| look["state"] == "ended");
+    let first = &look["findings"][0];
+    assert_eq!(json!([first["kind"], first["ranks"]]), json!(["hang", [1]]));
+}
+
+#[test]
 fn a_paced_job_is_followed_to_its_end_and_has_the_digest_of_one_at_once() {
     let (site, job) =
         (Site::embedded(), "ocean --ranks 64 --steps 300 --stall rank=7,step=270,for=1s");
@@ -107,7 +135,7 @@ fn a_paced_job_is_followed_to_its_end_and_has_the_digest_of_one_at_once() {
 }
 
 #[test]
-fn a_paced_job_that_died_long_ago_is_stuck_at_the_first_look() {
+fn a_paced_job_that_died_long_ago_is_silent_at_the_first_look() {
     /// It began an hour ago, and dies after its first save.
     struct Past<'a>(&'a Uploader);
 
@@ -131,6 +159,6 @@ fn a_paced_job_that_died_long_ago_is_stuck_at_the_first_look() {
     generate_paced(&Spec::new(Pattern::Ocean, 40, 100, 1), Some(pace), &uploader, &|_| ())
         .unwrap_err();
     let look = site.json("watch t --once");
-    assert_eq!(look["state"], "stuck");
-    assert!(int(&look["stuck"]["for_ns"]).min(int(&look["age_ns"])) > 3590 * SECOND, "{look}");
+    assert_eq!(look["state"], "silent");
+    assert!(int(&look["silent_ns"]).min(int(&look["age_ns"])) > 3590 * SECOND, "{look}");
 }

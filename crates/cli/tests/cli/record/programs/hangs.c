@@ -59,6 +59,18 @@ int main(int argc, char **argv) {
     if (IS("at_once")) about_to_stand(), RECV(left, 7);
     MPI_Comm pair;
     MPI_Comm_split(WORLD, rank / 2, 0, &pair);
+    MPI_Group all, second;
+    MPI_Comm_group(WORLD, &all);
+    MPI_Group_incl(all, 1, (int[]){2}, &second);
+    MPI_Win window;
+    void *memory;
+    if (IS("epoch")) MPI_Win_allocate(64, 4, MPI_INFO_NULL, WORLD, &memory, &window);
+    /* It lives for as long as the test's folder does. */
+    if (IS("forks") && rank == 2 && fork() == 0) {
+        close(0), close(1), close(2);
+        while (access("hangs", F_OK) == 0) usleep(100000);
+        _exit(0);
+    }
     pthread_t thread;
     if (IS("threads")) pthread_create(&thread, 0, listen_for_ever, 0);
     for (int step = 1; step <= 3; step++) MPI_Pcontrol(7001), usleep(1000), halo(0), sum(pair), sum(WORLD);
@@ -94,9 +106,32 @@ int main(int argc, char **argv) {
         if (rank == 2) MPI_Barrier(WORLD);
     } else if (IS("finalize")) {
         if (rank == 2) return MPI_Finalize();
+    } else if (IS("freed")) {
+        if (rank == 2) return MPI_Comm_free(&pair), MPI_Finalize();
+        sum(pair);
+    } else if (IS("group") || IS("leaders") || IS("epoch")) {
+        MPI_Comm made;
+        if (rank == 2) return MPI_Finalize();
+        if (IS("group")) MPI_Comm_create_group(WORLD, all, 1, &made);
+        if (IS("leaders")) MPI_Intercomm_create(MPI_COMM_SELF, 0, WORLD, rank ^ 1, 9, &made);
+        if (IS("epoch")) {
+            MPI_Win_start(second, 0, window);
+            MPI_Put(&out, 1, MPI_INT, 2, rank, 1, MPI_INT, window);
+            MPI_Win_complete(window);
+        }
+    } else if (IS("many") || IS("any_tag")) {
+        static MPI_Request requests[1200];
+        static int from[600];
+        if (rank == 1) RECV(2, 777);
+        for (int at = 0; at < 600; at++) {
+            int peer = at < 300 ? left : right, tag = at % 300;
+            MPI_Irecv(from + at, 1, MPI_INT, peer, IS("many") ? tag : MPI_ANY_TAG, WORLD, requests + 599 - at);
+            MPI_Isend(&out, 1, MPI_INT, peer, tag, WORLD, requests + 600 + at);
+        }
+        MPI_Waitall(1200, requests, MPI_STATUSES_IGNORE);
     } else if (IS("stopped")) {
         if (rank == 2) raise(SIGSTOP);
-    } else if (IS("dies")) {
+    } else if (IS("dies") || IS("forks")) {
         if (rank == 2) raise(SIGKILL);
     }
     sum(WORLD);

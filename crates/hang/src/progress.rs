@@ -1,0 +1,93 @@
+//! Whether the job as a whole gets on, whatever some of its ranks wait for.
+
+use std::cmp::Reverse;
+
+use ripplecast_trace::{Nanos, RankId};
+use ripplecast_wire::{Hang, RankState};
+
+use crate::ranks::Ranks;
+use crate::waits::WaitGraph;
+use crate::{LEAST, words};
+
+pub struct Progress<'a> {
+    ranks: &'a Ranks<'a>,
+    graph: &'a WaitGraph,
+    /// The ranks that have waited for long.
+    waiters: &'a [RankId],
+    /// Whether any rank marks steps. Then only those that do speak for the job, and a monitor does not.
+    pub has_steps: bool,
+    /// The living ranks that speak for the job and are heard from, and how many are not.
+    witnesses: Vec<RankId>,
+    unheard: usize,
+}
+
+impl<'a> Progress<'a> {
+    pub fn new(ranks: &'a Ranks<'a>, graph: &'a WaitGraph, waiters: &'a [RankId]) -> Self {
+        let mut witnesses = Vec::from_iter(ranks.all().filter(|&rank| !ranks.has_ended(rank)));
+        let has_steps = witnesses.iter().any(|&rank| ranks.stride(rank).is_some());
+        witnesses.retain(|&rank| !has_steps || ranks.stride(rank).is_some());
+        let all = witnesses.len();
+        witnesses.retain(|&rank| ranks.state(rank) != RankState::Silent);
+        Self { ranks, graph, waiters, has_steps, unheard: all - witnesses.len(), witnesses }
+    }
+
+    fn is_overdue(&self, rank: RankId) -> bool {
+        self.ranks.stride(rank).is_some_and(|it| it.lasted >= LEAST.max(it.longest + it.longest))
+    }
+
+    /// The ranks that nothing holds up, and whose steps come in time if they mark any.
+    pub fn advancing(&self) -> Vec<RankId> {
+        let ranks = self.ranks;
+        let moves = |it| ranks.lasted(it) < LEAST || ranks.is_as_ever(it) || !ranks.is_current(it);
+        let silent_may_move = ranks.last_of(self.waiters).is_some_and(moves);
+        let goes_on = self.graph.can_go_on(|rank| match ranks.state(rank) {
+            RankState::Silent => silent_may_move,
+            _ => !ranks.has_ended(rank) && moves(rank),
+        });
+        let all = self.witnesses.iter().copied();
+        all.filter(|&rank| goes_on.has(rank) && !self.is_overdue(rank)).collect()
+    }
+
+    /// Whether the ranks that are heard from are too few to speak for the job. They do if they mark
+    /// steps and `await_silent` ones, which then cannot get far either.
+    pub fn is_mostly_unheard(&self, await_silent: bool) -> bool {
+        let heard = self.witnesses.len();
+        self.unheard >= heard.max(1) && !(self.has_steps && await_silent && heard > 0)
+    }
+
+    /// For how long none of them has got on.
+    pub fn still_for(&self) -> Nanos {
+        let ranks = self.ranks;
+        let own = |&rank: &RankId| match ranks.stride(rank).filter(|_| self.is_overdue(rank)) {
+            Some(stride) => stride.lasted,
+            None => ranks.lasted(rank),
+        };
+        self.witnesses.iter().map(own).min().unwrap_or_default()
+    }
+
+    /// Whether all compute, but for any that would take a message from whoever sends one.
+    pub fn is_all_work(&self) -> bool {
+        let (ranks, all) = (self.ranks, || self.witnesses.iter().copied());
+        all().all(|rank| ranks.computes(rank) || ranks.listens(rank))
+            && all().filter(|&rank| ranks.computes(rank)).count() > 1
+    }
+
+    /// A job whose steps have stopped, or most of which waits, while some ranks go on making calls.
+    /// A livelock looks like this, and so does a long phase that gathers output.
+    pub fn busy_without_steps(&self) -> Option<Hang> {
+        let (ranks, mut all) = (self.ranks, self.witnesses.clone());
+        let waiters =
+            Vec::from_iter(self.waiters.iter().copied().filter(|&it| ranks.is_unusual(it)));
+        let for_ns = match self.has_steps {
+            true => all.iter().all(|&rank| self.is_overdue(rank)).then(|| self.still_for())?,
+            false if 2 * waiters.len() < all.len() => return None,
+            false => waiters.iter().map(|&rank| ranks.lasted(rank)).min()?,
+        };
+        let is_busy = |&rank: &RankId| ranks.is_current(rank) && ranks.lasted(rank) < LEAST;
+        let busy = Vec::from_iter(ranks.all().filter(|&it| !ranks.has_ended(it)).filter(is_busy));
+        let wait = waiters.first().and_then(|&it| Some((it, self.graph.awaited_by(it)?)));
+        let awaited = wait.map(|(_, rank)| rank);
+        all.sort_by_key(|&it| (Some(it) != awaited, Reverse(ranks.lasted(it).0 / LEAST.0)));
+        words::busy_without_steps(ranks, &all, &busy, wait, for_ns)
+    }
+}
