@@ -171,7 +171,7 @@ mod tests {
         };
         let led_by = |tag: u32| {
             let mut empty = serde_json::to_value(Catalogue::default()).unwrap();
-            empty["tag"] = tag.into();
+            empty[0]["tag"] = tag.into();
             let (mut own, by) = (serde_json::from_value(empty).unwrap(), Caller::admin);
             let profile = Profile { cores: 1, memory_bytes: 1 << 30, ..Profile::default() };
             apply(&mut own, Command::Join { profile, free_disk_bytes: 1 << 30 });
