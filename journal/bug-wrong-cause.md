@@ -5,6 +5,7 @@
 | Showed | Cause | Fix |
 |---|---|---|
 | A rank that slept as long as ever, and computed more, "was asleep" | The usual sleep was looked for only in the block's own chunk, and counted as none if the rank had been slow all through that. A loss spread over several blocks was held against one of them | All of a cell's absences are compared with those of the rank's nearest clean steps, or its peers'. With no like, all of the usual time may have been absence |
+| Time in calls that are not modelled was "as on a slower network" | All slow calls were worded so | They are named as such, with no cause |
 | A suspended job "computed" | Slowdowns were given no cause | They are looked up as delays are |
 | A computing rank "was waiting for I/O" while its logger wrote | The agent counts another thread's disk wait as the rank's | The agent marks such time by giving it no stretches. The cause is `thread_io`: the rank "worked or spun while another of its threads waited for I/O" |
 

@@ -91,7 +91,7 @@ fn summed<K: Ord, T>(
 /// For work that the peers, or the usual step, do not have at all.
 fn without_empty_reference(evidence: Evidence) -> Evidence {
     match (evidence.time, evidence.reference_pieces) {
-        (TimeSpent::Compute, 0) => {
+        (TimeSpent::Compute | TimeSpent::Files, 0) => {
             Evidence { reference: Reference::None, usual_step: None, ..evidence }
         }
         _ => evidence,

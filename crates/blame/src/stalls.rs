@@ -45,7 +45,8 @@ struct Item<'a> {
 enum What<'a> {
     /// With all the steps that it stands for and their losses, in order.
     Step(usize, Vec<(usize, i64)>),
-    Wait(usize, RankId),
+    /// A step's longest wait, and the stall that it stands for.
+    Wait(usize, RankId, Incident<'a>),
     Work(Incident<'a>),
 }
 
@@ -95,17 +96,18 @@ impl Summary {
         items.sort_by_key(|item| Reverse(item.excess_ns));
         let items_from = &items[items.len().min(query.offset.unwrap_or(0) as usize)..];
         let page = &items_from[..items_from.len().min(limit(query)?)];
-        let mut stalls = Vec::new();
+        let (mut stalls, mut further) = (Vec::new(), Vec::new());
         for (Item { what, excess_ns }, why) in page.iter().zip(explained(page, at_once, explain)?) {
-            let Some(Why { step, rank, verdict, origin, candidates, answer, duration_ns, .. }) =
-                why
-            else {
-                continue;
-            };
+            let Some(why) = why else { continue };
+            further.extend(
+                words::further_stalls(&self.plan, &why)
+                    .map(|stall| format!("In step {}, too, {stall}.", why.step)),
+            );
+            let Why { step, rank, verdict, origin, candidates, answer, duration_ns, .. } = why;
             let (kind, alike) = match what {
                 What::Step(_, alike) => (StallKind::Step, self.alike(alike)),
-                What::Wait(..) => (StallKind::Wait, None),
-                What::Work(_) => (StallKind::Work, None),
+                What::Wait(..) if rank.is_some() => (StallKind::Wait, None),
+                What::Wait(..) | What::Work(_) => (StallKind::Work, None),
             };
             let (excess_ns, duration_ns) = (Nanos(*excess_ns), duration_ns.max(Nanos(*excess_ns)));
             let usual_ns = duration_ns - excess_ns;
@@ -132,7 +134,7 @@ impl Summary {
             )
         });
         Ok(Stalls {
-            notes: notes.collect(),
+            notes: further.into_iter().chain(notes).collect(),
             stalls,
             found: items.len() as u32,
             median_step_ns: Nanos(median_ns(lengths)),
@@ -365,11 +367,11 @@ impl<'a> Listing<'a> {
                 && bounds.is_beyond(bounds.routine_ns, stall_ns)
                 && (stall_ns / 2..2 * stall_ns).contains(&waited_ns)
                 && 2 * self.lost_in(step + 1) < stall_ns;
-            if !is_absorbed {
-                return self.add_doubted(phase);
-            }
+            let Some(stall) = stall.filter(|_| is_absorbed) else { return self.add_doubted(phase) };
             let excess_ns = stall_ns.min(waited_ns);
-            return self.items.push(Item { what: What::Wait(step, wait.rank), excess_ns });
+            return self
+                .items
+                .push(Item { what: What::Wait(step, wait.rank, stall.clone()), excess_ns });
         };
         // A stall of an earlier step may be what made it long, and so may a detour.
         let is_shared = self.run.replayer.scenario().jitter.is_empty()
@@ -578,19 +580,28 @@ impl<'a> Listing<'a> {
         let steps = &self.run.summary.group().steps;
         match what {
             What::Step(step, _) => Ok((steps[*step], None)),
-            What::Wait(step, rank) => Ok((steps[*step], Some(*rank))),
+            What::Wait(step, rank, _) => Ok((steps[*step], Some(*rank))),
             What::Work(incident) => Err(incident),
         }
     }
 
     fn explain(&self, what: &What<'a>) -> Result<Option<Why>> {
         let losses = (self.table, self.bounds);
-        match self.place_of(what) {
-            Err(incident) => self.run.explain_incident(losses, incident),
+        let why = match self.place_of(what) {
+            Err(incident) => return self.run.explain_incident(losses, incident),
             Ok(place) => match self.known.iter().find(|known| known.0 == place) {
-                Some((_, why)) => Ok(Some(why.clone())),
-                None => self.run.explain(losses, (place.0, place.1, None), false).map(Some),
+                Some((_, why)) => why.clone(),
+                None => self.run.explain(losses, (place.0, place.1, None), false)?,
             },
+        };
+        match (what, &why.origin) {
+            // The longest wait may lie in the wave of an earlier stall.
+            (What::Wait(.., stall), Some(origin))
+                if origin.step != Some(why.step) && Some(origin.rank) != stall.rank =>
+            {
+                self.run.explain_incident(losses, stall)
+            }
+            _ => Ok(Some(why)),
         }
     }
 

@@ -208,11 +208,7 @@ impl Task {
                 Job::Replay {
                     cuts: only_cuts(cuts),
                     phases: phases.clone(),
-                    overruns: overruns
-                        .iter()
-                        .filter(|it| meets(&(it.phase..=it.phase)))
-                        .cloned()
-                        .collect(),
+                    overruns: overruns.iter().filter(|it| meets(&it.phases())).cloned().collect(),
                 }
             }
         };
@@ -416,7 +412,7 @@ impl Run {
             let mut take = accountant.as_mut().map(|own| |batch: WaitBatch<'_>| own.take(batch));
             let watch = take.as_mut().map(|own| own as &mut dyn FnMut(WaitBatch<'_>));
             let tally = self.replayer.amended(cuts, (windows, threads), watch, || self.go_on())?;
-            Ok::<_, BlameError>((tally, accountant.map(|own| own.account).unwrap_or_default()))
+            Ok::<_, BlameError>((tally, accountant.map(Accountant::finish).unwrap_or_default()))
         };
         let merge = |mut all: (Tally, Account), own: (Tally, Account)| {
             all.0.merge(&own.0);

@@ -272,6 +272,8 @@ pub enum CauseKind {
     AllRanks,
     /// Calls took longer though their partners were there, as on a slower network.
     SlowTransfers,
+    /// Calls of which the trace has only the time, such as one-sided ones or a stretch with tracing off.
+    UnmodelledCalls,
     /// Ranks did their usual work in turn rather than side by side, as while a pipeline fills.
     OneAfterAnother,
     /// File calls took longer.

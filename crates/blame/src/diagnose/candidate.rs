@@ -318,16 +318,9 @@ impl Case<'_> {
     }
 
     fn add_steps(&self, finding: &mut Finding, phases: Vec<RangeInclusive<Phase>>) {
-        let ends = phases
-            .iter()
-            .flat_map(|it| [it.start().index(), it.end().index()])
-            .minmax()
-            .into_option();
         finding.set_steps(evidence::steps_of(self.plan, phases));
         let steps = finding.steps.iter().flat_map(|&[first, last]| first..=last).collect_vec();
-        // Steps that follow each other have no period, however they are numbered.
-        finding.period = period(&steps)
-            .filter(|_| ends.is_some_and(|(first, last)| last - first >= steps.len()));
+        finding.period = period(&steps, &self.plan.groups[finding.group as usize].steps);
     }
 
     /// The kind that a loss's shape gives it.
@@ -416,7 +409,10 @@ impl Case<'_> {
                 self.phases_of(&own, |it| self.plan.regions[it.index()].path == *path),
             );
         }
-        (finding.text, finding.period) = (words::loss(self, &told), told.period);
+        let is_unmodelled = suspect.entries == Entries::Calls
+            && time == Some(TimeSpent::Calls)
+            && self.is_unmodelled(&own)?;
+        (finding.text, finding.period) = (words::loss(self, &told, is_unmodelled), told.period);
         let (mend, line) = (self.mend_of(suspect), Some(suspect.line.clone()));
         Ok(Candidate {
             finding,

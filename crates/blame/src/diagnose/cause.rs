@@ -51,6 +51,21 @@ impl Case<'_> {
         Ok((cause, entry.excess_ns()))
     }
 
+    /// Whether the largest of some losses in calls lies in calls that are not modelled.
+    pub fn is_unmodelled(&self, selected: &Selected) -> Result<bool> {
+        let delays = selected.delays.iter().map(|(it, _)| ((it.rank, it.phase), Entry::Delay(it)));
+        let slowdowns = selected.slowdowns.iter().flat_map(|(ranks, all)| {
+            all.iter().map(|it| ((ranks[0], it.phase), Entry::Slowdown(it, None)))
+        });
+        let cells = delays.chain(slowdowns).filter(|it| it.1.column().kind == TimeKind::Calls);
+        match cells.max_by_key(|it| it.1.excess_ns()) {
+            Some((place, entry)) => {
+                Ok(matches!(self.run.op_of(self.table, place, entry)?, Some(Op::Unmodelled(_))))
+            }
+            None => Ok(false),
+        }
+    }
+
     /// The cause that nearly all of some delays or slowdowns have in one kind of time, by their excess.
     pub fn cause_among(&self, selected: &Selected, kind: TimeKind) -> Result<Option<OffCpuCause>> {
         let delays = selected.delays.iter().map(|it| it.0).filter(|it| it.column.kind == kind);

@@ -1,7 +1,7 @@
 //! Findings in words. Every figure is a field of the finding, or a sum over its evidence.
 
 use itertools::Itertools;
-use ripplecast_tile::RegionId;
+use ripplecast_tile::{Phase, RegionId};
 use ripplecast_trace::Nanos;
 use ripplecast_trace::words::{count, counted, ranks, time};
 
@@ -89,6 +89,10 @@ fn during(case: &Case, finding: &Finding) -> String {
         };
     };
     let all = &case.plan.groups[finding.group as usize].steps;
+    let before = Phase(
+        case.plan.groups[finding.group as usize].start_up.0
+            + all.partition_point(|&step| step < first) as u32,
+    );
     let within =
         all.partition_point(|&step| step <= last) - all.partition_point(|&step| step < first);
     let hit = finding.steps.iter().map(|[first, last]| (last - first + 1) as usize).sum::<usize>();
@@ -98,7 +102,10 @@ fn during(case: &Case, finding: &Finding) -> String {
         (Some(period), ..) => format!(", every {period} steps from {first} to {last}"),
         _ if hit < within => format!(", in {} of {first}..{last}", counted(hit as u64, "step")),
         (_, true, true) => ", throughout".into(),
-        (_, false, true) => format!(", from step {first} on"),
+        // The first of the judged steps need not be where it began.
+        (_, false, true) if case.steps.is_none() || case.judges(before.0) => {
+            format!(", from step {first} on")
+        }
         _ => format!(", in steps {first}..{last}"),
     }
 }
@@ -125,7 +132,8 @@ fn amount(finding: &Finding) -> String {
     }
 }
 
-pub(super) fn loss(case: &Case, finding: &Finding) -> String {
+/// `is_unmodelled` says that it lies in calls of which the trace has only the time.
+pub(super) fn loss(case: &Case, finding: &Finding, is_unmodelled: bool) -> String {
     let ((who, several), place, during) =
         (who(case, finding), place(finding), during(case, finding));
     let Some(evidence) = finding.evidence.first() else {
@@ -158,6 +166,7 @@ pub(super) fn loss(case: &Case, finding: &Finding) -> String {
             let is_polled =
                 |it: &RegionId| case.plan.regions[it.index()].path == evidence.region_path;
             let like = match evidence.rank {
+                _ if is_unmodelled => ", and the trace does not say why".to_owned(),
                 _ if evidence.time == TimeSpent::Calls
                     && case.table.polled.iter().any(is_polled) =>
                 {
@@ -166,8 +175,10 @@ pub(super) fn loss(case: &Case, finding: &Finding) -> String {
                 Some(rank) if !is_shared => format!(", most of all on rank {}", rank.0),
                 _ => ", as on a slower network".to_owned(),
             };
+            let what =
+                if is_unmodelled { "calls that are not modelled" } else { "calls and transfers" };
             return format!(
-                "calls and transfers took {amount} longer {}{place}{during}{like}",
+                "{what} took {amount} longer {}{place}{during}{like}",
                 match evidence.reference {
                     Reference::Usual => "than in the usual step",
                     Reference::Piece => "than usual",

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ripplecast_sim::loss::thresholds::WIDE_GAP;
 use ripplecast_sim::loss::{Column, PeerGroup, TimeKind};
 use ripplecast_tile::Phase;
-use ripplecast_trace::RankId;
+use ripplecast_trace::{Op, RankId};
 
 use super::finding::Finding;
 use super::ledger::{Heading, Ledger, Share, on_path};
@@ -32,6 +32,7 @@ struct Spent {
     ns: i64,
     events: u64,
     polling_ns: i64,
+    unmodelled_ns: i64,
     ranks_ns: BTreeMap<RankId, i64>,
 }
 
@@ -46,6 +47,7 @@ fn spend(all: &mut BTreeMap<Column, Spent>, target: &Target, piece: &Piece) {
     let (spent, ns) = (all.entry(piece.column()).or_default(), piece.within_ns(&target.span_ns));
     (spent.ns, spent.events) = (spent.ns + ns, spent.events + 1);
     spent.polling_ns += piece.polling_ns().min(ns);
+    spent.unmodelled_ns += if matches!(piece.op, Op::Unmodelled(_)) { ns } else { 0 };
     *spent.ranks_ns.entry(piece.rank()).or_default() += ns;
 }
 
@@ -93,6 +95,9 @@ impl<'a> Search<'a> {
                     if share.entry.is_some_and(|it| it.rank() != Some(rank)) =>
                 {
                     (CauseKind::SeveralDelays, rank)
+                }
+                (_, TimeKind::Calls) if matches!(share.piece.op, Op::Unmodelled(_)) => {
+                    (CauseKind::UnmodelledCalls, share.piece.rank())
                 }
                 (_, TimeKind::Calls) => (CauseKind::SlowTransfers, share.piece.rank()),
                 (_, TimeKind::Files) => (CauseKind::Io, share.piece.rank()),
@@ -194,6 +199,11 @@ impl<'a> Search<'a> {
                         && spent_ns as f64 <= 2. * repeats * usual.ns as f64 =>
                 {
                     CauseKind::MoreWork
+                }
+                (_, TimeKind::Calls)
+                    if 2 * (spent.unmodelled_ns - usual.unmodelled_ns) >= excess_ns =>
+                {
+                    CauseKind::UnmodelledCalls
                 }
                 (_, TimeKind::Calls) => CauseKind::SlowTransfers,
                 _ if !self.is_peer(rank) => CauseKind::Bottleneck,

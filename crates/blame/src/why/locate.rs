@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use ripplecast_sim::loss::{Column, LossTable, TimeKind};
 use ripplecast_tile::{Phase, WindowId, WorkKind};
-use ripplecast_trace::{Nanos, RankId};
+use ripplecast_trace::{Nanos, Op, RankId};
 
 use super::ledger::on_path;
 use crate::incident::Entry;
@@ -27,6 +27,7 @@ const TRIFLE_PARTS: i64 = 8;
 struct Block {
     place: Place,
     event: u64,
+    op: Op,
     gap: bool,
     ns: i64,
 }
@@ -80,7 +81,13 @@ impl Run {
                     ];
                     let parts =
                         parts.into_iter().filter(|&(kind, _, ns)| kind == column.kind && ns > 0);
-                    all.extend(parts.map(|(_, gap, ns)| Block { place, event, gap, ns }));
+                    all.extend(parts.map(|(_, gap, ns)| Block {
+                        place,
+                        event,
+                        op: row.action.op,
+                        gap,
+                        ns,
+                    }));
                 }
             }
         }
@@ -139,6 +146,16 @@ impl Run {
             }
         }
         Ok(None)
+    }
+
+    /// The call or block that holds most of an entry.
+    pub(crate) fn op_of(
+        &self,
+        table: &LossTable,
+        place: (RankId, Phase),
+        entry: Entry,
+    ) -> Result<Option<Op>> {
+        Ok(self.locate(table, place, entry)?.map(|it| it.block.op))
     }
 
     /// `None` if the rank has no such event.

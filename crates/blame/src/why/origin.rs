@@ -161,7 +161,10 @@ impl Search<'_> {
             steps: steps.len() as u32,
             first_step: steps[0],
             last_step: steps[steps.len() - 1],
-            period: period(&Vec::from_iter(steps.iter().map(|step| step.0))),
+            period: period(
+                &Vec::from_iter(steps.iter().map(|step| step.0)),
+                &self.run.summary.plan.group_of(finding.rank()).steps,
+            ),
             excess_ns: Nanos(steps_ns.values().sum()),
             estimated: false,
         })

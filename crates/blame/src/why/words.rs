@@ -73,7 +73,23 @@ pub(crate) fn answer(plan: &GraphPlan, why: &Why) -> String {
         };
         format!(" {lead} {}.", blame(plan, delay, why.step))
     });
-    verdict(plan, why) + &absorbed.unwrap_or_default()
+    let further = further_stalls(plan, why).map(|stall| format!(" In that step, too, {stall}."));
+    verdict(plan, why) + &String::from_iter(further.chain(absorbed))
+}
+
+/// The stalls beside the origin's that made a step longer one after another, so that each has a part of its excess.
+pub(crate) fn further_stalls(plan: &GraphPlan, why: &Why) -> impl Iterator<Item = String> {
+    let is_of_step =
+        |origin: &&Origin| origin.gain_to == GainTo::Step && origin.kind != OriginKind::Noise;
+    let left_ns = why
+        .origin
+        .as_ref()
+        .filter(is_of_step)
+        .map_or(0, |origin| (why.excess_ns - origin.gain_ns).0);
+    let sizes_ns = why.least_gain_ns.0.max(why.excess_ns.0 / 8)..=2 * left_ns;
+    let further =
+        why.runners_up.iter().filter(is_of_step).filter(move |it| sizes_ns.contains(&it.gain_ns.0));
+    further.map(|origin| blame(plan, origin, why.step))
 }
 
 fn verdict(plan: &GraphPlan, why: &Why) -> String {
@@ -342,6 +358,9 @@ fn cause(cause: &Cause) -> String {
             counted(cause.events, "event"),
             count(cause.usual_events)
         ),
+        CauseKind::SeveralDelays if cause.events == 1 => {
+            format!("{excess} went to a delay{region} {ranks}")
+        }
         CauseKind::SeveralDelays => format!("{excess} went to several delays{region} {ranks}"),
         CauseKind::AllRanks if cause.ranks == 1 => {
             format!("{excess} was lost{region}, which one rank ran")
@@ -355,6 +374,9 @@ fn cause(cause: &Cause) -> String {
         ),
         CauseKind::Io => format!("{excess} went to file calls{region}"),
         CauseKind::Noise => format!("{excess} went to the scenario's jitter{region} {ranks}"),
+        CauseKind::UnmodelledCalls => {
+            format!("{excess} went to calls that are not modelled{region}")
+        }
         CauseKind::SlowTransfers => format!("{excess} went to slow transfers{region}"),
         CauseKind::OneAfterAnother if cause.ranks == 1 => {
             format!("{excess} went to ordinary work{region} that is usually done beside other work")

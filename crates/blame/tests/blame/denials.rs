@@ -1,7 +1,7 @@
 //! No answer denies a loss or a wait that the run has, or puts it in other steps.
 
 use ripplecast_blame::answer::{Diagnosis, FindingKind, Interval, StallsQuery, Verdict};
-use ripplecast_trace::{RankId, Step};
+use ripplecast_trace::{Op, RankId, Step, Unmodelled};
 
 use crate::diagnosed::diagnosis;
 use crate::job::Job;
@@ -243,4 +243,18 @@ fn no_range_passes_the_length_of_the_run() {
         (0..8).for_each(|rank| _ = job.rank(rank).allreduce(end_ns));
     })));
     assert_eq!(found.findings.iter().find_map(|it| it.gain_range_ns).unwrap()[1], found.total_ns);
+}
+
+#[test]
+fn one_ranks_only_write_is_the_origin_of_the_step_that_it_holds_up() {
+    let built = Built::new(&Job::run(4, 20, |job| {
+        job.work("work", &[]);
+        if job.step == 15 {
+            let end_ns = job.now(1) + 200 * MS;
+            job.rank(1).call(Op::Unmodelled(Unmodelled::FileIo), &[], end_ns);
+        }
+        job.allreduce();
+    }));
+    assert_eq!(place(&built.why(15)), Some((1, 15)));
+    assert_eq!(faults(&diagnosis(&built)), [(FindingKind::Stall, vec![1], [15, 15])]);
 }

@@ -20,6 +20,7 @@ mod real;
 mod regions;
 mod rereading;
 mod seeded;
+mod several;
 mod shapes;
 mod sizes;
 mod statements;

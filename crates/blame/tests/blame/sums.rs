@@ -39,7 +39,9 @@ fn ranges_of_steps_add_up_to_the_stored_totals() {
                 let sum = |at: usize| {
                     parts.iter().map(|part| figures(&part.ranks[rank])[at]).sum::<Nanos>()
                 };
-                assert_eq!(figures(own), [0, 1, 2, 3].map(sum), "{pattern}, rank {rank}");
+                assert_eq!(figures(own)[..3], [0, 1, 2].map(sum), "{pattern}, rank {rank}");
+                // Each wait's cost is rounded as it is divided.
+                assert_near(own.waiting.caused_ns.0, sum(3).0, 1_000);
             }
             assert_eq!(whole.total.waiting_ns, whole.total.caused_ns);
             for part in &parts[1..] {

@@ -197,6 +197,8 @@ pub fn describe_why(text: &mut Text, reply: &Reply<queries::Why>, shorten: bool)
                 CauseKind::WorkOrStall => "more work or a stall",
                 CauseKind::ManySmallDelays => "many small delays",
                 CauseKind::SeveralDelays => "several delays",
+                CauseKind::UnmodelledCalls => "unmodelled calls",
+                CauseKind::AlwaysSlow if cause.slow_steps.is_some() => "slow",
                 CauseKind::AlwaysSlow => "always slow",
                 CauseKind::Imbalance => "uneven work",
                 CauseKind::AllRanks => "slower on most ranks",

@@ -21,7 +21,7 @@ use super::layout::{Band, Homes, Layout, Part, epoch_rows};
 use super::outline::Outline;
 use super::passes::{CellStore, Pass, Reading, Sought, hash};
 use super::peers::{self, PeerGroup};
-use super::references::{Medians, SeriesKey, count_absent_peers};
+use super::references::{Medians, SeriesKey, count_absent_peers, may_be_rare};
 use super::stats::median;
 use super::table::{LossTable, Shape};
 use super::thresholds::{FEWEST, LEAST_CALLS_SHARE, LEAST_NS, STEP_PARTS, WIDEST_SCATTER};
@@ -72,8 +72,13 @@ pub(super) fn judged_columns(
             (0..).zip(groups).filter(|&(index, _)| medians.contains_key(&(index, column)));
         !column.kind.is_compute()
             && !column.kind.is_away()
-            && users.all(|(_, peers)| {
-                over_ns + 2 < peers.least_ns / CELL_PARTS
+            && users.all(|(index, peers)| {
+                // Such a cell passes its own median by nothing, and the absent peers' by all its length.
+                let mut series = medians[&(index, column)].iter();
+                let is_rare = may_be_rare(column.kind)
+                    && series.any(|it| it.amount.pieces == 0 || it.is_long_on_few(peers));
+                !is_rare
+                    && over_ns + 2 < peers.least_ns / CELL_PARTS
                     && peers.scatter_of_median(WIDEST_SCATTER) <= LEAST_CALLS_SHARE
             })
     };

@@ -30,6 +30,11 @@ pub(super) struct Median {
 }
 
 impl Median {
+    pub fn is_long_on_few(&self, peers: &PeerGroup) -> bool {
+        2 * (self.ranks as usize) < peers.ranks.len()
+            && self.amount.ns >= RARE_STEPS[0] * peers.step_ns
+    }
+
     /// What a cell should take at this pace. More pieces are more work, as far as they are no longer.
     pub fn expected_ns(&self, kind: TimeKind, cell: &Cell) -> f64 {
         let (own, peers) = (cell.amount, self.amount);
@@ -74,18 +79,20 @@ pub(super) fn is_rare(plan: &GraphPlan, group: &StepGroup, steps: &[Median]) -> 
     steps.len() < FEWEST && !(plan.steps_are_found && steps.iter().any(is_at_an_end))
 }
 
-/// Compute that a few peers do only once or twice is compared with the others, who have none.
+pub(super) fn may_be_rare(kind: TimeKind) -> bool {
+    matches!(kind, TimeKind::Compute | TimeKind::Files)
+}
+
+/// Compute or file calls that a few peers have only once or twice are compared with the others, who have none.
 pub(super) fn count_absent_peers(plan: &GraphPlan, groups: &[PeerGroup], medians: &mut Medians) {
-    for (&(peers, _), series) in medians.iter_mut().filter(|it| it.0.1.kind == TimeKind::Compute) {
+    for (&(peers, _), series) in medians.iter_mut().filter(|it| may_be_rare(it.0.1.kind)) {
         let peers = &groups[peers as usize];
         let steps = in_steps(series, plan.groups[peers.group].steps.len());
         let group = &plan.groups[peers.group];
         let is_rare = is_rare(plan, group, &series[steps.clone()]);
-        for median in series[steps].iter_mut().filter(|median| {
-            is_rare
-                && 2 * (median.ranks as usize) < peers.ranks.len()
-                && median.amount.ns >= RARE_STEPS[0] * peers.step_ns
-        }) {
+        for median in
+            series[steps].iter_mut().filter(|median| is_rare && median.is_long_on_few(peers))
+        {
             *median =
                 Median { row: median.row, ranks: peers.ranks.len() as u32, ..Median::default() };
         }

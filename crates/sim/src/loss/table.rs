@@ -635,6 +635,13 @@ impl LossTable {
             .collect()
     }
 
+    /// About what a level adds to a step that runs its region. Without steps, that is to one piece.
+    pub fn level_in_a_step_ns(&self, level: &Level) -> i64 {
+        let series = self.medians_of(level.rank, level.column);
+        let pieces = series.get(series.len() / 2).map_or(1, |median| median.amount.pieces);
+        (level.excess_ns as f64 * pieces as f64 / level.reference.pieces.max(1) as f64) as i64
+    }
+
     /// A rank's steps, without those at either end in which it kept its peers' pace despite its level.
     /// For a rank without steps it is the whole run.
     pub fn levelled_steps(&self, plan: &GraphPlan, rank: RankId) -> RangeInclusive<Phase> {

@@ -4,20 +4,26 @@
 //! waiting (Böhme and others, 2010 and 2016). An account is a pure function of some windows' waits,
 //! has one line for each rank and region, and adds to that of other windows in any order.
 
+mod origins;
+mod overruns;
+
 use std::borrow::Cow;
 use std::ops::{Range, RangeInclusive};
 
-use ripplecast_sim::loss::{LossTable, TimeKind};
 use ripplecast_sim::{Model, Wait, WaitBatch};
-use ripplecast_tile::{GraphPlan, Phase, RegionId, WindowId};
+use ripplecast_tile::{Phase, WindowId};
 use ripplecast_trace::RankId;
 use serde::{Deserialize, Serialize};
 
-use crate::Summary;
-use crate::incident::Entry;
+use self::origins::{Origins, Root, Source};
+use self::overruns::overruns_since;
+pub(crate) use self::overruns::{Delays, Overrun};
 
 /// Two ranks' last meeting is looked for among so many of each one's waits.
 const RECENT_WAITS: usize = 32;
+/// The parts of waits are kept through a round of windows with at least so many events, and so many for each
+/// rank. What a wait passes on into a later round goes to the root of its largest part.
+const ROUND_EVENTS: [u64; 2] = [4_000_000, 128];
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
@@ -53,7 +59,7 @@ impl Account {
 struct Charged {
     until_ns: i64,
     length_ns: i64,
-    /// Where most of it began. What it passes on is charged there.
+    /// Where its largest part began.
     root: Root,
     cause: RankId,
     phase: Phase,
@@ -66,101 +72,12 @@ struct Charged {
 const NO_WAIT: Charged = Charged {
     until_ns: i64::MIN,
     length_ns: 0,
-    root: Root(0),
+    root: Root::UNLINKED,
     cause: RankId::NONE,
     phase: Phase(0),
     window: WindowId(0),
     before: 0,
 };
-
-/// A rank and a region, in that order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Root(u64);
-
-impl Root {
-    const UNLINKED: Self = Self(u64::MAX);
-
-    fn new(rank: RankId, region: RegionId) -> Self {
-        Self(u64::from(rank.0) << 32 | u64::from(region.0))
-    }
-
-    fn rank(self) -> usize {
-        (self.0 >> 32) as usize
-    }
-
-    fn region(self) -> usize {
-        self.0 as u32 as usize
-    }
-}
-
-/// One rank's entry of the loss table in a single step.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Overrun {
-    rank: RankId,
-    pub phase: Phase,
-    region: RegionId,
-    /// The first and the last window that may hold it.
-    windows: [WindowId; 2],
-    excess_ns: i64,
-    longest_ns: i64,
-}
-
-impl Overrun {
-    pub fn all(summary: &Summary, table: &LossTable) -> Vec<Self> {
-        let delays = table
-            .delays
-            .iter()
-            .filter(|delay| delay.steps() == 1 && delay.column.kind != TimeKind::Transfers)
-            .map(|delay| Self {
-                rank: delay.rank,
-                phase: delay.phase,
-                region: delay.column.region,
-                windows: [delay.window; 2],
-                excess_ns: delay.excess_ns,
-                longest_ns: delay.longest_ns,
-            });
-        let lone = table.slowdowns.iter().filter_map(|slowdown| {
-            let (phase, windows) =
-                (slowdown.phase, summary.windows_of(&(slowdown.phase..=slowdown.phase)));
-            Some(Self {
-                rank: Entry::of_slowdown(table, slowdown).rank()?,
-                phase,
-                region: slowdown.column.region,
-                windows: [windows.start, windows.end - 1].map(WindowId),
-                excess_ns: slowdown.excess_ns,
-                longest_ns: slowdown.excess_ns,
-            })
-        });
-        delays.chain(lone).collect()
-    }
-}
-
-/// The overruns, which say where a delay lies.
-#[derive(Default)]
-pub(crate) struct Delays {
-    /// Ascending by rank and window.
-    all: Vec<Overrun>,
-    /// Where each rank's begin, and the last one's end.
-    firsts: Vec<u32>,
-}
-
-impl Delays {
-    pub fn new(mut all: Vec<Overrun>) -> Self {
-        all.sort_by_key(|own| (own.rank, own.windows));
-        let mut firsts = Vec::new();
-        (0..).zip(&all).for_each(|(at, own)| firsts.resize(own.rank.index() + 1, at));
-        firsts.push(all.len() as u32);
-        Self { all, firsts }
-    }
-
-    #[inline(always)]
-    fn of(&self, rank: RankId) -> &[Overrun] {
-        match self.firsts.get(rank.index()..rank.index() + 2) {
-            Some(&[first, end]) => &self.all[first as usize..end as usize],
-            _ => &[],
-        }
-    }
-}
 
 /// Keeps the account of consecutive batches of waits.
 pub(crate) struct Accountant<'a> {
@@ -176,7 +93,11 @@ pub(crate) struct Accountant<'a> {
     lasts: Vec<u32>,
     /// How many came before this batch.
     earlier: u32,
-    pub account: Account,
+    /// By window, its round. And the current one, with the place in the log of its first wait.
+    rounds: Vec<u64>,
+    round: (u64, u32),
+    origins: Origins,
+    account: Account,
 }
 
 impl<'a> Accountant<'a> {
@@ -188,7 +109,15 @@ impl<'a> Accountant<'a> {
         {
             column.resize(length, 0);
         }
+        let (round_events, mut events) = (ROUND_EVENTS[0].max(ROUND_EVENTS[1] * ranks as u64), 0);
+        let rounds = model.plan().windows.iter().map(|window| {
+            events += window.events;
+            events / round_events
+        });
         Self {
+            rounds: rounds.collect(),
+            round: (0, 1),
+            origins: Origins::default(),
             model,
             phases,
             delays,
@@ -200,6 +129,11 @@ impl<'a> Accountant<'a> {
         }
     }
 
+    pub fn finish(mut self) -> Account {
+        self.origins.settle(&mut self.account);
+        self.account
+    }
+
     pub fn take(&mut self, batch: WaitBatch<'_>) {
         let mut waits = Cow::Borrowed(batch.waits);
         if self.model.books_nics() {
@@ -208,19 +142,29 @@ impl<'a> Accountant<'a> {
         } else if !waits.is_sorted_by_key(|wait| wait.window) {
             waits.to_mut().sort_by_key(|wait| wait.window);
         }
-        self.thin();
         self.earlier = self.log.len() as u32;
         let mut passed = [0; RECENT_WAITS];
         for own in waits.chunk_by(|a, b| a.window == b.window) {
             let since = Some(self.model.fresh_start(own[0].window));
-            if std::mem::replace(&mut self.since, since) != since {
+            let (is_fresh, round) = (
+                std::mem::replace(&mut self.since, since) != since,
+                self.rounds[own[0].window.index()],
+            );
+            if is_fresh {
                 self.log.truncate(1);
                 self.lasts.fill(0);
-                self.earlier = 0;
+            }
+            if is_fresh || round != self.round.0 {
+                self.origins.settle(&mut self.account);
+                self.thin();
+                self.earlier = self.log.len() as u32;
+                self.round = (round, self.earlier);
             }
             self.log.reserve(own.len());
             for wait in own {
                 if wait.is_unlinked {
+                    self.origins.add_part(Source::Root(Root::UNLINKED), 1);
+                    self.origins.add_wait(0);
                     self.note(wait, Root::UNLINKED);
                 } else if wait.cause != RankId::NONE {
                     self.charge(wait, &mut passed);
@@ -261,11 +205,11 @@ impl<'a> Accountant<'a> {
     /// server's idle time does. They never make up for an overrun that came after them.
     #[inline(always)]
     fn charge(&mut self, wait: &Wait, passed: &mut [u32; RECENT_WAITS]) {
-        let Self { log, lasts, account, .. } = self;
+        let Self { log, lasts, account, origins, .. } = self;
         let (mut own, mut at) =
             (&log[lasts[wait.rank.index()] as usize], lasts[wait.cause.index()]);
         let (mut own_left, mut most_passed) = (RECENT_WAITS, RECENT_WAITS);
-        while log[at as usize].until_ns > wait.until_ns {
+        while log[at as usize].until_ns > wait.until_ns && most_passed > 0 {
             most_passed = most_passed.saturating_sub(usize::from(at < self.earlier));
             at = log[at as usize].before;
         }
@@ -301,46 +245,47 @@ impl<'a> Accountant<'a> {
         });
         // Another share of the task has the overruns from before the cut.
         let since = (self.since.map_or(last.window, |cut| cut.max(last.window)), last.phase);
-        let overruns =
-            overruns_since(self.delays.of(wait.cause), self.model.plan(), (since, free_ns), wait);
+        let overruns = overruns_since(
+            self.delays.single.of(wait.cause),
+            self.model.plan(),
+            (since, free_ns),
+            wait,
+        );
         let most_ns = overruns.clone().map(|own| own.excess_ns).max();
         let share = match most_ns.filter(|&ns| ns > delay_ns) {
             Some(ns) if count > 0 => share.min((length_ns - ns).max(0) as f64 / other_ns as f64),
             _ => share,
         };
-        let mut book = |root: Root, ns: i64| {
-            if root == Root::UNLINKED && counts {
-                account.unlinked_ns += ns;
-            } else if let Some(sum_ns) =
-                account.region_caused_ns.get_mut(root.region()).filter(|_| counts)
-            {
-                *sum_ns += ns;
-                account.caused_ns[root.rank()] += ns;
-            }
-        };
-        // The largest part, above its root.
-        let (mut left_ns, mut most) =
-            (length_ns, u128::from(Root::new(wait.cause, wait.cause_region).0));
-        for passed in passed[..count].iter().rev().map(|&at| &log[at as usize]) {
-            let ns = ((passed.length_ns as f64 * share) as i64).min(left_ns);
-            book(passed.root, ns);
-            (left_ns, most) =
-                (left_ns - ns, most.max((ns as u128) << 64 | u128::from(passed.root.0)));
+        // The largest part, and its root.
+        let (mut left_ns, mut most) = (length_ns, (0, Root(wait.cause, wait.cause_region)));
+        for &at in passed[..count].iter().rev() {
+            let Charged { root, length_ns, .. } = log[at as usize];
+            let ns = ((length_ns as f64 * share) as i64).min(left_ns);
+            origins.add_part(
+                at.checked_sub(self.round.1).map_or(Source::Root(root), Source::Wait),
+                ns,
+            );
+            (left_ns, most) = (left_ns - ns, most.max((ns, root)));
         }
         let is_like = |own: &&Overrun| (own.excess_ns / 2..2 * own.excess_ns).contains(&left_ns);
         // A cause that has not waited since may have older ones, whose waits are charged already.
         let latest = overruns.filter(is_like).max_by_key(|own| (own.phase, own.excess_ns));
-        let region = latest.map_or(wait.cause_region, |own| own.region);
-        let direct = Root::new(wait.cause, region);
-        book(direct, left_ns);
-        let root = if left_ns >= length_ns - left_ns { direct } else { Root(most as u64) };
+        let mut add_own = |region, ns| {
+            origins.add_part(Source::Root(Root(wait.cause, region)), ns);
+            most = most.max((ns, Root(wait.cause, region)));
+        };
+        match latest {
+            Some(overrun) => add_own(overrun.region, left_ns),
+            None => self.delays.divide(wait, left_ns, add_own),
+        }
+        origins.add_wait(if counts { length_ns } else { 0 });
         if let Some(sum_ns) =
             account.region_direct_ns.get_mut(wait.cause_region.index()).filter(|_| counts)
         {
             *sum_ns += length_ns;
             account.direct_ns[wait.cause.index()] += length_ns;
         }
-        self.note(wait, root);
+        self.note(wait, most.1);
     }
 
     #[inline(always)]
@@ -373,23 +318,4 @@ impl<'a> Accountant<'a> {
             (now_ns, rank) = (from_ns, wait.map_or(rank, |own| own.cause));
         }
     }
-}
-
-/// A cause's overruns that can lie in the `free_ns` between a window and phase and the end of a wait
-/// for it.
-#[inline(always)]
-fn overruns_since<'a>(
-    all: &'a [Overrun],
-    plan: &'a GraphPlan,
-    ((window, phase), free_ns): ((WindowId, Phase), i64),
-    wait: &'a Wait,
-) -> impl Iterator<Item = &'a Overrun> + Clone {
-    let is_later = move |own: &Overrun| {
-        own.phase > wait.phase && plan.group_at(own.phase) == plan.group_at(wait.phase)
-    };
-    let before = all[..all.partition_point(|own| own.windows[0] <= wait.window)].iter().rev();
-
-    let fits = move |own: &&Overrun| own.longest_ns.max(own.excess_ns) <= free_ns;
-    let since = before.take_while(move |own| own.windows[1] >= window);
-    since.filter(move |own| own.phase >= phase && !is_later(own)).take(RECENT_WAITS).filter(fits)
 }

@@ -1,0 +1,13 @@
+# Gains are mispriced (partly fixed)
+
+**Found by** a tester of the answers (a model) that had not written the code, and by `benches/planted.py`.
+
+**A range passed the length of the run** (closed). "The run took 312.8 ms. The real job would gain 222.6 ms to 321.6 ms." A tenth was added to the upper
+end, and nothing bounded it. It now ends at the run's length, at no cost. `denials::no_range_passes_the_length_of_the_run` shows it, and the judge rejects such a range.
+
+**Faults planted in real traces** (open). Of 120 faults from seeds 66000..66039, the same 8 are over 25% off before and after this release's changes. Six slow all
+ranks. Five of those are in the LAMMPS recording whose own pace wanders by 40%, and the one that was read shares its findings with that wandering: entries are joined
+by the size of their loss, and the two sizes mingle. Each stated gain is still exact for its flags.
+
+No fix was tried. Parting slowdowns by time would separate the stretches of `tests/known_issues/explanations/gains-mispriced.py`, but not a fault that lies on top of the job's own spells.
+The two faults of seeds 65000..65099 that left a step "healthy" were not run again; none of the 120 did.
