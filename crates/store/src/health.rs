@@ -207,12 +207,11 @@ impl Store {
             && !self.is_foreign(owner)
     }
 
-    /// For how long it has been waiting for a complete count.
+    /// For how long it has been waiting for a complete count, since the latest cause of that.
     fn unsettled(&self) -> Option<Duration> {
-        self.doubt().or_else(|| {
-            let since = self.doubt_state().since_start?;
-            self.is_blind().then(|| since.elapsed())
-        })
+        let (doubt, since_start) = (self.doubt(), self.doubt_state().since_start);
+        let start = since_start.filter(|_| doubt.is_some() || self.is_blind());
+        doubt.into_iter().chain(start.map(|since| since.elapsed())).min()
     }
 
     fn has_damage(&self) -> bool {

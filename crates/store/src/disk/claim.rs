@@ -126,12 +126,13 @@ impl Claim {
         self.check()?;
         let inside = self.lobby.join(self.visits.fetch_add(1, Relaxed).to_string());
         match fs::rename(file, &inside) {
-            Ok(()) => change(&inside).inspect_err(|_| _ = fs::remove_file(&inside)),
+            // It may be the only copy, as a log is that was to be set aside.
+            Ok(()) => change(&inside).inspect_err(|_| _ = fs::rename(&inside, file)),
             // Deleting must work on a full disk, and where a part of the folder is a mount of its own.
             Err(error) if is_full(&error) || error.kind() == io::ErrorKind::CrossesDevices => {
                 change(file)
             }
-            Err(error) if is_gone(&error) && !self.lobby.exists() => Err(lost()),
+            Err(error) if is_gone(&error) && !self.lobby.try_exists()? => Err(lost()),
             Err(error) => Err(error),
         }
     }
@@ -236,6 +237,16 @@ mod tests {
         File::create(&first.path).unwrap();
         assert!(disk.rename("draft", "log").is_err() && disk.remove("log").is_err());
         assert_eq!(disk.list().unwrap(), ["draft", "log"]);
+    }
+
+    #[test]
+    fn a_file_whose_renaming_fails_stays() {
+        let folder = tempfile::tempdir().unwrap();
+        let claim = Claim::take(folder.path(), "a").unwrap();
+        let disk = RealDisk::open(folder.path().join("files")).unwrap().under(claim);
+        disk.create("log").unwrap();
+        disk.rename("log", "no/such/folder").unwrap_err();
+        assert_eq!(disk.list().unwrap(), ["log"]);
     }
 
     #[test]

@@ -7,6 +7,7 @@ use ripplecast_store::disk::{Disk, SimDisk};
 use ripplecast_store::{Owner, StoreError};
 use ripplecast_trace::RankId;
 
+use crate::cases::isolate;
 use crate::history::{RANKS, chunk, single, whole};
 use crate::world::{World, pause_ms, simulate};
 
@@ -121,5 +122,35 @@ fn a_pack_that_is_removed_is_replaced_before_the_scrub_comes_to_it() {
         packs().iter().for_each(|name| world.disk(3).remove(name).unwrap());
         pause_ms(70_000).await;
         assert!(!packs().is_empty());
+    });
+}
+
+#[test]
+fn a_count_ends_a_doubt_in_which_a_lost_pack_follows_damage_that_nobody_can_mend() {
+    simulate(async {
+        let (world, failed) = (filled(1).await, Owner::Trace(2));
+        let (disk, leftover) = (world.disk(3), chunk(failed, 1, 0, 0));
+        let pack = |owner| {
+            let is_its =
+                |name: &String| Owner::of_file(name, "pack").is_some_and(|it| it.0 == owner);
+            disk.list().unwrap().into_iter().find(is_its).unwrap()
+        };
+        (1..=2).for_each(|id| world.disk(id).set_capacity(0));
+        world.upload(failed, RANKS, single(leftover.clone())).await.unwrap_err();
+        pause_ms(100).await;
+        isolate(&world, 3, [1, 2]);
+        let file = disk.open(&pack(failed)).unwrap();
+        let mut bytes = file.read_at(0, file.size_bytes().unwrap() as usize).unwrap();
+        let start = memchr::memmem::find(&bytes, &leftover.bytes).unwrap();
+        bytes[start] ^= 1;
+        file.truncate(0).and_then(|()| file.append(&[&bytes])).unwrap();
+        world.store(3).scrub().await;
+        pause_ms(10_000).await;
+        disk.remove(&pack(Owner::Trace(1))).unwrap();
+        world.store(3).scrub().await;
+
+        (1..=2).for_each(|id| world.disk(id).set_capacity(1 << 40));
+        world.network.heal();
+        world.repaired().await;
     });
 }
