@@ -22,4 +22,4 @@ But with one old disk the acknowledged bytes lost to a failed upload's, as `vari
 **The refusal's figures.** It once had no usage, limit or request. Writes that each fit can fail together, and the second look at the disk then found room, and so gave no figures. That error now carries them, with what is used as the limit.
 `outages::a_refusal_for_lack_of_room_has_figures_…` in `crates/store` failed before.
 
-**Outcome.** That refusal is right, and stays as a limit in the list of promises. `variants::a_repeat_that_finds_no_free_byte_…` shows its figures and cure, that the key still refuses other bytes, and that the repeat is taken once one disk has room.
+**Outcome.** That refusal stayed until [room was set aside](bug-open-trace-refuses-a-chunk.md). `variants::a_repeat_that_finds_no_free_byte_…` shows its figures and cure, that the key still refuses other bytes, and that the repeat is taken once one disk has room.

@@ -79,7 +79,11 @@ impl Node {
             boot: self.settings.profile.boot,
             name: crc32c::crc32c(name.as_bytes()),
             cluster: known.identity.cluster,
-            folder_origin: known.identity.folder_origin(name),
+            // A start whose folder has got a new id is about to end, and must not enter under the old one.
+            folder_origin: match known.identity.id == self.contact.id {
+                true => known.identity.folder_origin(name),
+                false => FolderOrigin::Renamed,
+            },
             joined_at: known.joined_at,
         }
     }

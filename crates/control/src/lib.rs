@@ -24,6 +24,7 @@ mod raft;
 mod records;
 mod replica;
 mod scrub;
+mod snapshot_counts;
 mod startup;
 mod storage;
 mod transfer;

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ripplecast_common::TraceId;
-use ripplecast_store::{BlobRef, Bucket, BucketSums, Health, Owner, Seals, Stock, Store};
+use ripplecast_store::{BlobRef, Bucket, BucketSums, Health, Owner, Seal, Seals, Stock, Store};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use crate::snapshot_counts::WholeSnapshots;
 use crate::{Catalogue, Control};
 
 /// One to suspect a loss, one to confirm it, and one for traces whose repair ended meanwhile.
@@ -32,6 +33,7 @@ pub(crate) struct Losses {
     /// Whether it could tell of no trace at all.
     is_unchecked: bool,
     begun: Option<Instant>,
+    pub whole_snapshots: WholeSnapshots,
 }
 
 /// What a server knows of lost chunks.
@@ -85,6 +87,16 @@ impl Catalogue {
         uploads
             .filter_map(|id| Some((Owner::Trace(id.0), self.traces.sealed_chunks(id)?)))
             .collect()
+    }
+
+    /// What decides how servers count an upload.
+    fn sealing_of(&self, owner: Owner) -> (bool, Option<BlobRef>, Option<Seal>) {
+        let id = TraceId(owner.id());
+        (
+            self.traces.get(&id).is_some_and(|trace| trace.is_open()),
+            self.traces.root(id),
+            self.kept_snapshot_of(owner),
+        )
     }
 
     /// The seals that a count has not shown to be whole. If it could not tell, those known to have lost chunks.
@@ -147,24 +159,49 @@ impl Losses {
 impl Control {
     /// Counts the missing copies, and takes note of what has none.
     pub(crate) async fn count_with_losses(&self, store: &Store) -> Health {
+        let (mut losses, mut health, mut changed) = self.hold_count_against_seals(store).await;
+        if !changed.is_empty() {
+            (losses, health, changed) = self.hold_count_against_seals(store).await;
+        }
+        losses.lost.retain(|owner, _| !changed.contains(owner));
+        losses.unchecked.append(&mut changed);
+        let mut latest = self.0.losses.lock();
+        if losses.begun >= latest.begun {
+            *latest =
+                Losses { whole_snapshots: std::mem::take(&mut latest.whole_snapshots), ..losses };
+        }
+        health
+    }
+
+    /// Also gives the owners that seem to have lost chunks, and whose seals have changed meanwhile.
+    /// Servers count a trace in another way once it is sealed, so that says nothing of those.
+    async fn hold_count_against_seals(&self, store: &Store) -> (Losses, Health, BTreeSet<Owner>) {
         // First, so that every chunk of its seals was saved before the counts.
         let catalogue = self.catalogue();
         let known = self.0.losses.lock().lost.clone();
         let mut losses =
             Losses { lost: known.clone(), begun: Some(Instant::now()), ..Losses::default() };
-        let health =
-            losses.recount(|stock, lost| catalogue.unproven(stock, lost), || store.health()).await;
-        // The read brings news of a trace that has just been deleted.
-        let is_new = |owner: &Owner, lost: &u64| known.get(owner) != Some(lost);
-        if losses.lost.iter().any(|it| is_new(it.0, it.1)) && self.read().await.is_err() {
-            losses.unchecked.extend(losses.lost.keys());
-            losses.lost.retain(|owner, _| known.contains_key(owner));
+        let health = losses
+            .recount(
+                |stock, lost| catalogue.unproven(stock, lost),
+                || self.count_with_snapshots(store, &catalogue),
+            )
+            .await;
+        let new = losses.lost.iter().filter(|(owner, lost)| known.get(owner) != Some(lost));
+        let mut new = BTreeSet::from_iter(new.map(|(owner, _)| *owner));
+        if new.is_empty() {
+            return (losses, health, new);
         }
-        let mut latest = self.0.losses.lock();
-        if losses.begun >= latest.begun {
-            *latest = losses;
+        // The read brings news of each seal and deletion that any server has gone by.
+        match self.read().await {
+            Ok(now) => new.retain(|&owner| now.sealing_of(owner) != catalogue.sealing_of(owner)),
+            Err(_) => {
+                losses.unchecked.extend(losses.lost.keys());
+                losses.lost.retain(|owner, _| known.contains_key(owner));
+                new.clear();
+            }
         }
-        health
+        (losses, health, new)
     }
 
     /// A server that knows of a loss keeps counting, so that it repeats none that ended long ago.

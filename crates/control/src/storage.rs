@@ -103,6 +103,10 @@ impl Control {
     async fn follow_members(self, store: Store) {
         // Until then, the catalogue may be one from an old disk.
         self.ready().await;
+        while let Err(error) = self.settle_adoption(&store).await {
+            tracing::error!(%error, "cannot take in this server's packs yet");
+            sleep(DISK_PROBE_PERIOD).await;
+        }
         let mut epoch = 0;
         loop {
             let changed = |c: &Arc<Catalogue>| (c.members_version > epoch).then(|| c.clone());

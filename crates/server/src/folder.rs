@@ -34,6 +34,8 @@ pub struct Folder {
     pub(crate) packs: Arc<dyn Disk>,
     pub(crate) cache: Arc<dyn Disk>,
     pub(crate) roll: Option<Arc<dyn Disk>>,
+    /// Where the store sets room aside.
+    pub(crate) spare: Option<Arc<dyn Disk>>,
 }
 
 fn unusable(path: &Path, error: &io::Error) -> ApiError {
@@ -85,13 +87,17 @@ impl Folder {
             let claim = reserve.lend(is_full, || Claim::take(path, &host_name()))?;
             let disk = |name| RealDisk::open(path.join(name)).map(|it| it.under(claim.clone()));
             let (mut packs, mut cache) = (disk(PACKS)?, reserve.lend(is_full, || disk(CACHE))?);
-            let mut roll = reserve.lend(is_full, || disk(ROLL))?;
+            let (mut roll, mut spare) = (reserve.lend(is_full, || disk(ROLL))?, disk(STORE)?);
             let control = disk(CONTROL)?.drawing_on(reserve.clone());
-            let control = Arc::new(control.ahead_of([&mut packs, &mut cache, &mut roll]));
+            let control =
+                Arc::new(control.ahead_of([&mut packs, &mut cache, &mut roll, &mut spare]));
             [CONTROL, STORE].iter().try_for_each(|name| close(&path.join(name)))?;
             let (packs, cache, claim) = (Arc::new(packs), Arc::new(cache), Some(claim));
-            let roll = Some(Arc::new(roll) as _);
-            Ok((Self { path: path.to_owned(), claim, reserve, control, packs, cache, roll }, lock))
+            let [roll, spare] = [roll, spare].map(|disk| Some(Arc::new(disk) as _));
+            Ok((
+                Self { path: path.to_owned(), claim, reserve, control, packs, cache, roll, spare },
+                lock,
+            ))
         };
         open().map_err(|error| unusable(path, &error))
     }
@@ -99,7 +105,16 @@ impl Folder {
     /// A folder on other disks than the file system's: for the catalogue, the packs and the cache.
     pub fn on_disks(path: &Path, [control, packs, cache]: [Arc<dyn Disk>; 3]) -> Self {
         let reserve = Arc::new(Reserve::new(path.join("reserve")));
-        Self { path: path.to_owned(), claim: None, reserve, control, packs, cache, roll: None }
+        Self {
+            path: path.to_owned(),
+            claim: None,
+            reserve,
+            control,
+            packs,
+            cache,
+            roll: None,
+            spare: None,
+        }
     }
 
     /// The same with a disk for the roll of its packs.

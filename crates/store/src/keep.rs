@@ -15,6 +15,8 @@ const SHARERS: u64 = 8;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
     Write,
+    /// Its votes may use the disk to its end.
+    Repeat,
     /// It stops at twice the reserve, and so never takes the last room for uploads or tiles.
     Repair,
 }
@@ -35,12 +37,17 @@ impl Drop for Room {
 
 impl Store {
     /// Returns once the records, whose bytes must have been checked, are durable here.
-    pub(crate) async fn keep(&self, owner: Owner, records: Vec<Record>) -> Result<(), StoreError> {
+    pub(crate) async fn keep(
+        &self,
+        owner: Owner,
+        records: Vec<Record>,
+        purpose: Purpose,
+    ) -> Result<(), StoreError> {
         let entries: Vec<_> = records.iter().map(Record::entry).collect();
         let find_room = || {
             let (store, entries) = (self.clone(), entries.clone());
             let new = move |store: &Store| store.0.packs.lacking(owner, entries);
-            self.offload(move || store.find_room(owner, &new(&store), Purpose::Write))
+            self.offload(move || store.find_room(owner, &new(&store), purpose))
         };
         let _room = find_room().await?;
         self.check_takes_data()?;
@@ -85,13 +92,12 @@ impl Store {
         // Results may use half of the reserve, so that runs still finish when uploads are refused.
         let has_chunks = entries.iter().any(|entry| matches!(entry.id.key, Key::Chunk { .. }));
         let cache_reserve_bytes = reserve_bytes(space);
-        // A repeated upload adds only its votes, and is never to be refused.
-        let is_repeat = entries.iter().all(|entry| matches!(entry.id.key, Key::Vote { .. }));
+        let are_votes = entries.iter().all(|entry| matches!(entry.id.key, Key::Vote { .. }));
         let reserve_bytes = match (purpose, has_chunks) {
             (Purpose::Repair, _) => 2 * cache_reserve_bytes,
-            (Purpose::Write, true) => cache_reserve_bytes,
-            (Purpose::Write, false) if is_repeat => 0,
-            (Purpose::Write, false) => cache_reserve_bytes / 2,
+            (_, true) => cache_reserve_bytes,
+            (Purpose::Repeat, false) if are_votes => 0,
+            (_, false) => cache_reserve_bytes / 2,
         };
         let needed_bytes = reserve_bytes + request_bytes;
         if entries.is_empty() {

@@ -127,10 +127,11 @@ impl Store {
         layout: &Layout,
         owner: Owner,
         records: Vec<Record>,
+        fence: fn(u64) -> Fence,
         admission: Option<Admission>,
     ) -> Result<BTreeSet<ServerId>, StoreError> {
         let (numbers, begun) = (groups(records.iter().map(|it| it.id)), Instant::now());
-        let fence = Fence::Terms(layout.epoch);
+        let fence = fence(layout.epoch);
         let mut copies = self.replicate_under(layout, owner, records, fence, admission).await?;
         if self.0.settings.single_copy {
             return Ok(copies.keepers);

@@ -7,10 +7,11 @@
 //! | Subject | Modules |
 //! |---|---|
 //! | Placement: a *group* is 16 ranks or a 64th of an owner's blobs, and has three *holders* | `record`, `layout`, `copysets` |
-//! | Saving, and one value for each key | `write`, `claims`, `vote`, `witness`, `authority`, `lapse` |
+//! | Saving, and one value for each key | `write`, `claims`, `vote`, `witness`, `authority`, `lapse`, `adoption` |
+//! | Repeats on full disks | `repeat`, `spare` |
 //! | Proving that something was never acknowledged | `inventory` |
 //! | Seals, which fix every byte of a trace by one hash | `seal`, `manifest`, `sealed` |
-//! | Repair, the count of missing copies, the scrub and freeing | `census`, `repair`, `health`, `stock`, `sweep` |
+//! | Repair, the count of missing copies, the scrub and freeing | `census`, `repair`, `health`, `stock`, `prefix_stock`, `sweep` |
 //! | Files | `pack`, `cache`, [`disk`] |
 //!
 //! # The fault model
@@ -38,6 +39,7 @@
 //! one-way cuts, full disks, joins, drains and one destroyed machine. After every fault, a checker
 //! searches the raw disks, as a power loss would leave them, for all that was acknowledged.
 
+mod adoption;
 mod arrived;
 mod authority;
 pub mod backup;
@@ -60,14 +62,17 @@ mod manifest;
 mod names;
 mod pack;
 mod prefix;
+mod prefix_stock;
 mod pull;
 mod reach;
 mod read;
 mod record;
 mod repair;
+mod repeat;
 mod seal;
 mod seal_batch;
 mod sealed;
+mod spare;
 mod spread;
 mod stock;
 mod store;

@@ -210,7 +210,7 @@ impl Store {
             records.push(record);
         }
         if has_votes {
-            self.save_chosen(&layout, owner, records, None).await?;
+            self.save_chosen(&layout, owner, records, Fence::Terms, None).await?;
         } else {
             let fence = if is_cut { Fence::None } else { Fence::Terms(layout.epoch) };
             self.replicate_under(&layout, owner, records, fence, None).await?;

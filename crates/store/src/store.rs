@@ -116,6 +116,7 @@ pub(crate) struct Shared {
     pub surveys: Coalescer<Findings>,
     pub seals: Mutex<BTreeMap<Owner, Arc<Progress>>>,
     pub leases: Mutex<Leases>,
+    pub spare: crate::spare::Spare,
 }
 
 impl Store {
@@ -168,6 +169,7 @@ impl Store {
             surveys: Coalescer::default(),
             seals: Mutex::default(),
             leases: Mutex::default(),
+            spare: Default::default(),
             net,
             settings,
             disk,
@@ -181,6 +183,7 @@ impl Store {
         store.serve_seals();
         store.serve_census();
         store.serve_stock();
+        store.serve_prefix_counts();
         store.serve_repair();
         store.serve_pulls();
         store.serve_health();

@@ -7,6 +7,9 @@
 //! In a later term an upload first asks the group's witnesses what they have, and writes a *vote*
 //! beside its records: their ids, under the term's number. So once bytes are acknowledged, no others
 //! are written for their key, and any that a failed upload left earlier have a lower vote.
+//!
+//! Two terms are special. A vote of [`FINAL`] lists ids that are known to be chosen, and one of
+//! [`RETRACTION`] lists votes that were cast in another history.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,9 +30,15 @@ const EPOCH_TIMEOUT: Duration = Duration::from_secs(2);
 /// Uploads that race may each be granted a part, and then all step back for a moment.
 const CLAIM_ATTEMPTS: u64 = 4;
 const VOTES_AT_ONCE: usize = 16;
+pub(crate) const RETRACTION: u64 = 0;
+pub(crate) const FINAL: u64 = u64::MAX;
 
 pub(crate) fn groups(ids: impl IntoIterator<Item = Id>) -> BTreeSet<u32> {
     ids.into_iter().map(Id::group).collect()
+}
+
+pub(crate) fn vote(group: u32, term: u64, ids: &[Id]) -> Record {
+    Record::new(Key::Vote { group, term }, manifest::encode(ids))
 }
 
 impl Store {
@@ -67,10 +76,8 @@ impl Store {
             let random = mix(self.id().0 ^ wanted[0].fingerprint() as u64 ^ attempt);
             sleep(Duration::from_millis(random % (20 << attempt))).await;
         };
-        let vote = |(group, ids): (u32, Vec<Id>)| {
-            Record::new(Key::Vote { group, term: terms[&group] }, manifest::encode(&ids))
-        };
-        Ok((votes.into_iter().map(vote).collect(), grants))
+        let votes = votes.into_iter().map(|(group, ids)| vote(group, terms[&group], &ids));
+        Ok((votes.collect(), grants))
     }
 
     /// Waits for the membership at `epoch`, and fails if a term of these groups has ended since.
@@ -87,6 +94,7 @@ impl Store {
     }
 
     /// Leaves of each key's variants the one with the latest vote. `seen` must have the votes.
+    /// One whose votes are all retracted comes last, even after one that has none.
     pub(crate) async fn drop_losers(
         &self,
         owner: Owner,
@@ -105,15 +113,23 @@ impl Store {
             // One that is garbled wherever it is was never acknowledged.
             let found = self.search(wanted).await?.unwrap_or_default();
             let ids = found.first().map(|bytes| manifest::decode::<Id>(bytes)).transpose()?;
-            Ok::<_, StoreError>((term, ids.unwrap_or_default()))
+            Ok::<_, StoreError>((id, term, ids.unwrap_or_default()))
         };
         let reads: Vec<_> = votes.map(read).collect();
         let mut reads = stream::iter(reads).buffer_unordered(VOTES_AT_ONCE);
-        let mut terms: BTreeMap<Id, u64> = contested.into_iter().map(|id| (id, 0)).collect();
-        while let Some((term, ids)) = reads.try_next().await? {
-            for id in ids {
-                terms.entry(id).and_modify(|latest| *latest = term.max(*latest));
+        let mut terms = BTreeMap::from_iter(contested.into_iter().map(|id| (id, Some(0))));
+        let (mut cast, mut retracted) = (BTreeMap::<Id, Vec<_>>::new(), BTreeSet::new());
+        while let Some((vote, term, ids)) = reads.try_next().await? {
+            if term == RETRACTION {
+                retracted.extend(ids);
+            } else {
+                let ids = ids.into_iter().filter(|id| terms.contains_key(id));
+                ids.for_each(|id| cast.entry(id).or_default().push((vote, term)));
             }
+        }
+        for (id, votes) in cast {
+            let standing = votes.into_iter().filter(|(vote, _)| !retracted.contains(vote));
+            terms.insert(id, standing.map(|(_, term)| term).max());
         }
         for (id, term) in &terms {
             if terms.range(Id::variants(id.key)).any(|(_, other)| other > term) {

@@ -21,6 +21,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::inventory::changing;
+use crate::keep::Purpose;
 use crate::layout::Layout;
 use crate::record::{Key, Record};
 use crate::store::BULK_TIMEOUT;
@@ -46,6 +47,8 @@ pub(crate) enum Fence {
     None,
     /// That the terms in which the records were chosen, at this epoch, outlast the write.
     Terms(u64),
+    /// The same, for a [repeat](crate::repeat) that has found no room.
+    Repeat(u64),
 }
 
 /// Asks a holder to store records.
@@ -72,11 +75,16 @@ impl<const SMALL: bool> Write<SMALL> {
             return Err(StoreError::Unavailable("data was damaged between two servers".into()));
         }
         let records: Vec<_> = self.records.into_iter().map(|(record, _)| record).collect();
-        let Fence::Terms(epoch) = self.fence else { return store.keep(self.owner, records).await };
+        let (Fence::Terms(epoch) | Fence::Repeat(epoch)) = self.fence else {
+            return store.keep(self.owner, records, Purpose::Write).await;
+        };
         let ids: Vec<_> = records.iter().map(|record| record.id).collect();
         let numbers = groups(ids.iter().copied());
         store.check_terms(self.owner, &numbers, epoch).await?;
-        store.keep(self.owner, records).await?;
+        match self.fence {
+            Fence::Repeat(_) => store.keep_repeat(self.owner, records).await?,
+            _ => store.keep(self.owner, records, Purpose::Write).await?,
+        }
         store.fulfil_claims(self.owner, &ids);
         store.check_terms(self.owner, &numbers, epoch).await
     }
@@ -183,7 +191,7 @@ impl Store {
     ) -> Result<BTreeSet<ServerId>, StoreError> {
         let _turn = self.turn_to_save(&upload).await;
         let records = self.offload(move || upload.into_records(ranks)).await?;
-        self.choose_and_save(owner, records, admission).await
+        self.take(owner, records, admission).await
     }
 
     /// Large uploads take turns, or their threads and copies would leave a quick request a sliver of a core.
@@ -195,11 +203,12 @@ impl Store {
         .await
     }
 
-    async fn choose_and_save(
+    pub(crate) async fn choose_and_save(
         &self,
         owner: Owner,
-        records: Vec<Record>,
-        admission: Admission,
+        records: &[Record],
+        fence: fn(u64) -> Fence,
+        admission: &Admission,
     ) -> Result<BTreeSet<ServerId>, StoreError> {
         let (ids, mut pauses_ms) =
             (Vec::from_iter(records.iter().map(|it| it.id)), RESTART_PAUSES_MS.iter());
@@ -207,9 +216,9 @@ impl Store {
             let layout = self.layout();
             let saved = async {
                 let (votes, grants) = self.choose(&layout, owner, &ids).await?;
-                let all = [&records[..], &votes].concat();
+                let all = [records, &votes].concat();
                 let keepers =
-                    self.save_chosen(&layout, owner, all, Some(admission.clone())).await?;
+                    self.save_chosen(&layout, owner, all, fence, Some(admission.clone())).await?;
                 self.tell_authorities(&layout, owner, &groups(ids.iter().copied()), grants).await?;
                 Ok(keepers)
             };
@@ -242,7 +251,7 @@ impl Store {
         if !beyond.is_empty() {
             // They may be what a failed upload left, and must outrank any rival from now on.
             let beyond = records.iter().filter(|it| beyond.contains(&it.id)).cloned().collect();
-            self.choose_and_save(owner, beyond, admission.clone()).await?;
+            self.take(owner, beyond, admission.clone()).await?;
         }
         self.replicate(owner, records, Some(admission)).await
     }

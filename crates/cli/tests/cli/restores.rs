@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 
 use crate::accidents::{copy, files};
 use crate::support::{Site, eventually};
+use crate::uploads::{open, read, upload};
 
 /// Four ranks and ten steps. One rank computes 300 ms longer in step 5.
 fn import(site: &Site, name: &str, stalled: i64) -> Value {
@@ -220,6 +221,56 @@ fn clients_with_the_new_token_pass_by_an_old_majority_that_was_only_paused() {
     assert_ne!(answering(&site), founded["cluster"]);
     site.cluster.as_mut().unwrap()["token"] = founded["token"].clone();
     (0..10).for_each(|_| assert_eq!(answering(&site), founded["cluster"]));
+}
+
+fn urls(site: &Site, servers: &[usize]) -> String {
+    let url =
+        |&index: &usize| site.cluster.as_ref().unwrap()["servers"][index]["url"].as_str().unwrap();
+    Vec::from_iter(servers.iter().map(url)).join(",")
+}
+
+#[test]
+fn adopted_servers_replace_no_chunk_that_the_cluster_has_acknowledged() {
+    let (mut site, mut other) = (Site::cluster(2), Site::embedded());
+    let trace = open(&site.client(), "job", 64);
+    site.json("cluster down --dir cluster");
+    copy(&site.path("cluster"), &other.path("cluster"));
+    site.up(2);
+    // A copy is recovered, and so has the higher terms.
+    other.up(2);
+    for (side, ranks, byte) in [(&site, 0..32, 1), (&other, 0..64, 2)] {
+        upload(&side.client(), trace, ranks.map(|rank| (rank, 0, vec![byte]))).unwrap();
+    }
+    site.json(&format!("cluster adopt --force {}", urls(&other, &[0, 1])));
+    let client = site.client();
+    eventually("all four have their copies", || {
+        let status = client.status().unwrap();
+        status.servers.iter().filter(|it| it.alive).count() == 4 && status.under_replicated == 0
+    });
+    for rank in 0..64 {
+        assert_eq!(read(&client, trace, rank, 0).unwrap(), [if rank < 32 { 1 } else { 2 }]);
+    }
+    upload(&client, trace, (0..32).map(|rank| (rank, 0, vec![1]))).unwrap();
+}
+
+#[test]
+fn a_cluster_with_ids_from_before_tags_adopts_no_server_of_an_unrelated_one() {
+    let [(mut site, _), (mut other, _)] =
+        ["0.3.0", "0.1.0"].map(|it| crate::upgrade::stored(it, "cluster"));
+    // Other tests start these too, so they get ports and a secret of their own.
+    for side in [&site, &other] {
+        let file = side.path("cluster/cluster.json");
+        let mut layout: Value = serde_json::from_slice(&std::fs::read(&file).unwrap()).unwrap();
+        let free = [(); 3].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        layout["ports"] = json!(free.map(|it| it.local_addr().unwrap().port()));
+        std::fs::write(file, layout.to_string()).unwrap();
+        std::fs::remove_dir_all(side.path("cluster/access")).ok();
+    }
+    site.up(3);
+    copy(&site.path("cluster/access"), &other.path("cluster/access"));
+    other.up(3);
+    let refusal = site.error(&format!("cluster adopt --force {}", urls(&other, &[0])));
+    assert!(refusal.contains("was ever in this cluster"), "{refusal}");
 }
 
 fn number_of_next_run(site: &Site) -> u64 {

@@ -1,11 +1,15 @@
 //! `snapshot`, while a job's chunks come in.
 
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
 use ripplecast_api::upload::Uploader;
 use ripplecast_api::{SnapshotRequest, TraceInfo};
 use ripplecast_synth::{Pattern, Spec};
 use ripplecast_trace::{ChunkSink, MemoryTrace, Nanos, RankId, StepChoice};
 use serde_json::Value;
 
+use crate::accidents::files;
 use crate::support::{Site, eventually, int};
 
 const RANKS: u32 = 40;
@@ -212,4 +216,49 @@ fn a_backup_has_the_results_that_a_restepped_snapshot_keeps_under_its_job() {
     let digest =
         |site: &Site| site.json("run finer --slow-compute rank=3,by=20%")["digest"].clone();
     assert_eq!(digest(&home), digest(&site));
+}
+
+#[test]
+fn the_status_calls_no_chunk_lost_while_jobs_with_snapshots_end() {
+    let site = Site::cluster(3);
+    std::thread::scope(|scope| {
+        let jobs = Arc::new(scope.spawn(|| {
+            for _ in 0..12 {
+                let job = Job::start(&site);
+                job.send(|_, _| true);
+                site.json("snapshot job --name kept");
+                job.end();
+                site.json("delete job");
+                site.json("delete kept");
+            }
+        }));
+        for url in site.client().servers().iter() {
+            let (client, jobs) = (site.client().at([url]).unwrap(), jobs.clone());
+            scope.spawn(move || {
+                while !jobs.is_finished() {
+                    let status = client.status().unwrap();
+                    assert_eq!(status.lost_chunks, 0, "{:?}", status.problems);
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn later_chunks_of_a_job_do_not_hide_those_that_its_snapshot_has_lost() {
+    let site = Site::cluster(2);
+    let job = Job::start(&site);
+    job.send(|_, number| number < 10);
+    site.json("snapshot job --name kept");
+    job.send(|_, _| true);
+    eventually("it is healthy", || site.client().status().unwrap().healthy);
+    let chunk = job.trace.chunks(RankId(3)).into_iter().next().unwrap().bytes;
+    for pack in (0..2).flat_map(|server| files(&site.data(server).join("store/packs"))) {
+        let bytes = std::fs::read(&pack).unwrap_or_default();
+        if let Some(start) = bytes.windows(chunk.len()).position(|it| it == &chunk[..]) {
+            let file = std::fs::File::options().write(true).open(pack).unwrap();
+            file.write_all_at(&[!chunk[0]], start as u64).unwrap();
+        }
+    }
+    eventually("the loss shows", || site.client().status().unwrap().lost_chunks == 1);
 }

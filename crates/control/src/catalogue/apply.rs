@@ -234,7 +234,7 @@ impl Catalogue {
             Command::NoteThin { server } => self.note_lapse(Lapse::Thin, server),
             Command::WithdrawThin { members_version } => self.withdraw_thin(members_version),
             Command::Cover { members_version } => self.cover(members_version),
-            Command::TakeOver { reign } => self.skip_lost_history(reign),
+            Command::TakeOver { reign } => self.skip_lost_history(reign * 1000),
             Command::SkipRuns => self.skip_runs(),
             Command::SkipRunsAtRandom { roll } => self.skip_runs_at_random(roll),
             Command::DeclareLost { by, server } => self.declare_lost(&by, server)?,

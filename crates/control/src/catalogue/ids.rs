@@ -79,8 +79,8 @@ impl Catalogue {
     }
 
     /// Servers and clients that outlive a recovery then take nothing new for what they knew.
-    pub(super) fn skip_lost_history(&mut self, reign: u64) {
-        let skipped = self.version + 1..(self.version + SKIPPED).max(reign * SKIPPED);
+    pub(super) fn skip_lost_history(&mut self, unix_ms: u64) {
+        let skipped = self.version + 1..(self.version + SKIPPED).max(unix_ms * (SKIPPED / 1000));
         self.version = skipped.end;
         if let Some(additions) = self.additions_mut() {
             additions.skipped_versions.push(skipped);
@@ -88,6 +88,20 @@ impl Catalogue {
         self.members_version = self.version;
         self.note_all_lapses();
         self.skip_runs();
+    }
+
+    /// False for a version that only another history can have had.
+    pub(crate) fn has_had_version(&self, version: u64) -> bool {
+        let skips = &self.additions.skipped_versions;
+        version <= self.version && !skips.iter().any(|skipped| skipped.contains(&version))
+    }
+
+    /// Whether the two gave the same first tag to a trace or run.
+    pub(crate) fn shares_a_past_with(&self, other: &Self) -> bool {
+        let begin_alike =
+            |own: &Tags, other: &Tags| !own.0.is_empty() && own.0.first() == other.0.first();
+        begin_alike(&self.trace_tags, &other.trace_tags)
+            || begin_alike(&self.run_tags, &other.run_tags)
     }
 
     pub(super) fn skip_runs(&mut self) {

@@ -61,7 +61,7 @@ impl Catalogue {
         self.rules = self.agreed_rules();
         if self.version > 0 {
             // Whatever the earlier cluster went on to do, nothing new is taken for it.
-            self.skip_lost_history(unix_ms / 1000);
+            self.skip_lost_history(unix_ms);
             self.skip_runs_at_random(roll);
             self.note_unknown_past();
         }

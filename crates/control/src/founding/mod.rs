@@ -4,6 +4,7 @@
 //! a new id, the first catalogue and the voters. Every order names the start that was surveyed, so no
 //! restart and no late message repeats one. Earlier logs are set aside, and never deleted.
 
+mod adoption;
 mod orders;
 mod survey;
 
@@ -61,30 +62,6 @@ impl Control {
     /// Founds a cluster on what is left of one that has no majority, from the newest of their logs.
     pub async fn recover(&self, plan: Plan) -> Result<Founded, ApiError> {
         self.0.found(survey::survivors(&self.0, &plan.addresses).await?, plan).await
-    }
-
-    /// Moves servers of another cluster or history into this one, with their packs. They restart.
-    ///
-    /// Unless it `is_forced`, it refuses those whose own cluster works.
-    pub async fn adopt(&self, addresses: &[String], is_forced: bool) -> Result<(), ApiError> {
-        let (node, catalogue) = (&self.0, self.read().await?);
-        let cluster = node.cluster().expect("it has read the catalogue");
-        let voters = catalogue.voters.iter().filter_map(|id| catalogue.members.get(id));
-        let voters = Vec::from_iter(voters.map(|voter| voter.contact()));
-        let strays = survey::strays(node, addresses, is_forced).await?;
-        let (ticket, _) = node.hold(&strays).await?;
-        let adopt = |stray: &Found| {
-            let card = &stray.report.card;
-            // One that has been in this cluster may have voted, so it must not return without its log.
-            let is_expected = |it: &Arc<crate::Member>| {
-                !it.alive && !catalogue.is_named(it) && !catalogue.voters.contains(&it.id)
-            };
-            let keeps_id = card.cluster != Some(cluster)
-                && catalogue.members.get(&card.contact.id).is_some_and(is_expected);
-            Act::Move { cluster, voters: voters.clone(), keeps_id }
-        };
-        let moves = strays.iter().map(|stray| node.order(stray, ticket, adopt(stray)));
-        join_all(moves).await.into_iter().try_for_each(|done| done.map(drop))
     }
 }
 

@@ -186,7 +186,10 @@ impl Orders {
                     let new = Identity::empty(&node.settings.profile.home, node.dice.roll());
                     let id = if keeps_id { node.contact.id } else { new.id };
                     let identity = Identity { id, cluster: Some(cluster), voters, ..new };
-                    node.enter(identity, "adoption").await.map(|()| Sequel::Restart)
+                    match node.note_adoption(cluster).await {
+                        Ok(()) => node.enter(identity, "adoption").await.map(|()| Sequel::Restart),
+                        Err(error) => Err(ripplecast_store::StoreError::from(error).into()),
+                    }
                 }
             };
             reply.send(sequel.as_ref().map(|_| Done::Obeyed).map_err(Clone::clone)).ok();

@@ -55,6 +55,12 @@ pub(crate) fn register(server: &Arc<Server>) {
 });
     let catalogue = server.control.watch();
     server.store.foreign_when(move |owner| !catalogue.borrow().has_issued(owner));
+    if let Some(disk) = server.folder.spare.clone() {
+        let control = server.control.clone();
+        server.store.keep_spare_room(disk, move || {
+            control.catalogue().traces.uploading().map(|trace| Owner::Trace(trace.id.0)).collect()
+        });
+    }
     server.control.govern(&server.store);
     server.spawn(retire_when_drained(server.clone()));
     server.spawn(seal::seal_whole_traces(server.clone()));

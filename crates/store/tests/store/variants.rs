@@ -1,5 +1,7 @@
 //! Different bytes under one key.
 
+use std::sync::Arc;
+
 use ripplecast_store::backup::Expected;
 use ripplecast_store::disk::{Disk, SimDisk};
 use ripplecast_store::{Owner, Sealing, Standing, Store, StoreError, Upload};
@@ -321,7 +323,7 @@ fn a_repeat_after_a_restart_is_taken_by_disks_that_are_too_full_for_anything_new
 }
 
 #[test]
-fn a_repeat_that_finds_no_free_byte_is_refused_with_the_cure_and_loses_nothing() {
+fn a_repeat_that_finds_no_free_byte_and_no_spare_room_is_refused_with_the_cure_and_loses_nothing() {
     simulate(async {
         let world = World::start(1, &[1, 2, 3]).await;
         upload_at(&world.store(1), 0).await.unwrap();
@@ -392,4 +394,78 @@ fn a_repeat_of_what_every_holder_has_outranks_a_rival_that_an_old_disk_brings_ba
         world.repaired().await;
         assert_first_stands(&world, 2).await;
     });
+}
+
+#[test]
+fn repeats_are_taken_in_term_after_term_by_disks_that_stay_full() {
+    simulate(async {
+        let world = World::start(1, &[1, 2, 3]).await;
+        let set_aside =
+            |id| world.store(id).keep_spare_room(Arc::new(world.disk(id)), || vec![TRACE]);
+        (1..=3).for_each(set_aside);
+        let batch = |number| Upload {
+            chunks: (0..RANKS).map(|rank| chunk(TRACE, rank, number, 0)).collect(),
+            ..Upload::default()
+        };
+        for number in 0..40 {
+            world.upload(TRACE, RANKS, batch(number)).await.unwrap();
+        }
+        pause_ms(1000).await;
+        let spare_bytes =
+            || [1, 2, 3].map(|id| world.disk(id).open("spare").unwrap().size_bytes().unwrap());
+        for round in 0..20 {
+            // Another program takes whatever comes free.
+            (1..=3).map(|id| world.disk(id)).for_each(|it| it.set_capacity(it.used_bytes()));
+            let (id, before) = (1 + round % 3, spare_bytes());
+            world.crash(id, SimDisk::clone);
+            world.boot(id);
+            set_aside(id);
+            pause_ms(100).await;
+            for number in 0..40 {
+                assert_eq!(
+                    world.upload(TRACE, RANKS, batch(number)).await,
+                    Ok(()),
+                    "round {round}"
+                );
+            }
+            assert!(round == 0 || spare_bytes() == before, "round {round} takes from {before:?}");
+            let new = world.upload(TRACE, RANKS, batch(40)).await;
+            assert!(matches!(new, Err(StoreError::Full { .. })), "{new:?}");
+            let rival = upload_at(&world.store(1), 1).await;
+            assert!(matches!(rival, Err(StoreError::Conflict { .. })), "{rival:?}");
+        }
+    });
+}
+
+#[test]
+fn bytes_from_another_history_lose_whatever_their_terms_but_fill_other_keys() {
+    for has_vote in [false, true] {
+        simulate(async {
+            let (world, other) = (World::start(1, &[1, 2]).await, World::start(2, &[1, 2]).await);
+            (0..u32::from(has_vote)).for_each(|_| world.set_standing(1, Standing::Up));
+            (0..5).for_each(|_| other.set_standing(1, Standing::Up));
+            pause_ms(10).await;
+            upload_at(&world.store(1), 0).await.unwrap();
+            upload_at(&other.store(1), 1).await.unwrap();
+            let further = chunk(TRACE, 2, 0, 1);
+            other.upload(TRACE, RANKS, single(further.clone())).await.unwrap();
+
+            let disk = other.disk(1).snapshot();
+            let net = other.network.attach(ripplecast_trace::ServerId(9), "9");
+            let (packs, cache) = (Arc::new(disk.clone()), Arc::new(SimDisk::new(0)));
+            let stray = Store::open(packs, cache, net, Default::default()).unwrap();
+            stray.retract_votes(TRACE, |term| term <= 3).await.unwrap();
+            let adopted = world.join(3);
+            world.crash(adopted, |_| disk.snapshot());
+            world.boot(adopted);
+            // Its own terms pass the other's.
+            (0..5).for_each(|_| world.set_standing(1, Standing::Up));
+            world.repaired().await;
+            world.remove(adopted);
+            pause_ms(10).await;
+            assert_first_stands(&world, 1).await;
+            let read = world.store(1).read_back(TRACE, further.rank, 0, None).await;
+            assert_eq!(read, Ok(Some(further.bytes)));
+        });
+    }
 }

@@ -1,0 +1,108 @@
+//! Moving servers into a cluster that runs, so that their packs replace none of its data.
+
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use futures::future::join_all;
+use ripplecast_common::ApiError;
+use ripplecast_store::{Owner, Store, StoreError};
+
+use super::orders::{Act, Done};
+use super::survey::{self, Found};
+use crate::node::Node;
+use crate::{Catalogue, ClusterId, Control, records};
+
+/// An empty file, which says that the packs may have votes that are not yet retracted.
+fn note_name(cluster: ClusterId) -> String {
+    format!("adopted-by-{cluster}")
+}
+
+impl Control {
+    /// Moves servers of another cluster or history into this one, with their packs. They restart.
+    ///
+    /// Unless it `is_forced`, it refuses those whose own cluster works.
+    pub async fn adopt(&self, addresses: &[String], is_forced: bool) -> Result<(), ApiError> {
+        let (node, catalogue) = (&self.0, self.read().await?);
+        let cluster = node.cluster().expect("it has read the catalogue");
+        let voters = catalogue.voters.iter().filter_map(|id| catalogue.members.get(id));
+        let voters = Vec::from_iter(voters.map(|voter| voter.contact()));
+        let strays = survey::strays(node, addresses, is_forced).await?;
+        let (ticket, _) = node.hold(&strays).await?;
+        if let Err(error) = node.check_are_kin(&catalogue, &strays, ticket).await {
+            return Err(node.release(&strays, ticket, error).await);
+        }
+        let adopt = |stray: &Found| {
+            let card = &stray.report.card;
+            // One that has been in this cluster may have voted, so it must not return without its log.
+            let is_expected = |it: &Arc<crate::Member>| {
+                !it.alive && !catalogue.is_named(it) && !catalogue.voters.contains(&it.id)
+            };
+            let keeps_id = card.cluster != Some(cluster)
+                && catalogue.members.get(&card.contact.id).is_some_and(is_expected);
+            Act::Move { cluster, voters: voters.clone(), keeps_id }
+        };
+        let moves = strays.iter().map(|stray| node.order(stray, ticket, adopt(stray)));
+        join_all(moves).await.into_iter().try_for_each(|done| done.map(drop))
+    }
+
+    /// After an adoption, has `store` retract the votes of the history that this server has left.
+    pub(crate) async fn settle_adoption(&self, store: &Store) -> Result<(), StoreError> {
+        let (node, catalogue) = (&self.0, self.catalogue());
+        let Some(cluster) = node.cluster() else { return Ok(()) };
+        let disk = node.disk.clone();
+        let names = ripplecast_store::disk::offload(&node.disk, move || disk.list()).await?;
+        if !names.contains(&note_name(cluster)) {
+            return Ok(());
+        }
+        for trace in catalogue.traces.uploading() {
+            store
+                .retract_votes(Owner::Trace(trace.id.0), |term| catalogue.has_had_version(term))
+                .await?;
+        }
+        Ok(node.write(move |disk| disk.remove(&note_name(cluster)).and(disk.sync_names())).await?)
+    }
+}
+
+impl Node {
+    pub(super) async fn note_adoption(&self, cluster: ClusterId) -> io::Result<()> {
+        let note = self.write(move |disk| match disk.create(&note_name(cluster)) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+            _ => disk.sync_names(),
+        });
+        note.await
+    }
+
+    /// Ids without a tag stand for other traces in a cluster that has no past in common with this one.
+    async fn check_are_kin(
+        &self,
+        catalogue: &Catalogue,
+        strays: &[Found],
+        ticket: u64,
+    ) -> Result<(), ApiError> {
+        if !catalogue.has_issued(Owner::Trace(1)) {
+            return Ok(());
+        }
+        let mut kin = BTreeSet::from_iter(self.cluster());
+        for stray in strays {
+            let card = &stray.report.card;
+            let is_kin = catalogue.members.contains_key(&card.contact.id) || {
+                let Done::Read(bytes) = self.order(stray, ticket, Act::Read).await? else {
+                    unreachable!("a read is answered as one")
+                };
+                catalogue
+                    .shares_a_past_with(&records::decode(&bytes.0).map_err(ApiError::internal)?)
+            };
+            kin.extend(card.cluster.filter(|_| is_kin));
+        }
+        let is_stranger = |Found { report, .. }: &&Found| {
+            !report.is_blank && report.card.cluster.is_none_or(|it| !kin.contains(&it))
+        };
+        let Some(Found { address, .. }) = strays.iter().find(is_stranger) else { return Ok(()) };
+        Err(ApiError::conflict(format!(
+            "nothing shows that the server at {address} was ever in this cluster, so its data could \
+             be taken for that of traces from before release 0.4.0"
+        ))
+        .cure("export what you need from it, and then start it on an empty folder with --join"))
+    }
+}

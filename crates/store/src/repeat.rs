@@ -1,0 +1,88 @@
+//! Taking an upload again on disks that have no free byte.
+//!
+//! In a later term a repeat saves a vote, since bytes that every holder has may still be what a failed
+//! upload left. With no room, that vote takes [spare room](crate::spare). A *final* vote for each id
+//! follows, after which a repeat needs none. So each id uses its share of that room only once.
+
+use std::collections::BTreeSet;
+
+use ripplecast_trace::ServerId;
+
+use crate::inventory::Selection;
+use crate::keep::Purpose;
+use crate::record::{Key, Record};
+use crate::vote::{FINAL, groups, vote};
+use crate::write::{Admission, Fence};
+use crate::{Owner, Store, StoreError};
+
+/// One block of most file systems, since another writer may take what is given up and not used.
+const FIRST_CUT_BYTES: u64 = 4 << 10;
+
+fn lacks_room<T>(outcome: &Result<T, StoreError>) -> bool {
+    matches!(outcome, Err(StoreError::Full { .. } | StoreError::NoSpace { .. }))
+}
+
+impl Store {
+    /// Chooses and saves an upload's records, also on full disks if they have them all.
+    pub(crate) async fn take(
+        &self,
+        owner: Owner,
+        records: Vec<Record>,
+        admission: Admission,
+    ) -> Result<BTreeSet<ServerId>, StoreError> {
+        let saved = self.choose_and_save(owner, &records, Fence::Terms, &admission).await;
+        match lacks_room(&saved) {
+            true => Box::pin(self.take_again(owner, records, admission)).await?.map_or(saved, Ok),
+            false => saved,
+        }
+    }
+
+    /// None if any record is new, or has too few copies.
+    async fn take_again(
+        &self,
+        owner: Owner,
+        records: Vec<Record>,
+        admission: Admission,
+    ) -> Result<Option<BTreeSet<ServerId>>, StoreError> {
+        let (layout, ids) = (self.layout(), Vec::from_iter(records.iter().map(|it| it.id)));
+        let keys = ids.iter().map(|id| (id.group(), Some(id.key).into())).collect();
+        let stored = self.list_holders(Selection { owner, groups: keys }).await?.0;
+        let copies =
+            |id| stored.get(id).map_or(0, |it| layout.machines(it.servers.iter().copied()));
+        if ids.iter().any(|id| copies(id) < self.quorum()) {
+            return Ok(None);
+        }
+        let key = |group| (group, Some(Key::Vote { group, term: FINAL }).into());
+        let keys = groups(ids).into_iter().map(key).collect();
+        let finals = self.list_holders(Selection { owner, groups: keys }).await?.0;
+        let final_vote = |record: &Record| vote(record.id.group(), FINAL, &[record.id]);
+        let mut unproven = records.clone();
+        unproven.retain(|record| !finals.contains_key(&final_vote(record).id));
+        if !unproven.is_empty() {
+            self.choose_and_save(owner, &unproven, Fence::Repeat, &admission).await?;
+        }
+        let (layout, finals) = (self.layout(), unproven.iter().map(final_vote));
+        let records = records.into_iter().chain(finals).collect();
+        self.save_chosen(&layout, owner, records, Fence::Repeat, Some(admission)).await.map(Some)
+    }
+
+    /// Keeps a repeat's records. If only its votes are new here, they may take spare room.
+    pub(crate) async fn keep_repeat(
+        &self,
+        owner: Owner,
+        records: Vec<Record>,
+    ) -> Result<(), StoreError> {
+        let mut cut_bytes = FIRST_CUT_BYTES;
+        loop {
+            let kept = self.keep(owner, records.clone(), Purpose::Repeat).await;
+            let new = || self.0.packs.lacking(owner, records.iter().map(Record::entry).collect());
+            if !lacks_room(&kept)
+                || !new().iter().all(|entry| matches!(entry.id.key, Key::Vote { .. }))
+                || !self.cut_spare_room(cut_bytes).await?
+            {
+                return kept;
+            }
+            cut_bytes *= 2;
+        }
+    }
+}
