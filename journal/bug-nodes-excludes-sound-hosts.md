@@ -10,6 +10,8 @@
 | OTF2's `machine.rack1.node2` gave `--exclude=machine`, and cn05.alpha was merged with cn05.beta | The rest of a name was always dropped | It stays where it tells two hosts apart |
 | NID0005 and nid0005 were two hosts | Names were compared byte for byte | Case does not count |
 
+A first version judged those rows finding by finding, and so spared a throttled host among unevenly loaded ranks. It now goes by all findings.
+
 One job cannot tell a slow host from heavy ranks that fill exactly that host, so `diagnose` still names it. `nodes` can, once another host has had those ranks.
 
 A job's program and its hosts' domains follow the stored layout, where 0.5.0 does not look. A summary of 0.5.0 lacks them, so jobs of one size count as one program there.

@@ -85,7 +85,7 @@ async fn download(
     let (sender, mut pieces) = mpsc::channel(PIECES_AHEAD);
     tokio::task::spawn_blocking(move || {
         if let Err(error) = client.download(uri.path(), &query, &mut Pieces(&sender)) {
-            drop(sender.blocking_send(Err(error)));
+            drop(sender.blocking_send(Err(for_the_browser(error))));
         }
     });
     let first = pieces.recv().await.transpose()?;
@@ -115,5 +115,15 @@ async fn submit(
 }
 
 async fn pass_on(call: impl FnOnce() -> Result<Json, ApiError> + Send + 'static) -> Answer<Json> {
-    Ok(axum::Json(tokio::task::spawn_blocking(call).await.map_err(ApiError::internal)??))
+    let reply = tokio::task::spawn_blocking(call).await.map_err(ApiError::internal)?;
+    Ok(axum::Json(reply.map_err(for_the_browser)?))
+}
+
+/// The token is the command's, so no sign-in in the browser can mend it.
+fn for_the_browser(error: ApiError) -> ApiError {
+    match error.kind {
+        ErrorKind::Unauthenticated => ApiError::forbidden(error.cause)
+            .cure("start `ripplecast ui` again with a token that works, and open its address"),
+        _ => error,
+    }
 }

@@ -143,7 +143,10 @@ impl Mixed {
         if let Some(family) = case.family {
             faults[0] = family.draw(rng, &case);
         }
-        Self { execution: execute(&case.program, &case.machine, &faults), case, faults }
+        let mut execution = execute(&case.program, &case.machine, &faults);
+        // Only a host with a name can be excluded.
+        execution.table.host_prefix = "cn";
+        Self { execution, case, faults }
     }
 
     /// The same program on the same machine, with other faults.
@@ -358,7 +361,7 @@ impl Mixed {
         match self.case.family? {
             Family::MoreWork => Some(Vec::new()),
             Family::Throttled if on_node.eq(fault.culprits().iter().copied()) => {
-                Some(vec![node.to_string()])
+                Some(vec![format!("{}{node}", self.execution.table.host_prefix)])
             }
             _ => None,
         }

@@ -14,6 +14,8 @@ pub struct Table {
     pub(crate) ranks: Vec<RankRows>,
     /// Whether its nodes' clocks were set apart.
     pub has_wrong_clocks: bool,
+    /// It makes each node's number the name of a host.
+    pub(crate) host_prefix: &'static str,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -83,7 +85,8 @@ impl Table {
                 let step = cell(*step);
                 let _ = writeln!(
                     text,
-                    "{rank},{node},{step},{op},{region},{start_ns},{end_ns},{message},{items}"
+                    "{rank},{}{node},{step},{op},{region},{start_ns},{end_ns},{message},{items}",
+                    self.host_prefix
                 );
             }
         }

@@ -27,9 +27,11 @@ export const viewAddress = ({ run, group }, view = '', settings = {}) => runAddr
 /** @param {string} name */
 export const traceAddress = (name) => `#/traces/${encodeURIComponent(name)}`;
 
-/** @param {string} address */
+/** Shows a view, anew if it is the one that is shown. @param {string} address */
 export function go(address) {
+  const before = location.href;
   location.hash = address;
+  if (location.href === before) showAgain();
 }
 
 /** Changes the address without showing the view again. @param {string} address */

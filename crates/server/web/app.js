@@ -3,7 +3,7 @@
 import { here } from './address.js';
 import { hasToken, needsSignIn, signOut, takeKey } from './api.js';
 import { button, fill, h, link } from './dom.js';
-import { errorNotice, lateNotice, rememberFocus, replace, whenLate } from './loading.js';
+import { errorNotice, keepInSight, lateNotice, rememberFocus, replace, SIGNED_OUT, whenLate } from './loading.js';
 import { clusterView } from './views/cluster.js';
 import { diffView } from './views/diff.js';
 import { nodesView } from './views/nodes.js';
@@ -32,7 +32,10 @@ const leave = Object.assign(button('Sign out', () => {
 }), { className: 'end' });
 document.querySelector('header')?.append(leave);
 let leaving = new AbortController();
-let shownPath = '';
+let shownPlace = '';
+
+/** Each page of a list is a place of its own. */
+const place = () => `${here().path} ${here().query.get('before')}`;
 
 /** @param {string} path @param {Visit} visit */
 async function view(path, visit) {
@@ -49,7 +52,8 @@ function failedView(error) {
   return [h('h1', {}, 'This cannot be shown'), errorNotice(error), h('p', {}, link('#/', 'Go to the traces'))];
 }
 
-async function show() {
+/** @param {Event} [event] One that carries a failure shows that, in place of the view. */
+async function show(event) {
   takeKey();
   leave.hidden = !hasToken();
   leaving.abort();
@@ -60,22 +64,25 @@ async function show() {
     tab.ariaCurrent = tab.getAttribute('href') === section ? 'page' : null;
   }
   // A zoom keeps the reader's place, even while its parts are still loading.
-  const moved = path !== shownPath;
+  const moved = place() !== shownPlace;
   main.style.minHeight = moved ? '' : `${scrollY + innerHeight - main.offsetTop}px`;
   main.ariaBusy = 'true';
   rememberFocus();
   if (moved) fill(main, h('p', { class: 'busy' }, 'Loading…'));
-  const content = await whenLate(view(path, { query, signal }), () => signal.aborted || main.prepend(lateNotice({ query, signal }))).catch(failedView);
+  const wanted = event instanceof CustomEvent ? Promise.reject(event.detail) : view(path, { query, signal });
+  const content = await whenLate(wanted, () => signal.aborted || main.prepend(lateNotice({ query, signal }))).catch(failedView);
   if (signal.aborted) return;
-  if (moved && shownPath) main.focus();
+  if (moved && shownPlace) main.focus();
   replace(main, content);
   if (moved) scrollTo(0, 0);
   main.ariaBusy = null;
-  shownPath = here().path;
+  keepInSight();
+  shownPlace = place();
   document.title = `${main.querySelector('h1')?.textContent} · Ripplecast`;
 }
 
 addEventListener('hashchange', show);
+addEventListener(SIGNED_OUT, show);
 // Another tab has opened a new `ripplecast ui`, which may show another home.
 addEventListener('storage', show);
 show();

@@ -3,11 +3,14 @@
 import { showAgain } from './address.js';
 import { Failure, get, needsSignIn, pause } from './api.js';
 import { button, fill, h, link } from './dom.js';
+import { keepingPlace } from './place.js';
 import { capitalized } from './words.js';
 
 const REFRESH_MS = 1500;
 /** A cluster that has lost its majority takes 4.5 s to describe itself. */
 const LATE_MS = 6000;
+/** The event by which a part of a view asks for the sign-in form. */
+export const SIGNED_OUT = 'signed-out';
 
 /** The id of the control that had the keyboard before the view was shown again, or of its `data-heir`. */
 let focusedId = '';
@@ -27,6 +30,16 @@ export function replace(element, content) {
   }
 }
 
+/** @param {Failure} error */
+const askToSignIn = (error) => dispatchEvent(new CustomEvent(SIGNED_OUT, { detail: error }));
+
+/** A view that has loaded gives up the height that kept the reader's place, if that place is now empty. */
+export function keepInSight() {
+  const main = document.querySelector('main');
+  const bottom = main?.lastElementChild?.getBoundingClientRect().bottom ?? 0;
+  if (main && bottom < innerHeight / 4 && !document.querySelector('[aria-busy]')) main.style.minHeight = '';
+}
+
 /** Sets commands as code. Any other backtick may be part of a name. @param {string} clause */
 function sentence(clause) {
   const text = `${capitalized(clause)}${clause.endsWith('.') ? '' : '.'}`;
@@ -39,7 +52,7 @@ export function failureNotice({ kind, cause, cure }, retry = showAgain) {
   return h('div', { class: 'notice', role: 'alert' },
     h('p', {}, h('strong', {}, sentence(cause)), ' ', cure && sentence(cure)),
     passing && h('p', {}, button('Try again', retry)),
-    kind === 'unauthenticated' && h('p', {}, button('Sign in', showAgain)));
+    kind === 'unauthenticated' && h('p', {}, button('Sign in', () => askToSignIn(new Failure({ kind, cause, cure })))));
 }
 
 /** Servers that have lost their majority hold every call but the one that asks what they last knew. @param {Visit} visit */
@@ -70,10 +83,14 @@ export function errorNotice(error, retry) {
 /** @param {Visit} visit @param {string} doing @param {() => Promise<Child>} load */
 export function later({ signal }, doing, load, look = '') {
   const element = h('div', { class: look, 'aria-busy': 'true' }, h('p', { class: 'busy' }, `${doing}…`));
-  load().catch(errorNotice).then((content) => {
+  load().catch((error) => {
+    if (needsSignIn(error) && !signal.aborted) askToSignIn(error);
+    return errorNotice(error);
+  }).then((content) => {
     if (signal.aborted) return;
     replace(element, content);
     element.removeAttribute('aria-busy');
+    keepInSight();
   });
   return element;
 }
@@ -97,7 +114,7 @@ export function watch(visit, refresh, outdate) {
       if (document.hidden) continue;
       await whenLate(refresh(), () => trouble.hidden && warn('', () => lateNotice(visit))).then(() => (trouble.hidden = true), (error) => {
         if (signal.aborted) return;
-        if (needsSignIn(error)) showAgain();
+        if (needsSignIn(error)) askToSignIn(error);
         else warn(`${error}`, () => errorNotice(error));
       });
     }
@@ -118,7 +135,7 @@ export async function live(visit, load, show) {
     // Replacing a control between press and release would lose the click.
     if (!isStale && body.matches(':active')) return;
     const now = JSON.stringify([data, isStale]);
-    if (now !== shown) replace(body, show(data, isStale));
+    if (now !== shown) keepingPlace(body, () => replace(body, show(data, isStale)));
     shown = now;
   };
   const refresh = async () => {

@@ -60,8 +60,8 @@ interface StepColumn {
 }
 interface StepBand { value: string | null; low_ns: number[]; high_ns: number[] }
 interface GroupSteps { group: number; ranks: number; members: string; steps: number; median_step_ns: number; unusual: number }
-interface GroupChange extends GroupSteps { against: Comparison }
-interface StepChart { columns: StepColumn[]; bands: StepBand[]; groups: GroupSteps[] }
+interface GroupChange extends GroupSteps { against: Comparison; spread?: Spread[] }
+interface StepChart { columns: StepColumn[]; bands: StepBand[]; spread?: Spread[]; groups: GroupSteps[] }
 
 /** A report keeps only the first few nodes and hosts, and says how many there are. */
 interface Placed { nodes: number[]; hosts: string[]; node_count?: number }
@@ -110,7 +110,7 @@ interface Why {
   causes: Cause[]; chain: ChainEntry[]; chain_length: number; chain_summary: string; notes: string[];
   reach: { text: string; spread_ns: number; last_hit_step: number | null } | null;
 }
-interface Stall { step: number; rank: number | null; why_group: number | null; why_step: number | null; excess_ns: number; answer: string }
+interface Stall { kind: string; alike: { steps: number } | null; step: number; rank: number | null; why_group: number | null; why_step: number | null; excess_ns: number; answer: string }
 interface Stalls { stalls: Stall[]; found: number; notes: string[] }
 
 interface HeatRow { first: number; last: number; waiting_ns: number[] }

@@ -21,16 +21,22 @@ use crate::{
 pub struct TraceBuilder {
     ranks: Vec<RankBuilder>,
     ranks_per_node: u32,
+    host_prefix: &'static str,
 }
 
 impl TraceBuilder {
     pub fn new(ranks: u32) -> Self {
         let rank = RankBuilder { bytes: 8, ..RankBuilder::default() };
-        Self { ranks: vec![rank; ranks as usize], ranks_per_node: 1 }
+        Self { ranks: vec![rank; ranks as usize], ranks_per_node: 1, host_prefix: "" }
     }
 
     pub fn ranks_per_node(self, ranks_per_node: u32) -> Self {
         Self { ranks_per_node, ..self }
+    }
+
+    /// Makes each node's number the name of a host.
+    pub fn host_prefix(self, host_prefix: &'static str) -> Self {
+        Self { host_prefix, ..self }
     }
 
     pub fn rank(&mut self, rank: u32) -> &mut RankBuilder {
@@ -45,8 +51,10 @@ impl TraceBuilder {
         let header = TraceHeader { ranks, source: "made by hand".into(), ..TraceHeader::default() };
         trace.begin(&header).expect("memory takes a header");
         for (rank, built) in (0..).zip(&self.ranks) {
-            let mut writer =
-                RankWriter::new(RankId(rank), &(rank / self.ranks_per_node).to_string());
+            let mut writer = RankWriter::new(
+                RankId(rank),
+                &format!("{}{}", self.host_prefix, rank / self.ranks_per_node),
+            );
             for &Row { op, ref region, ref parts, step, start, end } in &built.rows {
                 let event = Event { op, region: writer.region(region), parts, step, start, end };
                 writer.push(event, &trace).unwrap_or_else(|error| panic!("{error}"));

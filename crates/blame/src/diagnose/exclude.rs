@@ -43,9 +43,13 @@ impl Case<'_> {
             && (alike.len() > 1 || kept_up)
     }
 
-    fn sick_ranks(&self, Candidate { finding, mend, line, .. }: &Candidate) -> Result<Vec<RankId>> {
+    /// In rows of neighbours that may be one part of the program's domain.
+    fn sick_ranks(
+        &self,
+        Candidate { finding, mend, line, .. }: &Candidate,
+    ) -> Result<Vec<Vec<RankId>>> {
         if matches!(finding.cause, Some(OffCpuCause::Preempted | OffCpuCause::PageFaults)) {
-            return Ok(finding.ranks.clone());
+            return Ok(finding.ranks.iter().map(|&rank| vec![rank]).collect());
         }
         let selected = self.table.selected(self.plan, mend).map_err(SimError::from)?;
         let levels =
@@ -87,18 +91,17 @@ impl Case<'_> {
             self.is_slower_in_all(rank, slower, kept_up)
         });
         let ranks = ranks.into_keys().collect_vec();
-        // Slow ranks in a row that goes on into a part of another node are a part of the program's domain.
-        let whole = self.whole_nodes(&ranks);
-        let rows = ranks.chunk_by(|rank, next| rank.0 + 1 == next.0).filter(|row| {
-            row.iter().all(|rank| whole.contains(&(self.plan.rank_node[rank.index()] as usize)))
-        });
-        Ok(rows.flatten().copied().collect())
+        Ok(ranks.chunk_by(|rank, next| rank.0 + 1 == next.0).map(<[_]>::to_vec).collect())
     }
 
     /// The nodes of which these are most ranks.
-    fn whole_nodes<'r>(&self, ranks: impl IntoIterator<Item = &'r RankId>) -> BTreeSet<usize> {
-        let mut nodes =
-            ranks.into_iter().map(|it| self.plan.rank_node[it.index()] as usize).counts();
+    fn whole_nodes(&self, rows: &[Vec<RankId>]) -> BTreeSet<usize> {
+        let mut nodes = rows
+            .iter()
+            .flatten()
+            .unique()
+            .map(|it| self.plan.rank_node[it.index()] as usize)
+            .counts();
         nodes.retain(|&node, count| *count as f64 >= SICK_NODE * self.node_sizes[node] as f64);
         nodes.into_keys().collect()
     }
@@ -107,16 +110,21 @@ impl Case<'_> {
         &self,
         listed: impl Iterator<Item = &'c Candidate>,
     ) -> Result<Vec<String>> {
-        let mut sick = BTreeSet::new();
+        let mut sick = Vec::new();
         for candidate in listed
             .filter(|it| matches!(it.finding.kind, FindingKind::Slow | FindingKind::Recurring))
         {
             sick.extend(self.sick_ranks(candidate)?);
         }
+        // The loss of a row that goes on into a part of another node follows the ranks.
+        let whole = self.whole_nodes(&sick);
+        sick.retain(|row| {
+            row.iter().all(|it| whole.contains(&(self.plan.rank_node[it.index()] as usize)))
+        });
         let namesakes = self.plan.nodes.iter().map(|node| host::split(&node.host).0).counts();
         let hosts = self.whole_nodes(&sick).into_iter().map(|node| &*self.plan.nodes[node].host);
         let shortest =
             |whole| Some(host::split(whole).0).filter(|it| namesakes[it] == 1).unwrap_or(whole);
-        Ok(hosts.filter(|it| !it.is_empty()).map(shortest).map(str::to_owned).collect())
+        Ok(hosts.filter(|it| host::names_a_machine(it)).map(shortest).map(str::to_owned).collect())
     }
 }

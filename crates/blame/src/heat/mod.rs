@@ -45,18 +45,18 @@ impl Grid {
         item * self.rows / self.items * self.columns
     }
 
-    /// `describe` gives an item's number and how many ranks it has.
+    /// `describe` gives an item's number and how many ranks it has. A row with none has no mean, and is left out.
     fn means(&self, describe: impl Fn(usize) -> (u32, i64)) -> Vec<HeatRow> {
         let first = |row: usize| (row * self.items).div_ceil(self.rows);
         let row = |(row, sums_ns): (usize, &[i64])| {
             let ranks: i64 = (first(row)..first(row + 1)).map(|item| describe(item).1).sum();
-            HeatRow {
+            (ranks > 0).then(|| HeatRow {
                 first: describe(first(row)).0,
                 last: describe(first(row + 1) - 1).0,
-                waiting_ns: sums_ns.iter().map(|sum_ns| Nanos(sum_ns / ranks.max(1))).collect(),
-            }
+                waiting_ns: sums_ns.iter().map(|sum_ns| Nanos(sum_ns / ranks)).collect(),
+            })
         };
-        self.sums_ns.chunks(self.columns).enumerate().map(row).collect()
+        self.sums_ns.chunks(self.columns).enumerate().filter_map(row).collect()
     }
 }
 
@@ -150,6 +150,10 @@ impl Summary {
         let mut ranks = vec![0; self.plan.nodes.len()];
         for rank in self.plan.group_ranks(self.group_index) {
             ranks[self.plan.rank_node[rank.index()] as usize] += 1;
+        }
+        if ranks[nodes.clone()].iter().all(|&count| count == 0) {
+            let cause = format!("those nodes have no rank of step group {}", self.group_index);
+            return Err(BlameError::Invalid(cause));
         }
         let step = |column: usize| first + (column * steps).div_ceil(columns);
         Ok(HeatMap {

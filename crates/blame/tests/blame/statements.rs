@@ -15,7 +15,7 @@ type Work = Vec<(&'static str, f64)>;
 
 /// Ranks, four to a node, compute so many milliseconds in each region and then meet.
 pub fn lockstep([ranks, steps]: [u32; 2], work: impl Fn(u32, u32) -> Work) -> Built {
-    let mut trace = TraceBuilder::new(ranks).ranks_per_node(4);
+    let mut trace = TraceBuilder::new(ranks).ranks_per_node(4).host_prefix("cn");
     for step in 0..steps {
         let enter = |rank| {
             let own = trace.rank(rank).step(step);
@@ -122,10 +122,10 @@ fn a_host_is_excluded_only_if_it_is_slower_in_all_its_work() {
             let regions = [("dynamics", 10.), ("physics", 5.), ("ice", 1.)];
             regions.map(|(region, ms)| (region, ms * pace(rank, step, region))).into()
         }));
-        assert!(found.findings[0].hosts.contains(&"5".to_owned()), "{}", found.answer);
+        assert!(found.findings[0].hosts.contains(&"cn5".to_owned()), "{}", found.answer);
         found.exclude
     };
-    assert_eq!(excluded(|rank, _, _| if rank / 4 == 5 { 1.4 } else { 1. }), ["5"]);
+    assert_eq!(excluded(|rank, _, _| if rank / 4 == 5 { 1.4 } else { 1. }), ["cn5"]);
     assert!(
         excluded(|rank, _, region| if (rank / 4, region) == (5, "ice") { 3. } else { 1. })
             .is_empty()
@@ -134,7 +134,7 @@ fn a_host_is_excluded_only_if_it_is_slower_in_all_its_work() {
     let throttled_among_uneven = |rank, step, _: &str| {
         (0.7 + 0.6 * drawn([1, rank, 0])) * if rank / 4 == 5 && step >= 120 { 2. } else { 1. }
     };
-    assert_eq!(excluded(throttled_among_uneven), ["5"]);
+    assert_eq!(excluded(throttled_among_uneven), ["cn5"]);
 }
 
 #[test]

@@ -152,11 +152,24 @@ fn mean_step(run: &RunInfo) -> (String, String) {
     }
 }
 
+/// A job's other step groups can lengthen it while the mean step of the main one stays.
+fn whole_run(run: &RunInfo) -> Option<String> {
+    run.summary.as_ref().filter(|it| it.has_other_groups())?;
+    let first =
+        run.against_recording.as_ref().filter(|it| it.base != run.run)?.total.change_percent;
+    let percents = run.spread.iter().filter_map(|spread| spread.total.change_percent);
+    let ends = [f64::min, f64::max].map(|end| percents.clone().reduce(end).or(first));
+    let mut ends = Vec::from(ends.map(units::signed_percent));
+    ends.dedup();
+    Some(format!(" (whole run {})", ends.join(" to ")))
+}
+
 pub fn run_table(runs: &[RunInfo]) -> Table {
     let mut table =
         Table::new(&["run", "trace", "state", ">mean step", ">change", "owner", "scenario"]);
     for run in runs {
-        let (mean, change) = mean_step(run);
+        let (mean, mut change) = mean_step(run);
+        change += &whole_run(run).unwrap_or_default();
         let trace =
             format!("{}{}", run.trace, if run.partial.is_some() { " (partial)" } else { "" });
         let state = report::run_state(run);

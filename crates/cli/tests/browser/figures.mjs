@@ -6,7 +6,7 @@ import { writeFileSync } from 'node:fs';
 import { resolve } from 'node:path';
 import { test } from 'node:test';
 import { command, settled, startUi } from './browser.mjs';
-import { arrive, importGroups, newPage, open, page, press, rankTip, region, text, tip, withReplies, written } from './reader.mjs';
+import { arrive, askAboutCell, importGroups, newPage, open, page, press, rankTip, region, text, tip, withReplies, written } from './reader.mjs';
 
 await command('generate ring --name ring --ranks 64 --steps 400 --seed 1 --stall rank=40,step=200,for=200ms');
 
@@ -99,7 +99,7 @@ test('a cell of a rank that is ahead names the step that it opens', async () => 
   await press(...Array(50).fill('ArrowDown'), 'PageDown');
   const [, step] = /^Rank 50, step (\d+)\n/.exec(await rankTip());
   await press('Enter');
-  await arrive(/why/);
+  await askAboutCell();
   assert.match(page.url(), new RegExp(`step=${step}&rank=50$`));
   assert.ok(step > 200);
 });

@@ -84,7 +84,8 @@ test('the suggested noise still gives way after the form was left', async () => 
   assert.doesNotMatch(await shown(), /jitter/);
 });
 
-for (const [label, value] of [['Region', 'hallo'], ['Node', '99'], ['Ranks', '3,999'], ['Steps', '999'], ['Share of time', '200%'], ['Sweep a setting', 'jitter.share=1%,300%']]) {
+for (const [label, value] of [['Region', 'hallo'], ['Node', '99'], ['Ranks', '3,999'], ['Steps', '999'], ['Share of time', '200%'],
+  ...['jitter.share=1%,300%', 'jitter.rank=1,999', 'jitter.region=halo,hallo', 'jitter.shape=1,2', 'network.bandwidth=50%,fast'].map((sweep) => ['Sweep a setting', sweep])]) {
   test(`the server's refusal of ${value} marks the field ${label}`, async () => {
     await newForm();
     const field = page.getByLabel(label, { exact: true });
@@ -93,6 +94,19 @@ for (const [label, value] of [['Region', 'hallo'], ['Node', '99'], ['Ranks', '3,
     await page.getByRole('alert').waitFor();
     assert.deepEqual(await page.locator('[aria-invalid]').evaluateAll((all) => all.map((own) => [own.value, own.matches(':focus')])), [[value, true]]);
     await field.fill('');
-    assert.equal(await page.locator('[aria-invalid]').count(), 0);
+    assert.equal(await page.locator('[aria-invalid]').or(page.getByRole('alert')).count(), 0);
   });
 }
+
+test('another network changes only what was typed', async () => {
+  await newForm();
+  await click('+ Another network');
+  await page.getByLabel('Latency').fill('+5us');
+  assert.equal(await shown(), 'ripplecast run ring --network latency=+5us');
+  assert.ok(await page.getByLabel('Bandwidth').isVisible());
+});
+
+test('what a mend takes off is not called slower', async () => {
+  await open(`/runs/${(await command('run ring --mend by=10%')).run}/what-if`);
+  assert.equal(await page.getByLabel('Shorter by').inputValue(), '10%');
+});

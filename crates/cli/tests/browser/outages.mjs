@@ -28,6 +28,27 @@ test('a token that cannot read, or is revoked, leads back to the sign-in form', 
   await tab.close();
 });
 
+test('a view that loads in parts asks for a token too', async () => {
+  const tab = await newPage(`${DIRECT}/#/nodes`);
+  await signIn(tab, process.env.RIPPLECAST_TOKEN);
+  await tab.getByRole('region', { name: 'Hosts' }).waitFor();
+  await tab.close();
+});
+
+test('a page whose `ui` has lost its token says how to go on, and asks for none', async () => {
+  const own = await startUi({ env: { RIPPLECAST_TOKEN: (await command('access token --user ana')).token } });
+  try {
+    const tab = await newPage(own.url);
+    await settled(tab);
+    await command('access revoke ana');
+    await tab.getByText('again with a token that works').waitFor();
+    assert.equal(await tab.getByLabel('Token').count(), 0);
+    await tab.close();
+  } finally {
+    await own.stop();
+  }
+});
+
 test('a page whose `ui` was started again asks for the new address', async () => {
   let own = await startUi();
   try {
@@ -47,7 +68,7 @@ test('an upload shows its progress, and a warning moves no button', async () => 
   const chunks = async (part) => {
     await command(`generate ring --name parts --ranks 12 --steps 20 --part ${part}/3`);
     const { parts } = (await command('cluster status')).uploads;
-    await page.getByRole('row', { name: new RegExp(`parts .*uploading ${parts}\\schunks`) }).waitFor();
+    await page.getByRole('row', { name: new RegExp(`parts .*open ${parts}\\schunks`) }).waitFor();
     return parts;
   };
   await open('/');

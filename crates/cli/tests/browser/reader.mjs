@@ -46,6 +46,14 @@ export async function arrive(pattern) {
   await settled(page);
 }
 
+/** After a rank's cell has been opened, goes on to its wait, or to its longest if it did not wait there. */
+export async function askAboutCell() {
+  const longest = page.getByRole('link', { name: 'Ask about its longest wait' });
+  await longest.or(region('Ask about a step')).first().waitFor();
+  if (await longest.count()) await longest.click();
+  await arrive(/why/);
+}
+
 export async function press(...keys) {
   for (const key of keys) await page.keyboard.press(key);
 }

@@ -160,7 +160,7 @@ test('a step group is chosen once, and every view follows it', async () => {
   await arrive(/group=1/);
   // Node 1 holds a rank of each group, and only this group's counts.
   await page.locator('#heat-map').focus();
-  await press('Home', 'ArrowDown', ...Array(7).fill('ArrowRight'));
+  await press('Home', ...Array(7).fill('ArrowRight'));
   assert.match(await tip('heat-map'), /Node 1, step 7\nits mean rank waited 50.00 ms/);
   await region('Stalls').getByRole('link', { name: 'Step 7' }).click();
   await arrive(/why\?group=1&step=7/);

@@ -4,19 +4,18 @@ import assert from 'node:assert/strict';
 import { writeFileSync } from 'node:fs';
 import { test } from 'node:test';
 import { command, settled } from './browser.mjs';
-import { open, page, press, region, text, tip, withReplies, written } from './reader.mjs';
+import { askAboutCell, open, page, press, region, text, tip, withReplies, written } from './reader.mjs';
 
 await command('generate ring --name ring --ranks 64 --steps 20 --seed 1 --stall rank=40,step=19,for=20ms');
 
 /** Opens the map's last row again and again, and gives the address at which that asks about a rank. */
 async function zoomToRank() {
   for (let zooms = 0; zooms < 5 && !page.url().includes('/why'); zooms++) {
-    const before = page.url();
     await page.locator('#heat-map').focus();
     await press('ArrowDown', 'ArrowDown');
     const isRank = /^Rank \d/.test(await tip('heat-map'));
     await press('Enter');
-    if (isRank) await page.waitForURL((url) => url.href !== before);
+    if (isRank) await askAboutCell();
     await settled(page);
   }
   return page.url();

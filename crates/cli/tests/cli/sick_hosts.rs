@@ -66,6 +66,7 @@ fn hosts_are_told_apart_by_domains_and_not_by_case_or_numbers() {
             job(&site, name, 5, |node| pattern.replace('#', &node.to_string()));
         }
         assert_eq!(excluded(&site, "nodes"), sick, "{patterns:?}");
+        assert_eq!(excluded(&site, "diagnose a") == json!([]), patterns[0] == "#");
     }
 }
 

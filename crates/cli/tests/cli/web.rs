@@ -97,6 +97,16 @@ fn the_form_runs_only_what_was_asked_for() {
 }
 
 #[test]
+fn the_pages_are_true_of_every_group_and_state() {
+    browse("states.mjs", Site::embedded);
+}
+
+#[test]
+fn the_pages_keep_the_readers_place_and_work_a_second_time() {
+    browse("again.mjs", Site::embedded);
+}
+
+#[test]
 fn no_view_is_a_dead_end() {
     browse("ways.mjs", Site::embedded);
 }

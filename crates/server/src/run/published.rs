@@ -128,10 +128,20 @@ pub(crate) async fn open_with(
 }
 
 impl PublishedRun {
-    /// Each variant's step durations. Empty for a run with one variant.
-    pub async fn variant_steps(&self, server: &Server) -> Result<Vec<Vec<Nanos>>, ApiError> {
+    /// Each variant's step durations in a group. Empty for a run with one variant, and for one of release 0.5
+    /// or earlier in any group but the main one.
+    pub async fn variant_steps(
+        &self,
+        server: &Server,
+        group: usize,
+    ) -> Result<Vec<Vec<Nanos>>, ApiError> {
         let Some(blob) = &self.variant_steps else { return Ok(Vec::new()) };
-        record::load_any(server, blob).await
+        let all: Vec<Vec<Nanos>> = record::load_any(server, blob).await?;
+        let groups = &self.graph.plan.groups;
+        let first = groups[..group].iter().map(|it| it.steps.len()).sum::<usize>();
+        let own =
+            all.iter().map(|it| Some(it.get(first..first + groups[group].steps.len())?.to_vec()));
+        Ok(Option::from_iter(own).unwrap_or_default())
     }
 
     /// Fails if the run keeps only its summaries.

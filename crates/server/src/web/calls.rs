@@ -7,17 +7,17 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use ripplecast_api::queries::{Reply, StepsQuery, Waits, WaitsQuery};
-use ripplecast_api::{ApiError, RunId};
+use ripplecast_api::{ApiError, RunId, RunSummary, Spread, StepTimes};
 use ripplecast_blame::Summary;
 use ripplecast_sim::ClauseKind;
-use ripplecast_trace::NodeId;
+use ripplecast_trace::{Nanos, NodeId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use utoipa_axum::routes;
 
 use super::step_chart::{self, DEFAULT_COLUMNS, MAX_COLUMNS, StepChart, StepChartQuery};
 use crate::auth::Auth;
-use crate::http::{Answer, Routes, named_run};
+use crate::http::{Answer, Routes, describe, named_run};
 use crate::query::{Opened, Question};
 use crate::{Server, build, query, run};
 
@@ -59,21 +59,49 @@ pub(super) async fn chart_of(
     let Reply { run, trace, partial, body } =
         query::ask(server, id, StepsQuery { steps, ranks: None, group }).await?;
     let published = run::open(server, id).await?;
-    let durations =
-        if body.group == 0 { published.variant_steps(server).await? } else { Vec::new() };
+    let durations = published.variant_steps(server, body.group as usize).await?;
+    let spread = match body.group > 0 && !durations.is_empty() {
+        true => group_spread(server, id, body.group, &durations).await?,
+        false => Vec::new(),
+    };
     let chart = move || {
         let first = body.steps.first().map(|first| first.step);
-        let skipped =
-            published.graph.plan.main_group().steps.partition_point(|&step| Some(step) < first);
+        let skipped = published.graph.plan.groups[body.group as usize]
+            .steps
+            .partition_point(|&step| Some(step) < first);
         let variants: Vec<_> = published.summary.variants.iter().zip(&durations).collect();
         let bands = variants.chunk_by(|one, next| one.0.value == next.0.value).map(|seeds| {
             let charted = seeds.iter().map(|(_, all)| &all[skipped..][..body.steps.len()]);
             step_chart::band(seeds[0].0.value.clone(), &charted.collect::<Vec<_>>(), most)
         });
         let (columns, bands) = (step_chart::columns(&body.steps, most), bands.collect());
-        StepChart { columns, bands, groups: body.groups }
+        StepChart { columns, bands, spread, groups: body.groups }
     };
     Ok(Reply { run, trace, partial, body: server.compute(chart).await })
+}
+
+/// Takes each variant's step durations in the group.
+async fn group_spread(
+    server: &Arc<Server>,
+    id: RunId,
+    group: u32,
+    durations: &[Vec<Nanos>],
+) -> Result<Vec<Spread>, ApiError> {
+    let run = describe::run(server, &server.control.catalogue(), id).await?;
+    let (Some(mut after), Some(against)) = (run.summary, run.against_recording) else {
+        return Ok(Vec::new());
+    };
+    for (variant, own) in after.variants.iter_mut().zip(durations) {
+        variant.step_times = StepTimes::of(own.iter().copied());
+    }
+    let query = StepsQuery { group: Some(group), ..StepsQuery::default() };
+    let recorded = query::ask(server, against.base, query).await?.body.steps;
+    let before = RunSummary {
+        step_times: StepTimes::of(recorded.iter().map(|step| step.duration_ns)),
+        total_ns: against.total.base_ns,
+        ..RunSummary::default()
+    };
+    Ok(Spread::of(&after, &before))
 }
 
 /// As `waits`, with only the largest entries.

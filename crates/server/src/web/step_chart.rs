@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use ripplecast_api::Spread;
 use ripplecast_api::queries::{GroupSteps, Interval, StepTime};
 use ripplecast_trace::{Nanos, Step};
 use serde::{Deserialize, Serialize};
@@ -50,9 +51,11 @@ pub(super) struct StepBand {
 pub(super) struct StepChart {
     /// Of the run's first seed and first sweep value.
     pub columns: Vec<StepColumn>,
-    /// One for each sweep value. A run with neither seeds nor a sweep has none, and only the main
-    /// step group has any.
+    /// One for each sweep value. A run with neither seeds nor a sweep has none. One of a release before
+    /// 0.6 has them only for the main step group.
     pub bands: Vec<StepBand>,
+    /// For another step group than the main one, what a run's `spread` is for that.
+    pub spread: Vec<Spread>,
     pub groups: Vec<GroupSteps>,
 }
 

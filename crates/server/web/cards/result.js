@@ -12,8 +12,8 @@ const FIGURES = [['mean_step', 'Mean step'], ['median_step', 'Median step'], ['p
  * @param {Child} links
  */
 export function resultCard(run, [shown, ...others], links) {
-  // A run keeps its seeds and ranges for the main group alone.
-  const { against_recording: against, spread, variants = [] } = shown?.group ? { against_recording: shown.against, spread: [] } : run;
+  // A run keeps its ranges for the main group alone.
+  const { against_recording: against, spread, variants = [] } = shown?.group ? { against_recording: shown.against, spread: shown.spread ?? [] } : run;
   if (!against) return null;
   const recorded = ['Recorded', ...FIGURES.map(([figure]) => time(against[figure].base_ns))];
   const predicted = spread.length
@@ -29,14 +29,16 @@ export function resultCard(run, [shown, ...others], links) {
     const allowed = variants.flatMap((own) => (own.value === value && own.range) || []);
     return allowed.length ? [[`Range that the trace allows${value === null ? '' : `, ${value}`}`, ...FIGURES.map(([figure]) => meanRange(allowed, figure))]] : [];
   });
+  const spreadOf = (/** @type {GroupChange} */ group) => (group.group ? group.spread ?? [] : run.spread);
+  const lacking = [shown, ...others].filter((group) => group && run.spread.length > 0 && !spreadOf(group).length);
   const sentences = [
     headline(against, spread, shown), spread.length < 2 && rangeSentence(variants.flatMap((own) => own.range ?? []), against),
-    ...others.map((group) => headline(group.against, [], group)),
+    ...others.map((group) => headline(group.against, spreadOf(group), group)),
   ];
   return h('section', { class: 'card', 'aria-label': 'Result' },
     h('div', { class: 'row' }, h('p', { class: 'answer' }, unbroken(sentences.filter(Boolean).join(' '))), h('span', { class: 'row end' }, links)),
     table([shown ? `Step group ${shown.group}` : '', ...FIGURES.map(([, name]) => `>${name}`)], [recorded, ...predicted, ...ranges]),
-    shown && (run.variants ?? []).length > 1 && notes(['Unless a group’s figures are said to be over several seeds or values, they are those of the first timeline.']),
+    (run.variants ?? []).length > 1 && notes(lacking.map(({ members }) => `The figures of ${members} are those of the first timeline.`)),
     notes(run.notes));
 }
 

@@ -5,11 +5,13 @@ import { ask } from '../api.js';
 import { diagnosisParts } from '../cards/diagnosis.js';
 import { card, command, h, link } from '../dom.js';
 import { later } from '../loading.js';
-import { flags, quoted } from '../words.js';
+import { counted, flags, quoted, time, unbroken } from '../words.js';
 import { actionButton, submit } from './actions.js';
 
 /** The value of the setting `judge` for the whole run. */
 const WHOLE = 'all';
+export const STALLS_A_PAGE = 5;
+const FAULTS = ['stall', 'recurring', 'slow', 'slowdown', 'hang'];
 
 /** @param {RunVisit} visit @param {Finding} finding */
 function actions(visit, { kind, group, first_step: first, last_step: last, scenario }) {
@@ -24,6 +26,14 @@ function actions(visit, { kind, group, first_step: first, last_step: last, scena
   ];
 }
 
+/** A diagnosis goes by what the run would gain, and the list of stalls by what stands out. @param {RunVisit} visit @param {string | null} steps */
+function unpricedStalls(visit, steps) {
+  return Boolean(visit.trace.steps) && later(visit, 'Looking for stalls', async () => {
+    const { stalls: [worst], found } = await ask(visit, 'stalls', { steps, offset: 0, limit: STALLS_A_PAGE });
+    return worst && h('p', { class: 'answer' }, unbroken(`It still has ${counted(found, 'stall')} that no finding covers, of up to ${time(worst.excess_ns)} in step ${worst.step}.`));
+  });
+}
+
 /** A prediction's may have to read the whole trace again, so it waits to be asked for. @param {RunVisit} visit */
 export function diagnosisCard(visit) {
   const { query, run } = visit;
@@ -33,5 +43,9 @@ export function diagnosisCard(visit) {
   if (!judged) return h('div', { class: 'row' }, choices);
   const steps = judged === WHOLE ? null : judged;
   return card(steps ? `Diagnosis of steps ${steps}` : 'Diagnosis', choices,
-    later(visit, 'Pricing each finding by a replay', async () => diagnosisParts(await ask(visit, 'diagnose', { steps }), (finding) => actions(visit, finding))));
+    later(visit, 'Pricing each finding by a replay', async () => {
+      const diagnosis = await ask(visit, 'diagnose', { steps });
+      const [answer, ...rest] = diagnosisParts(diagnosis, (finding) => actions(visit, finding));
+      return [answer, !diagnosis.findings.some(({ kind }) => FAULTS.includes(kind)) && unpricedStalls(visit, steps), rest];
+    }));
 }

@@ -3,7 +3,7 @@
 import { go, hereWith, range, viewAddress } from '../address.js';
 import { ask } from '../api.js';
 import { heatChart } from '../charts/heat.js';
-import { card, fill, h } from '../dom.js';
+import { card, fill, h, link } from '../dom.js';
 import { errorNotice, later } from '../loading.js';
 import { span } from '../words.js';
 import { around } from './chain.js';
@@ -57,8 +57,17 @@ export function heatCard(visit, subject, stall) {
 
   const body = later(visit, byRank ? 'Simulating these steps again' : 'Reading the totals', async () => {
     const settings = { steps: steps.join('..'), nodes: nodes?.join('..'), ranks: ranks?.join('..'), by_rank: byRank, own_steps: byRank ? query.get('own') : null, from_ns: frame?.[0], to_ns: frame?.[1] };
-    const [map, trouble] = [await ask(visit, 'heat-map', { ...settings, rows: ROWS, columns: COLUMNS }), h('div')];
-    return [heatChart(visit, map, why, ({ node, rank }) => holds(nodes, node) && holds(ranks, rank), actions(visit, map, steps, trouble)), trouble];
+    const read = (/** @type {Settings} */ more) => ask(visit, 'heat-map', { ...settings, rows: ROWS, columns: COLUMNS, ...more });
+    let map = await read({});
+    /** A map of nodes has only those of its step group. @param {{ rank: number, node: number }} item */
+    const shown = ({ node, rank }) => holds(nodes, node) && holds(ranks, rank) && (byRank || map.rows.some(({ first, last }) => holds([first, last], node)));
+    const { origin } = why ?? {};
+    // The ranks' own steps span only their waits, and an origin does not wait.
+    if (settings.own_steps && !frame && origin && shown(origin) && holds(zoomed, origin.step ?? -1)) {
+      map = await read({ from_ns: Math.min(map.edges_ns[0], origin.start_ns), to_ns: Math.max(map.edges_ns[map.edges_ns.length - 1], origin.end_ns) });
+    }
+    const trouble = h('div');
+    return [heatChart(visit, map, why, shown, actions(visit, map, steps, trouble)), trouble];
   });
 
   const action = (/** @type {string} */ text, /** @type {Settings} */ changes) =>
@@ -97,8 +106,10 @@ function actions(visit, { by_rank, rows, column_steps, column_last_steps, edges_
   const shown = { span: steps.join('..'), nodes, ranks, frame: `${edges_ns[0]}..${edges_ns.at(-1)}`, by: 'rank', own };
   /** @param {Cell} cell @returns {Promise<void>} */
   const explain = (cell) => barAt(cell).then((bar) => {
-    const at = Math.floor(bar ? (bar.start_ns + bar.end_ns) / 2 : edges_ns[cell.column]);
-    if (!visit.signal.aborted) go(viewAddress(visit, 'why', { ...shown, at, step: bar?.step ?? column_steps[cell.column], rank: rows[cell.row].first }));
+    const [step, rank] = [bar?.step ?? column_steps[cell.column], rows[cell.row].first];
+    const address = (/** @type {number | null} */ at) => viewAddress(visit, 'why', { ...shown, at, step, rank });
+    if (bar?.kind !== 'waiting') fill(trouble, h('p', { role: 'status' }, `Rank ${rank} did not wait there. `, link(address(null), `Ask about its longest wait in step ${step}`)));
+    else if (!visit.signal.aborted) go(address(Math.floor((bar.start_ns + bar.end_ns) / 2)));
   }, (error) => fill(trouble, errorNotice(error, () => explain(cell))));
   if (!by_rank) return { zoom, hint: 'Click or drag to zoom to ranks.', open: (/** @type {Cell} */ cell) => zoom(cell, cell) };
   if (rows.every((row) => row.first === row.last)) return { zoom, hint: 'Click a wait to see why. Drag to zoom.', open: explain, stepAt };

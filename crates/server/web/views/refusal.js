@@ -12,15 +12,18 @@ function refused(cause, clauses, sweep) {
   const given = all.filter(({ value }) => value.trim() && (!flag || clause.includes(value.trim())));
   const words = reason.split(/[\s",;]+/);
   const named = given.filter(({ name }) => (lacked ? lacked[1] === (name === 'only' ? 'region' : name) : words.includes(name)));
-  const swept = sweep.value.split(/[=,]/).map((part) => part.trim());
-  const isSwept = swept[0] && (flag === 'sweep' || /^a scenario has no|sweep/.test(reason) || swept.slice(1).includes(words.find(Boolean) ?? ''));
+  const [setting, ...values] = sweep.value.split(/[=,]/).map((part) => part.trim());
+  const [kind, swept] = setting.split('.');
+  const isOfValue = lacked ? values.includes(lacked[2]) : values.some((value) => words.includes(value)) || (flag === kind && words.includes(swept));
+  const isSwept = setting && (flag === 'sweep' || /^a scenario has no|sweep/.test(reason) || isOfValue);
   // From the surest sign to the weakest.
   const guesses = [
     named.filter(({ value }) => lacked && value.includes(lacked[2])),
     flag ? given.filter(({ value }) => value.trim() === words.find(Boolean)) : [],
     isSwept ? [sweep] : [],
     named,
-    flag ? given : [],
+    flag && flag !== kind ? given : [],
+    setting ? [sweep] : [],
   ];
   return guesses.find((fields) => fields.length) ?? [];
 }

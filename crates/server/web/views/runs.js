@@ -74,23 +74,26 @@ export function queueCard(visit, queue) {
   return card('Queue', null, rows.length ? table([...HEADINGS, ''], rows) : h('p', { class: 'faint' }, 'No run is going or waiting.'));
 }
 
-/** A run's mean step and its change, over all its seeds. Of a sweep, the least and the most. @param {Run} run */
-function meanStep({ scenario, step_times, against_recording, spread }) {
-  const means = spread.map((own) => own.mean_step).sort((one, other) => one.mean_ns - other.mean_ns);
-  if (!means.length) return [time(step_times?.mean_ns), flags(scenario) && against_recording && signedPercent(against_recording.mean_step.change_percent)];
+/** One of a run's figures and its change, over all its seeds. Of a sweep, the least and the most. @param {Run} run @param {'mean_step' | 'total'} figure */
+function figureCells({ scenario, step_times, total_ns, against_recording, spread }, figure) {
+  const means = spread.map((own) => own[figure]).sort((one, other) => one.mean_ns - other.mean_ns);
+  const ns = figure === 'total' ? total_ns : step_times?.mean_ns;
+  if (!means.length) return [time(ns), flags(scenario) && against_recording && signedPercent(against_recording[figure].change_percent)];
   const ends = (/** @type {(mean: Scatter) => string} */ word) =>
     [...new Set([means[0], means[means.length - 1]].map(word))].map((end, at) => [at > 0 && [' to ', h('wbr')], end]);
   return [ends((mean) => time(mean.mean_ns)), ends((mean) => signedPercent(mean.change_percent))];
 }
 
-/** The runs that have ended, newest first. @param {Visit} visit @param {RunList} list */
-export function endedCard(visit, { runs, earlier }) {
+/** The runs that have ended, newest first. @param {Visit} visit @param {RunList} list @param {Trace} [trace] */
+export function endedCard(visit, { runs, earlier }, trace) {
   const number = (/** @type {Run} */ run) => Number(run.run.replace(/\D/g, ''));
   const ended = runs.filter((run) => !isPending(run)).sort((one, other) => number(other) - number(one));
-  const rows = ended.map((run) => [...runCells(run), ...meanStep(run)]);
-  return card('Finished runs', null,
-    rows.length ? table([...HEADINGS, '>Mean step', '>Against recording'], rows) : h('p', { class: 'faint' }, 'None yet. A trace gets its first run by itself, once it is in.'),
-    pageLinks(visit, earlier));
+  // A job's other step groups can lengthen it while the mean step of the main one stays.
+  const cell = (/** @type {Child[]} */ [value, change]) => [value, change && h('div', { class: 'faint' }, change)];
+  const rows = ended.map((run) => [...runCells(run), cell(figureCells(run, 'mean_step')), cell(figureCells(run, 'total'))]);
+  const none = trace?.state === 'expired' ? 'None. Its events have expired, and what is left serves only to compare it with others.'
+    : trace?.error ? 'None, since the trace cannot be run.' : 'None yet. A trace gets its first run by itself, once it is in.';
+  return card('Finished runs', null, rows.length ? table([...HEADINGS, '>Mean step', '>Whole run'], rows) : h('p', { class: 'faint' }, none), pageLinks(visit, earlier));
 }
 
 /** @param {Run[]} runs */

@@ -8,10 +8,9 @@ import { stepChart } from '../charts/steps.js';
 import { card, faint, h, link, notes, table } from '../dom.js';
 import { later } from '../loading.js';
 import { count, flags, signedTime, unbroken } from '../words.js';
-import { diagnosisCard } from './diagnosis.js';
+import { diagnosisCard, STALLS_A_PAGE } from './diagnosis.js';
 import { heatCard } from './heat.js';
 
-const STALLS_A_PAGE = 5;
 const MOST_GROUPS = 8;
 
 /** @param {RunVisit} visit */
@@ -43,7 +42,10 @@ function prediction(visit, recording) {
   const links = [link(viewAddress(visit, 'what-if', { scenario: JSON.stringify(run.scenario) }), 'Change the scenario'), link(runAddress(recording, '', { group: visit.group }), 'The recording')];
   if (groups.length < 2) return resultCard(run, [], links);
   const shown = groups[visit.group ?? 0];
-  const compare = async (/** @type {GroupSteps} */ group) => ({ ...group, against: await ask(visit, 'compare', { group: group.group }) });
+  const compare = async (/** @type {GroupSteps} */ group) => {
+    const [against, { spread }] = await Promise.all([ask(visit, 'compare', { group: group.group }), ask(visit, 'step-chart', { group: group.group, columns: 1 })]);
+    return { ...group, against, spread };
+  };
   return later(visit, 'Comparing each step group', async () =>
     resultCard(run, await Promise.all([shown, ...groups.filter((group) => group !== shown)].slice(0, MOST_GROUPS).map(compare)), links));
 }
@@ -56,6 +58,9 @@ export function noSteps() {
     '. Waits and what-ifs work without steps.'));
 }
 
+/** What a stall's excess is of. Its sentence gives the origin's, which may be another. @param {number | null} rank @param {Pick<Stall, 'kind' | 'alike'>} stall */
+const measured = (rank, { kind, alike }) => (rank !== null ? 'in one wait' : kind === 'work' ? 'in one piece' : alike ? `in the worst of ${count(alike.steps)} steps` : 'in the step');
+
 /** @param {RunVisit} visit @param {Child} [actions] */
 export function stallsCard(visit, actions) {
   const steps = visit.query.get('steps');
@@ -67,10 +72,11 @@ export function stallsCard(visit, actions) {
     // Every step of a recurring stall ends with the same sentence about them all.
     const told = new Set();
     const untold = (/** @type {string} */ answer) => answer.split(/(?<=\.) (?=[A-Z])/).filter((sentence) => !told.has(sentence) && told.add(sentence)).join(' ');
-    const rows = stalls.map(({ step, rank, why_group: group, why_step, excess_ns, answer }) => [
-      link(viewAddress(visit, 'why', why_step === null ? { step, rank } : { step: why_step, rank, group }), `Step ${step}${rank === null ? '' : `, rank ${rank}`}`), signedTime(excess_ns), unbroken(untold(answer)),
+    const rows = stalls.map(({ step, rank, why_group: group, why_step, excess_ns, answer, ...stall }) => [
+      link(viewAddress(visit, 'why', why_step === null ? { step, rank } : { step: why_step, rank, group }), `Step ${step}${rank === null ? '' : `, rank ${rank}`}`),
+      [signedTime(excess_ns), h('div', { class: 'faint' }, measured(rank, stall))], unbroken(untold(answer)),
     ]);
-    return [table(['Where', '>Lost', 'Why'], rows, true), pager('offset', offset, STALLS_A_PAGE, found), notes(sentences)];
+    return [table(['Where', '>Over the usual', 'Why'], rows, true), pager('offset', offset, STALLS_A_PAGE, found), notes(sentences)];
   }));
 }
 

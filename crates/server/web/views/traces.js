@@ -1,7 +1,7 @@
 // The list of traces, and one trace with its health and its runs.
 
 import { runAddress, search, traceAddress } from '../address.js';
-import { get } from '../api.js';
+import { Failure, get } from '../api.js';
 import { partialNotice } from '../cards/run.js';
 import { card, faint, h, link, notes, table, terms } from '../dom.js';
 import { failureNotice, live } from '../loading.js';
@@ -12,10 +12,10 @@ const FIRST_COMMANDS = `ripplecast import scorep-run/ --name ocean
 ripplecast record --name ocean -- mpirun -n 12 ./model
 ripplecast generate split --name wave --ranks 1024 --steps 30 --seed 1 --stall rank=500,step=12,for=8ms`;
 
-/** A job does not say how much it will send, so an upload has a count and no bar. @param {Trace} trace @param {number} [chunks] */
+/** An open trace does not say whether its job still moves, or how much it will send. @param {Trace} trace @param {number} [chunks] */
 function traceState({ state, progress, error }, chunks) {
-  if (state === 'uploading' && chunks) return [badge(state, 'faint'), ' ', faint(counted(chunks, 'chunk').replace(' ', '\u00a0'))];
   if (error) return badge('failed', 'alarm');
+  if (state === 'uploading') return [badge('open', 'faint'), ' ', chunks ? faint(counted(chunks, 'chunk').replace(' ', '\u00a0')) : null];
   if (state === 'expired') return badge(state, 'faint');
   if (state === 'ready' && !progress) return badge(state, 'good');
   return [badge(state === 'ready' ? 'first run' : state, 'faint'), progressBar(progress)];
@@ -47,7 +47,7 @@ function traceTable(traces, uploads) {
     moment(trace.recorded_at),
     trace.owner,
     traceState(trace, uploads.get(trace.trace)),
-    healthInBrief(trace) && link(traceAddress(trace.trace), healthInBrief(trace)),
+    trace.state === 'uploading' ? link(mainAddress(trace), 'Is it moving?') : healthInBrief(trace) && link(traceAddress(trace.trace), healthInBrief(trace)),
   ]));
 }
 
@@ -80,11 +80,18 @@ function healthCard({ health, steps_from }) {
     notes(steps_from ? [steps_from] : []));
 }
 
+/** `record` takes back the trace of a job that it cannot finish. @param {Visit} visit @param {string} path */
+export const getOfJob = (visit, path) => get(visit, path).catch((error) => {
+  if (!(error instanceof Failure && error.failure.kind === 'not_found')) throw error;
+  const spool = 'if its job was killed, `ripplecast record` has kept a spool and named it, and `ripplecast import SPOOL --partial` makes the trace';
+  throw new Failure({ ...error.failure, cure: [error.failure.cure, spool].filter(Boolean).join('; ') });
+});
+
 /** @param {Visit} visit @param {string} name As it stands in the address. */
 export function traceView(visit, name) {
   /** @returns {Promise<[Trace, RunList, RunList]>} */
   const load = async () => {
-    const trace = await get(visit, `traces/${name}`);
+    const trace = await getOfJob(visit, `traces/${name}`);
     return Promise.all([trace, get(visit, 'runs', { trace: trace.trace, ...pageOf(visit) }), get(visit, 'runs', { trace: trace.trace, unfinished: true })]);
   };
   return live(visit, load, ([trace, page, { runs }]) => [
@@ -100,6 +107,6 @@ export function traceView(visit, name) {
     ])),
     healthCard(trace),
     inQueueOrder(runs).length > 0 && queueCard(visit, inQueueOrder(runs)),
-    endedCard(visit, page),
+    endedCard(visit, page, trace),
   ]);
 }

@@ -1,7 +1,7 @@
 // A running job: whether it moves, and what has slowed it lately. Asking keeps its snapshots coming.
 
 import { go, runAddress, traceAddress } from '../address.js';
-import { get, newKey, post } from '../api.js';
+import { newKey, post } from '../api.js';
 import { excludeList, findingList, hangDetails } from '../cards/diagnosis.js';
 import { stepChart } from '../charts/steps.js';
 import { card, h, link, notes, terms } from '../dom.js';
@@ -9,6 +9,7 @@ import { live } from '../loading.js';
 import { count, share, span, time, unbroken } from '../words.js';
 import { actionButton } from './actions.js';
 import { badge } from './runs.js';
+import { getOfJob } from './traces.js';
 
 const LOOKS = /** @type {const} */ ({ running: 'good', stuck: 'alarm', silent: 'faint', ended: 'faint' });
 
@@ -35,7 +36,7 @@ export function watchView(visit, name) {
   const keep = actionButton('Keep a snapshot to look closer', async () => go(traceAddress((await post(visit, `traces/${name}/snapshots`, { key: newKey() })).trace)));
   /** The chart outlasts a refresh that brings no step, and so does its cursor. @type {{ of: string | null, drawn: AbortController, card: Child }} */
   let chart = { of: null, drawn: new AbortController(), card: null };
-  return live(visit, () => get(visit, `traces/${name}/watch`), (/** @type {JobStatus} */ status) => {
+  return live(visit, () => getOfJob(visit, `traces/${name}/watch`), (/** @type {JobStatus} */ status) => {
     const { trace, state, run, trend } = status;
     if (run !== chart.of) {
       chart.drawn.abort();

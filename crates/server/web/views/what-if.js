@@ -16,7 +16,8 @@ const SELECTORS = { node: 'Node', rank: 'Ranks', step: 'Steps', region: 'Region'
 const LABELS = {
   ...SELECTORS, only: 'Whole path', share: 'Share of time', detour: 'Detour length', period: 'Period', pattern: 'Pattern', shared: 'Shared by',
   detours: 'Measured detours', by: 'Slower by', kind: 'Kind', for: 'Length', latency: 'Latency', bandwidth: 'Bandwidth',
-  'shorten.by': 'Shorter by', event: 'Event', part: 'Part', to: 'Cut to', over: 'If longer than', of: 'Of', times: 'Goes by times',
+  'shorten.by': 'Shorter by', 'mend.by': 'Shorter by', 'mend.over': 'If it lost over', under: 'If it lost under',
+  event: 'Event', part: 'Part', to: 'Cut to', over: 'If longer than', of: 'Of', times: 'Goes by times',
 };
 /** Stands for a setting that is given and empty, since an empty field leaves its setting out. */
 const EMPTY = '""';
@@ -108,6 +109,12 @@ function markRequired(clauses, swept) {
   }
 }
 
+/** A new clause changes one thing, in one place. @param {Trace} trace @param {string} kind @param {Clause} example @returns {Clause} */
+function firstClause({ steps, first_step }, kind, example) {
+  if (kind === 'network') return { latency: example.latency };
+  return kind === 'delay' && steps ? { ...example, step: `${first_step}` } : example;
+}
+
 /** What the address holds, or was left in this form. @param {RunVisit} visit */
 function draftOf(visit) {
   const [scenario, suggested] = ['scenario', SUGGESTED].map((name) => visit.query.get(name));
@@ -168,6 +175,7 @@ function scenarioForm(visit, names, kinds) {
     if (!loggp && earlierCosts !== null) [costs.value, earlierCosts] = [earlierCosts, null];
     if (clauses.children.length > 1 || costs.value || (swept && !swept.setting.startsWith('jitter.'))) clauses.querySelector(`.${SUGGESTED}`)?.remove();
     for (const input of element.querySelectorAll('[aria-invalid]')) input.ariaInvalid = null;
+    trouble.hidden = true;
     const draft = { scenario: JSON.stringify(show()), suggested: clauses.querySelector(`.${SUGGESTED}`) && 'jitter' };
     drafts.set(identity(visit), draft);
     rewrite(hereWith(draft));
@@ -178,7 +186,7 @@ function scenarioForm(visit, names, kinds) {
     return clauses.appendChild(clauseFields(kind, clause ?? kind.example, changed));
   };
   const adders = kinds.map(({ kind, title, example }) => button(`+ ${title}`, () => {
-    add(kind, kind === 'delay' && visit.trace.steps ? { ...example, step: `${visit.trace.first_step}` } : example).querySelector('input')?.focus();
+    add(kind, firstClause(visit.trace, kind, example)).querySelector('input')?.focus();
     if (kind === 'loggp') [earlierCosts, costs.value] = [earlierCosts ?? costs.value, 'model'];
     changed();
   }));
