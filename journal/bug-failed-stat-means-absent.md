@@ -13,3 +13,7 @@
 **Test.** `backups::meddling::after_any_failed_call_a_restore_…` in `crates/cli` fails each file call of a restore in turn.
 
 **Cost.** Not measured. The manifests are listed twice.
+
+## A spool
+
+[Its own entry](bug-collect-erases-only-copy.md) tells of `slurm collect`.
