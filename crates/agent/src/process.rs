@@ -193,7 +193,9 @@ fn serve(
     };
     let upload = name.and_then(|name| Upload::start(&seat.file, hello.rank, name, provenance));
     let mut rank = Rank::new(&hello, &host, &seat.file);
-    if let Some(name) = crate::setup::counter(&hello.mpi, |name| std::env::var(name).ok()) {
+    if let Some(name) =
+        crate::setup::counter(&hello.mpi, hello.process, |name| std::env::var(name).ok())
+    {
         rank.timeline.writer().count(name, 1);
     }
     let sync_soon = seat.file.sync_behind()?;

@@ -31,6 +31,8 @@ impl Usage {
 const MAX_SENDERS: usize = 64;
 /// A program may start a thread for every call. Past so many, half of them are forgotten.
 const MAX_HELPERS: usize = 8192;
+/// After so many of the main thread's waits with no collective, each further one is a round.
+const WAITS_WITHOUT_COLLECTIVES: u32 = 64;
 
 /// A thread's current run of empty polls: when that began, and its last op.
 type Polling = (Nanos, Op);
@@ -68,10 +70,14 @@ pub(crate) struct Threads {
     /// When the main thread's last call began, and its last two collectives. A step counts as two.
     main_call: Nanos,
     landmarks: [Nanos; 2],
+    /// When its last wait ended that counted as a round.
+    waited_round: Nanos,
     main_polling: Option<Polling>,
-    /// The steps so far, or if the program marks none, the main thread's collectives.
+    /// The steps so far, or if the program marks none, the main thread's collectives, or else its waits.
     round: u64,
     has_steps: bool,
+    /// The main thread's waits for messages since its last collective.
+    main_waits: u32,
     /// The latest helpers that only send.
     senders: Vec<Thread>,
     helpers: FxHashMap<Thread, Helper>,
@@ -90,6 +96,8 @@ impl Threads {
             main_polling: None,
             round: 0,
             has_steps: false,
+            main_waits: 0,
+            waited_round: never,
             senders: Vec::new(),
             helpers: FxHashMap::default(),
             has_suspects: false,
@@ -143,7 +151,17 @@ impl Threads {
         self.main_call = start;
         if matches!(op, Op::Collective(_) | Op::Icollective(_)) {
             self.landmarks = [self.landmarks[1], start];
-            self.round += u64::from(!self.has_steps);
+            (self.round, self.main_waits) = (self.round + u64::from(!self.has_steps), 0);
+        }
+    }
+
+    fn note_main_wait(&mut self, end: Nanos) {
+        self.main_waits = self.main_waits.saturating_add(1);
+        if self.main_waits >= WAITS_WITHOUT_COLLECTIVES {
+            if std::mem::replace(&mut self.waited_round, end) == Nanos(i64::MIN) {
+                self.helpers.values_mut().for_each(|helper| helper.pace = Pace::default());
+            }
+            self.round += 1;
         }
     }
 
@@ -174,6 +192,9 @@ impl Threads {
         let polling_since = match thread == self.main {
             true => {
                 self.note_main_call(held.call.op, held.call.start);
+                if !self.has_steps && traits.awaits && traits.takes {
+                    self.note_main_wait(held.call.end);
+                }
                 self.main_polling.take().map(|(since, _)| since)
             }
             false => self.note_helper_call(held, traits),
@@ -203,7 +224,7 @@ impl Threads {
         helper.waited += call.end - since.max(last_end);
         if let Some(since) = waiting_since.filter(|_| first_call < self.main_call) {
             helper.was_left_behind |= since < self.landmarks[0];
-            helper.was_passed |= since < self.landmarks[1];
+            helper.was_passed |= since < self.landmarks[1].max(self.waited_round);
         }
         helper.takes |= traits.takes;
         if traits.posts || traits.blocks {

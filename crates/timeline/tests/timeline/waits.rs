@@ -136,6 +136,23 @@ fn a_listener_is_known_without_marks_of_steps() {
 }
 
 #[test]
+fn a_listener_is_known_without_steps_or_collectives_unless_it_keeps_step() {
+    for (period, is_the_ranks) in [(310, false), (4700, false), (1000, true)] {
+        let (mut line, mut since, mut next) = (line(), 0, 700);
+        for at in (0..200_000).step_by(1000) {
+            while next < at + 990 {
+                receive(&mut line, HELPER, [since, next]);
+                (since, next) = (next, next + period);
+            }
+            receive(&mut line, MAIN, [at + 900, at + 990]);
+            (0..2).for_each(|_| send(&mut line, MAIN, at + 990));
+        }
+        let computed = total(&spans(line), Op::Compute);
+        assert_eq!(computed < 199 * 900, is_the_ranks, "{period}: {computed}");
+    }
+}
+
+#[test]
 fn a_post_within_another_threads_wait_keeps_its_time() {
     let mut line = line();
     line.begin(us(290));

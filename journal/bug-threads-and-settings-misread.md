@@ -1,0 +1,16 @@
+# A listening thread passed for the rank's wait, and settings in files were missed
+
+**Found by** the project's own journal, which left both open.
+
+**It showed** in a job with neither steps nor collectives, where the waits of a heartbeat's listener took the place of the rank's compute. And with `btl = self,tcp` in one of Open MPI's files, the build assumed the habits of shared memory.
+
+**Causes.** A thread was judged by its calls in each step or between collectives, so without those it was never judged. Settings were read only from the environment.
+
+**Fix.** After 64 waits with no collective, each wait of the main thread is a round. A thread that always waits, is passed by those and keeps no pace with them is in the background.
+The agent reads Open MPI's override file, the files of `--tune` and `--am`, the user's and the system's, in the library's order. Asking the library through `MPI_T` was not tried, since that loads all its components into the job.
+
+**Left.** In a pipeline, where a rank receives before it sends, the waits of a thread that always listens still count as compute. Work that overlaps a helper's wait is not seen. In both, the calls alone do not say whether the main thread works or waits for its helper. That takes its CPU time during the wait, which was not built.
+
+**Tests.** `waits::a_listener_is_known_without_steps_or_collectives_unless_it_keeps_step` in `crates/timeline`, and `setup::open_mpis_files_count_in_its_own_order` in `crates/agent`. Neither fix was tried on a real job.
+
+**Cost.** An agent reads its rank's memory map and a few small files at its start. It was not timed.
