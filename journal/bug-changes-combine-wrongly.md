@@ -9,6 +9,7 @@ stall in many events swallowed a `--delay`, and left a part under `--balance`. T
 line's parser refused a repeated flag.
 
 **Fix.** A scenario keeps `remove_stall` as it was asked, and what the server found in `origins`. That applies before any other change, and is measured on the recording.
+It levels a piece's longest blocks, since a later `--trim` would cut any that it left long.
 Clauses of one flag are sorted into a documented order, and two that set one cost differently are refused. So is a second sweep, or a second value of `--seed` and its like.
 
 **Tests.** `laws` in `crates/sim` shuffles random flags, and compares with a plain replay of the manual's order.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ripplecast_tile::{End, GraphPlan, RegionId};
+use ripplecast_tile::{GraphPlan, RegionId};
 use serde::{Deserialize, Serialize};
 
 use crate::loss::{Column, LossTable, Mend, TimeKind};
@@ -17,7 +17,6 @@ use crate::{Costs, Model, ReadTiles, Scenario, SimError, Source, WorkSource};
 pub struct Unmended {
     /// As JSON, which is its only encoding.
     scenario: String,
-    end: Option<End>,
 }
 
 impl Unmended {
@@ -37,7 +36,7 @@ impl Unmended {
             false => serde_json::from_str(&self.scenario)
                 .map_err(|_| SimError::Inconsistent("a task's scenario is damaged"))?,
         };
-        let model = Model::of_variant(plan.clone(), &scenario, self.end)?;
+        let model = Model::of_variant(plan.clone(), &scenario, None)?;
         Ok((scenario, model))
     }
 }
@@ -85,9 +84,7 @@ impl Model {
                 columns.extend(kinds.iter().map(|&kind| Column { region, kind }));
             }
         }
-        let is_all = self.costs() == Costs::Anchored
-            && rules.cuts.is_empty()
-            && !rules.changes_network(self.plan());
+        let is_all = self.costs() == Costs::Anchored && rules.cuts.is_empty();
         (is_all && !columns.is_empty()).then(|| columns.into_iter().collect())
     }
 
@@ -110,22 +107,22 @@ impl Model {
     fn unmended(&self, rules: &Rules, place: usize) -> Unmended {
         let round = rounds(&rules.rules).into_iter().nth(place).expect("it has such a round");
         let kept = || &**rules.mended.as_ref().expect("a change comes first");
-        let (scenario, end) = if round == REMOVING_ROUND {
+        let scenario = if round == REMOVING_ROUND {
             if !rules.rules.iter().any(|rule| rule.times == Times::Removal && rule.edits()) {
                 return Unmended::default();
             }
             // What has come out of single events must not come out again.
             let shorten = kept().origins.iter().flat_map(|own| own.shorten.clone()).collect();
-            (Scenario { shorten, ..Scenario::default() }, None)
+            Scenario { shorten, ..Scenario::default() }
         } else if place == 0 && self.has_recorded_work(rules) {
             return Unmended::default();
         } else {
             let mut scenario = kept().clone();
             scenario.mend.retain(|clause| clause.round() < round);
-            (scenario, rules.end.as_ref().map(|(end, _)| *end))
+            scenario
         };
         let scenario = serde_json::to_string(&scenario).expect("a scenario is plain data");
-        Unmended { scenario, end }
+        Unmended { scenario }
     }
 
     /// Measures each round of `--mend` whose table `table_of` gives, first to last.

@@ -8,14 +8,17 @@
 //! - The second half of a rendezvous comes from the rank's own post. It takes the extra if its call has a
 //!   large message from or to those nodes.
 
+use std::iter::repeat_n;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use ripplecast_tile::program::Class;
 use ripplecast_tile::{
-    Arrival, End, GraphPlan, Group, Link, LinkKind, Network, Rival, ShardId, Tile,
+    Action, Arrival, End, GraphPlan, Group, Link, LinkKind, Network, Rival, ShardId, Tile, WorkKind,
 };
 use ripplecast_trace::{Collective, RankId};
 
+use crate::effects::{Effects, HALF, scale};
 use crate::model::Rules;
 use crate::priced::change_ns;
 use crate::scenario::select::Selection;
@@ -94,8 +97,15 @@ impl NodeLinks {
         let extras = |edge: usize| all[tile.edge_link[edge] as usize];
         let is_from_nodes = |edge: usize| self.has(slots[tile.edge_slot[edge] as usize].rank);
         let mut edges = 0..0;
-        for ((_, entries), &rank) in tile.track_spans().zip(&plan.shards[shard.index()].ranks) {
-            for entry in entries {
+        let class = |it: &Action| Class { region: it.region, kind: WorkKind::of(it.op) };
+        let classes = Vec::from_iter(tile.actions.iter().map(class));
+        let mut effects = Effects::new(rules, shard, &classes);
+        for ((spans, entries), &rank) in tile.track_spans().zip(&plan.shards[shard.index()].ranks) {
+            let profiles = Vec::from_iter(spans.iter().flat_map(|span| {
+                repeat_n(effects.profile(rules, rank, span.phase, &classes), span.entries as usize)
+            }));
+            for (entry, profile) in entries.zip(profiles) {
+                let factors = effects.of(profile, tile.action[entry]).edge;
                 edges = edges.end..edges.end + tile.action_of(entry).edges as usize;
                 let has_large = edges.clone().any(|it| extras(it).is_large && is_from_nodes(it));
                 for edge in edges.clone() {
@@ -104,6 +114,8 @@ impl NodeLinks {
                         false if has_large => extras(edge).beside_large_ns,
                         false => extras(edge).always_ns,
                     };
+                    let factor = factors[usize::from(tile.link_of(edge).is_collective())];
+                    let extra_ns = extra_ns.signum() * scale(extra_ns.abs(), factor, HALF).0;
                     cost_ns[edge] = (cost_ns[edge] + extra_ns).max(0);
                 }
             }

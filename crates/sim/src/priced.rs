@@ -163,7 +163,7 @@ impl Pricing {
         }
         edits::apply((&rules.rules, Times::Predicted), place, &mut all.lengths, &mut owed);
         for cuts in rules.cuts().skip(rules.removing_cuts()) {
-            cuts.in_events(ranks, (window, tile), &mut all.lengths);
+            cuts.in_events(ranks, (window, tile), edits::shorten_piece, &mut all.lengths);
         }
         all
     }

@@ -455,7 +455,7 @@ thread_local! {
     static DECODER: Cell<Decoder> = Cell::default();
 }
 
-/// A run's work, before noise.
+/// A run's work, before noise and without the `--network` of anchored costs.
 #[derive(Clone, Copy)]
 pub struct WorkSource<'a> {
     pub(crate) model: &'a Model,
@@ -507,7 +507,12 @@ impl WorkSource<'_> {
         mut take: impl FnMut(Work<'_>),
     ) -> Result<bool, SimError> {
         let (Self { model, rules, read, by_events }, plan) = (*self, self.plan());
-        let rules = &*rules.balanced_in((model, read), &windows, Threads::Own)?;
+        let mut rules = rules.balanced_in((model, read), &windows, Threads::Own)?;
+        if model.costs() == Costs::Anchored && rules.changes_network(plan) {
+            let Rules { network, end, node_links, .. } = rules.to_mut();
+            (*network, *end, *node_links) = (plan.network, None, None);
+        }
+        let rules = &*rules;
         let ranks = &plan.shards[shard.index()].ranks;
         let mut reader = Reader { with_transfers, pieces, ..Reader::default() };
         // Under one shard's name it keeps a single wiring, which the thread's next shard may well repeat.
@@ -516,8 +521,7 @@ impl WorkSource<'_> {
             let is_changed = rules.changes_work(plan, window, shard);
             let needs_events = by_events
                 || model.costs() == Costs::Model
-                || is_changed
-                    && (rules.changes_an_event(plan, window, shard) || rules.changes_network(plan));
+                || is_changed && rules.changes_an_event(plan, window, shard);
             let (program, scaling) = if needs_events {
                 let detail = decoder.detail(any, &tile(read, window, shard, Part::Detail)?)?;
                 let fractions = &mut vec![HALF; detail.tile.tracks.len()];

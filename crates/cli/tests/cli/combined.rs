@@ -140,3 +140,15 @@ fn the_wait_for_a_file_request_in_a_table_follows_slow_io_alone() {
     let total_ms = |flag| int(&site.json(&format!("run t {flag} by=100%"))["total_ns"]) / 1_000_000;
     assert_eq!(["--slow-io", "--slow-comm"].map(total_ms), [300, 150]);
 }
+
+#[test]
+fn a_change_of_nothing_gives_a_slower_network_no_other_stalls() {
+    let site = Site::embedded();
+    site.json("generate solver --name t --ranks 64 --steps 30 --stall rank=5,step=13,for=3ms");
+    let [plain, others @ ..] = ["", "--trim to=100s", "--slow-comm by=0%"].map(|more| {
+        let run = site.json(&format!("run t --network latency=+100us {more}"));
+        let stalls = site.json(&format!("stalls {}", run["run"].as_str().unwrap()));
+        Vec::from_iter(stalls["stalls"].as_array().unwrap().iter().map(|it| int(&it["step"])))
+    });
+    assert_eq!((plain, others), (vec![13], [vec![13], vec![13]]));
+}

@@ -124,7 +124,7 @@ pub(super) fn causes<V: Vector, const PART: bool, const PLAIN: bool>(
         let mut cost_ns =
             cost_ns::<V, PART, PLAIN>(&mut tape, prices, (bundle, wait, edge), link_ns);
         if let Some(extras) = &extras {
-            cost_ns = extras.add(cost_ns, (sources, links), mask);
+            cost_ns = extras.add(cost_ns, (sources, links), (bundle, wait, edge));
         }
         if !PLAIN && prices.leaves_edges_out {
             mask &= !link_ns.less(V::splat(0), mask);
@@ -175,7 +175,7 @@ pub(super) fn bindings<V: Vector, const PART: bool>(
         let link_ns = entries::<V>(link_ns, links, edge.mask);
         let mut costs = cost_ns::<V, PART, false>(&mut tape, prices, (bundle, wait, edge), link_ns);
         if let Some(extras) = &extras {
-            costs = extras.add(costs, (sources, links), edge.mask);
+            costs = extras.add(costs, (sources, links), (bundle, wait, edge));
         }
         let left_out =
             if prices.leaves_edges_out { link_ns.less(V::splat(0), edge.mask) } else { 0 };

@@ -2,7 +2,7 @@
 
 use ripplecast_tile::edges::Sources;
 use ripplecast_tile::packed::Short;
-use ripplecast_tile::program::{Code, Mask, lanes_of};
+use ripplecast_tile::program::{Code, Instruction, Mask, lanes_of};
 
 use super::causes::{at_sources, entries};
 use super::memory::Bundle;
@@ -27,6 +27,7 @@ const IS_LARGE: usize = 4;
 
 /// The lanes of a wait that are on the nodes, and those with a large message of theirs.
 pub(super) struct WaitExtras<'a, W> {
+    prices: &'a Prices,
     tables: &'a ExtraTables,
     link_ns: &'a [W],
     origins: &'a [W],
@@ -77,7 +78,7 @@ impl<'a, W> WaitExtras<'a, W> {
     ) -> Option<Self> {
         let tables = prices.extras.as_ref()?;
         let on_nodes = tables.on_nodes(V::load(&bundle.origin, mask), mask);
-        let mut wait = Self { tables, link_ns, origins, on_nodes, has_large: 0 };
+        let mut wait = Self { prices, tables, link_ns, origins, on_nodes, has_large: 0 };
         while tape.code() == Code::Edge {
             let mask = tape.take().mask;
             let (sources, links) = tape.edges(mask);
@@ -101,8 +102,9 @@ impl<'a, W> WaitExtras<'a, W> {
         &self,
         cost_ns: V,
         (sources, links): (Sources<'_>, Short<'_>),
-        mask: Mask,
+        (bundle, wait, edge): (&Bundle<W>, Instruction, Instruction),
     ) -> V {
+        let (mask, zero) = (edge.mask, V::splat(0));
         let origins = at_sources::<V>(self.origins, sources, mask);
         let own = self.on_nodes | self.tables.on_nodes(origins, mask);
         let mut extra_ns: V = self.entries(ALWAYS, links, mask);
@@ -111,6 +113,11 @@ impl<'a, W> WaitExtras<'a, W> {
                 extra_ns = extra_ns.with(self.entries(table, links, mask), lanes);
             }
         }
-        (cost_ns + extra_ns).max(V::splat(0))
+        if self.prices.effects.scales {
+            let (more_ns, less_ns) = (extra_ns.max(zero), (zero - extra_ns).max(zero));
+            extra_ns = self.prices.scaled_edge(bundle, (wait.operand, edge), more_ns)
+                - self.prices.scaled_edge(bundle, (wait.operand, edge), less_ns);
+        }
+        (cost_ns + extra_ns).max(zero)
     }
 }

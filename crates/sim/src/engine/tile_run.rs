@@ -167,7 +167,9 @@ impl TileRun {
         let (plan, wiring, preamble) = (model.plan(), &*program.wiring, program.preamble());
         let recorded_ns = dearest_of(&preamble.link_cost_ns);
         let prices = Prices::new(setting, wiring, preamble.link_cost_ns, fractions.is_some())?;
-        let parts = 1 + i64::from(prices.extras.is_some());
+        // Extras are scaled as the tile runs, even if its times have been already.
+        let scaled = if prices.scales { 1 } else { prices.effects.most };
+        let parts = 1 + if prices.extras.is_some() { scaled } else { 0 };
         let dearest_ns = recorded_ns.max(dearest_of(&prices.link_ns)).saturating_mul(parts);
         let (first_ns, last_ns) = state.bounds_ns();
         if !model.has_only_rules() {

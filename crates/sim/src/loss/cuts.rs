@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use super::column::TimeKind;
 use super::thresholds::PAUSE_NS;
 use crate::rewrite::{Edit, Kinds, Regions, rewrite};
-use crate::scenario::edits::{pieces_of, shorten_piece};
+use crate::scenario::edits::{Shorten, pieces_of};
 use crate::scenario::select::{disjoint, overlaps};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -374,6 +374,7 @@ impl Cuts {
         &self,
         ranks: &[RankId],
         (window, tile): (WindowId, &Tile),
+        shorten: Shorten,
         lengths: &mut Lengths,
     ) {
         let mut edge = 0;
@@ -385,7 +386,7 @@ impl Cuts {
             }));
             if spans.iter().any(|(_, cuts)| !cuts.is_empty()) {
                 let paused = [0, 1].map(|next| self.paused.has(rank, window.0 + next));
-                cut_pieces(tile, &spans, paused, lengths);
+                cut_pieces(tile, &spans, paused, shorten, lengths);
             }
             for (own, cuts) in spans {
                 for action in own.map(|entry| tile.action_of(entry)) {
@@ -421,6 +422,7 @@ fn cut_pieces(
     tile: &Tile,
     spans: &[(Range<usize>, Vec<&Cut>)],
     [begins_paused, ends_paused]: [bool; 2],
+    shorten: Shorten,
     lengths: &mut Lengths,
 ) {
     let pieces = spans.iter().flat_map(|(entries, cuts)| {
@@ -444,6 +446,6 @@ fn cut_pieces(
         };
         let own = cuts.iter().filter(|cut| cut.covers(piece.class.region, kind));
         let left_ns = own.fold(piece.ns, |ns, cut| cut.edit().left_ns(ns));
-        shorten_piece(piece, left_ns, lengths);
+        shorten(piece, left_ns, lengths);
     }
 }

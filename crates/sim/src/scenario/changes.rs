@@ -269,6 +269,12 @@ impl Changes {
         PathChange::put_in_order(&mut changes.off_node, "network")?;
         if let Some((_, own)) = &mut changes.of_nodes {
             PathChange::put_in_order(own, "network")?;
+            let scales_transfers = |change: &Change| matches!(change, Change::Mend(Scope { of: Mended::Share(_), kinds, .. }) if kinds.contains(&TimeKind::Transfers));
+            if changes.rules.iter().any(|(_, change, _)| scales_transfers(change)) {
+                return refuse(
+                    "--mend takes no share off what --network node= adds; use --slow-comm with a negative share",
+                );
+            }
         }
         if let Some(origins) = &scenario.origins {
             let mut removals = Self::read(&origins.scenario())?.rules;

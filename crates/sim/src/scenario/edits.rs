@@ -33,7 +33,12 @@ pub(crate) fn recorded(
     let (rules, mut lengths) = (&all.rules[..count], Lengths::of(tile));
     apply((rules, Times::Removal), place, &mut lengths, &mut Owed::new());
     for cuts in all.cuts().take(all.removing_cuts()) {
-        cuts.in_events(&plan.shards[shard.index()].ranks, (window, tile), &mut lengths);
+        cuts.in_events(
+            &plan.shards[shard.index()].ranks,
+            (window, tile),
+            level_piece,
+            &mut lengths,
+        );
     }
     apply((rules, Times::Recorded), place, &mut lengths, owed);
     balance::fill_idle(rules, (plan, shard, tile), &mut lengths);
@@ -168,6 +173,23 @@ pub(crate) fn shorten_parts<T>(parts: &mut [(T, i64)], to_ns: i64) {
     for (_, ns) in parts {
         let taken_ns = more_ns.max(0).min(*ns);
         (*ns, more_ns) = (*ns - taken_ns, more_ns - taken_ns);
+    }
+}
+
+/// A way to take a piece down to a length.
+pub(crate) type Shorten = fn(&EventPiece, i64, &mut Lengths);
+
+/// Takes its longest parts down to one length, so that later changes meet none that still looks stalled.
+fn level_piece(piece: &EventPiece, mut left_ns: i64, lengths: &mut Lengths) {
+    if piece.ns <= left_ns {
+        return;
+    }
+    let mut parts = Vec::from_iter(piece.parts.clone());
+    parts.sort_by_key(|&part| *part_ns(lengths, part));
+    for (sharing, part) in (1..=parts.len() as i64).rev().zip(parts) {
+        let ns = part_ns(lengths, part);
+        *ns = (left_ns / sharing).min(*ns);
+        left_ns -= *ns;
     }
 }
 

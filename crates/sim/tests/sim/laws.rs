@@ -137,9 +137,12 @@ impl Change {
                     Kind::RemoveEvent { block, ns } | Kind::ShortenEvent { block, ns } => {
                         own[block] = (own[block] - ns as f64).max(0.);
                     }
-                    Kind::RemoveShare { percent } | Kind::ShortenShare { percent } => {
-                        factor -= percent as f64 / 100.;
+                    Kind::RemoveShare { percent } => {
+                        for piece in blocks.chunk_by(|&left, &right| left + 1 == right) {
+                            level(&mut own[piece[0]..][..piece.len()], 1. - percent as f64 / 100.);
+                        }
                     }
+                    Kind::ShortenShare { percent } => factor -= percent as f64 / 100.,
                     Kind::Trim { of_work, to_ns, over_ns } => trim(of_work, to_ns, over_ns),
                     Kind::Balance => factor = mean / sum(own, &blocks),
                     Kind::Slow { percent } => factor += percent as f64 / 100.,
@@ -150,6 +153,17 @@ impl Change {
             }
         }
     }
+}
+
+/// Caps some blocks at the length that leaves a share of their sum.
+fn level(blocks: &mut [f64], kept: f64) {
+    let capped = |cap: f64| blocks.iter().map(|ns| ns.min(cap)).sum::<f64>();
+    let wanted = kept * capped(f64::MAX);
+    let cap = (0..30)
+        .rev()
+        .map(|bit| f64::from(1 << bit) / 64.)
+        .fold(0., |cap, more| if capped(cap + more) <= wanted { cap + more } else { cap });
+    blocks.iter_mut().for_each(|ns| *ns = ns.min(cap));
 }
 
 fn steps_ns(job: &Job) -> [i64; STEPS] {
@@ -186,7 +200,9 @@ fn changes_combine_in_their_documented_order_in_any_order_of_flags_and_any_windo
         let mut changes = Vec::from_iter((0..rng.usize(2..9)).map(|_| Change::draw(rng)));
         changes.sort_by_key(|change| change.kind);
         changes.iter().for_each(|change| change.apply(&mut job));
-        let timelines = graphs.each_ref().map(|graph| {
+        // A mend takes its share of each window's part of a piece.
+        let has_mend = changes.iter().any(|it| matches!(it.kind, Kind::RemoveShare { .. }));
+        let timelines = [&graphs[0], &graphs[usize::from(!has_mend)]].map(|graph| {
             let mut all = Scenario::default();
             rng.shuffle(&mut changes);
             changes.iter().for_each(|change| change.add_to(&mut all));

@@ -8,7 +8,7 @@ use ripplecast_synth::Pattern;
 use ripplecast_tile::WindowId;
 
 use crate::engine::{random_program, seeds};
-use crate::support::{generated, laid_out, scenario, timeline};
+use crate::support::{generated, laid_out, scenario, spec, timeline};
 
 /// The predicted change as a share of the true one.
 fn predicted_share(seed: u64) -> Option<f64> {
@@ -116,4 +116,20 @@ fn several_sets_of_nodes_and_model_costs_are_refused() {
     let check = |more: &str| scenario(&format!("--network node=1,latency=+1us {more}")).check();
     assert!(check("--network node=1,bandwidth=50% --network latency=+1us").is_ok());
     assert!(check("--network node=2,latency=+1us").is_err() && check("--costs model").is_err());
+}
+
+/// Of two nodes, every link between them is either's.
+#[test]
+fn slow_downs_scale_what_a_nodes_links_add() {
+    let spec = ripplecast_synth::Spec { ranks_per_node: 32, ..spec(Pattern::Ocean) };
+    let graph = laid_out(&spec.in_memory(), None, 1);
+    for more in ["by=100%", "by=-100%", "by=200%,rank=..40,step=2 --delay rank=1,for=1ms"] {
+        let [own, all] = ["node=1,", ""].map(|node| {
+            let flags = format!("--network {node}latency=+20ms --slow-comm {more}");
+            graph.run(&scenario(&flags), 2, Protocol::Ordered).unwrap()
+        });
+        assert_eq!(own.outlines[0].digest(), all.outlines[0].digest(), "{more}");
+        assert!(timeline(&own) == timeline(&all), "{more}");
+    }
+    assert!(scenario("--network node=1,latency=+1ms --mend by=5%,time=transfers").check().is_err());
 }

@@ -38,7 +38,8 @@ impl Lookahead {
                             let extra_ns = prices
                                 .extras
                                 .as_ref()
-                                .map_or(0, |it| it.least_ns(&prices.link_ns, link));
+                                .map_or(0, |it| it.least_ns(&prices.link_ns, link))
+                                .saturating_mul(prices.effects.most);
                             let cost_ns = tile.least_ns(prices.link_ns[link] - pack.get(at));
                             all.cost_ns.push((cost_ns + extra_ns).max(0));
                         }
