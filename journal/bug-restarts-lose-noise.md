@@ -19,3 +19,4 @@ other detours than the run that it mends. A warm-up before each segment would al
 
 **Cost.** A segment of `ocean` was about one step, and is now over a hundred. So a short trace keeps one clock, and a long one is relayed where it has fewer segments than
 cores. Runs with random noise have other digests. It was not timed on a quiet machine.
+A short run so became one task, and `one_lasting_fault_costs_at_most_two_seconds` lost 4.25 s with it. A cluster now relays such a run if that is faster at all, and not only by a fifth.

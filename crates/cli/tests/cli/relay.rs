@@ -43,7 +43,8 @@ fn a_relay_goes_on_without_servers_that_are_paused_or_killed() {
     site.signal(2, Signal::STOP);
     let without = wait(submit());
     site.signal(2, Signal::CONT);
-    assert!(was_relayed(&without), "{without}");
+    // Only a relay shares a segment among lone servers. A slab's task may outrun its sweep, so no baton need be counted.
+    assert!(without["partitions"] == 1 && int(&without["servers"]) > 1, "{without}");
     assert_eq!(without["digest"], alone["digest"]);
     for (server, signal) in [(3, Signal::STOP), (4, Signal::KILL)] {
         let run = submit();

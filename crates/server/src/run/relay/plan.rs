@@ -217,7 +217,9 @@ pub(in crate::run) async fn plan(
     let slots = members.iter().map(|member| plan.slots(member).min(member.cores as usize)).sum();
     let (relay_ns, groups_ns) = (setting.relay_ns(&plan.slabs, slots), setting.groups_ns(groups));
     tracing::debug!(?sample, ?round_trip, relay_ns, groups_ns, slabs = plan.slabs.len(), "planned");
-    (slab_bytes <= 2 * setting.budget_bytes && relay_ns * LEAST_GAIN < groups_ns).then_some(plan)
+    // A fault of the one server that has a whole segment would lose all its work, and slabs are saved one by one.
+    let gain = if groups.is_one_server && members.len() > 1 { 1. } else { LEAST_GAIN };
+    (slab_bytes <= 2 * setting.budget_bytes && relay_ns * gain < groups_ns).then_some(plan)
 }
 
 /// That of one tile, if it can be had at once.
