@@ -201,8 +201,12 @@ pub(crate) async fn priced(
         survey.partners = partners;
         crate::survey::sort(&mut survey.partners);
         let Recipe { plan, communicators, reading, .. } = &*recipe;
-        let (network, evidence, rivals) =
-            fit::network(&survey, &plan.rank_node, communicators, reading.library);
+        let (network, evidence, rivals) = fit::network(
+            &survey,
+            &plan.rank_node,
+            communicators,
+            (reading.library, plan.clocks_are_estimated),
+        );
         GraphPlan { network, evidence, rivals, ..plan.clone() }
     };
     workers.compute(priced).await
@@ -405,9 +409,11 @@ async fn settle_reading(
         let hosts: Vec<_> = survey.ranks.iter().map(|rank| rank.host.clone()).collect();
         let estimate = move || {
             let evidence = Evidence::for_repair(&samples);
-            (evidence.violations(&[]).0, clock::estimate(&evidence, &hosts))
+            let with_slack = |all: Vec<Clock>| (clock::slack_ns(&evidence, &hosts, &all), all);
+            (evidence.violations(&[]).0, clock::estimate(&evidence, &hosts).map(with_slack))
         };
-        if let (violations, Some(estimates)) = workers.compute(estimate).await {
+        if let (violations, Some((slack_ns, estimates))) = workers.compute(estimate).await {
+            spec.reading.clock_slack_ns = Some(slack_ns);
             let scaled =
                 u128::from(violations) * u128::from(u64::MAX) / u128::from(closer.sample_below);
             findings.clocks_estimated(&estimates, scaled as u64, closer.sample_below < u64::MAX);

@@ -81,9 +81,12 @@ pub(crate) fn recipe(
         rivals: Vec::new(),
         keeps_node_stalls: false,
         has_idle_polls: survey.has_idle_polls,
+        pauses: survey.pauses,
         unmodelled: unmodelled.chain(pauses).map(str::to_owned).chain(caveat).collect(),
         steps_are_found: spec.reading.rule.is_some(),
-        clocks_are_estimated: spec.reading.clocks.iter().any(|clock| !clock.estimated.is_zero()),
+        clocks_are_estimated: spec.reading.clock_slack_ns.is_some(),
+        clock_slack_ns: spec.reading.clock_slack_ns.unwrap_or(0),
+        tasks_each: tasks_each(survey),
         rank_node,
         nodes,
     };
@@ -175,4 +178,18 @@ fn communicators(survey: &Survey, rank_node: &[u32]) -> Vec<Communicator> {
     let mut all: Vec<_> = all.into_values().map(with_order).collect();
     all.sort_unstable_by_key(|communicator| communicator.id);
     all
+}
+
+/// How many messages each other rank sends to one that may deal out tasks: it gets nearly all that they
+/// send, it replies, and no collective keeps them in step.
+fn tasks_each(survey: &Survey) -> Option<u64> {
+    let hub = survey.ranks.iter().max_by_key(|rank| rank.halves)?;
+    let others = survey.ranks.iter().filter(|rank| rank.rank != hub.rank);
+    let channels = others.flat_map(|rank| &rank.peers);
+    let to_hub = channels.clone().filter(|peer| peer.0 == hub.rank).map(|peer| u64::from(peer.1));
+    let (workers, results) = (to_hub.clone().count() as u64, to_hub.sum::<u64>());
+    let sent: u64 = channels.map(|peer| u64::from(peer.1)).sum();
+    let collectives: u64 = hub.comms.iter().map(|comm| u64::from(comm.1)).sum();
+    let deals = workers > 1 && 10 * results > 9 * sent && 2 * (survey.sends - sent) > results;
+    deals.then(|| results / workers).filter(|&tasks| tasks > collectives.max(1))
 }

@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::Parser;
 use rayon::prelude::*;
-use ripplecast_judge::trial::{self, Trial};
+use ripplecast_judge::trial::{self, JobKind, Trial};
 use ripplecast_judge::{
     Case, Checker, Counts, Disguise, Interpreter, Mixed, Mpi, Pair, PairScore, Product, examine,
 };
@@ -180,20 +180,18 @@ fn print_details(trials: &[Trial]) {
         let right = found.iter().filter(|&&right| right).count();
         println!("Hidden steps were found in {right} of {}", found.len());
     }
-    let mut errors = BTreeMap::<&str, Vec<f64>>::new();
-    for trial in trials {
-        for prediction in &trial.predictions {
-            let row =
-                if trial.oversleeps { "With long pauses in polling" } else { &prediction.flag };
-            errors.entry(row).or_default().push(100.0 * prediction.error());
-        }
+    let mut rows = BTreeMap::<_, Vec<_>>::new();
+    for prediction in trials.iter().flat_map(|trial| &trial.predictions) {
+        rows.entry((prediction.kind, &prediction.flag)).or_default().push(prediction);
     }
-    for (flag, mut errors) in errors {
+    for ((kind, flag), own) in rows {
+        let held = own.iter().filter(|it| it.holds()).count();
+        let mut errors = Vec::from_iter(own.iter().map(|it| 100.0 * it.error()));
         errors.sort_by(f64::total_cmp);
         let at = |percent: usize| errors[(errors.len() - 1) * percent / 100];
         println!(
-            "{flag}: {} predictions, off by {:.2}% of the change at the median, {:.1}% at the 90th \
-             percentile and {:.0}% at most; {} by over 10%",
+            "{kind:?} {flag}: {} predictions, off by {:.2}% of the change at the median, {:.1}% at the 90th \
+             percentile and {:.0}% at most; {} by over 10%; {held} hold the truth",
             errors.len(),
             at(50),
             at(90),
@@ -202,7 +200,8 @@ fn print_details(trials: &[Trial]) {
         );
     }
     for (is_doubted, words) in [(true, "with a caveat"), (false, "without one")] {
-        let all = trials.iter().filter(|it| !it.oversleeps).flat_map(|it| &it.predictions);
+        let all =
+            trials.iter().flat_map(|it| &it.predictions).filter(|it| it.kind == JobKind::Plain);
         let own = all.filter(|it| it.flag == "--network" && it.is_doubted == is_doubted);
         let (misses, count) = (own.clone().filter(|it| it.is_miss()).count(), own.count());
         if count > 0 {

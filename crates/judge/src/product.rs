@@ -70,11 +70,23 @@ impl Product {
 
     /// The change in a trace's total time that a scenario is said to make, and whether the answer
     /// says that the trace cannot tell a cost.
-    pub(crate) fn predict(&self, name: &str, scenario: &[String]) -> Result<(i64, bool)> {
+    pub(crate) fn predict(
+        &self,
+        name: &str,
+        scenario: &[String],
+    ) -> Result<(i64, Option<[i64; 2]>, bool)> {
         let (run, _) = self.run(&[&["run".to_owned(), name.to_owned()], scenario].concat())?;
         let change_ns = run["against_recording"]["total"]["change_ns"].as_i64();
         let is_doubted = run["notes"].to_string().contains("The trace cannot tell");
-        Ok((change_ns.context("a run with no total")?, is_doubted))
+        let end = |at: usize| {
+            let base_ns = run["against_recording"]["total"]["base_ns"].as_i64()?;
+            Some(run["range"]["total_ns"][at].as_i64()? - base_ns)
+        };
+        Ok((
+            change_ns.context("a run with no total")?,
+            end(0).zip(end(1)).map(Into::into),
+            is_doubted,
+        ))
     }
 }
 

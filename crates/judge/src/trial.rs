@@ -8,8 +8,8 @@ use crate::json::list;
 use crate::real::listing;
 use crate::score::Ask;
 use crate::{
-    Case, Disguise, Fault, Interpreter, Outcome, Product, Report, Shape, Table, Truth, examine,
-    execute,
+    Case, Disguise, Fault, Interpreter, Outcome, Product, Program, Report, Shape, Table, Truth,
+    examine, execute,
 };
 
 #[derive(Debug, Default)]
@@ -24,15 +24,38 @@ pub struct Trial {
     /// For the trace without marks, whether as many steps were found as there are, to within 2.
     pub steps_found: Option<bool>,
     pub predictions: Vec<Prediction>,
-    /// Whether the program pauses so long between polls that their timing shows in its own.
-    pub oversleeps: bool,
+}
+
+/// The kinds of job whose predictions are scored apart. Only for the first can a replay be exact.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum JobKind {
+    Plain,
+    EstimatedClocks,
+    /// It pauses between polls.
+    Polling,
+    Farm,
+}
+
+impl JobKind {
+    pub const ALL: [Self; 4] = [Self::Plain, Self::EstimatedClocks, Self::Polling, Self::Farm];
+
+    pub fn of(program: &Program, has_wrong_clocks: bool) -> Self {
+        match program.shape {
+            Shape::Farm => Self::Farm,
+            _ if program.longest_pause_ns > 0 => Self::Polling,
+            _ if has_wrong_clocks => Self::EstimatedClocks,
+            _ => Self::Plain,
+        }
+    }
 }
 
 /// A change in the total time.
 #[derive(Debug)]
 pub struct Prediction {
     pub flag: String,
+    pub kind: JobKind,
     pub predicted_ns: i64,
+    pub range_ns: Option<[i64; 2]>,
     pub true_ns: i64,
     /// Whether the answer said that it rests on something that the trace cannot tell.
     pub is_doubted: bool,
@@ -44,8 +67,16 @@ impl Prediction {
         (self.predicted_ns - self.true_ns).abs() as f64 / self.true_ns.abs().max(1) as f64
     }
 
+    /// Whether the truth lies in its range, or is its figure if it has none. Only for `--network` does that
+    /// allow for the error of the costs, so any other may be out by a twentieth of the change.
+    pub fn holds(&self) -> bool {
+        let [low_ns, high_ns] = self.range_ns.unwrap_or([self.predicted_ns; 2]);
+        let room_ns = if self.flag == "--network" { 0 } else { self.true_ns.abs() / 20 };
+        (low_ns - room_ns..=high_ns + room_ns).contains(&self.true_ns)
+    }
+
     pub fn is_miss(&self) -> bool {
-        self.error() > 0.1
+        self.error() > 0.1 && (self.kind == JobKind::Plain || !self.holds())
     }
 }
 
@@ -66,8 +97,7 @@ impl Trial {
         product: &Product,
         work: impl FnOnce(&mut Self, [&str; 3]) -> Result<()>,
     ) -> Self {
-        let mut trial =
-            Self { seed, case: case.to_string(), oversleeps: case.oversleeps(), ..Self::default() };
+        let mut trial = Self { seed, case: case.to_string(), ..Self::default() };
         let names = ["disturbed", "disguised", "undisturbed"].map(|name| format!("{name}-{seed}"));
         if let Err(error) = work(&mut trial, names.each_ref().map(String::as_str)) {
             trial.outcome = trial.outcome.max(Outcome::CannotTell);
@@ -82,14 +112,16 @@ impl Trial {
     fn predict(
         &mut self,
         product: &Product,
-        name: &str,
+        (name, kind): (&str, JobKind),
         scenario: &[String],
         true_ns: i64,
     ) -> Result<()> {
-        let (predicted_ns, is_doubted) = product.predict(name, scenario)?;
+        let (predicted_ns, range_ns, is_doubted) = product.predict(name, scenario)?;
         self.predictions.push(Prediction {
             flag: scenario[0].clone(),
+            kind,
             predicted_ns,
+            range_ns,
             true_ns,
             is_doubted,
         });
@@ -139,16 +171,19 @@ pub fn simulated(product: &Product, seed: u64) -> Trial {
         check_step_times(trial, product, &case, disturbed)?;
         try_disguise(trial, product, &case, disguised, &plain)?;
 
-        // A farm deals its tasks anew, which a replay does not claim to predict.
-        let Some(fault) = case.fault.clone().filter(|_| case.program.shape != Shape::Farm) else {
-            return Ok(());
-        };
+        let Some(fault) = case.fault.clone() else { return Ok(()) };
+        let kind = JobKind::of(&case.program, false);
         let clean_ns = case.undisturbed.total_ns();
         if let (Fault::Stall { visits, .. }, [(step, Some(_))]) = (&fault, &plain.gains[..])
             && visits.len() == 1
         {
             let removal = ["--remove-stall".to_owned(), format!("step={step}")];
-            trial.predict(product, disturbed, &removal, clean_ns - case.disturbed.total_ns())?;
+            trial.predict(
+                product,
+                (disturbed, kind),
+                &removal,
+                clean_ns - case.disturbed.total_ns(),
+            )?;
         }
         let throughout = match fault {
             Fault::Network { extra_latency_ns, bandwidth_percent, .. } => {
@@ -162,7 +197,16 @@ pub fn simulated(product: &Product, seed: u64) -> Trial {
         let true_ns =
             execute(&case.program, &case.machine, Some(&throughout)).total_ns() - clean_ns;
         product.import(&case.undisturbed.table, undisturbed)?;
-        trial.predict(product, undisturbed, &throughout.scenario(), true_ns)
+        trial.predict(product, (undisturbed, kind), &throughout.scenario(), true_ns)?;
+        if let disguise @ (Disguise::ClockOffsets | Disguise::ClockDrift) = disguise_of(seed) {
+            let (mut table, kind) =
+                (case.undisturbed.table.clone(), JobKind::of(&case.program, true));
+            disguise.apply(seed, &mut table, &mut case.truth(true));
+            product.ask(&["delete", undisturbed])?;
+            product.import(&table, undisturbed)?;
+            trial.predict(product, (undisturbed, kind), &throughout.scenario(), true_ns)?;
+        }
+        Ok(())
     })
 }
 
@@ -283,7 +327,12 @@ pub fn real(product: &Product, interpreter: &Interpreter, seed: u64) -> Trial {
             let elapsed =
                 |printed: &str| numbers(printed, "elapsed_ns").pop().context("no time printed");
             let true_ns = elapsed(&printed)? - elapsed(&record(undisturbed, false)?)?;
-            trial.predict(product, undisturbed, &fault.scenario(), true_ns)?;
+            trial.predict(
+                product,
+                (undisturbed, JobKind::of(&case.program, false)),
+                &fault.scenario(),
+                true_ns,
+            )?;
         }
         Ok(())
     })

@@ -13,6 +13,7 @@ mod digest;
 mod divided;
 mod effects;
 mod engine;
+mod leeway;
 mod local;
 pub mod loss;
 mod mending;
@@ -44,6 +45,7 @@ pub use engine::{
     Protocol, Pruning, RARITY, Read, Scratch, Shift, SimError, Slab, Task, Timetable, Traffic,
     Unpacker, Unreached, Workspace, difference, partition, split_shards, timetables,
 };
+pub use leeway::Leeway;
 pub use local::{LocalRun, MemoryGraph, Workspaces, run_alone, run_task};
 pub use mending::Unmended;
 pub use model::{MAX_VARIANTS, Model};

@@ -18,6 +18,7 @@ mod inputs;
 mod loggps;
 pub mod packed;
 mod packer;
+mod pauses;
 mod plan;
 pub mod program;
 mod range;
@@ -37,6 +38,7 @@ pub use detail::{Detail, Lengths};
 pub use ends::with_ends;
 pub use inputs::Inputs;
 pub use loggps::{LogGps, Network};
+pub use pauses::Pauses;
 pub use plan::{
     Blocks, GraphPlan, NodeInfo, OddSteps, Phase, RegionId, RegionInfo, Shard, ShardId, StepGroup,
     Window, WindowId,

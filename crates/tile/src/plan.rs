@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use ripplecast_trace::{Nanos, NodeId, RankId, Step, words};
 use serde::{Deserialize, Serialize};
 
-use crate::{End, Evidence, Network};
+use crate::{End, Evidence, Network, Pauses};
 
 macro_rules! index_type {
     ($(#[$doc:meta])* $name:ident) => {
@@ -209,12 +209,17 @@ pub struct GraphPlan {
     /// Whether the low end of a range takes some work between polls for waiting. Within such a loop
     /// it then has other times than the recording.
     pub has_idle_polls: bool,
+    pub pauses: Pauses,
     /// What the trace has that is not modelled, in words.
     pub unmodelled: Vec<String>,
     /// Whether the steps were found from the calls, and are not the program's own marks.
     pub steps_are_found: bool,
     /// Whether clocks were set by the messages between them, which may bound them on one side only.
     pub clocks_are_estimated: bool,
+    /// How far those may still be off from each other.
+    pub clock_slack_ns: i64,
+    /// If one rank may deal out tasks to whoever is free, how many each of those did on average.
+    pub tasks_each: Option<u64>,
 }
 
 impl GraphPlan {

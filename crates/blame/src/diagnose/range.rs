@@ -110,6 +110,11 @@ impl Pricer<'_> {
                 ends_ns.extend(both_ns);
             }
         }
+        // Estimated clocks may have taken the time of transfers for an offset.
+        let slack_ns = case.plan.clock_slack_ns.min(case.run.summary.outline.total().0 / 2);
+        if is_network && SURE_PARTS * slack_ns > gain_ns.max(0) {
+            ends_ns.extend([(gain_ns - slack_ns).max(0), gain_ns + slack_ns]);
+        }
         if SURE_PARTS * candidate.wake_ns > gain_ns.max(0) {
             ends_ns.push(gain_ns + candidate.wake_ns);
         }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use petgraph::unionfind::UnionFind;
 use ripplecast_trace::{Collective, RankId};
 
-use super::Line;
+use super::{DRIFT_BITS, Line, MAX_DRIFT};
 use crate::read::{Role, SPARSE};
 use crate::survey::{Sample, binds, synchronises};
 
@@ -69,14 +69,25 @@ fn follow_their_sends(blocked: &[&mut Message]) -> bool {
 
 /// Whether, from turn to turn, the members' exits keep their distances far better than their entries.
 fn leave_together(turns: &[&[Sample]]) -> bool {
-    let change = |of: fn(&Sample) -> i64| -> i128 {
-        let distance = |turn: &[Sample], member: usize| of(&turn[member]) - of(&turn[0]);
-        let members = turns.windows(2).flat_map(|two| (1..two[0].len()).map(move |it| (two, it)));
-        members
-            .map(|(two, it)| i128::from(distance(two[0], it).abs_diff(distance(two[1], it))))
-            .sum()
+    if turns.len() < IMPLAUSIBLE_MESSAGES {
+        return false;
+    }
+    let moved = |[from, to]: [&[Sample]; 2], member: usize, of: fn(&Sample) -> i64| {
+        let elapsed = |member: usize| i128::from(of(&to[member])) - i128::from(of(&from[member]));
+        (elapsed(member) - elapsed(0), elapsed(0))
     };
-    turns.len() >= IMPLAUSIBLE_MESSAGES && 4 * change(|it| it.end_ns) < change(|it| it.posted_ns)
+    let change = |of: fn(&Sample) -> i64| -> i128 {
+        let of_member = |member: usize| -> i128 {
+            // A steady drift moves exits apart too, and by much over a long pause between two turns.
+            let (rise, run) = moved([turns[0], turns[turns.len() - 1]], member, |it| it.end_ns);
+            let drift =
+                ((rise << DRIFT_BITS) / run.max(1)).clamp((-MAX_DRIFT).into(), MAX_DRIFT.into());
+            let each = turns.windows(2).map(|two| moved([two[0], two[1]], member, of));
+            each.map(|(rise, run)| (rise - ((run * drift) >> DRIFT_BITS)).abs()).sum()
+        };
+        (1..turns[0].len()).map(of_member).sum()
+    };
+    4 * change(|it| it.end_ns) < change(|it| it.posted_ns)
 }
 
 /// The data of a scan, or of a collective with a root, goes one way, as messages do.

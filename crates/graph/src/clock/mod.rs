@@ -8,6 +8,7 @@ mod evidence;
 mod joint;
 mod least_squares;
 mod nodes;
+mod slack;
 
 use ripplecast_trace::{ClockSample, Nanos};
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::doubt::{breaks_causality, is_in_doubt, needs_repair};
 pub(crate) use self::evidence::Evidence;
 pub(crate) use self::nodes::estimate;
+pub(crate) use self::slack::slack_ns;
 
 const MAX_SAMPLES: usize = 64;
 /// The drift before the first sample is that of so many, so that later ones do not change it.

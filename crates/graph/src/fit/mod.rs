@@ -46,7 +46,7 @@ pub(crate) fn network(
     survey: &Survey,
     rank_node: &[u32],
     comms: &[Communicator],
-    library: Library,
+    (library, has_estimated_clocks): (Library, bool),
 ) -> (Network, Vec<Evidence>, Vec<Network>) {
     let messages = [
         sample::messages(&survey.fit_samples, &survey.partners, rank_node),
@@ -125,6 +125,9 @@ pub(crate) fn network(
         let eager_bytes = lowest_limits[1].max(LOWEST_LIMIT).min(network.off_node.eager_bytes);
         let off_node = LogGps { eager_bytes, skips_handshake: false, ..network.off_node };
         rivals.push(Network { off_node, ..network });
+    }
+    if has_estimated_clocks {
+        rivals.extend(rivals::hidden_by_clocks(&network));
     }
     (network, evidence, rivals)
 }

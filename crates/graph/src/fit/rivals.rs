@@ -21,6 +21,14 @@ const CALLS_PER_CLASS: usize = 64;
 /// A parameter is tried at this many distances from its fit, on either side.
 const TRIES: i32 = 16;
 
+/// The errors of estimated clocks are in every flight, so G may be anything that is usual.
+pub(super) fn hidden_by_clocks(fitted: &Network) -> [Network; 2] {
+    USUAL_PER_BYTE_NS.map(|ns| Network {
+        off_node: LogGps { per_byte_fs: (ns * 1e6) as i64, ..fitted.off_node },
+        ..*fitted
+    })
+}
+
 /// A call that waited, by the flights of all its causes between nodes. One of them ended it.
 pub(super) type Floor = Vec<Point>;
 

@@ -65,9 +65,11 @@ impl Habits {
             && !self.is_surely_eager(off_node, bytes)
     }
 
-    /// Whether the members of an all-to-all may have had fewer peers than all.
-    pub fn guesses_peers(&self, kind: Collective) -> bool {
+    /// Whether a member with this share may have had fewer peers than all. In a short reduce-scatter,
+    /// one that gets nothing waits only for those whose data it passes on.
+    pub fn guesses_peers(&self, kind: Collective, bytes: u64) -> bool {
         self.guesses_peers && kind == Collective::Alltoall
+            || kind == Collective::Allreduce && bytes == 0 && self.holds_empty_in_allreduce()
     }
 
     /// Whether every edge that a [`Reach`] gives such a call is certain.

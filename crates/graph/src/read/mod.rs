@@ -274,6 +274,10 @@ impl<'a> Reader<'a> {
         self.polling.long_pauses
     }
 
+    pub fn pauses(&self) -> ripplecast_tile::Pauses {
+        self.polling.before_successes
+    }
+
     pub fn has_idle_polls(&self) -> bool {
         self.polling.has_idle
     }

@@ -7,6 +7,7 @@
 //! compute, and the loop begins after it. Work that stops as soon as a poll succeeds may have been
 //! waiting all the same, so it is counted. Either choice may be wrong, and a [`Doubt`] says so.
 
+use ripplecast_tile::Pauses;
 use ripplecast_trace::{Op, RegionKey};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
@@ -59,6 +60,8 @@ struct Pause {
     until: usize,
     /// Less the time for which the rank is known not to have run. 0 if it is tight.
     length_ns: i64,
+    /// With that time, and however short.
+    elapsed_ns: i64,
     /// Whether the trace shows compute in it.
     computes: bool,
     /// Whether any of that is known to be a nap.
@@ -97,6 +100,7 @@ pub(super) struct Polling {
     pub has_idle: bool,
     /// In all loops so far.
     pub long_pauses: u64,
+    pub before_successes: Pauses,
     /// Long loops of probes that end in no success.
     pub vain_probing: Waits,
     /// Compute between polls that lasted just until one succeeded.
@@ -119,6 +123,9 @@ impl Polling {
     pub fn merge(&mut self, batch: &mut Batch) {
         let empty_poll = |kind: &Kind| polls(kind.op) && kind.opens + kind.closes == 0;
         let begins_loop = |&kind: &u32| empty_poll(&batch.kinds.items[kind as usize]);
+        let kinds = batch.kind.iter().map(|&kind| &batch.kinds.items[kind as usize]);
+        self.before_successes.successes +=
+            kinds.filter(|kind| polls(kind.op) && !empty_poll(kind)).count() as u64;
         if !self.is_holding() && !batch.kind.iter().any(begins_loop) {
             return;
         }
@@ -221,6 +228,10 @@ impl Polling {
             if goes_on && (polls(call.kind.op) || receives) {
                 self.end_pause(&call);
                 self.held.push(call);
+                if !is_empty {
+                    self.before_successes.successes += u64::from(receives);
+                    self.count_last_pause();
+                }
                 if !is_empty || self.held.len() >= MAX_HELD_CALLS {
                     self.merge_loop(out);
                 }
@@ -240,7 +251,8 @@ impl Polling {
         let (last, between) = self.held[self.last_poll()..].split_first().expect("a poll is held");
         let blocks = || between.iter().filter(|call| call.kind.op == Op::Compute);
         let off_cpu_ns: i64 = blocks().map(|block| i64::from(block.kind.off_cpu_us) * 1000).sum();
-        let mut length_ns = poll.start_ns - last.end_ns - off_cpu_ns;
+        let elapsed_ns = poll.start_ns - last.end_ns;
+        let mut length_ns = elapsed_ns - off_cpu_ns;
         let poll_ns = if last.kind.events == 1 { last.end_ns - last.start_ns } else { 0 };
         if length_ns <= TIGHT_NS + poll_ns {
             length_ns = 0;
@@ -262,7 +274,31 @@ impl Polling {
         }
         let (until, computes) = (self.held.len(), blocks().next().is_some());
         let naps = blocks().any(|block| self.naps.contains(&block.kind.region));
-        self.pauses.push(Pause { until, length_ns, computes, naps, stray });
+        self.pauses.push(Pause { until, length_ns, elapsed_ns, computes, naps, stray });
+    }
+
+    /// Notes for how long the loop that has just succeeded may have overslept.
+    fn count_last_pause(&mut self) {
+        let own = self.pauses.rsplit(|pause| pause.stray.is_some()).next().unwrap_or_default();
+        let Some(&Pause { elapsed_ns, until, naps, .. }) = own.last() else { return };
+        // A long piece of work with a test on each side is no loop.
+        if elapsed_ns > LONGEST_HABIT_NS
+            && !naps
+            && until == self.loop_start()
+            && self.pauses.len() == 1
+        {
+            return;
+        }
+        let goes_on = |two: &[Pause]| {
+            (two[0].elapsed_ns / 5 * 4..=two[0].elapsed_ns.saturating_mul(GROWTH))
+                .contains(&two[1].elapsed_ns)
+        };
+        let backs_off = elapsed_ns / 3 >= own[0].elapsed_ns.max(1) && own.windows(2).all(goes_on);
+        let all = &mut self.before_successes;
+        all.backing_off += u64::from(backs_off);
+        if backs_off || elapsed_ns > TIGHT_NS {
+            all.last_ns = all.last_ns.saturating_add(elapsed_ns);
+        }
     }
 
     /// The index among the held calls at which the loop begins that ends with the latest poll.

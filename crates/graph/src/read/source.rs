@@ -42,6 +42,8 @@ pub(crate) struct Reading {
     pub partial: bool,
     /// By rank, or empty if no clock needs repair.
     pub clocks: Vec<Clock>,
+    /// If any of those was estimated, how far they may still be off from each other.
+    pub clock_slack_ns: Option<i64>,
     /// For a trace whose steps are not its own marks.
     pub rule: Option<Rule>,
     /// By rank, or empty if all is kept.

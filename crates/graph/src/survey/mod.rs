@@ -176,6 +176,7 @@ pub struct Survey {
     pub(crate) polling_loops: u64,
     pub(crate) long_pauses: u64,
     pub(crate) has_idle_polls: bool,
+    pub(crate) pauses: ripplecast_tile::Pauses,
     pub(crate) vain_probing: Waits,
     pub(crate) polled_work: Waits,
     /// The sum of the channels of all sends, less those of all receives. Zero if all match.
@@ -308,6 +309,7 @@ impl Survey {
         self.sends += other.sends;
         self.polling_loops += other.polling_loops;
         self.has_idle_polls |= other.has_idle_polls;
+        self.pauses.merge(other.pauses);
         self.long_pauses += other.long_pauses;
         self.vain_probing.merge(other.vain_probing);
         self.polled_work.merge(other.polled_work);

@@ -54,7 +54,7 @@ impl Half {
         let Role::Collective(kind) = self.role else { return false };
         synchronises(kind)
             && self.peer != SPARSE
-            && !recipe.habits.guesses_peers(kind)
+            && !recipe.habits.guesses_peers(kind, self.bytes)
             && self.standing != Standing::Empty
             && (binds(kind, self.bytes) || stays)
     }

@@ -48,7 +48,7 @@ impl Matched<'_> {
         match half.role {
             _ if self.recipe.habits.is_exact() => false,
             Role::Collective(kind) => {
-                self.recipe.habits.guesses_peers(kind)
+                self.recipe.habits.guesses_peers(kind, half.bytes)
                     || Moment::ALL
                         .into_iter()
                         .any(|moment| self.holders_of(rank, half, moment) != Holders::default())

@@ -380,7 +380,7 @@ impl<'a> Wait<'a> {
         };
         match cause.filter(|&(source, entry)| self.admits(source, entry.start_ns, firmness)) {
             Some((source, entry)) => {
-                let is_guessed = self.window.recipe.habits.guesses_peers(kind);
+                let is_guessed = self.window.recipe.habits.guesses_peers(kind, half.bytes);
                 let givers = || collectives.givers(instance, entry.start_ns + 1, tracks);
                 let last = is_guessed.then(givers).and_then(<[_]>::last);
                 let doubt = last.map(|last| Source::Half(last.rank, last.half as usize));

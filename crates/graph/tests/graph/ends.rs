@@ -48,6 +48,22 @@ fn any_member_may_be_the_inner_rank_of_a_tree_that_is_not_known() {
 }
 
 #[test]
+fn a_member_that_gets_nothing_of_a_reduce_scatter_may_do_without_any_other() {
+    let mut trace = TraceBuilder::new(4).ranks_per_node(4);
+    for rank in 0..4 {
+        let (bytes, entry_us) = if rank == 1 { (0, 900) } else { (8, 10) };
+        enter(
+            trace.rank(rank),
+            part(Collective::Allreduce, None, 8).with_size(bytes),
+            [entry_us, 903],
+        );
+    }
+    for library in [MPICH, OPEN_MPI] {
+        assert_eq!(held(library, &trace, (0, 0)), [vec![2, 3], vec![1, 2, 3], vec![1, 2, 3]]);
+    }
+}
+
+#[test]
 fn a_tree_that_is_known_leaves_nothing_open() {
     let trace = downwards(Collective::Bcast, 4);
     assert_eq!(held(MPICH, &trace, (2, 0)), [[3]; 3]);

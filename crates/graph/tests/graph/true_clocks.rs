@@ -90,6 +90,25 @@ fn collective_writes_tie_the_clocks_of_groups_that_share_nothing_else() {
     [293, 1470].into_iter().for_each(|seed| assert_keeps_places(seed, 1_000_000));
 }
 
+/// Its start-up takes seconds, in which the clocks drift further apart than the ranks' entries ever move.
+#[test]
+fn collective_writes_tie_clocks_across_a_long_pause() {
+    assert_keeps_places(52003298, 20_000);
+}
+
+/// Its messages go one way, so their flights cannot be told from the offsets.
+#[test]
+fn the_slack_of_a_pipelines_clocks_covers_their_errors() {
+    let errors = ends(801, drifting).into_iter().flatten().map(|(true_ns, ns)| ns - true_ns);
+    let off_ns = errors.clone().max().unwrap() - errors.min().unwrap();
+    let plan = build_in_memory(&drifting(801, &Case::simulated(801))).unwrap().plan;
+    assert!(
+        (off_ns..30 * off_ns).contains(&plan.clock_slack_ns),
+        "{} for {off_ns}",
+        plan.clock_slack_ns
+    );
+}
+
 #[test]
 fn fitted_clocks_give_the_same_times_in_any_windows() {
     for misread in [drifting, slewed] {

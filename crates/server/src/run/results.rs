@@ -8,7 +8,9 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use ripplecast_api::{ApiError, Effort, PredictionRange, RunSummary, StepTimes, VariantSummary};
-use ripplecast_sim::{Costs, Digest, MODEL_VERSION, Model, Outline, Tally, Timetable, Traffic};
+use ripplecast_sim::{
+    Costs, Digest, Leeway, MODEL_VERSION, Model, Outline, Tally, Timetable, Traffic,
+};
 use ripplecast_store::Owner;
 use ripplecast_trace::{Nanos, ServerId};
 use serde::{Deserialize, Serialize};
@@ -102,6 +104,9 @@ impl Results {
         self.finished = joined.1;
         let Joined { outline, figures, steps, unqueued_sends } = joined.0?;
         let mut summary = self.summary(spec, &passes[0], &figures);
+        if let Some(recorded) = base.filter(|_| !spec.omits_range) {
+            widen_ranges(&mut summary, passes, recorded);
+        }
         let own = notes_of_values(spec, passes, &summary, base);
         summary.notes.splice(..0, notes::of_values(spec.scenario.sweep.as_ref(), &own));
         let calibration = spec.calibration.iter().flat_map(|(_, own)| [own.in_words(), own.note()]);
@@ -267,6 +272,32 @@ fn whole_tally(finished: &[Finished]) -> Result<Bytes, ApiError> {
     let mut whole = Tally::default();
     tallies(finished, (0, 0))?.iter().for_each(|(_, tally)| whole.merge(tally));
     Ok(record::encode(&whole))
+}
+
+/// Gives each variant that differs from the recording the leeway of the real job.
+fn widen_ranges(run: &mut RunSummary, passes: &[Arc<Model>], recorded: &RunSummary) {
+    let each = passes.iter().flat_map(|it| (0..it.variants()).map(|at| Leeway::of(it, at)));
+    let (steps, mut note) = (passes[0].plan().main_group().steps.len() as f64, None);
+    for (own, leeway) in run.variants.iter_mut().zip(each) {
+        let Some(leeway) = leeway.filter(|_| own.digest != recorded.digest) else { continue };
+        let range = own.range.unwrap_or(PredictionRange::of([(own.step_times, own.total_ns); 3]));
+        let of_step = |ends, recorded, share: f64| match steps > 0. {
+            true => leeway.widen(ends, recorded, steps * share),
+            false => Some(ends),
+        };
+        let StepTimes { mean_ns, median_ns, p99_ns } = recorded.step_times;
+        let widened = || {
+            Some(PredictionRange {
+                mean_step_ns: of_step(range.mean_step_ns, mean_ns, 1.)?,
+                median_step_ns: of_step(range.median_step_ns, median_ns, leeway.touched)?,
+                p99_step_ns: of_step(range.p99_step_ns, p99_ns, leeway.touched)?,
+                total_ns: leeway.widen(range.total_ns, recorded.total_ns, 1.)?,
+            })
+        };
+        (own.range, note) = (widened(), leeway.note());
+    }
+    run.range = run.variants[0].range;
+    run.notes.extend(note);
 }
 
 /// Those of each sweep value's first seed.

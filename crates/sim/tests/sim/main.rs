@@ -7,6 +7,7 @@ mod ends;
 mod engine;
 mod files;
 mod laws;
+mod leeway;
 mod model_costs;
 mod node_links;
 mod noise;

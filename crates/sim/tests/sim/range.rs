@@ -19,12 +19,30 @@ pub struct Score {
     is_fixed: bool,
 }
 
+fn slower((extra_latency_ns, bandwidth_percent): (i64, u32)) -> Fault {
+    Fault::Network { extra_latency_ns, bandwidth_percent, steps: None }
+}
+
+pub fn slower_network(seed: u64) -> Fault {
+    let changes = [(5000, 100), (0, 50), (5000, 50), (40_000, 100), (0, 12), (40_000, 12)];
+    slower(changes[seed as usize % 6])
+}
+
+/// What each of the seeds gives that are asked for, or else of the `usual` ones.
+pub fn each_seed<T: Send>(usual: &str, score: fn(u64) -> T) -> Vec<T> {
+    let seeds = std::env::var("RIPPLECAST_RANGED").unwrap_or(usual.into());
+    let (first, last) = seeds.split_once("..").expect("seeds are FIRST..LAST");
+    let seeds = first.parse::<u64>().unwrap()..=last.parse().unwrap();
+    let share = &|lane| seeds.clone().skip(lane).step_by(THREADS).map(score);
+    // A build cannot run on a thread of rayon's that is waiting inside another.
+    std::thread::scope(|scope| {
+        let spawn = |lane| scope.spawn(move || Vec::from_iter(share(lane)));
+        let threads = Vec::from_iter((0..THREADS).map(spawn));
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    })
+}
+
 fn draw(seed: u64) -> Option<(Program, Machine, Fault)> {
-    let slower = |(extra_latency_ns, bandwidth_percent)| Fault::Network {
-        extra_latency_ns,
-        bandwidth_percent,
-        steps: None,
-    };
     if std::env::var_os("RIPPLECAST_PLANTED").is_some() {
         let Case { program, machine, fault, .. } = Case::simulated(seed);
         let Fault::Network { extra_latency_ns, bandwidth_percent, .. } = fault? else {
@@ -32,12 +50,7 @@ fn draw(seed: u64) -> Option<(Program, Machine, Fault)> {
         };
         return Some((program, machine, slower((extra_latency_ns, bandwidth_percent))));
     }
-    let changes = [(5000, 100), (0, 50), (5000, 50), (40_000, 100), (0, 12), (40_000, 12)];
-    Some((
-        generate(seed, Scale::SIMULATED),
-        Machine::draw(seed),
-        slower(changes[seed as usize % 6]),
-    ))
+    Some((generate(seed, Scale::SIMULATED), Machine::draw(seed), slower_network(seed)))
 }
 
 pub fn score(seed: u64) -> Option<Score> {
@@ -66,21 +79,13 @@ pub fn score(seed: u64) -> Option<Score> {
 
 #[test]
 fn the_range_holds_the_truth_in_98_of_100_and_is_mostly_narrow() {
-    let seeds = std::env::var("RIPPLECAST_RANGED").unwrap_or("0..59".into());
-    let (first, last) = seeds.split_once("..").expect("seeds are FIRST..LAST");
-    let seeds = first.parse::<u64>().unwrap()..=last.parse().unwrap();
-    let share = &|lane| seeds.clone().skip(lane).step_by(THREADS).filter_map(score);
-    // A build cannot run on a thread of rayon's that is waiting inside another.
-    let scores: Vec<_> = std::thread::scope(|scope| {
-        let spawn = |lane| scope.spawn(move || Vec::from_iter(share(lane)));
-        let threads = Vec::from_iter((0..THREADS).map(spawn));
-        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
-    });
+    let all = each_seed("0..59", score);
+    let (seeds, scores) = (all.len(), Vec::from_iter(all.into_iter().flatten()));
     let (held, _) = summarise("In all", &Vec::from_iter(&scores));
     let (fixed, open): (Vec<_>, Vec<_>) = scores.iter().partition(|it| it.is_fixed);
     let (_, width) = summarise("With every cost told", &fixed);
     summarise("With some left open", &open);
-    assert!(2 * scores.len() > seeds.count() || std::env::var_os("RIPPLECAST_PLANTED").is_some());
+    assert!(2 * scores.len() > seeds || std::env::var_os("RIPPLECAST_PLANTED").is_some());
     assert!(held >= 0.98 && width < 0.3);
 }
 

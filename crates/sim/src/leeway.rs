@@ -1,0 +1,106 @@
+//! How far the real job may be from every replay of it, which widens the range of a prediction.
+//!
+//! A replay keeps how long each polling loop overslept, who did which task of a farm, and the errors of
+//! estimated clocks. journal/bug-polling-ranges-miss.md has the margins' scores.
+
+use std::ops::Range;
+
+use ripplecast_tile::WindowId;
+use ripplecast_trace::Nanos;
+
+use crate::scenario::changes::Change;
+use crate::scenario::limits;
+use crate::{Costs, Model};
+
+/// A chain of waits can meet more pauses than any one rank has.
+const CHAINED_PAUSES: f64 = 1.25;
+
+/// That of one variant's total.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Leeway {
+    /// Either way.
+    margin_ns: f64,
+    /// Whether a wait that gets longer may oversleep by as much again.
+    backs_off: bool,
+    farm: Option<Farm>,
+    /// The share of the recording in which anything may change.
+    pub touched: f64,
+}
+
+/// The most that a farm could gain by dealing its tasks anew.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Farm {
+    /// A share of the recording is left, less some time.
+    Keeps {
+        share: f64,
+        less_ns: f64,
+    },
+    Unknown,
+}
+
+impl Leeway {
+    /// `None` where the real job goes as its replays do.
+    pub fn of(model: &Model, variant: usize) -> Option<Self> {
+        let (plan, rules) = (model.plan(), &model.variants[variant].rules);
+        let is_open =
+            plan.pauses.last_ns > 0 || plan.clock_slack_ns > 0 || plan.tasks_each.is_some();
+        (is_open && model.costs() == Costs::Anchored).then_some(())?;
+        let length_ns = |Range { start, end }| {
+            (plan.window_start(WindowId(end)) - plan.window_start(WindowId(start))).0 as f64
+        };
+        let all_ns = length_ns(0..plan.windows.len() as u32).max(1.);
+        // After a cut, every poll falls as it did.
+        let touched = model.segments().filter(|own| model.touches(own.clone())).map(length_ns);
+        let (touched, slowest) = (touched.sum::<f64>() / all_ns, limits::slowest(rules.iter()));
+        // A farm ends with its last task, which may be anyone's.
+        let task_ns = plan.tasks_each.map_or(0., |tasks| all_ns / tasks as f64);
+        let farm = rules.iter().fold(Farm::Keeps { share: 1., less_ns: 0. }, |farm, rule| {
+            let Farm::Keeps { share, less_ns } = farm else { return farm };
+            match (&rule.change, limits::slow_down(rule)) {
+                (_, Some(factor)) => Farm::Keeps { share: share * factor.min(1.), less_ns },
+                (&Change::Shorten { ns, .. }, _) => {
+                    Farm::Keeps { share, less_ns: less_ns + ns as f64 }
+                }
+                (Change::Jitter { .. } | Change::Delay { .. }, _) => farm,
+                _ => Farm::Unknown,
+            }
+        });
+        Some(Self {
+            margin_ns: CHAINED_PAUSES * plan.pauses.last_ns as f64 * touched
+                + (2. * plan.clock_slack_ns as f64 + task_ns) * slowest,
+            backs_off: plan.pauses.backs_off(),
+            farm: plan.tasks_each.map(|_| farm),
+            touched,
+        })
+    }
+
+    /// Widens the least and the greatest that replays gave for a figure, which is one of so many `parts`
+    /// of the total. `None` if nothing bounds it.
+    pub fn widen(&self, ends: [Nanos; 2], recorded: Nanos, parts: f64) -> Option<[Nanos; 2]> {
+        let ([mut low_ns, high_ns], recorded_ns) =
+            (ends.map(|end| end.0 as f64), recorded.0 as f64);
+        let parts = parts.max(1.);
+        match self.farm {
+            Some(Farm::Unknown) => return None,
+            Some(Farm::Keeps { share, less_ns }) => {
+                low_ns = low_ns.min(recorded_ns * share - less_ns / parts)
+            }
+            None => {}
+        }
+        let changed_ns = (high_ns - recorded_ns).max(recorded_ns - low_ns);
+        let (margin_ns, more_ns) =
+            (self.margin_ns / parts, if self.backs_off { changed_ns } else { 0. });
+        let [low, high] = [(low_ns - margin_ns).max(0.), high_ns + margin_ns + more_ns]
+            .map(|ns| Nanos(ns as i64));
+        Some([low.min(ends[0]), high.max(ends[1])])
+    }
+
+    /// What a reader of the single figure must know.
+    pub fn note(&self) -> Option<String> {
+        self.farm.map(|_| {
+            "One rank may deal out tasks here. The figure keeps who did which task, and a farm that \
+             deals them anew may lose less, or gain more."
+                .to_owned()
+        })
+    }
+}
