@@ -6,8 +6,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use ripplecast_common::ApiError;
 use ripplecast_net::memory::Dice;
@@ -28,8 +26,6 @@ use crate::startup::Obstacle;
 use crate::transfer::{self};
 use crate::{Catalogue, Command, Fence, Kernel, Outcome, Profile, follow, life};
 
-/// It outlasts a round trip between voters, which the lease bounds.
-const HEARING_TIMEOUT: Duration = Duration::from_millis(1200);
 const NEWCOMERS_AT_ONCE: usize = 8;
 const UNPACED_MEMBERS: usize = 16;
 const PACE_PER_MEMBER: Duration = Duration::from_micros(250);
@@ -109,11 +105,10 @@ impl Control {
             suspected: Notify::new(),
             confirmations: Coalescer::default(),
             newcomers: Semaphore::new(NEWCOMERS_AT_ONCE),
-            touches: Coalescer::default(),
+            touch: Default::default(),
             reads: Coalescer::default(),
             next_read: Mutex::new(Instant::now()),
             confirmed: Mutex::default(),
-            heard: Mutex::default(),
             greeted: Mutex::default(),
             joins: Pacer::default(),
             raft_wanted: Notify::new(),
@@ -139,6 +134,7 @@ impl Control {
         life::start(&node);
         let control = Self(node);
         control.0.net.spawn_vital(Lane::Control, control.clone().report_silences());
+        control.keep_in_touch();
         Ok(control)
     }
 
@@ -289,14 +285,8 @@ impl Control {
         self.0.replica.catalogue.subscribe()
     }
 
-    /// A copy with everything that was committed before this call.
-    pub async fn read(&self) -> Result<Arc<Catalogue>, ApiError> {
-        self.0.ask_leader(None).await?;
-        Ok(self.catalogue())
-    }
-
-    /// As [`Self::read`], for what every server does all the time. Calls share their questions to
-    /// the leader, which gets at most four thousand a second from a large cluster.
+    /// As [`Self::read`], for what every server does all the time. The leader gets at most
+    /// four thousand of these a second from a large cluster.
     pub async fn read_paced(&self) -> Result<Arc<Catalogue>, ApiError> {
         let read = async {
             let due = *self.0.next_read.lock();
@@ -313,13 +303,6 @@ impl Control {
         Ok(self.catalogue())
     }
 
-    /// Whether the leader answers at once. However many ask, it gets one question at a time.
-    pub async fn is_in_touch(&self) -> bool {
-        let ask = async { timeout(PROMPT, self.read()).await.is_ok_and(|read| read.is_ok()) };
-        let is_recent = self.0.confirmed.lock().is_some_and(|since| since.elapsed() < PROMPT);
-        is_recent || timeout(PROMPT, self.0.touches.run(ask)).await.unwrap_or(false)
-    }
-
     /// Resolves once this server finds that it cannot reach a majority. It first looks after 3 s.
     pub async fn cut_off(&self) -> ApiError {
         loop {
@@ -328,36 +311,6 @@ impl Control {
                 return error;
             }
         }
-    }
-
-    /// Resolves within 2 s of a cut that leaves this server neither its leader nor most voters.
-    ///
-    /// An echo needs no disk and no election, so voters that are only slow to commit still answer it.
-    pub async fn unheard(&self) -> ApiError {
-        loop {
-            sleep(PROMPT).await;
-            let is_recent = self.0.heard.lock().is_some_and(|at| at.elapsed() < PROMPT);
-            if !(is_recent || self.is_in_touch().await || self.hears_voters().await) {
-                return self.0.no_majority();
-            }
-        }
-    }
-
-    async fn hears_voters(&self) -> bool {
-        let voters = self.catalogue().voters.clone();
-        let echo = async |id| (id, self.0.net.call(id, &raft::Echo, HEARING_TIMEOUT).await);
-        let (mut echoes, mut heard) =
-            (FuturesUnordered::from_iter(voters.iter().copied().map(echo)), 0);
-        let (leader, deadline) = (self.leader().map(|it| it.0), Instant::now() + HEARING_TIMEOUT);
-        while let Some((id, reply)) = echoes.next().await {
-            heard += usize::from(reply.is_ok());
-            if 2 * heard > voters.len() || reply.is_ok() && Some(id) == leader && id != self.id() {
-                *self.0.heard.lock() = Some(Instant::now());
-                return true;
-            }
-        }
-        // Voters that refuse the connection may be restarting, or have been replaced.
-        tokio::time::timeout_at(deadline, self.read_paced()).await.is_ok_and(|read| read.is_ok())
     }
 
     /// A copy at this version or later, for a version that some server has seen.
@@ -376,10 +329,13 @@ impl Control {
         /// What is refused at this size is refused before it enters every voter's log.
         const LARGE_BYTES: usize = 4 << 10;
         let (command, is_a_clients) = command.tied_to_call();
-        if is_a_clients && crate::records::encode(&command).len() > LARGE_BYTES {
+        if !is_a_clients {
+            return self.0.ask_leader(Some(command)).await;
+        }
+        if crate::records::encode(&command).len() > LARGE_BYTES {
             self.read().await?.try_out(command.clone())?;
         }
-        self.0.ask_leader(Some(command)).await
+        self.propose_in_turn(command).await
     }
 
     /// Waits until `look` finds something in the local copy.

@@ -111,7 +111,7 @@ impl Control {
                 let catalogue = changes.borrow_and_update().clone();
                 started.retain(|&fence| !catalogue.is_superseded(fence));
                 let joined = catalogue.members.get(&me).is_some_and(|member| member.boot == boot);
-                let own = catalogue.jobs.values().filter(|job| joined && job.leader == Some(me));
+                let own = catalogue.jobs_going().filter(|job| joined && job.leader == Some(me));
                 for job in own.filter(|job| started.insert(job.fence())) {
                     let (fence, progress) = (job.fence(), watch::Sender::default());
                     let attempt = Attempt { job: job.clone(), fence, control: control.clone(), progress };

@@ -27,6 +27,7 @@ mod scrub;
 mod snapshot_counts;
 mod startup;
 mod storage;
+mod touch;
 mod transfer;
 
 pub use catalogue::*;

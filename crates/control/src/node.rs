@@ -69,14 +69,12 @@ pub(crate) struct Node {
     pub confirmations: Coalescer<bool>,
     /// One permit for each server without a catalogue whose call the leader is working on.
     pub newcomers: Semaphore,
-    pub touches: Coalescer<bool>,
+    pub touch: crate::touch::Touch,
     pub reads: Coalescer<Result<(), ApiError>>,
     /// When the next of those may begin.
     pub next_read: Mutex<Instant>,
     /// The local copy has all that was committed before this.
     pub confirmed: Mutex<Option<Instant>>,
-    /// When the leader or most voters last answered an echo.
-    pub heard: Mutex<Option<Instant>>,
     /// The addresses whose answers to a repeated greeting are awaited, by those who hold a clone.
     pub greeted: Mutex<Vec<Arc<(String, discovery::Purpose)>>>,
     pub joins: Pacer,

@@ -311,6 +311,7 @@ impl Catalogue {
         }
         check_size("the trace's description", header.source.len())?;
         self.check_catalogue_room(header.source.len())?;
+        self.check_queue_takes_trace(&by.user)?;
         if self.rules >= super::Rules::V3 {
             self.renew_copysets();
         }
@@ -348,8 +349,8 @@ impl Catalogue {
         self.note_deleted_name(trace);
         self.give_back_number(trace);
         self.traces.remove(trace);
+        self.remove_jobs_of(trace);
         self.remove_runs(&self.runs.of_trace(trace));
-        self.jobs.retain(|_, job| job.trace != trace);
         let temporary = self.snapshots_of(trace).filter(|snapshot| snapshot.is_temporary());
         for snapshot in Vec::from_iter(temporary.map(|snapshot| snapshot.id)) {
             self.remove_trace(snapshot);
@@ -465,7 +466,8 @@ impl Catalogue {
             setback: None,
             crashes: Crashes::default(),
         };
-        Arc::make_mut(self.jobs.entry(id).insert_entry(Arc::new(job)).into_mut())
+        self.jobs.insert(id, Arc::new(job));
+        Arc::make_mut(&mut self.jobs[&id])
     }
 
     fn end(

@@ -37,13 +37,24 @@ impl Catalogue {
             trace.former.push(FormerGraph { graph, recorded_run });
         }
         drop(trace);
-        for job in self.jobs.values_mut().filter(|job| job.trace == id) {
-            let job = Arc::make_mut(job);
+        for job in self.jobs_of(id) {
+            let job = Arc::make_mut(&mut self.jobs[&job]);
             (job.admitted, job.leader, job.saved) = (false, None, Bytes::new());
         }
         self.change_unfinished_runs(id, |run| run.state = RunState::Queued);
         self.queue_build(id, needs);
         Ok(())
+    }
+
+    fn jobs_of(&self, trace: TraceId) -> Vec<JobId> {
+        let all =
+            self.runs.of_trace(trace).into_iter().map(JobId::Run).chain([JobId::Build(trace)]);
+        all.filter(|id| self.jobs.contains_key(id)).collect()
+    }
+
+    /// To be called while its runs are still listed.
+    pub(super) fn remove_jobs_of(&mut self, trace: TraceId) {
+        self.jobs_of(trace).iter().for_each(|id| _ = self.jobs.remove(id));
     }
 
     fn change_unfinished_runs(&mut self, trace: TraceId, change: impl Fn(&mut Run)) {
@@ -77,7 +88,7 @@ impl Catalogue {
                     (TraceState::Ready, result, recorded_run);
             }
             Err(error) => {
-                self.jobs.retain(|_, job| job.trace != id);
+                self.remove_jobs_of(id);
                 self.change_unfinished_runs(id, |run| {
                     (run.state, run.error) = (RunState::Failed, Some(error.clone()));
                 });

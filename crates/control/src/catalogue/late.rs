@@ -43,15 +43,6 @@ pub(super) enum Event<'a> {
     SnapshotDeleted(TraceId),
 }
 
-/// `imbl` itself would reserve whatever length damaged bytes state.
-pub(super) fn read_versions<'de, D: serde::Deserializer<'de>>(
-    deserializer: D,
-) -> Result<imbl::OrdMap<u16, u64>, D::Error> {
-    let versions: std::collections::BTreeMap<u16, u64> =
-        serde::Deserialize::deserialize(deserializer)?;
-    Ok(versions.into())
-}
-
 impl Event<'_> {
     pub fn slot(&self, rules: Rules) -> u16 {
         let [low, high, ..] = ChunkHash::of(&records::encode(self)).0;

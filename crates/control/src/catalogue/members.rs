@@ -160,7 +160,7 @@ impl Catalogue {
         if !member.draining {
             return Err(ApiError::conflict(format!("server {server} is not draining")));
         }
-        if self.voters.contains(&server) || self.jobs.values().any(|job| job.leader == Some(server))
+        if self.voters.contains(&server) || self.jobs_going().any(|job| job.leader == Some(server))
         {
             return Err(ApiError::unavailable(format!(
                 "server {server} still votes or leads a job"
@@ -228,19 +228,19 @@ impl Catalogue {
         }
         self.name_domains();
         self.note_members();
-        let leaders = self.jobs.values().filter_map(|job| job.leader);
+        let leaders = self.jobs_going().filter_map(|job| job.leader);
         let down: Vec<ServerId> = leaders.filter(|&leader| !self.is_alive(leader)).collect();
         self.unseat(|leader| down.contains(&leader), "went down");
         self.follow_releases();
-        let leaders = self.jobs.values().filter_map(|job| job.leader);
+        let leaders = self.jobs_going().filter_map(|job| job.leader);
         let idle: Vec<ServerId> = leaders.filter(|&leader| !self.is_at_work(leader)).collect();
         self.unseat(|leader| idle.contains(&leader), "left the work to another release");
     }
 
     fn unseat(&mut self, is_gone: impl Fn(ServerId) -> bool, how: &str) {
-        for job in self.jobs.values_mut() {
+        for job in Vec::from_iter(self.jobs_going().cloned()) {
             if let Some(leader) = job.leader.filter(|&leader| is_gone(leader)) {
-                let job = Arc::make_mut(job);
+                let job = Arc::make_mut(&mut self.jobs[&job.id]);
                 (job.leader, job.setback) =
                     (None, Some(format!("its leader, server {leader}, {how}")));
             }

@@ -15,6 +15,7 @@ mod departed;
 mod effects;
 mod ids;
 mod late;
+mod lines;
 mod machines;
 mod members;
 mod origin;
@@ -61,7 +62,8 @@ pub(crate) use origin::Founding;
 pub use own::{Maker, Opening};
 pub(crate) use queue::JOB_LEADERS;
 pub use queue::{
-    LEADER_BYTES_PER_RANK, MAX_QUEUED_RUNS, MAX_QUEUED_RUNS_PER_USER, Reason, Waiting,
+    LEADER_BYTES_PER_RANK, MAX_QUEUED_RUNS, MAX_QUEUED_RUNS_PER_USER, MAX_QUEUED_TRACES,
+    MAX_QUEUED_TRACES_PER_USER, Reason, Waiting,
 };
 pub use restore::{Restore, RestoreStep};
 pub use retention::{Retention, RetentionRule};
@@ -302,7 +304,10 @@ pub struct Catalogue {
     pub voters: BTreeSet<ServerId>,
     pub traces: Traces,
     pub runs: Runs,
-    pub jobs: BTreeMap<JobId, Arc<Job>>,
+    #[serde(deserialize_with = "stored::read_map")]
+    pub jobs: imbl::OrdMap<JobId, Arc<Job>>,
+    #[serde(skip)]
+    lines: lines::Lines,
     pub tokens: BTreeMap<TokenHash, Arc<Grant>>,
     pub retention: Arc<Retention>,
     /// Drained servers, each with the start of it that is to stop.
@@ -320,7 +325,7 @@ pub struct Catalogue {
     /// The same for the latest submissions that were given an existing run, each with that run.
     reusing_keys: Arc<VecDeque<([u8; 16], RunId)>>,
     /// The version at which each kind of event last happened that a late change could undo.
-    #[serde(deserialize_with = "late::read_versions")]
+    #[serde(deserialize_with = "stored::read_map")]
     happened: imbl::OrdMap<u16, u64>,
     /// The names of all deleted traces, and all keys that have dropped out of the two lists above.
     deleted_names: tombstones::Tombstones,

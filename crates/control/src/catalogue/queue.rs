@@ -5,7 +5,7 @@
 //! Jobs that run together never reserve more than
 //! the live servers have. A job whose data is away is *parked*: it holds nothing, and is passed over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map::Entry};
 use std::fmt;
 use std::sync::Arc;
 
@@ -18,6 +18,10 @@ use super::{Catalogue, Job, JobId, Member, Needs, Rules};
 
 pub const MAX_QUEUED_RUNS: u64 = 1000;
 pub const MAX_QUEUED_RUNS_PER_USER: u64 = 200;
+/// Of those that wait for their build or its as-recorded run.
+pub const MAX_QUEUED_TRACES: u64 = 1000;
+pub const MAX_QUEUED_TRACES_PER_USER: u64 = 800;
+const QUEUE_RETRY_MS: u64 = 2000;
 /// A large job uses every core, so more at once would only make each slower. With two, a long
 /// build does not hold up the runs of other traces.
 const LARGE_SLOTS: usize = 2;
@@ -129,13 +133,14 @@ impl Job {
 impl Catalogue {
     /// Refuses a run that the queue has no room for, or that the cluster could never hold.
     pub(super) fn check_admissible(&self, user: &str, needs: Needs) -> Result<(), ApiError> {
-        // A build and its as-recorded run enter however full the queue is, so they take no place.
+        // A build and its as-recorded run have places of their own.
         let takes_a_place = |job: &Job| {
             self.rules < Rules::V3 || self.pending_job(&self.traces[&job.trace]) != Some(job.id)
         };
         // Nor does one that had to give its slot back, since it cannot be refused any more.
         let is_back = |job: &&Arc<Job>| self.rules >= Rules::V5 && job.attempt > 0;
         let waiting = self.jobs.values().filter(|job| !job.admitted && takes_a_place(job));
+        let waiting = Vec::from_iter(waiting).into_iter();
         let back = waiting.clone().filter(|job| is_back(job) && job.owner == user).count();
         if back as u64 >= MAX_QUEUED_RUNS_PER_USER {
             let cause = format!("{back} of your runs are waiting for data or for disk space");
@@ -154,13 +159,29 @@ impl Catalogue {
             .map_err(|error| error.cure("delete old runs or traces, or add servers"))
     }
 
+    /// Only a new trace is refused. One that has begun may be a job's only record, so its seal always enters.
+    pub(super) fn check_queue_takes_trace(&mut self, user: &str) -> Result<(), ApiError> {
+        if self.rules < Rules::V6 {
+            return Ok(());
+        }
+        self.update_lines();
+        let [own, all] = [Some(user), None].map(|owner| self.lines.new_traces(owner));
+        let places = "places in the queue for new traces";
+        check_room(&format!("{places} of one user"), own, MAX_QUEUED_TRACES_PER_USER, 1)
+            .and(check_room(places, all, MAX_QUEUED_TRACES, 1))
+            .map_err(|mut error| {
+                error.refusal.iter_mut().for_each(|it| it.retry_after_ms = Some(QUEUE_RETRY_MS));
+                error.cure("wait for some builds to end")
+            })
+    }
+
     /// Whether a job competes for the slots of small ones.
     pub fn is_small(&self, job: &Job) -> bool {
         job.needs.events <= capacity(self.workers()).events
     }
 
     pub fn running_jobs(&self) -> usize {
-        self.jobs.values().filter(|job| job.admitted).count()
+        self.jobs_going().filter(|job| job.admitted).count()
     }
 
     fn class(&self, job: &Job, limit: Needs) -> Class {
@@ -188,26 +209,49 @@ impl Catalogue {
 
     /// The jobs that have not started, in the order in which they are considered.
     pub fn queue(&self) -> Vec<Waiting> {
-        self.admit().1
+        self.admit(self.jobs.values(), true).1
     }
 
-    /// Splits the queue into the jobs that can start now and those that cannot.
-    fn admit(&self) -> (Vec<JobId>, Vec<Waiting>) {
+    /// A run is compared with the as-recorded one, and may simulate only what differs from it.
+    fn awaited(&self, job: &Job) -> Option<JobId> {
+        let first = match self.rules {
+            Rules::V1 | Rules::V2 => Some(JobId::Build(job.trace)),
+            _ => self.pending_job(&self.traces[&job.trace]),
+        };
+        first.filter(|first| job.id != *first && self.jobs.contains_key(first))
+    }
+
+    /// Of each claim's line, the jobs up to the first that no later one can pass.
+    fn heads(&self) -> Vec<&Arc<Job>> {
+        let mut heads = Vec::new();
+        for line in self.lines.waiting.values() {
+            for job in
+                line.iter().map(|(_, id)| &self.jobs[id]).filter(|job| self.awaited(job).is_none())
+            {
+                heads.push(job);
+                if job.setback.is_none() && !job.crashes.is_suspect() {
+                    break;
+                }
+            }
+        }
+        heads
+    }
+
+    /// Splits the queued ones among `jobs` into those that can start now and those that cannot.
+    ///
+    /// If the queue `is_settled`, every job that may pass another has done so already.
+    fn admit<'a>(
+        &'a self,
+        jobs: impl Iterator<Item = &'a Arc<Job>>,
+        is_settled: bool,
+    ) -> (Vec<JobId>, Vec<Waiting>) {
         let (mut queued, running): (Vec<_>, Vec<_>) =
-            self.jobs.values().filter(|job| !job.is_parked()).partition(|job| !job.admitted);
+            jobs.filter(|job| !job.is_parked()).partition(|job| !job.admitted);
         let limit = capacity(self.workers());
         let is_small = |job: &Job| job.needs.events <= limit.events;
 
         // A user's nth job of a size comes after everyone else's (n-1)th, running ones included.
         queued.sort_by_key(|job| job.ticket);
-        // A run is compared with the as-recorded one, and may simulate only what differs from it.
-        let awaited = |job: &Job| {
-            let first = match self.rules {
-                Rules::V1 | Rules::V2 => Some(JobId::Build(job.trace)),
-                _ => self.pending_job(&self.traces[&job.trace]),
-            };
-            first.filter(|first| job.id != *first && self.jobs.contains_key(first))
-        };
         // Room that may never come is not kept free for a job that has been sent back.
         let stands_aside = |job: &Job, reason: Reason| {
             let is_too_large = job.needs.memory_bytes > limit.memory_bytes;
@@ -218,7 +262,7 @@ impl Catalogue {
         let next_suspect = queued.iter().find(|job| {
             let reason = || self.obstacle(job, &running, limit, true);
             job.crashes.is_suspect()
-                && awaited(job).is_none()
+                && self.awaited(job).is_none()
                 && !reason().is_some_and(|reason| stands_aside(job, reason))
         });
         let next_suspect = next_suspect.map(|job| job.id).filter(|_| self.rules >= Rules::V4);
@@ -232,11 +276,12 @@ impl Catalogue {
         let mut held: Vec<&Arc<Job>> = running;
         let (mut starting, mut waiting) = (Vec::new(), Vec::new());
         let mut blocked: [Blocked; 3] = Default::default();
+        let mut heads = BTreeMap::new();
         for job in queued {
             let rival = held.iter().find(|it| it.crashes.is_suspect()).map(|it| it.id);
             let rival =
                 rival.or(next_suspect).filter(|&it| it != job.id && job.crashes.is_suspect());
-            if let Some(ahead) = awaited(job).or(rival) {
+            if let Some(ahead) = self.awaited(job).or(rival) {
                 waiting.push(Waiting {
                     job: job.clone(),
                     position: 1,
@@ -254,9 +299,18 @@ impl Catalogue {
                 }
                 last => self.obstacle(job, &held, limit, last.is_none()),
             };
+            // Only the head of a line can start, even where it is large and a later one counts as small.
+            let reason = match heads.entry(self.claim(job)) {
+                Entry::Occupied(head) if self.rules >= Rules::V6 => {
+                    reason.or(Some(Reason::Behind(*head.get())))
+                }
+                _ if is_settled => reason.or(blocked.last.map(|(ahead, _)| Reason::Behind(ahead))),
+                _ => reason,
+            };
             if let Some(reason) = reason {
                 let position = blocked.last.map_or(1, |(_, position)| position + 1);
                 if !stands_aside(job, reason) {
+                    heads.entry(self.claim(job)).or_insert(job.id);
                     blocked.last = Some((job.id, position));
                     blocked.firsts.entry(self.claim(job).size()).or_insert((job, reason));
                 }
@@ -297,24 +351,34 @@ impl Catalogue {
 
     /// Starts an attempt at each job that has lost its leader or has been admitted.
     pub(super) fn schedule(&mut self) {
-        if self.jobs.values().all(|job| job.leader.is_some()) {
-            return;
+        self.update_lines();
+        let orphans = self.jobs_going().filter(|job| job.leader.is_none());
+        let mut ready = Vec::from_iter(orphans.map(|job| job.id));
+        if self.rules < Rules::V6 && !self.lines.waiting.is_empty() {
+            ready.extend(self.admit(self.jobs.values(), false).0);
         }
-        let orphans = self.jobs.values().filter(|job| job.admitted && job.leader.is_none());
-        let ready: Vec<JobId> = orphans.map(|job| job.id).chain(self.admit().0).collect();
-        for id in ready {
-            let Some(leader) = self.choose_leader(&self.jobs[&id]) else { return };
-            let job = Arc::make_mut(self.jobs.get_mut(&id).expect("it was just listed"));
-            job.admitted = true;
-            job.attempt += 1;
-            job.leader = Some(leader);
-            let attempt = job.attempt;
-            self.turns.insert(self.sharer(&self.jobs[&id]).to_owned(), self.version);
-            if let JobId::Run(run) = id {
-                self.runs
-                    .change(run, |run| (run.state, run.attempt) = (RunState::Running, attempt));
-            }
+        // A start changes whose turn is next, and puts another job at the head of its line.
+        while ready.drain(..).all(|id| self.start(id))
+            && self.rules >= Rules::V6
+            && !self.lines.waiting.is_empty()
+            && let Some(&next) = self.admit(self.jobs_going().chain(self.heads()), false).0.first()
+        {
+            ready.push(next);
         }
+    }
+
+    /// False if no server can lead it.
+    fn start(&mut self, id: JobId) -> bool {
+        let Some(leader) = self.choose_leader(&self.jobs[&id]) else { return false };
+        let job = Arc::make_mut(&mut self.jobs[&id]);
+        (job.admitted, job.attempt, job.leader) = (true, job.attempt + 1, Some(leader));
+        let attempt = job.attempt;
+        self.turns.insert(self.sharer(&self.jobs[&id]).to_owned(), self.version);
+        if let JobId::Run(run) = id {
+            self.runs.change(run, |run| (run.state, run.attempt) = (RunState::Running, attempt));
+        }
+        self.update_lines();
+        true
     }
 
     /// The workers that lead jobs. They are few and stay the same, so their connections are open,
@@ -357,7 +421,7 @@ impl Catalogue {
             Rules::V3 => (self.job_leaders().collect(), job.attempt.into()),
             _ => (self.leaders_with_room(job), job.attempt.into()),
         };
-        let leaders: Vec<ServerId> = self.jobs.values().filter_map(|job| job.leader).collect();
+        let leaders: Vec<ServerId> = self.jobs_going().filter_map(|job| job.leader).collect();
         let load = |id: ServerId| leaders.iter().filter(|&&leader| leader == id).count();
         let least = candidates.iter().map(|&id| load(id)).min()?;
         let mut idle = Vec::from_iter(candidates.into_iter().filter(|&id| load(id) == least));

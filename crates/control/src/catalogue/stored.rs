@@ -3,11 +3,12 @@
 //! A restart replays the log, so a change must keep the effect that it had when it was committed.
 //! Each therefore ends with the version of the rules that it was made under.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use ripplecast_common::ApiError;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::{Catalogue, Change, Command, Outcome, Rules, v1, v2, v3, v4};
 use crate::{Time, records};
@@ -21,6 +22,16 @@ const SNAPSHOT_MARK: u8 = 0;
 fn too_new(version: u8) -> io::Error {
     let cause = format!("it has version {version}, and this release reads up to {VERSION}");
     io::Error::new(io::ErrorKind::InvalidData, cause)
+}
+
+/// `imbl` itself would reserve whatever length damaged bytes state.
+pub(super) fn read_map<'de, D, K, V>(deserializer: D) -> Result<imbl::OrdMap<K, V>, D::Error>
+where
+    D: Deserializer<'de>,
+    K: Deserialize<'de> + Ord + Clone,
+    V: Deserialize<'de> + Clone,
+{
+    Ok(BTreeMap::<K, V>::deserialize(deserializer)?.into())
 }
 
 impl Change {

@@ -30,7 +30,7 @@ pub(super) struct Catalogue {
     pub turns: BTreeMap<String, u64>,
     pub spent_keys: Arc<VecDeque<[u8; 16]>>,
     pub reusing_keys: Arc<VecDeque<([u8; 16], RunId)>>,
-    #[serde(deserialize_with = "super::late::read_versions")]
+    #[serde(deserialize_with = "super::stored::read_map")]
     pub happened: imbl::OrdMap<u16, u64>,
     pub rules: Rules,
 }
@@ -132,7 +132,7 @@ impl From<Catalogue> for super::Catalogue {
             voters: old.voters,
             traces: old.traces.into_values().map(super::Trace::from).collect(),
             runs: old.runs.into_values().map(super::Run::from).collect(),
-            jobs: share(old.jobs),
+            jobs: share::<_, _, super::Job>(old.jobs).into(),
             tokens: share(old.tokens),
             retired: old.retired,
             last_trace: old.last_trace,

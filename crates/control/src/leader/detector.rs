@@ -159,8 +159,7 @@ pub(super) async fn run(node: &Node, raft: &Raft, lead: &Lead) {
             due.extend(catalogue.members.keys().filter(|id| id.0 % turns == ticks % turns));
             due.extend(
                 catalogue
-                    .jobs
-                    .values()
+                    .jobs_going()
                     .filter_map(|job| job.leader)
                     .chain(catalogue.voters.iter().copied()),
             );
@@ -219,7 +218,7 @@ impl Prober<'_> {
     }
 
     fn leads_a_job(&self, member: &Member) -> bool {
-        self.node.replica.get().jobs.values().any(|job| job.leader == Some(member.id))
+        self.node.replica.get().jobs_going().any(|job| job.leader == Some(member.id))
     }
 
     /// Whether a server that counts as up should be marked down.

@@ -496,3 +496,56 @@ fn a_full_catalogue_refuses_with_figures_until_a_run_is_deleted_or_memory_is_add
     apply(&mut catalogue, Command::Join { profile, free_disk_bytes: 1000 }).unwrap();
     submit(&mut catalogue, "ana", large).unwrap();
 }
+
+#[test]
+fn new_traces_are_refused_for_a_while_once_many_wait_for_their_builds() {
+    let mut catalogue = catalogue();
+    let open = |catalogue: &mut Catalogue, owner| {
+        let (by, name) = (user(owner), format!("t{}", catalogue.version));
+        apply(catalogue, Command::CreateTrace { by, name, header: Default::default() })
+    };
+    let begun = open(&mut catalogue, "ana").unwrap().trace();
+    for (owner, limit) in [("ana", MAX_QUEUED_TRACES_PER_USER), ("bo", MAX_QUEUED_TRACES)] {
+        let refusal = (0..2 * limit).find_map(|_| {
+            open(&mut catalogue, owner)
+                .map(|it| apply(&mut catalogue, seal(it.trace())).unwrap())
+                .err()
+        });
+        let refusal = refusal.expect("the queue has a limit");
+        assert!(refusal.kind == ErrorKind::Full && refusal.is_transient());
+        assert_eq!(catalogue.queue().len() as u64, limit);
+    }
+    submit(&mut catalogue, "ana", fresh(LARGE)).unwrap();
+    apply(&mut catalogue, seal(begun)).unwrap();
+    for _ in 0..catalogue.running_jobs() {
+        let job = catalogue.jobs_going().next().unwrap().id;
+        finish(&mut catalogue, job);
+    }
+    open(&mut catalogue, "bo").unwrap();
+}
+
+#[test]
+fn admission_from_the_heads_of_the_lines_leaves_out_no_job_that_could_start() {
+    for seed in 0..20 {
+        let (mut catalogue, dice) = (catalogue(), Dice::new(seed));
+        for _ in 0..400 {
+            let going = Vec::from_iter(catalogue.jobs_going().map(|job| job.id));
+            if dice.below(5) < 2 && !going.is_empty() {
+                finish(&mut catalogue, going[dice.below(going.len() as u64) as usize]);
+            } else {
+                let (events, memory_bytes) =
+                    (1 << (20 + dice.below(10)), dice.below(1 + 20 * seed));
+                let name = ["ana", "bo", "cy"][dice.below(3) as usize];
+                submit(&mut catalogue, name, fresh(Needs { events, memory_bytes, disk_bytes: 0 }))
+                    .unwrap();
+            }
+            let admitted = catalogue.jobs.values().filter(|job| job.admitted);
+            assert!(catalogue.jobs_going().eq(admitted));
+            assert_eq!(
+                catalogue.queue().len() + catalogue.running_jobs(),
+                catalogue.jobs.len(),
+                "seed {seed}"
+            );
+        }
+    }
+}

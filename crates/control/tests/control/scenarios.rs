@@ -3,6 +3,7 @@
 mod clocks;
 mod founding;
 mod large;
+mod load;
 mod names;
 mod old_disks;
 mod reach;

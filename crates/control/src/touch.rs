@@ -1,0 +1,143 @@
+//! How a server's calls share what it asks of the voters, so that those get no more from many calls than from a few.
+//!
+//! Tasks of their own do the asking. A question therefore outlasts the caller that wanted it, and
+//! callers that give up and come back add nothing to what a slow leader has yet to answer.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use ripplecast_common::ApiError;
+use ripplecast_net::Lane;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::control::until;
+use crate::node::{LEADER_TIMEOUT, PROMPT};
+use crate::{Catalogue, Command, Control, Outcome, raft};
+
+/// It outlasts a round trip between voters, which the lease bounds.
+const HEARING_TIMEOUT: Duration = Duration::from_millis(1200);
+/// How many of its clients' changes one server has with the leader.
+const CHANGES_AT_ONCE: usize = 16;
+
+pub(crate) struct Touch {
+    reads_begun: AtomicU64,
+    /// The number of the latest read that a caller waits for.
+    read_wanted: watch::Sender<u64>,
+    /// That of the latest which has ended, with its outcome.
+    last_read: watch::Sender<(u64, Result<(), ApiError>)>,
+    hearing_wanted: Notify,
+    /// Marked each time that the voters have not been heard.
+    unheard: watch::Sender<()>,
+    turns: Arc<Semaphore>,
+}
+
+impl Default for Touch {
+    fn default() -> Self {
+        let (reads_begun, read_wanted, hearing_wanted, unheard) = Default::default();
+        let (last_read, turns) =
+            (watch::Sender::new((0, Ok(()))), Semaphore::new(CHANGES_AT_ONCE).into());
+        Self { reads_begun, read_wanted, last_read, hearing_wanted, unheard, turns }
+    }
+}
+
+/// The leader still has a change whose caller has left, so its turn lasts until a later read has ended.
+struct Turn<'a>(&'a Control, Option<OwnedSemaphorePermit>);
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        if let Some(turn) = self.1.take() {
+            let control = self.0.clone();
+            self.0.0.net.spawn(Lane::Control, async move { drop((control.read().await, turn)) });
+        }
+    }
+}
+
+impl Control {
+    pub(crate) fn keep_in_touch(&self) {
+        self.0.net.spawn_vital(Lane::Control, self.clone().read_when_wanted());
+        self.0.net.spawn_vital(Lane::Control, self.clone().listen_when_wanted());
+    }
+
+    /// A copy with everything that was committed before this call.
+    pub async fn read(&self) -> Result<Arc<Catalogue>, ApiError> {
+        let Touch { reads_begun, read_wanted, last_read, .. } = &self.0.touch;
+        let next = reads_begun.load(SeqCst) + 1;
+        read_wanted.send_if_modified(|wanted| std::mem::replace(wanted, next.max(*wanted)) < next);
+        let ended =
+            until(last_read.subscribe(), |(number, it)| (*number >= next).then(|| it.clone()));
+        timeout(LEADER_TIMEOUT, ended).await.map_err(|_| self.0.no_majority())??;
+        Ok(self.catalogue())
+    }
+
+    async fn read_when_wanted(self) {
+        let Touch { reads_begun, read_wanted, last_read, .. } = &self.0.touch;
+        for number in 1.. {
+            until(read_wanted.subscribe(), |&wanted| (wanted >= number).then_some(())).await;
+            reads_begun.store(number, SeqCst);
+            last_read.send_replace((number, self.0.ask_leader(None).await.map(drop))).1.ok();
+        }
+    }
+
+    /// Commits a client's change once this server has few others under way.
+    pub(crate) async fn propose_in_turn(&self, command: Command) -> Result<Outcome, ApiError> {
+        let turn = timeout(LEADER_TIMEOUT, self.0.touch.turns.clone().acquire_owned()).await;
+        let turn = turn.map_err(|_| {
+            ApiError::unavailable("more changes are waiting than the cluster's voters can commit")
+                .cure("try again later")
+        })?;
+        let mut turn = Turn(self, turn.ok());
+        let outcome = self.0.ask_leader(Some(command)).await;
+        turn.1 = None;
+        outcome
+    }
+
+    /// Whether the leader answers at once.
+    pub async fn is_in_touch(&self) -> bool {
+        let is_recent = self.0.confirmed.lock().is_some_and(|since| since.elapsed() < PROMPT);
+        is_recent || timeout(PROMPT, self.read()).await.is_ok_and(|read| read.is_ok())
+    }
+
+    /// Resolves within 2 s of a cut that leaves this server neither its leader nor most voters.
+    ///
+    /// An echo needs no disk and no election, so voters that are only slow to commit still answer it.
+    pub async fn unheard(&self) -> ApiError {
+        sleep(PROMPT).await;
+        let mut unheard = self.0.touch.unheard.subscribe();
+        self.0.touch.hearing_wanted.notify_one();
+        unheard.changed().await.expect("the node has the sender");
+        self.0.no_majority()
+    }
+
+    async fn listen_when_wanted(self) {
+        let Touch { hearing_wanted, unheard, .. } = &self.0.touch;
+        loop {
+            if unheard.is_closed() {
+                hearing_wanted.notified().await;
+            } else if self.is_in_touch().await || self.hears_voters().await {
+                sleep(PROMPT).await;
+            } else {
+                unheard.send_replace(());
+            }
+        }
+    }
+
+    async fn hears_voters(&self) -> bool {
+        let voters = self.catalogue().voters.clone();
+        let echo = async |id| (id, self.0.net.call(id, &raft::Echo, HEARING_TIMEOUT).await);
+        let (mut echoes, mut heard) =
+            (FuturesUnordered::from_iter(voters.iter().copied().map(echo)), 0);
+        let (leader, deadline) = (self.leader().map(|it| it.0), Instant::now() + HEARING_TIMEOUT);
+        while let Some((id, reply)) = echoes.next().await {
+            heard += usize::from(reply.is_ok());
+            if 2 * heard > voters.len() || reply.is_ok() && Some(id) == leader && id != self.id() {
+                return true;
+            }
+        }
+        // Voters that refuse the connection may be restarting, or have been replaced.
+        timeout_at(deadline, self.read_paced()).await.is_ok_and(|read| read.is_ok())
+    }
+}
