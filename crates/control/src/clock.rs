@@ -107,7 +107,10 @@ impl Node {
             // A server that has lost its vote may never get that entry of the log.
             let votes =
                 now.state.is_leader() || self.replica.get().voters.contains(&self.contact.id);
-            votes.then(|| now.membership_config.voter_ids().chain([self.contact.id]).collect())
+            let vacancy = *self.vacancy.lock();
+            let speaker = |id| vacancy.filter(|it| it.lost == id).map_or(id, |it| it.third);
+            let voters = now.membership_config.voter_ids().map(speaker);
+            votes.then(|| voters.chain([self.contact.id]).collect())
         });
         let leader = || Sources::Leader(self.leader.borrow().as_ref().map(|it| it.contact.id));
         voters.flatten().map_or_else(leader, Sources::Voters)

@@ -99,6 +99,7 @@ impl Control {
             offered_copy: Default::default(),
             fetching: Arc::new(Instant::now().into()),
             floor: Mutex::default(),
+            vacancy: Mutex::default(),
             last_courted: Mutex::new(Instant::now()),
             last_trouble: Mutex::default(),
             suspects: Mutex::default(),
@@ -197,7 +198,10 @@ impl Control {
     pub fn needs_recovery(&self) -> bool {
         let obstacle = self.0.known.lock().obstacle.clone();
         self.folder_origin() == FolderOrigin::Renamed
-            || matches!(obstacle, Some(Obstacle::Copies | Obstacle::OnlyVoter)) && !self.is_ready()
+            || matches!(
+                obstacle,
+                Some(Obstacle::Copies | Obstacle::OnlyVoter | Obstacle::RolledBack(_))
+            ) && !self.is_ready()
     }
 
     /// Refuses calls while this server has not caught up, and says what it waits for.

@@ -121,6 +121,7 @@ impl Node {
     async fn halt(&self) {
         self.ready.send_replace(false);
         self.replica.mark_stale();
+        *self.vacancy.lock() = None;
         self.known.lock().joined_at = None;
         if let Some(raft) = self.raft.send_replace(None) {
             raft.shutdown().await.ok();

@@ -60,6 +60,7 @@ pub(crate) struct Node {
     pub fetching: Arc<tokio::sync::Mutex<Instant>>,
     /// The shortest log that this server may vote for.
     pub floor: Mutex<Option<LogId>>,
+    pub vacancy: Mutex<Option<crate::startup::Vacancy>>,
     /// When a leader last called, or a candidate that this server may vote for.
     pub last_courted: Mutex<Instant>,
     pub last_trouble: Mutex<Option<NetError>>,

@@ -42,6 +42,8 @@ pub(crate) enum Obstacle {
     /// So many voters have lost their logs that the rest are no majority.
     Lost,
     OnlyVoter,
+    /// The server at this address holds confirmed changes that no voter's log has.
+    RolledBack(String),
     /// The server at this address has gone on in another cluster or history.
     Rival(String),
     /// The leader has refused its join.
@@ -55,6 +57,14 @@ pub(crate) enum Step {
     Fence(Vote),
     /// With this vote, and with the end of this log as the floor.
     Start(Standing),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Vacancy {
+    /// The one of two voters that has lost its disk.
+    pub lost: ServerId,
+    /// A server that is neither of them, and answers.
+    pub third: ServerId,
 }
 
 /// One round of asking the other voters.
@@ -111,11 +121,12 @@ impl Startup {
     pub fn step(&self, has_joined: bool) -> Step {
         let membership = self.best.membership.membership();
         let voters = BTreeSet::from_iter(membership.voter_ids());
-        let said = self.voters().filter(|voter| voters.contains(&voter.id));
-        let said = BTreeMap::from_iter(said.map(|voter| (voter.id, self.testimony(voter))));
+        let (said, has_vacancy) = (self.testimonies(), self.lost_of_pair().is_some());
         let address =
             |id| membership.get_node(&id).map(|it| it.address.clone()).unwrap_or_default();
-        if let Err(obstacle) = judge(self.me, membership.get_joint_config(), &said, address) {
+        if let Err(obstacle) =
+            judge(self.me, membership.get_joint_config(), &said, has_vacancy, address)
+        {
             return Step::Wait(obstacle);
         }
         let may_be_unheard = said.values().any(|&it| it <= Testimony::Moved);
@@ -129,6 +140,42 @@ impl Startup {
         assert!(last.is_some(), "whoever knows the voters has a log");
         assert!(self.best.vote >= self.own.vote, "a vote is never taken back");
         Step::Start(Standing { last, ..self.best.clone() })
+    }
+
+    /// Whether a voter that answers is at work in the cluster.
+    pub fn has_heard_working_voter(&self) -> bool {
+        let mut working =
+            self.views.iter().filter(|it| it.standing.is_some() && it.card.joined_at.is_some());
+        working.any(|view| self.voters().any(|voter| voter.id == view.card.contact.id))
+    }
+
+    /// The voter for whom the others may [go on](crate::raft).
+    pub fn vacancy(&self) -> Option<Vacancy> {
+        let is_latest = self.own.membership.log_id() == self.best.membership.log_id();
+        self.lost_of_pair().filter(|_| is_latest && matches!(self.step(true), Step::Start(_)))
+    }
+
+    /// One of only two voters that has lost its disk, if all others are whole and a third server answers.
+    fn lost_of_pair(&self) -> Option<Vacancy> {
+        let (membership, said) = (self.best.membership.membership(), self.testimonies());
+        let mut unsound = said.iter().filter(|(_, it)| **it != Testimony::Whole);
+        let (Some((&lost, Testimony::Lost)), None) = (unsound.next(), unsound.next()) else {
+            return None;
+        };
+        let pair =
+            membership.get_joint_config().iter().find(|it| it.len() == 2 && it.contains(&lost))?;
+        // Two that share a place could each take one newcomer for the other's successor.
+        let places =
+            BTreeSet::from_iter(pair.iter().map(|id| membership.get_node(id).map(|it| it.place)));
+        let peers =
+            self.views.iter().filter(|it| it.standing.is_some()).map(|it| it.card.contact.id);
+        let third = peers.chain([self.me]).filter(|id| !pair.contains(id)).min()?;
+        (places.len() == 2).then_some(Vacancy { lost, third })
+    }
+
+    fn testimonies(&self) -> BTreeMap<ServerId, Testimony> {
+        let votes = |it: &&Contact| self.best.membership.voter_ids().any(|id| id == it.id);
+        self.voters().filter(votes).map(|voter| (voter.id, self.testimony(voter))).collect()
     }
 
     fn testimony(&self, voter: &Contact) -> Testimony {
@@ -165,6 +212,7 @@ fn judge(
     me: ServerId,
     configs: &[BTreeSet<ServerId>],
     said: &BTreeMap<ServerId, Testimony>,
+    has_vacancy: bool,
     address: impl Fn(ServerId) -> String,
 ) -> Result<(), Obstacle> {
     if said.is_empty() {
@@ -183,7 +231,7 @@ fn judge(
         let silent = Vec::from_iter(those(&[Testimony::Silent]));
         if voters.iter().eq([&me]) {
             return Err(Obstacle::OnlyVoter);
-        } else if 2 * lost >= voters.len() {
+        } else if 2 * lost >= voters.len() && !(voters.len() == 2 && has_vacancy) {
             return Err(Obstacle::Lost);
         } else if 2 * suspect > voters.len() {
             return Err(Obstacle::Copies);
@@ -222,6 +270,10 @@ impl Obstacle {
                     .into(),
                 format!("if none did, run {RECOVER}, or start it with --alone"),
             ),
+            Self::RolledBack(witness) => (
+                format!("the voters' disks have gone back in time: the server at {witness} has confirmed changes that they lack"),
+                format!("keep that server running, and run {RECOVER}, which goes on from its catalogue"),
+            ),
             Self::Rival(rival) => (
                 format!("the server at {rival} has gone on in another cluster or history"),
                 format!(
@@ -241,7 +293,7 @@ mod tests {
 
     fn verdict(said: &[Testimony]) -> Result<(), Obstacle> {
         let said = BTreeMap::from_iter((0..).map(ServerId).zip(said.iter().copied()));
-        judge(ServerId(0), &[said.keys().copied().collect()], &said, |id| id.to_string())
+        judge(ServerId(0), &[said.keys().copied().collect()], &said, false, |id| id.to_string())
     }
 
     /// Whichever majority confirmed an entry, a voter that starts has heard from one that still has it.

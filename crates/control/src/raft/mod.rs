@@ -13,6 +13,7 @@ mod machine;
 mod network;
 mod ousting;
 mod recovery;
+mod vacancy;
 
 use std::fmt;
 

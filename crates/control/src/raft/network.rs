@@ -2,6 +2,7 @@
 //!
 //! No vote is asked for or given on behalf of a log that ends below this server's floor.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -201,6 +202,16 @@ impl Link {
         node.ok_or_else(|| unreachable("this server cannot write its log"))
     }
 
+    fn deputies(&self) -> Option<BTreeSet<ServerId>> {
+        self.node.upgrade()?.deputies_of(self.target)
+    }
+
+    /// The ways to those that must agree for the target: itself, unless its seat is [vacant](super::vacancy).
+    fn speakers(&self) -> Vec<Self> {
+        let link = |target| Self { node: self.node.clone(), target, heartbeats: self.heartbeats };
+        self.deputies().unwrap_or_else(|| [self.target].into()).into_iter().map(link).collect()
+    }
+
     async fn call<T, R>(&self, message: T, time_limit: Duration) -> Result<R, Unreachable<Types>>
     where
         Signed<T>: Request<Reply = Option<R>>,
@@ -243,6 +254,15 @@ impl Link {
         }
     }
 
+    async fn until_held_by(
+        &self,
+        deputies: &BTreeSet<ServerId>,
+        last: Option<LogId>,
+    ) -> Result<(), Unreachable<Types>> {
+        let held = timeout(TIMEOUT, self.node()?.until_held_by(deputies, last)).await;
+        held.ok().flatten().ok_or_else(|| unreachable("the other voters lack the entries"))
+    }
+
     fn for_raft(&self, reply: Appended) -> Result<AppendResult<Types>, RPCError<Types>> {
         Ok(match reply {
             Appended::UpTo(last) => Ok(last),
@@ -262,11 +282,17 @@ impl Link {
         if request.last_log_id < *self.node()?.floor.lock() {
             return Err(unreachable("this server has not caught up").into());
         }
-        let ballot = Ballot { request, trial };
-        let mut reply = match trial {
-            true => self.call(ballot, HEARTBEAT_TIMEOUT).await?,
-            false => self.call_while_alive(ballot, option).await?,
-        };
+        let mut reply = VoteResponse::new(request.vote, None, true);
+        for link in self.speakers() {
+            let ballot = Ballot { request: request.clone(), trial };
+            reply = match trial {
+                true => link.call(ballot, HEARTBEAT_TIMEOUT).await?,
+                false => link.call_while_alive(ballot, option.clone()).await?,
+            };
+            if !reply.vote_granted {
+                break;
+            }
+        }
         reply.vote = self.node()?.disown(reply.vote);
         Ok(reply)
     }
@@ -294,12 +320,24 @@ impl RaftNetworkV2<Types> for Link {
         option: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         if self.heartbeats {
-            return self.for_raft(self.call(Heartbeat(request), HEARTBEAT_TIMEOUT).await?);
+            let mut reply = Appended::UpTo(request.prev_log_id);
+            for link in self.speakers() {
+                reply = link.call(Heartbeat(request.clone()), HEARTBEAT_TIMEOUT).await?;
+                if !matches!(reply, Appended::UpTo(_)) {
+                    break;
+                }
+            }
+            return self.for_raft(reply);
         }
         if !request.entries.is_empty() {
             // Else a learner could hold more than any voter after a power loss, and recovery
             // could set a floor that no candidate reaches.
             self.node()?.log.flushed().await;
+        }
+        if let Some(deputies) = self.deputies() {
+            let last = request.entries.last().map(|entry| entry.log_id).or(request.prev_log_id);
+            self.until_held_by(&deputies, last).await?;
+            return Ok(Ok(last));
         }
         self.for_raft(self.call_while_alive(request, option).await?)
     }
@@ -330,6 +368,10 @@ impl RaftNetworkV2<Types> for Link {
         let (Snapshot { meta, snapshot: mut rest }, transfer) =
             (snapshot, self.node()?.dice.roll());
         let send = async {
+            if let Some(deputies) = self.deputies() {
+                self.until_held_by(&deputies, meta.last_log_id).await?;
+                return Ok(SnapshotResponse::new(vote));
+            }
             let mut offset = 0;
             while rest.len() > LARGE_BYTES as usize {
                 let bytes = Payload(rest.split_to(LARGE_BYTES as usize));

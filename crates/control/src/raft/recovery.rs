@@ -22,13 +22,16 @@ use crate::Catalogue;
 use crate::discovery::{Lead, Purpose};
 use crate::identity::{Contact, FolderOrigin};
 use crate::node::Node;
-use crate::startup::{Startup, Step};
+use crate::startup::{Obstacle, Startup, Step};
 
 const RETRY: Duration = Duration::from_millis(100);
 /// How long further answers are waited for once there are enough.
 const STRAGGLER_WAIT: Duration = Duration::from_millis(200);
 /// How long a leader gets to commit this server's join, which makes a fence needless.
 const JOIN_WAIT: Duration = Duration::from_millis(400);
+/// How many servers without a vote are asked what they know, and for how long.
+const WITNESSES: usize = 16;
+const WITNESS_WAIT: Duration = Duration::from_millis(500);
 const FAILING_WRITE: Duration = Duration::from_secs(1);
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -116,11 +119,24 @@ impl Node {
 
 /// Takes over the others' vote and floor. Gives the newest voters that it has heard of.
 async fn recover(node: &Arc<Node>, own: &Standing) -> Membership {
-    let (mut fence, mut join_due) = (None, None);
+    let (mut fence, mut join_due, mut witness) = (None, None, None);
     let best = loop {
         let has_joined = node.replica.is_current();
-        match ask_peers(node, own, fence).await.step(has_joined) {
-            Step::Start(best) => break best,
+        let startup = ask_peers(node, own, fence).await;
+        match startup.step(has_joined) {
+            // With a shorter log it can elect only a voter that has looked.
+            Step::Start(best) if best.last > own.last || startup.has_heard_working_voter() => {
+                break best;
+            }
+            Step::Start(best) => {
+                // The voters are asked once more, since one of them may have committed that meanwhile.
+                node.known.lock().obstacle = witness.clone().map(Obstacle::RolledBack);
+                if witness.is_none() {
+                    let Some(found) = find_later_catalogue(node).await else { break best };
+                    witness = Some(found);
+                }
+                sleep(RETRY).await;
+            }
             Step::Fence(vote) => {
                 let due = *join_due.get_or_insert_with(|| Instant::now() + JOIN_WAIT);
                 while !node.replica.is_current() && Instant::now() < due {
@@ -146,16 +162,45 @@ async fn recover(node: &Arc<Node>, own: &Standing) -> Membership {
     best.membership
 }
 
+/// The address of a server without a vote whose catalogue, which it has only in memory, is ahead of this log.
+async fn find_later_catalogue(node: &Node) -> Option<String> {
+    let logged = super::logged_catalogue(&node.log).await.ok()?;
+    let mut others =
+        Vec::from_iter(logged.members.values().filter(|it| !logged.voters.contains(&it.id)));
+    others.sort_by_key(|member| !member.alive);
+    // Those that joined later are in no log, but they keep calling.
+    let visitors =
+        Vec::from_iter(node.known.lock().visitors.iter().take(WITNESSES).map(Contact::at));
+    let ask = async |contact: Contact| {
+        let view = timeout(WITNESS_WAIT, node.greet(&contact, Purpose::Plain)).await.ok()??;
+        let is_ahead = view.card.is_peer_of(&node.own_card()) && view.version > logged.version;
+        (is_ahead && !logged.voters.contains(&view.card.contact.id)).then_some(contact.address)
+    };
+    let contacts = Vec::from_iter(
+        others.iter().take(WITNESSES).map(|it| node.latest(it.contact())).chain(visitors),
+    );
+    futures::future::join_all(contacts.into_iter().map(ask)).await.into_iter().flatten().next()
+}
+
 /// Asks every voter that it knows or hears of, until enough have answered or none is left.
-async fn ask_peers(node: &Arc<Node>, own: &Standing, fence: Option<Vote>) -> Startup {
+pub(super) async fn ask_peers(node: &Arc<Node>, own: &Standing, fence: Option<Vote>) -> Startup {
     let (card, me) = (node.own_card(), node.contact.id);
     let cluster = card.cluster.expect("only a member runs Raft");
     let is_suspect = card.folder_origin == FolderOrigin::Copied || node.is_damaged();
     let mut startup = Startup::new((me, cluster), own.clone(), is_suspect, fence);
+    let mut bystanders = Vec::new();
+    if own.membership.voter_ids().count() == 2 {
+        // If the other voter is lost, any third server will do.
+        bystanders.extend(node.known.lock().visitors.iter().take(WITNESSES).map(Contact::at));
+        bystanders.extend(
+            node.replica.get().members.values().take(WITNESSES).map(|it| node.latest(it.contact())),
+        );
+    }
     let (mut asked, mut calls, mut deadline) = (BTreeSet::new(), FuturesUnordered::new(), None);
     loop {
         let voters = startup.voters().map(|voter| node.latest(voter.clone()));
-        for contact in voters.chain(node.contacts()).chain(startup.stand_ins().map(Contact::at)) {
+        let contacts = voters.chain(node.contacts()).chain(bystanders.iter().cloned());
+        for contact in contacts.chain(startup.stand_ins().map(Contact::at)) {
             if contact.id != me && asked.insert(contact.address.clone()) {
                 calls.push(async move { node.greet(&contact, Purpose::Standing(fence)).await });
             }
@@ -229,5 +274,10 @@ async fn operate(node: &Arc<Node>, newest: Membership) -> Result<Infallible, Fai
             }
         }
     };
-    tokio::select! { biased; end = report_leader => end, end = catch_up => end }
+    tokio::select! {
+        biased;
+        end = report_leader => end,
+        end = catch_up => end,
+        () = super::vacancy::watch(node) => unreachable!("it runs for ever"),
+    }
 }

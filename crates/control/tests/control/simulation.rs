@@ -104,8 +104,6 @@ async fn is_repaired(world: &World) -> bool {
     matches!(written, Ok(Ok(_)))
         && catalogue.voters.len() >= 3
         && catalogue.voters.iter().all(present)
-        // The third of three stays ready while it is cut off, even as it is losing its vote.
-        && (catalogue.voters.len() > 3 || catalogue.voters.iter().all(|&id| catalogue.is_alive(id)))
 }
 
 /// How an old disk comes back: as a rolled-back device, or as a copy, which shows.
@@ -232,41 +230,32 @@ fn nothing_confirmed_is_lost_when_old_disks_are_copies() {
     simulate_each(start..start + (end - start).div_ceil(2), SimDisk::copy);
 }
 
-/// A voter that stays down loses its vote. From then on, a wipe of one of the other two needs an operator.
+/// A voter that stays down loses its vote, so the wiped one may be half of the voters.
 #[test]
-fn a_wipe_while_another_voter_is_down_loses_nothing() {
-    let needs_operator = |down_ms: u64| {
+fn a_wipe_while_another_voter_is_down_loses_nothing_and_needs_no_operator() {
+    for down_ms in (0..3900).step_by(500).chain((3900..4700).step_by(5)).chain(8000..8016) {
         on_virtual_clock(down_ms, async {
             let world = World::new(down_ms, &[0, 1, 2]).await;
             let first = world.leader().unwrap();
             let (leader, away) = (world.get(first).unwrap(), (first + 1) % 3);
             let away_id = world.get(away).unwrap().id();
+            // Slow writes let the wipe fall between the two steps of a change of voters.
+            world.disk_delay_ms.store(40, Relaxed);
             world.isolate(away);
             leader.until(|catalogue| (!catalogue.is_alive(away_id)).then_some(())).await;
             let trace = leader.propose(create("kept")).await.unwrap().trace();
             sleep(ms(down_ms)).await;
-            (0..3).for_each(|index| world.kill(index, SimDisk::restart));
-            let other = (first + 2) % 3;
-            let (wiped, left) = [(first, other), (other, first)][world.dice.below(2) as usize];
-            world.wipe(wiped);
+            let restarted = (0..3).filter(|_| world.dice.below(3) > 0);
+            restarted.for_each(|index| world.kill(index, SimDisk::restart));
+            world.wipe([first, (first + 2) % 3][world.dice.below(2) as usize]);
             world.network.heal();
             world.all_join.store(true, Relaxed);
             world.start_all();
-            sleep(ms(30_000)).await;
-            let refusal = world.get(left).unwrap().check_ready().err();
-            if let Some(refusal) = &refusal {
-                assert!(refusal.cure.as_ref().unwrap().contains("cluster recover"), "{refusal}");
-                world.recover(0..3).await.unwrap();
-            }
             world.settle().await;
             let last = world.get(0).unwrap().read().await.unwrap();
             assert_eq!(last.trace_named("kept").map(|it| it.id), Some(trace));
-            refusal.is_some()
-        })
-    };
-    let outcomes = Vec::from_iter((0..6000).step_by(250).map(|it| (it, needs_operator(it))));
-    assert!(outcomes.iter().all(|&(down_ms, waits)| down_ms > 3000 || !waits), "{outcomes:?}");
-    assert!(outcomes.iter().any(|&(_, waits)| waits));
+        });
+    }
 }
 
 fn simulate_each(seeds: Range<u64>, old: Old) {

@@ -229,3 +229,37 @@ fn a_voter_that_has_lost_its_whole_log_returns_under_another_id() {
         assert!(has(world, 1, "kept").await && !world.newest().voters.contains(&id));
     });
 }
+
+#[test]
+fn voters_that_were_rolled_back_together_go_on_from_a_server_that_knows_better() {
+    on_each_seed(&[0, 1, 2, 3, 4, 5], async |world| {
+        let voters = world.newest().voters.clone();
+        let voters = Vec::from_iter(voters.iter().map(|&id| world.index_of(id).unwrap()));
+        let devices = Vec::from_iter(voters.iter().map(|&index| world.disk(index).snapshot()));
+        commit(world, 0, "kept").await;
+        world.settle().await;
+        voters.iter().zip(devices).for_each(|(&index, device)| world.kill(index, |_| device));
+        world.start_all();
+        assert_waiting(world, &voters, "cluster recover").await;
+        world.recover(voters).await.unwrap();
+        world.settle().await;
+        assert!(has(world, 0, "kept").await);
+    });
+}
+
+#[test]
+fn one_voter_that_was_not_rolled_back_brings_all_others_up_to_date() {
+    for machines in [&[0, 1, 2][..], &[0, 1, 2, 3, 4]] {
+        on_each_seed(machines, async |world| {
+            let devices =
+                Vec::from_iter((1..world.size()).map(|index| world.disk(index).snapshot()));
+            commit(world, 0, "kept").await;
+            world.settle().await;
+            kill_all(world);
+            (1..).zip(devices).for_each(|(index, device)| world.kill(index, |_| device));
+            world.start_all();
+            world.settle().await;
+            assert!(has(world, 1, "kept").await);
+        });
+    }
+}
