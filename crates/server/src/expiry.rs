@@ -9,7 +9,7 @@ use ripplecast_control::{Command, Time};
 use ripplecast_schedule::Backoff;
 use tokio::time::{Instant, sleep};
 
-use crate::{Server, across};
+use crate::{Server, across, upgrade};
 
 const PERIOD: Duration = Duration::from_secs(1);
 /// So that looking through a large catalogue takes a small part of one core.
@@ -72,6 +72,11 @@ async fn keep_expiring(server: Arc<Server>) {
 }
 
 async fn expire_events(server: &Arc<Server>, trace: TraceId) -> Result<(), ApiError> {
+    let entry = server.control.catalogue().trace(trace)?.clone();
+    if entry.summary.is_none() {
+        // Only this release's graph gives one, and a server that is alone rebuilds nothing unasked.
+        upgrade::start(server, &entry).await?;
+    }
     let summary = across::summary::ensure(server, trace).await?.blob;
     if !server.store.has_all_copies(&summary).await? {
         return Err(ApiError::unavailable("the trace's summary lacks a copy"));

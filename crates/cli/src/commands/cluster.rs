@@ -150,6 +150,7 @@ impl Cluster {
                         true => "It stops by itself once its data is safe on the others.",
                         false => "It leaves the list once its data is safe on the others.",
                     });
+                    text.line("`ripplecast cluster status` shows what it waits for.");
                 })
             }
             Action::Forget { servers, lost_packs: true } => {

@@ -170,6 +170,11 @@ fn found_if_needed(
         // If nothing was copied, there is no original that its tokens could be meant for.
         let is_copy = states.iter().any(|it| it.copy);
         let recovered = servers.recover(!is_copy);
+        // The others may have been electing a leader, whom a server on a moved folder then joins.
+        let is_ready = |url: &String| client.server_state(url).is_ok_and(|it| it.waiting.is_none());
+        if recovered.is_err() && soon(|| servers.servers().iter().any(is_ready)) {
+            return Ok(false);
+        }
         if is_copy && recovered.is_ok() {
             note("note: these folders are copies, so they go on as a new cluster with new tokens");
         }
@@ -181,6 +186,17 @@ fn found_if_needed(
         Err(error) if error.is_transient() => Ok(false),
         founded => Ok(founded.map(|_| true)?),
     }
+}
+
+fn soon(holds: impl Fn() -> bool) -> bool {
+    let begun = Instant::now();
+    while !holds() {
+        if begun.elapsed() > 2 * RUNNING_PATIENCE {
+            return false;
+        }
+        std::thread::sleep(PROBE_TIME);
+    }
+    true
 }
 
 fn cluster_url(layout: &Layout) -> String {

@@ -57,3 +57,13 @@ fn status_says_so_when_the_majority_is_gone() {
     assert_ne!(status["under_replicated"], 0);
     assert!(status["problems"][0].as_str().unwrap().contains("majority"), "{status}");
 }
+
+#[test]
+fn up_lets_one_moved_folder_join_the_others() {
+    let mut site = Site::cluster(3);
+    site.json("cluster down --dir cluster");
+    fs::rename(site.data(2), site.path("larger-disk")).unwrap();
+    std::os::unix::fs::symlink(site.path("larger-disk"), site.data(2)).unwrap();
+    site.up(3);
+    settled(&site, 3);
+}

@@ -1,10 +1,12 @@
 //! Expiry, pins and quotas.
 
+use std::process::Stdio;
+
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::private::{GENERATE, User};
-use crate::support::{Site, eventually};
+use crate::support::{Site, eventually, free_address};
 
 fn await_expiry(site: &Site, name: &str) {
     eventually("the events have expired", || {
@@ -124,4 +126,24 @@ fn a_traces_age_counts_from_its_jobs_end() {
     let end: ripplecast_api::Timestamp = serde_json::from_value(job["expires_at"].clone()).unwrap();
     // The job takes 5 s, and expiries are rounded up to 2 s.
     assert!(end.unix_ms() >= before_ms + 20_000, "{job}");
+}
+
+#[test]
+fn a_server_that_is_alone_expires_an_earlier_releases_traces_unasked() {
+    let (mut site, _) = crate::upgrade::stored("0.4.0", "home");
+    let (address, parent) = (free_address(), std::process::id());
+    let line = format!(
+        "serve --alone --data home/data --listen {address} --threads 1 --end-with-parent {parent}"
+    );
+    let mut server =
+        site.command(&line).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    site.cluster = Some(json!({ "url": format!("http://{address}"), "token": "" }));
+    let set = || site.command("retention --events 1s").output().unwrap().status.success();
+    eventually("the server is ready", set);
+    eventually("every trace that was built has expired", || {
+        let traces = site.json("traces")["traces"].take();
+        let has = |state| traces.as_array().unwrap().iter().any(|it| it["state"] == state);
+        has("expired") && !has("ready") && !has("building")
+    });
+    server.kill().and_then(|()| server.wait()).unwrap();
 }

@@ -150,6 +150,14 @@ impl Catalogue {
         Ok(())
     }
 
+    /// The servers that are down, if a drain waits for them to take a third copy.
+    pub fn awaited_by_drains(&self) -> impl Iterator<Item = &Arc<Member>> {
+        let wanted = self.domains_staying(|_| true).min(ripplecast_store::COPIES);
+        let waits =
+            self.domains_up() < wanted && self.members.values().any(|it| it.alive && it.draining);
+        self.members.values().filter(move |it| waits && !it.alive && !it.draining)
+    }
+
     fn domains_staying(&self, counts: impl Fn(&Member) -> bool) -> usize {
         let staying = self.members.values().filter(|it| !it.draining && counts(it));
         staying.map(|member| &member.domain).collect::<BTreeSet<_>>().len()

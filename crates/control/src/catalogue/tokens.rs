@@ -57,9 +57,19 @@ impl Catalogue {
     }
 
     /// The groups of all of a user's tokens that still work.
-    pub fn groups_of(&self, user: &str, now: Timestamp) -> Groups {
+    ///
+    /// Having no group means sharing with all others who have none, so it is never a guess.
+    pub fn groups_of(&self, user: &str, now: Timestamp) -> Result<Groups, ApiError> {
         let own = self.tokens.values().filter(|it| it.user == user && it.expired_by(now).is_none());
-        own.flat_map(|grant| grant.groups.names().to_vec()).collect()
+        let of_traces = self.traces.values().map(|trace| &trace.groups);
+        let mut all = self.tokens.values().map(|grant| &grant.groups).chain(of_traces);
+        if own.clone().next().is_none() && all.any(|groups| !groups.names().is_empty()) {
+            let cause = format!("{user} has no token that works, so their groups are not known");
+            return Err(
+                ApiError::conflict(cause).cure("give --group, or make their own token first")
+            );
+        }
+        Ok(own.flat_map(|grant| grant.groups.names().to_vec()).collect())
     }
 
     pub(super) fn issue_token(
@@ -101,4 +111,17 @@ impl Caller {
             None => Ok(()),
         }
     }
+}
+
+#[test]
+fn a_user_with_no_working_token_has_unknown_groups_where_there_are_any() {
+    let (mut catalogue, [before, end]) =
+        (Catalogue::default(), [1, 2].map(Timestamp::from_unix_ms));
+    assert_eq!(catalogue.groups_of("ana", before), Ok(Groups::default()));
+    let (groups, expires_at) = (Groups::from_iter(["ocean".to_owned()]), Some(end));
+    let grant =
+        Grant { groups: groups.clone(), expires_at, ..Caller::new("ana", Role::User).into() };
+    catalogue.issue_token(&Caller::admin(), [1; 32], grant, before).unwrap();
+    assert_eq!(catalogue.groups_of("ana", before), Ok(groups));
+    assert!(catalogue.groups_of("ana", end).is_err());
 }

@@ -348,3 +348,14 @@ fn a_server_that_was_alone_is_needed_until_its_data_has_been_counted_on_others()
     set_alive(&mut catalogue, A, false);
     assert!(catalogue.can_cover(&[]));
 }
+
+#[test]
+fn a_drain_that_waits_for_a_dead_server_names_it() {
+    for servers in [4, 5] {
+        let mut catalogue = cluster(servers);
+        cover(&mut catalogue);
+        assert_eq!(catalogue.awaited_by_drains().count(), 0);
+        drain(&mut catalogue, A).unwrap();
+        assert!(catalogue.awaited_by_drains().map(|it| it.id).eq((servers == 4).then_some(B)));
+    }
+}

@@ -27,6 +27,8 @@ const NO_MAJORITY: &str = "this server cannot reach a majority of the cluster's 
 const NEEDED: &str = "the servers that are down may hold the only copy of some data, so start them, \
     and `ripplecast cluster adopt` any that a recovery left out; \
     if their disks are gone for good, give that data up with";
+const DRAIN_WAITS: &str = "a drain waits for a third machine to take its copies, so start the servers \
+    that are down or add one; to go on with two copies, run";
 const LOST: &str = "chunks that are lost or damaged on every server";
 const LOST_CURE: &str =
     "if no disk with them can be brought back, delete those traces and import them again";
@@ -151,6 +153,7 @@ async fn status(
     let machines = catalogue.domains_up();
     let down = catalogue.members.values().filter(|member| !member.alive).count();
     let mismatch = server.net.mismatch().filter(|it| catalogue.has_address(&it.address));
+    let awaited = Vec::from_iter(catalogue.awaited_by_drains().map(|it| it.id.to_string()));
     let problems = [
         unready.or(mismatch.map(ApiError::from)).map(|error| error.to_string()),
         (!confirmed)
@@ -170,6 +173,8 @@ async fn status(
         }),
         (stored.reachable_chunks.is_some() && !needed.is_empty())
             .then(|| format!("{NEEDED} `ripplecast cluster forget {}`", needed.join(" "))),
+        (!awaited.is_empty())
+            .then(|| format!("{DRAIN_WAITS} `ripplecast cluster forget {}`", awaited.join(" "))),
         (!stored.with_lost_packs.is_empty())
             .then(|| StoreError::lost_packs(stored.with_lost_packs.iter().copied()).to_string()),
         catalogue.check_restored().err().map(|error| error.to_string()),

@@ -76,7 +76,7 @@ async fn make(
     let inherits_groups = request.upload.is_some() && request.groups.is_empty();
     let groups = match inherits_groups {
         true if user == by.user => by.groups.clone(),
-        true => server.control.read().await?.groups_of(&user, now.earliest),
+        true => server.control.read().await?.groups_of(&user, now.earliest)?,
         false => request.groups.into_iter().collect(),
     };
     let role = match (request.admin, request.upload) {
