@@ -32,5 +32,5 @@ The tests are `restores::each_restore_or_take_over_...` in `crates/control` and 
 from the folder is given twice, and only a clock or chance in the names after every start could prevent it. That would end `run-1`, `run-2`, on which
 the manual and its users' scripts rely. An earlier release's backup is likewise the same as its folder at an upgrade. Files that are unpacked over a folder might be told by their times, which was not tried.
 
-**Outcome,** by [one cluster id](one-cluster-id.md), which replaced the fixes and tests above. A file that is put back no longer matches its own birth, and an upgrade skips numbers too. Devices that are rolled back together are, bit for bit, a restart; the manual has that limit.
+**Outcome,** by [one cluster id](one-cluster-id.md), which replaced the fixes and tests above. A file that is put back no longer matches its own birth, and an upgrade skips numbers too. Devices that are rolled back together are [a bug of their own](bug-rolled-back-voters-forget.md).
 The test is `founding::a_home_that_is_rolled_back_...` in `crates/cli`.
