@@ -35,7 +35,7 @@ The test is `access::another_cluster_at_a_lost_address_...` in `crates/server`.
 At first a folder's first cluster kept the setup's token, and the folder noted that it was used. A read-only folder, or a copy made before its first use, has no such note, so two clusters shared a token.
 Now every founding makes a token of its own, which it prints and writes to `admin.token`. The setup's token works beside it only if the founder's folder was writable and unused.
 
-**A limit, and not fixed.** With copies of an unused folder, the setup's token still works in both clusters. A plain call with it is byte for byte one of either cluster's admin, and its reply names the cluster that answered.
-That does not help a change, which is carried out there, so the README's limits say it.
+**[Fixed later](bug-setup-token-works-in-two-clusters.md).** With copies of an unused folder, the setup's token still worked in both clusters. A plain call with it is byte for byte one of either cluster's admin, and its reply names the cluster that answered.
+That does not help a change, which is carried out there.
 Refusing that token everywhere was not chosen: it would break every client that was given `admin.token` before the servers started, as 0.4.0's manual has it.
 The test of both is `access::clusters_from_copies_of_an_unused_access_folder_refuse_each_others_tokens`.

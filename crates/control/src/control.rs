@@ -42,8 +42,8 @@ pub struct Settings {
     pub join: Vec<String>,
     /// It takes no peers, so it founds a cluster on an empty folder, and trusts its disk.
     pub is_alone: bool,
-    /// For such a cluster. See [`Catalogue::token_salt`].
-    pub token_salt: u64,
+    /// For such a cluster.
+    pub salter: crate::Salter,
     /// Whether its folder held packs as it started.
     pub has_packs: bool,
     /// Random bits, for the id of a cluster that this start is told to found.

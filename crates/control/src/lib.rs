@@ -33,7 +33,7 @@ mod transfer;
 pub use catalogue::*;
 pub use clock::{Clock, Time};
 pub use control::{Control, Ended, Settings};
-pub use founding::{Founded, Plan};
+pub use founding::{Founded, Plan, Salter};
 pub use identity::{ClusterId, FolderOrigin, Identity};
 pub use jobs::Attempt;
 pub use losses::LostChunks;

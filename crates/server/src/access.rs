@@ -1,8 +1,6 @@
 //! A cluster's secret and certificates, and the one call that makes them.
 //!
-//! A server listens beyond loopback only with all of them. The admin's first token is derived from
-//! the secret, so it works before the catalogue holds any. Each cluster that is founded salts it, so that
-//! its token works in no other. The unsalted one, from the setup, also works in a folder's first cluster.
+//! A server listens beyond loopback only with all of them.
 
 use std::fs::{DirBuilder, File};
 use std::io::{self, Write};
@@ -11,11 +9,13 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
-use ripplecast_api::{ApiError, hash_token};
+use ripplecast_api::ApiError;
 use ripplecast_control::ClusterId;
 use ripplecast_net::tcp::{PEER_NAME, Tls};
 
 use crate::Config;
+pub use crate::first_token::first_token;
+use crate::first_token::{UNUSED_FILE, salt_of, unused_mark};
 
 /// Every browser takes it, and P-384 would cost each connection several milliseconds more.
 static KEY_ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
@@ -34,8 +34,6 @@ pub const SECRET_FILE: &str = "cluster.secret";
 /// Held while the other files are written, and while a server reads them.
 const LOCK_FILE: &str = "setup.lock";
 const MIN_SECRET_BYTES: usize = 32;
-/// This bit of a cluster's salt is set if the setup's token may be another cluster's.
-const NO_SETUP_TOKEN: u64 = 1;
 
 #[derive(Clone)]
 pub(crate) struct Access {
@@ -43,7 +41,7 @@ pub(crate) struct Access {
     pub secret: String,
     pub tls: Option<Tls>,
     /// Where tokens are noted.
-    folder: Option<PathBuf>,
+    pub folder: Option<PathBuf>,
 }
 
 pub(crate) fn random() -> u64 {
@@ -95,50 +93,12 @@ impl Access {
         })
     }
 
+    pub fn with_secret(secret: String) -> Self {
+        Self { secret, tls: None, folder: None }
+    }
+
     pub fn is_open(&self) -> bool {
         self.secret.is_empty()
-    }
-
-    /// With no salt, it is the one that [`set_up`] gives at first.
-    pub fn admin_token(&self, salt: u64) -> String {
-        let key = blake3::derive_key("ripplecast admin token", self.secret.as_bytes());
-        match salt {
-            0 => blake3::Hash::from(key).to_hex().to_string(),
-            _ => format!("{salt:016x}-{}", blake3::keyed_hash(&key, &salt.to_le_bytes())),
-        }
-    }
-
-    /// Whether it is the admin's first token of some cluster with this secret.
-    pub fn is_an_admin_token(&self, token: &str) -> bool {
-        let salt = token.trim().split_once('-').and_then(|it| u64::from_str_radix(it.0, 16).ok());
-        !self.is_open() && hash_token(token) == hash_token(&self.admin_token(salt.unwrap_or(0)))
-    }
-
-    /// The tokens that the cluster with this salt takes for its first admin's.
-    pub fn admin_tokens(&self, salt: u64) -> impl Iterator<Item = String> {
-        let of_setup = (salt & NO_SETUP_TOKEN == 0).then_some(0);
-        [salt].into_iter().chain(of_setup).map(|salt| self.admin_token(salt))
-    }
-
-    /// For a cluster that is about to be founded. A folder that cannot be written cannot show that it is unused.
-    pub fn next_token_salt(&self, has_predecessor: bool) -> u64 {
-        let Some(folder) = &self.folder else { return 0 };
-        let is_writable = rustix::fs::access(folder, rustix::fs::Access::WRITE_OK).is_ok();
-        let is_first = is_writable && !has_predecessor && !self.is_used();
-        if is_first { random() & !NO_SETUP_TOKEN } else { random() | NO_SETUP_TOKEN }
-    }
-
-    /// For a server that is alone. It prints no token, so it keeps the setup's if that is still free.
-    pub fn lone_token_salt(&self) -> u64 {
-        if self.is_used() { self.next_token_salt(false) } else { 0 }
-    }
-
-    fn is_used(&self) -> bool {
-        let is_noted = |file: std::fs::DirEntry| {
-            let name = file.file_name().to_string_lossy().into_owned();
-            name.starts_with("admin.") && name.ends_with(".token") && name != ADMIN_TOKEN_FILE
-        };
-        self.folder.iter().flat_map(|it| it.read_dir()).flatten().flatten().any(is_noted)
     }
 
     pub fn note_token(&self, cluster: ClusterId, salt: u64) -> io::Result<()> {
@@ -238,13 +198,16 @@ pub fn set_up(folder: &Path, hosts: &[String]) -> Result<String, ApiError> {
         let mut options = File::options();
         let lock = options.append(true).create(true).mode(0o600).open(folder.join(LOCK_FILE))?;
         lock.lock()?;
+        let earlier = read_if_present(folder, ADMIN_TOKEN_FILE)?;
         if is_absent(folder, SECRET_FILE)? {
             write(folder, SECRET_FILE, &random_text())?;
+            if earlier.is_none() {
+                write(folder, UNUSED_FILE, &unused_mark(folder)?)?;
+            }
         }
-        let access = Access { secret: read_secret(folder)?, tls: None, folder: None };
-        let earlier =
-            read_if_present(folder, ADMIN_TOKEN_FILE)?.filter(|it| access.is_an_admin_token(it));
-        let token = earlier.map_or_else(|| access.admin_token(0), |it| it.trim().to_owned());
+        // A cluster keeps its salt when the secret changes.
+        let salt = earlier.as_deref().map_or(0, salt_of);
+        let token = Access::with_secret(read_secret(folder)?).admin_token(salt);
         write(folder, ADMIN_TOKEN_FILE, &token)?;
         if !hosts.is_empty() {
             certify(folder, &add_hosts(folder, hosts)?)?;

@@ -119,7 +119,7 @@ async fn identify(server: &Server, parts: &Parts) -> Result<Caller, ApiError> {
     readiness?;
     if is_admins {
         return Err(Caller::unknown("this is the admin's token of another cluster").cure(
-            "use the one that `cluster init` or `recover` printed; the servers' access folder has it",
+            format!("if you mean this one, `ripplecast access first-token {salt:x} --dir ACCESS` prints its own"),
         ));
     }
     match server.control.catalogue().caller(hash, server.control.time().earliest) {

@@ -14,6 +14,7 @@ mod config;
 mod context;
 mod dispatch;
 mod expiry;
+mod first_token;
 mod folder;
 mod hot;
 pub mod http;

@@ -274,7 +274,7 @@ fn settings(config: &Config, address: &str, access: &Access) -> Result<Settings,
         zone: config.zone.clone(),
         join: config.join.iter().map(|it| plain_address(it)).collect::<Result<_, _>>()?,
         is_alone: config.alone,
-        token_salt: if config.alone { access.lone_token_salt() } else { 0 },
+        salter: access.salter(false),
         entropy: u128::from(random()) << 64 | u128::from(random()),
         snapshot_every: SNAPSHOT_EVERY,
         ..Settings::default()

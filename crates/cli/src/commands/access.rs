@@ -1,4 +1,4 @@
-//! `access setup`, `token` and `revoke`.
+//! `access setup`, `first-token`, `token` and `revoke`.
 
 use std::path::{Path, PathBuf};
 
@@ -36,6 +36,14 @@ enum Action {
         #[arg(long, required = true, value_delimiter = ',', num_args = 1..)]
         hosts: Vec<String>,
     },
+    /// Print a cluster's first admin token, where its servers could not write it for you
+    FirstToken {
+        /// From a server's refusal of the token that `access setup` printed
+        salt: String,
+        /// The servers' access folder, or a copy
+        #[arg(long)]
+        dir: PathBuf,
+    },
     /// Make a token and print it
     Token {
         /// Who will own what the token makes [default: you]
@@ -66,6 +74,10 @@ impl Access {
     pub fn execute(self, output: Output) -> anyhow::Result<()> {
         match self.action {
             Action::Setup { dir, hosts } => set_up(&std::path::absolute(dir)?, &hosts, output),
+            Action::FirstToken { salt, dir } => {
+                let token = access::first_token(&dir, &salt)?;
+                output.show(&json!({ "token": token }), |text, _| text.line(&token))
+            }
             Action::Token { user, admin, upload, groups, expires } => {
                 let request = TokenRequest { user, admin, upload, groups, expires };
                 let made: Token = Session::open()?.client.post("/v1/tokens", &request)?;

@@ -29,13 +29,28 @@ use crate::{Catalogue, Command, Control, Entrant, records};
 /// Long enough to send the largest catalogue.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// Draws a [`Catalogue::token_salt`]. That may use something up, so it waits until the founders have agreed.
+#[derive(Clone)]
+pub struct Salter(pub Arc<dyn Fn() -> u64 + Send + Sync>);
+
+impl Default for Salter {
+    fn default() -> Self {
+        Self(Arc::new(|| 0))
+    }
+}
+
+impl std::fmt::Debug for Salter {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Salter")
+    }
+}
+
 /// What an operator asks for.
 #[derive(Clone, Debug, Default)]
 pub struct Plan {
     /// The server that gets the call takes part in any case.
     pub addresses: Vec<String>,
-    /// See [`Catalogue::token_salt`].
-    pub token_salt: u64,
+    pub salter: Salter,
     /// Whether the tokens of the earlier cluster go on working.
     pub keeps_tokens: bool,
     /// The backup that an empty cluster is to wait for.
@@ -122,7 +137,7 @@ impl Node {
             return Err(ApiError::conflict(format!("two servers say that they are at {twice}"))
                 .cure("give each its own --advertise"));
         }
-        let Plan { token_salt, keeps_tokens, .. } = *plan;
+        let (token_salt, keeps_tokens) = (plan.salter.0(), plan.keeps_tokens);
         let (unix_ms, roll) = (self.unix_ms(), self.dice.roll());
         catalogue.refound(Founding { founders, token_salt, keeps_tokens, unix_ms, roll })?;
         let none = BTreeSet::new();
@@ -233,7 +248,7 @@ pub(crate) async fn found_alone_if_empty(node: &Arc<Node>) -> Result<bool, ApiEr
     if !node.log.is_empty() {
         return Ok(false);
     }
-    let plan = Plan { token_salt: node.settings.token_salt, ..Plan::default() };
+    let plan = Plan { salter: node.settings.salter.clone(), ..Plan::default() };
     let mut first = Catalogue::default();
     let cluster = node.begin(&mut first, vec![node.entrant().await], &plan)?;
     orders::take_charter(node, cluster, Vec::new(), Some(first)).await?;

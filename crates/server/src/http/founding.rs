@@ -130,10 +130,9 @@ impl Server {
                     "this server has restarted or changed its cluster since the call was made";
                 return Err(ApiError::conflict(cause).cure("make it again, if it is still wanted"));
             }
-            let token_salt = self.access.next_token_salt(recovers);
             let plan = Plan {
                 addresses,
-                token_salt,
+                salter: self.access.salter(recovers),
                 keeps_tokens: recovers && request.keep_tokens,
                 restores,
             };

@@ -327,7 +327,8 @@ async fn clusters_from_copies_of_an_unused_access_folder_refuse_each_others_toke
     std::fs::remove_dir_all(&keys[2]).unwrap();
     unwritable.clone().init(Vec::new()).await.unwrap();
     unwritable.ready().await;
-    let servers = [start(config(0)).await, start(config(1)).await, unwritable];
+    let of_copy = start(config(1)).await;
+    let servers = [start(config(0)).await, of_copy, unwritable];
     block_in_place(|| {
         for (at, server) in servers.iter().enumerate() {
             let id = server.control.cluster().unwrap().to_string();
@@ -335,10 +336,14 @@ async fn clusters_from_copies_of_an_unused_access_folder_refuse_each_others_toke
                 let status = if other == at { 200 } else { 401 };
                 assert_eq!(plain_reply(server, &owner.admin_token()), (status, id.clone()));
             }
-            // Either copy's admin may send this very call, so the reply says whose it is.
-            assert_eq!(plain_reply(server, &of_setup), (if at < 2 { 200 } else { 401 }, id));
+            // Only the cluster of the original folder takes it.
+            assert_eq!(plain_reply(server, &of_setup), (if at == 0 { 200 } else { 401 }, id));
         }
     });
+    let client = Client::new(&ClientConfig::new(servers[2].url(), Some(of_setup))).unwrap();
+    let cure = block_in_place(|| client.traces()).unwrap_err().cure.unwrap();
+    let salt = cure.split(' ').skip_while(|&word| word != "first-token").nth(1).unwrap();
+    assert_eq!(access::first_token(&keys[0], salt), Ok(servers[2].admin_token()));
     for (keys, server) in keys.iter().zip(&servers).take(2) {
         let noted = std::fs::read_to_string(keys.join(access::ADMIN_TOKEN_FILE)).unwrap();
         assert_eq!(noted.trim(), server.admin_token());
@@ -346,4 +351,27 @@ async fn clusters_from_copies_of_an_unused_access_folder_refuse_each_others_toke
     for server in servers {
         server.stop().await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_setup_of_a_new_secret_gives_the_clusters_own_token() {
+    let folder = tempfile::tempdir().unwrap();
+    let keys = folder.path().join("access");
+    access::set_up(&keys, &[]).unwrap();
+    let config =
+        || Config { access: Some(keys.clone()), alone: true, ..member(folder.path(), 0, None) };
+    let server = Server::start(config()).await.unwrap();
+    server.ready().await;
+    let (cluster, old) = (server.control.cluster().unwrap().to_string(), server.admin_token());
+    while !keys.join(format!("admin.{cluster}.token")).exists() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    server.stop().await;
+
+    std::fs::remove_file(keys.join(access::SECRET_FILE)).unwrap();
+    let new = access::set_up(&keys, &[]).unwrap();
+    let server = Server::start(config()).await.unwrap();
+    server.ready().await;
+    assert!(new != old && new == server.admin_token());
+    server.stop().await;
 }
