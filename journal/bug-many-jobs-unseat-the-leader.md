@@ -1,14 +1,35 @@
-# Many running jobs leave a large cluster without a leader (open)
+# Many jobs left a cluster without a leader (closed on one machine, and untried on 300)
 
-`benches/watching.py --jobs 200` starts its jobs within 10 s. On 300 one-core servers it failed in both tries, and most faults were never named.
+**Found by** `benches/watching.py --jobs 200` on 300 one-core servers. A tester of overload (a model) that had not written the code then showed two ways to the same symptom on one machine.
+
+**How it showed.** The bench starts its jobs within 10 s, and failed in both tries.
 
 | Commit | Ranks | Clients were given | What happened |
 |---|---|---|---|
 | 27020256 | 720,000 | The five voters | Elections began after 12 s, and there were 24. Sixty jobs never opened their traces. The cluster answered again once the load had ended |
 | 00872b96 | 360,000 | Other servers | Uploads ended with "cannot reach a majority" |
 
-**Cause.** Not traced. By reading, the voters get too much: each job looks up each copyset in a call of its own, a failed lookup is kept, and each snapshot asks every server.
-
 **Tried,** between the two: no snapshot before a job's first chunk, paced reads of the catalogue, and lookups on a collector. That was not enough.
 
-**Expected failure.** None. One machine has not shown it.
+**Causes** on one machine. Neither is proved to be the one on 300.
+
+- Once the leader took over 0.25 s, every open call pinged every voter. Each call also had its own read at the leader, and those that gave up came back with another. So the slower the voters were, the more they got.
+- Builds entered the queue without limit, and each commit sorted the whole queue three times, on the thread that answers heartbeats.
+
+**Fix.**
+
+- A server has one task that reads and one that listens for the voters (`control/src/touch.rs`). Calls only wait for their outcomes. At most 16 of its clients' changes are with the leader, abandoned ones included.
+- The catalogue keeps each user's jobs of each size in a line (`catalogue/lines.rs`), and admission looks only at the heads. So a commit's work grows with the users who wait, and not with their jobs. A submit still counts the queue once.
+- While 1,000 traces wait for their build or first run, or 800 of one user, new traces are refused with a time to retry. A seal is never refused, since the trace may be a job's only record.
+
+**Measured,** once each, with a debug build on a machine that was busy with other work.
+
+| Load | Outcome |
+|---|---|
+| 70 servers hold 12,800 waiting calls. The five voters share a third of a core, and stand still for 0.6 s | No election, and 90 of 90 uploads opened. The others sent 655 frames a second after the pause, and 675 before |
+| The same, for 2.5 s | One election. Every waiting call got 503 once. 37 of 40 uploads opened in the next 20 s, and all 50 after that |
+| 200 clients try to upload and seal 8,000 tiny traces on three servers | No election. At most 987 jobs were seen in the queue, the other traces were refused with 429, and all 999 that were taken were built |
+
+**Tests.** `scenarios::load`, `catalogue::new_traces_are_refused_...` and `catalogue::admission_from_the_heads_...` in `crates/control`.
+
+**Cost.** A read that finds another under way waits for that one first, so it takes up to two round trips. Jobs of one user and size no longer pass each other where only the later one counts as small. Neither was timed.
