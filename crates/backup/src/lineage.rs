@@ -2,7 +2,7 @@
 //!
 //! It must have given out the ids of the latest backup, which its servers check. But uploads, pins and
 //! seals take no id. So it must also be that backup's cluster, or have been restored from that
-//! backup, or have been recovered from that cluster with all the chunks of its open traces.
+//! backup, or have been recovered from that cluster with all its chunks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -55,12 +55,12 @@ impl Previous {
         let is_heir = cluster == plan.cluster
             || source == Some(self.id)
             || (has_same_source || cluster.is_empty())
-                && self.open_traces_are_in(client, repository, plan)?;
+                && self.chunks_are_in(client, repository, plan)?;
         is_heir.then_some(()).ok_or_else(another_cluster)
     }
 
-    /// Whether the cluster has each chunk of the traces that were open, unless it has deleted them.
-    fn open_traces_are_in(
+    /// Whether the cluster has each of its chunks, unless it has deleted their trace.
+    fn chunks_are_in(
         &self,
         client: &Client,
         repository: &Repository,
@@ -68,9 +68,18 @@ impl Previous {
     ) -> Result<bool, ApiError> {
         let shelf = Arc::new(Shelf::list(repository, BTreeSet::new())?);
         let backup = Backup::on(shelf, self.id, self.manifest.clone());
-        let held = BTreeMap::from_iter(plan.holdings.iter().map(|it| (&it.owner, it)));
-        for page in self.manifest.pages.iter().filter(|page| page.mark.is_none()) {
-            let Some(holding) = held.get(&page.owner) else { continue };
+        let held = BTreeMap::from_iter(plan.holdings.iter().map(|it| (&*it.owner, it)));
+        // Only sealed traces are archived.
+        let is_open = |owner| held.get(owner).is_some_and(|it| it.pages.contains(&None));
+        if self.manifest.archives.iter().flat_map(|it| it.owners()).any(is_open) {
+            return Ok(false);
+        }
+        for page in self.manifest.pages.iter().filter(|page| page.owner.starts_with("trace")) {
+            let Some(holding) = held.get(&*page.owner) else { continue };
+            let mark = holding.pages.get(page.number as usize).copied().flatten();
+            if mark.is_some() && mark == page.mark.map(|Hex(hash)| hash.0) {
+                continue;
+            }
             let listed = list_page(client, &page.owner, page.number);
             let listed = listed.map_err(|error| crate::take::not_copied(holding, error))?;
             let (listed, index) = (BTreeSet::from_iter(listed), backup.index(page)?);

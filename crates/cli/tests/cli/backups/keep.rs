@@ -131,3 +131,21 @@ fn check_fails_on_a_backup_whose_hashes_hold_but_which_lacks_a_result() {
     std::fs::write(path.with_file_name(name), manifest.to_string()).unwrap();
     assert!(home.error("backup backups --check").contains("lacks data of run-2"));
 }
+
+#[test]
+fn a_copy_from_before_a_trace_was_sealed_is_refused_the_url() {
+    let (mut site, mut trial) = (Site::cluster(2), Site::embedded());
+    let trace = open(&site.client(), "job", 1);
+    site.json("cluster down --dir cluster");
+    copy(&site.path("cluster"), &trial.path("cluster"));
+    site.up(2);
+    // Its build fails, so no run takes an id.
+    upload(&site.client(), trace, [chunk(0, 0, 100)]).unwrap();
+    let seal = format!("/v1/uploads/{trace}/seal");
+    site.client().post::<Value>(&seal, &json!({ "cut": true })).unwrap();
+    site.json("backup backups");
+    site.json("cluster down --dir cluster");
+    trial.up(2);
+    let refusal = trial.error(&format!("backup {} --keep 1", site.path("backups").display()));
+    assert!(refusal.contains("later state"), "{refusal}");
+}
