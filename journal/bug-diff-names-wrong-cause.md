@@ -15,7 +15,7 @@ The tests are in `cli/tests/cli/like_work.rs`. The tester's scripts showed the f
 
 ## Open
 
-On the judge's fresh pairs 61000000..61000199, 152 of 163 with changes have 90% on the right causes, before these fixes and after. None of 37 clean pairs has a finding.
+On the judge's fresh pairs 61000000..61000199, 152 of 163 with changes have 90% on the right causes, before these fixes and after. None of 37 clean pairs has a finding. On 62000000..62000299 it is 227 of 251, and none of 49. The misses of the first range are:
 
 | Misses | What `diff` says |
 |---:|---|

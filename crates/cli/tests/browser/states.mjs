@@ -1,6 +1,7 @@
 // The pages are true of every step group, and of every state of a trace. tests/cli/web.rs runs this on an empty home.
 
 import assert from 'node:assert/strict';
+import { execFileSync } from 'node:child_process';
 import { test } from 'node:test';
 import { command } from './browser.mjs';
 import { importGroups, open, page, press, region, text, tip, withReplies } from './reader.mjs';
@@ -10,6 +11,20 @@ await importGroups('pair', [
   { ranks: [6, 7], steps: 10, workNs: () => 7e6 },
 ]);
 await importGroups('late', [{ ranks: [0, 1, 2, 3], steps: 13, workNs: (rank, step) => (step === 8 && rank < 2 ? 100e6 + rank * 200e6 : 2e6) }]);
+
+test('a sweep shows each value for a second step group, and in the lists of runs', async () => {
+  const { run } = await command('run pair --slow-compute rank=6..7 --sweep slow-compute.by=10%,50%');
+  for (const group of ['', '?group=1']) {
+    await open(`/runs/${run}${group}`);
+    assert.match(await text(region('Result')), /6\.\.7[^.]* would take 7\.701 ms to 10\.50 ms instead of 7\.001 ms/);
+  }
+  assert.match(await text(page.getByRole('row', { name: /^50%/ })), /10\.50 ms \+49\.99%/);
+  await page.locator('#step-chart').focus();
+  assert.match(await tip('step-chart'), /50%: 10\.50 ms/);
+  await open('/runs');
+  assert.match(await text(page.getByRole('row', { name: run })), /\+10\.00% to \+49\.99%/);
+  assert.match(`${execFileSync(process.env.RIPPLECAST, ['runs'])}`, /whole run \+10\.00% to \+49\.99%/);
+});
 
 test('a map of nodes has only those of its step group', async () => {
   await open('/runs/pair?group=1&by=node');

@@ -200,7 +200,7 @@ struct Joined {
     outline: Outline,
     /// Of every variant, and then of the ends of their ranges.
     figures: Vec<Figures>,
-    /// An encoded `Vec<Vec<Nanos>>` with the variants' step durations.
+    /// An encoded `Vec<Vec<Nanos>>` with the variants' step durations, one group after the other.
     steps: Vec<u8>,
     /// The most in any variant.
     unqueued_sends: u64,
@@ -229,6 +229,8 @@ impl Joined {
                 let outline = Outline::join_parts(model, parts).map_err(failure)?;
                 let steps = Vec::from_iter(outline.step_durations(model.plan().main_group()));
                 if all.figures.len() < count {
+                    let groups = model.plan().groups.iter();
+                    let steps = Vec::from_iter(groups.flat_map(|it| outline.step_durations(it)));
                     all.steps =
                         postcard::to_extend(&steps, all.steps).map_err(ApiError::internal)?;
                 }
