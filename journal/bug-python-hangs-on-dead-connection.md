@@ -10,4 +10,4 @@
 
 **Test.** `test_a_call_whose_connection_alone_is_silent_is_repeated`.
 
-**Cost.** An answer that takes over 300 s is asked for again.
+**Cost.** An answer that takes over 300 s is asked for again, and then has an hour.

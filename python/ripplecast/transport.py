@@ -25,8 +25,8 @@ _Take = Callable[[HTTPResponse, str], None]
 QUIET_S = 1.5
 PROBE_S = 2.5
 RETRY_S = 0.3
-# Ends a call whose own connection alone has died.
-SOCKET_S = 300
+# Ends a call whose own connection alone has died. Its repeats allow for a very long answer.
+SOCKET_S, LATER_SOCKET_S = 300, 3600
 # They date a call, and keep it within one cluster.
 VERSION, CLUSTER, SERVERS = "Ripplecast-Version", "Ripplecast-Cluster", "Ripplecast-Servers"
 MOST_SERVERS = 32
@@ -114,7 +114,7 @@ class Transport:
         }
         target = f"{path}?{urlencode(given, doseq=True)}" if given else path
         deadline = None
-        while failures := self._round(target, body, take):
+        while failures := self._round(target, body, take, LATER_SOCKET_S if deadline else SOCKET_S):
             # What a server said explains more than another's silence.
             said = [failure for failure in failures if isinstance(failure, Error)]
             cure = "check RIPPLECAST_URL and RIPPLECAST_CA, and that the cluster is up"
@@ -135,13 +135,15 @@ class Transport:
                 raise error
             time.sleep(pause_s)
 
-    def _round(self, target: str, body: str | None, take: _Take) -> list[Exception]:
+    def _round(
+        self, target: str, body: str | None, take: _Take, silence_s: float
+    ) -> list[Exception]:
         """Gives each server's passing failure, or nothing once one has answered."""
         servers = self._servers
         failures: list[Exception] = []
         for at, server in enumerate(servers):
             try:
-                self._attempt(server, target, body, take)
+                self._attempt(server, target, body, take, silence_s)
             except Error as error:
                 if error.retry_after_s is None and error.kind != "unauthenticated":
                     raise
@@ -155,10 +157,13 @@ class Transport:
                 return []
         return failures
 
-    def _attempt(self, server: str, target: str, body: str | None, take: _Take) -> None:
+    def _attempt(
+        self, server: str, target: str, body: str | None, take: _Take, silence_s: float
+    ) -> None:
         meant, mark = self.cluster, uuid.uuid4().hex
         headers = self._headers | {END: mark} | ({CLUSTER: meant} if meant else {})
         with closing(self._connect(server)) as connection, self._watched(server, connection.sock):
+            connection.sock.settimeout(silence_s)
             method = "GET" if body is None else "POST"
             connection.request(method, urlsplit(server).path + target, body, headers)
             reply = connection.getresponse()
@@ -173,7 +178,7 @@ class Transport:
                 return take(reply, mark)
             failure = _failure(reply.status, reply.read())
         if reply.status == 503 and own and own != meant and self._settle_on(server, own):
-            return self._attempt(server, target, body, take)
+            return self._attempt(server, target, body, take, silence_s)
         raise failure
 
     def _settle_on(self, server: str, own: str) -> bool:
@@ -216,7 +221,6 @@ class Transport:
                     with suppress(OSError):
                         connected.shutdown(socket.SHUT_RDWR)
 
-        connected.settimeout(SOCKET_S)
         threading.Thread(target=watch, daemon=True).start()
         try:
             yield

@@ -181,7 +181,13 @@ impl Communicator {
             stretch.get(rank).map_or(0, |it| it.count)
         };
         let total = |rank| stretches.values().map(|stretch| count(stretch, rank)).sum::<u64>();
+        // Where only some members switch tracing off, their stretches are not the same ones.
+        let is_even = |stretch: &FxHashMap<RankId, Calls>| {
+            stretch.values().all(|calls| calls.count == count(stretch, &self.members[0]))
+        };
+        let are_shared = stretches.values().all(|stretch| stretch.len() == self.members.len());
         let lacks_none = (has_start || cut_at_ns.is_none())
+            && (!are_shared || stretches.values().all(is_even))
             && self.members.iter().all(|rank| total(rank) == total(&self.members[0]));
         let mut made = vec![0; self.members.len()];
         for (&number, stretch) in &mut stretches {

@@ -132,6 +132,22 @@ fn wherever_a_trace_is_cut_each_collective_is_linked_to_those_of_its_own_step() 
 }
 
 #[test]
+fn a_cut_trace_is_lined_up_though_its_clocks_differ_by_turns() {
+    for skew in [3 * MS / 10, MS, 3 * MS] {
+        let (mut job, mut now) = (Job::default(), 0);
+        for step in 0..60 {
+            now += if step == 30 { 20 * MS } else { MS };
+            for rank in ALL {
+                let start = now + i64::from(rank / 2) * skew;
+                job.collective(rank, "Allreduce", [start, start + 9_000], [8, 8], false);
+            }
+        }
+        let trace = job.import(&ALL, Some(0), now + 9 * MS).unwrap();
+        assert!(!has_warning(&trace, "pairing"), "{skew}");
+    }
+}
+
+#[test]
 fn a_member_that_draws_away_in_a_cut_trace_is_not_paired_by_guess() {
     let mut job = Job::default();
     for (step, rank) in (0..100).flat_map(|step| ALL.map(|rank| (step, rank))) {

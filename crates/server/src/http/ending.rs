@@ -5,8 +5,8 @@ use std::mem::replace;
 
 use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::Request;
-use axum::http::Method;
-use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE, VARY};
+use axum::http::{HeaderValue, Method};
 use axum::middleware::Next;
 use axum::response::Response;
 use futures::{StreamExt, stream};
@@ -29,6 +29,7 @@ pub(super) async fn mark(request: Request, next: Next) -> Response {
         None => reply.headers_mut().remove(CONTENT_LENGTH),
     };
     reply.headers_mut().insert(END_HEADER, mark);
+    reply.headers_mut().append(VARY, HeaderValue::from_static(END_HEADER));
     reply.map(|body| {
         let mut has_failed = false;
         let pieces = body.into_data_stream().chain(stream::iter([Ok(end)]));
