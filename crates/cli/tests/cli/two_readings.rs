@@ -324,3 +324,20 @@ fn steps_or_stages_name_and_price_the_same_slow_rank() {
         assert!((int(&first["gain_ns"]) - 180 * MS).abs() < 9 * MS, "{first}");
     }
 }
+
+#[test]
+fn twelve_visits_in_a_row_stay_twelve_steps_and_an_import_does_not_pass_for_a_restepped_one() {
+    let site = Site::embedded();
+    let mut table = "rank,step,op,region,start_ns,end_ns\n".to_owned();
+    for (step, rank) in (1..=12).flat_map(|step| [(step, 0), (step, 1)]) {
+        let [start, middle, end] = [0, 900, 1000].map(|us| (step * 1000 + us) * 1000);
+        table += &format!("{rank},{step},compute,step/work,{start},{middle}\n");
+        table += &format!("{rank},{step},barrier,step/sync,{middle},{end}\n");
+    }
+    std::fs::write(site.path("t.csv"), table).unwrap();
+    site.json("import t.csv --name t");
+    assert_eq!(site.json("restep t --name visits --step-region step")["steps"], 12);
+    assert_eq!(site.json("import t.csv --name four --step-count 4")["steps"], 4);
+    assert!(site.error("import t.csv --name four").contains("another name"));
+    assert_eq!(site.json("traces four")["steps"], 4);
+}

@@ -15,7 +15,7 @@ use super::groups::MAX_GROUPS;
 use super::level::{self, Level};
 use super::marks::{KIND_COUNT, Marks};
 use super::period::{Cut, Period, RankPattern, Shape};
-use super::visits::Visits;
+use super::visits::{BY_MARKS, Visits};
 use crate::BuildError;
 
 const NAMED_COUNTS: usize = 5;
@@ -33,7 +33,7 @@ pub(crate) enum Seeker {
 pub(crate) struct Clues {
     pub(super) pattern: RankPattern,
     /// As in [`Visits::entered`].
-    visits: [u32; 2],
+    visits: [u32; 3],
 }
 
 impl Seeker {
@@ -50,7 +50,7 @@ impl Seeker {
             Self::Pattern(finder, _) => finder.read(body),
             Self::Region(visits) => {
                 visits.learn(body);
-                body.events().for_each(|event| _ = visits.push(event.region));
+                body.events().for_each(|event| _ = visits.push(event.region, event.step));
             }
         }
     }
@@ -58,7 +58,7 @@ impl Seeker {
     pub fn finish(self) -> Clues {
         match self {
             Self::Pattern(finder, wanted) => {
-                Clues { pattern: finder.finish(wanted), visits: [0; 2] }
+                Clues { pattern: finder.finish(wanted), visits: [0; 3] }
             }
             Self::Region(visits) => Clues { visits: visits.entered, ..Clues::default() },
         }
@@ -72,8 +72,8 @@ enum Way {
     Whole,
     /// So many periods make a step, after some that belong to start-up.
     Periods { cut: Cut, skipped: u32, each: u32 },
-    /// With or without the compute that leads up to the region.
-    Visits { lead_up: bool },
+    /// Counted in this one of the ways of [`Visits::entered`].
+    Visits(usize),
 }
 
 /// How every rank's events are cut into steps. The default gives none of them any.
@@ -135,12 +135,22 @@ impl Rule {
             ));
         }
         // A function that makes several calls is visited once, unless no other comes between.
-        let lead_up = most(1) > 1;
-        let way = |clues: &Clues| (Way::Visits { lead_up }, clues.visits[usize::from(lead_up)]);
+        let counted = [1, 0, BY_MARKS].into_iter().find(|&way| most(way) > 1).unwrap_or(0);
+        let way = |clues: &Clues| (Way::Visits(counted), clues.visits[counted]);
+        let mut description = format!("Each unbroken stay in {name} is a step.");
+        if counted == BY_MARKS {
+            description = format!(
+                "No event lies between two visits to {name}, so the trace's own marks divide the stay in it."
+            );
+        } else if most(BY_MARKS) > most(counted) {
+            let marked = count(most(BY_MARKS));
+            description +=
+                &format!(" If each step that the trace marks began a visit, there were {marked}.");
+        }
         Ok(Self {
             region: Some(name.to_owned()),
             ways: clues.iter().map(|clues| Some(way(clues))).collect(),
-            description: format!("Each unbroken stay in {name} is a step."),
+            description,
             ..Self::default()
         })
     }
@@ -413,11 +423,10 @@ impl Labeller {
         match self.way {
             Way::Whole => body.step.fill(step(Some(0))),
             // What lies between two visits belongs to the later one.
-            Way::Visits { lead_up } => {
+            Way::Visits(way) => {
                 self.visits.learn(body);
-                let way = usize::from(lead_up);
                 for (own, &shape) in body.step.iter_mut().zip(&body.shape) {
-                    let inside = self.visits.push(body.shapes[shape as usize].region)[way];
+                    let inside = self.visits.push(body.shapes[shape as usize].region, *own)[way];
                     *own = step(
                         self.visits.entered[way].checked_sub(1).map(|it| it + u32::from(!inside)),
                     );

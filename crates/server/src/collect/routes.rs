@@ -83,6 +83,13 @@ async fn create_upload(
             server.control.catalogue().trace(id)?.clone()
         }
     };
+    if forgets_steps && trace.steps.is_some() && trace.state != TraceState::Uploading {
+        let cause =
+            format!("the trace {:?} is sealed with steps that were chosen for it", trace.name);
+        return Err(ApiError::conflict(cause)
+            .cure("choose the same steps, or give another name")
+            .into());
+    }
     if trace.provenance.merged(&provenance) != trace.provenance {
         let command = Command::LabelTrace { by: by.clone(), trace: trace.id, provenance };
         server.control.propose(command).await?;
