@@ -6,7 +6,8 @@
 
 **Cause.** The times of different nodes were trusted to a hundredth of a turn.
 
-**Fix.** Where two members wait for each other, a shift counts if any one offset of their clocks makes all its pairs causal. If several do, the smallest offset decides, but only if it is at most half the next.
+**Fix.** Where two members wait for each other, a shift counts if any one offset of their clocks makes all its pairs causal. If several do, those remain in which the two leave most nearly in step, and then the smallest offset decides, if it is at most half the next.
+The offset alone was tried first, and failed at a skew of one whole turn.
 
 **Test.** `extrae::a_cut_trace_is_lined_up_though_its_clocks_differ_by_turns`.
 

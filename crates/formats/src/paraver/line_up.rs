@@ -57,6 +57,8 @@ pub(super) struct Fit {
     /// Whether the two were ever in one of these collectives together.
     pub has_met: bool,
     mean_gap_ns: i64,
+    /// How much the distance between their ends changes from pair to pair, in all. Members leave together.
+    wander_ns: i64,
     /// The most by which a call of the member, and one of the reference, ends before one that it waits for begins.
     too_early_ns: [Option<i64>; 2],
 }
@@ -70,6 +72,10 @@ fn fit(reference: Member, own: Member, lead: isize) -> Option<Fit> {
         return None;
     }
     let (mut gaps_ns, mut too_early_ns, mut has_met) = (0, [None; 2], false);
+    let apart = || pairs.clone().map(|(their, call)| call.end_ns - their.end_ns);
+    let changes =
+        apart().zip(apart().skip(1)).map(|(one, next)| one.saturating_sub(next).saturating_abs());
+    let wander_ns = changes.fold(0, i64::saturating_add);
     for (their, call) in pairs {
         if their.function != call.function || their.is_root && call.is_root {
             return None;
@@ -81,7 +87,13 @@ fn fit(reference: Member, own: Member, lead: isize) -> Option<Fit> {
             too_early_ns[1].max(their.too_early_ns(call, own.place < reference.place)),
         ];
     }
-    Some(Fit { lead, has_met, mean_gap_ns: (gaps_ns / count as i128) as i64, too_early_ns })
+    Some(Fit {
+        lead,
+        has_met,
+        mean_gap_ns: (gaps_ns / count as i128) as i64,
+        wander_ns,
+        too_early_ns,
+    })
 }
 
 /// None if the times leave it open.
@@ -99,6 +111,8 @@ pub(super) fn line_up(reference: Member, own: Member) -> Option<Fit> {
         (own_ns.saturating_add(their_ns) <= slack_ns).then_some((own_ns.max(their_ns).max(0), *fit))
     };
     let mut offsets = Vec::from_iter(fits.iter().filter_map(with_offset));
+    let least_ns = offsets.iter().map(|(_, fit)| fit.wander_ns).min().unwrap_or(0);
+    offsets.retain(|(_, fit)| fit.wander_ns / 4 <= least_ns.saturating_add(slack_ns));
     offsets.sort_by_key(|&(offset_ns, _)| offset_ns);
     if let Some(&(offset_ns, fit)) = offsets.first() {
         let is_clear = offsets.get(1).is_none_or(|next| offset_ns <= next.0 / 2);

@@ -136,10 +136,11 @@ fn a_cut_trace_is_lined_up_though_its_clocks_differ_by_turns() {
     for skew in [3 * MS / 10, MS, 3 * MS] {
         let (mut job, mut now) = (Job::default(), 0);
         for step in 0..60 {
-            now += if step == 30 { 20 * MS } else { MS };
+            let length = if step == 30 { 20 * MS } else { MS / 10 };
+            now += MS - MS / 10 + length;
             for rank in ALL {
-                let start = now + i64::from(rank / 2) * skew;
-                job.collective(rank, "Allreduce", [start, start + 9_000], [8, 8], false);
+                let end = now + i64::from(rank / 2) * skew;
+                job.collective(rank, "Allreduce", [end - length, end], [8, 8], false);
             }
         }
         let trace = job.import(&ALL, Some(0), now + 9 * MS).unwrap();

@@ -133,6 +133,11 @@ impl<'a> Source<'a> {
         Self::new(self.rank, self.reading, self.chunks)
     }
 
+    /// The steps that the trace marks in the last chunk, if a rule has taken them away.
+    pub(crate) fn erased_steps(&self) -> Option<&[Step]> {
+        Some(&self.labeller.as_ref()?.erased[..]).filter(|steps| !steps.is_empty())
+    }
+
     /// Goes on after the chunks up to `place`, unless its trim lies among those.
     pub(super) fn skip_to(&mut self, place: Place, labeller: Option<Labeller>) -> bool {
         (self.next_chunk, self.last_step) = (place.chunks, place.last_step);

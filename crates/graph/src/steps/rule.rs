@@ -45,12 +45,14 @@ impl Seeker {
         }
     }
 
-    pub fn read(&mut self, body: &ChunkBody) {
+    /// `marks` are the trace's own steps for these events, if a choice has set them aside.
+    pub fn read(&mut self, body: &ChunkBody, marks: Option<&[Step]>) {
         match self {
             Self::Pattern(finder, _) => finder.read(body),
             Self::Region(visits) => {
                 visits.learn(body);
-                body.events().for_each(|event| _ = visits.push(event.region, event.step));
+                let events = body.events().zip(marks.unwrap_or(&body.step));
+                events.for_each(|(event, &mark)| _ = visits.push(event.region, mark));
             }
         }
     }
@@ -253,8 +255,8 @@ impl Rule {
         let (way, steps) =
             self.ways.get(rank.index()).copied().flatten().unwrap_or((Way::Whole, 0));
         let visits = Visits::new(self.region.as_deref().unwrap_or_default());
-        let (marks, kind, recurrences, events) = Default::default();
-        Labeller { way, first: self.first, steps, visits, marks, kind, recurrences, events }
+        let (marks, kind, recurrences, events, erased) = Default::default();
+        Labeller { way, first: self.first, steps, visits, marks, kind, recurrences, events, erased }
     }
 }
 
@@ -388,6 +390,9 @@ pub(crate) struct Labeller {
     kind: Option<(usize, u64)>,
     recurrences: u32,
     events: u64,
+    /// While steps are still sought, those that the trace marks in the last chunk.
+    #[serde(skip)]
+    pub erased: Vec<Step>,
 }
 
 impl Labeller {
@@ -421,7 +426,12 @@ impl Labeller {
             index.filter(|&index| index < steps).map_or(Step::NONE, |index| Step(first + index))
         };
         match self.way {
-            Way::Whole => body.step.fill(step(Some(0))),
+            Way::Whole => {
+                if steps == 0 {
+                    self.erased.clone_from(&body.step);
+                }
+                body.step.fill(step(Some(0)));
+            }
             // What lies between two visits belongs to the later one.
             Way::Visits(way) => {
                 self.visits.learn(body);

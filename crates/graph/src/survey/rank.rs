@@ -179,7 +179,7 @@ impl<'a> Surveyor<'a> {
             if body.step.iter().fold(false, |any, &step| any | (step != Step::NONE)) {
                 return Ok(None);
             }
-            seeker.read(&body);
+            seeker.read(&body, source.erased_steps());
             if self.spec.reading.is_running {
                 self.rank.computed_at_ns =
                     crate::steps::computed_at_ns(&body).or(self.rank.computed_at_ns);
