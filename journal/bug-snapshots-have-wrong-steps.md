@@ -6,9 +6,10 @@
 |---|---|---|
 | With `--step-count 80`, snapshots and killed jobs were refused, or cut into 80 pieces | The whole job's count was applied to a part | `graph/src/steps/unfinished.rs`: in a part, the count only rules out loops that have come more often. In `restep` it still means the events at hand |
 | `restep SNAPSHOT --first-step 1000` counted from 1 | Its build went on from an earlier snapshot, and inherited that one's rule | A restepped trace is built from its start |
+| In start-up, `watch` said that the job had finished step 1 | A trace in which nothing repeats is one step | `watch` counts no such step until the job has ended |
 
 **Tests.** `killed::a_killed_job_keeps_the_steps_that_it_made_of_those_that_it_was_to_make` in `crates/graph`. In `crates/cli`,
-`snapshots::a_jobs_number_of_steps_leaves_its_snapshots_the_steps_so_far` and `a_restepped_snapshot_of_a_long_job_counts_from_its_own_first_step`.
+`snapshots::a_jobs_number_of_steps_leaves_its_snapshots_the_steps_so_far`, `a_job_in_its_start_up_has_finished_no_step` and `a_restepped_snapshot_of_a_long_job_counts_from_its_own_first_step`.
 
 **Cost.** A `restep` of a snapshot with its job's own choice no longer takes tiles over. That was not measured.
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ripplecast_api::upload::Uploader;
 use ripplecast_api::{SnapshotRequest, TraceInfo};
 use ripplecast_synth::{Pattern, Spec};
-use ripplecast_trace::{ChunkSink, MemoryTrace, Nanos, RankId, StepChoice};
+use ripplecast_trace::{ChunkSink, MemoryTrace, Nanos, RankId, Step, StepChoice, TraceBuilder};
 use serde_json::Value;
 
 use crate::accidents::files;
@@ -157,6 +157,20 @@ fn a_temporary_snapshot_that_will_go_within_a_minute_is_not_given_again() {
         site.json(&format!("wait {name}"))["id"].clone()
     };
     assert_ne!(take(), take());
+}
+
+#[test]
+fn a_job_in_its_start_up_has_finished_no_step() {
+    let (site, mut job) = (Site::cluster(2), TraceBuilder::new(2));
+    for rank in 0..2 {
+        job.rank(rank).step(Step::NONE.0).compute(1_000_000).allreduce(2_000_000).compute(1000);
+    }
+    let (trace, uploader) = (job.finish(), Uploader::new(site.client(), "job"));
+    uploader.begin(&trace.header()).unwrap();
+    (0..2).flat_map(|rank| trace.chunks(RankId(rank))).for_each(|it| uploader.chunk(it).unwrap());
+    uploader.flush().unwrap();
+    eventually("it is analysed", || site.json("watch job --once")["snapshot"].is_string());
+    assert_eq!(site.json("watch job --once")["step"], Value::Null);
 }
 
 #[test]

@@ -40,7 +40,11 @@ impl Analysis {
         let run = upgrade::recorded_run(&server.control.catalogue(), &trace);
         let run = run.ok_or_else(|| trace.error.clone().unwrap_or_else(|| trace.not_ready()))?;
         let summary = Opened::new(server, run).await?.summary;
-        let steps = summary.steps(None).map_or(Vec::new(), |steps| steps.steps);
+        let mut steps = summary.steps(None).map_or(Vec::new(), |steps| steps.steps);
+        // A start-up in which nothing repeats counts as one step, which the job has not finished.
+        if !has_ended && summary.plan.steps_are_found && steps.len() == 1 {
+            steps.clear();
+        }
         let trend = trend(&steps, if has_ended { 0 } else { first_judged(&steps) });
         let judged = trend.as_ref().filter(|_| !has_ended).map(|trend| trend.judged);
         let steps =
