@@ -38,6 +38,10 @@ impl<'a> Effects<'a> {
                 | DiffItem::Remove(_, trace)
                 | DiffItem::Update { new: (_, trace), .. }
                     if trace.is_temporary() => {}
+                // Nobody was given it, and the call that failed to fill it may be repeated.
+                DiffItem::Remove(_, trace) if trace.is_unfilled() => {
+                    effects.undone.push(Event::TraceMade(&trace.name))
+                }
                 DiffItem::Add(_, trace) => {
                     effects.add(Event::TraceMade(&trace.name), Event::TraceDeleted(&trace.name))
                 }
@@ -117,7 +121,7 @@ impl Catalogue {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Caller, Change, Command, SnapshotOrder};
+    use crate::{Caller, Change, Command, Maker, SnapshotOrder};
 
     fn apply(catalogue: &mut Catalogue, command: Command) -> Result<Outcome, ApiError> {
         catalogue.apply(&Change { unix_ms: 0, command })
@@ -146,6 +150,26 @@ mod tests {
             let begin = Command::BeginSnapshot { by: by(), order };
             let trace = apply(&mut catalogue, begin).unwrap().trace();
             assert_overtaken(&mut catalogue, sent, Command::DeleteTrace { by: by(), trace });
+        }
+    }
+
+    #[test]
+    fn a_snapshot_is_taken_back_only_while_it_is_unfilled_and_its_call_can_be_repeated() {
+        for name in [Some("latest".to_owned()), None] {
+            let (mut catalogue, by) = (Catalogue::default(), Caller::admin);
+            let source = apply(&mut catalogue, create("job")).unwrap().trace();
+            let order = SnapshotOrder { source, name: name.clone(), temporary: false, key: None };
+            let command = Box::new(Command::BeginSnapshot { by: by(), order });
+            let begin = Command::AsOf { version: catalogue.version, command };
+            let discard = |trace| Command::DiscardTrace { by: by(), trace, maker: Maker::of("") };
+            let first = apply(&mut catalogue, begin.clone()).unwrap().trace();
+            apply(&mut catalogue, discard(first)).unwrap();
+            let trace = apply(&mut catalogue, begin).unwrap().trace();
+            assert_eq!(catalogue.trace(trace).unwrap().name, name.unwrap_or("job@1".into()));
+            let (seal, needs) = (vec![1].into(), Default::default());
+            let seal = Command::SealTrace { by: by(), trace, seal, stored_bytes: 0, needs };
+            apply(&mut catalogue, seal).unwrap();
+            apply(&mut catalogue, discard(trace)).unwrap_err();
         }
     }
 

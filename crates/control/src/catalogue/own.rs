@@ -79,6 +79,9 @@ impl Catalogue {
     ) -> Result<(), ApiError> {
         let trace = self.trace(id)?;
         by.may_upload(trace)?;
+        if self.goes_unnoted(id) {
+            return Ok(());
+        }
         let is_unfinished = match trace.state {
             TraceState::Uploading => !trace.closed,
             state => state == TraceState::Failed || trace.recorded_run.is_some(),
