@@ -17,6 +17,8 @@ enum Kill {
     Terminate,
     Launcher,
     Ranks,
+    /// Open MPI's launcher can deadlock when it ends a job of which a rank is in `MPI_Finalize`.
+    RanksAndLauncher,
     /// As the end of a control group does, so that nothing more is saved.
     RanksAndAgents,
 }
@@ -56,6 +58,10 @@ fn killed(site: Site, mpi: &str, how: &str, kill: Kill) -> Option<Value> {
             .map(|rank| ranks()[rank].clone())
             .iter()
             .for_each(|id| signal(id, Signal::KILL)),
+        Kill::RanksAndLauncher => {
+            signal(&read("launcher"), Signal::STOP);
+            ranks().iter().chain([&read("launcher")]).for_each(|id| signal(id, Signal::KILL));
+        }
         Kill::RanksAndAgents => {
             let agents = [0, 1, 2, 3].map(|rank| agent_of(&site, rank));
             agents.iter().chain(&ranks()).for_each(|id| signal(id, Signal::KILL));
@@ -142,7 +148,7 @@ fn a_rank_that_has_died_or_finalized_or_been_stopped_is_named() {
     let cases = [
         ("dies", Kill::Terminate, json!(["died", null])),
         ("forks", Kill::Terminate, json!(["died", null])),
-        ("finalize", Kill::Ranks, json!(["finalized", null])),
+        ("finalize", Kill::RanksAndLauncher, json!(["finalized", null])),
         ("stopped", Kill::Ranks, json!(["outside_mpi", "stopped"])),
     ];
     side_by_side(&cases, |(how, kill, expected)| {
@@ -157,7 +163,7 @@ fn a_rank_that_has_died_or_finalized_or_been_stopped_is_named() {
 fn a_rank_that_has_left_is_named_whichever_call_waits_for_it() {
     for mpi in ["openmpi", "mpich"] {
         side_by_side(&["freed", "group", "leaders", "epoch"], |how| {
-            let Some(diagnosis) = killed(Site::embedded(), mpi, how, Kill::Terminate) else {
+            let Some(diagnosis) = killed(Site::embedded(), mpi, how, Kill::RanksAndLauncher) else {
                 return;
             };
             hang_of(&diagnosis, &[2], false);
