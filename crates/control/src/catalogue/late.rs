@@ -115,7 +115,8 @@ impl Catalogue {
 
     pub(super) fn note_deleted_name(&mut self, trace: TraceId) {
         // No client asks for the name of a temporary snapshot, and there are very many.
-        let trace = self.traces.get(&trace).filter(|trace| !trace.is_temporary());
+        let trace =
+            self.traces.get(&trace).filter(|it| !it.is_temporary() && !self.goes_unnoted(it.id));
         if let Some(trace) = trace.filter(|_| self.rules >= Rules::V5) {
             self.deleted_names.insert(trace.name.as_bytes());
             if let Some(snapshot) = &trace.snapshot {
@@ -231,6 +232,7 @@ impl Catalogue {
             Command::CreateTrace { name, .. } => made(name)?,
             Command::OpenTrace { opening, .. } => made(&opening.name)?,
             Command::DeriveTrace { derivation, .. } => made(&derivation.name)?,
+            Command::DiscardTrace { trace, .. } if self.goes_unnoted(*trace) => return None,
             Command::DeleteTrace { trace, .. } | Command::DiscardTrace { trace, .. } => {
                 Event::TraceDeleted(&self.traces.get(trace)?.name)
             }
